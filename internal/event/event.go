@@ -1,0 +1,95 @@
+// Package event joins change zones into routing events, and decides when an event is over.
+package event
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// ID names an event for life. IDs count up from 1.
+type ID uint64
+
+// Status is where an event stands.
+type Status uint8
+
+// The values are stored; add new ones at the end.
+const (
+	// Forming events are being measured but not shown, since they may yet prove to be part of another.
+	Forming Status = iota
+	// Open events are shown, and their paths are still on other routes.
+	Open
+	// Undone events have seen their paths return. One that happens again is opened again.
+	Undone
+	// Settled events lasted for SettleAfter; their routes are the new normal.
+	Settled
+	// Merged events turned out to be part of Event.Into.
+	Merged
+)
+
+func (s Status) String() string {
+	return [...]string{"forming", "open", "undone", "settled", "merged"}[s]
+}
+
+// Live reports whether shards still work on the event.
+func (s Status) Live() bool { return s == Forming || s == Open }
+
+// SettleAfter is how long an event stays open if nothing undoes it.
+const SettleAfter = 30 * time.Minute
+
+// Lead is a hop whose paths every shard must account for.
+type Lead struct {
+	Hop route.Addr `cbor:"1,keyasint"`
+	// Only is set for a local address, which means something at one vantage point alone.
+	Only route.VP `cbor:"2,keyasint,omitempty"`
+}
+
+// Event is a snapshot of one routing event. It is never modified once a Book has handed it out.
+type Event struct {
+	ID     ID     `cbor:"1,keyasint"`
+	Status Status `cbor:"2,keyasint,omitempty"`
+	Into   ID     `cbor:"3,keyasint,omitempty"`
+	// Version is the Book's version at the event's latest change.
+	Version uint64 `cbor:"4,keyasint"`
+	// Round counts from 1, and goes up each time the event happens again. Each round has a fresh ledger.
+	Round int `cbor:"5,keyasint"`
+	// FirstSeen is the first sign of round 1, and Began that of this round.
+	FirstSeen route.Time `cbor:"6,keyasint"`
+	Began     route.Time `cbor:"7,keyasint"`
+	// Opened is when this round was first shown, or zero if it never was. Closed is zero while it is live.
+	Opened route.Time `cbor:"8,keyasint,omitempty"`
+	Closed route.Time `cbor:"9,keyasint,omitempty"`
+	// Leads only grows during a round.
+	Leads []Lead `cbor:"10,keyasint,omitempty"`
+	// Suspects are at most five addresses at or next to the cause, likeliest first.
+	Suspects []route.Addr `cbor:"11,keyasint,omitempty"`
+	// Example is the first change that was seen.
+	Example Sighting `cbor:"12,keyasint"`
+}
+
+// Sighting is a measured change of one path.
+type Sighting struct {
+	VP   route.VP    `cbor:"1,keyasint"`
+	Dest route.Addr  `cbor:"2,keyasint"`
+	At   route.Time  `cbor:"3,keyasint"`
+	Old  route.Route `cbor:"4,keyasint"`
+	New  route.Route `cbor:"5,keyasint"`
+}
+
+// Report is what one shard tells the catalog. Applying it twice does no harm.
+type Report struct {
+	Shard     int        `cbor:"1,keyasint"`
+	Sightings []Sighting `cbor:"2,keyasint,omitempty"`
+}
+
+// Empty reports whether there is nothing to tell.
+func (r Report) Empty() bool { return len(r.Sightings) == 0 }
+
+// Hint is an operator's word that something may have changed. Exactly one of its subjects is set.
+type Hint struct {
+	// Hops holds one hop, or the two ends of a link.
+	Hops []route.Addr `cbor:"1,keyasint,omitempty"`
+	AS   route.ASN    `cbor:"2,keyasint,omitempty"`
+	// Prefix is a range of destinations in CIDR form.
+	Prefix string `cbor:"3,keyasint,omitempty"`
+}
