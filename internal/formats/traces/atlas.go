@@ -1,0 +1,111 @@
+package traces
+
+import (
+	"encoding/json"
+	"strconv"
+	"strings"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// atlasResult is a RIPE Atlas result, from firmware 4460 on.
+type atlasResult struct {
+	Type      string      `json:"type"`
+	Probe     json.Number `json:"prb_id"`
+	Dest      string      `json:"dst_addr"`
+	Timestamp int64       `json:"timestamp"`
+	Hops      []struct {
+		TTL     int          `json:"hop"`
+		Replies []atlasReply `json:"result"`
+	} `json:"result"`
+}
+
+type atlasReply struct {
+	From string  `json:"from"`
+	RTT  float64 `json:"rtt"`
+	// Err is a letter or a number.
+	Err       json.RawMessage `json:"err"`
+	Late      json.RawMessage `json:"late"`
+	Duplicate bool            `json:"dup"`
+	Extension struct {
+		Objects []struct {
+			MPLS []struct {
+				Label uint32 `json:"label"`
+			} `json:"mpls"`
+		} `json:"obj"`
+	} `json:"icmpext"`
+}
+
+// atlasLastResort is the TTL that Atlas jumps to after five silent hops. Who answers it is at an unknown distance.
+const atlasLastResort = 255
+
+// record converts a. It is wellTyped if each field had the type that a traceroute gives it.
+func (a *atlasResult) record(wellTyped bool) (route.Record, error) {
+	if !a.isTrace() {
+		return route.Record{}, skip(NotATrace)
+	}
+	if !wellTyped {
+		return route.Record{}, skip(Malformed)
+	}
+	dest, err := destination(a.Dest)
+	if err != nil {
+		return route.Record{}, err
+	}
+	at, err := unixTime(a.Timestamp, 0)
+	if err != nil {
+		return route.Record{}, err
+	}
+	replies := make([]reply, 0, 3*len(a.Hops))
+	for _, hop := range a.Hops {
+		for _, r := range hop.Replies {
+			// A late reply is listed under the TTL at which it came, not the one that it answers.
+			if r.From == "" || r.Late != nil || r.Duplicate || hop.TTL == atlasLastResort {
+				continue
+			}
+			from, err := route.ParseAddr(r.From)
+			if err != nil {
+				return route.Record{}, skip(Malformed)
+			}
+			code, refused := atlasCode(r.Err, dest)
+			replies = append(replies, reply{hop.TTL, from, r.RTT, r.labels(), refused, code})
+		}
+	}
+	return route.Record{VP: route.VP(a.Probe), Dest: dest, Trace: assemble(dest, at, replies)}, nil
+}
+
+func (a *atlasResult) isTrace() bool {
+	if a.Type == "" {
+		return len(a.Hops) > 0 && a.Hops[0].TTL > 0
+	}
+	return strings.EqualFold(a.Type, "traceroute")
+}
+
+func (r *atlasReply) labels() (stack []uint32) {
+	for _, object := range r.Extension.Objects {
+		for _, entry := range object.MPLS {
+			stack = append(stack, entry.Label)
+		}
+	}
+	return stack
+}
+
+// Atlas writes the common unreachable codes as letters, which stand for other numbers in ICMPv6.
+var (
+	atlasCodes4 = map[string]uint8{"N": 0, "H": 1, "P": 2, "p": 3, "A": 13}
+	atlasCodes6 = map[string]uint8{"N": 0, "A": 1, "h": 2, "H": 3, "p": 4}
+)
+
+func atlasCode(raw json.RawMessage, dest route.Addr) (code uint8, refused bool) {
+	if raw == nil {
+		return 0, false
+	}
+	text, codes := strings.Trim(string(raw), `"`), atlasCodes6
+	if n, err := strconv.ParseUint(text, 10, 8); err == nil {
+		return uint8(n), true
+	}
+	if dest.IP().Is4() {
+		codes = atlasCodes4
+	}
+	code, refused = codes[text]
+	return code, refused
+}

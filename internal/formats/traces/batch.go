@@ -1,0 +1,86 @@
+package traces
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"changewatch.dev/changewatch/internal/formats/input"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	batchBytes = 256 << 10
+	// maxCores is about as many decoders as one splitter keeps busy.
+	maxCores = 16
+)
+
+// batch is a run of objects that one goroutine decodes. The results may be read once done is closed.
+type batch struct {
+	objects []object
+	size    int
+	last    bool
+
+	done    chan struct{}
+	records []route.Record
+	skipped map[Reason]int
+	err     error
+}
+
+func newBatch() *batch { return &batch{done: make(chan struct{}), skipped: map[Reason]int{}} }
+
+// produce cuts src into batches and starts to decode each. The capacity of out bounds the memory in use.
+func produce(ctx context.Context, src Source, out chan<- *batch) {
+	b := newBatch()
+	send := func() error {
+		select {
+		case out <- b:
+			go b.decode(src.Saved)
+			b = newBatch()
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := withJSON(ctx, src.Content, func(text io.Reader) error {
+		return split(text, func(o object) error {
+			b.objects, b.size = append(b.objects, o), b.size+len(o.text)
+			if b.size < batchBytes {
+				return nil
+			}
+			return send()
+		})
+	})
+	b.last, b.err = true, err
+	_ = send() // It fails only when nobody is listening.
+}
+
+// withJSON hands read the content as JSON text.
+func withJSON(ctx context.Context, content io.Reader, read func(io.Reader) error) error {
+	plain, err := input.Decompress(content)
+	if err != nil {
+		return err
+	}
+	head, err := plain.Peek(len(wartsMagic))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if string(head) == wartsMagic {
+		return convertWarts(ctx, plain, read)
+	}
+	return read(input.Text(plain))
+}
+
+func (b *batch) decode(saved route.Time) {
+	defer close(b.done)
+	for _, o := range b.objects {
+		records, err := decode(o.text, saved)
+		if reason, ok := errors.AsType[skip](err); ok {
+			b.skipped[Reason(reason)]++
+		} else if err != nil {
+			b.err = o.locate(err)
+			return
+		}
+		b.records = append(b.records, records...)
+	}
+}

@@ -1,0 +1,73 @@
+package traces
+
+import (
+	"encoding/json"
+	"errors"
+
+	"changewatch.dev/changewatch/internal/formats/export"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// skip is the error of a record that is passed over and counted. Any other error ends the file.
+type skip Reason
+
+func (s skip) Error() string { return string(s) }
+
+// decode returns the traces in one JSON object.
+func decode(text []byte, saved route.Time) ([]route.Record, error) {
+	// Atlas files are by far the largest, so they are tried first and decoded only once.
+	var atlas atlasResult
+	err := json.Unmarshal(text, &atlas)
+	if _, broken := errors.AsType[*json.SyntaxError](err); broken {
+		return nil, err
+	}
+	if atlas.Probe != "" {
+		return one(atlas.record(err == nil))
+	}
+
+	var keys map[string]json.RawMessage
+	if err := json.Unmarshal(text, &keys); err != nil {
+		return nil, err
+	}
+	has := func(key string) bool { return keys[key] != nil }
+	switch {
+	case has(export.VersionKey):
+		return export.Decode(text)
+	case has("msm_id"):
+		return nil, skip(NoSource)
+	case has("TracerouteCallerVersion"), has("list_name") && !has("dst"):
+		return nil, nil // M-Lab's heading and scamper's cycle marks are not measurements.
+	case has("type") && has("dst"):
+		return one(decodeScamper(atlas.Type, text))
+	case has("type") && has("version"):
+		return nil, skip(NotATrace)
+	case has("report"), has("hops") && has("dst"):
+		return one(decodeMTR(text, saved))
+	}
+	return nil, skip(Unrecognised)
+}
+
+func one(rec route.Record, err error) ([]route.Record, error) {
+	if err != nil {
+		return nil, err
+	}
+	return []route.Record{rec}, nil
+}
+
+// lastSecond ends the year 9999. Later times cannot be written in RFC 3339, and are usually in the wrong unit.
+const lastSecond = 253402300799
+
+func unixTime(sec, usec int64) (route.Time, error) {
+	if sec <= 0 || sec > lastSecond || usec < 0 || usec >= 1e6 {
+		return 0, skip(NoTime)
+	}
+	return route.Time(sec*1000 + usec/1000), nil
+}
+
+func destination(text string) (route.Addr, error) {
+	dest, err := route.ParseAddr(text)
+	if err != nil || !dest.Answers() {
+		return dest, skip(NoDestination)
+	}
+	return dest, nil
+}
