@@ -1766,7 +1766,8 @@ func (x *Account) GetPartial() bool {
 
 type PathSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	State PathState              `protobuf:"varint,1,opt,name=state,proto3,enum=changewatch.v1.PathState" json:"state,omitempty"`
+	// Unspecified for paths that moved to a state that was not asked for.
+	State PathState `protobuf:"varint,1,opt,name=state,proto3,enum=changewatch.v1.PathState" json:"state,omitempty"`
 	// Destination numbers as a 32-bit Roaring bitmap in its portable format.
 	Destinations  []byte `protobuf:"bytes,2,opt,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/link"
+)
+
+const (
+	// A read that has had no answer for this long is sent to the next server as well.
+	quickPatience = 40 * time.Millisecond
+	slowPatience  = 500 * time.Millisecond
+	// stayFor is how long the client keeps to another server before it tries its first choice again.
+	stayFor = 5 * time.Second
+	// writeTimeout bounds a write, with all its attempts.
+	writeTimeout = time.Minute
+	retryPause   = 100 * time.Millisecond
+)
+
+// patience lists the reads. Every other call is a write, and goes to one server at a time.
+var patience = map[string]time.Duration{
+	api.ChangewatchGetRouteProcedure:          quickPatience,
+	api.ChangewatchGetHistoryProcedure:        quickPatience,
+	api.ChangewatchDiffRoutesProcedure:        quickPatience,
+	api.ChangewatchGetEventProcedure:          quickPatience,
+	api.ChangewatchCountPathsProcedure:        quickPatience,
+	api.ChangewatchListPathsProcedure:         quickPatience,
+	api.ChangewatchGetStatusProcedure:         slowPatience,
+	api.ChangewatchListEventsProcedure:        slowPatience,
+	api.ChangewatchListChangesProcedure:       slowPatience,
+	api.ChangewatchGetMembershipProcedure:     slowPatience,
+	api.ChangewatchExplainPathProcedure:       slowPatience,
+	api.ChangewatchListVantagePointsProcedure: slowPatience,
+	api.ChangewatchListExclusionsProcedure:    slowPatience,
+}
+
+// pool is the HTTP client under the generated one. It decides which server gets a request.
+type pool struct {
+	net     *link.Net
+	servers []string
+	token   string
+	detour  atomic.Pointer[detour]
+}
+
+// detour notes that a server other than the first choice answered.
+type detour struct {
+	server int
+	until  time.Time
+}
+
+// attempt is one server's answer, read in full.
+type attempt struct {
+	server int
+	res    *http.Response
+	err    error
+}
+
+// settles reports whether another server would say the same.
+func (a attempt) settles() bool { return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable }
+
+// Do implements connect.HTTPClient.
+func (p *pool) Do(req *http.Request) (*http.Response, error) {
+	if p.token != "" {
+		req.Header.Set("Authorization", "Bearer "+p.token)
+	}
+	body, err := io.ReadAll(req.Body)
+	if err != nil {
+		return nil, err
+	}
+	var a attempt
+	if wait, ok := patience[req.URL.Path]; ok {
+		a = p.race(req, body, wait)
+	} else if strings.HasPrefix(req.Header.Get("Content-Type"), "application/connect+") {
+		return p.send(req.Context(), req, body, p.pick(req).server)
+	} else {
+		a = p.write(req, body)
+	}
+	return a.res, a.err
+}
+
+// race asks the servers in turn, without giving up on a slow one, and returns the first answer that settles it.
+func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt {
+	start, first := time.Now(), p.preferred()
+	ctx, cancel := context.WithTimeout(req.Context(), MaxAge)
+	defer cancel()
+	done := make(chan attempt, len(p.servers))
+	var refusal attempt
+	for asked, failed := 0, 0; failed < len(p.servers); {
+		var impatient <-chan time.Time
+		if asked < len(p.servers) {
+			server := (first + asked) % len(p.servers)
+			go func() { done <- p.fetch(ctx, req, body, server) }()
+			asked, impatient = asked+1, time.After(wait)
+		}
+		select {
+		case <-impatient:
+		case a := <-done:
+			// The clock is read again because this process may itself have been paused.
+			if time.Since(start) >= MaxAge {
+				return attempt{err: connect.NewError(connect.CodeUnavailable, fmt.Errorf("no server answered within %v", MaxAge))}
+			}
+			if a.settles() {
+				if a.server != first {
+					p.detour.Store(&detour{a.server, time.Now().Add(stayFor)})
+				}
+				return a
+			}
+			if failed++; refusal.res == nil { // a server's own refusal says more than a broken connection
+				refusal = a
+			}
+		}
+	}
+	return refusal
+}
+
+func (p *pool) preferred() int {
+	if d := p.detour.Load(); d != nil && time.Now().Before(d.until) {
+		return d.server
+	}
+	return 0
+}
+
+// pick finds a server that has a quorum, so that a write or a stream does not wait at one that is paused or cut off.
+func (p *pool) pick(req *http.Request) attempt {
+	ping := req.Clone(req.Context())
+	ping.Method, ping.URL = http.MethodGet, &url.URL{Scheme: req.URL.Scheme, Path: link.QuorumPath}
+	return p.race(ping, nil, quickPatience)
+}
+
+// write tries again for as long as an election may take, provided that some server is there at all.
+func (p *pool) write(req *http.Request, body []byte) attempt {
+	ctx, cancel := context.WithTimeout(req.Context(), writeTimeout)
+	defer cancel()
+	for start := time.Now(); ; time.Sleep(retryPause) {
+		a := p.pick(req)
+		if a.err != nil {
+			return a
+		}
+		if a.settles() {
+			a = p.fetch(ctx, req, body, a.server)
+		}
+		if a.settles() || ctx.Err() != nil || time.Since(start) > 2*MaxAge {
+			return a
+		}
+	}
+}
+
+func (p *pool) fetch(ctx context.Context, req *http.Request, body []byte, server int) attempt {
+	res, err := p.send(ctx, req, body, server)
+	if err != nil {
+		return attempt{server: server, err: err}
+	}
+	defer res.Body.Close()
+	data, err := io.ReadAll(res.Body)
+	if err != nil {
+		return attempt{server: server, err: err}
+	}
+	whole := *res
+	whole.Body = io.NopCloser(bytes.NewReader(data))
+	return attempt{server: server, res: &whole}
+}
+
+func (p *pool) send(ctx context.Context, req *http.Request, body []byte, server int) (*http.Response, error) {
+	out, err := http.NewRequestWithContext(ctx, req.Method, p.net.URL(p.servers[server], req.URL.Path), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	out.Header = req.Header
+	return p.net.Do(out)
+}

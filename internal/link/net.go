@@ -1,0 +1,45 @@
+// Package link is how Changewatch's processes call a server: the one place where connections are made,
+// and the calls that are not part of the public API.
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+)
+
+// DialFunc opens a connection, as net.Dialer.DialContext does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Net makes HTTP requests to servers.
+type Net struct {
+	*http.Client
+	scheme string
+}
+
+// New returns a Net that uses TLS unless config is nil, and the system's network unless dial is set.
+func New(config *tls.Config, dial DialFunc) *Net {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: 3 * time.Second}).DialContext
+	}
+	n := &Net{scheme: "http://", Client: &http.Client{Transport: &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: 5 * time.Second,
+		MaxIdleConnsPerHost: 512,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}}
+	if config != nil {
+		n.scheme = "https://"
+	}
+	return n
+}
+
+// URL returns the address of a path at a server, which is given as host:port.
+func (n *Net) URL(server, path string) string { return n.scheme + server + path }
+
+// QuorumPath answers a GET with 200 if the server is in touch with a quorum, and with 503 if not.
+const QuorumPath = "/quorumz"
