@@ -65,6 +65,40 @@ type Event struct {
 	Suspects []route.Addr `cbor:"11,keyasint,omitempty"`
 	// Example is the first change that was seen.
 	Example Sighting `cbor:"12,keyasint"`
+	// Causes are what its changes have in common. Most events have one; a link used both ways has two.
+	Causes []Marks `cbor:"13,keyasint,omitempty"`
+	// Notes are verdicts that shards pass to each other, oldest first. It only grows during a round.
+	Notes []Note `cbor:"14,keyasint,omitempty"`
+	// Stirred is when a shard last saw a path return to its old route, and Spread when one last saw a path move late.
+	Stirred route.Time `cbor:"15,keyasint,omitempty"`
+	Spread  route.Time `cbor:"16,keyasint,omitempty"`
+	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.
+	Paths int `cbor:"17,keyasint,omitempty"`
+}
+
+// Note says that a path to an origin AS, or to one destination, was seen to move or to stay.
+type Note struct {
+	AS    route.ASN  `cbor:"1,keyasint,omitempty"`
+	Dest  route.Addr `cbor:"2,keyasint"`
+	Moved bool       `cbor:"3,keyasint,omitempty"`
+	// Age is the whole seconds from the event's beginning to the probe.
+	Age uint16 `cbor:"4,keyasint,omitempty"`
+}
+
+// Tally is one shard's progress on one round of an event.
+type Tally struct {
+	Event ID  `cbor:"1,keyasint"`
+	Round int `cbor:"2,keyasint"`
+	// Paths is how many it reports as changed.
+	Paths int `cbor:"3,keyasint,omitempty"`
+	// Back and Away count the moved paths it has just probed again, by whether they have returned.
+	Back    int        `cbor:"4,keyasint,omitempty"`
+	Away    int        `cbor:"5,keyasint,omitempty"`
+	Stirred route.Time `cbor:"6,keyasint,omitempty"`
+	Spread  route.Time `cbor:"7,keyasint,omitempty"`
+	Notes   []Note     `cbor:"8,keyasint,omitempty"`
+	// Dead lists hops that every probed path has left.
+	Dead []route.Addr `cbor:"9,keyasint,omitempty"`
 }
 
 // Sighting is a measured change of one path.
@@ -74,16 +108,26 @@ type Sighting struct {
 	At   route.Time  `cbor:"3,keyasint"`
 	Old  route.Route `cbor:"4,keyasint"`
 	New  route.Route `cbor:"5,keyasint"`
+	// Leads are the hops that the shard wants followed everywhere.
+	Leads []route.Addr `cbor:"6,keyasint,omitempty"`
+	// Near are other addresses of the routers at which the route changed.
+	Near []route.Addr `cbor:"7,keyasint,omitempty"`
+	// Novel are the new hops that no stored route crossed.
+	Novel []route.Addr `cbor:"8,keyasint,omitempty"`
+	// Of is set when the shard knows the event; Via when it only found the change while searching for that event's paths.
+	Of  ID `cbor:"9,keyasint,omitempty"`
+	Via ID `cbor:"10,keyasint,omitempty"`
 }
 
 // Report is what one shard tells the catalog. Applying it twice does no harm.
 type Report struct {
 	Shard     int        `cbor:"1,keyasint"`
 	Sightings []Sighting `cbor:"2,keyasint,omitempty"`
+	Tallies   []Tally    `cbor:"3,keyasint,omitempty"`
 }
 
 // Empty reports whether there is nothing to tell.
-func (r Report) Empty() bool { return len(r.Sightings) == 0 }
+func (r Report) Empty() bool { return len(r.Sightings) == 0 && len(r.Tallies) == 0 }
 
 // Hint is an operator's word that something may have changed. Exactly one of its subjects is set.
 type Hint struct {

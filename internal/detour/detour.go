@@ -1,0 +1,145 @@
+// Package detour predicts a moved path's new route from the detours that traced paths took.
+package detour
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Detour says that paths which crossed Old now cross New instead.
+// It names no branch hop: that address depends on where a path came from, while the way on does not.
+type Detour struct {
+	Old []route.Addr `cbor:"1,keyasint"`
+	New []route.Addr `cbor:"2,keyasint,omitempty"`
+	// Join is the router hop at which the traced path was back on its old route, if it was.
+	Join route.Addr `cbor:"3,keyasint"`
+	// Stop and Code are set when the new route breaks off after New.
+	Stop route.Stop `cbor:"4,keyasint,omitempty"`
+	Code uint8      `cbor:"5,keyasint,omitempty"`
+	// Seen counts the traces that took it. Adding a negative count takes traces back.
+	Seen int `cbor:"6,keyasint"`
+}
+
+// Of returns the detour that turns prev into next, and false if they do not differ in a way that could be recognised again.
+func Of(prev, next route.Route) (Detour, bool) {
+	zones := route.Diff(prev, next)
+	if len(zones) == 0 {
+		return Detour{}, false
+	}
+	first, last := zones[0], zones[len(zones)-1]
+	from, newFrom := first.OldAt, first.NewAt
+	to, newTo := last.OldAt+len(last.Old), last.NewAt+len(last.New)
+	d := Detour{Join: last.Join, Seen: 1}
+	if next.Stop.Broken() && !last.Join.Answers() {
+		// What lay further on no longer matters.
+		to, d.Stop, d.Code = min(from+1, to), next.Stop, next.Code
+	} else if prev.Stop == route.Reached && to >= len(prev.Hops)-1 {
+		d.Join = route.Silent
+	}
+	if from > 0 && (from == to || !prev.Hops[from].Answers()) {
+		from, newFrom = from-1, newFrom-1
+	}
+	d.Old, d.New = slices.Clone(prev.Hops[from:to]), slices.Clone(next.Hops[newFrom:newTo])
+	return d, d.key() >= 0
+}
+
+// key returns the index in Old of its last answering hop, or -1.
+func (d *Detour) key() int { return len(route.Trim(d.Old)) - 1 }
+
+// Book holds one event's detours. The zero value and nil are empty.
+type Book struct {
+	all   []Detour
+	byKey map[route.Addr][]int32
+}
+
+// Add records a detour, or adds its count to an equal one.
+func (b *Book) Add(d Detour) {
+	if d.key() < 0 {
+		return
+	}
+	key := d.Old[d.key()]
+	for _, i := range b.byKey[key] {
+		if o := &b.all[i]; o.Join == d.Join && o.Stop == d.Stop && slices.Equal(o.Old, d.Old) && slices.Equal(o.New, d.New) {
+			o.Seen += d.Seen
+			return
+		}
+	}
+	if b.byKey == nil {
+		b.byKey = map[route.Addr][]int32{}
+	}
+	b.byKey[key] = append(b.byKey[key], int32(len(b.all)))
+	b.all = append(b.all, d)
+}
+
+// All returns a copy of the detours. Adding them to an empty Book makes an equal one.
+func (b *Book) All() []Detour {
+	if b == nil {
+		return nil
+	}
+	return slices.Clone(b.all)
+}
+
+// Predict returns the likeliest new route of a path that took old.
+// If a probe of the path drew hop at ttl, only routes that agree count; otherwise ttl is 0.
+func (b *Book) Predict(old route.Route, ttl int, hop route.Addr) (route.Route, bool) {
+	g := b.Guess(old, ttl, hop)
+	return g.Route, g.Found
+}
+
+// Guess is a prediction with what it rests on.
+type Guess struct {
+	Route route.Route
+	Found bool
+	// Close says that a traced path also rejoined its old route where this one would.
+	Close bool
+}
+
+// Guess is Predict with more detail.
+func (b *Book) Guess(old route.Route, ttl int, hop route.Addr) Guess {
+	var best Guess
+	if b == nil {
+		return best
+	}
+	var bestRank [3]int
+	for at, h := range old.Hops {
+		for _, i := range b.byKey[h] {
+			d := &b.all[i]
+			from := at - d.key()
+			to := from + len(d.Old)
+			if d.Seen <= 0 || from < 0 || to > len(old.Hops) || !slices.Equal(old.Hops[from:to], d.Old) {
+				continue
+			}
+			rank := [3]int{0, len(d.Old), d.Seen}
+			if d.rejoins(old, to) {
+				rank[0] = 1
+			}
+			if slices.Compare(rank[:], bestRank[:]) < 0 {
+				continue
+			}
+			if r := d.splice(old, from, to); len(r.Hops) <= route.MaxHops && (ttl == 0 || r.Expect(ttl) == hop) {
+				best, bestRank = Guess{Route: r, Found: true, Close: rank[0] == 1}, rank
+			}
+		}
+	}
+	return best
+}
+
+// rejoins reports whether old goes on from index to as the traced path did.
+func (d *Detour) rejoins(old route.Route, to int) bool {
+	routers := len(old.Hops)
+	if old.Stop == route.Reached {
+		routers--
+	}
+	if to >= routers {
+		return d.Stop.Broken() || !d.Join.Answers()
+	}
+	return d.Stop.Broken() || d.Join.Answers() && old.Hops[to] == d.Join
+}
+
+func (d *Detour) splice(old route.Route, from, to int) route.Route {
+	if d.Stop.Broken() {
+		return route.Route{Hops: route.Trim(slices.Concat(old.Hops[:from], d.New)), Stop: d.Stop, Code: d.Code}
+	}
+	return route.Route{Hops: route.Trim(slices.Concat(old.Hops[:from], d.New, old.Hops[to:])), Stop: old.Stop, Code: old.Code}
+}

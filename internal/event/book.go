@@ -1,0 +1,183 @@
+package event
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Book is the list of events. The same calls in the same order give the same Book.
+type Book struct {
+	version uint64
+	lastID  ID
+	files   []*file // by ID
+	recent  []*file // the live ones, and those that may yet happen again
+	nextDue route.Time
+}
+
+// file is an event with the working notes that only the Book needs.
+type file struct {
+	Event *Event `cbor:"1,keyasint"`
+	// Changes is a sample of its distinct changes, and Near and Novel what their sightings added.
+	Changes []Marks      `cbor:"2,keyasint,omitempty"`
+	Near    []route.Addr `cbor:"3,keyasint,omitempty"`
+	Novel   []route.Addr `cbor:"4,keyasint,omitempty"`
+	// Grew is when it last took in a change that its causes did not explain.
+	Grew   route.Time    `cbor:"5,keyasint,omitempty"`
+	Shards []shardReport `cbor:"6,keyasint,omitempty"`
+}
+
+// NewBook returns an empty Book.
+func NewBook() *Book { return &Book{} }
+
+// Version goes up with every change to any event.
+func (b *Book) Version() uint64 { return b.version }
+
+// Get returns an event, or nil.
+func (b *Book) Get(id ID) *Event {
+	if f := b.file(id); f != nil {
+		return f.Event
+	}
+	return nil
+}
+
+// All returns every event, oldest first.
+func (b *Book) All() []*Event { return b.Since(0) }
+
+// Since returns the events that changed after a version, oldest first.
+func (b *Book) Since(version uint64) []*Event {
+	if version >= b.version {
+		return nil
+	}
+	var out []*Event
+	for _, f := range b.files {
+		if f.Event.Version > version {
+			out = append(out, f.Event)
+		}
+	}
+	return out
+}
+
+// Prune forgets the events that closed before a time.
+func (b *Book) Prune(before route.Time) {
+	old := func(f *file) bool { return f.Event.Closed != 0 && f.Event.Closed < before }
+	b.files, b.recent = slices.DeleteFunc(b.files, old), slices.DeleteFunc(b.recent, old)
+}
+
+// Absorb takes in a shard's report, and returns the event of each sighting.
+func (b *Book) Absorb(now route.Time, r Report, asOf func(route.Addr) route.ASN) []ID {
+	ids := make([]ID, len(r.Sightings))
+	for i, s := range r.Sightings {
+		ids[i] = b.place(now, s, MarksOf(s.VP, s.Old, s.New, asOf))
+	}
+	for _, t := range r.Tallies {
+		if f := b.file(t.Event); f != nil && f.Event.Status.Live() && f.Event.Round == t.Round {
+			b.tally(now, f, r.Shard, t)
+		}
+	}
+	b.schedule()
+	return ids
+}
+
+// Due reports whether Tick has anything to do.
+func (b *Book) Due(now route.Time) bool { return b.nextDue != 0 && now >= b.nextDue }
+
+// Tick shows the events that have formed, and settles those that have lasted.
+func (b *Book) Tick(now route.Time) {
+	b.recent = slices.DeleteFunc(b.recent, func(f *file) bool {
+		if now < f.due() {
+			return false
+		}
+		switch f.Event.Status {
+		case Forming:
+			e := b.edit(f)
+			e.Status, e.Opened = Open, now
+			return false
+		case Open:
+			b.close(now, f, Settled)
+		}
+		*f = file{Event: f.Event}
+		return true
+	})
+	b.schedule()
+}
+
+// formFor gives the shards time to report the other faces of an event before it is shown as one.
+const formFor = 1500 * time.Millisecond
+
+// due returns when the file next changes by time alone.
+func (f *file) due() route.Time {
+	switch e := f.Event; e.Status {
+	case Forming:
+		return max(e.Began, f.Grew).Add(formFor)
+	case Open:
+		return e.Began.Add(SettleAfter)
+	case Undone:
+		return e.Closed.Add(SettleAfter)
+	default:
+		return e.Closed
+	}
+}
+
+func (b *Book) schedule() {
+	b.nextDue = 0
+	for _, f := range b.recent {
+		if due := f.due(); b.nextDue == 0 || due < b.nextDue {
+			b.nextDue = due
+		}
+	}
+}
+
+func (b *Book) file(id ID) *file {
+	i, ok := slices.BinarySearchFunc(b.files, id, func(f *file, id ID) int { return cmp.Compare(f.Event.ID, id) })
+	if !ok {
+		return nil
+	}
+	return b.files[i]
+}
+
+// edit gives the file a fresh copy of its event to change, since readers may hold the last one.
+func (b *Book) edit(f *file) *Event {
+	e := *f.Event
+	b.version++
+	e.Version, f.Event = b.version, &e
+	return &e
+}
+
+func (b *Book) close(now route.Time, f *file, status Status) {
+	e := b.edit(f)
+	e.Status, e.Closed, e.Notes, f.Shards = status, now, nil, nil
+}
+
+type storedBook struct {
+	Version uint64  `cbor:"1,keyasint"`
+	LastID  ID      `cbor:"2,keyasint"`
+	Files   []*file `cbor:"3,keyasint"`
+	Recent  []ID    `cbor:"4,keyasint"`
+}
+
+// MarshalCBOR stores the Book.
+func (b *Book) MarshalCBOR() ([]byte, error) {
+	s := storedBook{Version: b.version, LastID: b.lastID, Files: b.files}
+	for _, f := range b.recent {
+		s.Recent = append(s.Recent, f.Event.ID)
+	}
+	return codec.Marshal(s)
+}
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (b *Book) UnmarshalCBOR(data []byte) error {
+	var s storedBook
+	if err := codec.Unmarshal(data, &s); err != nil {
+		return err
+	}
+	*b = Book{version: s.Version, lastID: s.LastID, files: s.Files}
+	for _, id := range s.Recent {
+		b.recent = append(b.recent, b.file(id))
+	}
+	b.schedule()
+	return nil
+}

@@ -1,0 +1,154 @@
+package event
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// An event is young for youth after it began or last grew, but not beyond adolescence.
+	youth       = 6 * time.Second
+	adolescence = 45 * time.Second
+	// Grace is how long after an undo a path may still be found on the detour without that being news.
+	Grace = 4 * time.Second
+
+	maxChanges = 96
+	maxLeads   = 4096
+	maxNear    = 1024
+)
+
+// Demands returns how well a change seen at a time must fit the event's causes to be part of it.
+// The older the event, the likelier that a resemblance is chance, and joining two events is worse than splitting one.
+func (e *Event) Demands(at route.Time) Fit {
+	if at.Sub(e.Began) < adolescence {
+		return OneSide
+	}
+	return Whole
+}
+
+func (f *file) young(now route.Time) bool {
+	return f.Event.Status.Live() && now.Sub(max(f.Event.Began, f.Grew)) < youth && now.Sub(f.Event.Began) < adolescence
+}
+
+// place finds or makes the event of a sighting.
+func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
+	var best *file
+	var bestFit Fit
+	var young []*file
+	for _, f := range b.recent {
+		fit, ok := f.takes(now, s, marks)
+		if ok && f.young(now) {
+			young = append(young, f)
+		}
+		if ok && (best == nil || cmp.Or(cmp.Compare(fit, bestFit), -cmp.Compare(f.Event.Status/Undone, best.Event.Status/Undone)) > 0) {
+			best, bestFit = f, fit
+		}
+	}
+	switch {
+	case best == nil:
+		b.lastID++
+		best = &file{Event: &Event{ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s}}
+		b.files, b.recent = append(b.files, best), append(b.recent, best)
+	case best.Event.Status == Undone && s.At.Sub(best.Event.Closed) < Grace:
+		return best.Event.ID
+	case best.Event.Status == Undone:
+		e := b.edit(best)
+		e.Status, e.Began, e.Opened, e.Closed, e.Stirred, e.Spread, e.Paths = Open, s.At, now, 0, 0, 0, 0
+		e.Round++
+	case best.young(now):
+		// The change is a bridge between events that began together.
+		best = young[0]
+		for _, f := range young[1:] {
+			b.merge(now, f, best)
+		}
+	}
+	b.take(now, best, s, marks)
+	return best.Event.ID
+}
+
+// takes reports whether a sighting belongs to the file's event, and how well it fits.
+func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
+	e := f.Event
+	if s.Of == e.ID && (e.Status.Live() || e.Status == Undone) {
+		return Whole + 1, true
+	}
+	fit := marks.Fit(e.Causes)
+	switch {
+	case e.Status == Undone:
+		return fit, fit == Whole
+	case !e.Status.Live():
+		return fit, false
+	case f.young(now):
+		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
+	case s.Via == e.ID:
+		return fit, fit >= e.Demands(s.At)-1
+	}
+	return fit, fit >= e.Demands(s.At)
+}
+
+// borders reports whether the change happened at a router that the event's changes touched too.
+// That is how the two directions of a link, or the links of one router, are recognised.
+func (f *file) borders(s Sighting, marks Marks) bool {
+	for _, m := range marks {
+		if m.Only == "" && m.Hop.Answers() && slices.Contains(f.Near, m.Hop) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.Near, func(h route.Addr) bool {
+		return Marks{{Hop: h}, {Hop: h, Joined: true}}.Fit(f.Changes) > NoFit
+	})
+}
+
+// take adds a sighting to an event.
+func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
+	e := b.edit(f)
+	if marks.Fit(e.Causes) < Whole && e.Status == Open || len(f.Changes) == 0 {
+		f.Grew = now
+	}
+	for _, h := range s.Leads {
+		e.Leads = addNew(e.Leads, maxLeads, Lead{Hop: h, Only: hopMark(s.VP, h, false).Only})
+	}
+	f.Near, f.Novel = addNew(f.Near, maxNear, s.Near...), addNew(f.Novel, maxNear, s.Novel...)
+	f.sample(marks)
+	f.explain()
+}
+
+// sample keeps a change if there is room, and always one that the causes do not explain.
+func (f *file) sample(marks Marks) {
+	if slices.ContainsFunc(f.Changes, func(c Marks) bool { return slices.Equal(c, marks) }) {
+		return
+	}
+	if len(f.Changes) < maxChanges || len(f.Changes) < 2*maxChanges && marks.Fit(f.Event.Causes) < Whole {
+		f.Changes = append(f.Changes, marks)
+	}
+}
+
+// explain works out the causes and suspects again. The event must have been edited.
+func (f *file) explain() {
+	f.Event.Causes = causesOf(f.Changes)
+	f.Event.Suspects = f.suspects()
+}
+
+func (b *Book) merge(now route.Time, from, into *file) {
+	e := b.edit(into)
+	e.Leads = addNew(e.Leads, maxLeads, from.Event.Leads...)
+	into.Near, into.Novel = addNew(into.Near, maxNear, from.Near...), addNew(into.Novel, maxNear, from.Novel...)
+	for _, c := range from.Changes {
+		into.sample(c)
+	}
+	b.close(now, from, Merged)
+	from.Event.Into = e.ID
+}
+
+// addNew appends the items that list lacks, while it is under limit.
+func addNew[T comparable](list []T, limit int, items ...T) []T {
+	for _, item := range items {
+		if len(list) < limit && !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list
+}

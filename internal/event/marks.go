@@ -1,0 +1,187 @@
+package event
+
+import (
+	"cmp"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Mark is something that a path stopped or started crossing: a hop, or the border between two ASes.
+type Mark struct {
+	Joined bool       `cbor:"1,keyasint,omitempty"`
+	Hop    route.Addr `cbor:"2,keyasint"`
+	// Only is set for a local address.
+	Only route.VP `cbor:"3,keyasint,omitempty"`
+	// Border holds the lower AS number first. A zero there marks a route that breaks off inside the other AS.
+	Border [2]route.ASN `cbor:"4,keyasint"`
+}
+
+func (m Mark) compare(o Mark) int {
+	if m.Joined != o.Joined {
+		if m.Joined {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(m.Hop.Compare(o.Hop), cmp.Compare(m.Only, o.Only), slices.Compare(m.Border[:], o.Border[:]))
+}
+
+// Marks is a set of marks, in the order in which a path met them.
+type Marks []Mark
+
+// MarksOf returns what a path left and joined when its route went from prev to next.
+func MarksOf(vp route.VP, prev, next route.Route, asOf func(route.Addr) route.ASN) Marks {
+	var marks Marks
+	add := func(m Mark) {
+		if !slices.Contains(marks, m) {
+			marks = append(marks, m)
+		}
+	}
+	for _, z := range route.Diff(prev, next) {
+		for _, h := range z.Left() {
+			add(hopMark(vp, h, false))
+		}
+		for _, h := range z.Joined() {
+			if !prev.Crosses(h) {
+				add(hopMark(vp, h, true))
+			}
+		}
+	}
+	was, is := borders(prev, asOf), borders(next, asOf)
+	for _, b := range was {
+		if !slices.Contains(is, b) {
+			add(Mark{Border: b})
+		}
+	}
+	for _, b := range is {
+		if !slices.Contains(was, b) {
+			add(Mark{Border: b, Joined: true})
+		}
+	}
+	return marks
+}
+
+func hopMark(vp route.VP, hop route.Addr, joined bool) Mark {
+	m := Mark{Hop: hop, Joined: joined}
+	if hop.Local() {
+		m.Only = vp
+	}
+	return m
+}
+
+func borders(r route.Route, asOf func(route.Addr) route.ASN) [][2]route.ASN {
+	var out [][2]route.ASN
+	var last route.ASN
+	for _, h := range r.Hops {
+		if !h.Answers() {
+			continue
+		}
+		as := asOf(h)
+		if as != 0 && last != 0 && as != last {
+			out = append(out, [2]route.ASN{min(as, last), max(as, last)})
+		}
+		last = cmp.Or(as, last)
+	}
+	if last != 0 && r.Stop == route.Dark {
+		out = append(out, [2]route.ASN{0, last})
+	}
+	return out
+}
+
+// Reversed returns the marks of the opposite change.
+func (ms Marks) Reversed() Marks {
+	out := slices.Clone(ms)
+	for i := range out {
+		out[i].Joined = !out[i].Joined
+	}
+	return out
+}
+
+// Fit says how much of a cause a change shows.
+type Fit uint8
+
+const (
+	// NoFit means that they have nothing in common.
+	NoFit Fit = iota
+	// Touches means that they have something in common.
+	Touches
+	// OneSide means that the change left all that the cause leaves, or joined all that it joins.
+	OneSide
+	// Whole means both.
+	Whole
+)
+
+// Fit returns how well the marks fit the best of the causes.
+func (ms Marks) Fit(causes []Marks) Fit {
+	best := NoFit
+	for _, cause := range causes {
+		var shown, all [2]int
+		for _, m := range cause {
+			side := 0
+			if m.Joined {
+				side = 1
+			}
+			all[side]++
+			if slices.Contains(ms, m) {
+				shown[side]++
+			}
+		}
+		switch {
+		case shown == [2]int{}:
+		case shown == all:
+			return Whole
+		case shown[0] > 0 && shown[0] == all[0], shown[1] > 0 && shown[1] == all[1]:
+			best = max(best, OneSide)
+		default:
+			best = max(best, Touches)
+		}
+	}
+	return best
+}
+
+// causesOf explains the changes with as few common marks as it can find: it takes the commonest mark,
+// keeps what all the changes with that mark share, and goes on with the rest.
+func causesOf(changes []Marks) []Marks {
+	var causes []Marks
+	rest := slices.Clone(changes)
+	for len(rest) > 0 {
+		top, ok := commonest(rest)
+		if !ok {
+			break
+		}
+		var cause Marks
+		rest = slices.DeleteFunc(rest, func(c Marks) bool {
+			if !slices.Contains(c, top) {
+				return false
+			}
+			if cause == nil {
+				cause = slices.Clone(c)
+			}
+			cause = slices.DeleteFunc(cause, func(m Mark) bool { return !slices.Contains(c, m) })
+			return true
+		})
+		causes = append(causes, cause)
+	}
+	return causes
+}
+
+func countMarks(changes []Marks) map[Mark]int {
+	counts := map[Mark]int{}
+	for _, c := range changes {
+		for _, m := range c {
+			counts[m]++
+		}
+	}
+	return counts
+}
+
+func commonest(changes []Marks) (top Mark, ok bool) {
+	most := 0
+	for m, n := range countMarks(changes) {
+		if n > most || n == most && m.compare(top) < 0 {
+			top, most = m, n
+		}
+	}
+	return top, most > 0
+}

@@ -1,0 +1,60 @@
+package event
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// undoneShare of the moved paths that were probed again must have returned.
+	undoneShare = 0.94
+	// tallyLife is how long a shard's count of returned paths stands.
+	tallyLife = 3 * time.Second
+	maxNotes  = 1 << 20
+)
+
+// shardReport is the latest word from one shard.
+type shardReport struct {
+	At route.Time `cbor:"1,keyasint,omitempty"`
+	// Peak is the most paths it has reported: its weight in deciding whether the event is undone.
+	Peak  int          `cbor:"2,keyasint,omitempty"`
+	Paths int          `cbor:"3,keyasint,omitempty"`
+	Back  int          `cbor:"4,keyasint,omitempty"`
+	Away  int          `cbor:"5,keyasint,omitempty"`
+	Dead  []route.Addr `cbor:"6,keyasint,omitempty"`
+}
+
+func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
+	if grow := shard + 1 - len(f.Shards); grow > 0 {
+		f.Shards = append(f.Shards, make([]shardReport, grow)...)
+	}
+	last := f.Shards[shard]
+	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Back: t.Back, Away: t.Away, Dead: t.Dead}
+	e := b.edit(f)
+	e.Paths += t.Paths - last.Paths
+	e.Stirred, e.Spread = max(e.Stirred, t.Stirred), max(e.Spread, t.Spread)
+	if len(e.Notes) < maxNotes {
+		e.Notes = append(e.Notes, t.Notes...)
+	}
+	if !slices.Equal(last.Dead, t.Dead) && e.Stirred.Add(tallyLife) < now {
+		e.Suspects = f.suspects()
+	}
+	if f.returned(now) {
+		b.close(now, f, Undone)
+	}
+}
+
+// returned reports whether shards that hold most of the event's paths have just seen nearly all of them return.
+func (f *file) returned(now route.Time) bool {
+	var all, heard, back float64
+	for _, s := range f.Shards {
+		all += float64(s.Peak)
+		if s.Back+s.Away > 0 && now.Sub(s.At) <= tallyLife {
+			heard += float64(s.Peak)
+			back += float64(s.Peak) * float64(s.Back) / float64(s.Back+s.Away)
+		}
+	}
+	return heard > all/2 && back >= undoneShare*heard
+}
