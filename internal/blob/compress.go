@@ -1,0 +1,32 @@
+package blob
+
+import "github.com/klauspost/compress/zstd"
+
+// maxInflated bounds what one value can grow to.
+const maxInflated = 1 << 30
+
+// The options are constant and valid, so there is no error.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxInflated))
+)
+
+// Compressed appends b compressed and with a checksum. Data of one kind compresses best, so tables go in by column.
+func (w *Writer) Compressed(b []byte) {
+	w.Len(len(b))
+	w.Bytes(compressor.EncodeAll(b, nil))
+}
+
+// Compressed reads what Writer.Compressed wrote, which must be less than limit bytes.
+func (r *Reader) Compressed(limit int) Reader {
+	size := r.Below(limit)
+	data, err := decompressor.DecodeAll(r.Bytes(), make([]byte, 0, size))
+	r.Fail(err)
+	if r.err != nil {
+		return Reader{err: r.err}
+	}
+	return Reader{data: data}
+}
+
+// Trusted is the limit for data that we stored ourselves.
+const Trusted = maxInflated

@@ -1,0 +1,87 @@
+// Package ledger keeps the account of one event at one vantage point: the state of every path that crossed it.
+package ledger
+
+import (
+	"fmt"
+	"time"
+)
+
+// Deadline is how long a path may stay Pending.
+const Deadline = 30 * time.Second
+
+// State is what is known of one path in one event.
+type State uint8
+
+// The values are stored; add new ones at the end. Those after Unchanged are the reasons for deferral.
+const (
+	// None means that the path is not in the account.
+	None State = iota
+	// Pending paths are about to be probed.
+	Pending
+	// Changed paths were shown to have moved by a probe on that very path.
+	Changed
+	// Unchanged paths were shown not to have moved by a probe on that very path.
+	Unchanged
+	// InferredChanged paths belong to a group whose samples all moved.
+	InferredChanged
+	// InferredUnchanged paths belong to a group whose samples all stayed.
+	InferredUnchanged
+	// NotSpreading paths cross a zone that was found not to move other paths.
+	NotSpreading
+	// Budget paths wait for probes to spare.
+	Budget
+	// NoAnswer paths were probed, and only silence came back.
+	NoAnswer
+	// Offline paths wait for their vantage point to return.
+	Offline
+	// Excluded paths may not be probed, or are no longer tracked.
+	Excluded
+	// Superseded paths were overtaken by a later change, or by the event settling.
+	Superseded
+	// Undone paths were still waiting when the event was undone.
+	Undone
+	// States is the number of states.
+	States
+)
+
+var names = [States]string{
+	"none", "pending", "changed", "unchanged", "inferred_changed", "inferred_unchanged", "not_spreading",
+	"budget", "no_answer", "vantage_point_offline", "excluded", "superseded", "undone",
+}
+
+func (s State) String() string { return names[s] }
+
+// ParseState reverses String.
+func ParseState(name string) (State, error) {
+	for s := Pending; s < States; s++ {
+		if names[s] == name {
+			return s, nil
+		}
+	}
+	return None, fmt.Errorf("%q is not a path state; the states are %v", name, names[Pending:])
+}
+
+// Reported says whether clients are told that the path moved.
+func (s State) Reported() bool { return s == Changed || s == InferredChanged }
+
+// Deferred says whether s is a reason for not having verified the path.
+func (s State) Deferred() bool { return s > Unchanged }
+
+// Counts holds a number of paths for each state.
+type Counts [States]int
+
+// Total returns the number of paths in any state.
+func (c Counts) Total() int {
+	total := 0
+	for _, n := range c {
+		total += n
+	}
+	return total
+}
+
+// Add adds o to c.
+func (c *Counts) Add(o Counts) {
+	for s, n := range o {
+		c[s] += n
+	}
+}

@@ -1,0 +1,114 @@
+package routeset
+
+import "slices"
+
+// draft is a trie under construction. Its nodes come after their parents, in no other order.
+type draft struct {
+	edges []edge
+	index map[edge]Node
+	paths []draftPath
+}
+
+type edge struct {
+	parent Node
+	hop    HopID
+}
+
+type draftPath struct {
+	dest   Dest
+	leaf   Node
+	ending Ending
+}
+
+func newDraft(nodes, paths int) *draft {
+	return &draft{edges: make([]edge, 1, nodes+1), index: make(map[edge]Node, nodes), paths: make([]draftPath, 0, paths)}
+}
+
+// child returns the node for hop after parent, adding it if need be.
+func (b *draft) child(parent Node, hop HopID) Node {
+	e := edge{parent, hop}
+	n, ok := b.index[e]
+	if !ok {
+		n = Node(len(b.edges))
+		b.index[e], b.edges = n, append(b.edges, e)
+	}
+	return n
+}
+
+// extent is the size of a subtree, or a place in the preorder.
+type extent struct {
+	nodes Node
+	paths Pos
+}
+
+// freeze lays the draft out in preorder, without the nodes that no path crosses.
+// Siblings, and the paths of one node, keep the order in which they were added.
+func (b *draft) freeze(table *Table) *Tree {
+	own, size := b.measure()
+	nodes, paths := int(size[0].nodes), len(b.paths)
+	t := &Tree{
+		table: table,
+		hop:   make([]HopID, nodes), parent: make([]Node, nodes), end: make([]Node, nodes),
+		depth: make([]uint8, nodes), first: make([]Pos, nodes+1),
+		dest: make([]Dest, paths), leaf: make([]Node, paths), ending: make([]Ending, paths),
+	}
+	t.end[0], t.first[nodes] = Node(nodes), Pos(paths)
+
+	placed := make([]Node, len(b.edges))
+	next := make([]extent, len(b.edges)) // where each node's next child goes
+	next[0] = extent{1, own[0]}
+	for i := 1; i < len(b.edges); i++ {
+		if size[i].paths == 0 {
+			continue
+		}
+		e := b.edges[i]
+		at := next[e.parent]
+		n, parent := at.nodes, placed[e.parent]
+		placed[i], next[i] = n, extent{n + 1, at.paths + own[i]}
+		next[e.parent] = extent{n + size[i].nodes, at.paths + size[i].paths}
+		t.hop[n], t.parent[n], t.end[n], t.depth[n], t.first[n] = e.hop, parent, n+size[i].nodes, t.depth[parent]+1, at.paths
+	}
+	for _, path := range slices.Backward(b.paths) {
+		own[path.leaf]--
+		n := placed[path.leaf]
+		p := t.first[n] + own[path.leaf]
+		t.dest[p], t.leaf[p], t.ending[p] = path.dest, n, path.ending
+		t.pos.set(path.dest, p+1)
+	}
+	t.indexHops()
+	return t
+}
+
+// measure counts each node's own paths, and the paths and used nodes of its subtree.
+func (b *draft) measure() (own []Pos, size []extent) {
+	own, size = make([]Pos, len(b.edges)), make([]extent, len(b.edges))
+	for _, p := range b.paths {
+		own[p.leaf]++
+	}
+	for i := len(b.edges) - 1; i >= 0; i-- {
+		size[i].nodes++
+		size[i].paths += own[i]
+		if parent := &size[b.edges[i].parent]; i > 0 && size[i].paths > 0 {
+			parent.nodes += size[i].nodes
+			parent.paths += size[i].paths
+		}
+	}
+	return own, size
+}
+
+func (t *Tree) indexHops() {
+	keys := make([]uint64, 0, len(t.hop))
+	for n, hop := range t.hop {
+		if hop != 0 {
+			keys = append(keys, uint64(hop)<<32|uint64(n))
+		}
+	}
+	slices.Sort(keys)
+	t.byHop = make([]Node, 0, len(keys))
+	last := Node(0)
+	for _, key := range keys {
+		if n := Node(key); t.hop[n] != t.hop[last] || n >= t.end[last] {
+			t.byHop, last = append(t.byHop, n), n
+		}
+	}
+}
