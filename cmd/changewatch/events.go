@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+func init() { command("events", "Ask", "List routing events, newest first.", &eventsCmd{}) }
+
+type eventsCmd struct {
+	remote
+	period
+	pathFilter
+	Status   []string `help:"Only events that are open, undone or settled."`
+	MinPaths uint32   `help:"Only events that moved at least this many paths."`
+	Limit    uint32   `help:"List at most this many." default:"100"`
+}
+
+func (c *eventsCmd) Run(ctx context.Context) error {
+	statuses, err := enums[api.EventStatus]("--status", c.Status)
+	if err != nil {
+		return err
+	}
+	return answer(ctx, &c.remote, c.list, &api.ListEventsRequest{
+		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths,
+	}, show.Events)
+}
+
+// list joins pages up to the limit. The answer is as old as the first of them.
+func (c *eventsCmd) list(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	all := &api.ListEventsResponse{}
+	for {
+		req.PageSize = min(c.Limit-uint32(len(all.Events)), 1000)
+		page, err := c.api.ListEvents(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		if all.AsOf == nil {
+			all.AsOf = page.GetAsOf()
+		}
+		all.Events, all.NextPageToken = append(all.Events, page.GetEvents()...), page.GetNextPageToken()
+		if len(all.Events) == 0 {
+			all.Coverage = page.GetCoverage()
+		}
+		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" || len(all.Events) >= int(c.Limit) {
+			return all, nil
+		}
+	}
+}

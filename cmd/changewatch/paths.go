@@ -1,0 +1,90 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+func init() {
+	command("paths", "Ask", "List the paths of an event, or those through a hop.", &pathsCmd{})
+}
+
+// pathChoice holds the flags that say which paths to list.
+type pathChoice struct {
+	pathFilter
+	Event   uint64   `help:"The paths that this event accounts for." placeholder:"ID"`
+	Through string   `help:"The paths that cross this hop." placeholder:"HOP"`
+	ZonesOf []string `help:"The paths that crossed the zones of one change in a path's history." placeholder:"VP,DEST,TIME"`
+	State   []string `help:"Only paths in these states, such as changed,inferred_changed."`
+	At      moment   `help:"Go by the routes of this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
+}
+
+func (p pathChoice) request() (*api.ListPathsRequest, error) {
+	states, err := enums[api.PathState]("--state", p.State)
+	if err != nil {
+		return nil, err
+	}
+	req := &api.ListPathsRequest{EventId: p.Event, Through: p.Through, States: states, At: p.At.stamp, Filter: p.message()}
+	if p.ZonesOf != nil {
+		var at moment
+		if len(p.ZonesOf) != 3 {
+			return nil, errors.New("--zones-of takes a vantage point, a destination and a time, with commas between")
+		}
+		if err := at.UnmarshalText([]byte(p.ZonesOf[2])); err != nil {
+			return nil, err
+		}
+		req.ZonesOf = &api.ChangeKey{VantagePoint: p.ZonesOf[0], Destination: p.ZonesOf[1], At: at.stamp}
+	}
+	return req, nil
+}
+
+type pathsCmd struct {
+	remote
+	pathChoice
+	Routes bool `help:"Show each path's routes."`
+	Count  bool `help:"Only count the paths."`
+	Limit  int  `help:"Stop after this many paths."`
+}
+
+func (c *pathsCmd) Run(ctx context.Context) error {
+	req, err := c.request()
+	if err != nil {
+		return err
+	}
+	if c.Count {
+		return answer(ctx, &c.remote, c.api.CountPaths, req, func(w io.Writer, n *api.CountPathsResponse) { fmt.Fprintln(w, n.GetPaths()) })
+	}
+	req.Routes = c.Routes
+	out := bufio.NewWriterSize(os.Stdout, 1<<16)
+	return errors.Join(c.list(ctx, req, out), out.Flush())
+}
+
+func (c *pathsCmd) list(ctx context.Context, req *api.ListPathsRequest, out io.Writer) error {
+	listed, pages := 0, 0
+	for page, err := range c.api.Paths(ctx, req) {
+		if err != nil {
+			return err
+		}
+		if pages++; pages == 1 && !c.JSON {
+			show.PathsHeading(out)
+		}
+		for _, p := range page.GetPaths() {
+			if !c.JSON {
+				show.Path(out, p)
+			} else if err := show.Line(out, page.GetAsOf(), p); err != nil {
+				return err
+			}
+			if listed++; listed == c.Limit {
+				return nil
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+func init() { command("servers", "Operate", "List, add and remove servers.", &serversCmd{}) }
+
+type serversCmd struct {
+	List   listServersCmd  `cmd:"" default:"withargs" help:"List the servers."`
+	Add    addServerCmd    `cmd:"" help:"Add a server. Shards and leaders move to it by themselves."`
+	Remove removeServerCmd `cmd:"" help:"Remove a server, running or dead."`
+}
+
+type listServersCmd struct{ remote }
+
+func (c *listServersCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.GetStatus, &api.GetStatusRequest{}, show.Servers)
+}
+
+type addServerCmd struct {
+	remote
+	Address string `arg:"" help:"Where the other servers reach it, as host:port."`
+}
+
+func (c *addServerCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.AddServer, &api.AddServerRequest{Address: c.Address}, say("Added %s.", c.Address))
+}
+
+type removeServerCmd struct {
+	remote
+	Address string `arg:"" help:"Its address, as the list shows it."`
+}
+
+func (c *removeServerCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.RemoveServer, &api.RemoveServerRequest{Address: c.Address},
+		say("Removing %s. Keep it running until it has left the list.", c.Address))
+}

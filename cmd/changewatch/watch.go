@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+func init() { command("watch", "Ask", "Follow events as they open, grow and close.", &watchCmd{}) }
+
+type watchCmd struct {
+	remote
+	MinPaths uint32 `help:"Only events that moved at least this many paths."`
+}
+
+func (c *watchCmd) Run(ctx context.Context) error {
+	for cursor, shown := "", map[uint64]bool{}; ; {
+		for update, err := range c.api.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor}) {
+			if ctx.Err() != nil {
+				return nil
+			}
+			if err != nil && cursor == "" {
+				return err
+			}
+			if err != nil {
+				fmt.Fprintf(os.Stderr, "Not current, and still trying: %v\n", err)
+				time.Sleep(2 * time.Second)
+				break
+			}
+			if err := c.print(update, shown); err != nil {
+				return err
+			}
+			cursor = update.GetCursor()
+		}
+	}
+}
+
+func (c *watchCmd) print(update *api.WatchEventsResponse, shown map[uint64]bool) error {
+	for _, e := range update.GetEvents() {
+		if e.GetTally().GetReported() < c.MinPaths && !shown[e.GetId()] {
+			continue
+		}
+		if shown[e.GetId()] = true; e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN {
+			delete(shown, e.GetId())
+		}
+		if !c.JSON {
+			show.EventLine(os.Stdout, update, e)
+		} else if err := show.Line(os.Stdout, update.GetAsOf(), e); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package show
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// Status writes the state of the cluster.
+func Status(w io.Writer, s *api.GetStatusResponse) {
+	seconds := func(n float64) string { return span(time.Duration(n * float64(time.Second))) }
+	t := newTable(w)
+	t.row("Cluster", either(s.GetReady(), "ready", "NOT READY")+", as seen by "+s.GetServer())
+	t.row("Probing", either(s.GetPaused(), "PAUSED", "on")+", strategy "+s.GetStrategy())
+	t.row("Vantage points", fmt.Sprintf("%d of %d online", s.GetVantagePointsOnline(), s.GetVantagePoints()))
+	t.row("Paths", Number(s.GetPaths()))
+	if s.GetUnroutedPaths() > 0 {
+		t.row("Discovery", fmt.Sprintf("%s paths to go, about %s", Number(s.GetUnroutedPaths()), seconds(s.GetDiscoveryLeftS())))
+	}
+	if s.GetRecheckBoundS() > 0 {
+		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS()))
+	}
+	t.row("Open events", s.GetOpenEvents())
+	t.row("Shards", fmt.Sprintf("%d, each on %s", len(s.GetShards()), either(s.GetReplicas() == 0, "every server",
+		fmt.Sprintf("%d servers; saved data survives the loss of a minority of those", s.GetReplicas()))))
+	for _, p := range s.GetProblems() {
+		t.row("Problem", p)
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+	Servers(w, s)
+}
+
+// Servers writes the servers, with the shards that each holds and leads.
+func Servers(w io.Writer, s *api.GetStatusResponse) {
+	t := newTable(w, "SERVER", "STATE", "VERSION", "HOLDS", "LEADS")
+	for _, server := range s.GetServers() {
+		holds, leads := 0, 0
+		for _, shard := range s.GetShards() {
+			if slices.Contains(shard.GetReplicas(), server.GetId()) {
+				holds++
+			}
+			if shard.GetLeader() == server.GetId() {
+				leads++
+			}
+		}
+		state := either(server.GetReachable(), either(server.GetCaughtUp(), "up", "catching up"), "unreachable")
+		t.row(server.GetAddress(), state, dash(server.GetVersion()), holds, leads)
+	}
+	t.Flush()
+	footer(w, s.GetAsOf())
+}
+
+// VantagePoints writes the list of vantage points.
+func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
+	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "LABELS")
+	for _, vp := range list.GetVantagePoints() {
+		var labels []string
+		for _, key := range slices.Sorted(maps.Keys(vp.GetLabels())) {
+			labels = append(labels, key+"="+vp.GetLabels()[key])
+		}
+		state := either(vp.GetOnline(), "online", "offline") + either(vp.GetPaused(), ", paused", "")
+		t.row(vp.GetName(), state, ago(vp.GetHeardAt(), list.GetAsOf()), ago(vp.GetResultAt(), list.GetAsOf()),
+			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), strings.Join(labels, " "))
+	}
+	t.Flush()
+	footer(w, list.GetAsOf())
+}
+
+func either(cond bool, yes, no string) string {
+	if cond {
+		return yes
+	}
+	return no
+}

@@ -1,0 +1,128 @@
+package show
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// Events writes a list of events.
+func Events(w io.Writer, list *api.ListEventsResponse) {
+	if len(list.GetEvents()) == 0 {
+		fmt.Fprintln(w, "No events.")
+		coverage(w, list)
+		footer(w, list.GetAsOf())
+		return
+	}
+	t := newTable(w, "ID", "STATUS", "BEGAN", "LASTED", "PATHS", "VERIFIED", "VANTAGE POINTS", "SUSPECT")
+	for _, e := range list.GetEvents() {
+		end := e.GetClosedAt()
+		if end == nil {
+			end = list.GetAsOf()
+		}
+		t.row(e.GetId(), status(e), When(e.GetBeganAt()), span(end.AsTime().Sub(e.GetBeganAt().AsTime())),
+			Number(e.GetTally().GetReported()), verified(e.GetTally()), e.GetTally().GetVantagePoints(), suspects(e, 1))
+	}
+	t.Flush()
+	if list.GetNextPageToken() != "" {
+		fmt.Fprint(w, "\nThere are older events: use --limit, or a filter.\n")
+	}
+	footer(w, list.GetAsOf())
+}
+
+func coverage(w io.Writer, list *api.ListEventsResponse) {
+	switch c := list.GetCoverage(); {
+	case c == nil:
+	case c.GetPaths() == 0:
+		fmt.Fprintln(w, "No tracked path matches, so nothing could have been seen.")
+	default:
+		fmt.Fprintf(w, "Of the %s paths that match, %s were checked in the last minute, %s in the last hour and %s in the last day. Oldest check: %s.\n",
+			Number(c.GetPaths()), Number(c.GetCheckedLastMinute()), Number(c.GetCheckedLastHour()), Number(c.GetCheckedLastDay()),
+			ago(c.GetOldestCheck(), list.GetAsOf()))
+	}
+}
+
+func status(e *api.Event) string {
+	switch {
+	case e.GetMergedInto() != 0:
+		return fmt.Sprint("merged into ", e.GetMergedInto())
+	case e.GetRound() > 1:
+		return fmt.Sprintf("%s (round %d)", api.Name(e.GetStatus()), e.GetRound())
+	}
+	return api.Name(e.GetStatus())
+}
+
+// percent rounds down, so that 100% means all.
+func percent(share float64) string { return fmt.Sprintf("%.0f%%", math.Floor(100*share)) }
+
+func verified(t *api.Tally) string {
+	return percent(float64(t.GetStates()["changed"]) / float64(max(t.GetReported(), 1)))
+}
+
+func suspects(e *api.Event, most int) string {
+	var names []string
+	for _, s := range e.GetSuspects()[:min(most, len(e.GetSuspects()))] {
+		names = append(names, strings.TrimSpace(s.GetAddress()+" "+asName(s.GetAsn())))
+	}
+	return dash(strings.Join(names, ", "))
+}
+
+// EventLine writes where an event stands, in one line.
+func EventLine(w io.Writer, update *api.WatchEventsResponse, e *api.Event) {
+	t := e.GetTally()
+	fmt.Fprintf(w, "%s  event %d %s: %s paths at %d vantage points, %s verified, near %s\n",
+		When(update.GetAsOf()), e.GetId(), status(e), Number(t.GetReported()), t.GetVantagePoints(), verified(t), suspects(e, 1))
+}
+
+// Event writes all that is known of one event.
+func Event(w io.Writer, r *api.GetEventResponse) {
+	e, tally := r.GetEvent(), r.GetEvent().GetTally()
+	t := newTable(w)
+	t.row("Event", fmt.Sprintf("%d, %s", e.GetId(), status(e)))
+	t.row("Began", When(e.GetBeganAt())+" ("+ago(e.GetBeganAt(), r.GetAsOf())+")")
+	if e.GetClosedAt() != nil {
+		t.row("Closed", When(e.GetClosedAt()))
+	}
+	t.row("Suspects", suspects(e, len(e.GetSuspects())))
+	t.row("Moved", fmt.Sprintf("%s paths at %d vantage points, %s of them verified",
+		Number(tally.GetReported()), tally.GetVantagePoints(), verified(tally)))
+	t.row("Complete", fmt.Sprintf("about %s: an estimated %s paths are not found yet",
+		percent(tally.GetCompleteness()), Number(tally.GetMissing())))
+	if c := r.GetExample(); c != nil {
+		t.row("First seen", c.GetVantagePoint()+" to "+c.GetDestination()+", "+difference(c))
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+	States(w, tally.GetStates(), tally.GetTotal())
+	shares(w, "VANTAGE POINT", r.GetTopVantagePoints())
+	shares(w, "ORIGIN", r.GetTopOrigins())
+	shares(w, "LABEL", r.GetTopLabels())
+	footer(w, r.GetAsOf())
+}
+
+// States writes a ledger's counts.
+func States(w io.Writer, counts map[string]uint32, total uint32) {
+	t := newTable(w, "STATE", "PATHS")
+	for s := api.PathState_PATH_STATE_PENDING; api.Name(s) != ""; s++ {
+		if n := counts[api.Name(s)]; n > 0 {
+			t.row(api.Name(s), Number(n))
+		}
+	}
+	t.row("total", Number(total))
+	t.Flush()
+}
+
+func shares(w io.Writer, heading string, top []*api.Share) {
+	if len(top) == 0 {
+		return
+	}
+	fmt.Fprintln(w)
+	t := newTable(w, heading, "PATHS")
+	for _, s := range top {
+		t.row(s.GetName(), Number(s.GetPaths()))
+	}
+	t.Flush()
+}

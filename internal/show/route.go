@@ -1,0 +1,211 @@
+package show
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+)
+
+var staleness = map[api.Staleness]string{
+	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 10 s",
+	api.Staleness_STALENESS_DOUBTED:               "a probe was answered by another hop",
+	api.Staleness_STALENESS_IN_EVENT:              "an open event has moved it, and it has not been traced since",
+	api.Staleness_STALENESS_PAST:                  "this is its route at the time asked for",
+	api.Staleness_STALENESS_NO_ROUTE:              "it has no measured route",
+}
+
+// Route writes one path's route, hop by hop.
+func Route(w io.Writer, r *api.GetRouteResponse) {
+	describeRoute(w, r)
+	footer(w, r.GetAsOf())
+}
+
+func describeRoute(w io.Writer, r *api.GetRouteResponse) {
+	verdict := "current"
+	if !r.GetCurrent() {
+		verdict = "not current: " + staleness[r.GetStaleness()]
+	}
+	fmt.Fprintf(w, "%s to %s, %s\n", r.GetVantagePoint(), r.GetDestination(), verdict)
+	for _, id := range r.GetEventIds() {
+		fmt.Fprintf(w, "Moved by event %d.\n", id)
+	}
+	if route := r.GetRoute(); route != nil {
+		source := ""
+		if r.GetImported() {
+			source = ", imported"
+		}
+		fmt.Fprintf(w, "Measured %s (%s%s), last checked %s.\n\n",
+			When(route.GetMeasuredAt()), ago(route.GetMeasuredAt(), r.GetAsOf()), source, ago(r.GetCheckedAt(), r.GetAsOf()))
+		hops(w, route)
+	}
+	if r.GetPredicted() != nil {
+		fmt.Fprint(w, "\nPredicted route:\n")
+		hops(w, r.GetPredicted())
+	}
+}
+
+func hops(w io.Writer, r *api.Route) {
+	t := newTable(w, "TTL", "HOP", "AS", "RTT", "EVIDENCE", "NOTES")
+	for i, addr := range r.GetHops() {
+		var h *api.Hop
+		if i < len(r.GetDetails()) {
+			h = r.GetDetails()[i]
+		}
+		rtt, notes := "-", []string{}
+		if h.GetRttMs() > 0 {
+			rtt = fmt.Sprintf("%.1f ms", h.GetRttMs())
+		}
+		if len(h.GetMplsLabels()) > 0 {
+			notes = append(notes, fmt.Sprint("MPLS ", h.GetMplsLabels()))
+		}
+		if len(h.GetOthers()) > 0 {
+			notes = append(notes, "also "+strings.Join(h.GetOthers(), " "))
+		}
+		t.row(i+1, addr, dash(asName(h.GetAsn())), rtt, dash(api.Name(h.GetEvidence())), strings.Join(notes, ", "))
+	}
+	t.Flush()
+	fmt.Fprintf(w, "Ends: %s.\n", ending(r))
+}
+
+func asName(asn uint32) string {
+	if asn == 0 {
+		return ""
+	}
+	return fmt.Sprint("AS", asn)
+}
+
+func ending(r *api.Route) string {
+	s := api.Name(r.GetStop())
+	if r.GetStop() == api.Stop_STOP_UNREACHABLE {
+		s += fmt.Sprint(", code ", r.GetIcmpCode())
+	}
+	if r.GetMixed() {
+		s += ", changed during the trace"
+	}
+	if r.GetPredicted() {
+		s += ", predicted"
+	}
+	return s
+}
+
+func inline(r *api.Route) string {
+	if r == nil {
+		return "-"
+	}
+	return strings.Join(r.GetHops(), " ") + " (" + ending(r) + ")"
+}
+
+func zones(zs []*api.Zone) string {
+	var parts []string
+	for _, z := range zs {
+		parts = append(parts, fmt.Sprintf("after %s: [%s] -> [%s]", cmp.Or(z.GetBranch(), "the vantage point"),
+			strings.Join(z.GetOldHops(), " "), strings.Join(z.GetNewHops(), " ")))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func cause(c *api.Change) string {
+	switch {
+	case c.GetImported():
+		return "import"
+	case c.GetFate() == api.Fate_FATE_UNDO:
+		return fmt.Sprint("undo of event ", c.GetEventId())
+	case c.GetEventId() != 0:
+		return fmt.Sprint("event ", c.GetEventId())
+	}
+	return dash(api.Name(c.GetFate()))
+}
+
+// difference is what a row changed, or its whole route if no hop gave way to another.
+func difference(c *api.Change) string { return cmp.Or(zones(c.GetZones()), inline(c.GetRoute())) }
+
+// History writes a path's first route, and then how each later one differs.
+func History(w io.Writer, h *api.GetHistoryResponse) {
+	t, changes := newTable(w, "MEASURED", "CAUSE", "ROUTE OR CHANGE"), 0
+	for _, c := range h.GetChanges() {
+		t.row(When(c.GetRoute().GetMeasuredAt()), cause(c), difference(c))
+		changes += min(len(c.GetZones()), 1)
+	}
+	t.Flush()
+	fmt.Fprintf(w, "\nChanges: %d. Last checked %s.\n", changes, ago(h.GetCheckedAt(), h.GetAsOf()))
+	if h.GetTruncated() {
+		fmt.Fprintln(w, "There are older rows: use --until or --limit.")
+	}
+	footer(w, h.GetAsOf())
+}
+
+// Change writes one line of a long list of changes.
+func Change(w io.Writer, c *api.Change) {
+	fmt.Fprintf(w, "%s  %-12s  %-15s  %-14s  %s\n",
+		When(c.GetRoute().GetMeasuredAt()), c.GetVantagePoint(), c.GetDestination(), cause(c), difference(c))
+}
+
+// Diff writes two routes side by side, lined up at the hops that they share.
+func Diff(w io.Writer, d *api.DiffRoutesResponse) {
+	t := newTable(w, " ", When(d.GetOldRoute().GetMeasuredAt()), When(d.GetNewRoute().GetMeasuredAt()))
+	before, after := d.GetOldRoute().GetHops(), d.GetNewRoute().GetHops()
+	i, j := 0, 0
+	until := func(mark string, oldEnd, newEnd int) {
+		for i < oldEnd || j < newEnd {
+			var left, right string
+			if i < oldEnd {
+				left, i = fmt.Sprintf("%2d %s", i+1, before[i]), i+1
+			}
+			if j < newEnd {
+				right, j = fmt.Sprintf("%2d %s", j+1, after[j]), j+1
+			}
+			t.row(mark, left, right)
+		}
+	}
+	for _, z := range d.GetZones() {
+		until(" ", int(z.GetOldOffset()), int(z.GetNewOffset()))
+		until("!", i+len(z.GetOldHops()), j+len(z.GetNewHops()))
+	}
+	until(" ", len(before), len(after))
+	t.row(" ", ending(d.GetOldRoute()), ending(d.GetNewRoute()))
+	t.Flush()
+	if len(d.GetZones()) == 0 {
+		fmt.Fprint(w, "\nThe routes do not differ.\n")
+	}
+	footer(w, d.GetAsOf())
+}
+
+// Why writes the reasons for a path's state.
+func Why(w io.Writer, e *api.ExplainPathResponse) {
+	describeRoute(w, e.GetRoute())
+	fmt.Fprintln(w)
+	for _, s := range e.GetStandings() {
+		fmt.Fprintf(w, "Event %d: %s", s.GetEventId(), api.Name(s.GetState()))
+		if len(s.GetCrossed()) > 0 {
+			fmt.Fprint(w, "; the path crossed ", strings.Join(s.GetCrossed(), " "))
+		}
+		fmt.Fprintln(w, ".")
+	}
+	if len(e.GetStandings()) == 0 {
+		fmt.Fprintln(w, "The path is in no open event.")
+	}
+	for _, reason := range e.GetReasons() {
+		fmt.Fprintln(w, reason)
+	}
+	footer(w, e.GetAsOf())
+}
+
+// pathColumns has fixed widths, because a list of millions cannot wait to be measured.
+const pathColumns = "%-16s  %-18s  %s\n"
+
+// PathsHeading opens a list of paths.
+func PathsHeading(w io.Writer) { fmt.Fprintf(w, pathColumns, "VANTAGE POINT", "DESTINATION", "STATE") }
+
+// Path writes one path of a list, with whichever routes it has.
+func Path(w io.Writer, p *api.Path) {
+	state := cmp.Or(api.Name(p.GetState()), api.Name(p.GetStaleness()), "current")
+	fmt.Fprintf(w, pathColumns, p.GetVantagePoint(), p.GetDestination(), state)
+	for i, r := range [...]*api.Route{p.GetRoute(), p.GetOldRoute(), p.GetNewRoute()} {
+		if r != nil {
+			fmt.Fprintf(w, "  %s  %s\n", [...]string{"via", "old", "new"}[i], inline(r))
+		}
+	}
+}
