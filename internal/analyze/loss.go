@@ -1,0 +1,121 @@
+package analyze
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// minPaths is the fewest paths that must lose a steady hop together.
+	minPaths = 5
+	// together is the longest that the first minPaths losses of one event are taken to be apart.
+	together = 30 * time.Minute
+)
+
+// loss is one hop being left at once by most of the paths that crossed it.
+type loss struct {
+	hop route.Addr
+	at  route.Time
+	// lost and kept are the spells that were under way at that moment.
+	lost, kept []*spell
+}
+
+// findLosses weighs each hop at each vantage point, so that an event near one is not drowned by the rest,
+// and over all vantage points, since in many campaigns each has only a path or two.
+func findLosses(spells []*spell) (losses []*loss) {
+	type scope struct {
+		hop route.Addr
+		vp  route.VP
+	}
+	var scopes []scope
+	members := map[scope][]*spell{}
+	add := func(key scope, s *spell) {
+		if members[key] == nil {
+			scopes = append(scopes, key)
+		}
+		members[key] = append(members[key], s)
+	}
+	for _, s := range spells {
+		add(scope{s.hop, s.path.vp}, s)
+		if !s.hop.Local() {
+			add(scope{hop: s.hop}, s)
+		}
+	}
+	for _, key := range scopes {
+		if own := members[key]; key.vp != "" || own[0].path.vp != own[len(own)-1].path.vp {
+			losses = append(losses, lossesOf(own)...)
+		}
+	}
+	return losses
+}
+
+// lossesOf finds the losses among the spells of one hop.
+func lossesOf(spells []*spell) (losses []*loss) {
+	var ended []*spell
+	for _, s := range spells {
+		if s.steady() && s.lost != 0 {
+			ended = append(ended, s)
+		}
+	}
+	if len(ended) < minPaths {
+		return nil
+	}
+	slices.SortStableFunc(ended, func(a, b *spell) int { return cmp.Compare(a.lost, b.lost) })
+	window := min(together, roundOf(ended)/2)
+	taken := map[*spell]bool{}
+	// A stray loss at the end of one round would date the next round's event too early. So moments that begin
+	// a burst of losses are tried first; the rest serve campaigns that spread their traces thinly over the round.
+	for _, wantBurst := range []bool{true, false} {
+		for i, s := range ended[:len(ended)-minPaths+1] {
+			burst := ended[i+minPaths-1].lost.Sub(s.lost) <= window
+			if taken[s] || burst != wantBurst {
+				continue
+			}
+			if l := lossAt(s.lost, window, spells, taken); l.proven() {
+				losses = append(losses, l)
+				for _, s := range l.lost {
+					taken[s] = true
+				}
+			}
+		}
+	}
+	return losses
+}
+
+// roundOf estimates the time between traces of a path.
+func roundOf(ended []*spell) time.Duration {
+	gaps := make([]time.Duration, len(ended))
+	for i, s := range ended {
+		gaps[i] = s.lost.Sub(s.last)
+	}
+	slices.Sort(gaps)
+	return gaps[len(gaps)/2]
+}
+
+// lossAt sorts the paths that crossed a hop just before a moment by what their next trace showed.
+func lossAt(at route.Time, window time.Duration, spells []*spell, taken map[*spell]bool) *loss {
+	l := &loss{hop: spells[0].hop, at: at}
+	for _, s := range spells {
+		switch {
+		case s.first >= at || taken[s]:
+		case s.lost >= at && (s.last < at || s.lost.Sub(at) <= window):
+			l.lost = append(l.lost, s)
+		case s.last >= at:
+			l.kept = append(l.kept, s)
+		}
+	}
+	return l
+}
+
+func (l *loss) proven() bool {
+	steady := 0
+	for _, s := range l.lost {
+		if s.steady() {
+			steady++
+		}
+	}
+	return steady >= minPaths && 2*steady >= len(l.lost)+len(l.kept)
+}
