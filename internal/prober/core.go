@@ -1,0 +1,193 @@
+// Package prober carries out a scheduler's orders at one vantage point, within its budget.
+//
+// Core makes every decision, and has no socket, disk or clock. Run gives it those.
+package prober
+
+import (
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// DefaultStep is how often a prober wakes. Waking costs more than a packet does, so packets go in small bursts.
+	DefaultStep = 20 * time.Millisecond
+	// DefaultGapLimit is how many silent hops in a row end a trace on new ground.
+	DefaultGapLimit = 5
+)
+
+// Config sets up a Core. Only VP and Process are required.
+type Config struct {
+	VP      route.VP
+	Process probe.Process
+	// Limit caps the budget that the cluster sets, unless it is zero.
+	Limit    int
+	GapLimit int
+	// Step is how often the caller drains Next.
+	Step time.Duration
+	// Spooled holds an earlier run's unacknowledged batches, oldest first.
+	Spooled []probe.Batch
+	// Started is told of each order just before its first packet, and Acked of each batch that the cluster has saved.
+	Started func(probe.Order)
+	Acked   func(probe.Batch)
+}
+
+// Core is a prober's state. It is not safe for concurrent use. At each step its caller
+//
+//  1. hands it the replies that have come (Receive),
+//  2. sends what Next returns until that reports false, and
+//  3. if a sync is Due and none is under way, sends Request, and later hands the answer to Accept.
+type Core struct {
+	cfg      Config
+	holder   *lease.Holder
+	budget   budget
+	excluded *bart.Lite
+	problem  string
+
+	waiting [probe.Purposes]queue[waitingOrder]
+	backlog probe.Backlog
+	// watchCredit counts the packets that the watch is owed.
+	watchCredit float64
+
+	jobs []*job // under way
+	// stirred jobs have news to think over; ready ones have a packet to send, the watch's apart from the others.
+	stirred      []*job
+	ready        [2]queue[*job]
+	spareJobs    []*job
+	spareTracers []*tracer
+
+	flights   flights
+	reviewed  lease.Mono
+	rtts      roundTrips
+	doorstep  doorstep
+	lastReply lease.Mono
+
+	outbox outbox
+}
+
+type waitingOrder struct {
+	probe.Order
+	since lease.Mono
+}
+
+// New returns a Core with no lease and no orders.
+func New(cfg Config) *Core {
+	if cfg.GapLimit == 0 {
+		cfg.GapLimit = DefaultGapLimit
+	}
+	if cfg.Step == 0 {
+		cfg.Step = DefaultStep
+	}
+	c := &Core{cfg: cfg, holder: lease.NewHolder(cfg.VP, cfg.Process, cfg.Limit), excluded: &bart.Lite{}}
+	c.budget.step, c.rtts.timeout = cfg.Step, firstTimeout
+	c.flights.firstID = cfg.Process.Nonce % idCount // so that a predecessor's replies match nothing
+	c.outbox.unacked, c.outbox.hurry = cfg.Spooled, true
+	return c
+}
+
+// SetProblem stops probing for the given reason, which the cluster is told. The empty string resumes it.
+func (c *Core) SetProblem(why string) { c.problem = why }
+
+// Next returns a packet to send at once. The clock must be read afresh for each call, and the calls must go on
+// until one reports false: each also tells the budget that the packet before has left.
+func (c *Core) Next(now lease.Mono) (packet.Probe, bool) {
+	if now-c.reviewed >= c.cfg.Step/2 {
+		c.review(now)
+	}
+	perSecond := c.holder.Budget()
+	if !c.budget.allows(now, perSecond) || !c.maySend(now) {
+		return packet.Probe{}, false
+	}
+	j := c.pick(now)
+	if j == nil {
+		return packet.Probe{}, false
+	}
+	c.budget.spend(now, perSecond)
+	if j.order.Purpose == probe.Watch {
+		c.watchCredit = max(c.watchCredit-1, -probe.WatchShare)
+	}
+	c.watchCredit = min(c.watchCredit+probe.WatchShare, 2)
+	return c.launch(now, j), true
+}
+
+func (c *Core) maySend(now lease.Mono) bool { return c.problem == "" && c.holder.MaySend(now) }
+
+// pick chooses the job that gets the next packet.
+func (c *Core) pick(now lease.Mono) *job {
+	const rounding = 1e-9
+	if c.watchCredit >= 1-probe.WatchShare-rounding {
+		if j := c.pickAmong(now, probe.Watch, probe.Watch); j != nil {
+			return j
+		}
+	}
+	if j := c.pickAmong(now, 0, probe.Watch-1); j != nil {
+		return j
+	}
+	return c.pickAmong(now, probe.Watch, probe.Watch)
+}
+
+// pickAmong prefers started work, which is worth nothing until it is finished.
+func (c *Core) pickAmong(now lease.Mono, first, last probe.Purpose) *job {
+	for ready := c.readyFor(first); ready.len() > 0; {
+		j := *ready.at(0)
+		if j.wantsPacket() {
+			return j
+		}
+		ready.pop().queued = false
+		c.recycle(j)
+	}
+	for p := first; p <= last; p++ {
+		for c.waiting[p].len() > 0 {
+			if w := c.dequeue(p); now-w.since <= probe.OrderLife && c.permitted(w.Dest) {
+				return c.start(now, w.Order)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Core) readyFor(p probe.Purpose) *queue[*job] {
+	if p == probe.Watch {
+		return &c.ready[1]
+	}
+	return &c.ready[0]
+}
+
+func (c *Core) permitted(dest route.Addr) bool {
+	ip := dest.IP()
+	return (ip.IsGlobalUnicast() || ip.IsLoopback()) && !c.excluded.Contains(ip)
+}
+
+func (c *Core) enqueue(now lease.Mono, o probe.Order) {
+	if o.Purpose < probe.Purposes && o.Kind <= probe.Remap && (o.Kind != probe.Check || o.TTLs[0] != 0) {
+		c.waiting[o.Purpose].push(waitingOrder{o, now})
+		*c.backlogOf(o.Purpose) += o.Cost()
+	}
+}
+
+func (c *Core) dequeue(p probe.Purpose) waitingOrder {
+	w := c.waiting[p].pop()
+	*c.backlogOf(p) -= w.Cost()
+	return w
+}
+
+func (c *Core) backlogOf(p probe.Purpose) *int {
+	if p == probe.Watch {
+		return &c.backlog.Watch
+	}
+	return &c.backlog.Other
+}
+
+// dropWaiting drops the orders that came before t.
+func (c *Core) dropWaiting(t lease.Mono) {
+	for p := range probe.Purposes {
+		for c.waiting[p].len() > 0 && c.waiting[p].at(0).since < t {
+			c.dequeue(p)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package prober
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/probe"
+)
+
+const (
+	// The planner waits for all results but the watch's, so those go sooner.
+	urgentSync = 100 * time.Millisecond
+	calmSync   = 200 * time.Millisecond
+	// maxResults is how many results fill a request, so that a long spool does not make one too slow to succeed.
+	maxResults = 4096
+)
+
+// outbox holds results from when they are made until the cluster has saved them.
+type outbox struct {
+	results []probe.Result
+	// last names the latest batch of this run.
+	last    probe.BatchID
+	unacked []probe.Batch
+
+	asked lease.Mono
+	// urgent says that the planner waits for one of the results; hurry, that the next sync should not wait at all.
+	urgent, hurry bool
+	// more says that the latest request left batches out, and failed that it has had no answer.
+	more, failed bool
+	wantInHand   bool
+}
+
+// seal moves the results into a batch.
+func (o *outbox) seal() {
+	if len(o.results) == 0 {
+		return
+	}
+	o.last.Seq++
+	o.unacked = append(o.unacked, probe.Batch{Epoch: o.last.Epoch, Seq: o.last.Seq, Results: slices.Clone(o.results)})
+	clear(o.results)
+	o.results, o.urgent = o.results[:0], false
+}
+
+// Due reports whether it is time for a sync.
+func (c *Core) Due(now lease.Mono) bool {
+	o := &c.outbox
+	wait := calmSync
+	if o.urgent || o.failed {
+		wait = urgentSync
+	}
+	return o.hurry || now-o.asked >= wait-c.cfg.Step/2
+}
+
+// Request starts a sync, and gives up on any earlier one. The request shares only immutable batches with the Core.
+func (c *Core) Request(now lease.Mono) probe.SyncRequest {
+	o := &c.outbox
+	o.seal()
+	c.dropWaiting(now - probe.OrderLife)
+	req := c.holder.Request(now)
+	n := 0
+	for results := 0; n < len(o.unacked) && results < maxResults; n++ {
+		results += len(o.unacked[n].Results)
+	}
+	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
+	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.flights.total
+	if o.wantInHand {
+		req.InHand = c.inHand()
+	}
+	o.asked, o.hurry, o.more, o.failed = now, false, req.More, true
+	return req
+}
+
+func (c *Core) inHand() *probe.InHand {
+	var h probe.InHand
+	for _, j := range c.jobs {
+		h.Dests = append(h.Dests, j.order.Dest)
+	}
+	for p := range c.waiting {
+		for i := range c.waiting[p].len() {
+			h.Dests = append(h.Dests, c.waiting[p].at(i).Dest)
+		}
+	}
+	return &h
+}
+
+// Accept takes in the answer to a Request, even a late or repeated one.
+func (c *Core) Accept(now lease.Mono, r *probe.SyncReply) {
+	o := &c.outbox
+	before := len(o.unacked)
+	c.acknowledge(r.Acked)
+	policy := c.holder.Policy().Version
+	accepted := c.holder.Accept(now, r)
+	newEpoch := c.holder.Epoch() != o.last.Epoch
+	if newEpoch {
+		// Another process may have probed in between, so nothing begun under the old lease goes on.
+		o.seal()
+		o.last = probe.BatchID{Epoch: c.holder.Epoch()}
+		c.dropAll(now)
+	}
+	if newEpoch || c.holder.Policy().Version != policy {
+		c.applyPolicy(now)
+	}
+	o.failed = false
+	o.hurry = o.more && len(o.unacked) < before || accepted && r.WantInHand && !o.wantInHand
+	if !accepted {
+		return
+	}
+	o.wantInHand = r.WantInHand
+	for _, order := range r.Orders {
+		c.enqueue(now, order)
+	}
+}
+
+func (c *Core) acknowledge(ids []probe.BatchID) {
+	c.outbox.unacked = slices.DeleteFunc(c.outbox.unacked, func(b probe.Batch) bool {
+		acked := slices.Contains(ids, b.ID())
+		if acked && c.cfg.Acked != nil {
+			c.cfg.Acked(b)
+		}
+		return acked
+	})
+}
+
+func (c *Core) applyPolicy(now lease.Mono) {
+	policy := c.holder.Policy()
+	c.excluded = &bart.Lite{}
+	for _, prefix := range policy.Excluded {
+		c.excluded.Insert(prefix)
+	}
+	c.abandon(func(j *job) bool { return !c.permitted(j.order.Dest) })
+	if policy.Paused {
+		c.dropAll(now)
+	}
+}
+
+func (c *Core) dropAll(now lease.Mono) {
+	c.dropWaiting(now + 1)
+	c.abandon(func(*job) bool { return true })
+}
+
+// Unacked returns the batches that the cluster is not known to have saved, oldest first, with every result so far.
+// The slice is valid until the next call of a method.
+func (c *Core) Unacked() []probe.Batch {
+	c.outbox.seal()
+	return c.outbox.unacked
+}
+
+// Probing reports whether the prober may send, given orders and budget.
+func (c *Core) Probing(now lease.Mono) bool { return c.maySend(now) }

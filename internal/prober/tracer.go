@@ -1,0 +1,321 @@
+package prober
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// style is how much of a route a tracer measures, and how much it takes on trust from the known one.
+type style uint8
+
+const (
+	// whole measures every hop.
+	whole style = iota
+	// local measures outwards from one TTL until it is back on the path's old route.
+	local
+	// borrowed measures the far end, and backwards until it is on the route to a neighbouring destination.
+	borrowed
+)
+
+const (
+	// farSlot is for packets with the highest TTL, which ask only whether the destination still answers.
+	farSlot = route.MaxHops + 1
+	// nearSlack is the least that any reply is waited for.
+	nearSlack = 50 * time.Millisecond
+	// darkPatience lets a reply come by satellite before its hop is called dark.
+	darkPatience = 900 * time.Millisecond
+)
+
+// hop is what a tracer knows of one TTL.
+type hop struct {
+	addr   route.Addr
+	kind   packet.Kind
+	code   uint8
+	rtt    time.Duration
+	labels []uint32
+	// nth is the place, among the trace's packets, of the one that addr answered.
+	nth uint16
+	// others are the further addresses that answered, and flips counts the replies that differed from the one before.
+	others []route.Addr
+	flips  uint8
+
+	firstSent              lease.Mono
+	sent, pending, replies uint8
+	// wanted counts packets asked for and not yet sent; owed is the value that sent must reach for a second look.
+	wanted, owed uint8
+	// pos is where addr is on the known route, or zero on new ground.
+	pos int
+}
+
+func (h *hop) answered() bool { return h.replies > 0 }
+
+// misses counts the packets that are known to have gone unanswered.
+func (h *hop) misses() int { return int(h.sent) - int(h.pending) - int(h.replies) }
+
+// tracer carries out one Trace or Remap. After each reply or silence, plan works out afresh from all that is known
+// which TTLs are still in question, so packets go out side by side and no reply waits for another.
+type tracer struct {
+	style    style
+	purpose  probe.Purpose
+	known    route.Route
+	gapLimit int
+	// start is the TTL that a local or borrowed trace begins at. A whole one may carry the first skip hops.
+	start, skip int
+	// unsure has bit i set if a borrowed route's hop at TTL i+1 differs between paths that meet again after it.
+	unsure uint64
+
+	// hops is indexed by TTL. hops[0] is the vantage point.
+	hops [farSlot + 1]hop
+	// top is the highest TTL sent, and slowest the longest round trip.
+	top     int
+	slowest time.Duration
+	// secondLooks counts the rounds in which answered hops were asked again.
+	secondLooks int
+
+	// The latest plan.
+	wanted []uint8
+	open   bool
+	// last is the last answering hop of the route; ended says that it also ends the route, for the reason in stop.
+	last  int
+	ended bool
+	stop  route.Stop
+	// carryRest says that the route goes on after last as the known one does.
+	carryRest bool
+}
+
+func (t *tracer) begin(o probe.Order, gapLimit int) {
+	*t = tracer{purpose: o.Purpose, gapLimit: gapLimit, wanted: t.wanted[:0]}
+	if o.Known != nil && len(o.Known.Hops) <= route.MaxHops {
+		t.known = *o.Known
+	}
+	switch {
+	case len(t.known.Hops) == 0:
+	case o.Kind == probe.Remap && o.TTLs[0] > 0:
+		t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
+	case o.Purpose == probe.Discover:
+		t.borrow(o)
+	}
+}
+
+// borrow keeps the routers of a neighbour's route, whose ending says nothing about this path.
+func (t *tracer) borrow(o probe.Order) {
+	routers := t.known.Hops
+	if t.known.Stop == route.Reached {
+		routers = routers[:len(routers)-1]
+	}
+	t.known = route.Route{Hops: routers}
+	if t.start = len(route.Trim(routers)); t.start > 0 {
+		t.style = borrowed
+	}
+	for _, ttl := range o.TTLs {
+		if ttl > 0 {
+			t.unsure |= 1 << (ttl - 1)
+		}
+	}
+}
+
+// launch fills in f for the first packet wanted.
+func (t *tracer) launch(f *flight) {
+	f.slot = t.wanted[0]
+	t.wanted = slices.Delete(t.wanted, 0, 1)
+	h := &t.hops[f.slot]
+	if f.retry = h.sent > 0; !f.retry {
+		h.firstSent = f.sent
+	}
+	h.sent, h.pending, h.wanted = h.sent+1, h.pending+1, h.wanted-1
+	if f.slot != farSlot {
+		t.top = max(t.top, int(f.slot))
+	}
+}
+
+func (t *tracer) heard(f *flight, r packet.Reply, rtt time.Duration) {
+	h := &t.hops[f.slot]
+	if !f.overdue {
+		h.pending--
+	}
+	t.slowest = max(t.slowest, rtt)
+	first := !h.answered()
+	h.replies++
+	switch {
+	case first:
+	case r.From == h.addr:
+		h.nth, h.rtt = max(h.nth, f.nth), min(h.rtt, rtt)
+		return
+	case f.nth < h.nth:
+		// Overtaken by a later packet's reply, so the order of the two says nothing of which hop is the newer.
+		h.flips, h.others = h.flips+1, appendNew(h.others, r.From)
+		return
+	default:
+		h.flips, h.others = h.flips+1, appendNew(h.others, h.addr)
+	}
+	h.addr, h.kind, h.code, h.rtt, h.labels, h.nth = r.From, r.Kind, r.Code, rtt, r.Labels, f.nth
+}
+
+func appendNew(list []route.Addr, a route.Addr) []route.Addr {
+	if slices.Contains(list, a) {
+		return list
+	}
+	return append(list, a)
+}
+
+// waitedOut reports whether f counts as silence by now. A hop should not be much slower than one beyond it.
+func (t *tracer) waitedOut(now lease.Mono, f *flight, usual time.Duration) bool {
+	wait := t.slowest*3/2 + nearSlack
+	if int(f.slot) > t.last {
+		wait = max(wait, usual)
+		if f.retry && t.stop == route.Dark && now-t.hops[f.slot].firstSent < darkPatience {
+			return false
+		}
+	}
+	return now-f.sent >= min(wait, maxWait)
+}
+
+// survey finds the end of the route so far, and places each reply on the known route.
+func (t *tracer) survey() {
+	t.last, t.ended, t.stop, t.carryRest = 0, false, route.Gap, false
+	pos, shift := 0, 0
+	for ttl := 1; ttl <= t.top && !t.ended; ttl++ {
+		h := &t.hops[ttl]
+		if !h.answered() {
+			continue
+		}
+		if usual := t.known.At(ttl - shift); h.flips > 1 && h.kind == packet.Expired && slices.Contains(h.others, usual) {
+			h.addr, h.others, h.labels = usual, appendNew(h.others, h.addr), nil
+		}
+		if h.pos = t.find(h.addr, pos, ttl-shift); h.pos > 0 {
+			pos, shift = h.pos, ttl-h.pos
+		}
+		t.last = ttl
+		t.stop, t.ended = t.endsAt(ttl)
+	}
+}
+
+// find returns where addr is on the known route after position after, or zero. Of several it prefers likely.
+func (t *tracer) find(addr route.Addr, after, likely int) int {
+	if likely > after && t.known.At(likely) == addr {
+		return likely
+	}
+	if i := slices.Index(t.known.Hops[after:], addr); i >= 0 {
+		return after + i + 1
+	}
+	return 0
+}
+
+func (t *tracer) endsAt(ttl int) (route.Stop, bool) {
+	switch {
+	case t.hops[ttl].kind == packet.Arrived:
+		return route.Reached, true
+	case t.hops[ttl].kind == packet.Unreachable:
+		return route.Unreachable, true
+	case t.loopsAt(ttl):
+		return route.Loop, true
+	case ttl == route.MaxHops:
+		return route.TooLong, true
+	}
+	return route.Gap, false
+}
+
+// loopsAt reports whether the hop at ttl closes a second lap. One address at a few TTLs in a row is no loop:
+// some routers forward a packet whose TTL has run out, and so the next one answers twice.
+func (t *tracer) loopsAt(ttl int) bool {
+	const longestStutter = 5
+	here, before := t.hops[ttl].addr, t.hops[ttl-1].addr
+	for lap := 1; lap < ttl; lap++ {
+		if t.hops[ttl-lap].addr != here {
+			continue
+		}
+		if lap == 1 {
+			run := 2
+			for t.hops[ttl-run].addr == here {
+				run++
+			}
+			return run > longestStutter
+		}
+		return before.Answers() && t.hops[ttl-lap-1].addr == before || ttl > 2*lap && t.hops[ttl-2*lap].addr == here
+	}
+	return false
+}
+
+// placed reports whether the answering hop at ttl is on the known route, as the vantage point is.
+func (t *tracer) placed(ttl int) bool { return ttl == 0 || t.hops[ttl].pos > 0 }
+
+// shift is how much farther away a placed hop is than it was.
+func (t *tracer) shift(ttl int) int { return ttl - t.hops[ttl].pos }
+
+// unchanged reports whether two answering hops are on the known route, and as far apart as they were.
+func (t *tracer) unchanged(lo, hi int) bool {
+	return t.placed(lo) && t.placed(hi) && t.shift(lo) == t.shift(hi)
+}
+
+// stretches yields each pair of neighbouring answering hops, the vantage point being the first.
+func (t *tracer) stretches(yield func(lo, hi int) bool) {
+	for lo, hi := 0, 1; hi <= t.last; hi++ {
+		if t.hops[hi].answered() {
+			if !yield(lo, hi) {
+				return
+			}
+			lo = hi
+		}
+	}
+}
+
+// mustMeasure reports whether a TTL may not be carried over from position pos of the known route.
+func (t *tracer) mustMeasure(ttl, pos int) bool {
+	switch {
+	case t.ended && ttl == t.last-1:
+		return true // the end answers every TTL beyond it, so only the hop before shows its distance
+	case t.style == whole:
+		return ttl > t.skip
+	case t.style == local:
+		return ttl == t.start
+	}
+	return pos > 0 && t.unsure>>(pos-1)&1 == 1
+}
+
+// result assembles the route. online says that the prober has had some reply since this trace began.
+func (t *tracer) result(at route.Time, online bool) *route.Trace {
+	var rest []route.Addr
+	out := &route.Trace{At: at, Route: route.Route{Stop: t.stop, Code: t.hops[t.last].code}, Mixed: t.mixed()}
+	if t.carryRest {
+		rest, out.Route.Stop = t.known.Hops[t.hops[t.last].pos:], t.known.Stop
+	}
+	if t.last == 0 && !online {
+		out.Route.Stop = route.Gap // the fault may as well be the prober's own
+	}
+	hops, details := make([]route.Addr, t.last+len(rest)), make([]route.Detail, t.last+len(rest))
+	carry := func(ttl int, addr route.Addr) { hops[ttl-1], details[ttl-1].Carried = addr, addr.Answers() }
+	for lo, hi := range t.stretches {
+		for ttl := lo + 1; ttl < hi && t.unchanged(lo, hi); ttl++ {
+			if pos := ttl - t.shift(lo); !t.mustMeasure(ttl, pos) {
+				carry(ttl, t.known.At(pos))
+			}
+		}
+		h := &t.hops[hi]
+		hops[hi-1], details[hi-1] = h.addr, route.Detail{RTT: h.rtt, Labels: h.labels}
+	}
+	for i, addr := range rest {
+		carry(t.last+1+i, addr)
+	}
+	for ttl := 1; ttl <= t.last; ttl++ {
+		if h := &t.hops[ttl]; h.flips > 1 {
+			// Branches of unequal length shift the later hops, which does not make those alternatives.
+			details[ttl-1].Others = slices.DeleteFunc(h.others, func(a route.Addr) bool { return slices.Contains(hops, a) })
+		}
+	}
+	out.Route.Hops, out.Details = hops, details
+	return out
+}
+
+// mixed reports whether a hop gave way to another for good. If any keeps changing, that is balancing by packet.
+func (t *tracer) mixed() bool {
+	most := uint8(0)
+	for ttl := 1; ttl <= t.top; ttl++ {
+		most = max(most, t.hops[ttl].flips)
+	}
+	return most == 1
+}

@@ -1,0 +1,321 @@
+package prober
+
+import (
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// fullTries leaves one hop in 15,000 wrongly silent at 4% loss.
+	fullTries = 3
+	// darkProbes must go unanswered, among at most darkWitnesses hops and the destination, for a route to be dark.
+	darkProbes, darkWitnesses = 6, 3
+	// longestRun is the longest silent run that is crossed when the destination is known to lie beyond it.
+	longestRun = 16
+	// samples is how many packets ask a TTL that has had two addresses, to tell a change from balancing by packet.
+	samples = 5
+)
+
+// plan decides which packets to send next, and reports whether the trace is complete.
+func (t *tracer) plan() bool {
+	for _, slot := range t.wanted {
+		t.hops[slot].wanted = 0
+	}
+	t.wanted, t.open = t.wanted[:0], false
+	t.survey()
+	if t.style != whole && t.last == 0 && t.planOpening() {
+		return false
+	}
+	for lo, hi := range t.stretches {
+		t.planStretch(lo, hi)
+	}
+	if !t.ended {
+		t.planRest()
+	}
+	t.planRepeats()
+	if !t.open && t.takeSecondLook() {
+		t.planRepeats()
+	}
+	return !t.open
+}
+
+// window is how many TTLs are explored at once in one direction: each one more saves time and may waste a packet.
+func (t *tracer) window() int { return [...]int{whole: 3, local: 2, borrowed: 1}[t.style] }
+
+// newTries is how often silence is asked on new ground. Discovery leaves the rare miss to the watch.
+func (t *tracer) newTries() int {
+	if t.style == borrowed {
+		return fullTries - 1
+	}
+	return fullTries
+}
+
+// send wants n more packets for a slot.
+func (t *tracer) send(slot, n int) {
+	for h := &t.hops[slot]; int(h.wanted) < n; h.wanted++ {
+		t.wanted, t.open = append(t.wanted, uint8(slot)), true
+	}
+}
+
+// ask keeps a slot in question until it answers or has been tried so often. It suits a hop that should answer.
+func (t *tracer) ask(slot, tries int) {
+	switch h := &t.hops[slot]; {
+	case h.answered():
+	case h.pending > 0:
+		t.open = true
+	case int(h.sent) < tries:
+		t.send(slot, 1)
+	}
+}
+
+// press is ask with retries side by side. It suits a hop that, once silent, will probably need them all.
+func (t *tracer) press(slot, tries int) {
+	if h := &t.hops[slot]; !h.answered() && h.misses() > 0 {
+		t.send(slot, min(tries-int(h.sent), 2*h.misses()-int(h.pending)))
+	}
+	t.ask(slot, tries)
+}
+
+// askKnown asks a TTL on known ground, where a hop that has always been silent is not worth a retry.
+func (t *tracer) askKnown(ttl, pos int) {
+	if t.known.At(pos).Answers() {
+		t.ask(ttl, fullTries)
+	} else {
+		t.ask(ttl, 1)
+	}
+}
+
+// planOpening looks for a first reply, near the start and then at every third TTL below it.
+// It reports false when it has given up.
+func (t *tracer) planOpening() bool {
+	t.ask(t.start, 1)
+	if t.style == local {
+		if t.purpose == probe.Triage {
+			t.hops[t.start].owed = 2
+			t.send(t.start, 2-int(t.hops[t.start].sent))
+		}
+		t.ask(max(t.start-1, 1), 1)
+	}
+	t.ask(min(t.start+1, route.MaxHops), 1)
+	if t.open {
+		return true
+	}
+	for ttl := t.start - 2; ttl >= 1; ttl -= 3 {
+		t.ask(ttl, 1)
+	}
+	return t.open
+}
+
+// planStretch settles the TTLs between two answering hops.
+func (t *tracer) planStretch(lo, hi int) {
+	unchanged := t.unchanged(lo, hi)
+	searching := !unchanged && t.placed(lo) && t.placed(hi) && t.search(lo, hi)
+	for ttl := lo + 1; ttl < hi; ttl++ {
+		switch pos := ttl - t.shift(lo); {
+		case unchanged && t.mustMeasure(ttl, pos):
+			t.askKnown(ttl, pos)
+		case !unchanged && (t.mustMeasure(ttl, 0) || t.hops[ttl].sent > 0 && !searching):
+			t.press(ttl, t.newTries())
+		}
+	}
+	if !t.placed(hi) {
+		t.walk(hi-1, lo, -1)
+	}
+	if !t.placed(lo) {
+		t.walk(lo+1, hi, +1)
+	}
+}
+
+// walk explores from new ground towards stop. Silence does not hold it up.
+func (t *tracer) walk(from, stop, step int) {
+	for ttl, room := from, t.window(); ttl != stop && room > 0; ttl += step {
+		if t.hops[ttl].misses() == 0 {
+			t.ask(ttl, 1)
+			room--
+		}
+	}
+}
+
+// search narrows down where the route grew or shrank between two hops of the known one.
+// It reports false once every TTL between them has had a packet.
+func (t *tracer) search(lo, hi int) bool {
+	var space [route.MaxHops]int
+	untried := space[:0]
+	for ttl := lo + 1; ttl < hi; ttl++ {
+		switch h := &t.hops[ttl]; {
+		case h.sent == 0:
+			untried = append(untried, ttl)
+		case h.misses() == 0:
+			t.open = true
+			return true
+		}
+	}
+	for i, n := 1, t.window(); i <= n && len(untried) > 0; i++ {
+		t.ask(untried[len(untried)*i/(n+1)], 1)
+	}
+	return len(untried) > 0
+}
+
+// planRest settles what lies beyond the last reply.
+func (t *tracer) planRest() {
+	last, placed := t.last, t.placed(t.last)
+	// ahead counts the known hops still to come.
+	ahead := 0
+	if placed {
+		ahead = len(t.known.Hops) - t.hops[last].pos
+	}
+	if t.style == local && placed && last >= t.start && !t.known.Stop.Broken() && last+ahead <= route.MaxHops {
+		t.carryRest = true
+		return
+	}
+	if t.style == local {
+		t.ask(t.start, 1)
+	}
+	ahead = min(ahead, route.MaxHops-last)
+	for d := 1; d <= ahead && t.style == whole; d++ {
+		if last+d > t.skip || t.hops[min(t.skip+1, route.MaxHops)].misses() > 0 {
+			t.ask(last+d, 1)
+		}
+	}
+	if t.style == whole && last < t.skip && t.hops[t.skip+1].misses() == 0 {
+		return
+	}
+	sameEnd := placed && ahead == 0 && len(t.known.Hops) > 0
+	t.planRun(max(t.runLimit(sameEnd), t.planWitnesses(ahead)), ahead, sameEnd)
+	if sameEnd && t.known.Stop == route.Dark {
+		t.stop = route.Dark
+	}
+}
+
+// runLimit is how many silent hops after the last reply end the trace.
+func (t *tracer) runLimit(sameEnd bool) int {
+	switch far := &t.hops[farSlot]; {
+	case far.answered() && far.kind != packet.Expired:
+		return max(t.gapLimit, longestRun)
+	case sameEnd && t.known.Stop == route.Gap && t.purpose != probe.Request:
+		return min(t.gapLimit, 2)
+	}
+	return t.gapLimit
+}
+
+// planRun explores the next length TTLs after the last reply, of which the first ahead are known ground.
+func (t *tracer) planRun(length, ahead int, sameEnd bool) {
+	room := t.window()
+	if t.style == whole && ahead > 0 && t.known.Stop == route.Reached {
+		room = min(room, ahead)
+	}
+	for d := 1; d <= length && t.last+d <= route.MaxHops && room > 0; d++ {
+		ttl, tries := t.last+d, 1
+		if d > ahead && (!sameEnd || t.known.Stop != route.Gap || t.style == borrowed) {
+			// A lost reply hides the rest of the route only if all the hops after it are silent too.
+			tries = max(t.newTries()+ahead+1-d, 1)
+		}
+		t.press(ttl, tries)
+		switch {
+		case t.hops[ttl].misses() > 0:
+			room++
+		case d > ahead || t.known.At(t.hops[t.last].pos+d).Answers():
+			room--
+		}
+	}
+}
+
+// planWitnesses presses the hops that are known to answer beyond the last reply, once the first has not.
+// If they all stay silent the route is dark. It returns how far ahead they reach.
+func (t *tracer) planWitnesses(ahead int) (reach int) {
+	var space [darkWitnesses + 1]int
+	witnesses := space[:0]
+	for d := 1; d <= ahead && len(witnesses) < darkWitnesses; d++ {
+		if t.known.At(t.hops[t.last].pos + d).Answers() {
+			witnesses, reach = append(witnesses, t.last+d), d
+		}
+	}
+	lead := t.last + 1
+	if len(witnesses) > 0 {
+		lead = witnesses[0]
+	}
+	if t.hops[lead].misses() == 0 {
+		return reach
+	}
+	if t.known.Stop == route.Reached {
+		witnesses = append(witnesses, farSlot)
+	}
+	if t.style == borrowed || t.hops[farSlot].answered() {
+		for _, slot := range witnesses {
+			t.ask(slot, t.newTries())
+		}
+		return reach
+	}
+	for _, slot := range witnesses {
+		t.press(slot, (darkProbes+len(witnesses)-1)/len(witnesses))
+		t.stop = route.Dark
+	}
+	return reach
+}
+
+// planRepeats sends the packets that are owed to hops which have answered already.
+func (t *tracer) planRepeats() {
+	for ttl := 1; ttl <= t.last; ttl++ {
+		h := &t.hops[ttl]
+		if h.flips == 1 {
+			h.owed = max(h.owed, samples)
+		}
+		if h.answered() && h.owed > 0 {
+			t.send(ttl, int(h.owed)-int(h.sent))
+			t.open = t.open || h.pending > 0
+		}
+	}
+}
+
+// takeSecondLook picks hops to ask again, to show that the route held still while it was measured.
+// It reports false if there are none.
+func (t *tracer) takeSecondLook() (found bool) {
+	again := func(ttl int) {
+		if ttl > 0 {
+			t.hops[ttl].owed, found = t.hops[ttl].sent+1, true
+		}
+	}
+	switch {
+	case t.secondLooks == 0 && !t.mixed():
+		t.secondLooks = 1
+		t.suspects(again)
+	case t.secondLooks < 2 && t.mixed():
+		t.secondLooks = 2
+		for _, ttl := range t.stretches {
+			if t.hops[ttl].flips == 0 {
+				again(ttl)
+			}
+		}
+	}
+	return found
+}
+
+// suspects names the hops whose replies would be out of date had the route changed during the trace:
+// the first that was a surprise, and those beside a change that answered before it.
+func (t *tracer) suspects(again func(ttl int)) {
+	for ttl := t.last + 1; ttl <= t.top && t.stop != route.Loop; ttl++ {
+		if t.hops[ttl].answered() && t.hops[ttl].kind == packet.Expired {
+			again(t.last)
+		}
+	}
+	if t.purpose == probe.Discover {
+		return
+	}
+	surprise := 0
+	for _, ttl := range t.stretches {
+		if len(t.known.Hops) == 0 {
+			again(ttl)
+		} else if t.hops[ttl].pos != ttl && (surprise == 0 || t.hops[ttl].nth < t.hops[surprise].nth) {
+			surprise = ttl
+		}
+	}
+	again(surprise)
+	for lo, hi := range t.stretches {
+		for _, ttl := range [...]int{lo, hi} {
+			if !t.unchanged(lo, hi) && t.hops[ttl].nth < t.hops[surprise].nth {
+				again(ttl)
+			}
+		}
+	}
+}
