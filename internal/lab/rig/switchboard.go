@@ -1,0 +1,166 @@
+package rig
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+)
+
+// switchboard carries the connections between the rig's processes. Each process dials through a SOCKS5 port
+// of its own, which tells who is calling. A cut holds bytes back as a dead link does, and resets nothing:
+// they arrive, late, once it heals.
+type switchboard struct {
+	mu        sync.Mutex
+	changed   *sync.Cond
+	servers   map[string]*Process
+	cuts      []*cut
+	listeners []net.Listener
+	closed    bool
+}
+
+// cut stops what one side sends to everyone else and, unless it is one-way, what they send to it.
+type cut struct {
+	side   []*Process
+	oneWay bool
+}
+
+func newSwitchboard() *switchboard {
+	s := &switchboard{servers: map[string]*Process{}}
+	s.changed = sync.NewCond(&s.mu)
+	return s
+}
+
+// attach opens p's port, and returns its address.
+func (s *switchboard) attach(p *Process) (string, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	s.update(func() {
+		s.listeners = append(s.listeners, l)
+		if p.Address != "" {
+			s.servers[p.Address] = p
+		}
+	})
+	go func() {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go s.serve(p, conn)
+		}
+	}()
+	return l.Addr().String(), nil
+}
+
+func (s *switchboard) cut(side []*Process, oneWay bool) (heal func() error) {
+	c := &cut{side, oneWay}
+	s.update(func() { s.cuts = append(s.cuts, c) })
+	return func() error {
+		s.update(func() { s.cuts = slices.DeleteFunc(s.cuts, func(o *cut) bool { return o == c }) })
+		return nil
+	}
+}
+
+func (s *switchboard) close() {
+	s.update(func() {
+		s.closed = true
+		for _, l := range s.listeners {
+			l.Close()
+		}
+	})
+}
+
+func (s *switchboard) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	s.changed.Broadcast()
+}
+
+// await returns once bytes can get from one process to another.
+func (s *switchboard) await(from, to *Process) {
+	blocks := func(c *cut) bool {
+		sends, hears := slices.Contains(c.side, from), slices.Contains(c.side, to)
+		return sends && !hears || hears && !sends && !c.oneWay
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.closed && slices.ContainsFunc(s.cuts, blocks) {
+		s.changed.Wait()
+	}
+}
+
+func (s *switchboard) serve(caller *Process, in net.Conn) {
+	defer in.Close()
+	address, err := readConnect(in)
+	s.mu.Lock()
+	server := s.servers[address]
+	s.mu.Unlock()
+	if err != nil || server == nil {
+		return
+	}
+	s.await(caller, server)
+	out, err := net.Dial("tcp", address)
+	if err != nil {
+		_, _ = in.Write(socksReply(socksRefused))
+		return
+	}
+	defer out.Close()
+	if _, err := in.Write(socksReply(socksGranted)); err != nil {
+		return
+	}
+	var both sync.WaitGroup
+	both.Go(func() { s.carry(caller, server, in, out) })
+	s.carry(server, caller, out, in)
+	both.Wait()
+}
+
+// carry copies one direction of a connection. Its end has to get through too.
+func (s *switchboard) carry(from, to *Process, src, dst net.Conn) {
+	defer dst.Close()
+	buf := make([]byte, 32<<10)
+	for {
+		n, readErr := src.Read(buf)
+		s.await(from, to)
+		if _, err := dst.Write(buf[:n]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// From RFC 1928.
+const (
+	socksVersion = 5
+	socksConnect = 1
+	socksIPv4    = 1
+	socksGranted = 0
+	socksRefused = 5
+)
+
+func socksReply(code byte) []byte { return []byte{socksVersion, code, 0, socksIPv4, 0, 0, 0, 0, 0, 0} }
+
+// readConnect agrees on no authentication, and reads a request to connect to an IPv4 address.
+func readConnect(conn net.Conn) (string, error) {
+	var buf [255]byte
+	if _, err := io.ReadFull(conn, buf[:2]); err != nil {
+		return "", err
+	}
+	if _, err := io.ReadFull(conn, buf[:buf[1]]); err != nil {
+		return "", err
+	}
+	if _, err := conn.Write([]byte{socksVersion, 0}); err != nil {
+		return "", err
+	}
+	if _, err := io.ReadFull(conn, buf[:10]); err != nil {
+		return "", err
+	}
+	if buf[1] != socksConnect || buf[3] != socksIPv4 {
+		return "", errors.New("not a request to connect over IPv4")
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(buf[4:8])), uint16(buf[8])<<8|uint16(buf[9])).String(), nil
+}
