@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/formats/export"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+func init() {
+	command("export", "Files", "Write routes, history or an event's paths to a file.", &exportCmd{})
+}
+
+type exportCmd struct {
+	Routes  exportRoutesCmd  `cmd:"" help:"Each path's route, now or at a past time."`
+	History exportHistoryCmd `cmd:"" help:"Every route that each path has had."`
+	Event   exportEventCmd   `cmd:"" help:"An event's paths, with their old and new routes."`
+}
+
+type exportFlags struct {
+	remote
+	Output string `short:"o" default:"-" help:"The file to write; standard output by default." placeholder:"FILE"`
+	Format string `help:"jsonl, csv or parquet. By default, what the file's name ends in, or else jsonl."`
+}
+
+// exportRows writes whatever fill puts into a writer of the chosen format.
+func exportRows[T any](f exportFlags, open func(io.Writer, export.Format) (export.Writer[T], error), fill func(export.Writer[T]) error) error {
+	byName := map[string]export.Format{".csv": export.CSV, ".parquet": export.Parquet}[strings.ToLower(filepath.Ext(f.Output))]
+	return writeFile(f.Output, func(w io.Writer) error {
+		rows, err := open(w, cmp.Or(export.Format(strings.ToLower(f.Format)), byName, export.JSONLines))
+		if err != nil {
+			return err
+		}
+		if err := fill(rows); err != nil {
+			return err
+		}
+		return rows.Close()
+	})
+}
+
+func (f exportFlags) eachPath(ctx context.Context, req *api.ListPathsRequest, visit func(*api.Path) error) error {
+	req.Routes, req.Details = true, true
+	for page, err := range f.api.Paths(ctx, req) {
+		if err != nil {
+			return err
+		}
+		for _, p := range page.GetPaths() {
+			if err := visit(p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writeRecord(rows export.Writer[route.Record], r *api.Record) error {
+	record, err := wire.ParseRecord(r)
+	if err != nil {
+		return err
+	}
+	return rows.Write(record)
+}
+
+type exportRoutesCmd struct {
+	exportFlags
+	pathFilter
+	Through string `help:"Only paths that cross this hop." placeholder:"HOP"`
+	At      moment `help:"The routes of this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
+}
+
+func (c *exportRoutesCmd) Run(ctx context.Context) error {
+	return exportRows(c.exportFlags, export.Traces, func(rows export.Writer[route.Record]) error {
+		return c.eachPath(ctx, &api.ListPathsRequest{Through: c.Through, At: c.At.stamp, Filter: c.message()}, func(p *api.Path) error {
+			if p.GetRoute() == nil {
+				return nil
+			}
+			return writeRecord(rows, &api.Record{
+				VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Route: p.GetRoute(), OwnFlow: p.GetOwnFlow(),
+			})
+		})
+	})
+}
+
+type exportHistoryCmd struct {
+	exportFlags
+	period
+	VP string `name:"vp" help:"Only paths from this vantage point."`
+}
+
+func (c *exportHistoryCmd) Run(ctx context.Context) error {
+	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true}
+	return exportRows(c.exportFlags, export.Traces, func(rows export.Writer[route.Record]) error {
+		for page, err := range c.api.Changes(ctx, req) {
+			if err != nil {
+				return err
+			}
+			for _, row := range page.GetChanges() {
+				record := &api.Record{VantagePoint: row.GetVantagePoint(), Destination: row.GetDestination(), Route: row.GetRoute(), OwnFlow: row.GetOwnFlow()}
+				if err := writeRecord(rows, record); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+type exportEventCmd struct {
+	exportFlags
+	pathFilter
+	ID    uint64   `arg:"" help:"The event's id."`
+	State []string `help:"Only paths in these states, such as changed,inferred_changed."`
+}
+
+func (c *exportEventCmd) Run(ctx context.Context) error {
+	req, err := pathChoice{pathFilter: c.pathFilter, Event: c.ID, State: c.State}.request()
+	if err != nil {
+		return err
+	}
+	if c.ID == 0 {
+		return errors.New("event ids count from 1")
+	}
+	return exportRows(c.exportFlags, export.Paths, func(rows export.Writer[export.Path]) error {
+		return c.eachPath(ctx, req, func(p *api.Path) error {
+			row, err := eventRow(c.ID, p)
+			if err != nil {
+				return err
+			}
+			return rows.Write(row)
+		})
+	})
+}
+
+func eventRow(id uint64, p *api.Path) (export.Path, error) {
+	dest, errDest := route.ParseAddr(p.GetDestination())
+	before, errOld := wire.ParseTrace(p.GetOldRoute())
+	after, errNew := wire.ParseTrace(p.GetNewRoute())
+	row := export.Path{Event: id, VP: route.VP(p.GetVantagePoint()), Dest: dest, State: api.Name(p.GetState())}
+	if p.GetOldRoute() != nil {
+		row.Old = &before
+	}
+	if p.GetNewRoute().GetPredicted() {
+		row.Predicted = &after.Route
+	} else if p.GetNewRoute() != nil {
+		row.New = &after
+	}
+	return row, errors.Join(errDest, errOld, errNew)
+}
