@@ -1,0 +1,101 @@
+// Package score judges a run. It learns the product's answers only as a client would, through Product,
+// and the truth only from the simulator.
+//
+// While the run lasts, a Scorer only records what it is told, as differences from the previous poll.
+// At the end it credits each reported event to its cause and replays the record against the truth.
+package score
+
+import (
+	"context"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Path names a path by the simulator's numbers for its vantage point and destination.
+// Every bitmap in this package holds destination numbers of one vantage point.
+type Path struct {
+	VP   int
+	Dest uint32
+}
+
+// Product is what a client can ask. Its methods, News apart, are called from many goroutines.
+type Product interface {
+	// News returns the events and accounts that changed since the last call.
+	// Beside an error it returns what it did learn, and leaves the rest for the next call.
+	News(ctx context.Context) ([]Event, []Account, error)
+	// Ledger returns the whole account of an event's latest round.
+	Ledger(ctx context.Context, id event.ID) (Ledger, error)
+	// Routes returns the routes that an event serves for each of the paths, in order.
+	Routes(ctx context.Context, id event.ID, paths []Path) ([]Routes, error)
+	// History returns every change in the histories of a vantage point's paths, each path's oldest first.
+	History(ctx context.Context, vp int) ([]Change, error)
+	// Through returns, for each hop, the paths of a vantage point whose current route crosses it.
+	Through(ctx context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error)
+	// Accounted returns how many paths of a vantage point the account of one change shows as verified or deferred.
+	Accounted(ctx context.Context, changed Path, at route.Time, vp int) (int, error)
+}
+
+// Event is what a client is told about one event.
+type Event struct {
+	ID       event.ID
+	Round    int
+	Status   event.Status
+	Began    route.Time
+	Suspects []route.Addr
+}
+
+// States holds the paths of one vantage point by state. An absent state has none.
+type States map[ledger.State]*roaring.Bitmap
+
+// Account is one vantage point's part of an event's round.
+type Account struct {
+	Event event.ID
+	Round int
+	VP    int
+	// Paths needs to hold only Changed, InferredChanged and Unchanged.
+	Paths States
+}
+
+// Ledger is the whole account of an event's round.
+type Ledger struct {
+	Round int
+	// Leads are the hops whose paths the ledger claims to cover.
+	Leads []route.Addr
+	// Paths is indexed by vantage point.
+	Paths map[int]States
+	// Overdue counts the paths that are pending past their deadline.
+	Overdue int
+	// Missing is the product's estimate of the affected paths that it has not found.
+	Missing int
+}
+
+// Routes is what an event says that a path changed from and to. A route that is not served is nil.
+type Routes struct {
+	Old, New  *route.Route
+	Predicted bool
+}
+
+// Change is one step in a path's history.
+type Change struct {
+	Dest     uint32
+	At       route.Time
+	Old, New route.Route
+	// Decided says that the product has ruled on the change's zones, and Event is where it put them, if anywhere.
+	Decided bool
+	Event   event.ID
+}
+
+// of returns the paths in a state, never nil.
+func (s States) of(state ledger.State) *roaring.Bitmap {
+	if paths := s[state]; paths != nil {
+		return paths
+	}
+	return none
+}
+
+// none is the empty set. Nothing may modify it.
+var none = roaring.New()

@@ -1,0 +1,205 @@
+package score
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/lab/network"
+)
+
+// evidenceSlack is how long before an event's first sign a probe may have been sent and still count as evidence,
+// for an event that no true one explains: the first sign is a trace, and the probes that led to it came earlier.
+const evidenceSlack = 10 * time.Second
+
+// count is the standing of one occurrence at one poll. Paths that are left out are in none of the numbers.
+type count struct {
+	// found and wrong are the reported paths that are affected and that are not.
+	found, wrong int
+	// verified are the found ones that are served as measured, and that a probe has shown to be changed.
+	verified int
+}
+
+func (c *count) add(d count) {
+	c.found, c.wrong, c.verified = c.found+d.found, c.wrong+d.wrong, c.verified+d.verified
+}
+
+// replay goes through each vantage point's record beside the network's log. It fills in the occurrences'
+// counts and the scores that rest on the log, and returns how many probes had been sent by each poll.
+func (s *Scorer) replay(result *Result, all *network.Log) []int {
+	sent := make([]int, len(s.polls)+1)
+	for _, o := range s.occurrences {
+		o.counts = make([]count, len(s.polls))
+	}
+	var totals sync.Mutex
+	each(len(s.vps), func(vp int) {
+		log := slices.Collect(all.Probes(vp))
+		unproven, busiest, dropped := s.unproven(vp, log), busiestSecond(log), 0
+		for _, p := range log {
+			if p.Outcome == network.Limited {
+				dropped++
+			}
+		}
+		marks := make([]mark, len(s.net.Dests))
+		changes := make([][]count, len(s.occurrences))
+		for i, o := range s.occurrences {
+			changes[i] = s.countChanges(o, vp, log, marks)
+		}
+
+		totals.Lock()
+		defer totals.Unlock()
+		result.Probes += len(log)
+		result.ICMPDropped += dropped
+		result.FalseVerified += unproven
+		result.MaxProbesPerSecond = max(result.MaxProbesPerSecond, busiest)
+		for at, t := range s.polls {
+			sent[at] += sentBy(log, t)
+		}
+		for i, o := range s.occurrences {
+			for at, change := range changes[i] {
+				o.counts[at].add(change)
+			}
+		}
+	})
+	for _, o := range s.occurrences {
+		for at := 1; at < len(o.counts); at++ {
+			o.counts[at].add(o.counts[at-1])
+		}
+	}
+	result.MaxProbesPerRouter = all.MaxProbesPerRouter
+	return sent
+}
+
+// sentBy returns how many probes of log were sent at or before t.
+func sentBy(log []network.Seen, t time.Duration) int {
+	return sort.Search(len(log), func(i int) bool { return log[i].At > t })
+}
+
+// busiestSecond returns the most probes in any sliding second.
+func busiestSecond(log []network.Seen) int {
+	most, first := 0, 0
+	for last, p := range log {
+		for p.At-log[first].At >= time.Second {
+			first++
+		}
+		most = max(most, last-first+1)
+	}
+	return most
+}
+
+// unproven counts the paths that were served as measured before the network had seen a probe on them
+// that could bear on the event.
+func (s *Scorer) unproven(vp int, log []network.Seen) int {
+	probed := make([]time.Duration, len(s.net.Dests))
+	for i := range probed {
+		probed[i] = math.MinInt64
+	}
+	unproven := roaring.New()
+	for _, st := range s.vps[vp].steps {
+		for ; len(log) > 0 && log[0].At <= s.polls[st.at]; log = log[1:] {
+			if shows(log[0]) {
+				probed[log[0].Dest] = log[0].At
+			}
+		}
+		since := st.round.told[0].Began.Sub(s.cfg.Start) - evidenceSlack
+		if o := st.round.credit.to; o != nil {
+			since = o.At
+		}
+		for dest := range roaring.Values(st.measured) {
+			if probed[dest] < since {
+				unproven.Add(dest)
+			}
+		}
+	}
+	return size(unproven)
+}
+
+// mark is the standing of one path in one occurrence.
+type mark struct {
+	// reported and changed count the rounds that say so.
+	reported, changed int32
+	scored, noise     bool
+	// told says that a probe has told the new route from the old.
+	told bool
+}
+
+func (m *mark) count() (c count) {
+	switch {
+	case m.reported == 0 || m.noise:
+	case !m.scored:
+		c.wrong = 1
+	case m.changed > 0 && m.told:
+		c.found, c.verified = 1, 1
+	default:
+		c.found = 1
+	}
+	return c
+}
+
+// countChanges returns by how much one vantage point changed o's count at each poll, or nil if it never did.
+// marks is scratch space with an entry for each destination.
+func (s *Scorer) countChanges(o *occurrence, vp int, log []network.Seen, marks []mark) []count {
+	var steps []step
+	for _, st := range s.vps[vp].steps {
+		if st.round.credit.to == o {
+			steps = append(steps, st)
+		}
+	}
+	if len(steps) == 0 {
+		return nil
+	}
+	clear(marks)
+	for dest := range roaring.Values(o.scored[vp]) {
+		marks[dest].scored = true
+	}
+	for dest := range roaring.Values(o.noise[vp]) {
+		marks[dest].noise = true
+	}
+
+	changes := make([]count, len(s.polls))
+	update := func(at poll, dest uint32, reported, changed int32, told bool) {
+		m := &marks[dest]
+		was := m.count()
+		m.reported, m.changed, m.told = m.reported+reported, m.changed+changed, m.told || told
+		now := m.count()
+		changes[at].add(count{now.found - was.found, now.wrong - was.wrong, now.verified - was.verified})
+	}
+	shift := func(at poll, d delta, reported, changed int32) {
+		for dest := range roaring.Values(d.on) {
+			update(at, dest, reported, changed, false)
+		}
+		for dest := range roaring.Values(d.off) {
+			update(at, dest, -reported, -changed, false)
+		}
+	}
+	log = log[sentBy(log, o.At-1):sentBy(log, o.end)]
+	for at := s.pollsUntil(o.At - 1); int(at) < len(s.polls) && len(log)+len(steps) > 0; at++ {
+		for ; len(log) > 0 && log[0].At <= s.polls[at]; log = log[1:] {
+			if m := marks[log[0].Dest]; m.scored && !m.told && s.tells(o, vp, log[0]) {
+				update(at, uint32(log[0].Dest), 0, 0, true)
+			}
+		}
+		for ; len(steps) > 0 && steps[0].at == at; steps = steps[1:] {
+			shift(at, steps[0].reported, 1, 0)
+			shift(at, steps[0].changed, 0, 1)
+		}
+	}
+	return changes
+}
+
+// tells reports whether a probe had another outcome than it would have had on the path's old route.
+func (s *Scorer) tells(o *occurrence, vp int, p network.Seen) bool {
+	if !shows(p) {
+		return false
+	}
+	return !s.net.Before(o.Occurrence, vp, p.Dest).Admits(p.TTL, s.net.RouteAt(p.At, vp, p.Dest).Expect(p.TTL))
+}
+
+// shows reports whether a probe's outcome is down to the route. That of a lost or rate-limited one is not.
+func shows(p network.Seen) bool {
+	return p.Outcome == network.Answered || p.Outcome == network.Unanswered
+}

@@ -1,0 +1,137 @@
+package score
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Result holds every score of a run. docs/scoring.md defines them.
+// A nil pointer is JSON's null: a miss among an event's scores, and "not measured" among the machines'.
+type Result struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	Strategy string `json:"strategy"`
+	Budget   int    `json:"budget"`
+
+	Events []EventScore `json:"events"`
+
+	ReachedShare *float64 `json:"reached_share"`
+	ReachMedian  *float64 `json:"reach_median_s"`
+	// CompletenessError is the largest of the events' errors.
+	CompletenessError *float64 `json:"completeness_error"`
+
+	ReportedEvents   int `json:"reported_events"`
+	BackgroundEvents int `json:"background_events"`
+	FalseEvents      int `json:"false_events"`
+	FalseVerified    int `json:"false_verified"`
+
+	MaxProbesPerSecond int `json:"max_probes_per_second"`
+	Probes             int `json:"probes"`
+	ICMPDropped        int `json:"icmp_dropped"`
+	MaxProbesPerRouter int `json:"max_probes_per_router"`
+
+	UnaccountedPaths int     `json:"unaccounted_paths"`
+	Checked          Checked `json:"checked"`
+
+	Machines
+
+	Load           float64 `json:"load_s"`
+	Wall           float64 `json:"wall_s"`
+	ShardLoadRatio float64 `json:"shard_load_ratio"`
+
+	// Problems says why a run does not count, such as a simulator that fell behind.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// Checked is what the counts of broken promises rest on.
+type Checked struct {
+	Acks      int `json:"acks"`
+	Reads     int `json:"reads"`
+	ZonePaths int `json:"zone_paths"`
+}
+
+// Machines holds the scores that only a real cluster has. The Scorer leaves them to its caller.
+type Machines struct {
+	ReissuedProbes   *int `json:"reissued_probes"`
+	LostObservations *int `json:"lost_observations"`
+	OrderViolations  *int `json:"order_violations"`
+	StaleAnswers     *int `json:"stale_answers"`
+
+	QueryP99           *float64 `json:"query_p99_ms"`
+	AckP99             *float64 `json:"ack_p99_ms"`
+	RefusedShare       *float64 `json:"refused_share"`
+	LongestUnavailable *float64 `json:"longest_unavailable_s"`
+	LongestPause       *float64 `json:"longest_pause_s"`
+	Recovery           *float64 `json:"recovery_s"`
+
+	DiskBytes      *int64   `json:"disk_bytes"`
+	ServerRSSBytes *int64   `json:"server_rss_bytes"`
+	ServerCPUCores *float64 `json:"server_cpu_cores"`
+}
+
+// EventScore holds the scores of one occurrence of a true event.
+type EventScore struct {
+	ID string `json:"id"`
+	// Repeat counts the occurrences of one event from 0.
+	Repeat int     `json:"repeat"`
+	Kind   string  `json:"kind"`
+	Size   int     `json:"size"`
+	At     float64 `json:"at_s"`
+
+	Affected            int `json:"affected"`
+	BusiestVantagePoint int `json:"busiest_vantage_point"`
+	// Scored is Affected less the paths that were stale or that background change touched.
+	Scored int `json:"scored"`
+
+	Floor    float64  `json:"floor_s"`
+	Detect   *float64 `json:"detect_s"`
+	Reach    *float64 `json:"reach_s"`
+	Reach95  *float64 `json:"reach95_s"`
+	Verified *float64 `json:"verified_s"`
+	Routes   *float64 `json:"routes_s"`
+	Undo     *float64 `json:"undo_s"`
+
+	Recall120    float64            `json:"recall_120"`
+	Precision120 *float64           `json:"precision_120"`
+	Verified120  float64            `json:"verified_120"`
+	Routes120    float64            `json:"routes_120"`
+	Deferred120  map[string]float64 `json:"deferred_120"`
+	// RoutesSample is how many paths Routes and Routes120 rest on.
+	RoutesSample int `json:"routes_sample"`
+
+	// Missing120 counts the affected paths that were not reported, and MissingEstimate120 is the product's word on that.
+	Missing120         int  `json:"missing_120"`
+	MissingEstimate120 *int `json:"missing_estimate_120"`
+	// CompletenessError120 is how far the completeness that the product claimed lay from Recall120.
+	CompletenessError120 *float64 `json:"completeness_error_120"`
+
+	Duplicates    int     `json:"duplicates"`
+	Located       bool    `json:"located"`
+	ProbesPerPath float64 `json:"probes_per_path"`
+}
+
+// Err returns every reason for which the run fails: a broken promise, an exceeded budget, or one of Problems.
+func (r *Result) Err() error {
+	var errs []error
+	if r.MaxProbesPerSecond > r.Budget {
+		errs = append(errs, fmt.Errorf("a vantage point sent %d probes in one second, on a budget of %d", r.MaxProbesPerSecond, r.Budget))
+	}
+	for _, broken := range []struct {
+		score string
+		count *int
+	}{
+		{"lost_observations", r.LostObservations},
+		{"order_violations", r.OrderViolations},
+		{"unaccounted_paths", &r.UnaccountedPaths},
+		{"false_verified", &r.FalseVerified},
+		{"stale_answers", r.StaleAnswers},
+	} {
+		if broken.count != nil && *broken.count > 0 {
+			errs = append(errs, fmt.Errorf("a promise was broken: %s is %d", broken.score, *broken.count))
+		}
+	}
+	for _, problem := range r.Problems {
+		errs = append(errs, errors.New(problem))
+	}
+	return errors.Join(errs...)
+}

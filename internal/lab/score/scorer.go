@@ -1,0 +1,165 @@
+package score
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/network"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// PollEvery is how often Poll must be called.
+const PollEvery = 500 * time.Millisecond
+
+// Checkpoint is how long after an event the scores that end in _120 are taken.
+const Checkpoint = 120 * time.Second
+
+// Clock returns the time since the scenario's clock started.
+type Clock func() time.Duration
+
+// Config describes the run to be scored.
+type Config struct {
+	Strategy string
+	// Start is the cluster time at which the scenario's clock starts.
+	Start route.Time
+	Clock Clock
+}
+
+// Scorer follows one run. It is not goroutine-safe.
+type Scorer struct {
+	cfg     Config
+	net     *network.Network
+	product Product
+
+	// polls holds the time of each poll: when its answer had come.
+	polls       []time.Duration
+	occurrences []*occurrence
+	vps         []viewpoint
+	rounds      map[roundKey]*round
+	latest      map[event.ID]*round
+	// shown lists the rounds that clients were told of, in that order.
+	shown []*round
+	// routesAt is when routes were last sampled.
+	routesAt time.Duration
+	// noise holds the paths that were stale or touched by background change by the last poll.
+	noise network.Paths
+	// dropped describes some of the unaccounted paths.
+	dropped []string
+}
+
+// New returns a Scorer for a run that has not started yet.
+func New(cfg Config, net *network.Network, product Product) *Scorer {
+	s := &Scorer{
+		cfg: cfg, net: net, product: product, routesAt: -time.Hour,
+		vps:    make([]viewpoint, len(net.VPs)),
+		rounds: map[roundKey]*round{},
+		latest: map[event.ID]*round{},
+	}
+	for vp := range s.vps {
+		s.vps[vp] = viewpoint{accounts: map[*round]*account{}, live: map[*round]*account{}}
+	}
+	for i, o := range net.Occurrences {
+		s.occurrences = append(s.occurrences, s.newOccurrence(i, o))
+	}
+	return s
+}
+
+// Poll asks the product what is new. A failure, such as a cluster without a quorum, costs the product time and
+// no more: what it said last still stands, and the next call catches up.
+func (s *Scorer) Poll(ctx context.Context) error {
+	events, accounts, err := s.product.News(ctx)
+	now, at := s.cfg.Clock(), poll(len(s.polls))
+	s.polls = append(s.polls, now)
+	s.takeNews(at, events, accounts)
+	if err != nil {
+		return fmt.Errorf("asking for news: %w", err)
+	}
+	var errs []error
+	sampleDue := now-s.routesAt > time.Second-PollEvery/2
+	if sampleDue {
+		s.routesAt = now
+	}
+	for _, o := range s.occurrences {
+		if now < o.At || now > o.end {
+			continue
+		}
+		checkpointDue := o.ledgers == nil && now+PollEvery > o.checkpoint
+		if sampleDue || checkpointDue {
+			errs = append(errs, s.sampleRoutes(ctx, o))
+		}
+		if checkpointDue {
+			errs = append(errs, s.readCheckpoint(ctx, o))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// readCheckpoint reads the ledgers of the rounds that may come to be credited to o.
+func (s *Scorer) readCheckpoint(ctx context.Context, o *occurrence) error {
+	ledgers := map[*round]*snapshot{}
+	for _, r := range s.shown {
+		if !r.open() || !s.mayExplain(o, r) || !s.touches(o, r) {
+			continue
+		}
+		if err := s.readLedger(ctx, r); err != nil {
+			return err
+		}
+		if r.ledger != nil {
+			ledgers[r] = r.ledger
+		}
+	}
+	o.ledgers = ledgers
+	return nil
+}
+
+func (s *Scorer) touches(o *occurrence, r *round) bool {
+	for _, vp := range r.vps {
+		if s.vps[vp].accounts[r].ever.Intersects(o.scored[vp]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Scorer) readLedger(ctx context.Context, r *round) error {
+	whole, err := s.product.Ledger(ctx, r.id)
+	if err != nil {
+		return fmt.Errorf("reading the ledger of event %d: %w", r.id, err)
+	}
+	if whole.Round == r.round {
+		r.ledger = &snapshot{whole, s.cfg.Clock()}
+	}
+	return nil
+}
+
+// Finish audits the ledgers and works out the scores. The product must still be up, and log must be
+// at least as new as the last Poll.
+func (s *Scorer) Finish(ctx context.Context, log *network.Log) (*Result, error) {
+	if len(s.polls) == 0 {
+		return nil, errors.New("the product was never polled")
+	}
+	s.noise = s.noiseUntil(s.polls[len(s.polls)-1])
+	result := &Result{Scenario: s.net.Scenario.Name, Seed: s.net.Scenario.Seed, Strategy: s.cfg.Strategy, Budget: s.net.Scenario.Budget}
+	s.creditRounds(result)
+	probes := s.replay(result, log)
+	s.scoreOccurrences(result, probes)
+	if err := s.auditZones(ctx, result); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (s *Scorer) noiseUntil(t time.Duration) network.Paths {
+	paths := s.net.Background(t)
+	each(len(paths), func(vp int) { paths[vp].Or(s.net.Stale()[vp]) })
+	return paths
+}
+
+// pollsUntil returns how many polls were made at or before t.
+func (s *Scorer) pollsUntil(t time.Duration) poll {
+	return poll(sort.Search(len(s.polls), func(i int) bool { return s.polls[i] > t }))
+}

@@ -1,0 +1,208 @@
+package score
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// maxSuspects is how many addresses an event may name and still count as located.
+const maxSuspects = 5
+
+// scoreOccurrences fills in the events' scores and those drawn from them. sent counts the probes by each poll.
+func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
+	result.Events = []EventScore{}
+	var reaches []float64
+	reached := 0
+	for _, o := range s.occurrences {
+		e := s.scoreOf(o, sent)
+		result.Events = append(result.Events, e)
+		reach := math.Inf(1)
+		if e.Reach != nil {
+			reach = *e.Reach
+		}
+		reaches = append(reaches, reach)
+		if reach <= Checkpoint.Seconds() {
+			reached++
+		}
+		if worst := result.CompletenessError; e.CompletenessError120 != nil && (worst == nil || *e.CompletenessError120 > *worst) {
+			result.CompletenessError = e.CompletenessError120
+		}
+	}
+	if n := len(reaches); n > 0 {
+		result.ReachedShare = new(share(reached, n))
+		slices.Sort(reaches)
+		if median := (reaches[(n-1)/2] + reaches[n/2]) / 2; !math.IsInf(median, 1) {
+			result.ReachMedian = &median
+		}
+	}
+}
+
+func (s *Scorer) scoreOf(o *occurrence, sent []int) EventScore {
+	e := EventScore{
+		ID: o.Event.ID, Repeat: o.Repeat, Kind: string(o.Event.Kind), Size: o.Event.Size, At: o.At.Seconds(),
+		Affected: size(o.Affected...), Scored: o.total, RoutesSample: len(o.sample),
+	}
+	held := make([]int, len(o.Affected))
+	for vp, paths := range o.Affected {
+		held[vp] = size(paths)
+	}
+	e.BusiestVantagePoint, e.Floor = slices.Max(held), floor(held, s.net.Scenario.Budget)
+
+	first, last := s.pollsUntil(o.At-1), s.pollsUntil(o.end)
+	while := func(holds func(count) bool) *float64 {
+		return spanStart(s.polls[first:last], o.At, func(i int) bool { return holds(o.counts[int(first)+i]) })
+	}
+	reach := func(percent int) *float64 {
+		return while(func(c count) bool {
+			return atLeast(percent, c.found, o.total) && atLeast(percent, c.found, c.found+c.wrong)
+		})
+	}
+	e.Detect = while(func(c count) bool { return c.found > 0 })
+	e.Reach, e.Reach95 = reach(99), reach(95)
+	e.Verified = while(func(c count) bool { return atLeast(99, c.verified, o.total) })
+	if slices.ContainsFunc(o.counts, func(c count) bool { return atLeast(99, c.found, o.total) }) {
+		undone, end := s.pollsUntil(o.Undo), s.pollsUntil(s.net.Scenario.Duration)
+		e.Undo = spanStart(s.polls[min(undone, end):end], o.Undo, func(i int) bool {
+			return atLeast(99, o.total-o.counts[int(undone)+i].found, o.total)
+		})
+	}
+	s.scoreRoutes(o, &e)
+	s.scoreCheckpoint(o, &e)
+	s.scoreGrouping(o, &e)
+
+	until := o.end
+	if e.Routes != nil {
+		until = o.At + time.Duration(math.Round(*e.Routes*1000))*time.Millisecond
+	}
+	sentUntil := func(t time.Duration) int { return sent[max(s.pollsUntil(t)-1, 0)] }
+	e.ProbesPerPath = share(sentUntil(until)-sentUntil(o.At), e.Affected)
+	return e
+}
+
+// spanStart returns the seconds from origin to the first of the times from which a condition holds to the last of them.
+func spanStart(times []time.Duration, origin time.Duration, holds func(i int) bool) *float64 {
+	start := len(times)
+	for start > 0 && holds(start-1) {
+		start--
+	}
+	if start == len(times) {
+		return nil
+	}
+	return new((times[start] - origin).Round(time.Millisecond).Seconds())
+}
+
+// atLeast reports whether part is that many percent of a whole that is not nothing.
+func atLeast(percent, part, whole int) bool { return whole > 0 && part*100 >= whole*percent }
+
+func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }
+
+// floor returns the least time in which vantage points that hold so many paths can probe 99% of them once.
+func floor(held []int, budget int) float64 {
+	held = slices.Sorted(slices.Values(held))
+	left := 0.0
+	for _, n := range held {
+		left += 0.99 * float64(n)
+	}
+	for i, n := range held {
+		if level := left / float64(len(held)-i); level <= float64(n) {
+			return level / float64(budget)
+		}
+		left -= float64(n)
+	}
+	return 0
+}
+
+// rightRoutes returns the sampled paths that some round credited to o served with the right routes.
+func (r reading) rightRoutes(o *occurrence) *roaring.Bitmap {
+	all := roaring.New()
+	for served, right := range r.right {
+		if served.credit.to == o {
+			all.Or(right)
+		}
+	}
+	return all
+}
+
+// readingAt returns the latest reading at or before t, or an empty one.
+func (o *occurrence) readingAt(t time.Duration) (latest reading) {
+	for _, r := range o.readings {
+		if r.at <= t {
+			latest = r
+		}
+	}
+	return latest
+}
+
+func (s *Scorer) scoreRoutes(o *occurrence, e *EventScore) {
+	var times []time.Duration
+	for _, r := range o.readings {
+		if r.at <= o.end {
+			times = append(times, r.at)
+		}
+	}
+	e.Routes = spanStart(times, o.At, func(i int) bool { return atLeast(99, size(o.readings[i].rightRoutes(o)), len(o.sample)) })
+	e.Routes120 = share(size(o.readingAt(o.checkpoint).rightRoutes(o)), len(o.sample))
+}
+
+// countAt returns o's count as of the latest poll at or before t.
+func (s *Scorer) countAt(o *occurrence, t time.Duration) count {
+	if polls := s.pollsUntil(t); polls > 0 {
+		return o.counts[polls-1]
+	}
+	return count{}
+}
+
+func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
+	c := s.countAt(o, o.checkpoint)
+	e.Recall120, e.Verified120, e.Missing120 = share(c.found, o.total), share(c.verified, o.total), o.total-c.found
+	if c.found+c.wrong > 0 {
+		e.Precision120 = new(share(c.found, c.found+c.wrong))
+	}
+	byState, all, missing := map[ledger.State]int{}, 0, 0
+	for r, whole := range o.ledgers {
+		if r.credit.to != o {
+			continue
+		}
+		missing += whole.Missing
+		for _, states := range whole.Paths {
+			for state, paths := range states {
+				byState[state] += size(paths)
+				all += size(paths)
+			}
+		}
+	}
+	e.Deferred120 = map[string]float64{}
+	for state, n := range byState {
+		if n > 0 && state.Deferred() {
+			e.Deferred120[state.String()] = share(n, all)
+		}
+	}
+	if reported := byState[ledger.Changed] + byState[ledger.InferredChanged]; reported > 0 {
+		e.MissingEstimate120 = &missing
+		e.CompletenessError120 = new(math.Abs(share(reported, reported+missing) - e.Recall120))
+	}
+}
+
+func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {
+	var largest *round
+	events := map[event.ID]bool{}
+	for _, r := range s.credited(o) {
+		events[r.id] = true
+		if largest == nil || r.credit.paths > largest.credit.paths {
+			largest = r
+		}
+	}
+	if largest == nil {
+		return
+	}
+	suspects := largest.asOf(s.pollsUntil(o.end) - 1).Suspects
+	e.Duplicates = len(events) - 1
+	e.Located = len(suspects) <= maxSuspects && slices.ContainsFunc(suspects, func(a route.Addr) bool { return slices.Contains(o.Cause, a) })
+}

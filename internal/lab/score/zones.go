@@ -1,0 +1,258 @@
+package score
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// auditedEvents is how many events are audited besides those credited to a true one.
+	auditedEvents = 50
+	// auditedChanges is how many changes have the account of their zones audited on their own.
+	auditedChanges = 100
+)
+
+// detection is a hop of a zone that the product put into an event, and when it first saw the hop left.
+type detection struct {
+	round *round
+	hop   route.Addr
+	// only is the vantage point at which a local hop means something, or -1.
+	only int
+}
+
+// located is a change, with its vantage point.
+type located struct {
+	Change
+	vp int
+}
+
+// findings is what one vantage point's history adds to the audit.
+type findings struct {
+	detections map[detection]route.Time
+	// overdue holds the changes that the product has not ruled on in time, and drawn a sample of the others.
+	overdue, drawn []located
+}
+
+// audit checks promise 4: that no path which crossed a detected zone was dropped.
+// Zones and their paths come from the served histories; the ledgers are only checked against them.
+type audit struct {
+	*Scorer
+	now    time.Duration
+	rounds map[event.ID][]*round
+	// What all vantage points found, in an order that depends on no map.
+	detections     []detection
+	detected       map[detection]route.Time
+	overdue, drawn []located
+}
+
+func (s *Scorer) auditZones(ctx context.Context, result *Result) error {
+	a := &audit{Scorer: s, now: s.cfg.Clock(), rounds: map[event.ID][]*round{}, detected: map[detection]route.Time{}}
+	overdue, err := a.readLedgers(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.findZones(ctx); err != nil {
+		return err
+	}
+	verdicts := make([]verdict, len(s.vps))
+	err = try(len(s.vps), func(vp int) error { return a.check(ctx, vp, &verdicts[vp]) })
+	result.UnaccountedPaths = overdue
+	for _, v := range verdicts {
+		result.Checked.ZonePaths += v.checked
+		result.UnaccountedPaths += v.dropped
+		s.dropped = append(s.dropped, v.examples...)
+	}
+	return err
+}
+
+// readLedgers picks the rounds to audit, and returns how many of their paths are pending past the deadline.
+// An earlier round's ledger is no longer served, so it is audited as it was read at its checkpoint.
+func (a *audit) readLedgers(ctx context.Context) (overdue int, err error) {
+	others := auditedEvents
+	for _, i := range rand.New(rand.NewPCG(a.net.Scenario.Seed, 4)).Perm(len(a.shown)) {
+		r := a.shown[i]
+		if r.told[len(r.told)-1].Status == event.Merged {
+			continue
+		}
+		if r.credit.to == nil {
+			if others--; others < 0 {
+				continue
+			}
+		}
+		if a.latest[r.id] == r {
+			if err := a.readLedger(ctx, r); err != nil {
+				return 0, err
+			}
+			if r.ledger != nil && r.ledger.Overdue > 0 {
+				overdue += r.ledger.Overdue
+				a.dropped = append(a.dropped, fmt.Sprintf("#%d has %d paths pending past the deadline", r.id, r.ledger.Overdue))
+			}
+		}
+		if r.ledger != nil {
+			a.rounds[r.id] = append(a.rounds[r.id], r)
+		}
+	}
+	return overdue, nil
+}
+
+// roundOf returns the audited round that must account for a change by now, or nil.
+func (a *audit) roundOf(c Change) *round {
+	for _, r := range a.rounds[c.Event] {
+		if c.At >= r.told[0].Began && c.At.Sub(a.cfg.Start)+ledger.Deadline <= r.ledger.at {
+			return r
+		}
+	}
+	return nil
+}
+
+// findZones reads every history. They are read again by check, since all of them together are too large to hold.
+func (a *audit) findZones(ctx context.Context) error {
+	all := make([]findings, len(a.vps))
+	err := try(len(a.vps), func(vp int) error {
+		history, err := a.product.History(ctx, vp)
+		all[vp] = a.find(vp, history)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("reading histories: %w", err)
+	}
+	for _, f := range all {
+		a.overdue, a.drawn = append(a.overdue, f.overdue...), append(a.drawn, f.drawn...)
+		for d, at := range f.detections {
+			if first, ok := a.detected[d]; !ok || at < first {
+				a.detected[d] = at
+			}
+		}
+	}
+	a.detections = slices.SortedFunc(maps.Keys(a.detected), func(x, y detection) int {
+		return cmp.Or(cmp.Compare(x.round.id, y.round.id), x.round.round-y.round.round, x.hop.Compare(y.hop), x.only-y.only)
+	})
+	a.drawn = pick(rand.New(rand.NewPCG(a.net.Scenario.Seed, 5)), a.drawn, auditedChanges)
+	return nil
+}
+
+func pick[T any](random *rand.Rand, from []T, n int) []T {
+	random.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+	return slices.Clone(from[:min(n, len(from))])
+}
+
+func (a *audit) find(vp int, history []Change) findings {
+	f := findings{detections: map[detection]route.Time{}}
+	for _, c := range history {
+		if c.At.Sub(a.cfg.Start)+ledger.Deadline > a.now {
+			continue
+		}
+		if !c.Decided {
+			f.overdue = append(f.overdue, located{c, vp})
+			continue
+		}
+		f.drawn = append(f.drawn, located{c, vp})
+		r := a.roundOf(c)
+		if r == nil {
+			continue
+		}
+		for _, hop := range c.left() {
+			d := detection{r, hop, -1}
+			if hop.Local() {
+				d.only = vp
+			}
+			if first, ok := f.detections[d]; (!ok || c.At < first) && slices.Contains(r.ledger.Leads, hop) {
+				f.detections[d] = c.At
+			}
+		}
+	}
+	f.drawn = pick(rand.New(rand.NewPCG(a.net.Scenario.Seed, uint64(vp))), f.drawn, 1+auditedChanges/len(a.vps))
+	return f
+}
+
+// left returns the hops that a path must cross to intersect one of the change's zones.
+func (c Change) left() []route.Addr {
+	var hops []route.Addr
+	for _, zone := range route.Diff(c.Old, c.New) {
+		hops = append(hops, zone.Left()...)
+	}
+	return hops
+}
+
+// leftAt is left without the hops that mean nothing at vantage point vp.
+func (c located) leftAt(vp int) []route.Addr {
+	return slices.DeleteFunc(c.left(), func(hop route.Addr) bool { return hop.Local() && vp != c.vp })
+}
+
+// verdict counts the paths of one vantage point that crossed an audited zone, and those of them with no account.
+type verdict struct {
+	checked, dropped int
+	examples         []string
+}
+
+func (v *verdict) drop(paths int, why string, args ...any) {
+	if paths <= 0 {
+		return
+	}
+	if v.dropped += paths; len(v.examples) < 2 {
+		v.examples = append(v.examples, fmt.Sprintf("%d paths of ", paths)+fmt.Sprintf(why, args...))
+	}
+}
+
+func (a *audit) check(ctx context.Context, vp int, v *verdict) error {
+	name := a.net.VPs[vp].Name
+	detections := slices.DeleteFunc(slices.Clone(a.detections), func(d detection) bool { return d.only >= 0 && d.only != vp })
+	// A drawn change is checked at its own vantage point and at the next.
+	drawn := slices.DeleteFunc(slices.Clone(a.drawn), func(c located) bool { return vp != c.vp && vp != (c.vp+1)%len(a.vps) })
+	var hops []route.Addr
+	for _, d := range detections {
+		hops = append(hops, d.hop)
+	}
+	for _, c := range slices.Concat(a.overdue, drawn) {
+		hops = append(hops, c.leftAt(vp)...)
+	}
+	past, err := readPast(ctx, a.product, vp, hops)
+	if err != nil {
+		return fmt.Errorf("reading the routes of %s: %w", name, err)
+	}
+
+	checked, dropped := roaring.New(), roaring.New()
+	note := func(crossed, accounted *roaring.Bitmap, why string, args ...any) {
+		checked.Or(crossed)
+		crossed.AndNot(accounted)
+		if crossed.AndNot(dropped); !crossed.IsEmpty() {
+			v.drop(size(crossed), "%s, such as to %s, %s", name, a.net.Dests[crossed.Minimum()], fmt.Sprintf(why, args...))
+			dropped.Or(crossed)
+		}
+	}
+	accounts := map[*round]*roaring.Bitmap{}
+	for _, d := range detections {
+		if accounts[d.round] == nil {
+			accounts[d.round] = roaring.FastOr(slices.Collect(maps.Values(d.round.ledger.Paths[vp]))...)
+		}
+		at := a.detected[d]
+		note(past.through(at, d.hop), accounts[d.round], "crossed %s at %v and are not in #%d", d.hop, at.Sub(a.cfg.Start), d.round.id)
+	}
+	for _, c := range a.overdue {
+		note(past.through(c.At, c.leftAt(vp)...), none, "crossed the zones of %s at %v, which are still pending", a.name(c.path()), c.At.Sub(a.cfg.Start))
+	}
+	for _, c := range drawn {
+		accounted, err := a.product.Accounted(ctx, c.path(), c.At, vp)
+		if err != nil {
+			return fmt.Errorf("reading the account of the change of %s: %w", a.name(c.path()), err)
+		}
+		crossed := past.through(c.At, c.leftAt(vp)...)
+		checked.Or(crossed)
+		v.drop(size(crossed)-accounted, "%s are not in the account of the change of %s at %v", name, a.name(c.path()), c.At.Sub(a.cfg.Start))
+	}
+	v.checked = size(checked)
+	return nil
+}
+
+func (c located) path() Path { return Path{c.vp, c.Dest} }
