@@ -41,7 +41,7 @@ func (o *outbox) seal() {
 	o.last.Seq++
 	o.unacked = append(o.unacked, probe.Batch{Epoch: o.last.Epoch, Seq: o.last.Seq, Results: slices.Clone(o.results)})
 	clear(o.results)
-	o.results, o.urgent = o.results[:0], false
+	o.results = o.results[:0]
 }
 
 // Due reports whether it is time for a sync.
@@ -69,7 +69,8 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}
-	o.asked, o.hurry, o.more, o.failed = now, false, req.More, true
+	o.asked, o.more, o.failed = now, req.More, true
+	o.urgent, o.hurry = false, false
 	return req
 }
 
@@ -148,5 +149,5 @@ func (c *Core) Unacked() []probe.Batch {
 	return c.outbox.unacked
 }
 
-// Probing reports whether the prober may send, given orders and budget.
-func (c *Core) Probing(now lease.Mono) bool { return c.maySend(now) }
+// Paused reports whether an operator has stopped this vantage point.
+func (c *Core) Paused() bool { return c.holder.Policy().Paused }

@@ -1,0 +1,188 @@
+package packet
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// raw sends packets as they are, and listens for ICMP and, if probes are TCP, for that too.
+type raw struct {
+	device    string
+	senders   map[int]*socket // by domain
+	listeners []listener
+}
+
+type listener struct {
+	*socket
+	local route.Addr
+	proto uint8
+}
+
+// OpenRaw returns a Conn to the real network, through the named interface if there is one.
+// If source has no address at all, it gets those that the host would use towards the Internet.
+func OpenRaw(source *Source, device string) (Conn, error) {
+	r := &raw{device: device, senders: map[int]*socket{}}
+	if err := r.open(source); err != nil {
+		if errors.Is(err, unix.EPERM) {
+			err = privilegeError()
+		}
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func privilegeError() error {
+	program, _ := os.Executable()
+	return fmt.Errorf(`raw sockets need the capability CAP_NET_RAW, which this process lacks. Grant it in one of these ways:
+  file:     sudo setcap cap_net_raw+ep %s
+            (again after each upgrade; it has no effect on a nosuid mount or under NoNewPrivileges)
+  systemd:  AmbientCapabilities=CAP_NET_RAW
+  Docker:   --cap-add NET_RAW, and setcap as above unless the container runs as root
+A tunnel to the simulator needs no privilege`, program)
+}
+
+func (r *raw) open(source *Source) error {
+	// Privilege and the interface are tried first, so that their lack is not reported as something else.
+	s, err := r.socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_RAW)
+	if err != nil {
+		return err
+	}
+	r.senders[unix.AF_INET] = s
+	if !source.V4.Answers() && !source.V6.Answers() {
+		source.V4, source.V6 = r.sourceTowards("192.0.2.1"), r.sourceTowards("2001:db8::1")
+	}
+	if source.V6.Answers() {
+		if s, err = r.socket(unix.AF_INET6, unix.SOCK_RAW, unix.IPPROTO_RAW); err != nil {
+			return err
+		}
+		r.senders[unix.AF_INET6] = s
+	}
+	for _, local := range []route.Addr{source.V4, source.V6} {
+		if !local.Answers() {
+			continue
+		}
+		if err := r.listen(local, familyOf(local).icmp, nil); err != nil {
+			return err
+		}
+		if source.Flow.Protocol == TCP {
+			if err := r.listen(local, protoTCP, portFilter(local, source.Flow.SourcePort)); err != nil {
+				return err
+			}
+		}
+	}
+	if len(r.listeners) == 0 {
+		return errors.New("this host has no default route, so a source address must be given")
+	}
+	return nil
+}
+
+func (r *raw) socket(domain, kind, proto int) (*socket, error) {
+	s, err := openSocket(domain, kind, proto)
+	if err != nil || r.device == "" {
+		return s, err
+	}
+	if err := unix.BindToDevice(s.fd, r.device); err != nil {
+		return nil, errors.Join(fmt.Errorf("interface %s: %w", r.device, err), s.Close())
+	}
+	return s, nil
+}
+
+// sourceTowards asks the kernel which address it would use. Connecting a UDP socket sends nothing.
+func (r *raw) sourceTowards(dest string) route.Addr {
+	domain, sa := sockaddr(netip.MustParseAddr(dest), 9)
+	s, err := r.socket(domain, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		return route.Silent
+	}
+	defer func() { _ = s.Close() }()
+	if unix.Connect(s.fd, sa) != nil {
+		return route.Silent
+	}
+	local, _ := unix.Getsockname(s.fd)
+	if addr := addrOf(local); addr.IP().IsGlobalUnicast() {
+		return addr
+	}
+	return route.Silent
+}
+
+func addrOf(sa unix.Sockaddr) route.Addr {
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return addr4(sa.Addr[:])
+	case *unix.SockaddrInet6:
+		return sa.Addr
+	}
+	return route.Silent
+}
+
+func (r *raw) listen(local route.Addr, proto uint8, filter []unix.SockFilter) error {
+	domain, sa := sockaddr(local.IP(), 0)
+	s, err := r.socket(domain, unix.SOCK_RAW, int(proto))
+	if err != nil {
+		return err
+	}
+	r.listeners = append(r.listeners, listener{s, local, proto})
+	if err := unix.Bind(s.fd, sa); err != nil {
+		return fmt.Errorf("source %s is not an address of this host: %w", local, err)
+	}
+	if filter == nil {
+		return nil
+	}
+	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+}
+
+// portFilter keeps the host's other TCP traffic from crowding out replies. IPv6 raw sockets see no IP header.
+func portFilter(local route.Addr, port uint16) []unix.SockFilter {
+	skipHeader := unix.SockFilter{Code: unix.BPF_LDX | unix.BPF_IMM}
+	if is4(local) {
+		skipHeader.Code = unix.BPF_LDX | unix.BPF_B | unix.BPF_MSH
+	}
+	return []unix.SockFilter{
+		skipHeader,
+		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_IND, K: 2},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(port), Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0xffff},
+		{Code: unix.BPF_RET | unix.BPF_K},
+	}
+}
+
+func (r *raw) Send(packet []byte) error {
+	h, _, ok := parseIP(packet)
+	domain, to := sockaddr(h.dst.IP(), 0)
+	if !ok || r.senders[domain] == nil {
+		return unix.EAFNOSUPPORT
+	}
+	return unix.Sendto(r.senders[domain].fd, packet, 0, to)
+}
+
+func (r *raw) Receive() ([]byte, time.Duration) {
+	for _, l := range r.listeners {
+		data, from, age := l.read()
+		if data == nil {
+			continue
+		}
+		if !is4(l.local) {
+			header{src: addrOf(from), dst: l.local, proto: l.proto}.append(l.buf[:0], len(data))
+			data = l.buf[:header6Size+len(data)]
+		}
+		return data, age
+	}
+	return nil, 0
+}
+
+func (r *raw) Close() (err error) {
+	for _, s := range r.senders {
+		err = errors.Join(err, s.Close())
+	}
+	for _, l := range r.listeners {
+		err = errors.Join(err, l.Close())
+	}
+	return err
+}

@@ -1,0 +1,222 @@
+package prober
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/spool"
+)
+
+// Options is what Run needs.
+type Options struct {
+	VP route.VP
+	// Limit and GapLimit are as in Config.
+	Limit, GapLimit int
+	Dir             string
+	SpoolLimit      int64
+	Source          packet.Source
+	Conn            packet.Conn
+	// Sync makes one attempt to reach the shard's leader, and gives up by itself.
+	Sync func(context.Context, *probe.SyncRequest) (*probe.SyncReply, error)
+	// Audit, if set, gets an AuditRecord after each sync.
+	Audit io.Writer
+	Log   *slog.Logger
+}
+
+// process is a Core with its socket, disk and clock. The spool belongs to the call that is under way.
+type process struct {
+	Options
+	core  *Core
+	spool *spool.Spool
+	audit AuditRecord
+	born  time.Time
+	buf   []byte
+
+	calling  bool
+	outcomes chan outcome
+	// state is the last one logged, and complained is when each kind of warning last was.
+	state      string
+	contact    time.Time
+	complained map[string]time.Time
+	// unmatched counts the replies since the last that answered a probe.
+	unmatched int
+}
+
+type outcome struct {
+	reply             *probe.SyncReply
+	callErr, spoolErr error
+}
+
+// Run probes until ctx ends. It outlasts any fault of the cluster, the network or the disk.
+func Run(ctx context.Context, o Options) error {
+	disk, found, err := spool.Open(o.Dir, o.VP, o.SpoolLimit)
+	if err != nil {
+		return err
+	}
+	if found.Damaged > 0 {
+		o.Log.Warn("skipped a damaged part of the spool", "bytes", found.Damaged)
+	}
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:]) // it never fails
+	cfg := Config{
+		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Spooled: found.Batches,
+		Process: probe.Process{Nonce: binary.BigEndian.Uint64(nonce[:]), Seat: disk.Seat()},
+	}
+	p := &process{
+		Options: o, spool: disk, born: time.Now(), contact: time.Now(),
+		outcomes: make(chan outcome, 1), complained: map[string]time.Time{},
+	}
+	if o.Audit != nil {
+		cfg.Acked = func(b probe.Batch) { p.audit.Acked = append(p.audit.Acked, b) }
+		cfg.Started = func(order probe.Order) {
+			order.Known = nil
+			p.audit.Started = append(p.audit.Started, StartedOrder{order, time.Now().UnixNano()})
+		}
+	}
+	p.core = New(cfg)
+	o.Log.Info("started", "v4", o.Source.V4, "v6", o.Source.V6, "protocol", o.Source.Flow.Protocol, "spooled_batches", len(found.Batches))
+	p.loop(ctx)
+	return errors.Join(disk.Keep(p.core.Unacked()), disk.Close())
+}
+
+func (p *process) now() lease.Mono { return time.Since(p.born) }
+
+func (p *process) loop(ctx context.Context) {
+	ticker := time.NewTicker(DefaultStep)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		p.receive()
+		p.send()
+		if !p.calling && p.core.Due(p.now()) {
+			p.call(ctx)
+		}
+		select {
+		case <-ticker.C:
+		case o := <-p.outcomes:
+			p.conclude(o)
+		}
+	}
+	if p.calling {
+		p.conclude(<-p.outcomes)
+	} else {
+		p.writeAudit(true)
+	}
+}
+
+func (p *process) receive() {
+	// A flood of other ICMP must not keep the prober from sending.
+	const mostAtOnce, worrying = 20_000, 1000
+	for range mostAtOnce {
+		data, age := p.Conn.Receive()
+		if data == nil {
+			return
+		}
+		reply, ok := p.Source.Flow.Parse(data)
+		if !ok {
+			continue
+		}
+		if p.unmatched++; p.core.Receive(p.now()-age, reply) {
+			p.unmatched = 0
+		} else if p.unmatched > worrying {
+			p.complain("replies match no probe; a middlebox may be rewriting them, so try another protocol", nil)
+		}
+	}
+}
+
+func (p *process) send() {
+	for {
+		next, ok := p.core.Next(p.now())
+		if !ok {
+			return
+		}
+		if !p.Source.For(next.Dest).Answers() {
+			p.complain("cannot probe some destinations", fmt.Errorf("there is no source address for %s", next.Dest))
+			continue
+		}
+		p.buf = p.Source.Append(p.buf[:0], next)
+		if err := p.Conn.Send(p.buf); err != nil {
+			p.complain("cannot send", err)
+		}
+	}
+}
+
+// call spools and syncs in the background, so that neither a slow disk nor a slow leader holds up packets.
+func (p *process) call(ctx context.Context) {
+	req := p.core.Request(p.now())
+	unacked := slices.Clone(p.core.Unacked())
+	p.calling, p.audit.Asked = true, time.Now().UnixNano()
+	go func() {
+		// Batches that cannot be spooled are sent all the same: an acknowledgement is the way to be rid of them.
+		o := outcome{spoolErr: p.spool.Keep(unacked)}
+		o.reply, o.callErr = p.Sync(ctx, &req)
+		p.outcomes <- o
+	}()
+}
+
+func (p *process) conclude(o outcome) {
+	defer p.writeAudit(o.callErr != nil)
+	p.calling = false
+	problem := ""
+	if o.spoolErr != nil {
+		problem = "cannot spool results: " + o.spoolErr.Error()
+	}
+	p.core.SetProblem(problem)
+	if o.callErr != nil {
+		// A redirect or an election is routine.
+		if time.Since(p.contact) > 3*time.Second {
+			p.state = ""
+			p.complain("cannot reach the shard's leader", o.callErr)
+		}
+		return
+	}
+	p.contact = time.Now()
+	p.core.Accept(p.now(), o.reply)
+	state := "probing"
+	switch {
+	case problem != "":
+		state = "stopped: " + problem
+	case o.reply.Epoch == 0:
+		state = "waiting: another prober holds this vantage point's lease"
+	case p.core.Paused():
+		state = "paused"
+	}
+	if state != p.state {
+		p.state = state
+		p.Log.Info(state)
+	}
+}
+
+func (p *process) writeAudit(failed bool) {
+	if p.Audit == nil {
+		return
+	}
+	p.audit.VP, p.audit.Answered, p.audit.Failed = p.VP, time.Now().UnixNano(), failed
+	data, err := codec.Marshal(&p.audit)
+	if err == nil {
+		_, err = p.Audit.Write(data)
+	}
+	if err != nil {
+		p.complain("cannot write the audit log", err)
+	}
+	p.audit = AuditRecord{Started: p.audit.Started[:0]}
+}
+
+// complain logs each kind of trouble once in half a minute at most.
+func (p *process) complain(what string, err error) {
+	if time.Since(p.complained[what]) > 30*time.Second {
+		p.complained[what] = time.Now()
+		p.Log.Warn(what, "error", err)
+	}
+}
