@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
@@ -95,7 +96,7 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 			held = append(held, e.Accounts[a.GetVantagePoint()])
 		}
 	}
-	each(len(accounts), func(i int) { accounts[i].Paths = p.states(held[i]) })
+	cores.Each(len(accounts), func(i int) { accounts[i].Paths = p.states(held[i]) })
 	return events, accounts, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/cores"
 )
 
 // credit is what explains a round. It goes by every path that the round ever reported,
@@ -21,7 +22,7 @@ func (c credit) isFalse() bool { return c.unmoved*2 > c.paths }
 
 // creditRounds credits every round that was shown, and counts the events.
 func (s *Scorer) creditRounds(result *Result) {
-	each(len(s.shown), func(i int) { s.shown[i].credit = s.creditOf(s.shown[i]) })
+	cores.Each(len(s.shown), func(i int) { s.shown[i].credit = s.creditOf(s.shown[i]) })
 	background, untrue := map[event.ID]bool{}, map[event.ID]bool{}
 	for _, r := range s.shown {
 		if r.credit.isFalse() {

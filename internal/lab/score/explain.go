@@ -13,6 +13,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -22,8 +23,9 @@ const examples = 4
 // timeline holds the seconds after an event, and after its undo, that Explain shows.
 var timeline = []time.Duration{1, 2, 3, 5, 7, 10, 15, 20, 30, 45, 60, 90, 120, 180}
 
-// Notes adds what the runner knows about a stretch of time to a line of the timeline. It may be nil.
-type Notes func(from, to time.Duration) string
+// Notes adds to a line of the timeline what the runner knows about that stretch of time,
+// and about the vantage point with most affected paths. It may be nil.
+type Notes func(from, to time.Duration, busiest int) string
 
 // Explain tells whoever tunes a strategy how each occurrence went. Call it after Finish.
 func (s *Scorer) Explain(w io.Writer, notes Notes) {
@@ -49,10 +51,11 @@ func (s *Scorer) explainTimeline(w io.Writer, o *occurrence, notes Notes) {
 	defer t.Flush()
 	fmt.Fprintln(t, "time\trecall\tprecision\tverified\troutes\tevents (paths)\t")
 	previous := o.At
+	busiest, _ := o.Affected.Busiest()
 	line := func(label string, at time.Duration) {
 		c, note := s.countAt(o, at), ""
 		if notes != nil {
-			note = notes(previous, at)
+			note = notes(previous, at, busiest)
 		}
 		fmt.Fprintf(t, "%s\t%.4f\t%.4f\t%.4f\t%.3f\t%s\t%s\n", label, share(c.found, o.total), share(c.found, c.found+c.wrong),
 			share(c.verified, o.total), share(size(o.readingAt(at).rightRoutes(o)), len(o.sample)), s.standing(o, at), note)
@@ -108,7 +111,7 @@ func (s *Scorer) describe(r *round, origin time.Duration) string {
 
 func (s *Scorer) explainMistakes(w io.Writer, o *occurrence) {
 	missed, wrong := make([]*roaring.Bitmap, len(s.vps)), make([]*roaring.Bitmap, len(s.vps))
-	each(len(s.vps), func(vp int) {
+	cores.Each(len(s.vps), func(vp int) {
 		reported := s.reportedAt(vp, s.pollsUntil(o.checkpoint), func(r *round) bool { return r.credit.to == o })
 		missed[vp], wrong[vp] = roaring.AndNot(o.scored[vp], reported), roaring.AndNot(reported, roaring.Or(o.scored[vp], o.noise[vp]))
 	})

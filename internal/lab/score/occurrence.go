@@ -8,6 +8,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 )
 
@@ -52,7 +53,7 @@ func (s *Scorer) newOccurrence(index int, truth *network.Occurrence) *occurrence
 	o := &occurrence{Occurrence: truth, index: index, end: min(truth.Undo, s.net.Scenario.Duration)}
 	o.checkpoint = min(o.At+Checkpoint, o.end)
 	o.noise, o.scored = s.noiseUntil(o.end), make(network.Paths, len(s.vps))
-	each(len(s.vps), func(vp int) { o.scored[vp] = roaring.AndNot(o.Affected[vp], o.noise[vp]) })
+	cores.Each(len(s.vps), func(vp int) { o.scored[vp] = roaring.AndNot(o.Affected[vp], o.noise[vp]) })
 	o.total = size(o.scored...)
 	for _, p := range draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(index))), o.scored, RoutesSample) {
 		o.sample = append(o.sample, sampled{Path: p, old: s.net.Before(truth, p.VP, int(p.Dest)), new: s.net.After(truth, p.VP, int(p.Dest))})

@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/ledger"
 )
 
@@ -161,7 +162,7 @@ func (s *Scorer) takeNews(at poll, events []Event, accounts []Account) {
 		a.held = news.Paths
 		v.due = append(v.due, a)
 	}
-	each(len(s.vps), func(vp int) { s.vps[vp].record(at) })
+	cores.Each(len(s.vps), func(vp int) { s.vps[vp].record(at) })
 }
 
 func (s *Scorer) round(id event.ID, number int) *round {

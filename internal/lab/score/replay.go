@@ -9,6 +9,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 )
 
@@ -36,7 +37,7 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 		o.counts = make([]count, len(s.polls))
 	}
 	var totals sync.Mutex
-	each(len(s.vps), func(vp int) {
+	cores.Each(len(s.vps), func(vp int) {
 		log := slices.Collect(all.Probes(vp))
 		unproven, busiest, dropped := s.unproven(vp, log), busiestSecond(log), 0
 		for _, p := range log {

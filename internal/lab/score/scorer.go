@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -155,7 +156,7 @@ func (s *Scorer) Finish(ctx context.Context, log *network.Log) (*Result, error) 
 
 func (s *Scorer) noiseUntil(t time.Duration) network.Paths {
 	paths := s.net.Background(t)
-	each(len(paths), func(vp int) { paths[vp].Or(s.net.Stale()[vp]) })
+	cores.Each(len(paths), func(vp int) { paths[vp].Or(s.net.Stale()[vp]) })
 	return paths
 }
 

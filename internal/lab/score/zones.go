@@ -12,6 +12,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -66,7 +67,7 @@ func (s *Scorer) auditZones(ctx context.Context, result *Result) error {
 		return err
 	}
 	verdicts := make([]verdict, len(s.vps))
-	err = try(len(s.vps), func(vp int) error { return a.check(ctx, vp, &verdicts[vp]) })
+	err = cores.Try(len(s.vps), func(vp int) error { return a.check(ctx, vp, &verdicts[vp]) })
 	result.UnaccountedPaths = overdue
 	for _, v := range verdicts {
 		result.Checked.ZonePaths += v.checked
@@ -119,7 +120,7 @@ func (a *audit) roundOf(c Change) *round {
 // findZones reads every history. They are read again by check, since all of them together are too large to hold.
 func (a *audit) findZones(ctx context.Context) error {
 	all := make([]findings, len(a.vps))
-	err := try(len(a.vps), func(vp int) error {
+	err := cores.Try(len(a.vps), func(vp int) error {
 		history, err := a.product.History(ctx, vp)
 		all[vp] = a.find(vp, history)
 		return err
