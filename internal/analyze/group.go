@@ -143,14 +143,15 @@ func (c crossings) ranked() []route.Addr {
 	return slices.SortedFunc(maps.Keys(c), func(a, b route.Addr) int { return cmp.Or(len(c[b])-len(c[a]), a.Compare(b)) })
 }
 
-// common leaves out of ranked the hops with under a tenth of the busiest one's paths,
-// which say more about one destination than about the event.
+// common leaves out of ranked the hops with one path, or under a tenth of the busiest one's,
+// which say more about a destination than about the event.
 func (c crossings) common() []route.Addr {
 	hops := c.ranked()
-	for len(hops) > 0 && 10*len(c[hops[len(hops)-1]]) < len(c[hops[0]]) {
-		hops = hops[:len(hops)-1]
+	if len(hops) == 0 {
+		return nil
 	}
-	return hops
+	most := len(c[hops[0]])
+	return slices.DeleteFunc(hops, func(h route.Addr) bool { return len(c[h]) < min(most, 2) || 10*len(c[h]) < most })
 }
 
 func names(hops []route.Addr) []string {

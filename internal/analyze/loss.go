@@ -65,13 +65,13 @@ func lossesOf(spells []*spell) (losses []*loss) {
 	}
 	slices.SortStableFunc(ended, func(a, b *spell) int { return cmp.Compare(a.lost, b.lost) })
 	window := min(together, roundOf(ended)/2)
-	taken := map[*spell]bool{}
+	taken, counts := map[*spell]bool{}, censusOf(spells, ended)
 	// A stray loss at the end of one round would date the next round's event too early. So moments that begin
 	// a burst of losses are tried first; the rest serve campaigns that spread their traces thinly over the round.
 	for _, wantBurst := range []bool{true, false} {
 		for i, s := range ended[:len(ended)-minPaths+1] {
 			burst := ended[i+minPaths-1].lost.Sub(s.lost) <= window
-			if taken[s] || burst != wantBurst {
+			if taken[s] || burst != wantBurst || !counts.mayProve(s.lost, window) {
 				continue
 			}
 			if l := lossAt(s.lost, window, spells, taken); l.proven() {
@@ -118,4 +118,36 @@ func (l *loss) proven() bool {
 		}
 	}
 	return steady >= minPaths && 2*steady >= len(l.lost)+len(l.kept)
+}
+
+// census holds the sorted times at which a hop's spells begin and end. It rules most moments out without
+// a pass over the spells, which for a balanced hop in a long recording would take quadratic time.
+type census struct {
+	firsts, ends []route.Time
+	// lasts and losts cover the steady spells that were lost.
+	lasts, losts []route.Time
+}
+
+func censusOf(spells, ended []*spell) (c census) {
+	for _, s := range spells {
+		c.firsts, c.ends = append(c.firsts, s.first), append(c.ends, max(s.last, s.lost))
+	}
+	for _, s := range ended {
+		c.lasts, c.losts = append(c.lasts, s.last), append(c.losts, s.lost)
+	}
+	for _, times := range [][]route.Time{c.firsts, c.ends, c.lasts, c.losts} {
+		slices.Sort(times)
+	}
+	return c
+}
+
+// mayProve counts some losses twice, so it errs towards yes.
+func (c census) mayProve(at route.Time, window time.Duration) bool {
+	before := func(times []route.Time, t route.Time) int {
+		n, _ := slices.BinarySearch(times, t)
+		return n
+	}
+	gone := before(c.losts, at)
+	lost := before(c.lasts, at) - gone + before(c.losts, at.Add(window)+1) - gone
+	return lost >= minPaths && 2*lost >= before(c.firsts, at)-before(c.ends, at)
 }

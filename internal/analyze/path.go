@@ -24,7 +24,9 @@ type trace struct {
 	others []route.Addr
 }
 
-func (t trace) shows(hop route.Addr) bool { return t.route.Crosses(hop) || slices.Contains(t.others, hop) }
+func (t trace) shows(hop route.Addr) bool {
+	return t.route.Crosses(hop) || slices.Contains(t.others, hop)
+}
 
 func (t trace) compare(u trace) int {
 	if t.at != u.at {

@@ -48,6 +48,9 @@ func (t *trace) parse() (out route.Trace, err error) {
 		return out, fmt.Errorf("a route has %d hops, and the limit is %d", len(t.Hops), route.MaxHops)
 	}
 	out = route.Trace{At: route.TimeOf(t.At), Mixed: t.Mixed, Route: route.Route{Code: t.Code}}
+	if out.At <= 0 {
+		return out, fmt.Errorf("measured_at %s is before 1970", t.At.Format(time.RFC3339))
+	}
 	if out.Route.Stop, err = parseStop(t.Stop); err != nil {
 		return out, err
 	}

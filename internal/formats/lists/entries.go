@@ -65,13 +65,18 @@ func whole[T any](rows []T, err error) ([]T, error) {
 	return rows, nil
 }
 
-// onlyPrefix refuses a second address in an unnamed column. It may be a netmask or the end of a range,
-// and taking it for a label would leave addresses out.
+// onlyPrefix refuses a row that may give its range in two cells. Taking the second for a label would leave addresses out.
 func (r row) onlyPrefix() (netip.Prefix, error) {
+	if i := r.column("mask", "netmask", "subnet_mask", "length", "prefix_length", "end", "end_ip"); r.cell(i) != "" {
+		return netip.Prefix{}, fmt.Errorf("the column %q is not read: write each range as one prefix, such as 192.0.2.0/24", r.header[i])
+	}
 	for i, cell := range r.cells {
-		if r.header == nil && i != r.key && isPrefix(cell) {
-			return netip.Prefix{}, fmt.Errorf("%q is a second address: write one address or prefix on each line, or name the columns in a header", cell)
+		if i != r.key && r.column(keyNames...) < 0 && isPrefix(cell) {
+			return netip.Prefix{}, fmt.Errorf("%q is a second address: write one on each line, or head the right column \"address\"", cell)
 		}
+	}
+	if next := r.cell(r.key + 1); r.header == nil && next != "" && isPrefix(r.cell(r.key)+"/"+next) {
+		return netip.Prefix{}, fmt.Errorf("%q may be a prefix length: join it on with a slash, or name the columns in a header", next)
 	}
 	return parsePrefix(r.cell(r.key))
 }
@@ -90,9 +95,8 @@ func (r row) destination() (Destination, error) {
 	}
 	column := r.column("weight")
 	weight, err := parseWeight(r.cell(column))
-	r.cells = append([]string(nil), r.cells...)
 	if r.cell(column) != "" {
-		r.cells[column] = ""
+		r.cells[column] = "" // It is no label.
 	}
 	return Destination{route.AddrOf(ip), weight, r.labels()}, err
 }

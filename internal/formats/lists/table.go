@@ -3,6 +3,7 @@
 package lists
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -132,7 +133,7 @@ func columnNames(cells []string) []string {
 }
 
 // addressLike also matches mistyped addresses and host names, which must be errors even on the first line.
-var addressLike = regexp.MustCompile(`^(\d+\.\d+[./]\S*|\d+(\.\d+){3}.*|[[:xdigit:]]*::\S*|([[:xdigit:]]+:){3}\S*|[\w-]+(\.[\w-]+)*\.[A-Za-z]{2,})$`)
+var addressLike = regexp.MustCompile(`^(\d+\.\d+[./]\S*|\d{1,3}/\d+|\d+(\.\d+){3}.*|[[:xdigit:]:]*::\S*|([[:xdigit:]]+:){3}\S*|[\w-]+(\.[\w-]+)*\.[A-Za-z]{2,})$`)
 
 func meantAsAddress(cell string) bool { return isPrefix(cell) || addressLike.MatchString(cell) }
 
@@ -160,7 +161,7 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // uncommented returns every line, so that numbers stay right, less its comment.
 func uncommented(data []byte) ([]string, error) {
-	text, err := io.ReadAll(input.Text(strings.NewReader(string(data))))
+	text, err := io.ReadAll(input.Text(bytes.NewReader(data)))
 	if err != nil {
 		return nil, err
 	}
@@ -175,29 +176,21 @@ func uncommented(data []byte) ([]string, error) {
 	return lines, nil
 }
 
-// separator returns whatever sets the first address apart from other cells.
-// A line that starts with a semicolon may be a comment, so it decides only if no other line does.
+// separator returns whatever first sets an address apart from other cells.
 func separator(lines []string) rune {
-	fallback := ','
 	for _, line := range lines {
-		for _, sep := range "\t;,| " {
-			cells := strings.Split(line, string(sep))
-			if !slices.ContainsFunc(cells, func(c string) bool { return isPrefix(strings.Trim(strings.TrimSpace(c), `"`)) }) {
-				continue
-			}
-			switch {
-			case strings.HasPrefix(line, ";") && sep == ';':
-				fallback = sep
-			case strings.HasPrefix(line, ";"):
-			case len(cells) > 1:
+		candidates := "\t;,| "
+		if strings.HasPrefix(line, ";") {
+			candidates = ";" // With any other separator, the line is a comment.
+		}
+		for _, sep := range candidates {
+			cells := strings.Split(strings.Trim(line, " "), string(sep))
+			if len(cells) > 1 && slices.ContainsFunc(cells, func(c string) bool { return isPrefix(strings.Trim(strings.TrimSpace(c), `"`)) }) {
 				return sep
-			default:
-				continue
 			}
-			break
 		}
 	}
-	return fallback
+	return ','
 }
 
 // eachRecord splits lines into trimmed cells, and puts the line number on any error.

@@ -63,6 +63,8 @@ func split(r io.Reader, emit func(object) error) error {
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			return s.at.fail(errors.New("the compressed data is cut short"))
 		case err != nil:
 			return s.at.fail(err)
 		case c == '[':

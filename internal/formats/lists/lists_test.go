@@ -1,0 +1,177 @@
+package lists
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+func TestDestinationsAsPeopleSaveThem(t *testing.T) {
+	const want = "[{192.0.2.1 2.5 map[customer:Acme #5]} {2001:db8::1 1 map[]}]"
+	for name, text := range map[string]string{
+		"plain":       "address,customer,weight\n192.0.2.0/24,Acme #5,2.5\n2001:db8::1,,\n",
+		"windows":     "\ufeffAddress,Customer,WEIGHT\r\n192.0.2.1,Acme #5,2.5\r\n2001:DB8:0::1\r\n,,\r\n",
+		"old mac":     "address,customer,weight\r192.0.2.1,Acme #5,2.5\r2001:db8::/32",
+		"semicolons":  "Targets, 2024;;\n;;\nCustomer;IP Address;Weight\nAcme #5;192.0.2.1;2,5\n;2001:db8::1;\n",
+		"tabs":        "ip\tcustomer\tweight\n::ffff:192.0.2.1\tAcme #5\t2.5\n2001:db8::1\t\t\n",
+		"quoted":      `"ip", "customer", "weight"` + "\n" + `"192.0.2.1", "Acme #5", "2.5"` + "\n" + `"2001:db8::1"`,
+		"comments":    "# see 198.51.100.1\nip,customer,weight\n192.0.2.1,Acme #5,2.5 # big\n\n2001:db8::1#new, small\n",
+		"joined":      "ip,customer,weight\n192.0.2.1,Old,1\n2001:db8::1\nip,customer,weight\n192.0.2.1,Acme #5,2.5\n",
+		"own heading": "host,customer,weight\n192.0.2.1,Acme #5,2.5\n2001:db8::1\n",
+	} {
+		if got, err := parseDestinations([]byte(text)); err != nil || fmt.Sprint(got) != want {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
+	}
+}
+
+func TestExclusions(t *testing.T) {
+	for text, want := range map[string]string{
+		"192.0.2.77/24\n  2001:db8::1  \n::ffff:10.0.0.0/104":  "[{192.0.2.0/24 map[]} {2001:db8::1/128 map[]} {10.0.0.0/8 map[]}]",
+		"; Block list\n; Expires: soon\n192.0.2.0/24 ; case 1": "[{192.0.2.0/24 map[column_2:case 1]}]",
+		"Do not probe\n192.0.2.0/24   asked\n10.0.0.0/8":       "[{192.0.2.0/24 map[column_2:asked]} {10.0.0.0/8 map[]}]",
+		"; not 10.0.0.0/8\n0.0.0.0/0":                          "[{0.0.0.0/0 map[]}]",
+		"note;prefix\n;10.0.0.0/8":                             "[{10.0.0.0/8 map[]}]",
+		"# nothing yet\n":                                      "[]",
+		"prefix,reason\n":                                      "[]",
+	} {
+		if got, err := parseExclusions([]byte(text)); err != nil || fmt.Sprint(got) != want {
+			t.Errorf("%q: %v, %v", text, got, err)
+		}
+	}
+}
+
+// A row that was dropped in silence would be a network probed against its owner's wish.
+func TestNoRowIsDroppedInSilence(t *testing.T) {
+	for text, want := range map[string]string{
+		"192.0.2.256\n10.0.0.1":             `line 1: "192.0.2.256" is not`,
+		"192.0.2.0/33\n10.0.0.1":            `line 1: "192.0.2.0/33" is not`,
+		"192.0.2.*\n10.0.0.1":               `line 1: "192.0.2.*" is not`,
+		"10/8\n10.0.0.1":                    `line 1: "10/8" is not`,
+		"2001:db8:::1\n10.0.0.1":            `line 1: "2001:db8:::1" is not`,
+		"example.org\n10.0.0.1":             `line 1: "example.org" is not`,
+		"192.0.2.1-192.0.2.9\n10.0.0.1":     `line 1: "192.0.2.1-192.0.2.9" is not`,
+		"192.0.2.0 255.255.255.0":           `line 1: "255.255.255.0" is a second address`,
+		"ip,mask\n192.0.2.0,255.255.255.0":  `line 2: the column "mask"`,
+		"from,to\n192.0.2.0,192.0.2.9":      `line 2: "192.0.2.9" is a second address`,
+		"192.0.2.0,24":                      `line 1: "24" may be a prefix length`,
+		"10.0.0.1\n\n# c\nten":              `line 4: "ten" is not`,
+		"10.0.0.1,\"open\n10.0.0.2,x\n":     "line 1: extraneous or missing",
+		"ip,customer\n10.0.0.1,M\xfcller\n": "line 2: the text is not UTF-8",
+		"\nhello world":                     "line 2: the file has text, but no IP address",
+	} {
+		if got, err := parseExclusions([]byte(text)); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: %v, %v", text, got, err)
+		}
+	}
+}
+
+func TestBadDestinations(t *testing.T) {
+	for text, want := range map[string]string{
+		"ip;weight\n10.0.0.1;1,250": "two ways",
+		"ip,weight\n10.0.0.1,NaN":   "not a plain number",
+		"ip,weight\n10.0.0.1,-1":    "not a plain number",
+		"0.0.0.0/0":                 "can be traced to",
+		"ff02::1":                   "can be traced to",
+	} {
+		if _, err := parseDestinations([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestInventory(t *testing.T) {
+	for _, text := range []string{
+		"192.0.2.1,core1.example.net,et-0/0/1,Paris Nord",
+		"Site;Device;Interface;IP\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1/31\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1",
+	} {
+		if got, err := parseInventory([]byte(text)); err != nil || fmt.Sprint(got) != "[{192.0.2.1 core1.example.net et-0/0/1 Paris Nord}]" {
+			t.Errorf("%q: %v, %v", text, got, err)
+		}
+	}
+	for text, want := range map[string]string{
+		"192.0.2.1,a\n192.0.2.1,b": "line 2: 192.0.2.1 is already listed",
+		"ip,owner\n192.0.2.1,a":    "line 2: cannot tell which column",
+	} {
+		if _, err := parseInventory([]byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+// maxmindDatabase gives 128.0.0.0/1 to AS 64500: one node, a separator, one record, and the metadata.
+const maxmindDatabase = "\x00\x00\x01\x00\x00\x11" + "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00" +
+	"\xe1\x58autonomous_system_number\xc2\xfb\xf4" + maxmindMarker +
+	"\xe4\x4anode_count\xc1\x01\x4brecord_size\xa1\x18\x4aip_version\xa1\x04\x5bbinary_format_major_version\xa1\x02"
+
+func TestOrigins(t *testing.T) {
+	for name, text := range map[string]string{
+		"CAIDA":       "192.0.0.0\t16\t1\n192.0.2.0\t24\t64500_64501\n",
+		"CAIDA set":   "192.0.2.0\t24\t64500,64501\n",
+		"pyasn":       "; IP-ASN32-DAT file\n; \n192.0.2.0/24\t64500\n192.0.0.0/16\t1\n",
+		"spaces":      "192.0.2.0/24   AS64500\n",
+		"MaxMind CSV": "network,autonomous_system_number,autonomous_system_organization\n192.0.2.0/24,64500,\"Acme, Inc.\"\n",
+		"MaxMind":     maxmindDatabase,
+	} {
+		table, err := parseOrigins([]byte(text))
+		if err != nil || table.Of(addr("192.0.2.1")) != 64500 || table.Of(addr("10.0.0.1")) != 0 {
+			t.Errorf("%s: AS %d, %v", name, table.Of(addr("192.0.2.1")), err)
+		}
+	}
+	for _, text := range []string{"", "192.0.2.0/24\t4294967296", "192.0.2.0/24", "network,geoname_id\n192.0.2.0/24,7", maxmindMarker} {
+		if _, err := parseOrigins([]byte(text)); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+func addr(s string) route.Addr { return route.AddrOf(netip.MustParseAddr(s)) }
+
+func TestRealRoutingTable(t *testing.T) {
+	table, err := Origins("../../../../shared/data/topologies/prefix-to-as-20151101.dat.gz")
+	if errors.Is(err, fs.ErrNotExist) {
+		t.Skip("the third-party sample data is not here")
+	}
+	if err != nil || table.Len() != 633831 || table.Of(addr("8.8.8.8")) != 15169 {
+		t.Errorf("%d prefixes, error %v", table.Len(), err)
+	}
+}
+
+func TestErrorsNameTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "list.txt")
+	if err := os.WriteFile(path, []byte("10.0.0.1\n10.0.0\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Destinations(path); err == nil || !strings.HasPrefix(err.Error(), path+": line 2: ") {
+		t.Error(err)
+	}
+}
+
+func FuzzLists(f *testing.F) {
+	for _, seed := range []string{"ip;weight;router\n10.0.0.0/8;2,5;a # b", "; x\n10.0.0.0\t8\t1_2", "::1 \"a b\""} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = parseInventory(data)
+		_, _ = parseOrigins(data)
+		entries, _ := parseExclusions(data)
+		for _, e := range entries {
+			if !e.Prefix.IsValid() || e.Prefix != e.Prefix.Masked() {
+				t.Fatalf("invalid exclusion %v", e)
+			}
+		}
+		dests, _ := parseDestinations(data)
+		for _, d := range dests {
+			if !d.Addr.Answers() || d.Weight < 0 {
+				t.Fatalf("invalid destination %v", d)
+			}
+		}
+	})
+}
