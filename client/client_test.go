@@ -1,0 +1,194 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/link"
+)
+
+// fake is a server on an in-memory network, so that these tests run in virtual time.
+type fake struct {
+	api.UnimplementedChangewatchHandler
+	name       string
+	delay      time.Duration
+	refuse     bool
+	breakAfter int // pages
+	stallAfter int
+	writes     atomic.Int32
+	conns      chan net.Conn
+	closed     chan struct{}
+	once       sync.Once
+}
+
+func (f *fake) Accept() (net.Conn, error) {
+	select {
+	case c := <-f.conns:
+		return c, nil
+	case <-f.closed:
+		return nil, net.ErrClosed
+	}
+}
+func (f *fake) Close() error   { f.once.Do(func() { close(f.closed) }); return nil }
+func (f *fake) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (f *fake) GetRoute(context.Context, *api.GetRouteRequest) (*api.GetRouteResponse, error) {
+	return &api.GetRouteResponse{VantagePoint: f.name}, nil
+}
+
+func (f *fake) SetPaused(context.Context, *api.SetPausedRequest) (*api.Ack, error) {
+	f.writes.Add(1)
+	return &api.Ack{}, nil
+}
+
+const pages = 6
+
+func (f *fake) StreamPaths(ctx context.Context, req *api.ListPathsRequest, out *connect.ServerStream[api.ListPathsResponse]) error {
+	from, _ := strconv.Atoi(req.GetPageToken())
+	for i := from; i < pages; i++ {
+		if f.breakAfter > 0 && i >= f.breakAfter {
+			f.refuse = true
+			return connect.NewError(connect.CodeUnavailable, errors.New("no quorum"))
+		}
+		if f.stallAfter > 0 && i >= f.stallAfter {
+			f.delay = time.Hour
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		page := &api.ListPathsResponse{
+			AsOf: timestamppb.Now(), HopTable: []string{"x", strconv.Itoa(i)},
+			Paths: []*api.Path{{Route: &api.Route{HopRefs: []uint32{1}}}},
+		}
+		if i+1 < pages {
+			page.NextPageToken = strconv.Itoa(i + 1)
+		}
+		if err := out.Send(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cluster(t *testing.T, fakes ...*fake) *client.Client {
+	byAddress := map[string]*fake{}
+	var addresses []string
+	for _, f := range fakes {
+		f.conns, f.closed = make(chan net.Conn), make(chan struct{})
+		mux := http.NewServeMux()
+		mux.Handle(api.NewChangewatchHandler(f))
+		mux.HandleFunc(link.QuorumPath, func(http.ResponseWriter, *http.Request) {})
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case <-time.After(f.delay):
+			case <-f.closed:
+			}
+			if f.refuse {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			mux.ServeHTTP(w, r)
+		})}
+		go func() { _ = server.Serve(f) }()
+		t.Cleanup(func() { server.Close(); f.Close() })
+		byAddress[f.name+":1"], addresses = f, append(addresses, f.name+":1")
+	}
+	c, err := client.New(addresses, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+		near, far := net.Pipe()
+		byAddress[address].conns <- far
+		return near, nil
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestAPausedServerCostsOneShortWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cluster(t, &fake{name: "paused", delay: time.Hour}, &fake{name: "cut-off", refuse: true}, &fake{name: "well"})
+		start := time.Now()
+		for range 10 {
+			res, err := c.GetRoute(t.Context(), &api.GetRouteRequest{})
+			if err != nil || res.GetVantagePoint() != "well" {
+				t.Fatalf("got %v, %v", res, err)
+			}
+		}
+		if took := time.Since(start); took != 40*time.Millisecond {
+			t.Errorf("ten reads took %v of virtual time", took)
+		}
+	})
+}
+
+func TestALateReplyIsDiscarded(t *testing.T) {
+	for delay, wantErr := range map[time.Duration]bool{9 * time.Second: false, 11 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			_, err := cluster(t, &fake{name: "slow", delay: delay}).GetRoute(t.Context(), &api.GetRouteRequest{})
+			if wantErr && connect.CodeOf(err) != connect.CodeUnavailable || !wantErr && err != nil {
+				t.Errorf("after %v: error %v", delay, err)
+			}
+		})
+	}
+}
+
+func TestAWriteNeverWaitsAtAPausedServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paused, well := &fake{name: "paused", delay: time.Minute}, &fake{name: "well"}
+		if _, err := cluster(t, paused, well).SetPaused(t.Context(), &api.SetPausedRequest{}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Minute)
+		if paused.writes.Load() != 0 || well.writes.Load() != 1 {
+			t.Errorf("the paused server took %d writes and the other %d", paused.writes.Load(), well.writes.Load())
+		}
+	})
+}
+
+func TestAStreamResumesElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cluster(t, &fake{name: "breaks", breakAfter: 2}, &fake{name: "stalls", stallAfter: 4}, &fake{name: "well"})
+		var got []string
+		for page, err := range c.Paths(t.Context(), &api.ListPathsRequest{}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, page.GetPaths()[0].GetRoute().GetHops()...)
+		}
+		if want := []string{"0", "1", "2", "3", "4", "5"}; !slices.Equal(got, want) {
+			t.Errorf("got pages %v, want %v", got, want)
+		}
+	})
+}
+
+func TestASlowReaderIsNeverHandedAnOldPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		seen := 0
+		for page, err := range cluster(t, &fake{name: "well"}).Paths(t.Context(), &api.ListPathsRequest{}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if age := time.Since(page.GetAsOf().AsTime()); age > client.MaxAge {
+				t.Errorf("page %d is %v old", seen, age)
+			}
+			seen++
+			time.Sleep(7 * time.Second)
+		}
+		if seen != pages {
+			t.Errorf("got %d pages, want %d", seen, pages)
+		}
+	})
+}
