@@ -28,5 +28,12 @@ func (r *Reader) Compressed(limit int) Reader {
 	return Reader{data: data}
 }
 
+// Finish takes over the errors of columns that should have been read to their ends.
+func (r *Reader) Finish(columns ...*Reader) {
+	for _, c := range columns {
+		r.Fail(c.End())
+	}
+}
+
 // Trusted is the limit for data that we stored ourselves.
 const Trusted = maxInflated

@@ -79,6 +79,9 @@ func (c Counts) Total() int {
 	return total
 }
 
+// Reported returns the number of paths that clients are told have moved.
+func (c Counts) Reported() int { return c[Changed] + c[InferredChanged] }
+
 // Add adds o to c.
 func (c *Counts) Add(o Counts) {
 	for s, n := range o {

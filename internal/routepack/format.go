@@ -153,8 +153,6 @@ func decodeBody(body *blob.Reader) (*Pack, error) {
 		e := endings.Below(1 << 17)
 		p.Paths[i] = Path{Dest: dests.Addr(), At: at, Leaf: uint32(leaf), Stop: route.Stop(e >> 1), Code: uint8(e >> 9), AtDest: e&1 == 1}
 	}
-	for i := range columns {
-		body.Fail(columns[i].End())
-	}
+	body.Finish(parents, hops, dests, leaves, endings, times)
 	return p, body.End()
 }

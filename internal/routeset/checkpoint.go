@@ -1,8 +1,215 @@
 package routeset
 
-import "github.com/RoaringBitmap/roaring/v2"
+import (
+	"fmt"
+	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/blob"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Stored is a set's stored form, in parts that change at different rates.
+type Stored [3][]byte
+
+const (
+	treePart   = iota // written when the tree is replaced
+	timesPart         // every path's stamp; written when many have changed
+	recentPart        // the overlay, the unrouted paths, and the stamps that are newer than timesPart
+)
+
+// savedState is how a set differs from what Checkpoint last captured.
 type savedState struct {
+	tree      *Tree
 	restamped *roaring.Bitmap
+	allStamps bool // stamps changed that restamped does not list
 	stale     bool
+}
+
+// Checkpoint captures the set. The function it returns may run while the set changes, and encodes
+// the parts that differ from the previous checkpoint, leaving the others nil.
+func (s *Set) Checkpoint() func() Stored {
+	if !s.saved.stale {
+		return func() Stored { return Stored{} }
+	}
+	var parts [len(Stored{})]func() []byte
+	if s.saved.tree != s.tree {
+		parts[treePart] = s.tree.encode
+	}
+	if s.saved.allStamps || s.saved.restamped.GetCardinality() > s.tracked.GetCardinality()/4 {
+		parts[timesPart] = s.captureStamps(roaring.AndNot(s.tracked, s.unrouted))
+		s.saved.restamped.Clear()
+	}
+	parts[recentPart] = s.captureRecent()
+	s.saved = savedState{tree: s.tree, restamped: s.saved.restamped}
+	return func() (stored Stored) {
+		for i, encode := range parts {
+			if encode != nil {
+				stored[i] = encode()
+			}
+		}
+		return stored
+	}
+}
+
+// Load rebuilds a set from the latest of each part.
+func Load(table *Table, stored Stored) (*Set, error) {
+	s := New(table)
+	for i, read := range [...]func(*blob.Reader){s.readTree, s.readTimes, s.readRecent} {
+		if stored[i] == nil {
+			continue
+		}
+		r := blob.NewReader(stored[i])
+		if read(&r); r.End() != nil {
+			return nil, fmt.Errorf("part %d of the routes: %w", i, r.End())
+		}
+	}
+	s.tracked = roaring.FastOr(Bitmap(s.tree.dest), s.overlaid, s.unrouted)
+	s.tracked.RunOptimize()
+	s.saved.tree = s.tree
+	return s, nil
+}
+
+func (t *Tree) encode() []byte {
+	var shape, hops, dests, endings, w blob.Writer
+	for n := range t.hop {
+		shape.Len(int(t.first[n+1] - t.first[n]))
+		if n > 0 {
+			shape.Len(int(t.depth[n-1]) + 1 - int(t.depth[n]))
+			hops.Uint(uint64(t.hop[n]))
+		}
+	}
+	last := Dest(0)
+	for p, d := range t.dest {
+		dests.Int(int64(d) - int64(last))
+		endings.Uint(uint64(t.ending[p]))
+		last = d
+	}
+	w.Len(t.Nodes())
+	w.Len(t.Paths())
+	for _, column := range []blob.Writer{shape, hops, dests, endings} {
+		w.Compressed(column)
+	}
+	return w
+}
+
+func (s *Set) readTree(r *blob.Reader) {
+	b := &draft{edges: make([]edge, max(r.Below(blob.Trusted), 1)), paths: make([]draftPath, 0, r.Below(s.table.Dests()+1))}
+	shape, hops, dests, endings := r.Compressed(blob.Trusted), r.Compressed(blob.Trusted), r.Compressed(blob.Trusted), r.Compressed(blob.Trusted)
+	ancestors, d := []Node{0}, int64(0)
+	for n := range b.edges {
+		for range shape.Below(cap(b.paths) + 1) {
+			d += dests.Int()
+			b.paths = append(b.paths, draftPath{Dest(d), Node(n), Ending(endings.Uint())})
+		}
+		if n > 0 {
+			ancestors = ancestors[:len(ancestors)-shape.Below(len(ancestors))]
+			b.edges[n] = edge{ancestors[len(ancestors)-1], HopID(hops.Below(s.table.Hops()))}
+			ancestors = append(ancestors, Node(n))
+		}
+	}
+	if r.Finish(&shape, &hops, &dests, &endings); r.Err() == nil {
+		s.tree = b.freeze(s.table)
+	}
+}
+
+// captureStamps takes ownership of dests.
+func (s *Set) captureStamps(dests *roaring.Bitmap) func() []byte {
+	stamps := make([]stamp, 0, dests.GetCardinality())
+	for d := range Dests(dests) {
+		stamps = append(stamps, s.stamps.get(d))
+	}
+	return func() []byte {
+		var measured, checked, w blob.Writer
+		var last, newest route.Time
+		for _, st := range stamps {
+			newest = max(newest, st.checked())
+		}
+		for _, st := range stamps {
+			measured.Int(int64(st.measured()-last)<<2 | int64(st.source()))
+			if last = st.measured(); st.checked() == last {
+				checked.Uint(0)
+			} else {
+				checked.Uint(uint64(newest - st.checked() + 1))
+			}
+		}
+		dests.RunOptimize()
+		w.Bitmap(dests)
+		w.Uint(uint64(newest))
+		w.Compressed(measured)
+		w.Compressed(checked)
+		return w
+	}
+}
+
+func (s *Set) readStamps(r *blob.Reader) *roaring.Bitmap {
+	dests, newest := r.Bitmap(), route.Time(r.Uint())
+	measured, checked := r.Compressed(blob.Trusted), r.Compressed(blob.Trusted)
+	var last route.Time
+	for d := range Dests(dests) {
+		step := measured.Int()
+		last += route.Time(step >> 2)
+		at := last
+		if age := route.Time(checked.Uint()); age > 0 {
+			at = newest - age + 1
+		}
+		s.stamps.set(d, newStamp(last, at, Source(step&3)))
+	}
+	r.Finish(&measured, &checked)
+	return dests
+}
+
+func (s *Set) readTimes(r *blob.Reader) { s.readStamps(r) }
+
+func (s *Set) captureRecent() func() []byte {
+	stamps, unrouted := s.captureStamps(s.saved.restamped.Clone()), s.unrouted.Clone()
+	nodes, paths := slices.Clone(s.overlay.nodes), slices.Clone(s.overlay.paths)
+	return func() []byte {
+		w, routes := blob.Writer(stamps()), blob.Writer{}
+		unrouted.RunOptimize()
+		w.Bitmap(unrouted)
+		// Walking the trie puts alike routes side by side, so each needs only the hops that are new.
+		count, shared := 0, 0
+		var hops []HopID
+		var walk func(Node)
+		walk = func(n Node) {
+			for i := nodes[n].path; i != 0; i = paths[i].next {
+				routes.Len(shared)
+				routes.Len(len(hops) - shared)
+				for _, hop := range hops[shared:] {
+					routes.Uint(uint64(hop))
+				}
+				routes.Uint(uint64(paths[i].dest))
+				routes.Uint(uint64(paths[i].ending))
+				count, shared = count+1, len(hops)
+			}
+			for c := nodes[n].child; c != 0; c = nodes[c].sibling {
+				hops = append(hops, nodes[c].hop)
+				walk(c)
+				hops = hops[:len(hops)-1]
+				shared = min(shared, len(hops))
+			}
+		}
+		if nodes != nil {
+			walk(0)
+		}
+		w.Len(count)
+		w.Compressed(routes)
+		return w
+	}
+}
+
+func (s *Set) readRecent(r *blob.Reader) {
+	s.saved.restamped, s.unrouted = s.readStamps(r), r.Bitmap()
+	count, routes := r.Below(s.table.Dests()+1), r.Compressed(blob.Trusted)
+	var hops []HopID
+	for range count {
+		hops = hops[:routes.Below(len(hops)+1)]
+		for range routes.Len() {
+			hops = append(hops, HopID(routes.Below(s.table.Hops())))
+		}
+		s.cover(Dest(routes.Below(s.table.Dests())), hops, Ending(routes.Uint()))
+	}
+	r.Finish(&routes)
 }

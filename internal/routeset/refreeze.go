@@ -40,6 +40,7 @@ func (s *Set) Graft(pack *routepack.Pack) (rest []routepack.Path) {
 	added := Bitmap(dests)
 	s.tracked.Or(added)
 	s.unrouted.AndNot(added)
+	s.saved.allStamps = true
 	s.adopt(b)
 	return rest
 }

@@ -107,6 +107,7 @@ func (s *Set) Untrack(dests *roaring.Bitmap) {
 			s.hidden.Add(uint32(p))
 		}
 	}
+	s.saved.allStamps = true
 	s.adopt(s.draft(0, 0))
 }
 

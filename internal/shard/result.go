@@ -1,0 +1,208 @@
+package shard
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+// Verdict is how a result compares with the route that was current when it came.
+type Verdict uint8
+
+const (
+	// Confirmed results agree with the route.
+	Confirmed Verdict = iota
+	// Mismatch results contradict it. A trace then has a Change, unless it is Mixed.
+	Mismatch
+	// NoReply results drew only silence, which is no evidence.
+	NoReply
+	// Unknown results had nothing to be compared with.
+	Unknown
+	// Late results are older than the route.
+	Late
+)
+
+func (v Verdict) String() string {
+	return [...]string{"confirmed", "mismatch", "no_reply", "unknown", "late"}[v]
+}
+
+// Finding is a newly stored result, with what it showed.
+type Finding struct {
+	VP      *VantagePoint
+	Dest    routeset.Dest
+	Result  probe.Result
+	Verdict Verdict
+	// Change is set if a trace changed the route.
+	Change *Change
+}
+
+func (a *applier) save(save Save) {
+	vp := a.VP(save.VP)
+	if vp == nil {
+		vp = a.addVP(save.VP)
+	}
+	if !vp.Lease.Admit(save.Batch.ID()) {
+		return
+	}
+	a.out.Findings = slices.Grow(a.out.Findings, len(save.Batch.Results))
+	for _, result := range save.Batch.Results {
+		d, known := a.table.DestOf(result.Dest)
+		switch {
+		case !known || !vp.Routes.Tracked().Contains(uint32(d)):
+			a.out.skip(Untracked)
+		case result.At <= 0 || result.At > routeset.MaxTime || result.Trace != nil && !wellFormed(*result.Trace):
+			a.out.skip(Malformed)
+		default:
+			vp.LastResult = max(vp.LastResult, result.At)
+			a.out.Findings = append(a.out.Findings, a.store(vp, d, result))
+		}
+	}
+}
+
+func wellFormed(t route.Trace) bool {
+	hops := t.Route.Hops
+	return len(hops) <= route.MaxHops && len(route.Trim(hops)) == len(hops) && t.Route.Stop <= route.TooLong &&
+		(len(t.Details) == 0 || len(t.Details) == len(hops))
+}
+
+func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) Finding {
+	f := Finding{VP: vp, Dest: d, Result: result}
+	if result.Trace == nil {
+		f.Verdict = a.storeCheck(vp, d, Doubt{result.At, int(result.TTL), result.Hop})
+		return f
+	}
+	trace := *result.Trace
+	trace.At = result.At
+	f.Verdict, f.Change = a.storeTrace(vp, d, trace)
+	return f
+}
+
+func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Verdict {
+	if !reply.Hop.Answers() {
+		return NoReply
+	}
+	measured, _ := vp.Routes.Times(d)
+	if reply.At < measured {
+		return Late
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	current, _ := vp.Routes.Route(d, buf[:0])
+	vp.Routes.Check(d, reply.At)
+	verdict := a.judge(current, reply.TTL, reply.Hop)
+	if verdict == Mismatch {
+		vp.raiseDoubt(d, reply)
+	} else if x, ok := vp.Doubt(d); ok && verdict == Confirmed && x.TTL == reply.TTL && x.At <= reply.At {
+		vp.dropDoubt(d)
+	}
+	return verdict
+}
+
+// judge compares one answered probe with a route.
+func (s *State) judge(r route.Route, ttl int, hop route.Addr) Verdict {
+	expected := r.Expect(ttl)
+	switch {
+	case hop == expected:
+		return Confirmed
+	case r.Stop == route.Dark && ttl > len(r.Hops):
+		return Mismatch
+	case !expected.Answers(), s.Varies(expected), s.Varies(hop):
+		return Unknown
+	case r.Crosses(hop) && slices.ContainsFunc(r.Hops, s.Varies):
+		return Unknown // the balancer's branches may differ in length
+	}
+	return Mismatch
+}
+
+func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trace) (Verdict, *Change) {
+	held := currentOf(vp, d)
+	if held == nil {
+		a.adopt(vp, d, row{sample: sample{Trace: trace}})
+		return Unknown, nil
+	}
+	if !heardAnything(trace) {
+		return NoReply, nil
+	}
+	zones := route.Diff(held.Route, trace.Route)
+	moved := slices.DeleteFunc(slices.Clone(zones), a.onlyVaries)
+	switch {
+	case trace.At <= held.At:
+		a.writeRow(vp, d, row{kind: lateRow, sample: sample{Trace: trace}, beside: held})
+		return Late, nil
+	case len(moved) > 0 && trace.Mixed:
+		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
+		vp.Routes.Check(d, trace.At)
+		vp.raiseDoubt(d, firstDifference(held.Route, trace, moved[0]))
+		return Mismatch, nil
+	case len(moved) > 0:
+		return Mismatch, a.change(vp, d, held, route.Fill(held.Route, trace, zones), moved)
+	case len(zones) > 0 || trace.Mixed:
+		trace = reprise(held.Route, trace)
+	default:
+		trace = route.Fill(held.Route, trace, nil)
+	}
+	r := row{sample: sample{Trace: trace}, beside: held}
+	if trace.Route.Equal(held.Route) && held.source == routeset.Probed && dayOf(held.At) >= a.today(trace.At) {
+		r.kind, r.beside = repeatRow, nil
+	}
+	a.adopt(vp, d, r)
+	return Confirmed, nil
+}
+
+// adopt makes a row's trace the current route.
+func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
+	vp.Routes.Put(d, r.Route, r.At, r.source)
+	vp.traced(d, r.Route, r.At)
+	return a.writeRow(vp, d, r)
+}
+
+// currentOf returns a path's current route without its details, or nil if it has none.
+func currentOf(vp *VantagePoint, d routeset.Dest) *sample {
+	r, ok := vp.Routes.Route(d, nil)
+	if !ok {
+		return nil
+	}
+	measured, _ := vp.Routes.Times(d)
+	return &sample{Trace: route.Trace{Route: r, At: measured}, source: vp.Routes.Source(d)}
+}
+
+// heardAnything reports whether a trace is evidence: some hop answered it, or its silence was put to the test.
+func heardAnything(t route.Trace) bool {
+	for i, hop := range t.Route.Hops {
+		if hop.Answers() && (len(t.Details) == 0 || !t.Details[i].Carried) {
+			return true
+		}
+	}
+	return t.Route.Stop == route.Dark
+}
+
+// onlyVaries reports whether a zone is no more than a per-packet balancer's other choice.
+func (s *State) onlyVaries(z route.Zone) bool {
+	hops := slices.Concat(z.Old, z.New)
+	return slices.ContainsFunc(hops, s.Varies) &&
+		!slices.ContainsFunc(hops, func(hop route.Addr) bool { return hop.Answers() && !s.Varies(hop) })
+}
+
+// reprise returns r as a trace that agrees with it in substance measured it. Where they differ, r's hop is carried.
+func reprise(r route.Route, t route.Trace) route.Trace {
+	details := make([]route.Detail, len(r.Hops))
+	for i, hop := range r.Hops {
+		if hop != t.Route.At(i+1) {
+			details[i].Carried = hop.Answers()
+		} else if i < len(t.Details) {
+			details[i] = t.Details[i]
+		}
+	}
+	return route.Trace{Route: r, At: t.At, Details: details}
+}
+
+// firstDifference returns the first reply in or after a zone that r does not expect.
+func firstDifference(r route.Route, t route.Trace, z route.Zone) Doubt {
+	for i := z.NewAt; i < len(t.Route.Hops); i++ {
+		if hop := t.Route.Hops[i]; hop.Answers() && hop != r.At(i+1) {
+			return Doubt{t.At, i + 1, hop}
+		}
+	}
+	return Doubt{At: t.At, TTL: z.NewAt + 1}
+}

@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// DefaultRetainDays is for how many days history and closed ledgers are kept, after the day on which they were stored.
+const DefaultRetainDays = 30
+
+// lingerFor is how long a closed ledger stays in memory, where readers and a flapping event want it.
+const lingerFor = 10 * time.Minute
+
+// day counts days since 1970. Rows are filed under the day on which they were stored, so that retention
+// deletes one range without reading it, and an import of last year's traces is kept as long as anything else.
+type day uint32
+
+const msPerDay = 24 * 60 * 60 * 1000
+
+func dayOf(t route.Time) day { return day(max(t, 0) / msPerDay) }
+
+// RetainDays returns for how many days history is kept.
+func (s *State) RetainDays() int { return s.retainDays }
+
+// today returns the day to file a row under. It is never before the row's own time, which readers count on.
+func (s *State) today(at route.Time) day { return dayOf(max(s.now, at)) }
+
+func (s *State) openDay(at route.Time) day {
+	today := s.today(at)
+	if i, ok := slices.BinarySearch(s.days, today); !ok {
+		s.days = slices.Insert(s.days, i, today)
+	}
+	return today
+}
+
+// expire counts only the days that have rows, so a clock that leaps ahead costs one day of history, not all of it.
+func (a *applier) expire() {
+	for len(a.closed) > 0 && a.now.Sub(a.closed[0].ClosedAt) > lingerFor {
+		a.dropLedger(a.closed[0])
+		a.closed[0], a.closed = nil, a.closed[1:]
+	}
+	if n := len(a.days) - a.retainDays - 1; n > 0 {
+		a.write.DeleteRange(dayKey(0), dayKey(a.days[n]))
+		a.days = a.days[n:]
+	}
+}

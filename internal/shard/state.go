@@ -1,0 +1,81 @@
+// Package shard is the replicated state of some vantage points: their routes, histories and event ledgers.
+//
+// It stores what it is told and decides nothing; the planner reads it, and commits Decisions to it.
+// Current routes, open ledgers and undecided changes live in memory and in checkpoints. History lives in rows,
+// which applying an entry writes but never reads.
+//
+// A State is not safe for concurrent use, except that methods other than Load, Apply, Do and Checkpoint only read.
+package shard
+
+import (
+	"hash/fnv"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+// DefaultCount is how many shards a new cluster has.
+const DefaultCount = 16
+
+// Of returns the shard that a vantage point belongs to. Stored data depends on it, so it must never change.
+func Of(vp route.VP, shards int) int {
+	h := fnv.New64a()
+	h.Write([]byte(vp))
+	return int(h.Sum64() % uint64(shards))
+}
+
+// State is one shard. It implements kv.Machine.
+type State struct {
+	rows    kv.Reader
+	version uint64
+	now     route.Time
+
+	table   *routeset.Table
+	vps     []*VantagePoint
+	byName  map[route.VP]*VantagePoint
+	varying map[route.Addr]bool
+
+	undecided undecided
+	ledgers   []*EventLedger // by ID
+	closed    []*EventLedger // those of ledgers that are closed, oldest first
+
+	days       []day // those that have rows, in order
+	retainDays int
+
+	saved savedState
+}
+
+// New returns an empty shard. Questions about the past need rows, which Load provides.
+func New() *State {
+	return &State{
+		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[route.Addr]bool{},
+		retainDays: DefaultRetainDays, saved: savedState{dropped: map[event.ID]bool{}},
+	}
+}
+
+// NewInMemory returns an empty shard with the rows to pass to Do.
+func NewInMemory() (*State, *MemRows) {
+	s, rows := New(), NewMemRows()
+	s.rows = rows
+	return s, rows
+}
+
+// Version counts the entries applied, so it means the same at every replica.
+func (s *State) Version() uint64 { return s.version }
+
+// Now returns the latest time of any entry applied.
+func (s *State) Now() route.Time { return s.now }
+
+// Table returns the numbers of hops and destinations.
+func (s *State) Table() *routeset.Table { return s.table }
+
+// VPs returns the vantage points, removed ones included, in the order in which they came. It is read-only.
+func (s *State) VPs() []*VantagePoint { return s.vps }
+
+// VP returns a vantage point, or nil if the shard never had it.
+func (s *State) VP(name route.VP) *VantagePoint { return s.byName[name] }
+
+// Varies reports whether a hop is known to be one of several that a router picks from packet by packet.
+func (s *State) Varies(hop route.Addr) bool { return s.varying[hop] }
