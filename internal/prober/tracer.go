@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,8 @@ type hop struct {
 	// others are the further addresses that answered, and flips counts the replies that differed from the one before.
 	others []route.Addr
 	flips  uint8
+	// doubted says that it has been asked again because another hop changed.
+	doubted bool
 
 	firstSent              lease.Mono
 	sent, pending, replies uint8
@@ -74,8 +77,9 @@ type tracer struct {
 	// top is the highest TTL sent, and slowest the longest round trip.
 	top     int
 	slowest time.Duration
-	// secondLooks counts the rounds in which answered hops were asked again.
-	secondLooks int
+	// changedBy is the place of the first packet that got another address than an earlier one of its TTL.
+	changedBy   uint16
+	lookedAgain bool
 
 	// The latest plan.
 	wanted []uint8
@@ -152,6 +156,7 @@ func (t *tracer) heard(f *flight, r packet.Reply, rtt time.Duration) {
 		return
 	default:
 		h.flips, h.others = h.flips+1, appendNew(h.others, h.addr)
+		t.changedBy = cmp.Or(t.changedBy, f.nth)
 	}
 	h.addr, h.kind, h.code, h.rtt, h.labels, h.nth = r.From, r.Kind, r.Code, rtt, r.Labels, f.nth
 }

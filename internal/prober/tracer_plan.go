@@ -202,14 +202,14 @@ func (t *tracer) runLimit(sameEnd bool) int {
 // planRun explores the next length TTLs after the last reply, of which the first ahead are known ground.
 func (t *tracer) planRun(length, ahead int, sameEnd bool) {
 	room := t.window()
-	if t.style == whole && ahead > 0 && t.known.Stop == route.Reached {
-		room = min(room, ahead)
+	if ahead > 0 && t.known.Stop == route.Reached && t.hops[t.last+ahead].misses() == 0 {
+		length = min(length, ahead) // nothing lies beyond the destination
 	}
 	for d := 1; d <= length && t.last+d <= route.MaxHops && room > 0; d++ {
 		ttl, tries := t.last+d, 1
 		if d > ahead && (!sameEnd || t.known.Stop != route.Gap || t.style == borrowed) {
 			// A lost reply hides the rest of the route only if all the hops after it are silent too.
-			tries = max(t.newTries()+ahead+1-d, 1)
+			tries = max(t.newTries()+1-d, 1)
 		}
 		t.press(ttl, tries)
 		switch {
@@ -277,16 +277,16 @@ func (t *tracer) takeSecondLook() (found bool) {
 		}
 	}
 	switch {
-	case t.secondLooks == 0 && !t.mixed():
-		t.secondLooks = 1
-		t.suspects(again)
-	case t.secondLooks < 2 && t.mixed():
-		t.secondLooks = 2
+	case t.mixed():
 		for _, ttl := range t.stretches {
-			if t.hops[ttl].flips == 0 {
+			if h := &t.hops[ttl]; h.flips == 0 && h.nth < t.changedBy && !h.doubted {
+				h.doubted = true
 				again(ttl)
 			}
 		}
+	case !t.lookedAgain:
+		t.lookedAgain = true
+		t.suspects(again)
 	}
 	return found
 }

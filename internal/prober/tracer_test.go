@@ -1,0 +1,283 @@
+package prober
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// warmWorld has learnt how long replies take, but not which first hops are shared.
+func warmWorld(t testing.TB) *world {
+	w := newWorld(t, along(path("A B C D E F G H I J K L M N O P Q R S T")))
+	w.checks(128, probe.Watch, 20)
+	w.run(2 * time.Second)
+	return w
+}
+
+func TestRoutes(t *testing.T) {
+	long := path("A B C D E F G H I J K L Z")
+	refused := stopped("A B C D E", route.Unreachable)
+	refused.Code = 13
+	neighbour := path("A B C D E F G H Y")
+	neighbour.Stop = route.Reached
+	for _, c := range []struct {
+		name   string
+		order  probe.Order
+		truth  route.Route
+		probes int // at most
+	}{
+		{"nothing known", probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, long, 15},
+		{"same route", trace(long), long, 13},
+		{"known silence is asked once", trace(path("A * C * * F Z")), path("A * C * * F Z"), 7},
+		{"known silent end", trace(path("A B C")), path("A B C"), 5},
+		{"known run of seven", trace(path("A B * * * * * * * C Z")), path("A B * * * * * * * C Z"), 11},
+		{"new run of seven before a live destination", trace(path("A B C Z")), path("A B * * * * * * * C Z"), 36},
+		{"one address twice is no loop", trace(path("A B C Z")), path("A B B C Z"), 9},
+		{"loop", trace(long), stopped("A B C B C", route.Loop), 16},
+		{"refused", trace(long), refused, 15},
+		{"black hole", trace(long), stopped("A B C D", route.Dark), 18},
+		{"black hole before a silent destination", trace(path("A B C D")), stopped("A B C", route.Dark), 14},
+		{"black hole on new ground", remap(long, 5), stopped("A B C D x", route.Dark), 21},
+		{"still dark", trace(stopped("A B", route.Dark)), stopped("A B", route.Dark), 10},
+		{"dark no more", remap(stopped("A B C D E F G H I", route.Dark), 10), long, 9},
+		{"remap no change", remap(long, 6), long, 3},
+		{"remap a swap", remap(long, 6), path("A B C D x y G H I J K L Z"), 7},
+		{"remap a longer detour", remap(long, 6), path("A B C D v w x y G H I J K L Z"), 10},
+		{"remap a silent detour", remap(long, 5), path("A B C D x * * y G H I J K L Z"), 15},
+		{"remap a shift far upstream", remap(long, 11), path("A B x C D E F G H I J K L Z"), 11},
+		{"remap a shortcut", remap(long, 12), path("A B C D I J K L Z"), 12},
+		{"remap two shifts", remap(long, 12), path("A x B C D E F G y H I J K L Z"), 16},
+		{"remap to the end", remap(path("A B C D E F G H I J K L"), 11), path("A B C D E F G H I J x y"), 15},
+		{"remap a black hole far upstream", remap(long, 12), stopped("A B C D", route.Dark), 20},
+		{"remap a loop", remap(long, 9), stopped("A B C D C D", route.Loop), 13},
+		{"remap across a known run", remap(path("A B C * * * * * * * D Z"), 3), path("A B x * * * * * * * D Z"), 28},
+		{"discover a sibling", discover(neighbour), path("A B C D E F G H Z"), 2},
+		{"discover a silent sibling", discover(neighbour), path("A B C D E F G H"), 6},
+		{"discover a cousin", discover(neighbour), path("A B C D E F x y z Z"), 5},
+		{"discover a nearer one", discover(neighbour), path("A B C D E Z"), 6},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := warmWorld(t)
+			w.answer = along(c.truth)
+			got := w.measure(c.order)
+			if !got.Route.Equal(c.truth) || got.Mixed {
+				t.Errorf("got %v (mixed %t), want %v", got.Route, got.Mixed, c.truth)
+			}
+			t.Logf("%d probes, %v", got.probes, got.took)
+			if got.probes > c.probes {
+				t.Errorf("took %d probes, want %d at most", got.probes, c.probes)
+			}
+			for i, hop := range got.Route.Hops {
+				probed := slices.ContainsFunc(w.sent, func(p sentProbe) bool { return int(p.TTL) == i+1 })
+				if d := got.Details[i]; hop.Answers() && (d.Carried == (d.RTT > 0) || !probed && !d.Carried) {
+					t.Errorf("hop %d: probed %t, detail %+v", i+1, probed, d)
+				}
+			}
+		})
+	}
+}
+
+func TestGapLimitCanBeSet(t *testing.T) {
+	truth := path("A B * * * * * * * C Z")
+	for limit, want := range map[int]route.Route{5: path("A B"), 7: path("A B"), 8: truth} {
+		w := newWorld(t, along(truth))
+		w.restart(Config{GapLimit: limit})
+		if got := w.measure(probe.Order{Kind: probe.Trace}); !got.Route.Equal(want) {
+			t.Errorf("limit %d: got %v, want %v", limit, got.Route, want)
+		}
+	}
+}
+
+func TestDarkNeedsRepeatedSilence(t *testing.T) {
+	known := path("A B C D")
+	for drops := range 6 {
+		w, left := warmWorld(t), drops
+		w.answer = func(p packet.Probe) packet.Reply {
+			if p.TTL == 4 {
+				if left--; left >= 0 {
+					return packet.Reply{}
+				}
+			}
+			return along(known)(p)
+		}
+		if got := w.measure(trace(known)); !got.Route.Equal(known) {
+			t.Errorf("after %d lost replies: got %v", drops, got.Route)
+		}
+	}
+}
+
+func TestSlowDestinationIsNotDark(t *testing.T) {
+	w, known := warmWorld(t), path("A B C Z")
+	w.answer = along(known)
+	w.delays = func(p packet.Probe) []time.Duration {
+		if p.TTL >= 4 {
+			return []time.Duration{800 * time.Millisecond}
+		}
+		return []time.Duration{time.Millisecond}
+	}
+	if got := w.measure(trace(known)); !got.Route.Equal(known) {
+		t.Errorf("got %v", got.Route)
+	}
+}
+
+func TestDeafProberReportsNoBlackHole(t *testing.T) {
+	w := warmWorld(t)
+	w.answer = along(route.Route{})
+	if got := w.measure(trace(path("A B C Z"))); !got.Route.Equal(route.Route{}) {
+		t.Errorf("got %v", got.Route)
+	}
+}
+
+// Whichever packet of a trace is the first to take the new route, the result is one route or the other.
+func TestRouteChangesDuringTrace(t *testing.T) {
+	short, long := path("A B C D Z"), path("A B w x y z D Z")
+	for _, c := range []struct{ from, to route.Route }{{short, long}, {long, short}} {
+		for _, o := range []probe.Order{trace(c.from), trace(c.to), {Kind: probe.Trace}, remap(c.to, 3), remap(c.from, 4)} {
+			for before := range 14 {
+				w := warmWorld(t)
+				w.answer = func(p packet.Probe) packet.Reply {
+					if len(w.sent) <= before {
+						return along(c.from)(p)
+					}
+					return along(c.to)(p)
+				}
+				got := w.measure(o)
+				if !got.Route.Equal(c.from) && !got.Route.Equal(c.to) || got.Mixed && !got.Route.Equal(c.to) {
+					t.Errorf("%v to %v after %d packets, kind %d knowing %v: got %v, mixed %t", c.from, c.to, before, o.Kind, o.Known, got.Route, got.Mixed)
+				}
+				if i := slices.IndexFunc(got.Details, func(d route.Detail) bool { return len(d.Others) > 0 }); i >= 0 {
+					t.Errorf("after %d packets, the change was taken for balancing at TTL %d", before, i+1)
+				}
+			}
+		}
+	}
+}
+
+func TestBalancingByPacketIsRecorded(t *testing.T) {
+	w, known := warmWorld(t), path("A B C D Z")
+	choices := path("C s t u v w x y").Hops
+	w.answer = func(p packet.Probe) packet.Reply {
+		if p.TTL == 3 {
+			return packet.Reply{From: choices[w.rand.IntN(len(choices))]}
+		}
+		return along(known)(p)
+	}
+	o, recorded := remap(known, 3), 0
+	o.Purpose = probe.Triage
+	for range 100 {
+		got := w.measure(o)
+		if got.probes > 16 || len(got.Route.Hops) != 5 || slices.Contains(got.Details[2].Others, got.Route.Hops[2]) {
+			t.Fatalf("got %v %+v in %d probes", got.Route, got.Details[2], got.probes)
+		}
+		if len(got.Details[2].Others) > 0 && !got.Mixed {
+			recorded++
+		}
+	}
+	if recorded < 95 {
+		t.Errorf("only %d of 100 remaps showed a second address", recorded)
+	}
+}
+
+func TestSharedFirstHopsAreSpared(t *testing.T) {
+	w, known := warmWorld(t), path("A B C D E F Z")
+	w.answer = along(known)
+	for range 20 {
+		w.order(trace(known))
+	}
+	w.run(time.Second)
+	if got := w.measure(trace(known)); !got.Route.Equal(known) || got.probes != 3 || !got.Details[0].Carried {
+		t.Errorf("got %v in %d probes", got.Route, got.probes)
+	}
+	moved := path("A x y z w F Z")
+	w.answer = along(moved)
+	if got := w.measure(trace(known)); !got.Route.Equal(moved) {
+		t.Errorf("after a change near the start: got %v", got.Route)
+	}
+}
+
+// randomChange returns a route, the same with one stretch replaced, and a TTL at which the two differ.
+func randomChange(r *rand.Rand) (old, next route.Route, ttl int) {
+	n := 0
+	hops := func(count int) (out []route.Addr) {
+		for range count {
+			if n++; r.IntN(12) == 0 {
+				out = append(out, route.Silent)
+			} else {
+				out = append(out, numbered(n))
+			}
+		}
+		return out
+	}
+	for {
+		head, tail, stop := hops(1+r.IntN(8)), append(hops(r.IntN(8)), numbered(999)), route.Gap
+		if r.IntN(10) < 7 {
+			tail, stop = append(tail, target), route.Reached
+		}
+		old = route.Route{Hops: slices.Concat(head, hops(r.IntN(4)), tail), Stop: stop}
+		next = route.Route{Hops: slices.Concat(head, hops(r.IntN(5)), tail), Stop: stop}
+		ttl = 1 + r.IntN(len(old.Hops))
+		if was, is := old.Expect(ttl), next.Expect(ttl); was != is && was.Answers() && is.Answers() {
+			return old, next, ttl
+		}
+	}
+}
+
+func TestRandomChangesUnderLoss(t *testing.T) {
+	const runs = 2000
+	for _, c := range []struct {
+		loss  float64
+		wrong int
+	}{{0, 0}, {0.04, runs / 100}} {
+		for _, kind := range []probe.Kind{probe.Trace, probe.Remap} {
+			w, wrong, probes := warmWorld(t), 0, 0
+			var took []time.Duration
+			for w.loss = c.loss; len(took) < runs; {
+				old, next, ttl := randomChange(w.rand)
+				w.answer, w.core.doorstep = along(next), doorstep{}
+				o := remap(old, ttl)
+				o.Kind = kind
+				got := w.measure(o)
+				probes, took = probes+got.probes, append(took, got.took)
+				if !got.Route.Equal(next) {
+					if wrong++; wrong > c.wrong {
+						t.Fatalf("loss %v, kind %d from TTL %d:\n old %v\nwant %v\n got %v", c.loss, kind, ttl, old, next, got.Route)
+					}
+				}
+			}
+			slices.Sort(took)
+			t.Logf("loss %v, kind %d: %d wrong of %d, %.1f probes, median %v, 99%% in %v",
+				c.loss, kind, wrong, runs, float64(probes)/runs, took[runs/2], took[runs*99/100])
+		}
+	}
+}
+
+// Nonsense from the network may give any route, but must give one that is well formed, and soon.
+func TestAnyRepliesEndTheTrace(t *testing.T) {
+	w := warmWorld(t)
+	for range 3000 {
+		old, _, _ := randomChange(w.rand)
+		old.Stop = route.Stop(w.rand.IntN(6))
+		silence, ends, variety := w.rand.Float64(), w.rand.IntN(200)+2, 1+w.rand.IntN(1<<w.rand.IntN(12))
+		w.answer = func(packet.Probe) (r packet.Reply) {
+			if w.rand.Float64() > silence {
+				r.From = numbered(w.rand.IntN(variety))
+			}
+			if w.rand.IntN(ends) == 0 {
+				r.Kind = packet.Kind(w.rand.IntN(3))
+			}
+			return r
+		}
+		o := remap(old, w.rand.IntN(70))
+		o.Kind, o.Purpose = probe.Trace+probe.Kind(w.rand.IntN(2)), probe.Purpose(w.rand.IntN(int(probe.Purposes)))
+		got := w.measure(o)
+		hops := got.Route.Hops
+		if len(route.Trim(hops)) != len(hops) || len(hops) > route.MaxHops || len(got.Details) != len(hops) || got.probes > 400 {
+			t.Fatalf("got %v in %d probes", got.Route, got.probes)
+		}
+	}
+}
