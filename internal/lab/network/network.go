@@ -12,6 +12,7 @@ package network
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -36,7 +37,7 @@ type Network struct {
 	fabric    fabric
 	destIndex map[route.Addr]int
 	vpIndex   map[route.Addr]int
-	stale     Paths
+	stale     func() Paths
 	// background is in time order.
 	background []touch
 }
@@ -136,7 +137,8 @@ type fabric interface {
 	// would if it ever answered, or noRouter. Per-packet balancers go by the nonce.
 	answer(vp int, p *Probe, nonce uint64) (Reply, routerID)
 	truth(m moment, vp, dest int) Truth
-	imported(vp, dest int, stale bool, buf []route.Addr) (route.Route, bool)
+	imported(vp, dest int, buf []route.Addr) (route.Route, bool)
+	stale() Paths
 	// limited says for each router whether it rations its replies.
 	limited() []bool
 	warm()
@@ -170,9 +172,16 @@ func Build(s scenario.Scenario) (*Network, error) {
 			n.Occurrences = append(n.Occurrences, o)
 		}
 	}
-	if err := n.build(); err != nil {
+	var err error
+	if len(s.Network.Recorded) > 0 {
+		n.fabric, err = replay(n)
+	} else {
+		n.fabric, err = generate(n)
+	}
+	if err != nil {
 		return nil, err
 	}
+	n.stale = sync.OnceValue(n.fabric.stale)
 	for i, d := range n.Dests {
 		n.destIndex[d] = i
 	}
@@ -198,11 +207,11 @@ func (n *Network) VPOf(source route.Addr) (int, bool) {
 // Import returns the route of a path as measured on its own flow before the warm-up, which may be stale.
 // The hops are built in buf. It reports false if a recorded network has no such path.
 func (n *Network) Import(vp, dest int, buf []route.Addr) (route.Route, bool) {
-	return n.fabric.imported(vp, dest, n.stale.Has(vp, dest), buf[:0])
+	return n.fabric.imported(vp, dest, buf[:0])
 }
 
 // Stale returns the paths whose import is out of date.
-func (n *Network) Stale() Paths { return n.stale }
+func (n *Network) Stale() Paths { return n.stale() }
 
 // Background returns the paths that background change has touched up to a time.
 func (n *Network) Background(until time.Duration) Paths {

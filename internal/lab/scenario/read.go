@@ -14,14 +14,16 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
-// Limits of the simulator.
+// MaxEvents is the most events that a scenario may list.
+const MaxEvents = 1000
+
+// Further limits of the simulator.
 const (
 	maxFileBytes   = 1 << 20
 	minRouters     = 50
 	maxRouters     = 2_000_000
 	maxVPs         = 20_000
 	maxDests       = 5_000_000
-	maxEvents      = 1000
 	maxOccurrences = 10_000
 )
 
@@ -218,8 +220,8 @@ func (p *parser) event(n *yaml.Node) error {
 	}.read(n)
 	p.Events = append(p.Events, e)
 	p.check(n, func() (string, string) { return p.eventMistake(e, p.Events[:i]) })
-	if p.occurrences += e.Repeat; i == maxEvents || p.occurrences > maxOccurrences {
-		return fmt.Errorf("a scenario may have %d events, and %d with their repeats", maxEvents, maxOccurrences)
+	if p.occurrences += e.Repeat; i == MaxEvents || p.occurrences > maxOccurrences {
+		return fmt.Errorf("a scenario may have %d events, and %d with their repeats", MaxEvents, maxOccurrences)
 	}
 	return err
 }

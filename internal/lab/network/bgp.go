@@ -1,0 +1,123 @@
+package network
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// choice lists an AS's best sessions towards an origin, lowest index first, padded with noSession.
+// They tie in policy and length, so each router takes whichever it can leave by soonest.
+type choice [3]uint16
+
+const noSession = math.MaxUint16
+
+var noChoice = choice{noSession, noSession, noSession}
+
+// rib holds the choices towards one origin. A valley-free path climbs from a vantage point and then descends to the
+// origin, so only the ASes above one of the two need any. That is a few hundred, however large the graph.
+type rib struct {
+	// upstream is by system.slot.
+	upstream []choice
+	// cone holds the other ASes above the origin, sorted.
+	cone []coneChoice
+}
+
+type coneChoice struct {
+	as asID
+	choice
+}
+
+func (r *rib) choiceOf(a asID, slot int32) choice {
+	if slot >= 0 {
+		return r.upstream[slot]
+	}
+	if i, ok := slices.BinarySearchFunc(r.cone, a, func(c coneChoice, a asID) int { return cmp.Compare(c.as, a) }); ok {
+		return r.cone[i].choice
+	}
+	return noChoice
+}
+
+func (r *rib) equal(o *rib) bool {
+	return slices.Equal(r.upstream, o.upstream) && slices.Equal(r.cone, o.cone)
+}
+
+// rank orders routes: by the relation they were learnt from, then by length.
+type rank uint32
+
+const (
+	noRoute  rank = math.MaxUint32
+	rankBits      = 16
+)
+
+// via returns the rank of a route of rank r once it has been learnt from a neighbour of this relation.
+func (r rank) via(rel relation) rank { return rank(rel)<<rankBits | (r&(1<<rankBits-1) + 1) }
+
+// announcement is the spread of one origin's route.
+type announcement struct {
+	*world
+	rib
+	// ranks has the upstream ASes by slot, then those of the cone.
+	ranks []rank
+}
+
+// announce works out the routes to an origin, which keeps them from the neighbour withheld.
+func (w *world) announce(origin, withheld asID) *rib {
+	g := w.net
+	n := announcement{world: w, rib: rib{upstream: slices.Repeat([]choice{noChoice}, len(g.upstream))}}
+	for _, a := range g.systems[origin].above {
+		if g.systems[a].slot < 0 {
+			n.cone = append(n.cone, coneChoice{a, noChoice})
+		}
+	}
+	n.ranks = slices.Repeat([]rank{noRoute}, len(n.upstream)+len(n.cone))
+	_, own := n.entry(origin)
+	*own = 0
+	// Customers come after their providers, so going backwards each AS has heard all its customers before it speaks.
+	for _, a := range slices.Backward(g.systems[origin].above) {
+		_, r := n.entry(a)
+		if *r>>rankBits != rank(customer) {
+			continue
+		}
+		for _, i := range w.views[a].outward {
+			if s := &w.views[a].neighbours[i]; (a != origin || s.as != withheld) && !w.ended(a, s.as) {
+				c, theirs := n.entry(s.as)
+				offer(c, theirs, s.back, r.via(provider-s.rel))
+			}
+		}
+	}
+	for slot, a := range g.upstream {
+		if n.ranks[slot] != noRoute {
+			continue
+		}
+		for _, p := range w.views[a].providers {
+			if r := n.ranks[p.slot]; r != noRoute && !w.ended(a, g.upstream[p.slot]) {
+				offer(&n.upstream[slot], &n.ranks[slot], p.session, r.via(provider))
+			}
+		}
+	}
+	return &rib{n.upstream, n.cone}
+}
+
+func (n *announcement) entry(a asID) (*choice, *rank) {
+	if slot := n.net.systems[a].slot; slot >= 0 {
+		return &n.upstream[slot], &n.ranks[slot]
+	}
+	i, _ := slices.BinarySearchFunc(n.cone, a, func(c coneChoice, a asID) int { return cmp.Compare(c.as, a) })
+	return &n.cone[i].choice, &n.ranks[len(n.upstream)+i]
+}
+
+// offer adds a session to a choice, if its route is as good as the best.
+func offer(c *choice, best *rank, session uint16, r rank) {
+	if r > *best {
+		return
+	}
+	if r < *best {
+		*c, *best = noChoice, r
+	}
+	for i := range c {
+		if session < c[i] {
+			c[i], session = session, c[i]
+		}
+	}
+}
