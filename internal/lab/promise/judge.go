@@ -24,6 +24,8 @@ type Final struct {
 	History []route.Trace
 	// Probes holds when the network saw each of the path's probes, in order.
 	Probes []Wall
+	// Balanced reports whether the path then crossed a router that balances packet by packet. It may be nil.
+	Balanced func(Wall) bool
 }
 
 // Breaches counts one kind of broken promise.
@@ -64,6 +66,15 @@ func (w *Witness) Dests() []route.Addr {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(w.paths), route.Addr.Compare)
+}
+
+// NeedsHistory reports whether a destination's Final needs its History.
+func (w *Witness) NeedsHistory(dest route.Addr) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := w.path(dest)
+	return slices.ContainsFunc(p.acked, func(o observation) bool { return o.trace != nil }) ||
+		slices.ContainsFunc(p.reads, func(r Read) bool { return len(r.History) > 0 })
 }
 
 // Clock tells how far the cluster's clock had got by some moment, going by the results acknowledged until then.
@@ -116,36 +127,44 @@ type pathCase struct {
 	verdict *Verdict
 }
 
-// write is an acknowledged observation that readers must see. It moves Checked, and if it made a row, Measured too.
+// write is an acknowledged observation that readers must see. It moves the path's last check.
 type write struct {
 	Span
-	at  route.Time
-	row bool
+	at route.Time
+	// route says that it also moves the time of the route served, and row that it is in the history.
+	route, row bool
 }
 
-// checkKept checks promise 1, and returns the observations that had to leave a mark.
+// checkKept checks promise 1, and returns the observations that had to leave a mark. Mere silence leaves none.
 func (c pathCase) checkKept() []write {
 	var writes []write
 	for _, o := range c.acked {
-		var standing route.Trace
-		if i := sort.Search(len(c.History), func(i int) bool { return c.History[i].At > o.at }); i > 0 {
-			standing = c.History[i-1]
-		}
-		row := o.trace != nil && standing.At == o.at
-		switch {
-		case o.trace == nil && (!o.hop.Answers() || standing.Route.Expect(int(o.ttl)) != o.hop),
-			o.trace != nil && len(o.trace.Hops) == 0:
-			continue // silence and a lone mismatch are neither a route nor a confirmation
-		case o.trace != nil && !row && len(route.Diff(standing.Route, *o.trace)) > 0:
-			c.verdict.Lost.add("%s: the history lacks the route measured at %d, %s", c.name, o.at, o.trace)
-		case c.Checked < o.at:
-			c.verdict.Lost.add("%s: confirmed at %d, but last checked at %d", c.name, o.at, c.Checked)
-		default:
-			writes = append(writes, write{o.Span, o.at, row})
+		if !o.answered {
+			continue
 		}
 		c.verdict.Acks++
+		w := write{Span: o.Span, at: o.at, route: o.trace != nil && !o.trace.Mixed}
+		w.row = o.trace != nil && slices.ContainsFunc(c.History, func(row route.Trace) bool { return row.At == o.at })
+		switch {
+		case o.trace != nil && !w.row && c.isNews(o):
+			c.verdict.Lost.add("%s: the history lacks the route measured at %d, %s", c.name, o.at, o.trace.Route)
+		case c.Checked < o.at:
+			c.verdict.Lost.add("%s: probed at %d, but last checked at %d", c.name, o.at, c.Checked)
+		default:
+			writes = append(writes, w)
+		}
 	}
 	return writes
+}
+
+// isNews reports whether a trace shows a change from the route that the history has at its time.
+func (c pathCase) isNews(o observation) bool {
+	for _, row := range slices.Backward(c.History) {
+		if row.At < o.at && !row.Mixed {
+			return len(route.Diff(row.Route, o.trace.Route)) > 0 && (c.Balanced == nil || !c.Balanced(o.To))
+		}
+	}
+	return !o.trace.Mixed
 }
 
 // checkFresh checks promise 5.
@@ -155,7 +174,7 @@ func (c pathCase) checkFresh(writes []write, silences []Span, clock Clock) {
 			continue
 		}
 		due := r.From.Add(-MaxAge)
-		behind := func(w write) bool { return w.To < due && (r.Checked < w.at || w.row && r.Measured < w.at) }
+		behind := func(w write) bool { return w.To < due && (r.Checked < w.at || w.route && r.Measured < w.at) }
 		unheard := func(s Span) bool { return s.From < due && r.To < s.To }
 		switch {
 		case slices.ContainsFunc(writes, behind):

@@ -39,11 +39,14 @@ func (c pathCase) checkReadOrder(writes []write) {
 	if len(c.reads) == 0 {
 		return
 	}
-	var measured, checked register
+	var measured, rows, checked register
 	for _, w := range writes {
 		checked.write(w.Span, w.at)
-		if w.row {
+		if w.route {
 			measured.write(w.Span, w.at)
+		}
+		if w.row {
+			rows.write(w.Span, w.at)
 		}
 	}
 	kept := map[route.Time]bool{}
@@ -51,7 +54,11 @@ func (c pathCase) checkReadOrder(writes []write) {
 		kept[row.At] = true
 	}
 	for _, r := range c.reads {
-		measured.read(r.Span, r.Measured)
+		if len(r.History) > 0 {
+			rows.read(r.Span, slices.Max(r.History))
+		} else {
+			measured.read(r.Span, r.Measured)
+		}
 		checked.read(r.Span, r.Checked)
 		if !slices.IsSorted(r.History) || slices.ContainsFunc(r.History, func(t route.Time) bool { return !kept[t] }) {
 			c.verdict.Disordered.add("%s: a history of %v was served, out of order or with a row that is now gone", c.name, r.History)
@@ -60,7 +67,7 @@ func (c pathCase) checkReadOrder(writes []write) {
 			c.verdict.Disordered.add("%s: served as checked at %d, and in the end at %d", c.name, r.Checked, c.Checked)
 		}
 	}
-	if !measured.linearizable() {
+	if !measured.linearizable() || !rows.linearizable() {
 		c.verdict.Disordered.add("%s: a read gave an older route than had been served or acknowledged", c.name)
 	} else if !checked.linearizable() {
 		c.verdict.Disordered.add("%s: a read gave an older check than had been served or acknowledged", c.name)

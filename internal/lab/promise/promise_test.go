@@ -81,7 +81,7 @@ func TestEachBreachIsCaughtAsItsKind(t *testing.T) {
 		"unheard, but not long":   {func(s story) { s.Silent(Span{wall(41), wall(60)}) }, counts{}},
 		"an order done twice":     {func(s story) { s.Started(2, dest, wall(40)) }, counts{reissued: 1}},
 		"a row that vanished": {func(s story) {
-			s.Read(dest, Read{Span: Span{wall(55), wall(56)}, Measured: at(20), Checked: at(30), History: []route.Time{at(7), at(20)}})
+			s.Read(dest, Read{Span: Span{wall(55), wall(56)}, Checked: at(30), History: []route.Time{at(7), at(20)}})
 		}, counts{disordered: 1}},
 	} {
 		s := newStory()

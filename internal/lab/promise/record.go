@@ -37,17 +37,17 @@ type Read struct {
 	// Current says that it was served as current. AsOf and Heard are what the answer said.
 	Current     bool
 	AsOf, Heard route.Time
-	// History holds the times of the rows, if the answer was a history.
+	// History holds the times of the rows if the answer was a history, and Measured is then unset.
 	History []route.Time
 }
 
 // observation is one acknowledged result. Its span runs from its order's start, where that is known, to its ack.
 type observation struct {
 	Span
-	at    route.Time
-	ttl   uint8
-	hop   route.Addr
-	trace *route.Route
+	at route.Time
+	// answered says that some probe drew a reply. trace is nil for a single check.
+	answered bool
+	trace    *route.Trace
 }
 
 type path struct {
@@ -107,15 +107,26 @@ func (w *Witness) Acked(results []probe.Result, when Wall) {
 		if !w.follows(r.Dest) {
 			continue
 		}
-		o := observation{Span: Span{w.started[r.Order], when}, at: r.At, ttl: r.TTL, hop: r.Hop}
-		if r.Trace != nil {
-			o.trace = &r.Trace.Route
+		o := observation{Span: Span{w.started[r.Order], when}, at: r.At, answered: r.Hop.Answers()}
+		if t := r.Trace; t != nil {
+			o.answered, o.trace = drewReply(t), &route.Trace{Route: t.Route, Mixed: t.Mixed}
 		}
 		delete(w.started, r.Order)
 		p := w.path(r.Dest)
 		p.acked = append(p.acked, o)
 	}
 	w.clock = append(w.clock, reading{when, latest})
+}
+
+// drewReply reports whether a trace measured anything. Silence that was put to the test counts.
+func drewReply(t *route.Trace) bool {
+	measured := 0
+	for i, hop := range t.Route.Hops {
+		if hop.Answers() && (len(t.Details) == 0 || !t.Details[i].Carried) {
+			measured++
+		}
+	}
+	return measured > 0 || t.Route.Stop == route.Dark
 }
 
 // Read records an answer.
