@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"changewatch.dev/changewatch/internal/lab/scenario"
 )
 
@@ -60,8 +62,20 @@ func settingClock(offset time.Duration) func(*Process) error {
 
 func (p *Process) wipe() error { return os.RemoveAll(p.data) }
 
-// Snapshot copies the disk as it is at one instant, for a later rollback.
-func (p *Process) Snapshot() error {
+// Snapshot copies the disk of each process as it is at one instant, for a later rollback.
+func Snapshot(processes []*Process) error {
+	var g errgroup.Group
+	seen := map[*Process]bool{}
+	for _, p := range processes {
+		if !seen[p] {
+			seen[p] = true
+			g.Go(p.snapshot)
+		}
+	}
+	return g.Wait()
+}
+
+func (p *Process) snapshot() error {
 	p.signal(syscall.SIGSTOP)
 	defer p.signal(syscall.SIGCONT)
 	time.Sleep(20 * time.Millisecond) // for writes under way

@@ -70,6 +70,17 @@ func (r *Rig) Add(spec Spec) (*Process, error) {
 	return p, nil
 }
 
+// Admit lets proxied processes reach servers that are not the rig's own. No other address can be reached.
+func (r *Rig) Admit(addresses []string) {
+	if r.net != nil {
+		r.net.update(func() {
+			for _, a := range addresses {
+				r.net.servers[a] = &Process{}
+			}
+		})
+	}
+}
+
 // FreeAddress returns a loopback address for a TCP listener, which stays free while that process is down.
 // Its port lies below those that the kernel gives to outgoing connections, and other rigs keep off it
 // because this one holds the UDP port of the same number.

@@ -83,7 +83,7 @@ func TestRestartsFindTheDiskThatTheFaultLeft(t *testing.T) {
 		t.Fatal(err)
 	}
 	<-lines
-	if err := p.Snapshot(); err != nil {
+	if err := Snapshot([]*Process{p}); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {

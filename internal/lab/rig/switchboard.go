@@ -1,11 +1,11 @@
 package rig
 
 import (
-	"errors"
+	"encoding/binary"
 	"io"
 	"net"
-	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
 )
 
@@ -136,31 +136,37 @@ func (s *switchboard) carry(from, to *Process, src, dst net.Conn) {
 // From RFC 1928.
 const (
 	socksVersion = 5
-	socksConnect = 1
 	socksIPv4    = 1
+	socksName    = 3
+	socksIPv6    = 4
 	socksGranted = 0
 	socksRefused = 5
 )
 
 func socksReply(code byte) []byte { return []byte{socksVersion, code, 0, socksIPv4, 0, 0, 0, 0, 0, 0} }
 
-// readConnect agrees on no authentication, and reads a request to connect to an IPv4 address.
-func readConnect(conn net.Conn) (string, error) {
-	var buf [255]byte
-	if _, err := io.ReadFull(conn, buf[:2]); err != nil {
-		return "", err
+// readConnect agrees on no authentication, and reads the address of a request to connect.
+func readConnect(conn net.Conn) (address string, err error) {
+	read := func(n byte) []byte {
+		buf := make([]byte, n)
+		if err == nil {
+			_, err = io.ReadFull(conn, buf)
+		}
+		return buf
 	}
-	if _, err := io.ReadFull(conn, buf[:buf[1]]); err != nil {
-		return "", err
-	}
+	read(read(2)[1])
 	if _, err := conn.Write([]byte{socksVersion, 0}); err != nil {
 		return "", err
 	}
-	if _, err := io.ReadFull(conn, buf[:10]); err != nil {
-		return "", err
+	var host string
+	switch read(4)[3] {
+	case socksIPv4:
+		host = net.IP(read(net.IPv4len)).String()
+	case socksIPv6:
+		host = net.IP(read(net.IPv6len)).String()
+	case socksName:
+		host = string(read(read(1)[0]))
 	}
-	if buf[1] != socksConnect || buf[3] != socksIPv4 {
-		return "", errors.New("not a request to connect over IPv4")
-	}
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(buf[4:8])), uint16(buf[8])<<8|uint16(buf[9])).String(), nil
+	port := binary.BigEndian.Uint16(read(2))
+	return net.JoinHostPort(host, strconv.Itoa(int(port))), err
 }
