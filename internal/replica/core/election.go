@@ -1,0 +1,104 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// Raft is ticked only while it leads. Its own election timer draws on the system's randomness; ours
+// follows the seed, and lets successors stand one after another, so that votes are seldom split.
+const (
+	forgetTicks   = 7  // of silence, after which a follower will vote for another
+	electionTicks = 10 // of silence, after which the first successor stands
+	rankTicks     = 3  // between one successor and the next
+	quorumTicks   = 15 // a leader that hears no majority for this long steps down
+	// backlogLimit is how many entries a server may have left to apply and still stand in its turn.
+	backlogLimit = 500
+)
+
+type election struct {
+	silent     int // ticks without a leader's message or a vote
+	patience   int // how many of those before standing
+	failed     int // terms since a leader was heard
+	lastLeader roster.ID
+}
+
+func (g *group) noteContact(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		if m.GetTerm() >= g.ballot.Term {
+			g.election = election{lastLeader: m.GetFrom()}
+		}
+	case pb.MsgHeartbeatResp:
+		if g.leading != 0 {
+			g.follower(m.GetFrom()).heard = g.node.now
+		}
+	default:
+	}
+}
+
+// awaitElection gives an election time to finish: longer each time, in case disks or links are slow.
+func (g *group) awaitElection() {
+	if g.raft.BasicStatus().Lead != raft.None {
+		return
+	}
+	g.silent, g.patience = 0, electionTicks+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
+	g.failed++
+}
+
+// rank is how many servers should stand before this one.
+func (g *group) rank() (ahead int) {
+	for _, id := range g.places() {
+		if id == g.node.id {
+			break
+		}
+		if id != g.lastLeader && g.members.Votes(id) {
+			ahead++
+		}
+	}
+	return min(ahead, 4)
+}
+
+func (g *group) places() []roster.ID { return g.node.Roster().Places[g.id] }
+
+func (g *group) tickFollower() {
+	if g.silent++; g.silent == forgetTicks {
+		_ = g.raft.ForgetLeader() // never refused
+	}
+	patience := g.patience
+	if patience == 0 {
+		patience = electionTicks + g.rank()*rankTicks
+	}
+	if !slices.Equal(g.members.Voters, []roster.ID{g.node.id}) && (!g.node.able() || g.loading > 0 || g.ballot.Commit > g.applied+backlogLimit) {
+		patience += 2 * electionTicks
+	}
+	if g.silent >= patience {
+		g.stand()
+	}
+}
+
+// stand asks for pre-votes, which disturbs nobody, so it may soon be tried again.
+func (g *group) stand() {
+	g.silent, g.patience = 0, rankTicks+g.node.rand.IntN(2*rankTicks)
+	if g.whole() && !g.node.stopping && g.members.Votes(g.node.id) {
+		_ = g.raft.Campaign() // never refused
+	}
+}
+
+// raiseTerm makes this server a follower in that term, if it is a new one.
+func (g *group) raiseTerm(term uint64) {
+	if term > g.raft.BasicStatus().GetTerm() {
+		g.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+	}
+}
+
+// resign ends a leadership or candidacy, and stands afresh.
+func (g *group) resign() {
+	g.raiseTerm(g.raft.BasicStatus().GetTerm() + 1)
+	g.drain()
+	g.silent, g.patience = 0, 1
+}

@@ -1,0 +1,156 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+const (
+	activeTicks   = 5   // a follower that answered this recently is there
+	resendTicks   = 3   // between two sendings of the same entries
+	markTicks     = 10  // between two notes of the commit index
+	steadyTicks   = 20  // how long the preferred server must be fit before it gets its group back
+	settleTicks   = 3   // how long a handover waits for proposals under way
+	handoverTicks = 15  // how long it may take in all
+	shunTicks     = 300 // how long a server is left alone after a handover to it failed
+)
+
+// leadership is what a leader keeps for one term.
+type leadership struct {
+	followers map[roster.ID]*follower
+	// marks holds the commit index at two recent moments. A follower past the older is keeping up.
+	marks    [2]uint64
+	steady   int
+	changeAt uint64 // the index of the last change of members or roster proposed
+	handover *handover
+}
+
+type follower struct {
+	heard  int
+	sent   store.Position // where the last entries sent to it began
+	sentAt int
+}
+
+type handover struct {
+	to      roster.ID
+	began   int
+	offered bool
+}
+
+func (g *group) follower(id roster.ID) *follower {
+	if g.followers[id] == nil {
+		if g.followers == nil {
+			g.followers = map[roster.ID]*follower{}
+		}
+		g.followers[id] = &follower{heard: -activeTicks - 1}
+	}
+	return g.followers[id]
+}
+
+// justSent reports whether m repeats entries that must still be on their way. While Raft probes a
+// follower it sends them again after every heartbeat, and every batch of reads makes one.
+func (g *group) justSent(m *pb.Message) bool {
+	if len(m.GetEntries()) == 0 || g.progress(m.GetTo()).State != tracker.StateProbe {
+		return false
+	}
+	f, from := g.follower(m.GetTo()), store.Position{Term: m.GetTerm(), Index: m.GetIndex()}
+	if f.sent == from && g.node.now-f.sentAt < resendTicks {
+		return true
+	}
+	f.sent, f.sentAt = from, g.node.now
+	return false
+}
+
+func (g *group) progress(id roster.ID) (found tracker.Progress) {
+	g.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
+		if other == id {
+			found = p
+		}
+	})
+	return found
+}
+
+func (g *group) active(id roster.ID) bool {
+	return id == g.node.id || g.node.now-g.follower(id).heard <= activeTicks
+}
+
+// keepingUp reports whether a follower has stored and applied all but the last moments of the log.
+func (g *group) keepingUp(id roster.ID) bool {
+	r := g.node.groupReport(id, g.id)
+	return g.active(id) && r != nil && r.Able && r.Applied >= g.marks[0] && g.progress(id).Match >= g.marks[0]
+}
+
+func (g *group) tickLeader() {
+	g.election = election{lastLeader: g.node.id}
+	g.raft.Tick()
+	g.drain()
+	if g.leading == 0 {
+		return
+	}
+	if g.marks[0] == 0 {
+		g.marks = [2]uint64{g.ballot.Commit, g.ballot.Commit}
+	} else if g.node.now%markTicks == 0 {
+		g.marks = [2]uint64{g.marks[1], g.ballot.Commit}
+	}
+	if g.handover == nil {
+		g.reshape()
+		g.yield()
+	} else if g.node.now-g.handover.began >= handoverTicks {
+		// Proposals were refused meanwhile. A new term keeps those of one term free of gaps.
+		g.shunned, g.shunnedUntil = g.handover.to, g.node.now+shunTicks
+		g.resign()
+	}
+	g.pursueHandover()
+}
+
+// yield starts a handover if another server should lead: at once if this one cannot or may not,
+// and otherwise one group at a time, when the other has been fit for a while.
+func (g *group) yield() {
+	if g.leading == 0 || g.handover != nil {
+		return
+	}
+	n := g.node
+	urgent := !n.able()
+	to := g.heir(urgent)
+	if to == 0 {
+		g.steady = 0
+		return
+	}
+	if g.steady++; urgent || g.steady >= steadyTicks && n.now > n.lastHandover && !g.changePending() {
+		g.drain() // proposals that were accepted go in first
+		if g.leading != 0 {
+			g.handover, n.lastHandover = &handover{to: to, began: n.now}, n.now
+			g.pursueHandover()
+		}
+	}
+}
+
+// heir returns the first fit server in the order of succession, or zero if that is this one.
+func (g *group) heir(passOverSelf bool) roster.ID {
+	for _, id := range g.places() {
+		switch {
+		case id == g.node.id:
+			if !passOverSelf {
+				return 0
+			}
+		case id == g.shunned && g.node.now < g.shunnedUntil:
+		case slices.Contains(g.members.Voters, id) && g.keepingUp(id):
+			return id
+		}
+	}
+	return 0
+}
+
+// pursueHandover makes the offer once the proposals under way have their outcomes.
+func (g *group) pursueHandover() {
+	if h := g.handover; h != nil && !h.offered && (len(g.tags) == 0 || g.node.now-h.began >= settleTicks) {
+		h.offered = true
+		g.raft.TransferLeader(h.to)
+	}
+}

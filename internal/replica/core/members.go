@@ -1,0 +1,184 @@
+package core
+
+import (
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// A change of a group's members is an entry of type EntryConfChangeV2, with the new voters as its context.
+// A new roster is an entry of the older type EntryConfChange in the catalog, with the roster as its
+// context. Raft admits one of either at a time, so each is made from the one before.
+
+// dropTicks is how long a server keeps its copy of a group that has moved away.
+const dropTicks = 100
+
+// ErrChanging means that the roster cannot be changed until an earlier change has been applied.
+var ErrChanging = errors.New("another change of servers is under way")
+
+func confState(m *roster.Members) *pb.ConfState {
+	return &pb.ConfState{Voters: m.Voters, VotersOutgoing: m.Outgoing, Learners: m.Learners, AutoLeave: new(m.Changing())}
+}
+
+func decodeChange(e *pb.Entry) *pb.ConfChangeV2 {
+	change := &pb.ConfChangeV2{}
+	must(proto.Unmarshal(e.GetData(), change))
+	return change
+}
+
+func proposedVoters(e *pb.Entry) (voters []roster.ID) {
+	if e.GetType() == pb.EntryConfChangeV2 {
+		if context := decodeChange(e).GetContext(); len(context) > 0 {
+			must(codec.Unmarshal(context, &voters))
+		}
+	}
+	return voters
+}
+
+func (g *group) applyChange(e *pb.Entry) {
+	next := *g.members
+	next.Index = e.GetIndex()
+	if e.GetType() == pb.EntryConfChangeV2 {
+		state := g.raft.ApplyConfChange(decodeChange(e))
+		next.Voters, next.Outgoing, next.Learners = state.GetVoters(), state.GetVotersOutgoing(), state.GetLearners()
+	} else {
+		change := &pb.ConfChange{}
+		must(proto.Unmarshal(e.GetData(), change))
+		next.Roster = &roster.Roster{}
+		must(codec.Unmarshal(change.GetContext(), next.Roster))
+	}
+	g.members = &next
+	g.know(g.members)
+}
+
+// know notes a configuration that some server has applied.
+func (g *group) know(m *roster.Members) {
+	if m.Index <= g.record.Known.Index {
+		return
+	}
+	g.record.Known, g.knownSince = m, g.node.now
+	id, record := g.id, g.record
+	g.write(func(w kv.Writer) { record.Write(w, id) }, nil)
+	if m.Roster != nil {
+		g.node.meet(m.Roster)
+	}
+}
+
+// ChangeRoster proposes what change makes of the roster. It shows in Roster once it has committed.
+func (n *Node) ChangeRoster(change func(*roster.Roster) (*roster.Roster, error)) (*roster.Roster, error) {
+	if n.Term(roster.Catalog) == 0 {
+		return nil, ErrNotLeader
+	}
+	g := n.groups[roster.Catalog]
+	if g.changePending() || g.members.Changing() {
+		return nil, ErrChanging
+	}
+	next, err := change(g.members.Roster)
+	if err == nil {
+		g.proposeChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: store.Encode(next)})
+	}
+	return next, err
+}
+
+// ChangingRoster reports whether the catalog's leader has yet to apply the last change that it proposed.
+func (n *Node) ChangingRoster() bool { return n.groups[roster.Catalog].changePending() }
+
+func (g *group) changePending() bool { return g.applied < max(g.changeAt, g.members.Index) }
+
+func (g *group) proposeChange(change pb.ConfChangeI) {
+	g.drain()
+	if g.raft.ProposeConfChange(change) == nil {
+		g.drain()
+		g.changeAt = g.log.last().Index
+	}
+}
+
+// forgetLeavers takes a server off the roster once no group has it.
+func (n *Node) forgetLeavers() {
+	for _, s := range n.Roster().Servers {
+		if s.Leaving && !slices.ContainsFunc(n.groups, func(g *group) bool { return g.record.Known.Has(roster.IDOf(s.Name)) }) {
+			// Only the catalog's leader succeeds, and it tries again at each tick.
+			_, _ = n.ChangeRoster(func(r *roster.Roster) (*roster.Roster, error) { return r.Forget(s.Name), nil })
+			return
+		}
+	}
+}
+
+// reshape takes one step towards the roster. A new server first learns, and votes only once it keeps up;
+// an old one goes only after that, so the group never has fewer good copies than it should.
+func (g *group) reshape() {
+	m, places := g.members, g.places()
+	if m.Changing() || g.changePending() {
+		return
+	}
+	unwanted := func(id roster.ID) bool { return !slices.Contains(places, id) }
+	if id, ok := first(places, func(id roster.ID) bool { return !m.Has(id) }); ok {
+		g.proposeChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{single(pb.ConfChangeAddLearnerNode, id)}})
+	} else if id, ok := first(m.Learners, unwanted); ok {
+		g.proposeChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{single(pb.ConfChangeRemoveNode, id)}})
+	} else if id, ok := first(m.Learners, g.keepingUp); ok {
+		g.changeVoters(append(slices.Clone(m.Voters), id), single(pb.ConfChangeAddNode, id))
+	} else if id, ok := g.firstToGo(unwanted); ok && len(m.Learners) == 0 {
+		rest := slices.DeleteFunc(slices.Clone(m.Voters), func(other roster.ID) bool { return other == id })
+		g.changeVoters(rest, single(pb.ConfChangeRemoveNode, id))
+	}
+}
+
+// firstToGo prefers a voter that is down. The leader never removes itself: it hands over first.
+func (g *group) firstToGo(unwanted func(roster.ID) bool) (roster.ID, bool) {
+	if id, ok := first(g.members.Voters, func(id roster.ID) bool { return unwanted(id) && !g.active(id) }); ok {
+		return id, true
+	}
+	return first(g.members.Voters, func(id roster.ID) bool { return unwanted(id) && id != g.node.id })
+}
+
+// changeVoters goes through a joint configuration even for one server, because recovery relies on it:
+// once the old voters are out of the configuration, no entry can have been committed by them alone.
+func (g *group) changeVoters(voters []roster.ID, change *pb.ConfChangeSingle) {
+	fit := slices.DeleteFunc(slices.Clone(voters), func(id roster.ID) bool { return id != g.node.id && !g.keepingUp(id) })
+	if len(fit) >= quorum(len(voters)) {
+		g.proposeChange(&pb.ConfChangeV2{
+			Transition: pb.ConfChangeTransitionJointImplicit.Enum(),
+			Changes:    []*pb.ConfChangeSingle{change},
+			Context:    store.Encode(voters),
+		})
+	}
+}
+
+func single(kind pb.ConfChangeType, id roster.ID) *pb.ConfChangeSingle {
+	return &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(id)}
+}
+
+func first(ids []roster.ID, is func(roster.ID) bool) (roster.ID, bool) {
+	if i := slices.IndexFunc(ids, is); i >= 0 {
+		return ids[i], true
+	}
+	return 0, false
+}
+
+// dropIfGone frees the memory and disk of a group that has moved away. No leader can be counting on
+// this copy: none has written to it under a configuration as new as the one that lacks this server,
+// and from now on messages sent under older ones are ignored.
+func (g *group) dropIfGone() {
+	n, known := g.node, g.record.Known
+	gone := !known.Has(n.id) && g.neededAt < known.Index && !slices.Contains(g.places(), n.id) && n.now-g.knownSince >= dropTicks
+	if !gone || g.log.last() == store.Origin {
+		return
+	}
+	g.drain()
+	idle := g.writes == 0 && g.loading == 0 && g.applied == g.handed && !g.checkpoints.running && g.leading == 0
+	if !idle || !g.whole() || g.record.Known != known || len(g.log.proposedAfter(known.Index)) > 0 {
+		return
+	}
+	g.record.DroppedAt, g.ballot.Commit = known.Index, store.Origin.Index
+	g.replace(store.Generation(n.rand.Uint64()), *g.origin())
+	must(g.startRaft())
+	n.cfg.Log.Info("dropped a group that moved away", "group", g.id)
+}

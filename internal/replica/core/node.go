@@ -1,0 +1,205 @@
+// Package core runs all of one server's Raft groups. It only decides: ticks, packets and finished
+// work go in, and packets and work come out. It has no goroutine, clock or socket, reads the disk
+// only for old log entries, and with the same seed and inputs it does the same things.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// TickEvery is how often Tick should be called. Missed ticks should be skipped, not made up for:
+// a server that was starved of CPU has no grounds to doubt its leaders.
+const TickEvery = 100 * time.Millisecond
+
+// stalledAfter is how many ticks a write may take before the server stops leading.
+const stalledAfter = 30
+
+var (
+	// ErrNotLeader means that nothing was stored, and that nothing more will be in that term.
+	ErrNotLeader = errors.New("this server does not lead the group")
+	// ErrNotHosted means that another server must be asked.
+	ErrNotHosted = errors.New("this server holds no copy of the group")
+)
+
+// Config describes one server.
+type Config struct {
+	Name string
+	// Peers gives the address of each server by name, this one included. They found the cluster if there is none.
+	Peers map[string]string
+	// Shards is fixed for the life of a cluster.
+	Shards int
+	// Replicas is used only when the cluster is founded.
+	Replicas int
+	// Seed must differ at each start.
+	Seed   uint64
+	Limits Limits
+	Log    *slog.Logger
+}
+
+// Limits trade disk and memory against the time to catch up. They never change an answer.
+type Limits struct {
+	// A checkpoint is due once the log has grown by CheckpointBytes and by the size of the last one,
+	// or has grown at all for CheckpointTicks.
+	CheckpointBytes, CheckpointTicks int
+	// KeepTicks is how long entries outlive their checkpoint, for the sake of servers that are briefly away.
+	KeepTicks int
+	// CacheBytes is how much of a group's applied log stays in memory.
+	CacheBytes int
+	// MessageBytes is how much log goes in one message.
+	MessageBytes int
+}
+
+// DefaultLimits suit a real server.
+var DefaultLimits = Limits{CheckpointBytes: 32 << 20, CheckpointTicks: 3000, KeepTicks: 900, CacheBytes: 2 << 20, MessageBytes: 1 << 20}
+
+// Node is one server's share of every group. It is not safe for concurrent use.
+// A method that cannot read the disk, or finds it impossible, panics with a Failure.
+type Node struct {
+	cfg  Config
+	id   roster.ID
+	disk kv.Reader
+	rand *rand.Rand
+	now  int // ticks since the start
+
+	founders     *roster.Roster
+	genesis      *roster.Genesis // nil until the cluster is founded or found
+	incarnations incarnations
+	unsaved      bool // genesis or incarnations changed since they were last written
+	groups       []*group
+	peers        []*peer
+
+	trusted, stopping bool
+	lastHandover      int
+	writing           []int // when each unfinished write was issued
+	work              Work
+}
+
+// Failure is a reason why the server must stop.
+type Failure struct{ error }
+
+// Open reads a server's state. Nothing in it is trusted until the other servers have been asked.
+func Open(cfg Config, disk kv.Reader) (*Node, error) {
+	if _, ok := cfg.Peers[cfg.Name]; !ok {
+		return nil, fmt.Errorf("the list of servers lacks this one, %q", cfg.Name)
+	}
+	founders, err := roster.New(cfg.Peers, cfg.Shards, cfg.Replicas)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, id: roster.IDOf(cfg.Name), disk: disk, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), founders: founders}
+	n.meet(founders)
+	saved, err := store.ReadServer(disk)
+	if err != nil {
+		return nil, err
+	}
+	if saved != nil {
+		if saved.Name != cfg.Name {
+			return nil, fmt.Errorf("the data belongs to server %q, not %q", saved.Name, cfg.Name)
+		}
+		n.incarnations = saved.Incarnations
+		if saved.Genesis != nil {
+			if err := n.begin(saved.Genesis); err != nil {
+				return nil, err
+			}
+		}
+	}
+	n.reincarnate()
+	n.recover()
+	return n, nil
+}
+
+// begin opens the groups, once the cluster is known.
+func (n *Node) begin(genesis *roster.Genesis) error {
+	if shards := len(genesis.Roster.Places) - 1; shards != n.cfg.Shards {
+		return fmt.Errorf("the cluster has %d shards, but this server was started with %d", shards, n.cfg.Shards)
+	}
+	n.genesis, n.unsaved = genesis, true
+	n.save()
+	for id := range genesis.Roster.Places {
+		g, err := openGroup(n, roster.Group(id))
+		if err != nil {
+			return err
+		}
+		n.groups = append(n.groups, g)
+	}
+	n.meet(n.Roster())
+	return nil
+}
+
+// Roster returns the newest roster heard of.
+func (n *Node) Roster() *roster.Roster {
+	if n.genesis == nil {
+		return n.founders
+	}
+	return n.groups[roster.Catalog].record.Known.Roster
+}
+
+// Tick tells the node that TickEvery has passed.
+func (n *Node) Tick() {
+	n.now++
+	for _, g := range n.groups {
+		g.tick()
+	}
+	n.gossip()
+	n.ask()
+	n.forgetLeavers()
+}
+
+// Propose adds an entry to a group's log, if this server still leads it in that term.
+// Entries commit in the order proposed. The tag comes back exactly once, through Observer.Applied or Lost.
+func (n *Node) Propose(id roster.Group, term uint64, entry []byte, tag any) error {
+	if len(entry) == 0 || len(entry) > MaxEntry {
+		return fmt.Errorf("an entry must have 1 to %d bytes, not %d", MaxEntry, len(entry))
+	}
+	if term == 0 || n.Term(id) != term {
+		return ErrNotLeader
+	}
+	n.groups[id].propose(entry, tag)
+	return nil
+}
+
+// Term returns the term in which this server takes proposals for a group, or zero.
+func (n *Node) Term(id roster.Group) uint64 {
+	if n.genesis == nil || n.groups[id].handover != nil {
+		return 0
+	}
+	return n.groups[id].leading
+}
+
+// Hosts reports whether this server holds a copy of a group, however stale.
+func (n *Node) Hosts(id roster.Group) bool {
+	return n.genesis != nil && n.groups[id].record.Known.Has(n.id)
+}
+
+// Stop makes the server hand over the groups that it leads, and stand for no more.
+func (n *Node) Stop() {
+	n.stopping = true
+	for _, g := range n.groups {
+		g.yield()
+	}
+}
+
+// HandingOver reports whether some group is still on its way to another leader.
+func (n *Node) HandingOver() bool {
+	return slices.ContainsFunc(n.groups, func(g *group) bool { return g.handover != nil })
+}
+
+// able reports whether this server should lead anything.
+func (n *Node) able() bool {
+	return !n.stopping && (len(n.writing) == 0 || n.now-n.writing[0] < stalledAfter)
+}
+
+func must(err error) {
+	if err != nil {
+		panic(Failure{err})
+	}
+}

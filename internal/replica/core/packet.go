@@ -1,0 +1,181 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// Packet goes from one server to another. Nothing in it is altered once it is made.
+type Packet struct {
+	// Cluster is zero while the sender knows of none.
+	Cluster uint64    `cbor:"1,keyasint"`
+	From    roster.ID `cbor:"2,keyasint"`
+	To      roster.ID `cbor:"3,keyasint"`
+	// Incarnations is the latest run of each server that the sender knows of.
+	Incarnations []store.Incarnation `cbor:"4,keyasint"`
+	Messages     []Message           `cbor:"5,keyasint,omitempty"`
+	// Ask requests a Report that is on the receiver's disk.
+	Ask    bool    `cbor:"6,keyasint,omitempty"`
+	Report *Report `cbor:"7,keyasint,omitempty"`
+	// Lane is 0 for small and urgent packets, and 1 + the group for log entries.
+	// Packets of one lane should stay in order, and should not wait for those of another.
+	Lane int `cbor:"-"`
+}
+
+// Message is one group's Raft message.
+type Message struct {
+	_     struct{} `cbor:",toarray"`
+	Group roster.Group
+	// Members is the index of the sender's configuration.
+	Members uint64
+	Raft    RaftMessage
+}
+
+// RaftMessage encodes as protobuf inside a packet.
+type RaftMessage struct{ *pb.Message }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (m RaftMessage) MarshalBinary() ([]byte, error) { return proto.Marshal(m.Message) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (m *RaftMessage) UnmarshalBinary(data []byte) error {
+	m.Message = &pb.Message{}
+	return proto.Unmarshal(data, m.Message)
+}
+
+// peer is another server.
+type peer struct {
+	id   roster.ID
+	name string
+
+	urgent  []Message
+	appends []Message
+
+	heard     int     // when its last report came
+	report    *Report // its last report
+	answer    *Report // its last report from disk
+	answering bool    // our answer to it waits for the disk
+	foreign   bool    // it belongs to another cluster
+}
+
+// meet adds a roster's servers to the peers. None is ever dropped: one that has left may still be asked for its vote.
+func (n *Node) meet(r *roster.Roster) {
+	for _, s := range r.Servers {
+		if id := roster.IDOf(s.Name); id != n.id && n.peer(id) == nil {
+			n.peers = append(n.peers, &peer{id: id, name: s.Name})
+		}
+	}
+}
+
+func (n *Node) peer(id roster.ID) *peer {
+	for _, p := range n.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// Name returns a server's name, or "" if it is unknown.
+func (n *Node) Name(id roster.ID) string {
+	if id == n.id {
+		return n.cfg.Name
+	}
+	if p := n.peer(id); p != nil {
+		return p.name
+	}
+	return ""
+}
+
+// Cluster returns the cluster's id, or zero if it is not known yet.
+func (n *Node) Cluster() uint64 {
+	if n.genesis == nil {
+		return 0
+	}
+	return n.genesis.Cluster
+}
+
+func (n *Node) packet(to roster.ID, p Packet) *Packet {
+	p.Cluster, p.From, p.To, p.Incarnations = n.Cluster(), n.id, to, n.incarnations
+	return &p
+}
+
+func (n *Node) send(to roster.ID, p Packet) { n.work.Packets = append(n.work.Packets, n.packet(to, p)) }
+
+// post packs the messages that wait for a peer. All groups' heartbeats share one packet.
+func (n *Node) post(p *peer) {
+	if len(p.urgent) > 0 {
+		n.send(p.id, Packet{Messages: p.urgent})
+	}
+	for rest := p.appends; len(rest) > 0; {
+		group := rest[0].Group
+		end := slices.IndexFunc(rest, func(m Message) bool { return m.Group != group })
+		if end < 0 {
+			end = len(rest)
+		}
+		n.send(p.id, Packet{Messages: rest[:end], Lane: 1 + int(group)})
+		rest = rest[end:]
+	}
+	p.urgent, p.appends = nil, nil
+}
+
+// Receive takes a packet from another server.
+func (n *Node) Receive(packet *Packet) {
+	from := n.admit(packet)
+	if from == nil {
+		return
+	}
+	if packet.Report != nil {
+		n.hear(from, packet.Report)
+	}
+	if packet.Ask {
+		n.answer(from)
+	}
+	for _, m := range packet.Messages {
+		if g := n.addressee(packet, m); g != nil && m.Raft.GetType() != pb.MsgSnap {
+			g.step(m.Raft.Message)
+		}
+	}
+}
+
+// admit learns a packet's incarnations. It returns the sender, or nil if the packet must be ignored.
+func (n *Node) admit(packet *Packet) *peer {
+	from := n.peer(packet.From)
+	if from == nil || packet.To != n.id {
+		return nil
+	}
+	from.foreign = packet.Cluster != 0 && n.genesis != nil && packet.Cluster != n.Cluster()
+	if from.foreign {
+		return nil
+	}
+	n.learn(packet.Incarnations)
+	if incarnations(packet.Incarnations).of(from.id) != n.incarnations.of(from.id) {
+		if packet.Ask { // it forgot its last number, and learns it from this
+			n.send(from.id, Packet{})
+		}
+		return nil
+	}
+	return from
+}
+
+// addressee returns the group that a message is for, or nil if the message must be ignored.
+func (n *Node) addressee(packet *Packet, m Message) *group {
+	if int(m.Group) >= len(n.groups) || m.Raft.GetFrom() != packet.From {
+		return nil
+	}
+	// A message for an earlier run of this server may count on what that run stored.
+	if incarnations(packet.Incarnations).of(n.id) != n.incarnations.of(n.id) {
+		return nil
+	}
+	g := n.groups[m.Group]
+	if !g.recovered || m.Members < g.record.DroppedAt {
+		return nil
+	}
+	g.neededAt = max(g.neededAt, m.Members)
+	return g
+}

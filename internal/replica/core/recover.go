@@ -1,0 +1,300 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// Raft assumes that a server remembers its votes and the entries it acknowledged. A server cannot
+// tell that its disk is old, so it treats every start as a loss of memory:
+//
+//  1. It takes a new incarnation. Every packet carries all known incarnations, and whoever learns
+//     of a new one stops counting the votes and acknowledgements of the old.
+//  2. It takes no part in a group until it has answers from enough others to overlap every quorum
+//     that it may have been in.
+//  3. It never votes in a term that those had reached, nor for a log that ends before the longest
+//     of theirs, the floor. Once its own log reaches the floor it is whole again.
+
+const (
+	askEvery     = 2  // ticks, until the first answers are in
+	recheckEvery = 10 // ticks, while catching up
+)
+
+// incarnations is never altered in place, as packets share it.
+type incarnations []store.Incarnation
+
+func (in incarnations) of(id roster.ID) uint64 {
+	for _, i := range in {
+		if i.Server == id {
+			return i.Number
+		}
+	}
+	return 0
+}
+
+func (in incarnations) with(id roster.ID, number uint64) incarnations {
+	others := slices.DeleteFunc(slices.Clone(in), func(i store.Incarnation) bool { return i.Server == id })
+	return append(others, store.Incarnation{Server: id, Number: number})
+}
+
+// era changes whenever any server restarts. Answers count only if all are from the current era.
+func (in incarnations) era() (sum uint64) {
+	for _, i := range in {
+		sum += i.Number
+	}
+	return sum
+}
+
+// reincarnate takes a number above any known for this server. Its low half is random,
+// so that a run that forgot an earlier one does not repeat that one's number.
+func (n *Node) reincarnate() {
+	number := (n.incarnations.of(n.id)>>32+1)<<32 | uint64(n.rand.Uint32())
+	n.incarnations, n.unsaved = n.incarnations.with(n.id, number), true
+	for _, g := range n.groups {
+		g.recovered = false
+	}
+	n.askAll()
+}
+
+func (n *Node) learn(theirs incarnations) {
+	for _, i := range theirs {
+		if i.Number <= n.incarnations.of(i.Server) {
+			continue
+		}
+		n.drain() // so that messages for the old incarnation are seen to be such
+		n.incarnations, n.unsaved = n.incarnations.with(i.Server, i.Number), true
+		if i.Server == n.id {
+			n.reincarnate()
+			continue
+		}
+		if p := n.peer(i.Server); p != nil {
+			p.urgent, p.appends, p.report = nil, nil, nil
+		}
+		for _, g := range n.groups {
+			g.discount(i.Server)
+		}
+	}
+}
+
+// discount stops counting on what a server's last run promised.
+func (g *group) discount(id roster.ID) {
+	delete(g.followers, id)
+	state := g.raft.BasicStatus().RaftState
+	switch {
+	case !g.members.Has(id):
+	case state == raft.StateCandidate, state == raft.StateLeader && g.members.Changing():
+		g.resign()
+	case state == raft.StateLeader:
+		g.resetProgress(id)
+	}
+}
+
+// resetProgress makes the leader forget how much log a follower has, which Raft otherwise only does at
+// an election. The follower is taken out of this server's view of the group and put back. A voter that
+// never answers holds its seat meanwhile, so no quorum is smaller than before.
+func (g *group) resetProgress(id roster.ID) {
+	apply := func(kind pb.ConfChangeType, id roster.ID) {
+		g.raft.ApplyConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(id)})
+	}
+	if !g.members.Votes(id) {
+		apply(pb.ConfChangeRemoveNode, id)
+		apply(pb.ConfChangeAddLearnerNode, id)
+		return
+	}
+	apply(pb.ConfChangeAddNode, roster.Nobody)
+	apply(pb.ConfChangeRemoveNode, id)
+	apply(pb.ConfChangeAddNode, id)
+	apply(pb.ConfChangeRemoveNode, roster.Nobody)
+}
+
+func (n *Node) ask() {
+	every := recheckEvery
+	if n.genesis == nil || slices.ContainsFunc(n.groups, func(g *group) bool { return !g.recovered }) {
+		every = askEvery
+	} else if !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.whole() }) {
+		return
+	}
+	if n.now%every == 0 {
+		n.askAll()
+		n.recover()
+	}
+}
+
+func (n *Node) askAll() {
+	for _, p := range n.peers {
+		n.send(p.id, Packet{Ask: true})
+	}
+}
+
+// answer reports this server's state once it is all on disk. A floor made of entries that a crash
+// could still take away might never be reached.
+func (n *Node) answer(to *peer) {
+	if to.answering {
+		return
+	}
+	to.answering = true
+	r := n.report()
+	r.Genesis, r.Era = n.genesis, n.incarnations.era()
+	n.save()
+	n.write(nil, func() {
+		to.answering = false
+		n.send(to.id, Packet{Report: r})
+	})
+}
+
+// answerOf returns a server's answer if it still counts.
+func (n *Node) answerOf(id roster.ID) *Report {
+	if p := n.peer(id); p != nil && p.answer != nil && p.answer.Era == n.incarnations.era() {
+		return p.answer
+	}
+	return nil
+}
+
+// Trust ends the wait for servers that have not answered. The operator vouches that this
+// server's disk is the one it last ran with; if it is not, acknowledged data may be lost.
+func (n *Node) Trust() {
+	n.trusted = true
+	n.recover()
+}
+
+func (n *Node) recover() {
+	if n.genesis == nil {
+		n.found()
+	}
+	for _, g := range n.groups {
+		if !g.whole() {
+			g.recover()
+		}
+	}
+}
+
+// found makes a new cluster. Only the first server does, and only when all say that they know of none.
+func (n *Node) found() {
+	if n.founders.Servers[0].Name != n.cfg.Name || len(n.unheardFounders()) > 0 {
+		return
+	}
+	must(n.begin(&roster.Genesis{Cluster: n.rand.Uint64() | 1, Roster: n.founders}))
+	n.cfg.Log.Info("founded a new cluster", "servers", len(n.founders.Servers), "shards", n.cfg.Shards)
+}
+
+func (n *Node) unheardFounders() []roster.ID {
+	return slices.DeleteFunc(n.founders.Staying(), func(id roster.ID) bool { return id == n.id || n.answerOf(id) != nil })
+}
+
+func (g *group) whole() bool { return g.recovered && g.floor == store.Position{} }
+
+// survey is what the answers so far say about a group.
+type survey struct {
+	term    uint64
+	floor   store.Position
+	voter   bool        // this server may have been in a quorum
+	missing []roster.ID // servers that could complete the survey; none if it is complete
+}
+
+func (g *group) survey() survey {
+	var s survey
+	known := g.record.Known
+	proposed := g.log.proposedAfter(known.Index)
+	for _, p := range g.node.peers {
+		if r := g.answerOf(p.id); r != nil {
+			s.term = max(s.term, r.Term)
+			proposed = append(proposed, r.Proposed...)
+		}
+	}
+	sets := [][]roster.ID{known.Voters, known.Outgoing}
+	for _, p := range proposed {
+		if p.Index > known.Index {
+			sets = append(sets, p.Voters)
+		}
+	}
+	for _, voters := range sets {
+		g.surveyVoters(&s, voters)
+	}
+	if restored := (store.Position{Term: store.Origin.Term + 1}); g.node.genesis.Restored && s.floor.Before(restored) {
+		s.floor = restored
+	}
+	return s
+}
+
+// surveyVoters needs either enough whole servers to overlap every quorum, or all the servers:
+// while only a minority has lost data, one of those has each committed entry.
+func (g *group) surveyVoters(s *survey, voters []roster.ID) {
+	var whole int
+	var silent []roster.ID
+	for _, id := range voters {
+		if id == g.node.id {
+			s.voter = true
+		} else if g.node.answerOf(id) == nil {
+			silent = append(silent, id)
+		} else if r := g.answerOf(id); r != nil {
+			if r.Whole {
+				whole++
+			}
+			if s.floor.Before(r.Last) {
+				s.floor = r.Last
+			}
+		}
+	}
+	if whole <= len(voters)-quorum(len(voters)) {
+		s.missing = append(s.missing, silent...)
+	}
+}
+
+func (g *group) answerOf(id roster.ID) *GroupReport {
+	if r := g.node.answerOf(id); r != nil {
+		return r.of(g.id)
+	}
+	return nil
+}
+
+func quorum(voters int) int { return voters/2 + 1 }
+
+func (g *group) recover() {
+	s := g.survey()
+	if len(s.missing) > 0 && !g.node.trusted {
+		return
+	}
+	if !s.voter {
+		s.floor = store.Position{}
+	}
+	switch {
+	case !g.recovered:
+		g.recovered, g.floor = true, s.floor
+		g.raiseTerm(s.term)
+		g.drain()
+		g.votedUpTo = g.ballot.Term
+		g.silent, g.patience = 0, 1+g.rank()*rankTicks
+	case s.floor.Before(g.floor):
+		// The floor was an entry that never committed, and its holder has lost it since.
+		g.floor = s.floor
+	}
+	g.checkFloor()
+}
+
+func (g *group) checkFloor() {
+	if !g.log.last().Before(g.floor) {
+		g.floor = store.Position{}
+	}
+}
+
+// mayStep keeps out what a server that forgot nothing might have refused.
+func (g *group) mayStep(m *pb.Message) bool {
+	candidate := store.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	switch m.GetType() {
+	case pb.MsgVote:
+		return m.GetTerm() > g.votedUpTo && !candidate.Before(g.floor)
+	case pb.MsgPreVote:
+		return !candidate.Before(g.floor)
+	case pb.MsgTimeoutNow:
+		return g.whole()
+	case pb.MsgReadIndex:
+		return g.mayAskIndex()
+	default:
+		return true
+	}
+}

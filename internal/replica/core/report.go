@@ -1,0 +1,124 @@
+package core
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+const (
+	gossipEvery = 5  // ticks
+	freshFor    = 15 // ticks after which a silent server counts as down
+)
+
+// Report is one server's account of itself. It is sent now and then to all, and in answer to Ask.
+type Report struct {
+	Genesis *roster.Genesis `cbor:"1,keyasint,omitempty"` // in answers only
+	Groups  []GroupReport   `cbor:"2,keyasint"`
+	// Era is set in an answer. It identifies the incarnations that were known when the answer was made.
+	Era uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// GroupReport is a server's account of one group.
+type GroupReport struct {
+	_       struct{} `cbor:",toarray"`
+	Term    uint64
+	Last    store.Position
+	Applied uint64
+	Known   *roster.Members
+	// Proposed holds the changes of voters in the log that may not have been applied anywhere.
+	Proposed []Proposed
+	// Whole means that the server has got back all it may have forgotten.
+	Whole   bool
+	Leading bool
+	// Able means that the server is willing to lead.
+	Able bool
+}
+
+// Proposed is a set of voters in a log entry.
+type Proposed struct {
+	_      struct{} `cbor:",toarray"`
+	Index  uint64
+	Voters []roster.ID
+}
+
+func (n *Node) report() *Report {
+	n.drain()
+	r := &Report{Groups: make([]GroupReport, len(n.groups))}
+	for i, g := range n.groups {
+		r.Groups[i] = GroupReport{
+			Term: g.ballot.Term, Last: g.log.last(), Applied: g.applied, Known: g.record.Known,
+			Proposed: g.log.proposedAfter(g.record.Known.Index),
+			Whole:    g.whole(), Leading: g.leading != 0, Able: g.whole() && g.loading == 0 && n.able(),
+		}
+	}
+	return r
+}
+
+func (n *Node) gossip() {
+	if n.genesis == nil || n.now%gossipEvery != 0 {
+		return
+	}
+	report := n.report()
+	for _, p := range n.peers {
+		if n.enrolled(p) || n.up(p) {
+			n.send(p.id, Packet{Report: report})
+		}
+	}
+}
+
+func (n *Node) enrolled(p *peer) bool {
+	return slices.ContainsFunc(n.Roster().Servers, func(s roster.Server) bool { return s.Name == p.name })
+}
+
+func (n *Node) up(p *peer) bool { return p != nil && p.report != nil && n.now-p.heard <= freshFor }
+
+// groupReport returns what a server lately said of a group, or nil.
+func (n *Node) groupReport(id roster.ID, g roster.Group) *GroupReport {
+	if p := n.peer(id); n.up(p) {
+		return p.report.of(g)
+	}
+	return nil
+}
+
+func (r *Report) of(g roster.Group) *GroupReport {
+	if int(g) >= len(r.Groups) {
+		return nil
+	}
+	return &r.Groups[g]
+}
+
+func (n *Node) hear(from *peer, r *Report) {
+	from.report, from.heard = r, n.now
+	if n.genesis == nil && r.Genesis != nil {
+		must(n.begin(r.Genesis))
+	}
+	for _, g := range n.groups {
+		if theirs := r.of(g.id); theirs != nil && theirs.Known != nil {
+			g.know(theirs.Known)
+		}
+	}
+	if r.Era != 0 {
+		from.answer = r
+		n.recover()
+	}
+}
+
+// Leader returns the server that seems to lead a group, or zero.
+func (n *Node) Leader(id roster.Group) roster.ID {
+	if n.genesis == nil {
+		return 0
+	}
+	if g := n.groups[id]; g.recovered && g.members.Has(n.id) && g.record.Known.Has(n.id) {
+		return g.raft.BasicStatus().Lead
+	}
+	var leader roster.ID
+	var term uint64
+	for _, p := range n.peers {
+		if r := n.groupReport(p.id, id); r != nil && r.Leading && r.Term > term {
+			leader, term = p.id, r.Term
+		}
+	}
+	return leader
+}

@@ -1,0 +1,162 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// Status is one server's view of the cluster.
+type Status struct {
+	Name    string
+	Cluster uint64
+	// Ready means that every group has a leader, and that this server has caught up in those it holds.
+	Ready bool
+	// Waiting names the servers that must answer before this one may take part.
+	Waiting []string
+	// Advice says why the server is not Ready, and what an operator can do.
+	Advice string
+	// Replicas is how many servers should hold each shard. Zero means all.
+	Replicas int
+	// Moving is how many groups are not yet where the roster wants them.
+	Moving  int
+	Servers []ServerStatus
+	Groups  []GroupStatus
+}
+
+// ServerStatus describes one server of the roster.
+type ServerStatus struct {
+	roster.Server
+	// Up means that it was heard in the last second or two.
+	Up bool
+	// Leads and Holds count groups.
+	Leads, Holds int
+}
+
+// Phase is how far a server has come in one group.
+type Phase string
+
+// The phases of a group on one server.
+const (
+	Elsewhere  Phase = "elsewhere"
+	Waiting    Phase = "waiting"
+	CatchingUp Phase = "catching up"
+	Following  Phase = "following"
+	Leading    Phase = "leading"
+)
+
+// GroupStatus describes one group.
+type GroupStatus struct {
+	ID    roster.Group
+	Phase Phase
+	// Leader is empty if none is known.
+	Leader                                  string
+	Voters, Learners                        []string
+	Term, Commit, Applied, Checkpoint, Kept uint64 // Kept counts the entries in the log
+}
+
+// Status describes the cluster as this server sees it.
+func (n *Node) Status() Status {
+	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas}
+	var missing []roster.ID
+	if n.genesis == nil {
+		missing = n.unheardFounders()
+	}
+	for _, g := range n.groups {
+		s.Groups = append(s.Groups, g.status())
+		if !g.recovered && n.Hosts(g.id) {
+			missing = append(missing, g.survey().missing...)
+		}
+		if known := g.record.Known; known.Changing() || !slices.Equal(n.names(known.Voters), n.names(g.places())) {
+			s.Moving++
+		}
+	}
+	for _, server := range n.Roster().Servers {
+		s.Servers = append(s.Servers, n.serverStatus(server, s.Groups))
+	}
+	s.Waiting = n.names(missing)
+	s.Advice = n.advice(s)
+	s.Ready = s.Advice == ""
+	return s
+}
+
+func (g *group) status() GroupStatus {
+	n, known := g.node, g.record.Known
+	s := GroupStatus{
+		ID: g.id, Phase: Following, Leader: n.Name(n.Leader(g.id)),
+		Voters: n.names(slices.Concat(known.Voters, known.Outgoing)), Learners: n.names(known.Learners),
+		Term: g.ballot.Term, Commit: g.ballot.Commit, Applied: g.applied,
+		Checkpoint: g.checkpoints.latest.At.Index, Kept: uint64(len(g.log.terms)),
+	}
+	var leaderApplied uint64
+	if r := n.groupReport(n.Leader(g.id), g.id); r != nil {
+		leaderApplied = r.Applied
+	}
+	switch {
+	case !known.Has(n.id):
+		s.Phase = Elsewhere
+	case !g.recovered:
+		s.Phase = Waiting
+	case g.leading != 0:
+		s.Phase = Leading
+	case !g.whole() || g.loading > 0 || !g.members.Votes(n.id) || max(g.ballot.Commit, leaderApplied) > g.applied+backlogLimit:
+		s.Phase = CatchingUp
+	}
+	return s
+}
+
+func (n *Node) serverStatus(server roster.Server, groups []GroupStatus) ServerStatus {
+	s := ServerStatus{Server: server, Up: server.Name == n.cfg.Name || n.up(n.peer(roster.IDOf(server.Name)))}
+	for _, g := range groups {
+		if g.Leader == s.Name {
+			s.Leads++
+		}
+		if slices.Contains(g.Voters, s.Name) || slices.Contains(g.Learners, s.Name) {
+			s.Holds++
+		}
+	}
+	return s
+}
+
+func (n *Node) names(ids []roster.ID) []string {
+	var names []string
+	for _, id := range ids {
+		name := n.Name(id)
+		if name == "" {
+			name = fmt.Sprintf("server %x", id)
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (n *Node) advice(s Status) string {
+	waiting := strings.Join(s.Waiting, ", ")
+	count := func(is func(GroupStatus) bool) int {
+		return len(slices.DeleteFunc(slices.Clone(s.Groups), func(g GroupStatus) bool { return !is(g) }))
+	}
+	behind := count(func(g GroupStatus) bool { return g.Phase == CatchingUp || g.Phase == Waiting })
+	leaderless := count(func(g GroupStatus) bool { return g.Leader == "" })
+	foreign := slices.IndexFunc(n.peers, func(p *peer) bool { return p.foreign })
+	switch {
+	case foreign >= 0 && waiting != "":
+		return fmt.Sprintf("%s belongs to another cluster than this server's data does. Check the addresses and the data directories of both.", n.peers[foreign].name)
+	case n.genesis == nil && waiting != "":
+		return fmt.Sprintf("This server has no data, and has not heard from %s. A new cluster starts once all its servers are up. To join a running one, add this server to it.", waiting)
+	case n.genesis == nil:
+		return fmt.Sprintf("This server has no data, and waits for %s to found the cluster.", n.founders.Servers[0].Name)
+	case waiting != "":
+		return fmt.Sprintf("This server cannot tell whether its disk is up to date until it hears from %s. Start or reconnect them. "+
+			"If they are lost for good, and this disk is surely the one this server last ran with, restart it with --trust-disk, then remove them from the cluster.", waiting)
+	case !slices.Contains(n.Roster().Staying(), n.id):
+		return "This server was removed from the cluster. It can be stopped once no group is moving."
+	case leaderless > 0:
+		return fmt.Sprintf("%d of %d groups have no leader. They need a majority of their servers up and in touch.", leaderless, len(s.Groups))
+	case behind > 0:
+		return fmt.Sprintf("This server is catching up in %d of %d groups.", behind, len(s.Groups))
+	}
+	return ""
+}

@@ -1,0 +1,85 @@
+package core
+
+import (
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// Work is what the node wants done. Its parts may be done at the same time, and take as long as they need.
+type Work struct {
+	// Packets may be lost, repeated or reordered.
+	Packets []*Packet
+	// Snapshots are packets to send with store.SendSnapshot. Report each with SnapshotSent.
+	Snapshots []*Packet
+	// Writes go to Save, in order, and then to Written.
+	Writes []*Write
+	// Tasks go to their group's Applier, in order, and then to Done.
+	Tasks []*Task
+	// Reads have become safe.
+	Reads []Readable
+}
+
+// Write is a change to the disk, and what waits for it.
+type Write struct {
+	change func(kv.Writer) // nil for a write that only waits for those before it
+	then   func()
+}
+
+// Save stores writes with one sync. It may run beside the node.
+func Save(disk store.Disk, writes []*Write) error {
+	batch := disk.Batch()
+	for _, w := range writes {
+		if w.change != nil {
+			w.change(batch)
+		}
+	}
+	return batch.Commit(true)
+}
+
+// Written tells the node that writes are on the disk.
+func (n *Node) Written(writes []*Write) {
+	n.writing = n.writing[len(writes):]
+	for _, w := range writes {
+		if w.then != nil {
+			w.then()
+		}
+	}
+}
+
+// Flush returns the work that earlier calls gave rise to. The less often it is called, the larger the batches.
+func (n *Node) Flush() Work {
+	n.drain()
+	for _, p := range n.peers {
+		n.post(p)
+	}
+	work := n.work
+	n.work = Work{}
+	return work
+}
+
+func (n *Node) drain() {
+	for _, g := range n.groups {
+		g.drain()
+	}
+}
+
+// write queues a change. It runs beside the node, so it must use only values that nothing alters.
+func (n *Node) write(change func(kv.Writer), then func()) {
+	n.writing = append(n.writing, n.now)
+	n.work.Writes = append(n.work.Writes, &Write{change, then})
+}
+
+func (n *Node) save() {
+	if n.unsaved {
+		n.unsaved = false
+		n.write(store.Server{Name: n.cfg.Name, Genesis: n.genesis, Incarnations: n.incarnations}.Write, nil)
+	}
+}
+
+// Readable says that a group's machine now reflects all that was committed before
+// the Read calls that returned this ticket or a lower one.
+type Readable struct {
+	Group  roster.Group
+	Ticket uint64
+}

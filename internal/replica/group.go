@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"changewatch.dev/changewatch/internal/replica/core"
+)
+
+// Observer follows one group. Its methods are called in log order, on the group's own goroutine.
+type Observer interface {
+	// Applied is called for every entry, while the machine is still locked for writing.
+	// The tag is the one given to Propose, or nil if the entry is not from this leadership.
+	Applied(outcome, tag any)
+	// Lead is called with a term once this server leads and has applied every earlier entry,
+	// and with zero when that ends. No lock is held, but the machine does not change meanwhile.
+	Lead(term uint64)
+}
+
+// Group is one replicated machine.
+type Group struct {
+	node     *Node
+	id       GroupID
+	lock     sync.RWMutex
+	applier  core.Applier
+	observer Observer
+	tasks    queue[*core.Task]
+	term     atomic.Uint64 // as last told to the observer
+	readers  []readers     // oldest first
+}
+
+// readers are those who hold one ticket.
+type readers struct {
+	ticket uint64
+	ready  chan struct{}
+}
+
+func newGroup(n *Node, id GroupID) *Group {
+	g := &Group{node: n, id: id, tasks: newQueue[*core.Task]()}
+	g.applier = core.Applier{Disk: n.disk, Observer: relay{g}, Lock: &g.lock}
+	g.applier.Machine, g.observer = n.cfg.Machine(g)
+	return g
+}
+
+// ID returns the group's number.
+func (g *Group) ID() GroupID { return g.id }
+
+// RLock keeps the machine from changing. Entries wait meanwhile, so hold it briefly.
+func (g *Group) RLock() { g.lock.RLock() }
+
+// RUnlock undoes RLock.
+func (g *Group) RUnlock() { g.lock.RUnlock() }
+
+// Term returns the term in which this server leads the group, or zero.
+func (g *Group) Term() (term uint64) {
+	g.node.inspect(func(c *core.Node) { term = c.Term(g.id) })
+	if term != g.term.Load() {
+		return 0
+	}
+	return term
+}
+
+// Leader returns the name of the server that seems to lead the group.
+func (g *Group) Leader() (name string, ok bool) {
+	g.node.inspect(func(c *core.Node) { name = c.Name(c.Leader(g.id)) })
+	return name, name != ""
+}
+
+// Hosted reports whether this server holds a copy of the group.
+func (g *Group) Hosted() (hosted bool) {
+	g.node.inspect(func(c *core.Node) { hosted = c.Hosts(g.id) })
+	return hosted
+}
+
+// Proposal is an entry on its way.
+type Proposal struct {
+	tag     any
+	life    context.Context
+	done    chan struct{}
+	outcome any
+	err     error
+}
+
+// Propose adds an entry to the log if this server still leads in that term, and returns ErrNotLeader if not.
+// It does not block, and keeps entry. Entries commit in the order proposed.
+func (g *Group) Propose(term uint64, entry []byte, tag any) (*Proposal, error) {
+	p := &Proposal{tag: tag, life: g.node.life, done: make(chan struct{})}
+	err := ErrNotLeader
+	if g.node.with(func(c *core.Node) { err = c.Propose(g.id, term, entry, p) }); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Wait returns the machine's outcome, once a majority has synced the entry and this server has applied it.
+// After any error, the entry may or may not be stored.
+func (p *Proposal) Wait(ctx context.Context) (outcome any, err error) {
+	select {
+	case <-p.done:
+		return p.outcome, p.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-p.life.Done():
+		return nil, ErrUnknown
+	}
+}
+
+// Read returns once the machine reflects every entry that was committed before the call.
+// Without a majority it waits until ctx ends.
+func (g *Group) Read(ctx context.Context) error {
+	var ready chan struct{}
+	err := ErrStopped
+	g.node.with(func(c *core.Node) {
+		var ticket uint64
+		if ticket, err = c.Read(g.id); err != nil {
+			return
+		}
+		if len(g.readers) == 0 || g.readers[len(g.readers)-1].ticket != ticket {
+			g.readers = append(g.readers, readers{ticket, make(chan struct{})})
+		}
+		ready = g.readers[len(g.readers)-1].ready
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ready:
+		if !g.Hosted() {
+			return ErrNotHosted
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-g.node.life.Done():
+		return ErrStopped
+	}
+}
+
+func (g *Group) release(ticket uint64) {
+	for len(g.readers) > 0 && g.readers[0].ticket <= ticket {
+		close(g.readers[0].ready)
+		g.readers = g.readers[1:]
+	}
+}
+
+func (g *Group) runTasks() {
+	var checkpoint sync.WaitGroup
+	defer checkpoint.Wait()
+	for tasks := range g.tasks.batches(g.node.life) {
+		for _, t := range tasks {
+			if t.Loads() {
+				checkpoint.Wait()
+			}
+			if g.node.life.Err() != nil {
+				return
+			}
+			if rest, err := g.applier.Run(t); rest != nil {
+				checkpoint.Go(func() { g.finish(t, rest()) })
+			} else {
+				g.finish(t, err)
+			}
+		}
+	}
+}
+
+func (g *Group) finish(t *core.Task, err error) {
+	if err != nil {
+		g.node.fail(err)
+	}
+	g.node.with(func(c *core.Node) { c.Done(t) })
+}
+
+// relay passes what the applier does to the observer and the proposers.
+type relay struct{ *Group }
+
+func (r relay) Applied(outcome, tag any) {
+	p, ours := tag.(*Proposal)
+	if ours {
+		tag = p.tag
+	}
+	if r.observer != nil {
+		r.observer.Applied(outcome, tag)
+	}
+	if ours {
+		p.outcome = outcome
+		close(p.done)
+	}
+}
+
+func (r relay) Lost(tag any) {
+	if p, ours := tag.(*Proposal); ours {
+		p.err = ErrUnknown
+		close(p.done)
+	}
+}
+
+func (r relay) Lead(term uint64) {
+	r.term.Store(term)
+	if r.observer != nil {
+		r.observer.Lead(term)
+	}
+}

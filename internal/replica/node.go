@@ -1,0 +1,310 @@
+// Package replica keeps one server's copies of the catalog and the shards in step with the other servers'.
+// It is the goroutines, clock, disk and sockets around package core, which makes every decision.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+type (
+	// GroupID numbers a Raft group.
+	GroupID = roster.Group
+	// Status is one server's view of the cluster.
+	Status = core.Status
+	// ServerStatus describes one server.
+	ServerStatus = core.ServerStatus
+	// GroupStatus describes one group.
+	GroupStatus = core.GroupStatus
+)
+
+// Catalog is the group that every server holds.
+const Catalog = roster.Catalog
+
+// MaxShards bounds Config.Shards.
+const MaxShards = 1024
+
+// Shard returns the group of shard i.
+func Shard(i int) GroupID { return GroupID(i + 1) }
+
+var (
+	// ErrNotLeader means that nothing was stored, and that nothing more will be in that term.
+	ErrNotLeader = core.ErrNotLeader
+	// ErrNotHosted means that another server must be asked.
+	ErrNotHosted = core.ErrNotHosted
+	// ErrUnknown means that a proposal may or may not have been stored.
+	ErrUnknown = errors.New("leadership was lost, and the outcome is unknown")
+	// ErrStopped means that the server has stopped. A proposal under way may or may not have been stored.
+	ErrStopped = errors.New("the server is stopping")
+)
+
+// handoverLimit is how long Close waits for other servers to take over.
+const handoverLimit = 2 * time.Second
+
+// Config describes one server.
+type Config struct {
+	// Dir holds the server's data.
+	Dir  string
+	Name string
+	// Peers gives each server's base URL by name, this one's included. They found the cluster if there is none.
+	// Afterwards the cluster knows its own members, and an entry only overrides a member's address.
+	Peers map[string]string
+	// Shards is fixed for the life of a cluster.
+	Shards int
+	// Replicas is how many servers hold each shard when the cluster is founded. Zero means all.
+	Replicas int
+	// Client reaches the other servers. It must speak HTTP/2, with the settings of HTTP2, and have no timeout.
+	Client *http.Client
+	// Machine is called by Open once for each group. The Observer may be nil.
+	Machine func(*Group) (kv.Machine, Observer)
+	// TrustDisk calls Trust once the other servers have had a few seconds to answer.
+	TrustDisk bool
+
+	// The rest have defaults.
+	Log    *slog.Logger
+	Limits core.Limits
+	FS     vfs.FS
+}
+
+func (c Config) withDefaults() (Config, error) {
+	if c.Shards < 1 || c.Shards > MaxShards {
+		return c, fmt.Errorf("a cluster must have 1 to %d shards, not %d", MaxShards, c.Shards)
+	}
+	c.Log, c.Limits = cmp.Or(c.Log, slog.Default()), cmp.Or(c.Limits, core.DefaultLimits)
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	return c, nil
+}
+
+// Node is one running server's share of every group.
+type Node struct {
+	cfg    Config
+	disk   *disk.Disk
+	groups []*Group
+	writes queue[*core.Write]
+	sends  chan struct{} // a token for each snapshot being sent
+
+	life    context.Context // ends at Close or at a failure
+	end     context.CancelFunc
+	failed  context.Context
+	fail    context.CancelCauseFunc
+	workers sync.WaitGroup
+	wake    chan struct{}
+	close   func() error
+
+	mu        sync.Mutex // guards the rest, and each group's readers
+	core      *core.Node
+	links     map[linkKey]*link
+	addresses map[string]string
+}
+
+// Open starts a server's groups. It returns before they have leaders or have loaded their data.
+func Open(cfg Config) (*Node, error) {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		cfg: cfg, wake: make(chan struct{}, 1), sends: make(chan struct{}, snapshotsAtOnce), writes: newQueue[*core.Write](),
+		links: map[linkKey]*link{}, addresses: map[string]string{},
+	}
+	n.failed, n.fail = context.WithCancelCause(context.Background())
+	n.life, n.end = context.WithCancel(n.failed)
+	n.close = sync.OnceValue(n.shutDown)
+	if n.disk, err = disk.Open(cfg.FS, cfg.Dir, cfg.Log, n.fail); err != nil {
+		return nil, err
+	}
+	if err := n.openCore(); err != nil {
+		return nil, errors.Join(cmp.Or(n.Err(), fmt.Errorf("%s: %w", cfg.Dir, err)), n.disk.Close())
+	}
+	for id := range cfg.Shards + 1 {
+		n.groups = append(n.groups, newGroup(n, GroupID(id)))
+	}
+	for _, g := range n.groups {
+		n.workers.Go(g.runTasks)
+	}
+	n.workers.Go(n.runWrites)
+	n.workers.Go(n.run)
+	return n, nil
+}
+
+func (n *Node) openCore() (err error) {
+	defer catchFailure(func(failure error) { err = failure })
+	c := n.cfg
+	n.core, err = core.Open(core.Config{
+		Name: c.Name, Peers: c.Peers, Shards: c.Shards, Replicas: c.Replicas, Seed: rand.Uint64(), Limits: c.Limits, Log: c.Log,
+	}, n.disk)
+	return err
+}
+
+func catchFailure(fail func(error)) {
+	switch cause := recover().(type) {
+	case nil:
+	case core.Failure:
+		fail(cause)
+	default:
+		panic(cause)
+	}
+}
+
+// inspect runs f with the core to itself, unless the server has stopped.
+func (n *Node) inspect(f func(*core.Node)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer catchFailure(n.fail)
+	if n.life.Err() == nil {
+		f(n.core)
+	}
+}
+
+// with is inspect for an f that may give the core work.
+func (n *Node) with(f func(*core.Node)) {
+	n.inspect(f)
+	select {
+	case n.wake <- struct{}{}:
+	default:
+	}
+}
+
+// trustAfter is how long TrustDisk waits, so that servers that are up are still heard.
+const trustAfter = 3 * time.Second
+
+func (n *Node) run() {
+	ticker := time.NewTicker(core.TickEvery)
+	defer ticker.Stop()
+	var trust <-chan time.Time
+	if n.cfg.TrustDisk {
+		trust = time.After(trustAfter)
+	}
+	for {
+		n.inspect(func(c *core.Node) { n.dispatch(c.Flush()) })
+		select {
+		case <-n.wake:
+		case <-ticker.C:
+			n.inspect((*core.Node).Tick)
+		case <-trust:
+			n.Trust()
+		case <-n.life.Done():
+			return
+		}
+	}
+}
+
+// dispatch never blocks.
+func (n *Node) dispatch(work core.Work) {
+	for _, p := range work.Packets {
+		n.link(p.To, p.Lane).send(p)
+	}
+	n.writes.push(work.Writes...)
+	for _, t := range work.Tasks {
+		n.groups[t.Group].tasks.push(t)
+	}
+	for _, r := range work.Reads {
+		n.groups[r.Group].release(r.Ticket)
+	}
+	for _, p := range work.Snapshots {
+		n.workers.Go(func() { n.sendSnapshot(p) })
+	}
+}
+
+func (n *Node) runWrites() {
+	for writes := range n.writes.batches(n.life) {
+		if err := core.Save(n.disk, writes); err != nil {
+			n.fail(err)
+			return
+		}
+		n.with(func(c *core.Node) { c.Written(writes) })
+	}
+}
+
+// Group returns the catalog or a shard.
+func (n *Node) Group(id GroupID) *Group { return n.groups[id] }
+
+// Status describes the cluster as this server sees it.
+func (n *Node) Status() Status {
+	s := Status{Name: n.cfg.Name, Advice: "This server is stopping."}
+	n.inspect(func(c *core.Node) { s = c.Status() })
+	return s
+}
+
+// DiskBytes returns the size of the server's data.
+func (n *Node) DiskBytes() uint64 { return n.disk.Bytes() }
+
+// Address returns the base URL at which this server reaches another, or "" if it knows none.
+func (n *Node) Address(name string) string {
+	address, given := n.cfg.Peers[name]
+	if !given {
+		n.inspect(func(c *core.Node) {
+			for _, s := range c.Roster().Servers {
+				n.addresses[s.Name] = s.Address
+			}
+			address = n.addresses[name]
+		})
+	}
+	return address
+}
+
+// Trust ends the wait for servers that have not answered since this one started. The operator vouches
+// that the disk is the one it last ran with; if it is not, acknowledged data may be lost.
+func (n *Node) Trust() { n.with((*core.Node).Trust) }
+
+// Failed is closed when the server cannot go on, because of its disk above all. The process should then exit.
+func (n *Node) Failed() <-chan struct{} { return n.failed.Done() }
+
+// Err says why Failed was closed, and is nil until then.
+func (n *Node) Err() error { return context.Cause(n.failed) }
+
+// Close hands this server's groups to others and stops. The Handler must still be served meanwhile.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	n.with((*core.Node).Stop)
+	ctx, cancel := context.WithTimeout(n.life, handoverLimit)
+	defer cancel()
+	_ = n.await(ctx, func(c *core.Node) bool { return !c.HandingOver() }) // if it fails, the others hold an election
+	n.end()
+	closed := make(chan error, 1)
+	go func() {
+		n.inspect(nil) // no worker is started after this
+		n.workers.Wait()
+		closed <- n.disk.Close()
+	}()
+	select {
+	case err := <-closed:
+		return cmp.Or(n.Err(), err)
+	case <-n.Failed():
+		return n.Err()
+	}
+}
+
+// await polls until done says so. It is for rare operations.
+func (n *Node) await(ctx context.Context, done func(*core.Node) bool) error {
+	for {
+		var ok bool
+		if n.with(func(c *core.Node) { ok = done(c) }); ok {
+			return nil
+		}
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.life.Done():
+			return ErrStopped
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+
+	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// AddServer adds a server to the cluster, or changes one's address. It may be started before or after,
+// with an empty directory and any running server among its Peers. Groups then move to it by themselves.
+// Like the other changes, it must be called on the catalog's leader, and may be repeated after an error.
+func (n *Node) AddServer(ctx context.Context, name, address string) error {
+	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("%q is not an address like https://host:port", address)
+	}
+	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r.Add(name, address) })
+}
+
+// RemoveServer moves every group off a server, which may be dead. It leaves Status.Servers when that is done.
+func (n *Node) RemoveServer(ctx context.Context, name string) error {
+	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r.Remove(name) })
+}
+
+// SetReplicas sets how many servers hold each shard. Zero means all.
+func (n *Node) SetReplicas(ctx context.Context, replicas int) error {
+	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r.WithReplicas(replicas) })
+}
+
+func (n *Node) changeRoster(ctx context.Context, change func(*roster.Roster) (*roster.Roster, error)) error {
+	var wanted *roster.Roster
+	var term uint64
+	var refusal error
+	err := n.await(ctx, func(c *core.Node) bool {
+		term = c.Term(Catalog)
+		wanted, refusal = c.ChangeRoster(change)
+		return !errors.Is(refusal, core.ErrChanging)
+	})
+	if err = errors.Join(err, refusal); err != nil {
+		return err
+	}
+	err = n.await(ctx, func(c *core.Node) bool {
+		if bytes.Equal(store.Encode(c.Roster()), store.Encode(wanted)) {
+			return true
+		}
+		if c.Term(Catalog) != term {
+			refusal = ErrUnknown
+			return true
+		}
+		return !c.ChangingRoster() // and a later change has followed it already
+	})
+	return errors.Join(err, refusal)
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+const (
+	// snapshotsAtOnce bounds the snapshots that one server sends, to leave its disk and links for live work.
+	snapshotsAtOnce = 2
+	snapshotRetry   = 200 * time.Millisecond
+)
+
+func (n *Node) sendSnapshot(packet *core.Packet) {
+	select {
+	case n.sends <- struct{}{}:
+	case <-n.life.Done():
+		return
+	}
+	var to string
+	n.inspect(func(c *core.Node) { to = c.Name(packet.To) })
+	group := packet.Messages[0].Group
+	err := n.post(to, snapshotPath, func(_ context.Context, w *bufio.Writer) error {
+		view := n.disk.View()
+		defer view.Close()
+		if err := writePacket(w, packet); err != nil {
+			return err
+		}
+		return store.SendSnapshot(w, view, group)
+	})
+	<-n.sends
+	if err != nil && n.life.Err() == nil {
+		n.cfg.Log.Warn("could not send a snapshot", "group", group, "server", to, "error", err)
+		time.Sleep(snapshotRetry)
+	}
+	n.with(func(c *core.Node) { c.SnapshotSent(packet, err == nil) })
+}
+
+func (n *Node) receiveSnapshot(from io.Reader) error {
+	packet, err := readPacket(from)
+	if err != nil {
+		return err
+	}
+	rows := store.Rows{Generation: store.Generation(rand.Uint64())}
+	var wanted bool
+	if n.with(func(c *core.Node) { rows.Group, wanted = c.WantsSnapshot(packet) }); !wanted {
+		return errors.New("this server is not ready for that snapshot")
+	}
+	checkpoint, err := rows.ReceiveSnapshot(from, n.disk)
+	if err != nil {
+		batch := n.disk.Batch()
+		rows.Delete(batch)
+		return errors.Join(err, batch.Commit(false))
+	}
+	n.with(func(c *core.Node) { c.ReceiveSnapshot(packet, rows, checkpoint) })
+	return nil
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// restoredTerms is added to a group's term when it is restored. Probers refuse terms below
+// those they have seen, and the old cluster may have gone on for a while after the backup.
+const restoredTerms = 1 << 20
+
+// backupHeader opens one group's part of a backup.
+type backupHeader struct {
+	Group roster.Group `cbor:"1,keyasint"`
+	Term  uint64       `cbor:"2,keyasint"`
+}
+
+// Backup writes the group's exact state after entry applied: its rows, and the entries since their checkpoint.
+// No later entry may have been applied to the view.
+func (r Rows) Backup(w io.Writer, view View, applied Position) error {
+	checkpoint, err := r.ReadCheckpoint(view)
+	if err != nil {
+		return err
+	}
+	next := Origin.Index + 1
+	if checkpoint != nil {
+		next = checkpoint.At.Index + 1
+	}
+	if err := WriteFrame(w, Encode(backupHeader{r.Group, applied.Term})); err != nil {
+		return err
+	}
+	if err := r.send(w, view); err != nil {
+		return err
+	}
+	var failed error
+	err = ScanEntries(view, r.Group, next, applied.Index+1, func(e *pb.Entry) bool {
+		next++
+		if ForMachine(e) {
+			failed = WriteFrame(w, e.GetData())
+		}
+		return failed == nil
+	})
+	if err := errors.Join(err, failed); err != nil {
+		return err
+	}
+	if next <= applied.Index {
+		return fmt.Errorf("%v was being replaced by a snapshot: try again", r.Group)
+	}
+	return WriteFrame(w, nil)
+}
+
+// ForMachine reports whether e is for the group's machine, and not for Raft itself.
+func ForMachine(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 }
+
+// Restore stores what Backup wrote as the start of group g in a new cluster.
+// It lies beyond the Origin, so servers that start empty are sent a snapshot.
+func Restore(from io.Reader, disk Disk, g roster.Group, members *roster.Members) error {
+	var header backupHeader
+	if err := readRecord(from, &header); err != nil {
+		return err
+	}
+	if header.Group != g {
+		return fmt.Errorf("found %v where %v should be", header.Group, g)
+	}
+	base := Position{Term: header.Term + restoredTerms, Index: Origin.Index + 1}
+	if err := (Rows{Group: g}).receive(from, disk, Checkpoint{base, members}); err != nil {
+		return err
+	}
+	for last := base.Index; ; last++ {
+		data, err := ReadFrame(from)
+		if err != nil {
+			return err
+		}
+		batch := disk.Batch()
+		if len(data) == 0 {
+			Replica{Base: base}.Write(batch, g)
+			Ballot{Term: base.Term, Commit: last}.Write(batch, g)
+			return batch.Commit(true)
+		}
+		WriteEntry(batch, g, &pb.Entry{Term: new(base.Term), Index: new(last + 1), Data: data})
+		if err := batch.Commit(false); err != nil {
+			return err
+		}
+	}
+}

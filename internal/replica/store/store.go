@@ -1,0 +1,154 @@
+// Package store lays out one server's Raft logs, checkpoints and rows in one ordered key space:
+//
+//	n                          the Server record
+//	g group                    a Replica record
+//	h group                    Raft's term, vote and commit index
+//	l group index              a log entry
+//	r group generation 0       the Checkpoint record of that generation
+//	r group generation 1 key   a machine's row
+//
+// A snapshot arrives in a new generation, so that one small write puts it in place.
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// Format is the version of this layout, of snapshots and of backups.
+const Format = 1
+
+// Disk is an ordered key-value store. A crash keeps the batches up to some point
+// at or after the last one that was synced.
+type Disk interface {
+	kv.Reader
+	Batch() Batch
+	// Bulk is like Batch, for a write so large that others must not queue behind it.
+	Bulk() Batch
+	View() View
+}
+
+// Batch is a set of changes that take effect together. It must be committed exactly once.
+type Batch interface {
+	kv.Writer
+	Commit(sync bool) error
+}
+
+// View is a Disk as it was at one moment.
+type View interface {
+	kv.Reader
+	Close()
+}
+
+// Position names a log entry.
+type Position struct {
+	Term  uint64 `cbor:"1,keyasint"`
+	Index uint64 `cbor:"2,keyasint"`
+}
+
+// Before reports whether a log that ends at p is less up to date than one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// Origin is the position of the empty state that every group starts from.
+var Origin = Position{Term: 1, Index: 1}
+
+// Generation names one copy of a group's rows.
+type Generation uint64
+
+// Incarnation names one run of one server. A later run has a greater Number.
+type Incarnation struct {
+	_      struct{} `cbor:",toarray"`
+	Server roster.ID
+	Number uint64
+}
+
+// Server is what a disk says about its owner.
+type Server struct {
+	Format       int             `cbor:"1,keyasint"`
+	Name         string          `cbor:"2,keyasint"`
+	Genesis      *roster.Genesis `cbor:"3,keyasint"`
+	Incarnations []Incarnation   `cbor:"4,keyasint"`
+	// Restoring is set until a backup has been restored in full.
+	Restoring bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Replica is the slowly changing state of one group on one server.
+type Replica struct {
+	Generation Generation `cbor:"1,keyasint"`
+	// Base is the entry before the first one in the log.
+	Base Position `cbor:"2,keyasint"`
+	// Known is the newest configuration heard of, which may be ahead of the log.
+	Known *roster.Members `cbor:"3,keyasint"`
+	// DroppedAt is the index of the configuration under which this server gave up its copy.
+	DroppedAt uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Checkpoint says which entry a generation's checkpoint reflects.
+type Checkpoint struct {
+	At      Position        `cbor:"1,keyasint"`
+	Members *roster.Members `cbor:"2,keyasint"`
+}
+
+var serverKey = []byte{'n'}
+
+func groupKey(kind byte, g roster.Group) []byte {
+	return binary.BigEndian.AppendUint16([]byte{kind}, uint16(g))
+}
+
+// ReadServer returns the disk's Server record, or nil if the disk is empty.
+func ReadServer(r kv.Reader) (*Server, error) {
+	s, err := read[Server](r, serverKey)
+	if s != nil && s.Format != Format {
+		return nil, fmt.Errorf("the data has format %d, and this build reads format %d", s.Format, Format)
+	}
+	if s != nil && s.Restoring {
+		return nil, errors.New("a restore into this directory did not finish: delete it and restore again")
+	}
+	return s, err
+}
+
+// Write stores s.
+func (s Server) Write(w kv.Writer) {
+	s.Format = Format
+	w.Set(serverKey, Encode(s))
+}
+
+// ReadReplica returns a group's record. A group that has none is at its Origin.
+func ReadReplica(r kv.Reader, g roster.Group) (Replica, error) {
+	rec, err := read[Replica](r, groupKey('g', g))
+	if rec == nil {
+		return Replica{Base: Origin}, err
+	}
+	return *rec, nil
+}
+
+// Write stores rec.
+func (rec Replica) Write(w kv.Writer, g roster.Group) { w.Set(groupKey('g', g), Encode(rec)) }
+
+// Encode encodes a record of plain fields, which cannot fail.
+func Encode(record any) []byte {
+	data, err := codec.Marshal(record)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+func read[T any](r kv.Reader, key []byte) (*T, error) {
+	data, err := r.Get(key)
+	if data == nil || err != nil {
+		return nil, err
+	}
+	record := new(T)
+	if err := codec.Unmarshal(data, record); err != nil {
+		return nil, fmt.Errorf("record %q is damaged: %w", key, err)
+	}
+	return record, nil
+}

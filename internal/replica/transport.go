@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+const (
+	// Path is where the Handler must be mounted.
+	Path = "/replica/"
+	// FromHeader names the server that sent a request.
+	FromHeader = "Changewatch-From"
+
+	packetsPath  = Path + "v1/packets"
+	snapshotPath = Path + "v1/snapshot"
+	backupPath   = Path + "v1/backup"
+
+	// linkBacklog is how many packets may wait for a link. More are lost, which Raft makes good.
+	linkBacklog = 1024
+	redialAfter = 50 * time.Millisecond
+	linkBuffer  = 32 << 10
+)
+
+// HTTP2 returns the settings for both the HTTP server and Config.Client. Pings end a connection
+// that a partition has left hanging, and the windows fill a long link.
+func HTTP2() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		SendPingTimeout: time.Second, PingTimeout: 3 * time.Second, MaxConcurrentStreams: 4096,
+		MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 2 << 20,
+	}
+}
+
+// Handler serves the other servers. It believes them, so the HTTP server must admit no one else to Path.
+func (n *Node) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+packetsPath, n.serve(n.receivePackets))
+	mux.Handle("POST "+snapshotPath, n.serve(n.receiveSnapshot))
+	mux.HandleFunc("GET "+backupPath+"/{group}", n.serveBackup)
+	return mux
+}
+
+func (n *Node) serve(receive func(io.Reader) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		defer context.AfterFunc(n.life, func() { _ = r.Body.Close() })() // to end a read under way
+		if err := receive(bufio.NewReaderSize(r.Body, linkBuffer)); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func (n *Node) receivePackets(from io.Reader) error {
+	for n.life.Err() == nil {
+		packet, err := readPacket(from)
+		if err != nil {
+			return err
+		}
+		n.with(func(c *core.Node) { c.Receive(packet) })
+	}
+	return ErrStopped
+}
+
+func readPacket(r io.Reader) (*core.Packet, error) {
+	frame, err := store.ReadFrame(r)
+	if err != nil {
+		return nil, err
+	}
+	packet := &core.Packet{}
+	return packet, codec.Unmarshal(frame, packet)
+}
+
+func writePacket(w io.Writer, packet *core.Packet) error {
+	frame, err := codec.Marshal(packet)
+	if err != nil {
+		return err
+	}
+	return store.WriteFrame(w, frame)
+}
+
+// call makes one request of another server, and returns the body of a good response.
+func (n *Node) call(ctx context.Context, to, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.Address(to), "/")+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(FromHeader, n.cfg.Name)
+	response, err := n.cfg.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		reason, err := io.ReadAll(io.LimitReader(response.Body, 1000))
+		return nil, errors.Join(fmt.Errorf("%s answered %s: %s", to, response.Status, bytes.TrimSpace(reason)), err, response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+// post streams to another server what write writes. The context given to write ends with the request.
+func (n *Node) post(to, path string, write func(context.Context, *bufio.Writer) error) error {
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
+	body, pipe := io.Pipe()
+	context.AfterFunc(ctx, func() { body.CloseWithError(ctx.Err()) })
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		w := bufio.NewWriterSize(pipe, linkBuffer)
+		pipe.CloseWithError(errors.Join(write(ctx, w), w.Flush()))
+	}()
+	response, err := n.call(ctx, to, http.MethodPost, path, body)
+	if err == nil {
+		err = response.Close()
+	}
+	cancel()
+	<-written
+	return err
+}
+
+type linkKey struct {
+	to   roster.ID
+	lane int
+}
+
+// link carries one lane's packets to one server, in the body of one long request.
+// HTTP/2 takes turns between requests, so a group's large entries delay no other lane.
+type link struct {
+	node    *Node
+	to      string
+	logs    bool
+	packets chan *core.Packet
+}
+
+func (n *Node) link(to roster.ID, lane int) *link {
+	key := linkKey{to, lane}
+	if n.links[key] == nil {
+		n.links[key] = &link{node: n, to: n.core.Name(to), logs: lane == 0, packets: make(chan *core.Packet, linkBacklog)}
+		n.workers.Go(n.links[key].run)
+	}
+	return n.links[key]
+}
+
+func (l *link) send(p *core.Packet) {
+	select {
+	case l.packets <- p:
+	default:
+	}
+}
+
+func (l *link) run() {
+	var complained time.Time
+	for life := l.node.life; ; {
+		var first *core.Packet
+		select {
+		case first = <-l.packets:
+		case <-life.Done():
+			return
+		}
+		err := l.node.post(l.to, packetsPath, func(ctx context.Context, w *bufio.Writer) error { return l.stream(ctx, w, first) })
+		if l.logs && life.Err() == nil && time.Since(complained) > time.Minute {
+			complained = time.Now()
+			l.node.cfg.Log.Warn("cannot reach a server", "server", l.to, "error", err)
+		}
+		for len(l.packets) > 0 { // stale by now
+			<-l.packets
+		}
+		time.Sleep(redialAfter)
+	}
+}
+
+func (l *link) stream(ctx context.Context, w *bufio.Writer, packet *core.Packet) error {
+	for {
+		err := writePacket(w, packet)
+		if err == nil && len(l.packets) == 0 {
+			err = w.Flush()
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case packet = <-l.packets:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
