@@ -48,9 +48,10 @@ func (c campaign) records() (records []route.Record) {
 			r.Trace.At = route.TimeOf(start.Add(time.Duration(round)*c.period + time.Duration(p)*c.stagger))
 			for _, letter := range []byte(c.route(p, round)) {
 				hop := hopOf(letter)
-				if letter == '*' {
+				switch letter {
+				case '*':
 					hop = route.Silent
-				} else if letter == '.' {
+				case '.':
 					hop, r.Trace.Route.Stop = r.Dest, route.Reached
 				}
 				r.Trace.Route.Hops = append(r.Trace.Route.Hops, hop)

@@ -16,7 +16,7 @@ import (
 func Decode(text []byte) ([]route.Record, error) {
 	var l line
 	err := json.Unmarshal(text, &l)
-	if l.Version != version {
+	if l.Version != version && (err == nil || l.Version != 0) {
 		return nil, fmt.Errorf("this export has layout %d, and this version of Changewatch reads layout %d", l.Version, version)
 	}
 	if err != nil {

@@ -71,7 +71,7 @@ func (r row) onlyPrefix() (netip.Prefix, error) {
 		return netip.Prefix{}, fmt.Errorf("the column %q is not read: write each range as one prefix, such as 192.0.2.0/24", r.header[i])
 	}
 	for i, cell := range r.cells {
-		if i != r.key && r.column(keyNames...) < 0 && isPrefix(cell) {
+		if i != r.key && namedKey(r.header) < 0 && isPrefix(cell) {
 			return netip.Prefix{}, fmt.Errorf("%q is a second address: write one on each line, or head the right column \"address\"", cell)
 		}
 	}
@@ -94,7 +94,7 @@ func (r row) destination() (Destination, error) {
 		return Destination{}, fmt.Errorf("%q is not an address that can be traced to", r.cell(r.key))
 	}
 	column := r.column("weight")
-	weight, err := parseWeight(r.cell(column))
+	weight, err := parseWeight(r.cell(column), r.separator)
 	if r.cell(column) != "" {
 		r.cells[column] = "" // It is no label.
 	}
@@ -115,12 +115,13 @@ func (r row) labels() map[string]string {
 	return labels
 }
 
-// thousands matches a comma that may group digits as well as mark decimals.
-var thousands = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
+// thousands matches a mark that may group digits as well as start decimals.
+var thousands = regexp.MustCompile(`^[1-9]\d{0,2}[,.]\d{3}$`)
 
-func parseWeight(cell string) (float64, error) {
-	if thousands.MatchString(cell) {
-		return 0, fmt.Errorf("the weight %q can be read in two ways: write it without a comma", cell)
+func parseWeight(cell string, separator rune) (float64, error) {
+	// Points group digits only in the countries whose spreadsheets write semicolons.
+	if thousands.MatchString(cell) && (separator == ';' || strings.Contains(cell, ",")) {
+		return 0, fmt.Errorf("the weight %q can be read in two ways: write it with no thousands mark, or with another number of decimals", cell)
 	}
 	weight, err := strconv.ParseFloat(strings.Replace(cmp.Or(cell, "1"), ",", ".", 1), 64)
 	if err != nil || weight < 0 || math.IsNaN(weight) || math.IsInf(weight, 0) {

@@ -75,11 +75,13 @@ func TestNoRowIsDroppedInSilence(t *testing.T) {
 
 func TestBadDestinations(t *testing.T) {
 	for text, want := range map[string]string{
-		"ip;weight\n10.0.0.1;1,250": "two ways",
-		"ip,weight\n10.0.0.1,NaN":   "not a plain number",
-		"ip,weight\n10.0.0.1,-1":    "not a plain number",
-		"0.0.0.0/0":                 "can be traced to",
-		"ff02::1":                   "can be traced to",
+		"ip;weight\n10.0.0.1;1,250":        "two ways",
+		"ip;weight\n10.0.0.1;1.250":        "two ways",
+		"ip,weight\nrouter1,2\n10.0.0.1,3": `line 2: "router1" is not`,
+		"ip,weight\n10.0.0.1,NaN":          "not a plain number",
+		"ip,weight\n10.0.0.1,-1":           "not a plain number",
+		"0.0.0.0/0":                        "can be traced to",
+		"ff02::1":                          "can be traced to",
 	} {
 		if _, err := parseDestinations([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", text, err)

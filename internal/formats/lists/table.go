@@ -44,6 +44,9 @@ func load[T any](path string, parse func([]byte) (T, error)) (result T, err erro
 	if len(data) > maxBytes {
 		return result, fmt.Errorf("a list may be at most %d MiB", maxBytes>>20)
 	}
+	if len(data) == 0 {
+		return result, errors.New("the file is empty: if the list is meant to be, put a # comment in it")
+	}
 	return parse(data)
 }
 
@@ -53,7 +56,8 @@ type row struct {
 	// header is nil if the table has none. Its names are in lower case, with "_" between words.
 	header []string
 	// key is the column of the address.
-	key int
+	key       int
+	separator rune
 }
 
 func (r row) cell(i int) string {
@@ -75,6 +79,9 @@ func (r row) column(names ...string) int {
 
 var keyNames = []string{"destination", "dest", "dst", "target", "address", "ip_address", "ip", "addr", "prefix", "network", "cidr", "subnet"}
 
+// namedKey returns the column whose name says that it holds the address, or -1.
+func namedKey(header []string) int { return row{header: header}.column(keyNames...) }
+
 // eachRow visits the rows of a table. What stands above the first address is a title, then perhaps a header.
 func eachRow(data []byte, visit func(row) error) error {
 	lines, err := uncommented(data)
@@ -82,14 +89,14 @@ func eachRow(data []byte, visit func(row) error) error {
 		return err
 	}
 	var header []string
-	key, title := -1, 0
-	err = eachRecord(lines, separator(lines), func(line int, cells []string) error {
+	key, title, sep := -1, 0, separator(lines)
+	err = eachRecord(lines, sep, func(line int, cells []string) error {
 		switch {
 		case !slices.ContainsFunc(cells, filled):
 			return nil
 		case !utf8.ValidString(strings.Join(cells, "")):
 			return errors.New("the text is not UTF-8: save the file as UTF-8")
-		case key < 0 && !slices.ContainsFunc(cells, meantAsAddress):
+		case key < 0 && !slices.ContainsFunc(cells, meantAsAddress) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
 			header, title = columnNames(cells), cmp.Or(title, line)
 			return nil
 		case key < 0:
@@ -97,9 +104,9 @@ func eachRow(data []byte, visit func(row) error) error {
 		case header != nil && slices.Equal(header, columnNames(cells)):
 			return nil // Files that were joined repeat their header.
 		}
-		return visit(row{cells, header, key})
+		return visit(row{cells, header, key, sep})
 	})
-	if err == nil && key < 0 && title > 0 && (row{header: header}).column(keyNames...) < 0 {
+	if err == nil && key < 0 && title > 0 && namedKey(header) < 0 {
 		return fmt.Errorf("line %d: the file has text, but no IP address or prefix", title)
 	}
 	return err
@@ -107,7 +114,7 @@ func eachRow(data []byte, visit func(row) error) error {
 
 // findKey picks the address column from the first row, and drops a header that is only a title.
 func findKey(header, first []string) ([]string, int) {
-	if key := (row{header: header}).column(keyNames...); key >= 0 {
+	if key := namedKey(header); key >= 0 {
 		return header, key
 	}
 	key := slices.IndexFunc(first, isPrefix)
@@ -209,10 +216,12 @@ func eachRecord(lines []string, sep rune, visit func(line int, cells []string) e
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = sep, -1, sep != '\t'
 	for {
 		cells, err := reader.Read()
-		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if broken, ok := errors.AsType[*csv.ParseError](err); ok {
 			return fmt.Errorf("line %d: %w", broken.StartLine, broken.Err)
 		} else if err != nil {
-			return nil // A string can only end.
+			return err
 		}
 		for i, cell := range cells {
 			cells[i] = strings.TrimSpace(cell)

@@ -9,6 +9,9 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
+// maxReplies bounds the quadratic work at one TTL. Real tools send a handful of probes.
+const maxReplies = 256
+
 // reply is one answer to one probe, in any format.
 type reply struct {
 	ttl    int
@@ -40,7 +43,7 @@ func assemble(dest route.Addr, at route.Time, replies []reply) route.Trace {
 		for n < len(replies) && replies[n].ttl == ttl {
 			n++
 		}
-		atHop, replies = replies[:n], replies[n:]
+		atHop, replies = replies[:min(n, maxReplies)], replies[n:]
 		trace.Route.Hops[ttl-1], trace.Details[ttl-1] = summarise(atHop)
 	}
 	if kept < 0 {

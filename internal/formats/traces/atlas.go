@@ -10,27 +10,27 @@ import (
 
 // atlasResult is a RIPE Atlas result, from firmware 4460 on.
 type atlasResult struct {
-	Type      string      `json:"type"`
-	Probe     json.Number `json:"prb_id"`
-	Dest      string      `json:"dst_addr"`
-	Timestamp int64       `json:"timestamp"`
+	Type      string  `json:"type"`
+	Probe     *number `json:"prb_id"`
+	Dest      string  `json:"dst_addr"`
+	Timestamp number  `json:"timestamp"`
 	Hops      []struct {
-		TTL     int          `json:"hop"`
+		TTL     number       `json:"hop"`
 		Replies []atlasReply `json:"result"`
 	} `json:"result"`
 }
 
 type atlasReply struct {
-	From string  `json:"from"`
-	RTT  float64 `json:"rtt"`
+	From string `json:"from"`
+	RTT  number `json:"rtt"`
 	// Err is a letter or a number.
 	Err       json.RawMessage `json:"err"`
-	Late      json.RawMessage `json:"late"`
+	Late      *number         `json:"late"`
 	Duplicate bool            `json:"dup"`
 	Extension struct {
 		Objects []struct {
 			MPLS []struct {
-				Label uint32 `json:"label"`
+				Label number `json:"label"`
 			} `json:"mpls"`
 		} `json:"obj"`
 	} `json:"icmpext"`
@@ -41,7 +41,8 @@ const atlasLastResort = 255
 
 // record converts a. It is wellTyped if each field had the type that a traceroute gives it.
 func (a *atlasResult) record(wellTyped bool) (route.Record, error) {
-	if !a.isTrace() {
+	// A bad number stops the decoding, perhaps before the type.
+	if !a.isTrace() && (wellTyped || a.Type != "") {
 		return route.Record{}, skip(NotATrace)
 	}
 	if !wellTyped {
@@ -67,10 +68,11 @@ func (a *atlasResult) record(wellTyped bool) (route.Record, error) {
 				return route.Record{}, skip(Malformed)
 			}
 			code, refused := atlasCode(r.Err, dest)
-			replies = append(replies, reply{hop.TTL, from, r.RTT, r.labels(), refused, code})
+			replies = append(replies, reply{int(hop.TTL), from, float64(r.RTT), r.labels(), refused, code})
 		}
 	}
-	return route.Record{VP: route.VP(a.Probe), Dest: dest, Trace: assemble(dest, at, replies)}, nil
+	vp := route.VP(strconv.FormatFloat(float64(*a.Probe), 'f', -1, 64))
+	return route.Record{VP: vp, Dest: dest, Trace: assemble(dest, at, replies)}, nil
 }
 
 func (a *atlasResult) isTrace() bool {
@@ -83,7 +85,7 @@ func (a *atlasResult) isTrace() bool {
 func (r *atlasReply) labels() (stack []uint32) {
 	for _, object := range r.Extension.Objects {
 		for _, entry := range object.MPLS {
-			stack = append(stack, entry.Label)
+			stack = append(stack, uint32(entry.Label))
 		}
 	}
 	return stack
@@ -100,7 +102,7 @@ func atlasCode(raw json.RawMessage, dest route.Addr) (code uint8, refused bool) 
 		return 0, false
 	}
 	text, codes := strings.Trim(string(raw), `"`), atlasCodes6
-	if n, err := strconv.ParseUint(text, 10, 8); err == nil {
+	if n := number(0); text != "null" && n.UnmarshalJSON(raw) == nil {
 		return uint8(n), true
 	}
 	if dest.IP().Is4() {

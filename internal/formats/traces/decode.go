@@ -1,8 +1,11 @@
 package traces
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"math"
+	"strconv"
 
 	"changewatch.dev/changewatch/internal/formats/export"
 	"changewatch.dev/changewatch/internal/route"
@@ -21,7 +24,7 @@ func decode(text []byte, saved route.Time) ([]route.Record, error) {
 	if _, broken := errors.AsType[*json.SyntaxError](err); broken {
 		return nil, err
 	}
-	if atlas.Probe != "" {
+	if atlas.Probe != nil {
 		return one(atlas.record(err == nil))
 	}
 
@@ -33,6 +36,8 @@ func decode(text []byte, saved route.Time) ([]route.Record, error) {
 	switch {
 	case has(export.VersionKey):
 		return export.Decode(text)
+	case has("prb_id") && err != nil:
+		return nil, skip(Malformed)
 	case has("msm_id"):
 		return nil, skip(NoSource)
 	case has("TracerouteCallerVersion"), has("list_name") && !has("dst"):
@@ -54,14 +59,32 @@ func one(rec route.Record, err error) ([]route.Record, error) {
 	return []route.Record{rec}, nil
 }
 
-// lastSecond ends the year 9999. Later times cannot be written in RFC 3339, and are usually in the wrong unit.
+// number also takes 7.0 and "7", which is how integers come back from data frames and databases.
+type number float64
+
+func (n *number) UnmarshalJSON(text []byte) error {
+	if string(text) == "null" {
+		return nil
+	}
+	value, err := strconv.ParseFloat(string(bytes.Trim(text, `"`)), 64)
+	if err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
+		return skip(Malformed)
+	}
+	*n = number(value)
+	return nil
+}
+
+// lastSecond ends the year 9999. Anything above it is in milliseconds, as pandas writes times.
 const lastSecond = 253402300799
 
-func unixTime(sec, usec int64) (route.Time, error) {
-	if sec <= 0 || sec > lastSecond || usec < 0 || usec >= 1e6 {
+func unixTime(sec, usec number) (route.Time, error) {
+	if sec > lastSecond {
+		sec /= 1000
+	}
+	if sec < 1 || sec > lastSecond || usec < 0 || usec >= 1e6 {
 		return 0, skip(NoTime)
 	}
-	return route.Time(sec*1000 + usec/1000), nil
+	return route.Time(math.Round(float64(sec)*1000)) + route.Time(usec/1000), nil
 }
 
 func destination(text string) (route.Addr, error) {

@@ -3,7 +3,6 @@ package traces
 import (
 	"cmp"
 	"encoding/json"
-	"strconv"
 	"strings"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -28,12 +27,12 @@ type mtrEnds struct {
 }
 
 type mtrHub struct {
-	// Older versions write numbers as strings, which json.Number accepts too.
-	Count json.Number `json:"count"`
-	Hop   json.Number `json:"hop"`
-	Host  string      `json:"host"`
-	Addr  string      `json:"ipaddr"`
-	Best  json.Number `json:"best"`
+	// Older versions write the count as a string.
+	Count number `json:"count"`
+	Hop   number `json:"hop"`
+	Host  string `json:"host"`
+	Addr  string `json:"ipaddr"`
+	Best  number `json:"best"`
 }
 
 // addr returns Silent for a hop that gave no answer, or of which the report has only a name.
@@ -54,12 +53,10 @@ func decodeMTR(text []byte, saved route.Time) (route.Record, error) {
 	ends, hubs := cmp.Or(m.Report.MTR, m.mtrEnds), append(m.Report.Hubs, m.Hops...)
 	replies := make([]reply, len(hubs))
 	for i, h := range hubs {
-		ttl, err := strconv.Atoi(string(cmp.Or(h.Count, h.Hop)))
-		if err != nil {
+		replies[i] = reply{ttl: int(cmp.Or(h.Count, h.Hop)), from: h.addr(), millis: float64(h.Best)}
+		if replies[i].ttl < 1 {
 			return route.Record{}, skip(Malformed)
 		}
-		best, _ := h.Best.Float64()
-		replies[i] = reply{ttl: ttl, from: h.addr(), millis: best}
 	}
 	dest, _ := route.ParseAddr(ends.Dest)
 	// A report that falls short ends in a row of "???". So a last row that answered is the destination,

@@ -127,6 +127,7 @@ func TestLayoutsGiveOneResult(t *testing.T) {
 		"two arrays":  "[" + atlasLine + "][]\n[" + atlasLine + "]",
 		"results":     `{"meta":{"results":[1]},"probes":[1,[2]],"results" : ` + array + `,"next":[null]}`,
 		"info":        `{"info":` + array + `}`,
+		"data frame":  strings.NewReplacer(`:7,`, `:7.0,`, `"hop":3`, `"hop":"3"`, "1700000000", "1700000000000", `"rtt":9`, `"rtt":9,"late":null,"err":null`).Replace(lines),
 		"marked":      "\ufeff" + lines,
 		"UTF-16":      string(wide),
 		"joined gzip": gzipped(atlasLine) + gzipped(atlasLine),
@@ -145,7 +146,7 @@ func TestSkipsAreCounted(t *testing.T) {
 	text := strings.Join([]string{
 		`{"prb_id":1,"type":"dns","result":{"rt":1}}`,
 		`{"prb_id":1,"type":"traceroute","timestamp":5,"result":[{"error":"name resolution failed"}]}`,
-		strings.Replace(atlasLine, "1700000000", "1700000000000", 1),
+		strings.Replace(atlasLine, "1700000000", "0", 1),
 		strings.Replace(atlasLine, `"hop":1`, `"hop":[]`, 1),
 		strings.Replace(scamperLine, `"src"`, `"x"`, 1),
 		strings.Replace(scamperLine, `"trace"`, `"tracelb"`, 1),

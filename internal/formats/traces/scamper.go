@@ -14,22 +14,22 @@ type scamperTrace struct {
 	Start  scamperTime `json:"start"`
 	Hops   []struct {
 		From       string      `json:"addr"`
-		TTL        int         `json:"probe_ttl"`
+		TTL        number      `json:"probe_ttl"`
 		Sent       scamperTime `json:"tx"`
-		RTT        float64     `json:"rtt"`
-		Type       uint8       `json:"icmp_type"`
-		Code       uint8       `json:"icmp_code"`
+		RTT        number      `json:"rtt"`
+		Type       number      `json:"icmp_type"`
+		Code       number      `json:"icmp_code"`
 		Extensions []struct {
 			MPLS []struct {
-				Label uint32 `json:"mpls_label"`
+				Label number `json:"mpls_label"`
 			} `json:"mpls_labels"`
 		} `json:"icmpext"`
 	} `json:"hops"`
 }
 
 type scamperTime struct {
-	Sec  int64 `json:"sec"`
-	Usec int64 `json:"usec"`
+	Sec  number `json:"sec"`
+	Usec number `json:"usec"`
 }
 
 func decodeScamper(kind string, text []byte) (route.Record, error) {
@@ -63,19 +63,19 @@ func (t *scamperTrace) record() (rec route.Record, err error) {
 	if err != nil {
 		return rec, err
 	}
-	unreachable := uint8(1)
+	unreachable := number(1)
 	if rec.Dest.IP().Is4() {
 		unreachable = 3
 	}
 	replies := make([]reply, len(t.Hops))
 	for i, h := range t.Hops {
-		replies[i] = reply{ttl: h.TTL, millis: h.RTT, refused: h.Type == unreachable, code: h.Code}
+		replies[i] = reply{ttl: int(h.TTL), millis: float64(h.RTT), refused: h.Type == unreachable, code: uint8(h.Code)}
 		if replies[i].from, err = route.ParseAddr(h.From); err != nil {
 			return rec, skip(Malformed)
 		}
 		for _, extension := range h.Extensions {
 			for _, entry := range extension.MPLS {
-				replies[i].labels = append(replies[i].labels, entry.Label)
+				replies[i].labels = append(replies[i].labels, uint32(entry.Label))
 			}
 		}
 	}
