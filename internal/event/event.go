@@ -42,6 +42,8 @@ type Lead struct {
 	Hop route.Addr `cbor:"1,keyasint"`
 	// Only is set for a local address, which means something at one vantage point alone.
 	Only route.VP `cbor:"2,keyasint,omitempty"`
+	// Among is the number of leads in the zone that brought it, so that crossing it is 1/Among of that zone.
+	Among int `cbor:"3,keyasint,omitempty"`
 }
 
 // Event is a snapshot of one routing event. It is never modified once a Book has handed it out.

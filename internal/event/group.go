@@ -23,7 +23,10 @@ const (
 // Demands returns how well a change seen at a time must fit the event's causes to be part of it.
 // The older the event, the likelier that a resemblance is chance, and joining two events is worse than splitting one.
 func (e *Event) Demands(at route.Time) Fit {
-	if at.Sub(e.Began) < adolescence {
+	switch age := at.Sub(e.Began); {
+	case age < youth:
+		return Touches
+	case age < adolescence:
 		return OneSide
 	}
 	return Whole
@@ -84,7 +87,7 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 	case f.young(now):
 		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
 	case s.Via == e.ID:
-		return fit, fit >= e.Demands(s.At)-1
+		return fit, fit >= max(e.Demands(s.At)-1, Touches)
 	}
 	return fit, fit >= e.Demands(s.At)
 }
@@ -109,7 +112,7 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 		f.Grew = now
 	}
 	for _, h := range s.Leads {
-		e.Leads = addNew(e.Leads, maxLeads, Lead{Hop: h, Only: hopMark(s.VP, h, false).Only})
+		e.addLead(Lead{Hop: h, Only: hopMark(s.VP, h, false).Only, Among: len(s.Leads)})
 	}
 	f.Near, f.Novel = addNew(f.Near, maxNear, s.Near...), addNew(f.Novel, maxNear, s.Novel...)
 	f.sample(marks)
@@ -134,13 +137,21 @@ func (f *file) explain() {
 
 func (b *Book) merge(now route.Time, from, into *file) {
 	e := b.edit(into)
-	e.Leads = addNew(e.Leads, maxLeads, from.Event.Leads...)
+	for _, l := range from.Event.Leads {
+		e.addLead(l)
+	}
 	into.Near, into.Novel = addNew(into.Near, maxNear, from.Near...), addNew(into.Novel, maxNear, from.Novel...)
 	for _, c := range from.Changes {
 		into.sample(c)
 	}
 	b.close(now, from, Merged)
 	from.Event.Into = e.ID
+}
+
+func (e *Event) addLead(l Lead) {
+	if len(e.Leads) < maxLeads && !slices.ContainsFunc(e.Leads, func(o Lead) bool { return o.Hop == l.Hop && o.Only == l.Only }) {
+		e.Leads = append(e.Leads, l)
+	}
 }
 
 // addNew appends the items that list lacks, while it is under limit.

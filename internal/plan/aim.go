@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/detour"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// shot is a way to tell with one reply whether a path moved.
+type shot struct {
+	ttls      [3]uint8
+	responder route.Addr
+	// best is the TTL at which a move is surest to show.
+	best uint8
+}
+
+type target struct {
+	ttl   uint8
+	power float32
+}
+
+// power estimates the chance that a path which crossed the hop and moved no longer crosses it.
+func (q *inquiry) power(hop route.Addr) float32 {
+	r := q.hops[hop]
+	if q.leads[hop] {
+		return (float32(r.left) + 0.7) / (float32(r.left+r.kept) + 1)
+	}
+	return float32(r.left) / (float32(r.left+r.kept) + 1)
+}
+
+// aim chooses where to probe a path. It goes for a hop that moved paths leave, or a TTL at which the predicted
+// route differs: a detour of another length shows all the way to the destination, which spares the few routers on
+// the detour itself. It returns false if every good target has had its share of probes for now.
+func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, chance float32) (shot, bool) {
+	var buf [route.MaxHops]target
+	targets := buf[:0]
+	var sh shot
+	var most float32
+	for i, h := range before.Hops {
+		if !h.Answers() || q.p.state.Varies(h) {
+			continue
+		}
+		// With nothing better to go by, the far end shows any change of length.
+		power := max(q.power(h), 0.05) + 0.002*float32(i)
+		if power > most {
+			most, sh.best = power, uint8(i+1)
+		}
+		if next := guess.Route.Expect(i + 1); guess.Found {
+			switch {
+			case next == h:
+				power *= 0.5
+			case !next.Answers() && !guess.Route.Stop.Broken():
+				power *= 0.3
+			case guess.Close || chance > 0.9:
+				power = max(power, 0.9)
+			default:
+				power = max(power, 0.5)
+			}
+		}
+		targets = append(targets, target{uint8(i + 1), power * (1 + 0.1*q.p.rng.Float32())})
+	}
+	if len(targets) == 0 {
+		return sh, true
+	}
+	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(b.power, a.power) })
+	for i, t := range targets {
+		if t.power < 0.75*targets[0].power {
+			targets = targets[:i]
+			break
+		}
+	}
+	for i, t := range targets {
+		sh.responder = before.At(int(t.ttl))
+		if guess.Found && chance >= 0.5 {
+			sh.responder = guess.Route.Expect(int(t.ttl))
+		}
+		if q.p.mayAim(now, sh.responder) {
+			for k := range sh.ttls {
+				sh.ttls[k] = targets[(i+k)%len(targets)].ttl
+			}
+			return sh, true
+		}
+	}
+	return sh, false
+}

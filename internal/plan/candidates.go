@@ -1,0 +1,193 @@
+package plan
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+// signature names a set of leads. Zero is the empty set: paths that are suspect only by their destination.
+type signature uint64
+
+// group is the paths of one vantage point that cross exactly the same leads.
+type group struct {
+	pool  *pool
+	paths *roaring.Bitmap
+	// counted is what the group last added to its pool.
+	counted counts
+}
+
+// counts sums up samples. Found paths were not picked but ran into, so they say nothing about rates.
+type counts struct{ moved, stayed, found int }
+
+// pool is what all the shard's groups with one signature have shown.
+type pool struct {
+	counts
+	sig   signature
+	leads []route.Addr
+	// share is how much of a zone its paths cross.
+	share float64
+	prior float64
+}
+
+const (
+	leadPrior    = 0.3
+	suspectPrior = 0.05
+)
+
+// rate estimates the share of the pool's paths that moved.
+func (pl *pool) rate() float64 {
+	const strength = 1.5
+	n := float64(pl.moved + pl.stayed)
+	// The prior fades as the samples come in, since most pools turn out to be all of one kind.
+	return (float64(pl.moved) + pl.prior*strength) / (n + strength)
+}
+
+func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 }
+
+func (q *inquiry) suspects() *pool {
+	if q.pools[0] == nil {
+		q.pools[0] = &pool{prior: suspectPrior}
+	}
+	return q.pools[0]
+}
+
+// narrower returns the pool of the paths in from that also cross the lead.
+func (q *inquiry) narrower(from *pool, lead event.Lead) *pool {
+	h := fnv.New64a()
+	h.Write(lead.Hop[:])
+	sig := from.sig + signature(h.Sum64())
+	if q.pools[sig] == nil {
+		q.pools[sig] = &pool{
+			sig: sig, leads: append(slices.Clone(from.leads), lead.Hop),
+			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.95),
+		}
+	}
+	return q.pools[sig]
+}
+
+// overlapping returns the earlier events that moved paths off or onto a hop.
+func (q *inquiry) overlapping(hop route.Addr) []*inquiry {
+	var others []*inquiry
+	for _, o := range q.p.inquiries.live {
+		if r := o.hops[hop]; o.event.Began < q.event.Began && r.left+r.joined > 0 {
+			others = append(others, o)
+		}
+	}
+	return others
+}
+
+// followLead makes candidates of a vantage point's paths that crossed the lead when the event began.
+func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
+	if lead.Only != "" && lead.Only != v.Name {
+		return
+	}
+	crossing, strays := q.crossing(v, lead.Hop, others)
+	if crossing.IsEmpty() && len(strays) == 0 {
+		return
+	}
+	s := q.search(v)
+	s.strays = append(s.strays, strays...)
+	s.widen(crossing)
+	for _, g := range s.groups {
+		if !g.paths.Intersects(crossing) {
+			continue
+		}
+		part := roaring.And(g.paths, crossing)
+		g.paths.AndNot(part)
+		if g.pool.sig == 0 {
+			// Those were probed without knowing where to look.
+			s.forget(roaring.And(part, &s.seen[stayed]))
+		}
+		s.groups = append(s.groups, &group{pool: q.narrower(g.pool, lead), paths: part})
+	}
+}
+
+// crossing returns the positions of the paths that were believed to cross a hop, and those that have no position yet.
+func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) (*roaring.Bitmap, []routeset.Dest) {
+	t, set := v.tree, roaring.New()
+	for _, n := range t.Find(hop) {
+		lo, hi := t.Span(n)
+		set.AddRange(uint64(lo), uint64(hi))
+	}
+	q.p.work += set.GetCardinality()
+
+	// The tree may be wrong about paths that changed since it was built, or that other events have moved.
+	odd := slices.Clone(v.Routes.ThroughOverlay(hop))
+	if overlay := v.Routes.Overlay(); set.GetCardinality() < overlay.GetCardinality() {
+		for pos := range roaring.Values(set) {
+			if d := t.Dest(routeset.Pos(pos)); overlay.Contains(uint32(d)) {
+				odd = append(odd, d)
+			}
+		}
+	} else {
+		for d := range roaring.Values(overlay) {
+			if pos, ok := t.Pos(routeset.Dest(d)); ok && set.Contains(uint32(pos)) {
+				odd = append(odd, routeset.Dest(d))
+			}
+		}
+	}
+	for _, o := range others {
+		if s := o.existing(v); s != nil {
+			moved := s.reported()
+			if o.hops[hop].joined <= 0 {
+				moved.And(set)
+			}
+			for pos := range roaring.Values(moved) {
+				odd = append(odd, t.Dest(routeset.Pos(pos)))
+			}
+		}
+	}
+	var buf [route.MaxHops]route.Addr
+	var strays []routeset.Dest
+	for _, d := range odd {
+		r, sure := q.before(v, d, buf[:0])
+		pos, planted := t.Pos(d)
+		switch crosses := r.Crosses(hop) && (sure || q.p.owner(v, d) == nil || q.p.owner(v, d).hops[hop].left == 0); {
+		case crosses && planted:
+			set.Add(uint32(pos))
+		case crosses:
+			strays = append(strays, d)
+		case planted:
+			set.Remove(uint32(pos))
+		}
+	}
+	return set, strays
+}
+
+// before returns the route that a path would have without this event, and whether a probe can be held against it.
+func (q *inquiry) before(v *vantage, d routeset.Dest, buf []route.Addr) (route.Route, bool) {
+	if s := q.existing(v); s != nil {
+		if r, ok := s.before[d]; ok {
+			return r, true
+		}
+	}
+	if r, ok := v.restoring[d]; ok {
+		return r, true
+	}
+	r, ok := v.Routes.Route(d, buf)
+	switch o := q.p.owner(v, d); {
+	case o == nil || o == q:
+		return r, ok
+	case o.event.Began > q.event.Began && o.traced(v, d):
+		return o.existing(v).before[d], false
+	case o.event.Began > q.event.Began:
+		return r, false
+	case o.traced(v, d):
+		return r, ok
+	default:
+		doubt, _ := v.Doubt(d)
+		if doubt.At >= q.event.Began.Add(-resendAfter) {
+			doubt.TTL = 0
+		}
+		if guess := o.guess(r, doubt.TTL, doubt.Hop); guess.Found {
+			return guess.Route, true
+		}
+		return r, false
+	}
+}

@@ -1,0 +1,132 @@
+package plan
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+const (
+	maxMismatches = 48
+	tidyEvery     = 2 * time.Second
+	// doubtPatience leaves an event time to claim a doubted path before it is probed by itself.
+	doubtPatience = 8 * time.Second
+	refreezeEvery = 20 * time.Second
+)
+
+// mismatch is a path that disagreed with its stored route at a TTL, or somewhere if that is zero.
+type mismatch struct {
+	dest routeset.Dest
+	ttl  uint8
+}
+
+// suspect queues a trace. If the queue is full nothing is lost: the shard keeps the doubt, and tidy comes back to it.
+func (v *vantage) suspect(m mismatch) {
+	if len(v.mismatches) < maxMismatches {
+		v.mismatches = append(v.mismatches, m)
+	}
+}
+
+func (p *Planner) nextMismatch(v *vantage) (task, bool) {
+	for len(v.mismatches) > 0 {
+		if m := pop(&v.mismatches); v.busy[m.dest] == 0 && !p.outdated(v, m.dest) {
+			return p.traceTask(m.dest, m.ttl, probe.Triage), true
+		}
+	}
+	return task{}, false
+}
+
+// tidy queues the work that no event is doing: doubted routes, and routes left behind by an undo.
+func (p *Planner) tidy(now route.Time, v *vantage) {
+	if now.Sub(v.tidied) < tidyEvery || len(v.chores) > 0 {
+		return
+	}
+	v.tidied = now
+	limit := v.budget * int(tidyEvery/time.Second)
+	wrong := v.Outdated().Clone()
+	for d := range v.restoring {
+		wrong.Add(uint32(d))
+	}
+	for _, d := range p.some(wrong, limit/4+1) {
+		if p.owner(v, routeset.Dest(d)) == nil {
+			v.chores = append(v.chores, p.restoreTask(v, routeset.Dest(d)))
+		}
+	}
+	for d := range v.Doubted() {
+		if len(v.chores) >= limit {
+			break
+		}
+		if doubt, _ := v.Doubt(d); !p.outdated(v, d) && now.Sub(doubt.At) > doubtPatience {
+			v.chores = append(v.chores, p.doubtTask(v, d, doubt))
+		}
+	}
+	p.refreeze(now, v)
+}
+
+func (p *Planner) nextChore(now route.Time, v *vantage) (task, bool) {
+	for len(v.chores) > 0 {
+		t := pop(&v.chores)
+		if v.busy[t.dest] == 0 && p.mayAim(now, t.responder) {
+			return t, true
+		}
+	}
+	return task{}, false
+}
+
+// doubtTask repeats the probe that disagreed. After an undo most agree again, which clears the doubt for one probe.
+func (p *Planner) doubtTask(v *vantage, d routeset.Dest, doubt shard.Doubt) task {
+	r, _ := v.Routes.Route(d, nil)
+	return task{
+		kind: probe.Check, purpose: probe.Routes, ttls: [3]uint8{uint8(doubt.TTL), uint8(doubt.TTL)},
+		job: job{dest: d, responder: r.Expect(doubt.TTL), done: func(_ route.Time, f *shard.Finding) {
+			if _, still := v.Doubt(d); f != nil && still {
+				v.suspect(mismatch{d, uint8(doubt.TTL)})
+			}
+		}},
+	}
+}
+
+// restoreTask traces a path that a closed event left with the wrong route.
+func (p *Planner) restoreTask(v *vantage, d routeset.Dest) task {
+	stored, _ := v.Routes.Route(d, nil)
+	before := v.restoring[d]
+	t := p.traceTask(d, 0, probe.Routes)
+	if zones := route.Diff(stored, before); len(zones) == 1 && len(before.Hops) > 0 && !stored.Stop.Broken() {
+		t = p.traceTask(d, tellingTTL(stored, before, zones[0]), probe.Routes)
+		t.responder = before.At(int(t.ttls[0]))
+	}
+	t.done = func(_ route.Time, f *shard.Finding) {
+		if f != nil {
+			delete(v.restoring, d)
+		}
+	}
+	return t
+}
+
+// refreeze has the tree rebuilt when paths are missing from it, or so many have left it that it misleads.
+func (p *Planner) refreeze(now route.Time, v *vantage) {
+	routed := int(v.Routes.Tracked().GetCardinality() - v.Routes.Unrouted().GetCardinality())
+	missing, left := routed-v.tree.Paths(), int(v.Routes.Overlay().GetCardinality())
+	since := now.Sub(v.frozen)
+	grown := missing > v.tree.Paths()/4 || missing > 0 && since > refreezeEvery
+	if len(p.decisions.Refreeze) > 0 {
+		return // one at a time, since it holds up the log
+	}
+	if grown || left > routed/8 && since > 30*refreezeEvery && len(v.searches)+len(v.restoring) == 0 {
+		v.frozen = now
+		p.decisions.Refreeze = append(p.decisions.Refreeze, v.Name)
+	}
+}
+
+// tellingTTL returns a TTL in or after the zone at which both routes answer and differ, or zero.
+func tellingTTL(prev, next route.Route, z route.Zone) uint8 {
+	for ttl := z.OldAt + 1; ttl <= len(prev.Hops); ttl++ {
+		if was, is := prev.At(ttl), next.Expect(ttl); was != is && was.Answers() && is.Answers() {
+			return uint8(ttl)
+		}
+	}
+	return 0
+}

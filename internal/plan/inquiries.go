@@ -1,0 +1,213 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// slot is a short name for a live inquiry. Zero is none.
+type slot uint16
+
+// inquiries holds the shard's work on events.
+type inquiries struct {
+	live  []*inquiry
+	byID  map[event.ID]*inquiry
+	slots []*inquiry
+	// byMark finds the inquiries, live or lately undone, whose causes have a mark.
+	byMark map[event.Mark][]*inquiry
+	undone []*inquiry
+	merged map[event.ID]event.ID
+	// promised holds changes that the catalog gave to events which its local replica may not show yet.
+	promised []promise
+}
+
+type promise struct {
+	change *change
+	id     event.ID
+	at     route.Time
+}
+
+func newInquiries() inquiries {
+	return inquiries{
+		byID: map[event.ID]*inquiry{}, slots: []*inquiry{nil},
+		byMark: map[event.Mark][]*inquiry{}, merged: map[event.ID]event.ID{},
+	}
+}
+
+// Learn takes in the events that have changed.
+func (p *Planner) Learn(now route.Time, events []*event.Event) {
+	p.refresh(now)
+	all := &p.inquiries
+	var orphans []promise
+	for _, e := range events {
+		q := all.byID[e.ID]
+		if q != nil && q.live && (!e.Status.Live() || e.Round != q.event.Round) {
+			orphans = append(orphans, p.retire(now, q, e)...)
+		}
+		if e.Status == event.Merged {
+			all.merged[e.ID] = e.Into
+		}
+		if e.Status.Live() {
+			if q == nil || !q.live {
+				q = p.open(now, e)
+			}
+			q.learn(now, e)
+			continue
+		}
+		if l := p.state.Event(e.ID); l != nil && !l.Closed || q != nil && q.published {
+			p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Close: e.Status})
+		}
+		if q == nil && e.Status == event.Undone && now.Sub(e.Closed) < event.SettleAfter {
+			q = &inquiry{p: p, event: e}
+			all.byID[e.ID], all.undone = q, append(all.undone, q)
+			all.index(q, nil, e.Causes)
+		}
+		if q != nil {
+			q.published = false
+		}
+	}
+	all.promised = append(all.promised, orphans...)
+	p.keepPromises(now)
+	for len(all.undone) > 0 && now.Sub(all.undone[0].event.Closed) > event.SettleAfter {
+		all.forget(pop(&all.undone))
+	}
+}
+
+func (p *Planner) open(now route.Time, e *event.Event) *inquiry {
+	all := &p.inquiries
+	if old := all.byID[e.ID]; old != nil {
+		all.forget(old)
+	}
+	q := newInquiry(p, e, now)
+	if free := slices.Index(all.slots[1:], nil); free >= 0 {
+		q.slot = slot(free + 1)
+		all.slots[q.slot] = q
+	} else if len(all.slots) <= math.MaxUint16 {
+		q.slot, all.slots = slot(len(all.slots)), append(all.slots, q)
+	}
+	all.live, all.byID[e.ID] = append(all.live, q), q
+	q.resume(now)
+	return q
+}
+
+// retire ends an inquiry. If its event was merged, it returns the measured changes that the other must take over.
+func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
+	all := &p.inquiries
+	var orphans []promise
+	for _, s := range q.searches {
+		if s == nil {
+			continue
+		}
+		for _, d := range s.tracedPaths() {
+			stored, _ := s.v.Routes.Route(d, nil)
+			measured, _ := s.v.Routes.Times(d)
+			switch before := s.before[d]; {
+			case e.Status == event.Settled || p.same(before, stored):
+			case e.Status == event.Merged:
+				ch := p.newChange(s.v, shard.ChangeKey{VP: s.v.Name, Dest: d, At: measured}, before, stored)
+				orphans = append(orphans, promise{ch, e.Into, now})
+			default:
+				s.v.restoring[d] = before
+			}
+		}
+		s.close()
+	}
+	all.live = slices.DeleteFunc(all.live, func(o *inquiry) bool { return o == q })
+	all.slots[q.slot] = nil
+	*q = inquiry{p: p, event: q.event, published: q.published}
+	if e.Status == event.Undone {
+		all.index(q, q.event.Causes, e.Causes)
+		q.event, all.undone = e, append(all.undone, q)
+	} else {
+		all.forget(q)
+	}
+	return orphans
+}
+
+func (all *inquiries) forget(q *inquiry) {
+	if all.byID[q.event.ID] == q {
+		delete(all.byID, q.event.ID)
+		all.index(q, q.event.Causes, nil)
+	}
+}
+
+func (all *inquiries) index(q *inquiry, was, is []event.Marks) {
+	for _, m := range slices.Concat(was...) {
+		if all.byMark[m] = slices.DeleteFunc(all.byMark[m], func(o *inquiry) bool { return o == q }); len(all.byMark[m]) == 0 {
+			delete(all.byMark, m)
+		}
+	}
+	for _, m := range slices.Concat(is...) {
+		all.byMark[m] = append(all.byMark[m], q)
+	}
+}
+
+// match returns the live inquiry whose event best explains a change, or nil.
+func (all *inquiries) match(ch *change, via *inquiry) *inquiry {
+	var best *inquiry
+	var bestFit event.Fit
+	for _, m := range ch.marks {
+		for _, q := range all.byMark[m] {
+			if !q.live {
+				continue
+			}
+			fit, need := ch.marks.Fit(q.event.Causes), q.event.Demands(ch.key.At)
+			if q == via {
+				need--
+			}
+			if fit >= need && (fit > bestFit || fit == bestFit && q.event.Paths > best.event.Paths) {
+				best, bestFit = q, fit
+			}
+		}
+	}
+	return best
+}
+
+// reversedBy returns the inquiry whose event the change takes back, or nil.
+func (all *inquiries) reversedBy(now route.Time, ch *change) *inquiry {
+	reversed := ch.marks.Reversed()
+	for _, m := range reversed {
+		for _, q := range all.byMark[m] {
+			need := event.Whole
+			if now.Sub(max(q.event.Closed, q.event.Stirred)) < time.Minute {
+				need = event.OneSide
+			}
+			if reversed.Fit(q.event.Causes) >= need && (q.live && q.traced(ch.v, ch.key.Dest) || !q.live && q.madeRoute(ch)) {
+				return q
+			}
+		}
+	}
+	return nil
+}
+
+// madeRoute reports whether the route that the path is leaving was first measured during the event.
+func (q *inquiry) madeRoute(ch *change) bool {
+	earlier, ok, err := q.p.state.RouteAt(ch.v.VantagePoint, ch.key.Dest, q.event.FirstSeen.Add(-memory))
+	return err == nil && ok && !q.p.same(earlier.Route, ch.old)
+}
+
+func (p *Planner) keepPromises(now route.Time) {
+	all := &p.inquiries
+	all.promised = slices.DeleteFunc(all.promised, func(pr promise) bool {
+		for into, ok := all.merged[pr.id]; ok; into, ok = all.merged[pr.id] {
+			pr.id = into
+		}
+		switch q := all.byID[pr.id]; {
+		case pr.change.placed:
+		case q != nil && q.live:
+			q.adopt(now, pr.change)
+		case now.Sub(pr.at) < resendAfter/2:
+			return false
+		case q != nil:
+			// It is a straggler of an event that was just undone.
+			pr.change.placed, pr.change.v.restoring[pr.change.key.Dest] = true, pr.change.old
+			p.fate(pr.change.key, shard.InEvent, pr.id)
+		}
+		return true
+	})
+}

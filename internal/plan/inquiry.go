@@ -1,0 +1,254 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/detour"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// inquiry is one shard's work on one round of an event.
+type inquiry struct {
+	p     *Planner
+	event *event.Event
+	live  bool
+	slot  slot
+
+	searches []*search // by vantage point; nil where no path is in question
+	leads    map[route.Addr]bool
+	pools    map[signature]*pool
+	hops     map[route.Addr]hopRecord
+	belief   *belief
+	ages     ages
+	notes    notes
+	panel    panel
+
+	// version goes up with everything that could change a search's assessment, and surprised is the last
+	// time that a reply went against one.
+	version   uint64
+	surprised route.Time
+	wake      route.Time
+	spread    route.Time
+
+	sighted   map[uint64]bool
+	update    shard.EventUpdate
+	told      shard.EventUpdate
+	tally     event.Tally
+	tallied   route.Time
+	published bool
+}
+
+// hopRecord counts the event's traced paths by what they did with a hop.
+type hopRecord struct{ left, kept, joined int32 }
+
+func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
+	blank := *e
+	blank.Leads, blank.Causes, blank.Notes = nil, nil, nil
+	return &inquiry{
+		p: p, event: &blank, live: true, surprised: now, told: shard.EventUpdate{Leads: -1},
+		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, hops: map[route.Addr]hopRecord{}, sighted: map[uint64]bool{},
+	}
+}
+
+// resume takes up what an earlier leader left in the ledger.
+func (q *inquiry) resume(now route.Time) {
+	l := q.ledger()
+	if l == nil {
+		return
+	}
+	q.published = true
+	for _, d := range l.Detours.All() {
+		for _, h := range d.Old {
+			q.count(h, hopRecord{left: int32(d.Seen)})
+		}
+		for _, h := range d.New {
+			q.count(h, hopRecord{joined: int32(d.Seen)})
+		}
+	}
+	for _, v := range q.p.vantages {
+		if l.Account(v.VantagePoint) != nil {
+			q.search(v)
+		}
+	}
+	q.touch(now)
+}
+
+// ledger returns the committed account of this round, or nil.
+func (q *inquiry) ledger() *shard.EventLedger {
+	if l := q.p.state.Event(q.event.ID); l != nil && l.Round == q.event.Round && !l.Closed {
+		return l
+	}
+	return nil
+}
+
+func (q *inquiry) learn(now route.Time, e *event.Event) {
+	was := q.event
+	q.event = e
+	for _, lead := range e.Leads[min(len(was.Leads), len(e.Leads)):] {
+		q.leads[lead.Hop] = true
+		others := q.overlapping(lead.Hop)
+		for _, v := range q.p.vantages {
+			q.followLead(v, lead, others)
+		}
+		q.surprised = now
+		q.touch(now)
+	}
+	q.readNotes(now)
+	if e.Spread > was.Spread {
+		q.ages.unsettle(e.Spread)
+		q.touch(now)
+	}
+	if slices.EqualFunc(was.Causes, e.Causes, slices.Equal) {
+		return
+	}
+	q.p.inquiries.index(q, was.Causes, e.Causes)
+	for _, ch := range q.p.triage.recent {
+		need := max(e.Demands(ch.key.At), event.OneSide)
+		if ch.key.At < e.Began.Add(-2*resendAfter) {
+			need = event.Whole
+		}
+		if measured, _ := ch.v.Routes.Times(ch.key.Dest); !ch.placed && measured == ch.key.At && ch.marks.Fit(e.Causes) >= need {
+			q.adopt(now, ch)
+		}
+	}
+}
+
+// touch says that the searches have something new to assess.
+func (q *inquiry) touch(now route.Time) {
+	q.version++
+	q.wake = min(q.wake, now)
+}
+
+// revisit has a vantage point's search assessed again, from the ledger if its tree was replaced.
+func (q *inquiry) revisit(now route.Time, v *vantage, replanted bool) {
+	if replanted {
+		if s := q.existing(v); s != nil {
+			s.close()
+			q.searches[v.Index] = nil
+			q.search(v).before = s.before
+		}
+		for _, lead := range q.event.Leads {
+			q.followLead(v, lead, q.overlapping(lead.Hop))
+		}
+	}
+	if s := q.existing(v); s != nil {
+		s.dirty, q.wake = true, min(q.wake, now)
+	}
+}
+
+func (q *inquiry) existing(v *vantage) *search {
+	if v.Index >= len(q.searches) {
+		return nil
+	}
+	return q.searches[v.Index]
+}
+
+func (q *inquiry) search(v *vantage) *search {
+	if grow := v.Index + 1 - len(q.searches); grow > 0 {
+		q.searches = append(q.searches, make([]*search, grow)...)
+	}
+	if q.searches[v.Index] == nil {
+		q.searches[v.Index] = newSearch(q, v)
+	}
+	return q.searches[v.Index]
+}
+
+// traced reports whether the path has been traced since the event moved it.
+func (q *inquiry) traced(v *vantage, d routeset.Dest) bool {
+	s := q.existing(v)
+	if s == nil {
+		return false
+	}
+	_, ok := s.before[d]
+	return ok
+}
+
+// converging reports whether routers may still be switching.
+func (q *inquiry) converging(now route.Time) bool {
+	return now.Sub(max(q.event.Began, q.event.Spread, q.spread)) < 6*time.Second && now.Sub(q.event.Began) < 2*time.Minute
+}
+
+// step assesses the searches that are due, and passes on what changed.
+func (q *inquiry) step(now route.Time) {
+	q.watchForUndo(now)
+	if now >= q.wake {
+		q.wake = math.MaxInt64
+		var due []*search
+		for _, s := range q.searches {
+			if s != nil && s.due(now) <= now {
+				s.count()
+				due = append(due, s)
+			}
+		}
+		for _, s := range due {
+			s.assess(now)
+		}
+		q.sum(now)
+	}
+	u := q.update
+	if len(u.Moves)+len(u.Detours) > 0 || u.Leads != q.told.Leads || u.Missing != q.told.Missing {
+		u.ID, u.Round, q.published = q.event.ID, q.event.Round, true
+		q.p.decisions.Events = append(q.p.decisions.Events, u)
+		q.update.Moves, q.update.Detours = nil, nil
+		q.told = q.update
+	}
+	q.report(now)
+}
+
+// sum totals the searches.
+func (q *inquiry) sum(now route.Time) {
+	paths, missing, covered := 0, 0.0, true
+	for _, s := range q.searches {
+		if s != nil {
+			paths, missing, covered = paths+s.paths, missing+s.missing, covered && !s.widened
+			q.wake = min(q.wake, s.due(now))
+		}
+	}
+	if covered {
+		q.update.Leads = len(q.event.Leads)
+	}
+	q.update.Missing, q.panel.paths = int(math.Round(missing)), paths
+}
+
+// report sends the catalog a tally when there is news.
+func (q *inquiry) report(now route.Time) {
+	t := event.Tally{Event: q.event.ID, Round: q.event.Round, Paths: q.panel.paths, Stirred: q.panel.stirred, Spread: q.spread, Notes: q.notes.out}
+	t.Back, t.Away = q.panel.count(now)
+	last := q.tally
+	urgent := len(t.Notes) > 0 || t.Back+t.Away > 0 || t.Stirred > q.event.Stirred.Add(time.Second) || t.Spread > q.event.Spread.Add(time.Second)
+	grown := math.Abs(float64(t.Paths-last.Paths)) > 0.1*float64(last.Paths)
+	if since := now.Sub(q.tallied); since < 300*time.Millisecond || !urgent && !grown {
+		return
+	}
+	for _, lead := range q.event.Leads {
+		if len(t.Dead) < 8 && q.dead(lead.Hop) {
+			t.Dead = append(t.Dead, lead.Hop)
+		}
+	}
+	q.p.report.Tallies = append(q.p.report.Tallies, t)
+	q.tally, q.tallied, q.notes.out = t, now, nil
+}
+
+// dead reports whether every sampled group that crosses the hop has moved.
+func (q *inquiry) dead(hop route.Addr) bool {
+	moved, stayed := 0, 0
+	for _, pl := range q.pools {
+		if slices.Contains(pl.leads, hop) {
+			moved, stayed = moved+pl.moved, stayed+pl.stayed
+		}
+	}
+	return moved >= 3 && stayed*50 <= moved
+}
+
+// guess predicts a path's route from the event's detours.
+func (q *inquiry) guess(before route.Route, ttl int, hop route.Addr) detour.Guess {
+	if l := q.ledger(); l != nil {
+		return l.Detours.Guess(before, ttl, hop)
+	}
+	return detour.Guess{}
+}

@@ -1,0 +1,185 @@
+package plan
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// change is a measured change of a path, seen from the route that the path was believed to have.
+type change struct {
+	v     *vantage
+	key   shard.ChangeKey
+	old   route.Route
+	new   route.Route
+	marks event.Marks
+	// placed is set once an event has taken it.
+	placed bool
+}
+
+func (p *Planner) newChange(v *vantage, key shard.ChangeKey, prev, next route.Route) *change {
+	return &change{v: v, key: key, old: prev, new: next, marks: event.MarksOf(v.Name, prev, next, p.cfg.ASOf)}
+}
+
+// zones returns the change's zones, less those that are only load balancing.
+func (p *Planner) zones(prev, next route.Route) []route.Zone {
+	steady := func(h route.Addr) bool { return h.Answers() && !p.state.Varies(h) }
+	return slices.DeleteFunc(route.Diff(prev, next), func(z route.Zone) bool {
+		varies := slices.ContainsFunc(z.Old, p.state.Varies) || slices.ContainsFunc(z.New, p.state.Varies)
+		return varies && !slices.ContainsFunc(z.Old, steady) && !slices.ContainsFunc(z.New, steady)
+	})
+}
+
+func (p *Planner) same(a, b route.Route) bool { return len(p.zones(a, b)) == 0 }
+
+func (p *Planner) fate(key shard.ChangeKey, kind shard.FateKind, id event.ID) {
+	p.decisions.Fates = append(p.decisions.Fates, shard.Fate{Change: key, Kind: kind, Event: id})
+}
+
+// judge decides what a change is: an undo, part of a known event, a correction, or something for triage.
+func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquiry) {
+	d, old := c.Key.Dest, c.Old
+	if before, ok := v.restoring[d]; ok {
+		delete(v.restoring, d)
+		if old = before; p.same(before, c.New) {
+			p.fate(c.Key, shard.Undo, 0)
+			return
+		}
+	}
+	ch := p.newChange(v, c.Key, old, c.New)
+	if q := p.owner(v, d); q != nil && p.judgeMember(now, q, ch) {
+		return
+	}
+	if q := p.inquiries.match(ch, via); q != nil {
+		q.adopt(now, ch)
+		return
+	}
+	if q := p.inquiries.reversedBy(now, ch); q != nil {
+		q.returned(now, ch)
+		return
+	}
+	p.triage.remember(now, ch)
+	if c.OldImported && (!c.OldOwnFlow && !p.heard(ch) || p.uses(corrections) && p.stale(ch)) {
+		p.fate(c.Key, shard.Correction, 0)
+		return
+	}
+	p.try(now, ch)
+}
+
+// judgeMember handles a change of a path that an event already reports, unless it is a change of its own.
+func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
+	d := ch.key.Dest
+	s := q.search(ch.v)
+	earlier, traced := s.before[d]
+	switch {
+	case !traced:
+		guess := q.guess(ch.old, 0, route.Silent)
+		if ch.marks.Fit(q.event.Causes) == event.NoFit && !q.leftLead(ch) {
+			return false
+		}
+		if guess.Found && !p.same(guess.Route, ch.new) {
+			// A later event may have moved it on from the detour, which says nothing about the detour itself.
+			onward := p.newChange(ch.v, ch.key, guess.Route, ch.new)
+			if later := p.inquiries.match(onward, nil); later != nil && later.event.Began > q.event.Began {
+				q.member(now, ch)
+				later.adopt(now, onward)
+				return true
+			}
+		}
+		q.adopt(now, ch)
+	case p.same(earlier, ch.new):
+		q.returned(now, ch)
+	case q.converging(now) || ch.old.Stop == route.Loop:
+		q.retract(earlier, ch.old)
+		q.spread = now
+		q.adopt(now, p.newChange(ch.v, ch.key, earlier, ch.new))
+	default:
+		return false
+	}
+	return true
+}
+
+// heard reports whether the path's own probes have confirmed its route since the import.
+// Until then, a route measured on another flow may differ from ours by load balancing alone.
+func (p *Planner) heard(ch *change) bool {
+	return !slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		id, ok := p.table.HopID(m.Hop)
+		return !m.Joined && m.Hop.Answers() && (!ok || !p.links.wasSeen(id))
+	})
+}
+
+// staleCrowd is how many of a shard's imported routes may share a hop that was gone before we began.
+const staleCrowd = 24
+
+// stale reports whether every zone left a hop that few routes cross and that has never answered us.
+func (p *Planner) stale(ch *change) bool {
+	unheard := func(h route.Addr) bool {
+		id, _ := p.table.HopID(h)
+		return !p.links.wasSeen(id) && p.links.crossing(id) < staleCrowd
+	}
+	return !slices.ContainsFunc(p.zones(ch.old, ch.new), func(z route.Zone) bool {
+		return !slices.ContainsFunc(z.Left(), unheard)
+	})
+}
+
+// sighting describes a change for the catalog.
+func (p *Planner) sighting(ch *change, z route.Zone) event.Sighting {
+	s := event.Sighting{VP: ch.v.Name, Dest: p.table.Addr(ch.key.Dest), At: ch.key.At, Old: ch.old, New: ch.new}
+	s.Leads = p.leadsOf(z)
+	for _, h := range z.Joined() {
+		if id, _ := p.table.HopID(h); p.links.crossing(id) == 0 {
+			s.Novel = append(s.Novel, h)
+		}
+	}
+	return s
+}
+
+// leadsOf returns the hops of a zone that are worth following. The cause lies near the branch: a long zone
+// goes on through networks that merely lie behind it, and that most paths cross undisturbed.
+func (p *Planner) leadsOf(z route.Zone) []route.Addr {
+	left := z.Left()
+	switch {
+	case !p.uses(fanOut):
+		return nil
+	case !p.uses(learnRates):
+		return left
+	}
+	as := p.cfg.ASOf(z.Branch)
+	for i, h := range left {
+		if i == 7 || p.cfg.ASOf(h) != as && i > 0 {
+			return left[:i+1]
+		}
+	}
+	return left
+}
+
+// aliases returns other addresses of the routers behind hops: those that lead on to the same next hops.
+func (p *Planner) aliases(hops []route.Addr) []route.Addr {
+	const most = 48
+	var next, found []route.Addr
+	add := func(list []route.Addr, h route.Addr) []route.Addr {
+		if len(list) < most && h.Answers() && !h.Local() && !slices.Contains(list, h) {
+			return append(list, h)
+		}
+		return list
+	}
+	visit := func(hops []route.Addr, do func(*routeset.Tree, routeset.Node)) {
+		for _, h := range hops {
+			for _, v := range p.vantages {
+				for _, n := range v.tree.Find(h) {
+					do(v.tree, n)
+				}
+			}
+		}
+	}
+	visit(hops, func(t *routeset.Tree, n routeset.Node) {
+		for c := n + 1; c < t.End(n) && len(next) < most; c = t.End(c) {
+			next = add(next, t.Hop(c))
+		}
+	})
+	visit(next, func(t *routeset.Tree, n routeset.Node) { found = add(found, t.Hop(t.Parent(n))) })
+	return found
+}

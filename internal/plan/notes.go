@@ -1,0 +1,122 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+// notes holds what all vantage points have seen of origins and destinations.
+// Policy moves destinations rather than subtrees, so one vantage point's verdict is the best guess for the others.
+type notes struct {
+	origins map[origin]rumour
+	dests   map[routeset.Dest]rumour
+	read    int
+	out     []event.Note
+}
+
+// rumour says whether any path was seen to move, and in which age, plus one, a path was last seen to stay after that.
+type rumour struct {
+	moved  bool
+	stayed uint8
+}
+
+// hearsay is a rumour as the belief tables take it.
+type hearsay uint8
+
+const (
+	noWord hearsay = iota
+	originStayed
+	originMoved
+	originSplit
+	destStayed
+	destMoved
+	hearsays
+)
+
+// note passes on a verdict, if it is news.
+func (q *inquiry) note(d routeset.Dest, at route.Time, v verdict) {
+	if !q.p.uses(follow) || int(d) >= len(q.p.origins.of) {
+		return
+	}
+	o := q.p.origins.of[d]
+	n := event.Note{AS: q.p.origins.as[o], Moved: v == moved, Age: uint16(max(0, at.Sub(q.event.Began)/time.Second))}
+	r := q.notes.origins[o]
+	if n.AS == 0 || q.word(r) == originSplit {
+		n.AS, n.Dest, r = 0, q.p.table.Addr(d), q.notes.dests[d]
+	}
+	if word := q.word(r); word == originSplit || n.Moved && word == originMoved || !n.Moved && word == originStayed {
+		return
+	}
+	q.notes.out = append(q.notes.out, n)
+	q.hear(n, nil)
+}
+
+func (q *inquiry) readNotes(now route.Time) {
+	all := q.event.Notes
+	if q.notes.read >= len(all) {
+		return
+	}
+	var suspects []routeset.Dest
+	for _, n := range all[q.notes.read:] {
+		q.hear(n, &suspects)
+	}
+	q.notes.read = len(all)
+	q.touch(now)
+	positions := q.p.scratch.positions
+	for _, v := range q.p.vantages {
+		positions = positions[:0]
+		for _, d := range suspects {
+			if pos, ok := v.tree.Pos(d); ok {
+				positions = append(positions, uint32(pos))
+			}
+		}
+		if len(positions) > 0 {
+			q.search(v).widen(roaring.BitmapOf(positions...))
+		}
+	}
+	q.p.scratch.positions = positions
+}
+
+// hear takes in a note, and adds the destinations that it makes suspect.
+func (q *inquiry) hear(n event.Note, suspects *[]routeset.Dest) {
+	if q.notes.origins == nil {
+		q.notes.origins, q.notes.dests = map[origin]rumour{}, map[routeset.Dest]rumour{}
+	}
+	after := func(r rumour) rumour {
+		age := uint8(q.ageOf(q.event.Began.Add(time.Duration(n.Age)*time.Second))) + 1
+		if !n.Moved {
+			return rumour{r.moved, max(r.stayed, age)}
+		}
+		return rumour{true, r.stayed}
+	}
+	var dests []routeset.Dest
+	if o, ok := q.p.origins.byAS[n.AS]; ok {
+		q.notes.origins[o], dests = after(q.notes.origins[o]), q.p.origins.dests[o]
+	} else if d, ok := q.p.table.DestOf(n.Dest); ok {
+		q.notes.dests[d], dests = after(q.notes.dests[d]), []routeset.Dest{d}
+	}
+	if n.Moved && suspects != nil {
+		*suspects = append(*suspects, dests...)
+	}
+}
+
+func (q *inquiry) forgetNotes() { q.notes = notes{} }
+
+// word reads a rumour, leaving out a stay that was seen while routing had not settled.
+func (q *inquiry) word(r rumour) hearsay {
+	stay := r.stayed > 0 && q.ageEnd(int(r.stayed)-1) > q.ages.voidUntil
+	switch {
+	case r.moved && stay:
+		return originSplit
+	case r.moved:
+		return originMoved
+	case stay:
+		return originStayed
+	}
+	return noWord
+}

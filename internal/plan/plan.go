@@ -1,0 +1,145 @@
+// Package plan decides what the vantage points of one shard probe next, and what the replies show.
+//
+// A watch looks for mismatches. Triage traces them and asks whether they spread. Each event then gets an
+// inquiry, made of one search for each vantage point, which samples the paths that might have moved and
+// infers the rest. All of it is soft state: a new leader rebuilds it from the routes and the ledger.
+package plan
+
+import (
+	"cmp"
+	"math/rand/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// Config sets up a planner.
+type Config struct {
+	Strategy      string
+	Seed          uint64
+	Shard, Shards int
+	// FirstOrder is the first order id that this planner may use.
+	FirstOrder probe.OrderID
+	// HopCap is the most probes a second that all vantage points together aim at one hop. Zero means DefaultHopCap.
+	HopCap int
+	ASOf   func(route.Addr) route.ASN
+	// Off names Ideas to do without, to measure what they add.
+	Off []string
+}
+
+// Planner plans for one shard. The shard's state must not change during a call.
+type Planner struct {
+	cfg   Config
+	ideas ideas
+	state *shard.State
+	table *routeset.Table
+	rng   *rand.Rand
+	start route.Time
+
+	vantages []*vantage
+	links    links
+	throttle throttle
+	origins  originIndex
+	excluded func(route.Addr) bool
+
+	inquiries inquiries
+	triage    triage
+	scratch   scratch
+
+	decisions shard.Decisions
+	report    event.Report
+	work      uint64
+}
+
+// New returns a planner that carries on from state.
+func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
+	set, err := ideasOf(cfg.Strategy, cfg.Off)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Shards = max(cfg.Shards, 1)
+	if cfg.ASOf == nil {
+		cfg.ASOf = func(route.Addr) route.ASN { return 0 }
+	}
+	p := &Planner{
+		cfg: cfg, ideas: set, state: state, table: state.Table(), start: now,
+		rng:       rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
+		excluded:  func(route.Addr) bool { return false },
+		inquiries: newInquiries(),
+		triage:    triage{inherited: state.Undecided(), byHop: map[route.Addr]*trial{}},
+	}
+	p.throttle = throttle{limit: float32(cmp.Or(cfg.HopCap, DefaultHopCap)) / float32(cfg.Shards), start: now, adapt: p.uses(backOff)}
+	return p, nil
+}
+
+// Observe takes in the results that an entry stored.
+func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
+	for i := range findings {
+		f := &findings[i]
+		v := p.vantage(f.VP)
+		j, ordered := v.finish(f.Result.Order)
+		if f.Result.Trace == nil {
+			p.noteReply(v, f, j.responder)
+		}
+		if f.Change != nil {
+			p.judge(now, v, f.Change, j.via)
+		}
+		switch {
+		case j.done != nil:
+			j.done(now, f)
+		case !ordered && f.Result.Trace == nil:
+			p.watched(v, f)
+		}
+	}
+	p.work += uint64(len(findings))
+}
+
+// Decide returns what the shard must commit and what the catalog must hear.
+func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
+	p.refresh(now)
+	p.runTriage(now)
+	for _, q := range p.inquiries.live {
+		q.step(now)
+	}
+	d, r := p.decisions, p.report
+	p.decisions, p.report = shard.Decisions{}, event.Report{}
+	r.Shard = p.cfg.Shard
+	return d, r
+}
+
+// Exclude sets which destinations must not be probed.
+func (p *Planner) Exclude(now route.Time, excluded func(route.Addr) bool) {
+	p.excluded = excluded
+	p.origins.barred, p.origins.vetted = nil, 0
+	for _, q := range p.inquiries.live {
+		q.touch(now)
+	}
+}
+
+// Work counts the index and planning work done so far, in paths and nodes visited.
+func (p *Planner) Work() uint64 { return p.work }
+
+// refresh notices what changed without a call: new vantage points and destinations, new trees, lost orders.
+func (p *Planner) refresh(now route.Time) {
+	p.origins.update(now, p)
+	for _, vp := range p.state.VPs() {
+		v := p.vantage(vp)
+		v.expire(now)
+		offline := now.Sub(max(v.asked, p.start)) > offlineAfter
+		replanted := v.tree != vp.Routes.Tree()
+		if replanted {
+			v.tree, v.round, p.links.stale = vp.Routes.Tree(), nil, true
+		}
+		if replanted || offline != v.offline {
+			v.offline = offline
+			for _, q := range p.inquiries.live {
+				q.revisit(now, v, replanted)
+			}
+		}
+		p.tidy(now, v)
+	}
+	p.links.update(now, p)
+}

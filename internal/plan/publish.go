@@ -1,0 +1,116 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// publish sends the ledger the paths whose state has changed.
+func (s *search) publish(now route.Time, a *assessment) {
+	var want [ledger.Undone + 1]*roaring.Bitmap
+	for v, state := range stateOf {
+		want[state] = s.seen[v].Clone()
+	}
+	if s.q.p.uses(infer) {
+		want[ledger.InferredChanged] = a.likely
+		want[ledger.NoAnswer].AndNot(a.likely)
+	}
+	placed := roaring.FastOr(slices.DeleteFunc(slices.Clone(want[:]), func(b *roaring.Bitmap) bool { return b == nil })...)
+	place := func(state ledger.State, paths *roaring.Bitmap) {
+		want[state] = roaring.AndNot(paths, placed)
+		placed.Or(paths)
+	}
+	place(ledger.Excluded, s.excluded())
+	place(s.waiting(now, a), a.unsure)
+	// A suspect that crosses no lead enters the ledger only when it is reported, but then it stays.
+	for _, b := range s.shown {
+		a.unlikely.Or(b)
+	}
+	place(ledger.InferredUnchanged, a.unlikely)
+
+	was := s.reported()
+	for state, paths := range want {
+		s.show(ledger.State(state), paths)
+	}
+	is := s.reported()
+	for x := range roaring.Values(roaring.Xor(was, is)) {
+		if d := s.tree.Dest(routeset.Pos(x)); is.Contains(x) {
+			s.v.claim(d, s.q.slot)
+		} else if _, traced := s.before[d]; !traced {
+			s.v.release(d, s.q.slot)
+		}
+	}
+	if len(s.strays) > 0 {
+		// They are taken up when the tree has been rebuilt with them.
+		s.move(ledger.Budget, s.strays)
+		s.strays = nil
+	}
+	s.paths, s.missing = int(is.GetCardinality()), a.missing
+}
+
+// waiting returns the state of paths that are neither probed nor inferred.
+func (s *search) waiting(now route.Time, a *assessment) ledger.State {
+	switch deadline := s.began.Add(patience); {
+	case s.v.offline:
+		return ledger.Offline
+	case now >= deadline || s.shown[ledger.Budget] != nil || s.q.p.start > s.q.event.Began.Add(patience/2):
+		return ledger.Budget
+	case !a.unsure.IsEmpty():
+		s.remind(deadline)
+	}
+	return ledger.Pending
+}
+
+func (s *search) excluded() *roaring.Bitmap {
+	out := roaring.New()
+	for _, d := range s.q.p.origins.barred {
+		if pos, ok := s.tree.Pos(d); ok && s.all.Contains(uint32(pos)) {
+			out.Add(uint32(pos))
+		}
+	}
+	return out
+}
+
+func (s *search) show(state ledger.State, paths *roaring.Bitmap) {
+	if paths == nil || paths.IsEmpty() {
+		delete(s.shown, state)
+		return
+	}
+	news := paths
+	if was := s.shown[state]; was != nil {
+		news = roaring.AndNot(paths, was)
+	}
+	s.shown[state] = paths
+	dests := make([]routeset.Dest, 0, news.GetCardinality())
+	for x := range roaring.Values(news) {
+		dests = append(dests, s.tree.Dest(routeset.Pos(x)))
+	}
+	s.move(state, dests)
+}
+
+func (s *search) move(to ledger.State, dests []routeset.Dest) {
+	if len(dests) == 0 {
+		return
+	}
+	s.q.p.work += uint64(len(dests))
+	set := roaring.New()
+	if len(dests) < 512 {
+		for _, d := range dests {
+			set.Add(uint32(d))
+		}
+	} else {
+		// Destinations come in no order, and a bitmap is far quicker to build from words than one by one.
+		words := make([]uint64, s.q.p.table.Dests()/64+1)
+		for _, d := range dests {
+			words[d/64] |= 1 << (d % 64)
+		}
+		set = roaring.FromDense(words, true)
+	}
+	s.q.update.Moves = append(s.q.update.Moves, shard.Move{VP: s.v.Name, To: to, Paths: set})
+}

@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// chooseTraces picks up to n moved paths to trace. Those that no detour predicts go first, and since they
+// are drawn at random, the detours that most paths take are learnt soonest.
+func (s *search) chooseTraces(n int) {
+	if len(s.before) >= s.paths {
+		return
+	}
+	var guessed []pick
+	var buf [route.MaxHops]route.Addr
+	looked := 0
+	for _, x := range s.q.p.some(s.reported(), 8*n) {
+		pk, d := pick{pos: routeset.Pos(x)}, s.tree.Dest(routeset.Pos(x))
+		if _, traced := s.before[d]; traced || len(s.routes) == n {
+			continue
+		}
+		looked++
+		before, _ := s.q.before(s.v, d, buf[:0])
+		if doubt, _ := s.v.Doubt(d); s.q.guess(before, doubt.TTL, doubt.Hop).Close {
+			guessed = append(guessed, pk)
+		} else {
+			s.routes = append(s.routes, pk)
+		}
+	}
+	s.routesWeight = guessedWeight + unguessedWeight*min(1, 4*float64(len(s.routes))/float64(max(looked, 1)))
+	s.routes = append(s.routes, guessed[:min(len(guessed), n-len(s.routes))]...)
+}
+
+func (s *search) nextTrace(now route.Time) (task, bool) {
+	q, p := s.q, s.q.p
+	for misses := 0; len(s.routes) > 0 && misses < maxMisses; misses++ {
+		pk := pop(&s.routes)
+		d := s.tree.Dest(pk.pos)
+		if _, traced := s.before[d]; traced || s.v.busy[d] > 0 {
+			continue
+		}
+		stored, _ := s.v.Routes.Route(d, nil)
+		doubt, _ := s.v.Doubt(d)
+		ttl, hops := uint8(doubt.TTL), []route.Addr{doubt.Hop}
+		guess := q.guess(stored, doubt.TTL, doubt.Hop)
+		if zones := route.Diff(stored, guess.Route); guess.Found && len(zones) > 0 {
+			ttl, hops = tellingTTL(stored, guess.Route, zones[0]), zones[0].New
+		}
+		if !p.mayAim(now, hops...) {
+			continue
+		}
+		t := p.traceTask(d, ttl, probe.Routes)
+		t.via = q
+		t.done = s.traceDone(pk, t.kind)
+		return t, true
+	}
+	return task{}, false
+}
+
+// traceDone handles a trace that did not find the move it was sent to measure.
+func (s *search) traceDone(pk pick, kind probe.Kind) func(route.Time, *shard.Finding) {
+	return func(now route.Time, f *shard.Finding) {
+		d := s.tree.Dest(pk.pos)
+		if _, traced := s.before[d]; traced || f == nil || s.closed {
+			return
+		}
+		switch {
+		case f.Change != nil:
+			s.forget(roaring.BitmapOf(uint32(pk.pos)))
+			s.record(now, d, f.Result.At, elsewhere, nil)
+		case kind == probe.Remap:
+			// It may have looked in the wrong place.
+			t := s.q.p.traceTask(d, 0, probe.Routes)
+			t.via, t.done = s.q, s.traceDone(pk, probe.Trace)
+			if len(s.v.chores) < maxMismatches {
+				s.v.chores = append(s.v.chores, t)
+			}
+		case f.Result.Trace != nil && !f.Result.Trace.Mixed && !s.q.p.outdatedByOthers(s.v, d, s.q):
+			s.record(now, d, f.Result.At, stayed, nil)
+		}
+	}
+}
+
+func (p *Planner) outdatedByOthers(v *vantage, d routeset.Dest, q *inquiry) bool {
+	_, restoring := v.restoring[d]
+	o := p.owner(v, d)
+	return restoring || o != nil && o != q
+}

@@ -1,0 +1,174 @@
+package plan
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/detour"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// sample is a check of one path against the route it had before the event.
+type sample struct {
+	s      *search
+	pick   pick
+	dest   routeset.Dest
+	before route.Route
+	guess  detour.Guess
+	shot   shot
+	// earlier is the reply that last showed it moved, if there was one.
+	earlier shard.Doubt
+	// then, if set, is told the verdict.
+	then func(now route.Time, v verdict)
+}
+
+// maxMisses in a row end a lane's turn, since the hops it needs have had their share.
+const maxMisses = 8
+
+func (s *search) nextCheck(now route.Time, picks *[]pick, purpose probe.Purpose) (task, bool) {
+	for misses := 0; len(*picks) > 0 && misses < maxMisses; misses++ {
+		pk := pop(picks)
+		if t, ok := s.check(now, pk, purpose, nil); ok {
+			return t, true
+		}
+	}
+	return task{}, false
+}
+
+// check prepares a sample, unless the path cannot be probed now.
+func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func(route.Time, verdict)) (task, bool) {
+	q, d := s.q, s.tree.Dest(pk.pos)
+	if s.v.busy[d] > 0 || q.p.excluded(q.p.table.Addr(d)) {
+		return task{}, false
+	}
+	before, sure := q.before(s.v, d, nil)
+	if !sure {
+		s.record(now, d, now, mute, nil)
+		return task{}, false
+	}
+	sm := &sample{s: s, pick: pk, dest: d, before: before, then: then}
+	if s.seen[moved].Contains(uint32(pk.pos)) {
+		sm.earlier, _ = s.v.Doubt(d)
+	}
+	if _, traced := s.before[d]; traced {
+		sm.guess.Route, sm.guess.Found = s.v.Routes.Route(d, nil)
+		sm.guess.Close, sm.earlier = true, shard.Doubt{}
+	} else {
+		sm.guess = q.guess(before, 0, route.Silent)
+	}
+	var ok bool
+	if ttl := uint8(sm.earlier.TTL); ttl != 0 && before.Expect(int(ttl)).Answers() && before.Expect(int(ttl)) != sm.earlier.Hop {
+		sm.shot = shot{[3]uint8{ttl, ttl, ttl}, sm.earlier.Hop, ttl}
+		ok = then != nil || q.p.mayAim(now, sm.earlier.Hop)
+	} else if sm.shot, ok = q.aim(now, before, sm.guess, pk.chance); sm.shot.best == 0 {
+		s.record(now, d, now, mute, nil)
+		return task{}, false
+	}
+	return task{kind: probe.Check, purpose: purpose, ttls: sm.shot.ttls, job: job{dest: d, responder: sm.shot.responder, done: sm.checked}}, ok
+}
+
+// checked reads the reply. Whatever is not plain is settled by a trace.
+func (sm *sample) checked(now route.Time, f *shard.Finding) {
+	s, q := sm.s, sm.s.q
+	if f == nil || s.closed {
+		return
+	}
+	ttl, hop := f.Result.TTL, f.Result.Hop
+	was := sm.before.Expect(int(ttl))
+	_, traced := s.before[sm.dest]
+	switch {
+	case !hop.Answers():
+		distinct := sm.shot.ttls[0] != sm.shot.ttls[1]
+		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && (distinct || sm.pick.chance > 0.9) && sm.darkFrom() {
+			sm.settle(now, f, moved)
+		} else {
+			sm.trace(0)
+		}
+	case hop == was:
+		if sm.pick.chance > 0.9 && q.power(was) < 0.6 && sm.earlier.TTL != int(ttl) && !traced {
+			sm.trace(0)
+			return
+		}
+		sm.settle(now, f, stayed)
+		if traced {
+			sm.learn(ttl)
+		}
+	case q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop):
+		sm.trace(0)
+	case sm.explains(ttl, hop):
+		sm.settle(now, f, moved)
+		if f.Verdict == shard.Mismatch && traced || sm.pick.chance < 0.5 && q.p.uses(learnRates) && q.p.rng.IntN(4) == 0 {
+			sm.learn(ttl)
+		}
+	case traced || sm.earlier.TTL != 0:
+		// It has moved on, perhaps for another reason, which says nothing about an undo.
+		sm.learn(ttl)
+	case sm.pick.chance >= 0.5 && q.power(was) >= 0.5 && !sm.othersInvolved():
+		sm.settle(now, f, moved)
+	default:
+		sm.trace(ttl)
+	}
+}
+
+// darkFrom reports whether every probe was aimed beyond the end of the predicted route.
+func (sm *sample) darkFrom() bool {
+	return int(slices.Min(sm.shot.ttls[:])) > len(sm.guess.Route.Hops)
+}
+
+func (sm *sample) othersInvolved() bool {
+	o := sm.s.q.p.owner(sm.s.v, sm.dest)
+	return o != nil && o != sm.s.q
+}
+
+// explains reports whether a reply is one that this event is known to cause.
+func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
+	q := sm.s.q
+	return sm.guess.Found && sm.guess.Route.Expect(int(ttl)) == hop || sm.earlier.TTL == int(ttl) && sm.earlier.Hop == hop ||
+		q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.leads[sm.before.Expect(int(ttl))]
+}
+
+func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
+	sm.s.record(now, sm.dest, f.Result.At, v, &sm.pick)
+	if sm.then != nil {
+		sm.then(now, v)
+	}
+}
+
+// learn has the path traced for what its route can teach; the verdict does not wait for it.
+func (sm *sample) learn(ttl uint8) {
+	if v := sm.s.v; len(v.chores) < maxMismatches {
+		t := sm.s.q.p.traceTask(sm.dest, ttl, probe.Routes)
+		t.via = sm.s.q
+		v.chores = append(v.chores, t)
+	}
+}
+
+// trace has the path traced, and takes the verdict from that.
+func (sm *sample) trace(ttl uint8) {
+	s, p := sm.s, sm.s.q.p
+	if len(s.v.urgent) >= maxMismatches/4 {
+		return
+	}
+	t := p.traceTask(sm.dest, ttl, probe.Reach)
+	t.via = s.q
+	t.done = func(now route.Time, f *shard.Finding) {
+		if f == nil || s.closed {
+			return
+		}
+		is, _ := s.v.Routes.Route(sm.dest, nil)
+		_, traced := s.before[sm.dest]
+		switch trace := f.Result.Trace; {
+		case traced:
+			sm.settle(now, f, moved)
+		case !p.same(sm.before, is):
+			sm.settle(now, f, elsewhere)
+		case trace == nil || trace.Mixed || len(trace.Route.Hops) < int(sm.shot.best):
+			sm.settle(now, f, mute)
+		default:
+			sm.settle(now, f, stayed)
+		}
+	}
+	s.v.urgent = append(s.v.urgent, t)
+}

@@ -1,0 +1,294 @@
+package plan
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+// verdict is what probing a path showed about an event.
+type verdict uint8
+
+const (
+	moved verdict = iota
+	stayed
+	// mute paths gave no usable reply, and elsewhere paths changed for another reason.
+	mute
+	elsewhere
+	verdicts
+)
+
+var stateOf = [verdicts]ledger.State{ledger.Changed, ledger.Unchanged, ledger.NoAnswer, ledger.Superseded}
+
+type routes map[routeset.Dest]route.Route
+
+// search is an inquiry's work at one vantage point. Its bitmaps hold positions in the tree,
+// where the paths behind a hop are one run.
+type search struct {
+	q    *inquiry
+	v    *vantage
+	tree *routeset.Tree
+
+	groups []*group
+	all    roaring.Bitmap
+	// strays cross a lead but are not in the tree yet.
+	strays []routeset.Dest
+
+	seen  [verdicts]roaring.Bitmap
+	found roaring.Bitmap
+	// byAge holds the moved and stayed paths by when they were probed.
+	byAge []*roaring.Bitmap
+	// before holds the earlier routes of the paths that were traced after they moved.
+	before routes
+
+	// shown is what the ledger has been told.
+	shown   map[ledger.State]*roaring.Bitmap
+	paths   int
+	missing float64
+
+	reach, verify, routes     []pick
+	reachWeight, routesWeight float64
+	queued                    bool
+
+	began, assessed, again route.Time
+	version                uint64
+	dirty, widened, closed bool
+}
+
+// newSearch starts from what the ledger holds, if anything.
+func newSearch(q *inquiry, v *vantage) *search {
+	s := &search{q: q, v: v, tree: v.tree, shown: map[ledger.State]*roaring.Bitmap{}, dirty: true}
+	l := q.ledger()
+	if l == nil || l.Account(v.VantagePoint) == nil {
+		return s
+	}
+	account := l.Account(v.VantagePoint)
+	for state := ledger.Pending; state <= ledger.Undone; state++ {
+		var positions []uint32
+		for d := range roaring.Values(account.Paths(state)) {
+			if pos, ok := s.tree.Pos(routeset.Dest(d)); ok {
+				positions = append(positions, uint32(pos))
+			}
+		}
+		if len(positions) > 0 {
+			slices.Sort(positions)
+			s.shown[state] = roaring.BitmapOf(positions...)
+			s.widen(s.shown[state])
+		}
+	}
+	for verdict, state := range stateOf[:mute] {
+		for d := range roaring.Values(account.Paths(state)) {
+			s.recall(routeset.Dest(d), verdict == int(moved))
+		}
+	}
+	for pos := range roaring.Values(s.reported()) {
+		v.claim(s.tree.Dest(routeset.Pos(pos)), q.slot)
+	}
+	return s
+}
+
+// recall restores one sample from the shard's record of the path.
+func (s *search) recall(d routeset.Dest, hasMoved bool) {
+	pos, ok := s.tree.Pos(d)
+	if !ok {
+		return
+	}
+	measured, checked := s.v.Routes.Times(d)
+	doubt, _ := s.v.Doubt(d)
+	s.aged(s.q.ageOf(max(checked, doubt.At))).Add(uint32(pos))
+	if !hasMoved {
+		s.seen[stayed].Add(uint32(pos))
+		return
+	}
+	s.seen[moved].Add(uint32(pos))
+	s.q.panel.offer(s.q.p, s.v, d)
+	if imported, _ := s.v.Routes.Imported(d); imported || measured < s.q.event.Began.Add(-memory) {
+		return
+	}
+	stored, _ := s.v.Routes.Route(d, nil)
+	earlier, ok, err := s.q.p.state.RouteAt(s.v.VantagePoint, d, min(measured, s.q.event.Began)-1)
+	if err == nil && ok && !s.q.p.same(earlier.Route, stored) {
+		if s.before == nil {
+			s.before = routes{}
+		}
+		s.before[d] = earlier.Route
+	}
+}
+
+// widen makes candidates of paths. The new ones start as mere suspects.
+func (s *search) widen(paths *roaring.Bitmap) {
+	if len(s.groups) == 0 {
+		s.groups = []*group{{pool: s.q.suspects(), paths: roaring.New()}}
+	}
+	s.groups[0].paths.Or(roaring.AndNot(paths, &s.all))
+	s.all.Or(paths)
+	s.dirty, s.widened = true, true
+}
+
+// reported returns the paths that the ledger shows as moved.
+func (s *search) reported() *roaring.Bitmap {
+	out := roaring.New()
+	for _, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
+		if b := s.shown[state]; b != nil {
+			out.Or(b)
+		}
+	}
+	return out
+}
+
+// expected reports whether the path was already thought to have moved, on the strength of its group.
+func (s *search) expected(d routeset.Dest) bool {
+	pos, ok := s.tree.Pos(d)
+	g := s.groupOf(pos)
+	return ok && g != nil && g.pool.rate() > 0.9
+}
+
+func (s *search) groupOf(pos routeset.Pos) *group {
+	for _, g := range s.groups {
+		if g.paths.Contains(uint32(pos)) {
+			return g
+		}
+	}
+	return nil
+}
+
+func (s *search) verdictOf(pos routeset.Pos) (verdict, bool) {
+	for v := range verdicts {
+		if s.seen[v].Contains(uint32(pos)) {
+			return v, true
+		}
+	}
+	return 0, false
+}
+
+// record stores what a probe showed. picked is nil for a path that was not probed as a sample.
+func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdict, picked *pick) {
+	pos, ok := s.tree.Pos(d)
+	if !ok || s.closed {
+		return
+	}
+	q, x := s.q, uint32(pos)
+	if !s.all.Contains(x) {
+		s.widen(roaring.BitmapOf(x))
+	}
+	was, had := s.verdictOf(pos)
+	if had && was < mute && v >= mute {
+		return
+	}
+	for age, b := range s.byAge {
+		if b != nil && b.CheckedRemove(x) && v < mute {
+			q.rechecked(now, age, was, v, picked != nil)
+		}
+	}
+	if v < mute {
+		s.aged(q.ageOf(at)).Add(x)
+	}
+	if picked != nil {
+		s.found.Remove(x)
+		q.scored(now, picked, v)
+	}
+	if had && was == v {
+		return
+	}
+	if had {
+		s.seen[was].Remove(x)
+	}
+	s.seen[v].Add(x)
+	if v == moved {
+		q.panel.offer(q.p, s.v, d)
+		if picked == nil {
+			s.found.Add(x)
+		}
+	}
+	if g := s.groupOf(pos); v == moved || v == stayed && g.pool.sig != 0 && !g.pool.pure() {
+		q.note(d, at, v)
+	}
+	s.dirty = true
+	q.touch(now)
+}
+
+func (s *search) aged(age int) *roaring.Bitmap {
+	if grow := age + 1 - len(s.byAge); grow > 0 {
+		s.byAge = append(s.byAge, make([]*roaring.Bitmap, grow)...)
+	}
+	if s.byAge[age] == nil {
+		s.byAge[age] = roaring.New()
+	}
+	return s.byAge[age]
+}
+
+// forget drops samples that can no longer be trusted.
+func (s *search) forget(paths *roaring.Bitmap) {
+	for v := range verdicts {
+		s.seen[v].AndNot(paths)
+	}
+	for _, b := range s.byAge {
+		if b != nil {
+			b.AndNot(paths)
+		}
+	}
+}
+
+// count brings the pools up to date with this vantage point's samples.
+func (s *search) count() {
+	s.dropUnsettled()
+	s.found.And(&s.seen[moved])
+	for _, g := range s.groups {
+		found := int(g.paths.AndCardinality(&s.found))
+		g.set(counts{int(g.paths.AndCardinality(&s.seen[moved])) - found, int(g.paths.AndCardinality(&s.seen[stayed])), found})
+	}
+	if len(s.groups) > 1 {
+		s.groups = append(s.groups[:1], slices.DeleteFunc(s.groups[1:], func(g *group) bool { return g.paths.IsEmpty() })...)
+	}
+}
+
+func (g *group) set(c counts) {
+	g.pool.moved += c.moved - g.counted.moved
+	g.pool.stayed += c.stayed - g.counted.stayed
+	g.pool.found += c.found - g.counted.found
+	g.counted = c
+}
+
+// interval is the time between assessments: longer for a large search, and much longer when nothing surprises.
+func (s *search) interval(now route.Time) time.Duration {
+	every := max(150*time.Millisecond, time.Duration(s.all.GetCardinality())*2*time.Microsecond)
+	if calm := now.Sub(s.q.surprised); calm > 2*time.Second {
+		every = max(every, min(calm/4, 4*every, 2*time.Second))
+	}
+	return every
+}
+
+// due returns when the search should next be assessed.
+func (s *search) due(now route.Time) route.Time {
+	next := s.assessed.Add(s.interval(now))
+	switch unsampled := s.all.GetCardinality() - s.seen[moved].GetCardinality() - s.seen[stayed].GetCardinality(); {
+	case s.dirty, s.version != s.q.version && (unsampled > 0 || s.q.converging(now)):
+		return next
+	case s.again != 0:
+		return max(next, s.again)
+	}
+	return math.MaxInt64
+}
+
+func (s *search) tracedPaths() []routeset.Dest { return slices.Sorted(maps.Keys(s.before)) }
+
+// close lets go of the search's paths and samples.
+func (s *search) close() {
+	for pos := range roaring.Values(s.reported()) {
+		s.v.release(s.tree.Dest(routeset.Pos(pos)), s.q.slot)
+	}
+	for d := range s.before {
+		s.v.release(d, s.q.slot)
+	}
+	for _, g := range s.groups {
+		g.set(counts{})
+	}
+	s.closed, s.reach, s.verify, s.routes = true, nil, nil, nil
+}

@@ -1,0 +1,109 @@
+package plan
+
+import (
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// DefaultHopCap matches the rate at which a Junos routing engine answers by default.
+const DefaultHopCap = 1000
+
+// Silence cuts a hop's allowance and a reply raises it, so it settles where about one probe in twelve is lost.
+// Ordinary loss stays well below that and leaves the allowance at the cap.
+const (
+	cutOnSilence = 0.88
+	raiseOnReply = 1.011
+	minAllowance = 0.5
+	// burst is how many seconds of allowance may be spent at once.
+	burst = 0.25
+)
+
+// throttle rations the probes that this shard aims at each hop.
+type throttle struct {
+	limit   float32
+	adapt   bool
+	start   route.Time
+	buckets []bucket
+}
+
+type bucket struct {
+	// allowance is in probes a second; zero stands for the limit.
+	allowance float32
+	// debt is the probes sent that the allowance has not yet paid off.
+	debt float32
+	at   uint32
+}
+
+func (t *throttle) bucket(id routeset.HopID) *bucket {
+	if grow := int(id) + 1 - len(t.buckets); grow > 0 {
+		t.buckets = append(t.buckets, make([]bucket, grow)...)
+	}
+	b := &t.buckets[id]
+	if b.allowance == 0 {
+		b.allowance = t.limit
+	}
+	return b
+}
+
+// free reports whether another probe may be aimed at the hop.
+func (t *throttle) free(now route.Time, id routeset.HopID) bool {
+	b := t.bucket(id)
+	at := uint32(now - t.start)
+	b.debt, b.at = max(0, b.debt-b.allowance*float32(at-b.at)/1000), at
+	return b.debt <= b.allowance*burst
+}
+
+func (t *throttle) take(now route.Time, id routeset.HopID) bool {
+	if !t.free(now, id) {
+		return false
+	}
+	t.buckets[id].debt++
+	return true
+}
+
+func (t *throttle) learn(id routeset.HopID, answered bool) {
+	switch b := t.bucket(id); {
+	case !t.adapt:
+	case answered:
+		b.allowance = min(t.limit, b.allowance*raiseOnReply+0.01)
+	default:
+		b.allowance = max(min(minAllowance, t.limit), b.allowance*cutOnSilence)
+	}
+}
+
+// mayAim spends one probe of the allowance of each hop, or of none.
+func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
+	var buf [route.MaxHops]routeset.HopID
+	ids := buf[:0]
+	for _, h := range hops {
+		if id, ok := p.table.HopID(h); ok && h.Answers() {
+			if !p.throttle.free(now, id) {
+				return false
+			}
+			ids = append(ids, id)
+		}
+	}
+	for _, id := range ids {
+		p.throttle.take(now, id)
+	}
+	return true
+}
+
+// noteReply learns from a check which hops are alive and which ration their replies.
+func (p *Planner) noteReply(v *vantage, f *shard.Finding, responder route.Addr) {
+	r := &f.Result
+	if id, ok := p.table.HopID(r.Hop); ok && r.Hop.Answers() {
+		p.links.markSeen(id)
+		p.throttle.learn(id, true)
+	}
+	if r.Unanswered == 0 {
+		return
+	}
+	if !responder.Answers() && f.Verdict == shard.Confirmed && !p.outdated(v, f.Dest) {
+		responder = r.Hop
+	}
+	if id, ok := p.table.HopID(responder); ok && responder.Answers() {
+		p.throttle.learn(id, false)
+	}
+}

@@ -1,0 +1,188 @@
+package plan
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// How the watch's probes are divided. Covering links finds any failure soon. Favouring busy links finds
+// changes that move only some of a link's paths. The turn bounds how long any path goes unchecked.
+const (
+	coverShare = 0.40
+	busyShare  = 0.40
+	// TurnShare of the watch goes round all paths in turn.
+	TurnShare = 0.15
+	// recentShare goes to paths that have changed lately: as DTRACK found, they are the likeliest to change again.
+	recentShare = 0.05
+	// roundSeconds of picks are drawn at a time, since drawing visits every node.
+	roundSeconds = 6
+)
+
+// busyness grows more slowly than a link's paths, to spare the core. It is indexed by their bit length.
+var busyness = func() (w [33]float32) {
+	for i := range w {
+		w[i] = float32(math.Pow(2, 0.7*float64(i)))
+	}
+	return w
+}()
+
+// watchPick is a path to check, and the TTL to check if it matters.
+type watchPick struct {
+	dest routeset.Dest
+	ttl  uint8
+}
+
+func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Order) []probe.Order {
+	var buf [route.MaxHops]route.Addr
+	drawn := false
+	for tries := 3 * room; room > 0 && tries > 0; tries-- {
+		if len(v.round) == 0 && !drawn {
+			v.round, drawn = p.drawRound(v), true
+		}
+		if len(v.round) == 0 {
+			break
+		}
+		pick := pop(&v.round)
+		o := probe.Order{Purpose: probe.Watch, Dest: p.table.Addr(pick.dest)}
+		r, ok := v.Routes.Route(pick.dest, buf[:0])
+		if !ok || v.busy[pick.dest] > 0 || p.excluded(o.Dest) {
+			continue
+		}
+		if !p.uses(checkFirst) {
+			known := r.Clone()
+			o.Kind, o.Known = probe.Trace, &known
+		} else if p.outdated(v, pick.dest) || !p.aimWatch(now, r, int(pick.ttl), &o) {
+			continue
+		}
+		o.ID = v.newID()
+		orders, room = append(orders, o), room-o.Cost()
+	}
+	return orders
+}
+
+// aimWatch aims at ttl, or anywhere in the far half of the route if it is zero. Silence is asked again,
+// then at the last hop, which tells a lost reply from a black hole.
+func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int, o *probe.Order) bool {
+	n := len(r.Hops)
+	if n == 0 {
+		return false
+	}
+	if ttl == 0 && r.Stop == route.Dark {
+		// Only a reply from beyond its end shows that a black hole has gone.
+		o.TTLs = [3]uint8{uint8(n + 1 + p.rng.IntN(2))}
+		return true
+	}
+	if ttl == 0 || ttl > n {
+		ttl = n - p.rng.IntN((n+1)/2)
+	}
+	for !r.At(ttl).Answers() {
+		ttl++
+	}
+	o.TTLs = [3]uint8{uint8(ttl), uint8(ttl), uint8(n)}
+	return !p.state.Varies(r.At(ttl)) && p.mayAim(now, r.At(ttl))
+}
+
+// drawRound picks the next few seconds of the watch.
+func (p *Planner) drawRound(v *vantage) []watchPick {
+	total := float64(min(v.budget*roundSeconds, 2*v.tree.Paths()))
+	if !p.uses(checkFirst) {
+		return p.drawTurn(v, nil, v.budget)
+	}
+	var picks []watchPick
+	if p.uses(watchLinks) {
+		picks = p.drawLinks(v, float32(total*coverShare), float32(total*busyShare))
+	} else {
+		for range int(total * (coverShare + busyShare)) {
+			picks = append(picks, watchPick{dest: v.tree.Dest(routeset.Pos(p.rng.IntN(v.tree.Paths())))})
+		}
+	}
+	picks = p.drawTurn(v, picks, int(total*TurnShare)+1)
+	for _, d := range p.some(v.Routes.Overlay(), int(total*recentShare)+1) {
+		picks = append(picks, watchPick{dest: routeset.Dest(d)})
+	}
+	p.rng.Shuffle(len(picks), func(i, j int) { picks[i], picks[j] = picks[j], picks[i] })
+	return picks
+}
+
+// drawLinks samples nodes systematically: cover picks in proportion to their duty, and busy to their busyness.
+func (p *Planner) drawLinks(v *vantage, cover, busy float32) []watchPick {
+	t := v.tree
+	duties := slices.Grow(p.scratch.weights[:0], t.Nodes())[:t.Nodes()]
+	p.scratch.weights = duties
+	var dutySum, busySum float64
+	for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
+		duties[n] = 0
+		if id := t.HopID(n); id != 0 {
+			lo, hi := t.Span(n)
+			duties[n] = p.links.duty(id, uint32(hi-lo), p.cfg.Shards)
+			dutySum += float64(duties[n])
+			busySum += float64(busyness[bits.Len32(uint32(hi-lo))])
+		}
+	}
+	p.work += uint64(t.Nodes())
+	cover, busy = cover/float32(dutySum), busy/float32(busySum)
+	var picks []watchPick
+	credit := p.rng.Float32()
+	for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
+		if duties[n] == 0 {
+			continue
+		}
+		lo, hi := t.Span(n)
+		for credit += duties[n]*cover + busyness[bits.Len32(uint32(hi-lo))]*busy; credit >= 1; credit-- {
+			picks = append(picks, watchPick{t.Dest(lo + routeset.Pos(p.rng.IntN(int(hi-lo)))), uint8(t.Depth(n))})
+		}
+	}
+	return picks
+}
+
+// drawTurn adds the next n paths in turn. A new leader starts at the one that has waited longest.
+func (p *Planner) drawTurn(v *vantage, picks []watchPick, n int) []watchPick {
+	tracked := v.Routes.Tracked()
+	if tracked.IsEmpty() {
+		return picks
+	}
+	if v.cursor < 0 {
+		oldest, ties := route.Time(math.MaxInt64), 0
+		tracked.Iterate(func(d uint32) bool {
+			_, checked := v.Routes.Times(routeset.Dest(d))
+			if checked < oldest {
+				oldest, ties = checked, 0
+			}
+			if ties++; checked == oldest && p.rng.IntN(ties) == 0 {
+				v.cursor = int(d)
+			}
+			return true
+		})
+	}
+	it := tracked.Iterator()
+	it.AdvanceIfNeeded(uint32(v.cursor))
+	for range min(n, int(tracked.GetCardinality())) {
+		if !it.HasNext() {
+			it = tracked.Iterator()
+		}
+		d := it.Next()
+		picks, v.cursor = append(picks, watchPick{dest: routeset.Dest(d)}), int(d)+1
+	}
+	return picks
+}
+
+// watched queues a trace if a check disagreed with the stored route, or a hop that answers kept silent.
+func (p *Planner) watched(v *vantage, f *shard.Finding) {
+	r := &f.Result
+	switch {
+	case f.Verdict == shard.Mismatch:
+		v.suspect(mismatch{f.Dest, r.TTL})
+	case r.Unanswered >= 2:
+		v.suspect(mismatch{f.Dest, 0})
+	case f.Verdict == shard.Unknown && r.Hop.Answers():
+		if stored, ok := v.Routes.Route(f.Dest, nil); ok && stored.Stop == route.Dark && int(r.TTL) > len(stored.Hops) {
+			v.suspect(mismatch{f.Dest, 0})
+		}
+	}
+}
