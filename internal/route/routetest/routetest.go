@@ -1,0 +1,43 @@
+// Package routetest writes routes as letters, for tests.
+package routetest
+
+import (
+	"net/netip"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Hop returns the address that a letter stands for. '*' is a silent hop.
+func Hop(letter byte) route.Addr {
+	if letter == '*' {
+		return route.Silent
+	}
+	return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, letter}))
+}
+
+// Route reads a letter for each hop. A final '.' says that it reached its destination, and '!' that it went dark.
+func Route(letters string) route.Route {
+	var r route.Route
+	for _, c := range []byte(letters) {
+		switch c {
+		case '.':
+			r.Stop = route.Reached
+		case '!':
+			r.Stop = route.Dark
+		default:
+			r.Hops = append(r.Hops, Hop(c))
+		}
+	}
+	return r
+}
+
+// Letters writes hops as Route reads them.
+func Letters(hops ...route.Addr) string {
+	out := make([]byte, len(hops))
+	for i, h := range hops {
+		if out[i] = h[15]; !h.Answers() {
+			out[i] = '*'
+		}
+	}
+	return string(out)
+}

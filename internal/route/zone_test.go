@@ -1,0 +1,92 @@
+package route_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
+)
+
+func describe(zones []route.Zone) string {
+	var parts []string
+	for _, z := range zones {
+		parts = append(parts, fmt.Sprintf("%s[%s>%s]%s",
+			routetest.Letters(z.Branch), routetest.Letters(z.Old...), routetest.Letters(z.New...), routetest.Letters(z.Join)))
+	}
+	return strings.Join(parts, " ")
+}
+
+func TestDiff(t *testing.T) {
+	for _, c := range []struct{ name, prev, next, want string }{
+		{"same", "abc.", "abc.", ""},
+		{"swap", "abcd.", "axcd.", "a[b>x]c"},
+		{"insertion", "abc.", "axbc.", "a[>x]b"},
+		{"first hop", "abc.", "xbc.", "*[a>x]b"},
+		{"two zones", "abcde.", "axcyze.", "a[b>x]c c[d>yz]e"},
+		{"silence matches anything", "a*cd.", "ab*d.", ""},
+		{"silence at the branch joins the zone", "a*cd.", "a*xd.", "a[*c>*x]d"},
+		{"a silent hop more is a change of length", "a*c.", "a**c.", "a[*>**]c"},
+		{"cut short", "abcd.", "ab", ""},
+		{"seen further", "ab", "abcd.", ""},
+		{"never rejoins", "abc", "axy", "a[bc>xy]*"},
+		{"gone dark", "abcd.", "ab!", "b[cd>]*"},
+		{"lit again", "ab!", "abcd.", "b[>cd]*"},
+		{"a repeat is no loop", "abbc.", "abbc.", ""},
+		{"a tunnel that grows keeps the zone at the tunnel", "abcdef.", "abxcdef.", "b[>x]c"},
+	} {
+		if got := describe(route.Diff(routetest.Route(c.prev), routetest.Route(c.next))); got != c.want {
+			t.Errorf("%s: %s to %s gave %q, want %q", c.name, c.prev, c.next, got, c.want)
+		}
+	}
+}
+
+func anyRoute(t *rapid.T, label string, silence bool) route.Route {
+	letters := rapid.SliceOfNDistinct(rapid.ByteRange('a', 'l'), 0, 9, rapid.ID).Draw(t, label)
+	for i := range letters {
+		if silence && rapid.IntRange(0, 4).Draw(t, "silent") == 0 {
+			letters[i] = '*'
+		}
+	}
+	return routetest.Route(string(letters) + "z.")
+}
+
+func TestZonesTurnTheOldRouteIntoTheNew(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		prev, next := anyRoute(t, "prev", false), anyRoute(t, "next", false)
+		hops := slices.Clone(prev.Hops)
+		for _, z := range slices.Backward(route.Diff(prev, next)) {
+			hops = slices.Replace(hops, z.OldAt, z.OldAt+len(z.Old), z.New...)
+		}
+		if !slices.Equal(hops, next.Hops) {
+			t.Fatalf("got %v, want %v", hops, next.Hops)
+		}
+	})
+}
+
+func TestFillKeepsWhatWasMeasuredAndMarksTheRest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		prev, next := anyRoute(t, "prev", true), anyRoute(t, "next", true)
+		filled := route.Fill(prev, route.Trace{Route: next}, route.Diff(prev, next))
+		for i, h := range filled.Route.Hops {
+			measured := next.At(i + 1)
+			if carried := filled.Details[i].Carried; carried == (h == measured) || carried && (measured.Answers() || !prev.Crosses(h)) {
+				t.Fatalf("hop %d of %v, from %v and %v", i+1, filled.Route, prev, next)
+			}
+		}
+	})
+}
+
+func TestSpellingsOfAnAddressAreOneHop(t *testing.T) {
+	for _, pair := range [][2]string{{"::ffff:192.0.2.1", "192.0.2.1"}, {"2001:DB8:0:0::1", "2001:db8::1"}} {
+		a, errA := route.ParseAddr(pair[0])
+		b, errB := route.ParseAddr(pair[1])
+		if errA != nil || errB != nil || a != b || a.String() != pair[1] {
+			t.Errorf("%s and %s gave %v (%v) and %v (%v)", pair[0], pair[1], a, errA, b, errB)
+		}
+	}
+}
