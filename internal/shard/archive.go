@@ -71,14 +71,10 @@ func (s *State) archived(id event.ID, last bool, decode func([]byte) (*EventLedg
 
 func (l *EventLedger) encode() []byte {
 	var w blob.Writer
-	closed := 0
-	if l.Closed {
-		closed = 1
-	}
 	w.Uint(uint64(l.ID))
 	w.Uint(l.Version)
 	w.Int(int64(l.ClosedAt))
-	for _, n := range append([]int{closed, l.Round, l.Leads, l.Missing, l.Reporting}, l.Counts[:]...) {
+	for _, n := range append([]int{int(l.ClosedAs), l.Round, l.Leads, l.Missing, l.Reporting}, l.Counts[:]...) {
 		w.Int(int64(n))
 	}
 	detours, _ := codec.Marshal(l.Detours.All()) // plain data always encodes
@@ -92,7 +88,8 @@ func (l *EventLedger) encode() []byte {
 }
 
 func readSummary(in *blob.Reader) *EventLedger {
-	l := &EventLedger{ID: event.ID(in.Uint()), Version: in.Uint(), ClosedAt: route.Time(in.Int()), Closed: in.Int() == 1}
+	l := &EventLedger{ID: event.ID(in.Uint()), Version: in.Uint(), ClosedAt: route.Time(in.Int()), ClosedAs: event.Status(in.Int())}
+	l.Closed = !l.ClosedAs.Live()
 	l.Round, l.Leads, l.Missing, l.Reporting = int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int())
 	for state := range ledger.Undone + 1 { // the states of format version 1
 		l.Counts[state] = int(in.Int())

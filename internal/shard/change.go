@@ -120,8 +120,12 @@ func (a *applier) settle(f Fate) {
 	}
 	w.Row.write(a.write, f.Kind, f.Event)
 	vp, d := a.VP(f.Change.VP), f.Change.Dest
-	if current, _ := vp.Routes.Route(d, nil); f.Kind == InEvent && len(route.Diff(w.Change.New, current)) == 0 {
-		vp.notes.detoured.Add(uint32(d))
-		vp.notes.unsaved = true
+	if current, ok := vp.Routes.Route(d, nil); f.Kind != InEvent || !ok || len(route.Diff(w.Change.New, current)) > 0 {
+		return
+	}
+	if l := a.Event(f.Event); l == nil || !l.Closed {
+		vp.mark(vp.notes.detoured, d)
+	} else if l.ClosedAs == event.Undone && f.Change.At < l.ClosedAt {
+		vp.mark(vp.notes.outdated, d)
 	}
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/event"
@@ -51,34 +53,32 @@ type EventView struct {
 
 // EventPaths visits paths of an event, which must be in order, with their old and new routes.
 func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.Dest, visit func(EventPath)) error {
-	e, acc := view.Event, view.Ledger.Account(vp)
-	var earlier []cause
-	for _, l := range vp.ledgers {
-		if other := view.Lookup(l.ID); other != nil && other.Began < e.Began && l.ID != e.ID {
-			earlier = append(earlier, cause{other, l})
-		}
-	}
-	how := reading{since: e.Began.Add(-earlySighting), onlyTraced: true}
+	e, own := view.Event, cause{view.Event, view.Ledger, view.Ledger.Account(vp)}
+	all := append(slices.DeleteFunc(causes(vp, vp.ledgers, view.Lookup), func(c cause) bool { return c.event.ID == e.ID }), own)
+	slices.SortStableFunc(all, byBeginning)
+	how := reading{since: e.FirstSeen.Add(-earlySighting), onlyTraced: true}
 	if view.Details {
 		how = reading{details: true}
 	}
+	var reporting []cause
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
-		p := EventPath{Dest: d, State: acc.State(d)}
-		old, later := line.split(e)
-		if old == nil {
-			visit(p)
-			return
-		}
-		p.Old = Served{Trace: old.Trace, Evidence: Measured}
-		doubt, _ := vp.Doubt(d)
-		for _, c := range earlier {
-			if guess := c.predict(vp, d, p.Old.Route, old.At, doubt, e.Began); guess.Evidence != NotKnown {
-				p.Old = guess
+		p := EventPath{Dest: d, State: own.account.State(d)}
+		if old, later := line.split(e); old != nil {
+			reporting = reporting[:0]
+			for _, c := range all {
+				if c == own || c.account.State(d).Reported() {
+					reporting = append(reporting, c)
+				}
 			}
-		}
-		if p.State.Reported() {
-			if p.New = later.movedTo(e, old.Route, p.Old.Route); p.New.Evidence == NotKnown {
-				p.New = cause{e, view.Ledger}.predict(vp, d, p.Old.Route, 0, doubt, e.Closed)
+			i := slices.Index(reporting, own)
+			doubt, _ := vp.Doubt(d)
+			if p.Old = predict(reporting, i, old.Trace, doubt); p.Old.Evidence == NotKnown {
+				p.Old = Served{Trace: old.Trace, Evidence: Measured}
+			}
+			if p.State.Reported() {
+				if p.New = later.movedTo(e, old.Route, p.Old.Route); p.New.Evidence == NotKnown {
+					p.New = predict(reporting[i:], 1, route.Trace{Route: p.Old.Route}, doubt)
+				}
 			}
 		}
 		visit(p)
@@ -86,48 +86,51 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 }
 
 // Prediction returns the route that open events put a path on, if they report it and it has not been traced since.
-func (s *State) Prediction(vp *VantagePoint, d routeset.Dest, lookup func(event.ID) *event.Event) (best Served) {
-	ids := vp.Reporting(d)
-	held := currentOf(vp, d)
-	if held == nil || len(ids) == 0 {
-		return best
+func (s *State) Prediction(vp *VantagePoint, d routeset.Dest, lookup func(event.ID) *event.Event) Served {
+	reporting, held := causes(vp, vp.reporting(d), lookup), currentOf(vp, d)
+	if held == nil {
+		return Served{}
 	}
+	slices.SortStableFunc(reporting, byBeginning)
 	doubt, _ := vp.Doubt(d)
-	from := held.Route
-	for i, id := range ids {
-		e, until := lookup(id), route.Time(0)
-		if e == nil {
+	return predict(reporting, len(reporting), held.Trace, doubt)
+}
+
+// cause is an event that may have moved a vantage point's paths.
+type cause struct {
+	event   *event.Event
+	ledger  *EventLedger
+	account *ledger.Account
+}
+
+func causes(vp *VantagePoint, ledgers []*EventLedger, lookup func(event.ID) *event.Event) (all []cause) {
+	for _, l := range ledgers {
+		if e := lookup(l.ID); e != nil {
+			all = append(all, cause{e, l, l.Account(vp)})
+		}
+	}
+	return all
+}
+
+func byBeginning(a, b cause) int { return cmp.Compare(a.event.Began, b.event.Began) }
+
+// predict takes a trace through the detours of the first n events that report its path, leaving out those that
+// began before it. The path's doubt bears on the event during which it arose, until the next one began.
+func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Served) {
+	for i, c := range reporting[:n] {
+		if c.event.Began <= from.At {
 			continue
 		}
-		if i+1 < len(ids) && lookup(ids[i+1]) != nil {
-			until = lookup(ids[i+1]).Began
+		probed := doubt
+		if doubt.At < c.event.Began.Add(-earlySighting) || c.event.Closed != 0 && doubt.At >= c.event.Closed ||
+			i+1 < len(reporting) && doubt.At >= reporting[i+1].event.Began {
+			probed = Doubt{}
 		}
-		if guess := (cause{e, s.Event(id)}).predict(vp, d, from, held.At, doubt, until); guess.Evidence != NotKnown {
-			best, from = guess, guess.Route
+		if r, ok := c.ledger.Detours.Predict(from.Route, probed.TTL, probed.Hop); ok {
+			from.Route, guess = r, Served{Trace: route.Trace{Route: r}, Evidence: Predicted, CheckedTTL: probed.TTL}
 		}
 	}
-	return best
-}
-
-type cause struct {
-	event  *event.Event
-	ledger *EventLedger
-}
-
-// predict returns where the event took a path from a route that was traced before it began.
-// The doubt counts only if it arose between then and until, which is zero for no limit.
-func (c cause) predict(vp *VantagePoint, d routeset.Dest, from route.Route, traced route.Time, doubt Doubt, until route.Time) Served {
-	if traced >= c.event.Began || !c.ledger.Account(vp).State(d).Reported() {
-		return Served{}
-	}
-	if doubt.At < c.event.Began.Add(-earlySighting) || until != 0 && doubt.At >= until || doubt.Hop == from.Expect(doubt.TTL) {
-		doubt = Doubt{}
-	}
-	r, ok := c.ledger.Detours.Predict(from, doubt.TTL, doubt.Hop)
-	if !ok {
-		return Served{}
-	}
-	return Served{Trace: route.Trace{Route: r}, Evidence: Predicted, CheckedTTL: doubt.TTL}
+	return guess
 }
 
 // split returns the route before an event, or nil, and the points after it.
@@ -136,8 +139,8 @@ func (t timeline) split(e *event.Event) (*point, timeline) {
 	for n < len(t) && t[n].At < e.Began {
 		n++
 	}
-	// The event's own changes may have been traced just before it began.
-	for i := n - 1; i > 0 && e.Began.Sub(t[i].At) <= earlySighting; i-- {
+	// The event's own changes may have been traced just before it began, or in an earlier round with no trace since.
+	for i := n - 1; i > 0 && e.FirstSeen.Sub(t[i].At) <= earlySighting; i-- {
 		if t[i].fate == InEvent && t[i].event == e.ID {
 			n = i
 		} else if t[i].fate != NoFate {

@@ -155,16 +155,20 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 func (t timeline) sorted() timeline {
 	rank := [...]int{asideRow: 0, lateRow: 1, adoptedRow: 2, repeatRow: 2, witnessed: 3}
 	slices.SortStableFunc(t, func(a, b point) int { return cmp.Or(cmp.Compare(a.At, b.At), rank[a.kind]-rank[b.kind]) })
-	kept := t[:0]
-	for _, p := range t {
-		n := len(kept)
-		if n == 0 || kept[n-1].At != p.At || kept[n-1].kind == asideRow || !kept[n-1].Route.Equal(p.Route) {
-			kept = append(kept, p)
-		} else if p.kind != witnessed {
-			kept[n-1] = p
+	n := len(t)
+	for _, p := range slices.Backward(t) {
+		same := n
+		for same < len(t) && t[same].At == p.At && !t[same].Route.Equal(p.Route) {
+			same++
+		}
+		if same == len(t) || t[same].At != p.At {
+			n--
+			t[n] = p
+		} else if t[same].kind == witnessed && p.kind != asideRow {
+			t[same] = p
 		}
 	}
-	return kept
+	return t[n:]
 }
 
 // at returns the route in force at a time, or nil.

@@ -53,15 +53,17 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 	}
 	a.out.Stored++
 	r := row{sample: sample{Trace: record.Trace, source: routeset.ImportSource(record.OwnFlow)}, beside: currentOf(vp, d)}
-	bare := len(r.Details) == 0 && !r.Mixed
+	bare := len(r.Details) == 0
 	switch held := r.beside; {
+	case r.Mixed:
+		vp.Routes.Track(d)
+		a.writeLate(vp, d, r)
 	case held == nil && bare:
 		vp.Routes.Put(d, r.Route, r.At, r.source)
 	case held == nil || r.At > held.At:
 		a.adopt(vp, d, r)
 	case !bare || r.At < held.At || !r.Route.Equal(held.Route):
-		r.kind = lateRow
-		a.writeRow(vp, d, r)
+		a.writeLate(vp, d, r)
 	}
 }
 

@@ -20,8 +20,10 @@ type EventLedger struct {
 	// Leads is how many of the event's leads the accounts cover.
 	Leads int
 	// Missing estimates the affected paths that have not been found yet.
-	Missing  int
-	Closed   bool
+	Missing int
+	Closed  bool
+	// ClosedAs and ClosedAt are zero while it is open.
+	ClosedAs event.Status
 	ClosedAt route.Time
 	// Version is the State's version at the ledger's latest change.
 	Version uint64
@@ -131,7 +133,7 @@ func (a *applier) closeLedger(l *EventLedger, status event.Status) {
 		vp.ledgers = withoutLedger(vp.ledgers, l)
 		vp.outdate(acc, status)
 	}
-	l.Closed, l.ClosedAt, l.Version = true, a.now, a.version
+	l.Closed, l.ClosedAs, l.ClosedAt, l.Version = true, status, a.now, a.version
 	if status == event.Merged {
 		a.dropLedger(l)
 		return

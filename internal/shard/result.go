@@ -128,7 +128,7 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trac
 	moved := slices.DeleteFunc(slices.Clone(zones), a.onlyVaries)
 	switch {
 	case trace.At <= held.At:
-		a.writeRow(vp, d, row{kind: lateRow, sample: sample{Trace: trace}, beside: held})
+		a.writeLate(vp, d, row{sample: sample{Trace: trace}, beside: held})
 		return Late, nil
 	case len(moved) > 0 && trace.Mixed:
 		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
@@ -155,6 +155,13 @@ func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	vp.Routes.Put(d, r.Route, r.At, r.source)
 	vp.traced(d, r.Route, r.At)
 	return a.writeRow(vp, d, r)
+}
+
+func (a *applier) writeLate(vp *VantagePoint, d routeset.Dest, r row) {
+	if r.kind = lateRow; r.Mixed {
+		r.kind = asideRow
+	}
+	a.writeRow(vp, d, r)
 }
 
 // currentOf returns a path's current route without its details, or nil if it has none.

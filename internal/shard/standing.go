@@ -58,10 +58,17 @@ func (v *VantagePoint) Staleness(d routeset.Dest, now route.Time) Staleness {
 // Reporting returns the open events that report a path as changed, by ID.
 func (v *VantagePoint) Reporting(d routeset.Dest) []event.ID {
 	var ids []event.ID
-	for _, l := range v.ledgers {
-		if l.Account(v).State(d).Reported() {
-			ids = append(ids, l.ID)
-		}
+	for _, l := range v.reporting(d) {
+		ids = append(ids, l.ID)
 	}
 	return ids
+}
+
+func (v *VantagePoint) reporting(d routeset.Dest) (ledgers []*EventLedger) {
+	for _, l := range v.ledgers {
+		if l.Account(v).State(d).Reported() {
+			ledgers = append(ledgers, l)
+		}
+	}
+	return ledgers
 }

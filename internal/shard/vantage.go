@@ -98,6 +98,10 @@ func (v *VantagePoint) traced(d routeset.Dest, r route.Route, at route.Time) {
 	v.unmark(v.notes.outdated, d)
 }
 
+func (v *VantagePoint) mark(paths *roaring.Bitmap, d routeset.Dest) {
+	v.notes.unsaved = paths.CheckedAdd(uint32(d)) || v.notes.unsaved
+}
+
 func (v *VantagePoint) unmark(paths *roaring.Bitmap, d routeset.Dest) {
 	v.notes.unsaved = paths.CheckedRemove(uint32(d)) || v.notes.unsaved
 }
