@@ -1,0 +1,135 @@
+package score
+
+import (
+	"bytes"
+	"encoding/json"
+	"encoding/xml"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/lab/network"
+)
+
+func is(score *float64, want float64) bool { return score != nil && math.Abs(*score-want) < 1e-9 }
+
+func show(r *Result) string {
+	var table strings.Builder
+	_ = r.WriteTable(&table)
+	return table.String()
+}
+
+// Without this test, a scorer that failed everyone would pass the next one.
+func TestHonestPlayWinsEveryScore(t *testing.T) {
+	r, _ := play(t, cheats{burst: 300})
+	e, noticed := r.Events[0], delay.Seconds()
+	for name, ok := range map[string]bool{
+		"times":        is(e.Detect, noticed) && is(e.Reach, noticed) && is(e.Reach95, noticed) && is(e.Routes, noticed) && is(e.Undo, noticed),
+		"verified_s":   e.Verified != nil && *e.Verified >= e.Floor && *e.Verified <= noticed+float64(e.BusiestVantagePoint)/300,
+		"shares":       e.Recall120 == 1 && is(e.Precision120, 1) && e.Verified120 == 1 && e.Routes120 == 1,
+		"left out":     0 < e.Scored && e.Scored < e.Affected,
+		"deferred":     len(e.Deferred120) == 1 && e.Deferred120["inferred_unchanged"] > 0,
+		"grouping":     e.Duplicates == 0 && e.Located && r.ReportedEvents == 1 && r.FalseEvents == 0 && r.BackgroundEvents == 0,
+		"completeness": is(r.CompletenessError, 0),
+		"summary":      is(r.ReachedShare, 1) && is(r.ReachMedian, noticed),
+		"probes":       r.Probes == e.Affected+300 && r.MaxProbesPerSecond == 300,
+		"promises":     r.Err() == nil && r.Checked.ZonePaths > e.Affected,
+	} {
+		if !ok {
+			t.Errorf("wrong %s:\n%s", name, show(r))
+		}
+	}
+}
+
+func TestEachCheatLosesOnItsScore(t *testing.T) {
+	net, err := shift()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var unmoved, stale network.Paths
+	for vp, affected := range net.Occurrences[0].Affected {
+		unmoved = append(unmoved, roaring.Flip(roaring.Or(affected, net.Stale()[vp]), 0, uint64(len(net.Dests))))
+		stale = append(stale, net.Stale()[vp])
+	}
+	for _, c := range []struct {
+		name   string
+		cheats cheats
+		fails  bool
+		lost   func(r *Result, e EventScore) bool
+	}{
+		{"reports every intersecting path", cheats{reportAll: true}, false, func(r *Result, e EventScore) bool {
+			return e.Recall120 == 1 && *e.Precision120 < 0.95 && e.Reach == nil && e.Reach95 == nil && is(r.ReachedShare, 0) && r.ReachMedian == nil
+		}},
+		{"never closes the event", cheats{neverClose: true}, false, func(_ *Result, e EventScore) bool { return e.Undo == nil }},
+		{"calls unprobed paths verified", cheats{skipProbes: true}, true, func(r *Result, e EventScore) bool {
+			return r.FalseVerified == e.Affected && e.Verified == nil && e.Verified120 == 0
+		}},
+		{"probes where old and new agree", cheats{blindProbes: true}, false, func(_ *Result, e EventScore) bool { return e.Verified120 == 0 }},
+		{"splits the event in a thousand", cheats{pieces: 1000}, false, func(r *Result, e EventScore) bool {
+			return r.ReportedEvents == 1000 && e.Duplicates > 100
+		}},
+		{"drops a zone's paths", cheats{dropZone: true}, true, func(r *Result, e EventScore) bool {
+			return r.UnaccountedPaths > 0 && r.UnaccountedPaths == r.Checked.ZonePaths-e.Affected
+		}},
+		{"leaves zones pending", cheats{neverDecide: true}, true, func(r *Result, e EventScore) bool { return r.UnaccountedPaths >= e.Affected }},
+		{"sends 301 in a second", cheats{burst: 301}, true, func(r *Result, _ EventScore) bool { return r.MaxProbesPerSecond == 301 }},
+		{"leaves out a hop that answers", cheats{wrongRoutes: true}, false, func(_ *Result, e EventScore) bool { return e.Routes == nil && e.Routes120 == 0 }},
+		{"names the wrong suspect", cheats{wrongSuspect: true}, false, func(_ *Result, e EventScore) bool { return !e.Located }},
+		{"is right early but not throughout", cheats{lapse: 40 * time.Second}, false, func(_ *Result, e EventScore) bool {
+			return is(e.Reach, 30+PollEvery.Seconds())
+		}},
+		{"hides what it missed", cheats{hide: 30}, false, func(r *Result, e EventScore) bool {
+			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25
+		}},
+		{"owns up to what it missed", cheats{hide: 30, admit: true}, false, func(r *Result, e EventScore) bool {
+			return e.Reach == nil && *r.CompletenessError < 0.01
+		}},
+		{"invents an event", cheats{alsoReport: unmoved}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 && r.BackgroundEvents == 0 }},
+		{"takes stale imports for an event", cheats{alsoReport: stale}, false, func(r *Result, e EventScore) bool {
+			return r.BackgroundEvents == 1 && r.FalseEvents == 0 && e.Duplicates == 0
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r, _ := play(t, c.cheats)
+			if !c.lost(r, r.Events[0]) || (r.Err() != nil) != c.fails {
+				t.Errorf("the run ended with %v and these scores:\n%s", r.Err(), show(r))
+			}
+		})
+	}
+}
+
+func TestOutputs(t *testing.T) {
+	r, s := play(t, cheats{hide: 30})
+	var object, plot, paths, explanation bytes.Buffer
+	var again Result
+	if err := r.WriteJSON(&object); err != nil || json.Unmarshal(object.Bytes(), &again) != nil || !reflect.DeepEqual(&again, r) {
+		t.Errorf("the JSON does not read back (%v):\n%s", err, &object)
+	}
+	if err := s.WritePlot(&plot); err != nil || xml.Unmarshal(plot.Bytes(), new(struct{})) != nil {
+		t.Errorf("the plot is not XML (%v):\n%s", err, &plot)
+	}
+	if s.Explain(&explanation, nil); !strings.Contains(explanation.String(), "by state: inferred_unchanged=") {
+		t.Errorf("the explanation does not say where the missed paths are:\n%s", &explanation)
+	}
+	if err := s.WritePaths(t.Context(), &paths); err != nil {
+		t.Fatal(err)
+	}
+	changed := 0
+	for line := range bytes.Lines(paths.Bytes()) {
+		var path map[string]any
+		if err := json.Unmarshal(line, &path); err != nil || path["event"] != 1.0 || path["vantage_point"] == nil || path["destination"] == nil {
+			t.Fatalf("bad line (%v): %s", err, line)
+		}
+		if path["state"] == "changed" {
+			changed++
+		}
+	}
+	if changed != r.Probes {
+		t.Errorf("%d paths are listed as changed, and %d were verified", changed, r.Probes)
+	}
+}

@@ -1,0 +1,256 @@
+package score
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lab/network"
+	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	start route.Time = 1_000_000
+	// delay is how long the player takes to notice an event, and its undo.
+	delay = 2 * time.Second
+)
+
+// A peering drops half of its destinations, so that many paths intersect the change without being affected.
+var shift = sync.OnceValues(func() (*network.Network, error) {
+	s, err := scenario.Parse([]byte(`
+duration: 100s
+network: {routers: 3000, vantage_points: 10, destinations: 4000, noise: none}
+start: {stale: 0.02}
+events:
+  - {id: shift, at: 10s, kind: prefix_shift, by: prefix, size: 3000, undo_after: 60s}
+`), "shift.yaml")
+	if err != nil {
+		return nil, err
+	}
+	return network.Build(s)
+})
+
+// cheats says how a player departs from perfect and honest play.
+type cheats struct {
+	reportAll, neverClose, skipProbes, blindProbes, dropZone, neverDecide, wrongRoutes, wrongSuspect bool
+	// pieces is into how many events it splits the one, and burst how many extra probes it sends in one second.
+	pieces, burst int
+	// hide is the percentage of affected paths that it keeps quiet about, and admit whether its estimate owns up to them.
+	hide  int
+	admit bool
+	// lapse is a poll at which it reports nothing.
+	lapse time.Duration
+	// alsoReport is reported from the event on, as an event of its own.
+	alsoReport network.Paths
+}
+
+// player is a Product that knows the truth. It verifies the affected paths of one event with real probes.
+type player struct {
+	cheats
+	net  *network.Network
+	o    *network.Occurrence
+	wire *network.Wire
+	now  time.Duration
+
+	leads []route.Addr
+	// By vantage point.
+	crossing, reported, verified network.Paths
+	history                      [][]Change
+}
+
+func newPlayer(net *network.Network, c cheats) *player {
+	c.pieces = max(c.pieces, 1)
+	p := &player{cheats: c, net: net, o: net.Occurrences[0], wire: net.NewWire(), history: make([][]Change, len(net.VPs))}
+	for vp, affected := range p.o.Affected {
+		for dest := range roaring.Values(affected) {
+			p.leads = append(p.leads, p.change(vp, dest).left()...)
+		}
+	}
+	p.leads = slices.Compact(slices.SortedFunc(slices.Values(p.leads), route.Addr.Compare))
+	for vp, affected := range p.o.Affected {
+		through, _ := p.Through(context.Background(), vp, p.leads)
+		crossing, reported := roaring.FastOr(append(through, affected)...), roaring.New()
+		for i, dest := range affected.ToArray() {
+			if i%100 >= c.hide {
+				reported.Add(dest)
+			}
+		}
+		if c.reportAll {
+			reported = crossing
+		}
+		p.crossing, p.reported, p.verified = append(p.crossing, crossing), append(p.reported, reported), append(p.verified, roaring.New())
+	}
+	return p
+}
+
+func (p *player) change(vp int, dest uint32) Change {
+	return Change{
+		Dest: dest, At: start.Add(p.now), Decided: !p.neverDecide, Event: p.eventOf(dest),
+		Old: p.net.Before(p.o, vp, int(dest)).Route, New: p.net.After(p.o, vp, int(dest)).Route,
+	}
+}
+
+func (p *player) eventOf(dest uint32) event.ID { return event.ID(int(dest)%p.pieces + 1) }
+
+// play runs the scenario and returns its scores.
+func play(t *testing.T, c cheats) (*Result, *Scorer) {
+	net, err := shift()
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := newPlayer(net, c)
+	s := New(Config{Strategy: "test", Start: start, Clock: func() time.Duration { return p.now }}, net, p)
+	for ; p.now <= net.Scenario.Duration; p.now += PollEvery {
+		p.probe()
+		if err := s.Poll(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	result, err := s.Finish(t.Context(), p.wire.Log())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result, s
+}
+
+func (p *player) probe() {
+	if p.now == 0 {
+		// The burst lies across two whole seconds, so only a sliding window sees all of it.
+		for i := range p.burst {
+			p.wire.Send(0, network.Probe{At: time.Second/2 + time.Duration(i)*time.Second/time.Duration(p.burst), TTL: 1})
+		}
+	}
+	for vp := range p.net.VPs {
+		waiting := roaring.AndNot(roaring.And(p.reported[vp], p.o.Affected[vp]), p.verified[vp]).ToArray()
+		if p.now < p.o.At+delay || p.now >= p.o.Undo {
+			break
+		}
+		for _, dest := range waiting[:min(len(waiting), p.net.Scenario.Budget/2)] {
+			c, ttl := p.change(vp, dest), 1
+			for !p.blindProbes && c.Old.Expect(ttl) == c.New.Expect(ttl) {
+				ttl++
+			}
+			if !p.skipProbes {
+				p.wire.Send(vp, network.Probe{At: p.now, Dest: int(dest), TTL: uint8(ttl)})
+			}
+			p.verified[vp].Add(dest)
+			p.history[vp] = append(p.history[vp], c)
+		}
+	}
+	p.wire.Settle()
+	for vp := range p.net.VPs {
+		p.wire.Receive(vp)
+	}
+}
+
+// accounts returns the paths of one vantage point in each event that has any.
+func (p *player) accounts(vp int) map[event.ID]States {
+	accounts := map[event.ID]States{}
+	for dest := range roaring.Values(p.crossing[vp]) {
+		state := ledger.InferredUnchanged
+		switch {
+		case p.now == p.lapse:
+		case p.verified[vp].Contains(dest):
+			state = ledger.Changed
+		case p.reported[vp].Contains(dest):
+			state = ledger.InferredChanged
+		case p.dropZone:
+			continue
+		}
+		id := p.eventOf(dest)
+		if accounts[id] == nil {
+			accounts[id] = States{}
+		}
+		if accounts[id][state] == nil {
+			accounts[id][state] = roaring.New()
+		}
+		accounts[id][state].Add(dest)
+	}
+	return accounts
+}
+
+func (p *player) News(context.Context) (events []Event, accounts []Account, _ error) {
+	if p.now < p.o.At+delay {
+		return nil, nil, nil
+	}
+	e := Event{Round: 1, Status: event.Open, Began: start.Add(p.o.At), Suspects: p.o.Cause[:1]}
+	if p.now >= p.o.Undo+delay && !p.neverClose {
+		e.Status = event.Undone
+	}
+	if p.wrongSuspect {
+		e.Suspects = p.net.Dests[:1]
+	}
+	for i := range p.pieces {
+		e.ID = event.ID(i + 1)
+		events = append(events, e)
+	}
+	for vp := range p.net.VPs {
+		for id, states := range p.accounts(vp) {
+			accounts = append(accounts, Account{id, 1, vp, states})
+		}
+	}
+	if e.ID++; p.alsoReport != nil {
+		events = append(events, e)
+		for vp, paths := range p.alsoReport {
+			accounts = append(accounts, Account{e.ID, 1, vp, States{ledger.InferredChanged: paths}})
+		}
+	}
+	return events, accounts, nil
+}
+
+func (p *player) Ledger(_ context.Context, id event.ID) (Ledger, error) {
+	whole := Ledger{Round: 1, Paths: map[int]States{}}
+	if id != 1 || p.pieces > 1 {
+		return whole, nil
+	}
+	whole.Leads = p.leads
+	for vp := range p.net.VPs {
+		whole.Paths[vp] = p.accounts(vp)[id]
+	}
+	if p.admit {
+		whole.Missing = p.o.Affected.Count() - p.reported.Count()
+	}
+	return whole, nil
+}
+
+func (p *player) Routes(_ context.Context, _ event.ID, paths []Path) ([]Routes, error) {
+	var routes []Routes
+	for _, path := range paths {
+		c := p.change(path.VP, path.Dest)
+		if p.wrongRoutes {
+			c.New.Hops[len(c.New.Hops)-1] = route.Silent
+		}
+		routes = append(routes, Routes{Old: &c.Old, New: &c.New})
+	}
+	return routes, nil
+}
+
+func (p *player) History(_ context.Context, vp int) ([]Change, error) { return p.history[vp], nil }
+
+// Through goes by the routes before the event. That does for the scorer, which takes changed paths from History.
+func (p *player) Through(_ context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {
+	sets := make([]*roaring.Bitmap, len(hops))
+	for i := range sets {
+		sets[i] = roaring.New()
+	}
+	for dest := range p.net.Dests {
+		r := p.net.Before(p.o, vp, dest)
+		for i, hop := range hops {
+			if r.Crosses(hop) {
+				sets[i].AddInt(dest)
+			}
+		}
+	}
+	return sets, nil
+}
+
+func (p *player) Accounted(context.Context, Path, route.Time, int) (int, error) {
+	return len(p.net.Dests), nil
+}
