@@ -20,9 +20,8 @@ type flight struct {
 	job    *job
 	serial uint64
 	// slot is the TTL, or farSlot; nth counts the job's packets from 1.
-	slot  uint8
-	nth   uint16
-	retry bool
+	slot uint8
+	nth  uint16
 	// An overdue packet has been counted as silence, but a reply to it is still welcome.
 	overdue, answered bool
 }

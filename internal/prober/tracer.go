@@ -28,8 +28,6 @@ const (
 	farSlot = route.MaxHops + 1
 	// nearSlack is the least that any reply is waited for.
 	nearSlack = 50 * time.Millisecond
-	// darkPatience lets a reply come by satellite before its hop is called dark.
-	darkPatience = 900 * time.Millisecond
 )
 
 // hop is what a tracer knows of one TTL.
@@ -47,7 +45,7 @@ type hop struct {
 	// doubted says that it has been asked again because another hop changed.
 	doubted bool
 
-	firstSent              lease.Mono
+	firstSent, lastSent    lease.Mono
 	sent, pending, replies uint8
 	// wanted counts packets asked for and not yet sent; owed is the value that sent must reach for a second look.
 	wanted, owed uint8
@@ -128,7 +126,7 @@ func (t *tracer) launch(f *flight) {
 	f.slot = t.wanted[0]
 	t.wanted = slices.Delete(t.wanted, 0, 1)
 	h := &t.hops[f.slot]
-	if f.retry = h.sent > 0; !f.retry {
+	if h.lastSent = f.sent; h.sent == 0 {
 		h.firstSent = f.sent
 	}
 	h.sent, h.pending, h.wanted = h.sent+1, h.pending+1, h.wanted-1
@@ -173,9 +171,6 @@ func (t *tracer) waitedOut(now lease.Mono, f *flight, usual time.Duration) bool 
 	wait := t.slowest*3/2 + nearSlack
 	if int(f.slot) > t.last {
 		wait = max(wait, usual)
-		if f.retry && t.stop == route.Dark && now-t.hops[f.slot].firstSent < darkPatience {
-			return false
-		}
 	}
 	return now-f.sent >= min(wait, maxWait)
 }

@@ -1,6 +1,8 @@
 package prober
 
 import (
+	"time"
+
 	"changewatch.dev/changewatch/internal/packet"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -11,6 +13,9 @@ const (
 	fullTries = 3
 	// darkProbes must go unanswered, among at most darkWitnesses hops and the destination, for a route to be dark.
 	darkProbes, darkWitnesses = 6, 3
+	// darkSpan is the least time over which they are sent. A router that has used up its ration of replies is
+	// silent for the rest of that second, and a reply by satellite takes most of one.
+	darkSpan = 900 * time.Millisecond
 	// longestRun is the longest silent run that is crossed when the destination is known to lie beyond it.
 	longestRun = 16
 	// samples is how many packets ask a TTL that has had two addresses, to tell a change from balancing by packet.
@@ -250,6 +255,11 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 	for _, slot := range witnesses {
 		t.press(slot, (darkProbes+len(witnesses)-1)/len(witnesses))
 		t.stop = route.Dark
+	}
+	if len(witnesses) > 0 {
+		if h := &t.hops[lead]; h.lastSent-h.firstSent < darkSpan {
+			t.ask(lead, int(h.sent)+1)
+		}
 	}
 	return reach
 }

@@ -40,8 +40,8 @@ func TestRoutes(t *testing.T) {
 		{"one address twice is no loop", trace(path("A B C Z")), path("A B B C Z"), 9},
 		{"loop", trace(long), stopped("A B C B C", route.Loop), 16},
 		{"refused", trace(long), refused, 15},
-		{"black hole", trace(long), stopped("A B C D", route.Dark), 18},
-		{"black hole before a silent destination", trace(path("A B C D")), stopped("A B C", route.Dark), 14},
+		{"black hole", trace(long), stopped("A B C D", route.Dark), 21},
+		{"black hole before a silent destination", trace(path("A B C D")), stopped("A B C", route.Dark), 16},
 		{"black hole on new ground", remap(long, 5), stopped("A B C D x", route.Dark), 21},
 		{"still dark", trace(stopped("A B", route.Dark)), stopped("A B", route.Dark), 10},
 		{"dark no more", remap(stopped("A B C D E F G H I", route.Dark), 10), long, 9},
@@ -53,7 +53,7 @@ func TestRoutes(t *testing.T) {
 		{"remap a shortcut", remap(long, 12), path("A B C D I J K L Z"), 12},
 		{"remap two shifts", remap(long, 12), path("A x B C D E F G y H I J K L Z"), 16},
 		{"remap to the end", remap(path("A B C D E F G H I J K L"), 11), path("A B C D E F G H I J x y"), 15},
-		{"remap a black hole far upstream", remap(long, 12), stopped("A B C D", route.Dark), 20},
+		{"remap a black hole far upstream", remap(long, 12), stopped("A B C D", route.Dark), 21},
 		{"remap a loop", remap(long, 9), stopped("A B C D C D", route.Loop), 13},
 		{"remap across a known run", remap(path("A B C * * * * * * * D Z"), 3), path("A B x * * * * * * * D Z"), 28},
 		{"discover a sibling", discover(neighbour), path("A B C D E F G H Z"), 2},
@@ -108,6 +108,20 @@ func TestDarkNeedsRepeatedSilence(t *testing.T) {
 		if got := w.measure(trace(known)); !got.Route.Equal(known) {
 			t.Errorf("after %d lost replies: got %v", drops, got.Route)
 		}
+	}
+}
+
+func TestSpentRationIsNotDark(t *testing.T) {
+	w, known := warmWorld(t), path("A B C D")
+	refill := w.now + 800*time.Millisecond
+	w.answer = func(p packet.Probe) packet.Reply {
+		if p.TTL == 4 && w.now < refill {
+			return packet.Reply{}
+		}
+		return along(known)(p)
+	}
+	if got := w.measure(trace(known)); !got.Route.Equal(known) {
+		t.Errorf("got %v", got.Route)
 	}
 }
 
