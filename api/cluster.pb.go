@@ -282,11 +282,12 @@ func (x *GetStatusResponse) GetRecheckBoundS() float64 {
 }
 
 type Server struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Reachable bool                   `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	Version   string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// It was removed, and its shards are moving to the others.
+	Leaving   bool   `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Reachable bool   `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	Version   string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	// It has caught up with every group that it holds.
 	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -323,18 +324,18 @@ func (*Server) Descriptor() ([]byte, []int) {
 	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Server) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
 func (x *Server) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Server) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 func (x *Server) GetReachable() bool {
@@ -361,9 +362,9 @@ func (x *Server) GetCaughtUp() bool {
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Server ids; 0 if there is no leader.
-	Leader   uint64   `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Replicas []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// Servers' addresses. The leader is empty if there is none.
+	Leader   string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Replicas []string `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The counts below are set only if it is available.
 	Available     bool   `protobuf:"varint,4,opt,name=available,proto3" json:"available,omitempty"`
 	VantagePoints uint32 `protobuf:"varint,5,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
@@ -411,14 +412,14 @@ func (x *Shard) GetIndex() uint32 {
 	return 0
 }
 
-func (x *Shard) GetLeader() uint64 {
+func (x *Shard) GetLeader() string {
 	if x != nil {
 		return x.Leader
 	}
-	return 0
+	return ""
 }
 
-func (x *Shard) GetReplicas() []uint64 {
+func (x *Shard) GetReplicas() []string {
 	if x != nil {
 		return x.Replicas
 	}
@@ -468,9 +469,10 @@ type VantagePoint struct {
 	ResultAt      *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=result_at,json=resultAt,proto3" json:"result_at,omitempty"`
 	Paths         uint32                 `protobuf:"varint,9,opt,name=paths,proto3" json:"paths,omitempty"`
 	UnroutedPaths uint32                 `protobuf:"varint,10,opt,name=unrouted_paths,json=unroutedPaths,proto3" json:"unrouted_paths,omitempty"`
-	// Probes sent by its present prober, by purpose.
-	Probes        map[string]uint64 `protobuf:"bytes,11,rep,name=probes,proto3" json:"probes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Version       string            `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	// Packets sent by its present prober.
+	Probes uint64 `protobuf:"varint,11,opt,name=probes,proto3" json:"probes,omitempty"`
+	// What is wrong with it, if anything.
+	Problem       string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,16 +577,16 @@ func (x *VantagePoint) GetUnroutedPaths() uint32 {
 	return 0
 }
 
-func (x *VantagePoint) GetProbes() map[string]uint64 {
+func (x *VantagePoint) GetProbes() uint64 {
 	if x != nil {
 		return x.Probes
 	}
-	return nil
+	return 0
 }
 
-func (x *VantagePoint) GetVersion() string {
+func (x *VantagePoint) GetProblem() string {
 	if x != nil {
-		return x.Version
+		return x.Problem
 	}
 	return ""
 }
@@ -1388,21 +1390,21 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x05paths\x18\x0e \x01(\x04R\x05paths\x12%\n" +
 	"\x0eunrouted_paths\x18\x0f \x01(\x04R\runroutedPaths\x12(\n" +
 	"\x10discovery_left_s\x18\x10 \x01(\x01R\x0ediscoveryLeftS\x12&\n" +
-	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\"\x87\x01\n" +
-	"\x06Server\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
+	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\"\x91\x01\n" +
+	"\x06Server\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xc0\x01\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x1c\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
+	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x1c\n" +
 	"\tavailable\x18\x04 \x01(\bR\tavailable\x12%\n" +
 	"\x0evantage_points\x18\x05 \x01(\rR\rvantagePoints\x12\x14\n" +
 	"\x05paths\x18\x06 \x01(\x04R\x05paths\x12\x12\n" +
-	"\x04work\x18\a \x01(\x04R\x04work\"\xc1\x04\n" +
+	"\x04work\x18\a \x01(\x04R\x04work\"\xdc\x03\n" +
 	"\fVantagePoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1414,15 +1416,12 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\tresult_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bresultAt\x12\x14\n" +
 	"\x05paths\x18\t \x01(\rR\x05paths\x12%\n" +
 	"\x0eunrouted_paths\x18\n" +
-	" \x01(\rR\runroutedPaths\x12@\n" +
-	"\x06probes\x18\v \x03(\v2(.changewatch.v1.VantagePoint.ProbesEntryR\x06probes\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\x1a9\n" +
+	" \x01(\rR\runroutedPaths\x12\x16\n" +
+	"\x06probes\x18\v \x01(\x04R\x06probes\x12\x18\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
-	"\vProbesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1a\n" +
 	"\x18ListVantagePointsRequest\"\x91\x01\n" +
 	"\x19ListVantagePointsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12C\n" +
@@ -1482,7 +1481,7 @@ func file_changewatch_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_cluster_proto_rawDescData
 }
 
-var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*Ack)(nil),                        // 0: changewatch.v1.Ack
 	(*GetStatusRequest)(nil),           // 1: changewatch.v1.GetStatusRequest
@@ -1507,32 +1506,30 @@ var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*BackupRequest)(nil),              // 20: changewatch.v1.BackupRequest
 	(*BackupChunk)(nil),                // 21: changewatch.v1.BackupChunk
 	nil,                                // 22: changewatch.v1.VantagePoint.LabelsEntry
-	nil,                                // 23: changewatch.v1.VantagePoint.ProbesEntry
-	nil,                                // 24: changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	nil,                                // 25: changewatch.v1.Destination.LabelsEntry
-	(*timestamppb.Timestamp)(nil),      // 26: google.protobuf.Timestamp
+	nil,                                // 23: changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	nil,                                // 24: changewatch.v1.Destination.LabelsEntry
+	(*timestamppb.Timestamp)(nil),      // 25: google.protobuf.Timestamp
 }
 var file_changewatch_v1_cluster_proto_depIdxs = []int32{
-	26, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
-	26, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
+	25, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
 	22, // 4: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	26, // 5: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	26, // 6: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	23, // 7: changewatch.v1.VantagePoint.probes:type_name -> changewatch.v1.VantagePoint.ProbesEntry
-	26, // 8: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 9: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	24, // 10: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	25, // 11: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 12: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	26, // 13: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 14: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	25, // 5: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	25, // 6: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	25, // 7: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 8: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	23, // 9: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	24, // 10: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 11: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	25, // 12: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 13: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }
@@ -1547,7 +1544,7 @@ func file_changewatch_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_cluster_proto_rawDesc), len(file_changewatch_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1036,7 +1036,9 @@ type ListPathsRequest struct {
 	PageSize  uint32 `protobuf:"varint,10,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,11,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Only these paths; 10,000 at most.
-	Only          []*PathKey `protobuf:"bytes,12,rep,name=only,proto3" json:"only,omitempty"`
+	Only []*PathKey `protobuf:"bytes,12,rep,name=only,proto3" json:"only,omitempty"`
+	// For CountPaths, with filter.vantage_point: also return the paths as sets, numbered as in GetMembership.
+	Sets          bool `protobuf:"varint,13,opt,name=sets,proto3" json:"sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1155,13 @@ func (x *ListPathsRequest) GetOnly() []*PathKey {
 		return x.Only
 	}
 	return nil
+}
+
+func (x *ListPathsRequest) GetSets() bool {
+	if x != nil {
+		return x.Sets
+	}
+	return false
 }
 
 type PathKey struct {
@@ -1288,7 +1297,7 @@ type Path struct {
 	NewRoute *Route `protobuf:"bytes,5,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
 	// Outside an event: the path's route, with the same meanings as in GetRouteResponse.
 	Route         *Route                 `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
-	Current       bool                   `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`
+	Current       *bool                  `protobuf:"varint,7,opt,name=current,proto3,oneof" json:"current,omitempty"`
 	Staleness     Staleness              `protobuf:"varint,8,opt,name=staleness,proto3,enum=changewatch.v1.Staleness" json:"staleness,omitempty"`
 	CheckedAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	Imported      bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
@@ -1370,8 +1379,8 @@ func (x *Path) GetRoute() *Route {
 }
 
 func (x *Path) GetCurrent() bool {
-	if x != nil {
-		return x.Current
+	if x != nil && x.Current != nil {
+		return *x.Current
 	}
 	return false
 }
@@ -1409,7 +1418,9 @@ type CountPathsResponse struct {
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Paths uint32                 `protobuf:"varint,2,opt,name=paths,proto3" json:"paths,omitempty"`
 	// With event_id or zones_of: by the lower-case name of the state.
-	States        map[string]uint32 `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	States map[string]uint32 `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// With sets. Outside an event or zone there is one set, with no state.
+	Accounts      []*Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1461,6 +1472,13 @@ func (x *CountPathsResponse) GetPaths() uint32 {
 func (x *CountPathsResponse) GetStates() map[string]uint32 {
 	if x != nil {
 		return x.States
+	}
+	return nil
+}
+
+func (x *CountPathsResponse) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
 	}
 	return nil
 }
@@ -1766,7 +1784,7 @@ func (x *Account) GetPartial() bool {
 
 type PathSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unspecified for paths that moved to a state that was not asked for.
+	// Unspecified for paths that left the account, or moved to a state that was not asked for.
 	State PathState `protobuf:"varint,1,opt,name=state,proto3,enum=changewatch.v1.PathState" json:"state,omitempty"`
 	// Destination numbers as a 32-bit Roaring bitmap in its portable format.
 	Destinations  []byte `protobuf:"bytes,2,opt,name=destinations,proto3" json:"destinations,omitempty"`
@@ -2251,7 +2269,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\tChangeKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xc5\x03\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xd9\x03\n" +
 	"\x10ListPathsRequest\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\tR\athrough\x124\n" +
@@ -2266,7 +2284,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	" \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\v \x01(\tR\tpageToken\x12+\n" +
-	"\x04only\x18\f \x03(\v2\x17.changewatch.v1.PathKeyR\x04only\"P\n" +
+	"\x04only\x18\f \x03(\v2\x17.changewatch.v1.PathKeyR\x04only\x12\x12\n" +
+	"\x04sets\x18\r \x01(\bR\x04sets\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xb5\x01\n" +
@@ -2274,25 +2293,28 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12*\n" +
 	"\x05paths\x18\x02 \x03(\v2\x14.changewatch.v1.PathR\x05paths\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
-	"\thop_table\x18\x04 \x03(\tR\bhopTable\"\xd8\x03\n" +
+	"\thop_table\x18\x04 \x03(\tR\bhopTable\"\xe9\x03\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x19.changewatch.v1.PathStateR\x05state\x122\n" +
 	"\told_route\x18\x04 \x01(\v2\x15.changewatch.v1.RouteR\boldRoute\x122\n" +
 	"\tnew_route\x18\x05 \x01(\v2\x15.changewatch.v1.RouteR\bnewRoute\x12+\n" +
-	"\x05route\x18\x06 \x01(\v2\x15.changewatch.v1.RouteR\x05route\x12\x18\n" +
-	"\acurrent\x18\a \x01(\bR\acurrent\x127\n" +
+	"\x05route\x18\x06 \x01(\v2\x15.changewatch.v1.RouteR\x05route\x12\x1d\n" +
+	"\acurrent\x18\a \x01(\bH\x00R\acurrent\x88\x01\x01\x127\n" +
 	"\tstaleness\x18\b \x01(\x0e2\x19.changewatch.v1.StalenessR\tstaleness\x129\n" +
 	"\n" +
 	"checked_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcheckedAt\x12\x1a\n" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12\x19\n" +
-	"\bown_flow\x18\v \x01(\bR\aownFlow\"\xde\x01\n" +
+	"\bown_flow\x18\v \x01(\bR\aownFlowB\n" +
+	"\n" +
+	"\b_current\"\x93\x02\n" +
 	"\x12CountPathsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12F\n" +
-	"\x06states\x18\x03 \x03(\v2..changewatch.v1.CountPathsResponse.StatesEntryR\x06states\x1a9\n" +
+	"\x06states\x18\x03 \x03(\v2..changewatch.v1.CountPathsResponse.StatesEntryR\x06states\x123\n" +
+	"\baccounts\x18\x04 \x03(\v2\x17.changewatch.v1.AccountR\baccounts\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"y\n" +
@@ -2461,24 +2483,25 @@ var file_changewatch_v1_event_proto_depIdxs = []int32{
 	32, // 37: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
 	32, // 38: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
 	31, // 39: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	1,  // 40: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	32, // 41: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	2,  // 42: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	20, // 43: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	21, // 44: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	22, // 45: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 46: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	32, // 47: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	2,  // 48: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	32, // 49: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	36, // 50: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	27, // 51: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	1,  // 52: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	21, // 40: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	1,  // 41: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	32, // 42: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	2,  // 43: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	20, // 44: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	21, // 45: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	22, // 46: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 47: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	32, // 48: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	2,  // 49: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	32, // 50: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	36, // 51: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	27, // 52: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	1,  // 53: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -2487,6 +2510,7 @@ func file_changewatch_v1_event_proto_init() {
 		return
 	}
 	file_changewatch_v1_route_proto_init()
+	file_changewatch_v1_event_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -152,8 +152,8 @@ const (
 	Staleness_STALENESS_VANTAGE_POINT_UNHEARD Staleness = 1
 	// A probe on this path was answered by another hop than the route has.
 	Staleness_STALENESS_DOUBTED Staleness = 2
-	// An open event reports the path as changed, and it has not been traced since.
-	Staleness_STALENESS_IN_EVENT Staleness = 3
+	// An event, or its undo, has moved the path or may have, and it has not been traced since.
+	Staleness_STALENESS_SUSPECTED Staleness = 3
 	// The question was about the past.
 	Staleness_STALENESS_PAST Staleness = 4
 	// The path has not been measured yet.
@@ -166,7 +166,7 @@ var (
 		0: "STALENESS_UNSPECIFIED",
 		1: "STALENESS_VANTAGE_POINT_UNHEARD",
 		2: "STALENESS_DOUBTED",
-		3: "STALENESS_IN_EVENT",
+		3: "STALENESS_SUSPECTED",
 		4: "STALENESS_PAST",
 		5: "STALENESS_NO_ROUTE",
 	}
@@ -174,7 +174,7 @@ var (
 		"STALENESS_UNSPECIFIED":           0,
 		"STALENESS_VANTAGE_POINT_UNHEARD": 1,
 		"STALENESS_DOUBTED":               2,
-		"STALENESS_IN_EVENT":              3,
+		"STALENESS_SUSPECTED":             3,
 		"STALENESS_PAST":                  4,
 		"STALENESS_NO_ROUTE":              5,
 	}
@@ -1356,7 +1356,7 @@ func (x *Record) GetOwnFlow() bool {
 type ImportRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// One vantage point's routes in the bulk format.
+	// One pack of the bulk format, which holds routes of one vantage point.
 	Bulk          []byte `protobuf:"bytes,2,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1642,12 +1642,12 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x14EVIDENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11EVIDENCE_MEASURED\x10\x01\x12\x14\n" +
 	"\x10EVIDENCE_CARRIED\x10\x02\x12\x16\n" +
-	"\x12EVIDENCE_PREDICTED\x10\x03*\xa6\x01\n" +
+	"\x12EVIDENCE_PREDICTED\x10\x03*\xa7\x01\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fSTALENESS_VANTAGE_POINT_UNHEARD\x10\x01\x12\x15\n" +
-	"\x11STALENESS_DOUBTED\x10\x02\x12\x16\n" +
-	"\x12STALENESS_IN_EVENT\x10\x03\x12\x12\n" +
+	"\x11STALENESS_DOUBTED\x10\x02\x12\x17\n" +
+	"\x13STALENESS_SUSPECTED\x10\x03\x12\x12\n" +
 	"\x0eSTALENESS_PAST\x10\x04\x12\x16\n" +
 	"\x12STALENESS_NO_ROUTE\x10\x05*\x91\x01\n" +
 	"\x04Fate\x12\x14\n" +

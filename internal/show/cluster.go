@@ -42,14 +42,14 @@ func Servers(w io.Writer, s *api.GetStatusResponse) {
 	for _, server := range s.GetServers() {
 		holds, leads := 0, 0
 		for _, shard := range s.GetShards() {
-			if slices.Contains(shard.GetReplicas(), server.GetId()) {
+			if slices.Contains(shard.GetReplicas(), server.GetAddress()) {
 				holds++
 			}
-			if shard.GetLeader() == server.GetId() {
+			if shard.GetLeader() == server.GetAddress() {
 				leads++
 			}
 		}
-		state := either(server.GetReachable(), either(server.GetCaughtUp(), "up", "catching up"), "unreachable")
+		state := either(server.GetReachable(), either(server.GetCaughtUp(), "up", "catching up"), "unreachable") + either(server.GetLeaving(), ", leaving", "")
 		t.row(server.GetAddress(), state, dash(server.GetVersion()), holds, leads)
 	}
 	t.Flush()
@@ -58,7 +58,7 @@ func Servers(w io.Writer, s *api.GetStatusResponse) {
 
 // VantagePoints writes the list of vantage points.
 func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
-	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "LABELS")
+	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "LABELS", "PROBLEM")
 	for _, vp := range list.GetVantagePoints() {
 		var labels []string
 		for _, key := range slices.Sorted(maps.Keys(vp.GetLabels())) {
@@ -66,7 +66,7 @@ func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
 		}
 		state := either(vp.GetOnline(), "online", "offline") + either(vp.GetPaused(), ", paused", "")
 		t.row(vp.GetName(), state, ago(vp.GetHeardAt(), list.GetAsOf()), ago(vp.GetResultAt(), list.GetAsOf()),
-			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), strings.Join(labels, " "))
+			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), dash(strings.Join(labels, " ")), vp.GetProblem())
 	}
 	t.Flush()
 	footer(w, list.GetAsOf())

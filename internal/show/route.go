@@ -12,7 +12,7 @@ import (
 var staleness = map[api.Staleness]string{
 	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 10 s",
 	api.Staleness_STALENESS_DOUBTED:               "a probe was answered by another hop",
-	api.Staleness_STALENESS_IN_EVENT:              "an open event has moved it, and it has not been traced since",
+	api.Staleness_STALENESS_SUSPECTED:             "an event has moved it or may have, and it has not been traced since",
 	api.Staleness_STALENESS_PAST:                  "this is its route at the time asked for",
 	api.Staleness_STALENESS_NO_ROUTE:              "it has no measured route",
 }

@@ -1,0 +1,105 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// Census lists the vantage points of one shard.
+type Census struct {
+	AsOf route.Time
+	VPs  []CensusVP
+}
+
+// CensusVP is what a shard knows of one vantage point.
+type CensusVP struct {
+	Name              route.VP
+	Heard, LastResult route.Time
+	Online            bool
+	Paths, Unrouted   int
+}
+
+// Census lists a shard's vantage points, less those that were removed.
+func (s *Service) Census(ctx context.Context, index int) (*Census, error) {
+	a := s.begin(ctx)
+	c, err := censusOp.ask(a, index, &struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	c.AsOf = a.oldest
+	return c, nil
+}
+
+var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
+	c := &Census{}
+	return c, r.hold(func(s *shard.State) error {
+		for _, vp := range s.VPs() {
+			if !vp.Removed {
+				c.VPs = append(c.VPs, CensusVP{
+					Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Online: r.store.Now().Sub(vp.Heard) < shard.UnheardAfter,
+					Paths: int(vp.Routes.Tracked().GetCardinality()), Unrouted: int(vp.Routes.Unrouted().GetCardinality()),
+				})
+			}
+		}
+		return nil
+	})
+})
+
+func (a *answer) coverage(f filter) (*api.Coverage, error) {
+	parts, err := coverageOp.askAll(a, a.shardsOf(f.VP), &choice{Filter: f})
+	sum := &api.Coverage{}
+	for _, part := range parts {
+		sum.Paths += part.GetPaths()
+		sum.CheckedLastMinute += part.GetCheckedLastMinute()
+		sum.CheckedLastHour += part.GetCheckedLastHour()
+		sum.CheckedLastDay += part.GetCheckedLastDay()
+		if t := part.GetOldestCheck(); t != nil && (sum.OldestCheck == nil || wire.Time(t) < wire.Time(sum.OldestCheck)) {
+			sum.OldestCheck = t
+		}
+	}
+	return sum, err
+}
+
+var coverageOp = newOp("coverage", func(r *read, q *choice) (*api.Coverage, error) {
+	c, err := r.chooser(q)
+	if err != nil {
+		return nil, err
+	}
+	lo, hi, err := r.vantagePoints(q.Filter.VP)
+	res, oldest, now := &api.Coverage{}, routeset.MaxTime, r.store.Now()
+	count := func(n *uint32, checked route.Time, span time.Duration) {
+		if now.Sub(checked) <= span {
+			*n++
+		}
+	}
+	for vp := lo; vp < hi && err == nil; vp++ {
+		var paths *roaring.Bitmap
+		if paths, err = c.choose(vp); err != nil {
+			break
+		}
+		err = r.step(func(s *shard.State) error {
+			for d := range routeset.Dests(paths) {
+				res.Paths++
+				if _, checked := s.VPs()[vp].Routes.Times(d); checked != 0 {
+					oldest = min(oldest, checked)
+					count(&res.CheckedLastMinute, checked, time.Minute)
+					count(&res.CheckedLastHour, checked, time.Hour)
+					count(&res.CheckedLastDay, checked, 24*time.Hour)
+				}
+			}
+			return nil
+		})
+	}
+	if oldest != routeset.MaxTime {
+		res.OldestCheck = wire.Stamp(oldest)
+	}
+	return res, err
+})

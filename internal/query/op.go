@@ -1,0 +1,224 @@
+package query
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"changewatch.dev/changewatch/internal/asn"
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// Call is a question to one shard, on its way to a server that holds it.
+type Call struct {
+	Op    string `cbor:"1,keyasint"`
+	Shard int    `cbor:"2,keyasint"`
+	Body  []byte `cbor:"3,keyasint"`
+}
+
+// Reply answers a Call.
+type Reply struct {
+	AsOf route.Time `cbor:"1,keyasint"`
+	Body []byte     `cbor:"2,keyasint"`
+}
+
+// op is a question that one shard can answer alone.
+type op[Req, Res any] struct {
+	name string
+	run  func(*read, *Req) (*Res, error)
+}
+
+// forwarded holds every op by name, with its messages encoded.
+var forwarded = map[string]func(*read, []byte) ([]byte, error){}
+
+func newOp[Req, Res any](name string, run func(*read, *Req) (*Res, error)) op[Req, Res] {
+	forwarded[name] = func(r *read, body []byte) ([]byte, error) {
+		req := new(Req)
+		if err := decode(body, req); err != nil {
+			return nil, err
+		}
+		res, err := run(r, req)
+		if err != nil {
+			return nil, err
+		}
+		return encode(res)
+	}
+	return op[Req, Res]{name, run}
+}
+
+// Answer answers a call that another server forwarded.
+func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
+	run := forwarded[call.Op]
+	if run == nil || call.Shard < 0 || call.Shard >= s.store.Shards() {
+		return nil, invalid("this server knows no question %q for shard %d", call.Op, call.Shard)
+	}
+	asOf, err := s.store.FreshShard(ctx, call.Shard)
+	if err != nil {
+		return nil, err
+	}
+	body, err := run(&read{s, ctx, call.Shard}, call.Body)
+	return &Reply{AsOf: asOf, Body: body}, err
+}
+
+// ask puts the question to one shard, wherever it is.
+func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
+	asOf, err := a.store.FreshShard(a.ctx, index)
+	if err == nil {
+		a.drawsOn(asOf)
+		return o.run(&read{a.Service, a.ctx, index}, req)
+	}
+	if !errors.Is(err, ErrElsewhere) {
+		return nil, err
+	}
+	body, err := encode(req)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := a.store.Forward(a.ctx, &Call{Op: o.name, Shard: index, Body: body})
+	if err != nil {
+		return nil, err
+	}
+	a.drawsOn(reply.AsOf)
+	res := new(Res)
+	return res, decode(reply.Body, res)
+}
+
+// askEach puts a question to several shards at once, and returns their answers in the same order.
+func (o op[Req, Res]) askEach(a *answer, shards []int, req func(index int) *Req) ([]*Res, error) {
+	parts := make([]*Res, len(shards))
+	var group errgroup.Group
+	for i, index := range shards {
+		group.Go(func() (err error) {
+			parts[i], err = o.ask(a, index, req(index))
+			return err
+		})
+	}
+	return parts, group.Wait()
+}
+
+func (o op[Req, Res]) askAll(a *answer, shards []int, req *Req) ([]*Res, error) {
+	return o.askEach(a, shards, func(int) *Req { return req })
+}
+
+// answer is one reply in the making. It is as old as the oldest state that it draws on.
+type answer struct {
+	*Service
+	ctx    context.Context
+	mu     sync.Mutex
+	oldest route.Time
+}
+
+func (s *Service) begin(ctx context.Context) *answer { return &answer{Service: s, ctx: ctx} }
+
+func (a *answer) drawsOn(asOf route.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.oldest == 0 || asOf < a.oldest {
+		a.oldest = asOf
+	}
+}
+
+func (a *answer) asOf() *timestamppb.Timestamp { return wire.Stamp(a.oldest) }
+
+// catalog calls read with the catalog up to date and held still.
+func (a *answer) catalog(read func(*catalog.State)) error {
+	asOf, err := a.store.FreshCatalog(a.ctx)
+	if err == nil {
+		a.drawsOn(asOf)
+		a.store.Catalog(read)
+	}
+	return err
+}
+
+// shardsOf returns the shard of a vantage point, or every shard if none is named.
+func (s *Service) shardsOf(vp route.VP) []int {
+	if vp != "" {
+		return []int{shard.Of(vp, s.store.Shards())}
+	}
+	all := make([]int, s.store.Shards())
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// read is an op's access to a shard that has been brought up to date.
+type read struct {
+	*Service
+	ctx   context.Context
+	index int
+}
+
+// hold holds the shard still for a short answer.
+func (r *read) hold(f func(*shard.State) error) error { return r.store.Shard(r.index, f) }
+
+// step holds the shard still for one part of a long answer.
+func (r *read) step(f func(*shard.State) error) error {
+	return r.work(func() error { return r.hold(f) })
+}
+
+// work does one part of a long answer, when its turn comes.
+func (r *read) work(f func() error) error {
+	select {
+	case r.slots <- struct{}{}:
+		defer func() { <-r.slots }()
+		return f()
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}
+
+// event looks an event up in the local catalog, which may lag. It returns nil if there is none.
+func (s *Service) event(id event.ID) (e *event.Event) {
+	s.store.Catalog(func(c *catalog.State) { e = c.Events().Get(id) })
+	return e
+}
+
+func (s *Service) origins() (table *asn.Table) {
+	s.store.Catalog(func(c *catalog.State) { table = c.Origins() })
+	return table
+}
+
+func encode(v any) ([]byte, error) {
+	if m, ok := v.(proto.Message); ok {
+		return proto.Marshal(m)
+	}
+	return codec.Marshal(v)
+}
+
+func decode(data []byte, v any) error {
+	if m, ok := v.(proto.Message); ok {
+		return proto.Unmarshal(data, m)
+	}
+	return codec.Unmarshal(data, v)
+}
+
+// token writes a page token or cursor.
+func token(v any) string {
+	data, _ := codec.Marshal(v) // plain data always encodes
+	return base64.RawURLEncoding.EncodeToString(data)
+}
+
+// parseToken reverses token. It leaves v alone if the text is empty.
+func parseToken(text string, v any) error {
+	if text == "" {
+		return nil
+	}
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || codec.Unmarshal(data, v) != nil {
+		return errToken
+	}
+	return nil
+}
+
+var errToken = invalid("the page token or cursor did not come from this kind of call to this cluster")

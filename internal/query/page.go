@@ -1,0 +1,129 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+const (
+	usualPage   = 1000
+	largestPage = 10_000
+	// pathsAtOnce is how many paths are read in one hold, which then lasts about a millisecond.
+	pathsAtOnce = 256
+	// mostScanned ends a page that finds few items, before its caller gives up on it.
+	mostScanned = 200_000
+)
+
+// position is where a listing goes on. Vantage points and destinations keep their numbers for life, at every replica.
+type position struct {
+	_     struct{} `cbor:",toarray"`
+	Shard int
+	VP    int
+	Dest  routeset.Dest
+}
+
+// pageQuestion asks a shard for about Size items.
+type pageQuestion struct {
+	From position
+	Size int
+}
+
+type pageRequest interface {
+	GetPageSize() uint32
+	GetPageToken() string
+}
+
+// turnPage fills a page from one shard after another, and returns the token of the next.
+// fill adds a shard's items, and returns their number, with a token unless that shard has no more.
+func turnPage(req pageRequest, shards []int, fill func(pageQuestion) (int, string, error)) (string, error) {
+	size, err := pageSize(req.GetPageSize(), usualPage, largestPage)
+	if err != nil {
+		return "", err
+	}
+	from := position{Shard: shards[0]}
+	if err := parseToken(req.GetPageToken(), &from); err != nil {
+		return "", err
+	}
+	first := slices.Index(shards, from.Shard)
+	if first < 0 || from.VP < 0 {
+		return "", errToken
+	}
+	for _, index := range shards[first:] {
+		if index != from.Shard {
+			from = position{Shard: index}
+		}
+		if size <= 0 {
+			return token(from), nil
+		}
+		n, next, err := fill(pageQuestion{from, size})
+		if next != "" || err != nil {
+			return next, err
+		}
+		size -= n
+	}
+	return "", nil
+}
+
+// vantagePoints returns the span of State.VPs that holds the one named, or all if none is.
+func (r *read) vantagePoints(only route.VP) (lo, hi int, err error) {
+	err = r.hold(func(s *shard.State) error {
+		if hi = len(s.VPs()); only == "" {
+			return nil
+		}
+		if s.VP(only) == nil {
+			return unknownVP(only)
+		}
+		lo, hi = s.VP(only).Index, s.VP(only).Index+1
+		return nil
+	})
+	return lo, hi, err
+}
+
+// walk goes through a shard's paths for one page. choose picks a vantage point's paths, and list takes a few
+// of them at a time and says how many items they made. It returns a token unless it came to the shard's end.
+func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roaring.Bitmap, error),
+	list func(*shard.State, *shard.VantagePoint, []routeset.Dest) (int, error),
+) (string, error) {
+	lo, hi, err := r.vantagePoints(only)
+	if err != nil {
+		return "", err
+	}
+	room, scanned, began := page.Size, 0, r.store.Now()
+	full := func() bool { return room <= 0 || scanned >= mostScanned || r.store.Now().Sub(began) > time.Second/4 }
+	for vp := max(lo, page.From.VP); vp < hi; vp++ {
+		chosen, err := choose(vp)
+		if err != nil {
+			return "", err
+		}
+		rest := chosen.Iterator()
+		if vp == page.From.VP {
+			rest.AdvanceIfNeeded(uint32(page.From.Dest))
+		}
+		for dests := make([]routeset.Dest, 0, pathsAtOnce); rest.HasNext(); dests = dests[:0] {
+			if scanned > 0 && full() {
+				return token(position{Shard: r.index, VP: vp, Dest: routeset.Dest(rest.PeekNext())}), nil
+			}
+			for len(dests) < min(room, pathsAtOnce) && rest.HasNext() {
+				dests = append(dests, routeset.Dest(rest.Next()))
+			}
+			err := r.step(func(s *shard.State) error {
+				n, err := list(s, s.VPs()[vp], dests)
+				room, scanned = room-n, scanned+len(dests)
+				return err
+			})
+			if err != nil {
+				return "", err
+			}
+		}
+		if vp+1 < hi && room > 0 && full() {
+			return token(position{Shard: r.index, VP: vp + 1}), nil
+		}
+	}
+	return "", nil
+}

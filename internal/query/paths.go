@@ -1,0 +1,208 @@
+package query
+
+import (
+	"context"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/asn"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// pathsQuestion asks one shard for a page of paths.
+type pathsQuestion struct {
+	Choice          choice
+	Routes, Details bool
+	Page            pageQuestion
+}
+
+// ListPaths returns a page of paths.
+func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	a, res := s.begin(ctx), &api.ListPathsResponse{}
+	c, err := a.parseChoice(req)
+	if err != nil {
+		return nil, err
+	}
+	q := pathsQuestion{Choice: c, Routes: req.GetRoutes() || req.GetDetails(), Details: req.GetDetails()}
+	res.NextPageToken, err = turnPage(req, s.shardsOf(c.Filter.VP), func(page pageQuestion) (int, string, error) {
+		q.Page = page
+		part, err := pathsOp.ask(a, page.From.Shard, &q)
+		appendPage(res, part)
+		return len(part.GetPaths()), part.GetNextPageToken(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if res.AsOf = a.asOf(); !req.GetCompact() {
+		res.Expand()
+	}
+	return res, nil
+}
+
+// appendPage joins two compact pages.
+func appendPage(to, part *api.ListPathsResponse) {
+	if offset := uint32(len(to.HopTable)); offset > 0 {
+		for _, p := range part.GetPaths() {
+			for _, r := range [...]*api.Route{p.GetOldRoute(), p.GetNewRoute(), p.GetRoute()} {
+				for i := range r.GetHopRefs() {
+					r.HopRefs[i] += offset
+				}
+			}
+		}
+	}
+	to.Paths, to.HopTable = append(to.Paths, part.GetPaths()...), append(to.HopTable, part.GetHopTable()...)
+}
+
+var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResponse, error) {
+	c, err := r.chooser(&q.Choice)
+	if err != nil {
+		return nil, err
+	}
+	l := &lister{chooser: c, q: q, page: &api.ListPathsResponse{}, refs: map[route.Addr]uint32{}, asns: r.origins()}
+	l.page.NextPageToken, err = r.walk(q.Choice.Filter.VP, q.Page, c.choose, l.list)
+	return l.page, err
+})
+
+// lister writes chosen paths into a compact page. A path may have moved since it was chosen, so it is judged again.
+type lister struct {
+	*chooser
+	q    *pathsQuestion
+	page *api.ListPathsResponse
+	refs map[route.Addr]uint32
+	slab []uint32
+	asns *asn.Table
+}
+
+func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) (int, error) {
+	before := len(l.page.Paths)
+	add := func(d routeset.Dest) *api.Path {
+		p := &api.Path{VantagePoint: string(vp.Name), Destination: s.Table().Addr(d).String()}
+		l.page.Paths = append(l.page.Paths, p)
+		return p
+	}
+	list := l.listLatest
+	switch {
+	case l.Event != nil && l.q.Routes:
+		list = l.listMoves
+	case l.accounted():
+		list = l.listStates
+	case l.At != 0:
+		list = l.listPast
+	}
+	err := list(s, vp, dests, add)
+	return len(l.page.Paths) - before, err
+}
+
+type addPath func(routeset.Dest) *api.Path
+
+func (l *lister) listMoves(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	ledger, err := l.ledger(s)
+	if ledger == nil {
+		return err
+	}
+	view := shard.EventView{Event: l.Event, Ledger: ledger, Lookup: l.event, Details: l.q.Details}
+	return s.EventPaths(view, vp, dests, func(move shard.EventPath) {
+		if wanted(l.States, move.State) {
+			p := add(move.Dest)
+			p.State, p.OldRoute, p.NewRoute = api.PathState(move.State), l.served(move.Old, route.Route{}), l.served(move.New, move.Old.Route)
+		}
+	})
+}
+
+func (l *lister) listStates(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	account, err := l.account(s, vp)
+	if err != nil {
+		return err
+	}
+	listed := map[routeset.Dest]*api.Path{}
+	for _, d := range dests {
+		if state := account.State(d); wanted(l.States, state) {
+			p := add(d)
+			if p.State = api.PathState(state); l.q.Routes {
+				listed[d] = p
+			}
+		}
+	}
+	if len(listed) == 0 {
+		return nil
+	}
+	return s.RoutesAt(vp, dests, l.Zones.At-1, func(d routeset.Dest, then route.Trace) {
+		if p := listed[d]; p != nil {
+			p.OldRoute = l.route(then)
+		}
+	})
+}
+
+func (l *lister) listPast(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	return traces(s, vp, dests, l.At, func(d routeset.Dest, then route.Trace, source routeset.Source) {
+		p := add(d)
+		p.Current, p.Staleness = new(false), api.Staleness_STALENESS_PAST
+		l.measured(p, then, source)
+	})
+}
+
+func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	var details map[routeset.Dest]route.Trace
+	if l.q.Details {
+		details = map[routeset.Dest]route.Trace{}
+		err := traces(s, vp, dests, routeset.MaxTime, func(d routeset.Dest, t route.Trace, _ routeset.Source) { details[d] = t })
+		if err != nil {
+			return err
+		}
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	now := l.store.Now()
+	for _, d := range dests {
+		r, routed := vp.Routes.Route(d, buf[:0])
+		if !l.crosses(r) || !routed && !vp.Routes.Tracked().Contains(uint32(d)) {
+			continue
+		}
+		p, stale := add(d), vp.Staleness(d, now)
+		measured, checked := vp.Routes.Times(d)
+		p.Current, p.Staleness, p.CheckedAt = new(stale == shard.Fresh), staleness[stale], wire.Stamp(checked)
+		if routed {
+			l.measured(p, route.Trace{Route: r, At: measured, Details: details[d].Details, Mixed: details[d].Mixed}, vp.Routes.Source(d))
+		}
+	}
+	return nil
+}
+
+func (l *lister) measured(p *api.Path, t route.Trace, source routeset.Source) {
+	if l.q.Routes {
+		p.Route, p.Imported, p.OwnFlow = l.route(t), source != routeset.Probed, source != routeset.ImportedOtherFlow
+	}
+}
+
+func (l *lister) served(s shard.Served, before route.Route) *api.Route {
+	if s.Evidence == shard.NotKnown {
+		return nil
+	}
+	r := l.route(s.Trace)
+	if r.Predicted = s.Evidence == shard.Predicted; r.Predicted && l.q.Details {
+		r.Details = predictedDetails(s, before, l.asns)
+	}
+	return r
+}
+
+func (l *lister) route(t route.Trace) *api.Route {
+	n := len(t.Route.Hops)
+	if len(l.slab) < n {
+		l.slab = make([]uint32, 32*route.MaxHops)
+	}
+	r := &api.Route{HopRefs: l.slab[:n:n], Stop: wire.Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code), MeasuredAt: wire.Stamp(t.At), Mixed: t.Mixed}
+	l.slab = l.slab[n:]
+	for i, hop := range t.Route.Hops {
+		ref, ok := l.refs[hop]
+		if !ok {
+			ref = uint32(len(l.page.HopTable))
+			l.refs[hop], l.page.HopTable = ref, append(l.page.HopTable, hop.String())
+		}
+		r.HopRefs[i] = ref
+	}
+	if l.q.Details {
+		r.Details = wire.Details(t, l.asns.Of)
+	}
+	return r
+}
