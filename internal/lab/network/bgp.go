@@ -71,18 +71,18 @@ func (w *world) announce(origin, withheld asID) *rib {
 		}
 	}
 	n.ranks = slices.Repeat([]rank{noRoute}, len(n.upstream)+len(n.cone))
-	_, own := n.entry(origin)
+	_, own := n.entry(origin, g.systems[origin].slot)
 	*own = 0
 	// Customers come after their providers, so going backwards each AS has heard all its customers before it speaks.
 	for _, a := range slices.Backward(g.systems[origin].above) {
-		_, r := n.entry(a)
+		_, r := n.entry(a, g.systems[a].slot)
 		if *r>>rankBits != rank(customer) {
 			continue
 		}
-		for _, i := range w.views[a].outward {
-			if s := &w.views[a].neighbours[i]; (a != origin || s.as != withheld) && !w.ended(a, s.as) {
-				c, theirs := n.entry(s.as)
-				offer(c, theirs, s.back, r.via(provider-s.rel))
+		for _, l := range w.views[a].outward {
+			if (a != origin || l.as != withheld) && !w.ended(a, l.as) {
+				c, theirs := n.entry(l.as, l.slot)
+				offer(c, theirs, l.back, r.via(l.sees))
 			}
 		}
 	}
@@ -99,8 +99,8 @@ func (w *world) announce(origin, withheld asID) *rib {
 	return &rib{n.upstream, n.cone}
 }
 
-func (n *announcement) entry(a asID) (*choice, *rank) {
-	if slot := n.net.systems[a].slot; slot >= 0 {
+func (n *announcement) entry(a asID, slot int32) (*choice, *rank) {
+	if slot >= 0 {
 		return &n.upstream[slot], &n.ranks[slot]
 	}
 	i, _ := slices.BinarySearchFunc(n.cone, a, func(c coneChoice, a asID) int { return cmp.Compare(c.as, a) })

@@ -105,24 +105,37 @@ func (e *effect) affected() Paths {
 		if len(askers) == 0 {
 			continue
 		}
-		bundles := e.bundles(origins[theirs])
-		parallel(len(askers), func(i int) { paths[askers[i]].AddMany(e.movedFrom(askers[i], bundles)) })
+		// One origin at a time keeps its routes in the cache.
+		const parts = 256
+		all, moved := origins[theirs], make([][][]uint32, parts)
+		parallel(parts, func(part int) { moved[part] = e.moved(askers, all[len(all)*part/parts:len(all)*(part+1)/parts]) })
+		parallel(len(askers), func(i int) {
+			var dests []uint32
+			for _, part := range moved {
+				dests = append(dests, part[i]...)
+			}
+			slices.Sort(dests)
+			paths[askers[i]].AddMany(dests)
+		})
 	}
 	return paths
 }
 
-func (e *effect) movedFrom(vp int, bundles []bundle) (moved []uint32) {
-	for _, b := range bundles {
-		if !e.mayMove(b.routing, vp, int(b.dests[0])) {
-			continue
-		}
-		for _, dest := range b.dests {
-			if e.moves(b.routing, vp, int(dest)) {
-				moved = append(moved, uint32(dest))
+// moved returns, for each of vps, the destinations of some origins that the change moves.
+func (e *effect) moved(vps []int, origins []asID) [][]uint32 {
+	moved := make([][]uint32, len(vps))
+	for _, b := range e.bundles(origins) {
+		for i, vp := range vps {
+			if !e.mayMove(b.routing, vp, int(b.dests[0])) {
+				continue
+			}
+			for _, dest := range b.dests {
+				if e.moves(b.routing, vp, int(dest)) {
+					moved[i] = append(moved[i], uint32(dest))
+				}
 			}
 		}
 	}
-	slices.Sort(moved)
 	return moved
 }
 

@@ -188,7 +188,7 @@ func (t *topology) buildSystem(d dice, a asID, node asNode) {
 		abroad = 1
 	}
 	// Some ASes run two planes side by side, and some bundle links. Both give routers equal-cost next hops.
-	twin, bundles := d.chance(0.7), d.chance(0.6)
+	twin, bundles := d.chance(0.7), d.chance(0.85)
 	for ; sites > 0; sites-- {
 		region := node.region
 		if d.chance(abroad) {
@@ -196,19 +196,21 @@ func (t *topology) buildSystem(d dice, a asID, node asNode) {
 		}
 		// A few cities in each region attract most sites.
 		city := uint8(region*citiesPerRegion + int(citiesPerRegion*d.Float64()*d.Float64()))
-		p := t.buildPop(d, a, city, left/sites)
+		p := t.buildPop(d, a, city, left/sites, bundles)
 		left -= left / sites
 		t.joinBackbone(d, s, p, twin, bundles)
 		s.pops = append(s.pops, p)
 	}
 }
 
-func (t *topology) buildPop(d dice, a asID, city uint8, count int) pop {
+func (t *topology) buildPop(d dice, a asID, city uint8, count int, bundles bool) pop {
 	s, first := &t.systems[a], routerID(len(t.routers))
 	t.routers = append(t.routers, slices.Repeat([]router{{as: a, city: city}}, count)...)
 	p := pop{city: city, core: [2]routerID{first, first + routerID(min(1, count-1))}}
 	if count > 1 {
-		t.addLink(p.core[0], p.core[1], coreWeight)
+		for range width(d, bundles && count > 4) {
+			t.addLink(p.core[0], p.core[1], coreWeight)
+		}
 	}
 	if count <= 2 {
 		s.edge = append(s.edge, p.core[1])
@@ -217,8 +219,10 @@ func (t *topology) buildPop(d dice, a asID, city uint8, count int) pop {
 	for r := first + 2; r < first+routerID(count); r++ {
 		s.edge = append(s.edge, r)
 		if len(aggregation) < max(2, (count-2)/2) {
-			t.addLink(r, p.core[0], aggregationWeight)
-			t.addLink(r, p.core[1], aggregationWeight)
+			for range width(d, bundles && count > 4) {
+				t.addLink(r, p.core[0], aggregationWeight)
+				t.addLink(r, p.core[1], aggregationWeight)
+			}
 			aggregation = append(aggregation, r)
 			continue
 		}
@@ -230,6 +234,14 @@ func (t *topology) buildPop(d dice, a asID, city uint8, count int) pop {
 	return p
 }
 
+// width returns how many parallel links join two routers.
+func width(d dice, bundles bool) int {
+	if bundles && d.chance(0.7) {
+		return pick(d, []int{2, 2, 2, 3})
+	}
+	return 1
+}
+
 // joinBackbone links a new site to the nearest earlier ones and to one far off, so that no one failure parts the AS.
 func (t *topology) joinBackbone(d dice, s *system, p pop, twin, bundles bool) {
 	near := slices.Clone(s.pops)
@@ -238,12 +250,9 @@ func (t *topology) joinBackbone(d dice, s *system, p pop, twin, bundles bool) {
 		near = append(near[:3], pick(d, near[3:]))
 	}
 	for i, q := range near {
-		width := 1
-		if bundles && d.chance(0.6) {
-			width = d.between(2, 3)
-		}
+		links := width(d, bundles)
 		for plane := range 2 {
-			for j := 0; j < width && (twin || len(near) == 1 || plane == i%2); j++ {
+			for j := 0; j < links && (twin || len(near) == 1 || plane == i%2); j++ {
 				t.addLink(p.core[plane], q.core[plane], t.backboneWeight(p.core[0], q.core[0]))
 			}
 		}

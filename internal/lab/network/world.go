@@ -34,7 +34,7 @@ type view struct {
 	// neighbours is in the order of system.sessions. One with no exits is down.
 	neighbours []neighbour
 	// outward holds the neighbours worth telling about a customer's route: providers, and upstream peers.
-	outward []uint16
+	outward []listener
 	// providers is filled only for an upstream AS.
 	providers []supplier
 }
@@ -50,6 +50,15 @@ type neighbour struct {
 type exit struct {
 	from routerID
 	arc
+}
+
+// listener repeats a neighbour compactly, as announcing is bound by memory.
+type listener struct {
+	as   asID
+	slot int32
+	back uint16
+	// sees is what the announcing AS is to it.
+	sees relation
 }
 
 type supplier struct {
@@ -168,7 +177,7 @@ func (w *world) newView(a asID, inside *igp) *view {
 		}
 		slot := g.systems[n.as].slot
 		if n.rel == provider || n.rel == peer && slot >= 0 {
-			v.outward = append(v.outward, uint16(i))
+			v.outward = append(v.outward, listener{n.as, slot, n.back, provider - n.rel})
 		}
 		if n.rel == provider && s.slot >= 0 {
 			v.providers = append(v.providers, supplier{uint16(i), slot})
