@@ -107,10 +107,11 @@ func (p *overAPI) follow(ctx context.Context, members *client.Members, req *api.
 		if err != nil {
 			return err
 		}
-		if err := members.Apply(u); err != nil {
+		if err := p.learn(u); err != nil {
 			return err
 		}
-		if err := p.learn(u); err != nil {
+		u.Numberings = nil // members would keep millions of strings
+		if err := members.Apply(u); err != nil {
 			return err
 		}
 		applied(u)
@@ -228,15 +229,18 @@ func (p *overAPI) Routes(ctx context.Context, id event.ID, paths []Path) ([]Rout
 	}
 }
 
-func (p *overAPI) History(ctx context.Context, vp int) ([]Change, error) {
+func (p *overAPI) History(ctx context.Context, vp int, since route.Time) ([]Change, error) {
 	var history []Change
-	req := &api.ListChangesRequest{VantagePoint: string(p.vps[vp].Name), PageSize: pageSize}
+	req := &api.ListChangesRequest{VantagePoint: string(p.vps[vp].Name), Since: timestamppb.New(since.Std()), PageSize: pageSize}
 	for {
 		page, err := p.api.ListChanges(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		for _, c := range page.GetChanges() {
+			if c.GetRoute().GetMixed() && len(c.GetZones()) == 0 {
+				continue // kept for the record, but never the path's route
+			}
 			change := Change{
 				Dest: p.destOf[c.GetDestination()], At: timeOf(c.GetRoute().GetMeasuredAt()), New: *routeOf(c.GetRoute()),
 				Decided: c.GetFate() != api.Fate_FATE_PENDING,
@@ -258,18 +262,18 @@ func (p *overAPI) History(ctx context.Context, vp int) ([]Change, error) {
 func (p *overAPI) Through(ctx context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {
 	sets := make([]*roaring.Bitmap, len(hops))
 	for i, hop := range hops {
+		filter := &api.PathFilter{VantagePoint: string(p.vps[vp].Name)}
+		counts, err := p.api.CountPaths(ctx, &api.ListPathsRequest{Through: hop.String(), Filter: filter, Sets: true})
+		if err != nil {
+			return nil, err
+		}
 		sets[i] = roaring.New()
-		req := &api.ListPathsRequest{Through: hop.String(), Filter: &api.PathFilter{VantagePoint: string(p.vps[vp].Name)}, PageSize: pageSize}
-		for {
-			page, err := p.api.ListPaths(ctx, req)
-			if err != nil {
-				return nil, err
-			}
-			for _, path := range page.GetPaths() {
-				sets[i].Add(p.destOf[path.GetDestination()])
-			}
-			if req.PageToken = page.GetNextPageToken(); req.PageToken == "" {
-				break
+		for _, account := range counts.GetAccounts() {
+			for _, set := range account.GetSets() {
+				if err := sets[i].UnmarshalBinary(set.GetDestinations()); err != nil {
+					return nil, fmt.Errorf("the paths through %s: %w", hop, err)
+				}
+				sets[i] = p.renumber(account.GetShard(), sets[i])
 			}
 		}
 	}

@@ -24,7 +24,11 @@ type spell struct {
 	from, to route.Time
 }
 
-func readPast(ctx context.Context, product Product, vp int, hops []route.Addr) (*past, error) {
+func (s *Scorer) history(ctx context.Context, vp int) ([]Change, error) {
+	return s.product.History(ctx, vp, s.cfg.Start.Add(-s.net.Scenario.Start.Warmup))
+}
+
+func (s *Scorer) readPast(ctx context.Context, vp int, hops []route.Addr) (*past, error) {
 	p := &past{always: map[route.Addr]*roaring.Bitmap{}, spells: map[route.Addr][]spell{}}
 	slices.SortFunc(hops, route.Addr.Compare)
 	hops = slices.Compact(hops)
@@ -32,11 +36,11 @@ func readPast(ctx context.Context, product Product, vp int, hops []route.Addr) (
 		return p, nil
 	}
 	// In this order, a path that changes between the two reads is in the history, which then decides.
-	through, err := product.Through(ctx, vp, hops)
+	through, err := s.product.Through(ctx, vp, hops)
 	if err != nil {
 		return nil, err
 	}
-	history, err := product.History(ctx, vp)
+	history, err := s.history(ctx, vp)
 	if err != nil {
 		return nil, err
 	}

@@ -232,7 +232,9 @@ func (p *player) Routes(_ context.Context, _ event.ID, paths []Path) ([]Routes, 
 	return routes, nil
 }
 
-func (p *player) History(_ context.Context, vp int) ([]Change, error) { return p.history[vp], nil }
+func (p *player) History(_ context.Context, vp int, _ route.Time) ([]Change, error) {
+	return p.history[vp], nil
+}
 
 // Through goes by the routes before the event. That does for the scorer, which takes changed paths from History.
 func (p *player) Through(_ context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {

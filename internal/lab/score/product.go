@@ -31,8 +31,8 @@ type Product interface {
 	Ledger(ctx context.Context, id event.ID) (Ledger, error)
 	// Routes returns the routes that an event serves for each of the paths, in order.
 	Routes(ctx context.Context, id event.ID, paths []Path) ([]Routes, error)
-	// History returns every change in the histories of a vantage point's paths, each path's oldest first.
-	History(ctx context.Context, vp int) ([]Change, error)
+	// History returns the changes of a vantage point's paths since a time, each path's oldest first.
+	History(ctx context.Context, vp int, since route.Time) ([]Change, error)
 	// Through returns, for each hop, the paths of a vantage point whose current route crosses it.
 	Through(ctx context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error)
 	// Accounted returns how many paths of a vantage point the account of one change shows as verified or deferred.

@@ -121,7 +121,7 @@ func (a *audit) roundOf(c Change) *round {
 func (a *audit) findZones(ctx context.Context) error {
 	all := make([]findings, len(a.vps))
 	err := cores.Try(len(a.vps), func(vp int) error {
-		history, err := a.product.History(ctx, vp)
+		history, err := a.history(ctx, vp)
 		all[vp] = a.find(vp, history)
 		return err
 	})
@@ -218,7 +218,7 @@ func (a *audit) check(ctx context.Context, vp int, v *verdict) error {
 	for _, c := range slices.Concat(a.overdue, drawn) {
 		hops = append(hops, c.leftAt(vp)...)
 	}
-	past, err := readPast(ctx, a.product, vp, hops)
+	past, err := a.readPast(ctx, vp, hops)
 	if err != nil {
 		return fmt.Errorf("reading the routes of %s: %w", name, err)
 	}
