@@ -120,9 +120,6 @@ func (g *group) step(m *pb.Message) {
 		return
 	}
 	g.noteContact(m)
-	if m.GetType() == pb.MsgReadIndex { // Raft readdresses these in place
-		m = &pb.Message{Type: m.Type, From: m.From, To: m.To, Entries: m.Entries}
-	}
 	g.stepRaft(m)
 }
 

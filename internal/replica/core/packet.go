@@ -10,7 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
-// Packet goes from one server to another. Nothing in it is altered once it is made.
+// Packet goes from one server to another. The sender alters nothing in it once it is made.
 type Packet struct {
 	// Cluster is zero while the sender knows of none.
 	Cluster uint64    `cbor:"1,keyasint"`
@@ -124,7 +124,7 @@ func (n *Node) post(p *peer) {
 	p.urgent, p.appends = nil, nil
 }
 
-// Receive takes a packet from another server.
+// Receive takes a packet from another server, and may alter its messages.
 func (n *Node) Receive(packet *Packet) {
 	from := n.admit(packet)
 	if from == nil {

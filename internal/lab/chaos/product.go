@@ -1,0 +1,210 @@
+package chaos
+
+import (
+	"fmt"
+	"time"
+
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/lead"
+	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// budget is each vantage point's probes a second.
+const budget = 30
+
+// product does in simulated time what package server does with goroutines.
+type product struct {
+	*sim
+	world    world
+	vps      []*vantagePoint
+	offices  map[*replica]*office
+	imported int
+	changes  []shard.ChangeKey
+}
+
+// office is one term as a shard's leader.
+type office struct {
+	*replica
+	term   uint64
+	leader *lead.Leader // nil until the catalog has been read
+	calls  []call
+	busy   bool
+}
+
+type call struct {
+	request *probe.SyncRequest
+	reply   func(*probe.SyncReply)
+}
+
+func (*product) machine(id roster.Group) kv.Machine {
+	if id == roster.Catalog {
+		return catalog.New()
+	}
+	return shard.New()
+}
+
+func (r *replica) shard() *shard.State {
+	state, _ := r.machine.(*shard.State)
+	return state
+}
+
+func (l *life) catalog() *catalog.State {
+	state, _ := l.replicas[roster.Catalog].machine.(*catalog.State)
+	return state
+}
+
+func (l *life) clocks() lead.Now { return lead.Now{Time: l.clock.Now(l.mono()), Mono: l.mono()} }
+
+func (p *product) begin() {
+	p.offices = map[*replica]*office{}
+	for number := 0; len(p.vps) < vantagePoints; number++ {
+		name := route.VP(fmt.Sprint("vp", number))
+		if index := shard.Of(name, p.shards); index == len(p.vps)%p.shards {
+			vp := &vantagePoint{name: name, number: len(p.vps), group: roster.Group(index + 1)}
+			p.vps = append(p.vps, vp)
+			p.load(vp)
+		}
+	}
+	p.stir()
+	p.every(nil, 250*time.Millisecond, func() {
+		for _, r := range p.leaders(roster.Catalog) {
+			if now := r.clocks().Time; r.catalog().Due(now) {
+				r.propose(r.term, encode(&catalog.Entry{Now: now}), func(any, bool) {})
+			}
+		}
+	})
+	p.every(nil, 70*time.Millisecond, p.query)
+}
+
+// load imports a vantage point's routes, again and again until that is acknowledged, and then starts its prober.
+func (p *product) load(vp *vantagePoint) {
+	if len(vp.stations) > 0 {
+		return
+	}
+	p.after(nil, 500*time.Millisecond, func() { p.load(vp) })
+	for _, r := range p.leaders(vp.group) {
+		entry := &shard.Entry{Now: r.clocks().Time}
+		for d := range destinations {
+			trace := route.Trace{Route: world{}.route(vp.number, d), At: dawn.Add(-time.Hour)}
+			entry.Records = append(entry.Records, route.Record{VP: vp.name, Dest: destination(d), Trace: trace, OwnFlow: true})
+		}
+		r.propose(r.term, encode(entry), func(_ any, known bool) {
+			if known && len(vp.stations) == 0 {
+				p.imported++
+				p.newStation(vp).start()
+			}
+		})
+	}
+}
+
+func (p *product) applied(r *replica, outcome any, isNew bool) {
+	if r.id == roster.Catalog {
+		r.clock.Witness(r.mono(), r.catalog().Now())
+		return
+	}
+	r.clock.Witness(r.mono(), r.shard().Now())
+	if out, _ := outcome.(shard.Outcome); isNew {
+		p.stored(out)
+	}
+}
+
+func (p *product) lead(r *replica, term uint64) {
+	delete(p.offices, r)
+	if term == 0 || r.id == roster.Catalog {
+		return
+	}
+	o := &office{replica: r, term: term}
+	p.offices[r] = o
+	var takeOver func()
+	takeOver = func() {
+		if p.offices[r] != o || o.leader != nil {
+			return
+		}
+		p.after(&r.process, time.Second, takeOver)
+		r.replicas[roster.Catalog].read(func() {
+			if p.offices[r] == o && o.leader == nil {
+				p.takeOver(o)
+			}
+		})
+	}
+	takeOver()
+}
+
+func (p *product) takeOver(o *office) {
+	var err error
+	o.leader, err = lead.New(lead.Config{
+		Plan: plan.Config{Strategy: plan.Strategies[0], Seed: p.rand.Uint64(), Shard: int(o.id) - 1, Shards: p.shards},
+		Term: probe.Term(o.term), Budget: budget,
+	}, o.shard(), o.catalog(), o.clocks())
+	check(err)
+	var turn func()
+	turn = func() {
+		if p.offices[o.replica] == o {
+			p.round(o)
+			p.after(&o.process, lead.DecideEvery/2, turn)
+		}
+	}
+	turn()
+}
+
+// sync takes a prober's call at a server, and reports whether it will be served.
+func (p *product) sync(r *replica, c call) bool {
+	o := p.offices[r]
+	if o == nil || lead.Check(r.clocks().Time, c.request) != nil {
+		return false
+	}
+	o.calls = append(o.calls, c)
+	return true
+}
+
+func (p *product) round(o *office) {
+	if o.busy {
+		return
+	}
+	calls, requests := o.calls, []*probe.SyncRequest{}
+	for _, c := range calls {
+		requests = append(requests, c.request)
+	}
+	o.calls = nil
+	o.leader.Brief(o.catalog())
+	round := o.leader.Begin(o.clocks(), requests)
+	if !round.Report.Empty() {
+		p.report(o, round.Report)
+	}
+	if round.Entry == nil {
+		return
+	}
+	o.busy = true // for good, unless the entry is known to have committed
+	o.propose(o.term, encode(round.Entry), func(outcome any, known bool) {
+		if out, _ := outcome.(shard.Outcome); known {
+			o.busy = false
+			for i, reply := range o.leader.Finish(o.clocks(), round, out) {
+				calls[i].reply(&reply)
+			}
+		}
+	})
+}
+
+func (p *product) report(o *office, report event.Report) {
+	to := p.serverOf(o.node.Leader(roster.Catalog))
+	if to == nil {
+		return
+	}
+	post(&p.net, &o.host, &to.host, &report, func(got *event.Report) {
+		r := to.life.replicas[roster.Catalog]
+		r.propose(r.term, encode(&catalog.Entry{Now: r.clocks().Time, Reports: []event.Report{*got}}), func(outcome any, known bool) {
+			out, _ := outcome.(catalog.Outcome)
+			p.net.send(&to.host, &o.host, func() {
+				if known && !o.dead && p.offices[o.replica] == o {
+					o.leader.Assigned(o.clocks(), report, out.Events[0])
+				}
+			})
+		})
+	})
+}
