@@ -41,8 +41,13 @@ func (s *Scorer) Explain(w io.Writer, notes Notes) {
 		s.explainRoutes(w, o)
 	}
 	s.explainFalse(w)
-	if len(s.dropped) > 0 {
-		fmt.Fprintf(w, "\n=== unaccounted paths\n%s\n", strings.Join(s.dropped[:min(len(s.dropped), 3*examples)], "\n"))
+	writeSome(w, "unaccounted paths", s.dropped)
+	writeSome(w, "falsely verified paths", s.falselyVerified)
+}
+
+func writeSome(w io.Writer, title string, lines []string) {
+	if len(lines) > 0 {
+		fmt.Fprintf(w, "\n=== %s\n%s\n", title, strings.Join(lines[:min(len(lines), 3*examples)], "\n"))
 	}
 }
 
@@ -176,13 +181,19 @@ func (s *Scorer) explainRoutes(w io.Writer, o *occurrence) {
 		if faults[fault]++; served != nil && shown[fault] < examples {
 			shown[fault]++
 			fmt.Fprintf(&cases, "  %s [%s]\n", s.name(p.Path), fault)
-			writePair(&cases, "true", truth, "served", *served)
+			label := "served"
+			if fault == noNewRoute {
+				label = "its old"
+			}
+			writePair(&cases, "true", truth, label, *served)
 		}
 	}
 	if len(faults) > 0 {
 		fmt.Fprintf(w, "routes not right, of %d sampled: %s\n%s", len(o.sample), ranked(faults), cases.String())
 	}
 }
+
+const noNewRoute = "no new route"
 
 // routeFault says what was wrong with a sampled path's routes, and returns the true and the served one at fault.
 func (s *Scorer) routeFault(o *occurrence, p *sampled) (string, route.Route, *route.Route) {
@@ -195,7 +206,7 @@ func (s *Scorer) routeFault(o *occurrence, p *sampled) (string, route.Route, *ro
 		case !s.rightOld(o, p, served):
 			return "wrong old route", p.old.Route, served.Old
 		case served.New == nil:
-			return "no new route", p.new.Route, &route.Route{}
+			return noNewRoute, p.new.Route, served.Old
 		case served.Predicted:
 			return "wrong prediction", p.new.Route, served.New
 		default:

@@ -66,6 +66,8 @@ type viewpoint struct {
 	steps []step
 	// due lists the accounts that the current poll may have changed.
 	due []*account
+	// faults describes its first path that was served as measured with no probe to show for it.
+	faults []string
 }
 
 // account is one vantage point's part of a round.
@@ -83,8 +85,8 @@ type step struct {
 	at                poll
 	round             *round
 	reported, changed delta
-	// measured holds the paths newly served as changed or unchanged.
-	measured *roaring.Bitmap
+	// measured holds the paths newly served as changed or unchanged, and unchanged the latter.
+	measured, unchanged *roaring.Bitmap
 }
 
 type delta struct{ on, off *roaring.Bitmap }
@@ -129,7 +131,8 @@ func (v *viewpoint) record(at poll) {
 		if !a.round.open() {
 			reported, changed = none, none
 		}
-		s := step{at, a.round, between(a.reported, reported), between(a.changed, changed), minus(measured, a.measured)}
+		s := step{at, a.round, between(a.reported, reported), between(a.changed, changed), minus(measured, a.measured), none}
+		s.unchanged = minus(s.measured, a.held.of(ledger.Changed))
 		if !s.reported.empty() || !s.changed.empty() || !s.measured.IsEmpty() {
 			v.steps = append(v.steps, s)
 		}

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -66,6 +67,9 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 			}
 		}
 	})
+	for vp := range s.vps {
+		s.falselyVerified = append(s.falselyVerified, s.vps[vp].faults...)
+	}
 	for _, o := range s.occurrences {
 		for at := 1; at < len(o.counts); at++ {
 			o.counts[at].add(o.counts[at-1])
@@ -92,15 +96,15 @@ func busiestSecond(log []network.Seen) int {
 	return most
 }
 
+// never is the time of the last probe on a path that has had none.
+const never time.Duration = math.MinInt64
+
 // unproven counts the paths that were served as measured before the network had seen a probe on them
 // that could bear on the event.
 func (s *Scorer) unproven(vp int, log []network.Seen) int {
-	probed := make([]time.Duration, len(s.net.Dests))
-	for i := range probed {
-		probed[i] = math.MinInt64
-	}
-	unproven := roaring.New()
-	for _, st := range s.vps[vp].steps {
+	v, unproven := &s.vps[vp], roaring.New()
+	probed := slices.Repeat([]time.Duration{never}, len(s.net.Dests))
+	for _, st := range v.steps {
 		for ; len(log) > 0 && log[0].At <= s.polls[st.at]; log = log[1:] {
 			if shows(log[0]) {
 				probed[log[0].Dest] = log[0].At
@@ -111,8 +115,18 @@ func (s *Scorer) unproven(vp int, log []network.Seen) int {
 			since = o.At
 		}
 		for dest := range roaring.Values(st.measured) {
-			if probed[dest] < since {
-				unproven.Add(dest)
+			// A stale import or a background change may have been measured long before an event took it in.
+			earlier := probed[dest] < since && probed[dest] != never && s.noise[vp].Contains(dest) && !st.unchanged.Contains(dest)
+			if probed[dest] >= since || earlier {
+				continue
+			}
+			if unproven.Add(dest); len(v.faults) == 0 {
+				last := "never"
+				if probed[dest] != never {
+					last = "last at " + probed[dest].String()
+				}
+				v.faults = append(v.faults, fmt.Sprintf("#%d served %s as measured at %v; that needs a probe since %v, and it was probed %s",
+					st.round.id, s.name(Path{vp, dest}), s.polls[st.at], since, last))
 			}
 		}
 	}

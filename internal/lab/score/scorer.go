@@ -48,8 +48,8 @@ type Scorer struct {
 	routesAt time.Duration
 	// noise holds the paths that were stale or touched by background change by the last poll.
 	noise network.Paths
-	// dropped describes some of the unaccounted paths.
-	dropped []string
+	// dropped and falselyVerified describe some of the paths behind unaccounted_paths and false_verified.
+	dropped, falselyVerified []string
 }
 
 // New returns a Scorer for a run that has not started yet.
