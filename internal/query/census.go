@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -25,6 +26,14 @@ type CensusVP struct {
 	Heard, LastResult route.Time
 	Online            bool
 	Paths, Unrouted   int
+}
+
+// Find returns a vantage point, or nil.
+func (c *Census) Find(name route.VP) *CensusVP {
+	if i := slices.IndexFunc(c.VPs, func(vp CensusVP) bool { return vp.Name == name }); i >= 0 {
+		return &c.VPs[i]
+	}
+	return nil
 }
 
 // Census lists a shard's vantage points, less those that were removed.

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+type rosterChange struct {
+	Address string `cbor:"1,keyasint"`
+	Remove  bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// AddServer adds a server to the cluster.
+func (s *Server) AddServer(ctx context.Context, req *api.AddServerRequest) (*api.Ack, error) {
+	if err := checkAddress(req.GetAddress()); err != nil {
+		return nil, invalid("%w", err)
+	}
+	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress()})
+}
+
+// RemoveServer moves every shard off a server, and then forgets it.
+func (s *Server) RemoveServer(ctx context.Context, req *api.RemoveServerRequest) (*api.Ack, error) {
+	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress(), Remove: true})
+}
+
+func (s *Server) changeRoster(ctx context.Context, change *rosterChange) (*api.Ack, error) {
+	if _, err := callLeader(ctx, s, &s.replicas.catalog.member, changeRoster, s.changeRosterHere, change); err != nil {
+		return nil, err
+	}
+	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
+}
+
+func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ *struct{}, err error) {
+	if change.Remove {
+		err = s.Node().RemoveServer(ctx, change.Address)
+	} else {
+		err = s.Node().AddServer(ctx, change.Address, s.peers.URL(change.Address, ""))
+	}
+	switch {
+	case err == nil:
+		return &struct{}{}, nil
+	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, replica.ErrUnknown), errors.Is(err, replica.ErrStopped):
+		return nil, unavailable("%w", err)
+	}
+	return nil, refused("%w", err)
+}
+
+// Backup sends everything that was acknowledged before the call.
+func (s *Server) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.ServerStream[api.BackupChunk]) error {
+	if err := s.Ready(ctx); err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(chunks{out}, backupChunk)
+	if err := s.Node().Backup(ctx, w); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+const backupChunk = 1 << 20
+
+type chunks struct {
+	out *connect.ServerStream[api.BackupChunk]
+}
+
+func (c chunks) Write(p []byte) (int, error) {
+	for data := range slices.Chunk(p, backupChunk) {
+		if err := c.out.Send(&api.BackupChunk{Data: data}); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// Restore fills the empty directory cfg.Dir from a backup, which founds a new cluster of cfg.Peers.
+func Restore(cfg Config, backup io.Reader) error {
+	shards := cfg.Shards
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	cfg.Shards = shards // zero leaves it to the backup
+	return replica.Restore(cfg.replicaConfig(), backup)
+}

@@ -1,0 +1,130 @@
+package server
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// DefaultListen is on loopback, so that nothing is exposed until an operator says so.
+const DefaultListen = "127.0.0.1:7400"
+
+// Config sets up a server. Only Dir is required.
+type Config struct {
+	Dir string
+	// Listen is the one host:port for clients, probers and other servers. Listener, if set, is used in its place.
+	Listen   string
+	Listener net.Listener
+	// Advertise is where the others reach this server, and its name in the cluster. It defaults to Listen.
+	Advertise string
+	// Peers are the servers that found the cluster, or some of the one that it joins, and this one. Empty means it alone.
+	Peers []string
+	// Shards is fixed when the cluster is founded. Replicas is how many servers hold each, or zero for all.
+	Shards, Replicas int
+	// TrustDisk lets the server take part without its peers having shown it what it may have forgotten.
+	TrustDisk bool
+
+	// Strategy, Seed and HopCap go to each shard's planner.
+	Strategy string
+	Seed     uint64
+	HopCap   int
+	// Budget is the probes a second of vantage points for which no operator has set one.
+	Budget int
+	// RetainDays is how long history and closed events are kept. Zero leaves the cluster's setting as it is.
+	RetainDays int
+
+	// TLS secures the listener, and PeerTLS the calls to other servers. Set both or neither.
+	TLS, PeerTLS *tls.Config
+	// Middleware wraps every request, before any limit counts it.
+	Middleware func(http.Handler) http.Handler
+	Dial       link.DialFunc
+	// WallClock is read once, to start the cluster clock.
+	WallClock func() time.Time
+	Log       *slog.Logger
+}
+
+// withDefaults fills in what is unset, and checks the rest.
+func (c Config) withDefaults() (Config, error) {
+	c.Listen = cmp.Or(c.Listen, DefaultListen)
+	if c.Listener != nil {
+		c.Listen = c.Listener.Addr().String()
+	}
+	c.Advertise = cmp.Or(c.Advertise, c.Listen)
+	c.Shards = cmp.Or(c.Shards, shard.DefaultCount)
+	c.Strategy = cmp.Or(c.Strategy, plan.Strategies[0])
+	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.WallClock == nil {
+		c.WallClock = time.Now
+	}
+	if c.Dial == nil {
+		c.Dial = (&net.Dialer{}).DialContext
+	}
+	if len(c.Peers) == 0 {
+		c.Peers = []string{c.Advertise}
+	}
+	return c, c.check()
+}
+
+// Check reports what is wrong with the configuration, without touching the disk or the network.
+func (c Config) Check() error {
+	_, err := c.withDefaults()
+	return err
+}
+
+func (c Config) check() error {
+	for _, address := range append([]string{c.Advertise}, c.Peers...) {
+		if err := checkAddress(address); err != nil {
+			return err
+		}
+	}
+	switch {
+	case c.Dir == "":
+		return errors.New("a server needs a data directory")
+	case !slices.Contains(c.Peers, c.Advertise):
+		return fmt.Errorf("the peers (%s) must include this server's advertised address, %s", strings.Join(c.Peers, ", "), c.Advertise)
+	case !slices.Contains(plan.Strategies, c.Strategy):
+		return fmt.Errorf("there is no strategy %q: choose from %s", c.Strategy, strings.Join(plan.Strategies, ", "))
+	case c.Shards < 1 || c.Shards > replica.MaxShards:
+		return fmt.Errorf("a cluster has 1 to %d shards, not %d", replica.MaxShards, c.Shards)
+	case c.Replicas < 0 || c.RetainDays < 0 || c.HopCap < 0:
+		return errors.New("replicas, the days of retention and the hop cap must not be negative")
+	case c.Budget < 0 || c.Budget > maxBudget:
+		return fmt.Errorf("a budget is 1 to %d probes a second, not %d", maxBudget, c.Budget)
+	case (c.TLS == nil) != (c.PeerTLS == nil):
+		return errors.New("TLS must be set up for both the listener and the calls to other servers")
+	}
+	return nil
+}
+
+// checkAddress accepts a host:port at which one server can reach another.
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || strings.Contains(address, "/") {
+		return fmt.Errorf("the server address %q is not of the form host:port", address)
+	}
+	if host == "" || port == "0" || port == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("other servers cannot reach %q: advertise a particular host and port", address)
+	}
+	return nil
+}
+
+// Version names the running release.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// The limits of one server. docs/api.md states them.
+const (
+	maxCalls   = 2048
+	maxStreams = 128
+	maxBulk    = 16
+
+	maxRequest     = 1 << 20
+	maxBulkRequest = 64 << 20
+	maxSyncRequest = 16 << 20
+	maxBudget      = 100_000
+
+	// stallTimeout is how long a client may take to send its request, or to accept one message.
+	stallTimeout = 30 * time.Second
+)
+
+// class is a kind of request with a limit of its own, so that a flood of one kind cannot crowd out another.
+type class struct {
+	name     string
+	slots    chan struct{}
+	maxBytes int64
+}
+
+type limits struct {
+	calls   *class
+	classes map[string]*class
+}
+
+func newLimits() limits {
+	calls := &class{"calls", make(chan struct{}, maxCalls), maxRequest}
+	streams := &class{"streams", make(chan struct{}, maxStreams), maxRequest}
+	bulk := &class{"uploads", make(chan struct{}, maxBulk), maxBulkRequest}
+	// Stopping probes must work however busy the server is.
+	brakes := &class{"changes to pauses and exclusions", make(chan struct{}, maxBulk), maxBulkRequest}
+	return limits{calls: calls, classes: map[string]*class{
+		api.ChangewatchStreamPathsProcedure:        streams,
+		api.ChangewatchFollowMembershipProcedure:   streams,
+		api.ChangewatchWatchEventsProcedure:        streams,
+		api.ChangewatchBackupProcedure:             {"backups", make(chan struct{}, 1), maxRequest},
+		api.ChangewatchImportProcedure:             bulk,
+		api.ChangewatchUpdateDestinationsProcedure: bulk,
+		api.ChangewatchSetOriginsProcedure:         bulk,
+		api.ChangewatchUpdateExclusionsProcedure:   brakes,
+		api.ChangewatchSetPausedProcedure:          brakes,
+	}}
+}
+
+// guard refuses a request that is past a limit, before reading its body.
+func (l limits) guard(next http.Handler) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		refuse := func(code connect.Code, format string, args ...any) {
+			_ = refusals.Write(w, r, connect.NewError(code, fmt.Errorf(format, args...))) // the caller has gone
+		}
+		c := l.classes[r.URL.Path]
+		if c == nil {
+			c = l.calls
+		}
+		if r.ContentLength > c.maxBytes {
+			refuse(connect.CodeInvalidArgument, "the request has %d bytes, and the limit is %d", r.ContentLength, c.maxBytes)
+			return
+		}
+		select {
+		case c.slots <- struct{}{}:
+			defer func() { <-c.slots }()
+		default:
+			refuse(connect.CodeResourceExhausted, "this server is at its limit of %d %s at once", cap(c.slots), c.name)
+			return
+		}
+		impatient := &impatient{w, http.NewResponseController(w)}
+		r.Body = impatientBody{http.MaxBytesReader(w, r.Body, c.maxBytes), impatient.control}
+		next.ServeHTTP(impatient, r)
+	})
+}
+
+// impatient drops a client that has stopped reading, which would otherwise hold its slot for ever.
+type impatient struct {
+	http.ResponseWriter
+	control *http.ResponseController
+}
+
+func (w *impatient) Write(p []byte) (int, error) {
+	_ = w.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // not every middleware's writer can
+	return w.ResponseWriter.Write(p)
+}
+
+func (w *impatient) Flush() { _ = w.control.Flush() } // the next write fails too
+
+// impatientBody does the same for a client that has stopped sending.
+type impatientBody struct {
+	io.ReadCloser
+	control *http.ResponseController
+}
+
+func (b impatientBody) Read(p []byte) (int, error) {
+	_ = b.control.SetReadDeadline(time.Now().Add(stallTimeout))
+	// Left in place, the deadline would end a stream whose request has long been read.
+	defer func() { _ = b.control.SetReadDeadline(time.Time{}) }()
+	return b.ReadCloser.Read(p)
+}

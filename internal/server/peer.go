@@ -1,0 +1,187 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// PeerPath begins the path of every call between servers, besides those under replica.Path.
+// They are believed, so nobody else may be admitted to either.
+const PeerPath = "/peer/"
+
+// The calls between servers.
+const (
+	forwardRead   link.Method[query.Call, query.Reply]        = PeerPath + "v1/Read"
+	commitCatalog link.Method[catalog.Entry, catalog.Outcome] = PeerPath + "v1/CommitCatalog"
+	commitShard   link.Method[shardEntry, imported]           = PeerPath + "v1/CommitShard"
+	askPlanner    link.Method[plannerQuestion, []string]      = PeerPath + "v1/AskPlanner"
+	changeRoster  link.Method[rosterChange, struct{}]         = PeerPath + "v1/ChangeRoster"
+	askLeadership link.Method[struct{}, leadership]           = PeerPath + "v1/Leadership"
+)
+
+const (
+	leaderPoll = 50 * time.Millisecond
+	// leaderCall bounds one call to a leader, which may have a queue of imports before it.
+	leaderCall = time.Minute
+)
+
+func (s *Server) peerRoutes() {
+	const most = 2 * maxBulkRequest
+	forwardRead.Handle(s.mux, most, s.Answer)
+	commitCatalog.Handle(s.mux, most, s.commitCatalogHere)
+	commitShard.Handle(s.mux, most, s.commitShardHere)
+	askPlanner.Handle(s.mux, most, s.askPlannerHere)
+	changeRoster.Handle(s.mux, most, s.changeRosterHere)
+	askLeadership.Handle(s.mux, most, s.leadershipHere)
+}
+
+// atLeader calls try with a group's leader, and again with the next one if that refuses or is replaced.
+// So try must be safe to repeat.
+func atLeader[Res any](ctx context.Context, m *member, try func(ctx context.Context, leader string) (*Res, error)) (*Res, error) {
+	err := unavailable("%v has no leader that this server can reach", m.group.ID())
+	for waited := time.Duration(0); waited < quorumWait; waited += leaderPoll {
+		if leader, ok := m.group.Leader(); ok {
+			call, cancel := m.whileLedBy(ctx, leader)
+			res, failure := try(call, leader)
+			abandoned := call.Err() != nil
+			cancel()
+			switch {
+			case failure == nil:
+				return res, nil
+			case abandoned:
+			case connect.IsWireError(failure) && connect.CodeOf(failure) != connect.CodeUnavailable, isOurs(failure):
+				return nil, plain(failure)
+			default:
+				err = unavailable("the leader of %v, %s, did not take the call: %w", m.group.ID(), leader, failure)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, unavailable("%v did not answer in time", m.group.ID())
+		case <-time.After(leaderPoll):
+		}
+	}
+	return nil, err
+}
+
+// whileLedBy returns a context that ends if another server comes to lead, since a paused one never answers.
+func (m *member) whileLedBy(ctx context.Context, leader string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, leaderCall)
+	go func() {
+		defer cancel()
+		for now := leader; now == leader; now, _ = m.group.Leader() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(2 * leaderPoll):
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// isOurs reports whether err is a refusal that no other leader would take back.
+func isOurs(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeFailedPrecondition || code == connect.CodeNotFound
+}
+
+// plain drops the headers of another server's refusal, which must not be passed on to a client.
+func plain(err error) error {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok {
+		return connect.NewError(refusal.Code(), errors.New(refusal.Message()))
+	}
+	return err
+}
+
+// callLeader makes a call at a group's leader: by running here if this server leads, and else over the network.
+func callLeader[Req, Res any](ctx context.Context, s *Server, m *member, method link.Method[Req, Res],
+	here func(context.Context, *Req) (*Res, error), req *Req,
+) (*Res, error) {
+	return atLeader(ctx, m, func(ctx context.Context, leader string) (*Res, error) {
+		if leader == s.cfg.Advertise {
+			return here(ctx, req)
+		}
+		return method.Call(ctx, s.peers, leader, req)
+	})
+}
+
+// propose commits an entry in a term of this server's, and returns its outcome.
+func propose[Outcome any](ctx context.Context, m *member, t *term, entry any) (out Outcome, err error) {
+	if !t.live() {
+		return out, m.notLeader()
+	}
+	data, err := codec.Marshal(entry)
+	if err != nil {
+		return out, err
+	}
+	p, err := m.group.Propose(t.number, data, nil)
+	if err != nil {
+		return out, unavailable("%w", err)
+	}
+	outcome, err := p.Wait(ctx)
+	if err != nil {
+		return out, unavailable("%w", err)
+	}
+	return outcome.(Outcome), nil
+}
+
+// Commit adds an entry to the catalog, wherever its leader is. The leader sets its Now.
+// If leadership changes meanwhile, the entry may be applied twice.
+func (s *Server) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+	return callLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
+}
+
+func (s *Server) commitCatalogHere(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+	m := &s.replicas.catalog.member
+	t, stamped := m.term.Load(), *e
+	stamped.Now = s.replicas.Now()
+	out, err := propose[catalog.Outcome](ctx, m, t, &stamped)
+	return &out, err
+}
+
+// shardEntry is an operator's entry on its way to a shard's leader.
+type shardEntry struct {
+	Shard int         `cbor:"1,keyasint"`
+	Entry shard.Entry `cbor:"2,keyasint"`
+}
+
+// imported is the part of a shard.Outcome that a client hears of.
+type imported struct {
+	Stored  int                  `cbor:"1,keyasint,omitempty"`
+	Skipped map[shard.Reason]int `cbor:"2,keyasint,omitempty"`
+}
+
+func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*imported, error) {
+	return callLeader(ctx, s, &s.replicas.shards[index].member, commitShard, s.commitShardHere, &shardEntry{index, e})
+}
+
+func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*imported, error) {
+	if req.Shard < 0 || req.Shard >= len(s.leaders) {
+		return nil, refused("this server has no shard %d", req.Shard)
+	}
+	// One at a time, so that a round of results never waits behind more than one import.
+	l := s.leaders[req.Shard]
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	t, stamped := l.shard.term.Load(), req.Entry
+	stamped.Now = s.replicas.Now()
+	out, err := propose[shard.Outcome](ctx, &l.shard.member, t, &stamped)
+	if out.Refused != nil {
+		return nil, refused("%w", out.Refused)
+	}
+	return &imported{out.Stored, out.Skipped}, err
+}

@@ -1,0 +1,229 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/lead"
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// quorumWait is how long a call waits for a quorum before it is refused. It outlasts an election.
+const quorumWait = 4 * time.Second
+
+// replicas is this server's copies of the catalog and the shards, with the cluster clock that they set.
+// It implements query.Store.
+type replicas struct {
+	node    *replica.Node
+	peers   *link.Net
+	streams *http.Client
+	started time.Time
+	clock   *lease.Clock
+	catalog *catalogReplica
+	shards  []*shardReplica
+}
+
+// member is this server's place in one Raft group. It implements replica.Observer.
+type member struct {
+	all   *replicas
+	group *replica.Group
+	// witness shows the clock the machine's time. The machine must be still.
+	witness func()
+	// term is the latest in which this server led, and elected is signalled when it changes.
+	term    atomic.Pointer[term]
+	elected chan struct{}
+}
+
+type catalogReplica struct {
+	member
+	state *catalog.State
+}
+
+type shardReplica struct {
+	member
+	index int
+	state *shard.State
+	// reached is the highest version that state has had. It is lower only once the shard has moved to other servers.
+	reached uint64
+}
+
+// term is one spell as a group's leader. Its context ends with it.
+type term struct {
+	number uint64
+	ctx    context.Context
+	end    context.CancelFunc
+}
+
+func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
+
+func openReplicas(cfg Config, peers *link.Net) (*replicas, error) {
+	r := &replicas{
+		peers: peers, streams: streamClient(cfg), started: time.Now(),
+		clock: lease.NewClock(route.TimeOf(cfg.WallClock()), 0), shards: make([]*shardReplica, cfg.Shards),
+	}
+	rc := cfg.replicaConfig()
+	rc.Client, rc.Machine = r.streams, r.machine
+	var err error
+	r.node, err = replica.Open(rc)
+	return r, err
+}
+
+func (c Config) replicaConfig() replica.Config {
+	urls, net := map[string]string{}, link.New(c.PeerTLS, c.Dial)
+	for _, address := range c.Peers {
+		urls[address] = net.URL(address, "")
+	}
+	return replica.Config{Dir: c.Dir, Name: c.Advertise, Peers: urls, Shards: c.Shards, Replicas: c.Replicas, TrustDisk: c.TrustDisk, Log: c.Log}
+}
+
+// streamClient carries Raft's streams, on connections that no query shares.
+func streamClient(cfg Config) *http.Client {
+	t := &http.Transport{DialContext: cfg.Dial, TLSClientConfig: cfg.PeerTLS.Clone(), HTTP2: replica.HTTP2(), Protocols: new(http.Protocols)}
+	t.Protocols.SetHTTP2(true)
+	t.Protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: t}
+}
+
+func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
+	if g.ID() == replica.Catalog {
+		c := &catalogReplica{state: catalog.New()}
+		c.join(r, g, func() { r.witness(c.state.Now()) })
+		r.catalog = c
+		return c.state, c
+	}
+	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New()}
+	s.join(r, g, func() { r.witness(s.state.Now()) })
+	r.shards[s.index] = s
+	return s.state, s
+}
+
+func (r *replicas) close() error {
+	err := r.node.Close()
+	r.catalog.Lead(0)
+	for _, s := range r.shards {
+		s.Lead(0)
+	}
+	r.streams.CloseIdleConnections()
+	return err
+}
+
+func (m *member) join(all *replicas, g *replica.Group, witness func()) {
+	m.all, m.group, m.witness, m.elected = all, g, witness, make(chan struct{}, 1)
+}
+
+func (m *member) Applied(_, _ any) { m.witness() }
+
+func (s *shardReplica) Applied(_, _ any) {
+	s.witness()
+	s.reached = max(s.reached, s.state.Version())
+}
+
+func (m *member) Lead(number uint64) {
+	if last := m.term.Load(); last != nil {
+		last.end()
+	}
+	if number == 0 {
+		return
+	}
+	m.witness()
+	t := &term{number: number}
+	t.ctx, t.end = context.WithCancel(context.Background())
+	m.term.Store(t)
+	select {
+	case m.elected <- struct{}{}:
+	default:
+	}
+}
+
+func (m *member) read(f func()) {
+	m.group.RLock()
+	defer m.group.RUnlock()
+	f()
+}
+
+func (m *member) notLeader() error {
+	name, _ := m.group.Leader()
+	return link.NotLeader(name)
+}
+
+// fresh waits until the machine has all that was committed before the call, and returns the time of the call.
+func (m *member) fresh(ctx context.Context) (route.Time, error) {
+	asked := m.all.mono()
+	wait, cancel := context.WithTimeout(ctx, quorumWait)
+	defer cancel()
+	switch err := m.group.Read(wait); {
+	case err == nil:
+		m.read(m.witness)
+		return m.all.clock.Now(asked), nil
+	case errors.Is(err, replica.ErrNotHosted):
+		return 0, query.ErrElsewhere
+	case errors.Is(err, context.DeadlineExceeded):
+		return 0, unavailable("no current answer: %v has no quorum that this server can reach, or is still catching up here", m.group.ID())
+	default:
+		return 0, unavailable("%w", err)
+	}
+}
+
+func (r *replicas) mono() lease.Mono { return time.Since(r.started) }
+
+func (r *replicas) witness(t route.Time) { r.clock.Witness(r.mono(), t) }
+
+func (r *replicas) now() lead.Now {
+	mono := r.mono()
+	return lead.Now{Time: r.clock.Now(mono), Mono: mono}
+}
+
+func (r *replicas) Now() route.Time { return r.now().Time }
+
+func (r *replicas) Shards() int { return len(r.shards) }
+
+func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) { return r.catalog.fresh(ctx) }
+
+func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error) {
+	return r.shards[index].fresh(ctx)
+}
+
+func (r *replicas) Catalog(read func(*catalog.State)) {
+	r.catalog.read(func() { read(r.catalog.state) })
+}
+
+func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
+	s := r.shards[index]
+	s.read(func() {
+		if err = query.ErrElsewhere; s.state.Version() >= max(s.reached, 1) || s.reached == 0 && s.group.Hosted() {
+			err = read(s.state)
+		}
+	})
+	return err
+}
+
+func (r *replicas) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	return atLeader(ctx, &r.shards[call.Shard].member, func(ctx context.Context, leader string) (*query.Reply, error) {
+		return forwardRead.Call(ctx, r.peers, leader, call)
+	})
+}
+
+func invalid(format string, args ...any) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, args...))
+}
+
+func unavailable(format string, args ...any) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf(format, args...))
+}
+
+func refused(format string, args ...any) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(format, args...))
+}

@@ -1,0 +1,171 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/asn"
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// commit is Commit for a client.
+func (s *Server) commit(ctx context.Context, e *catalog.Entry) (*api.Ack, error) {
+	if _, err := s.Commit(ctx, e); err != nil {
+		return nil, err
+	}
+	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
+}
+
+func (s *Server) rules(ctx context.Context) (rules *catalog.Rules, asOf route.Time, err error) {
+	asOf, err = s.ReadCatalog(ctx, func(c *catalog.State) { rules = c.Rules() })
+	return rules, asOf, err
+}
+
+// SetVantagePoints adds vantage points, or changes their settings.
+func (s *Server) SetVantagePoints(ctx context.Context, req *api.SetVantagePointsRequest) (*api.Ack, error) {
+	vps, err := parseEach(req.GetNames(), wire.ParseVP)
+	change := &catalog.RuleChange{VPs: vps, Labels: req.GetLabels(), Removed: new(false)}
+	switch {
+	case err != nil:
+		return nil, err
+	case req.GetBudget() > maxBudget:
+		return nil, invalid("a budget may be %d probes a second at most, not %d", maxBudget, req.GetBudget())
+	case len(vps) == 0 && (req.Budget == nil || len(req.GetLabels()) > 0):
+		return nil, invalid("name some vantage points; without any, only the default budget can be set")
+	case req.Budget != nil:
+		change.Budget = new(int(req.GetBudget()))
+	}
+	entries := map[int][]shard.Entry{}
+	for index, names := range s.byShard(vps) {
+		entries[index] = []shard.Entry{{AddVPs: names}}
+	}
+	if err := s.commitToShards(ctx, entries, nil); err != nil {
+		return nil, err
+	}
+	return s.commit(ctx, &catalog.Entry{Rules: change})
+}
+
+// RemoveVantagePoints stops probing from vantage points, and drops their paths.
+func (s *Server) RemoveVantagePoints(ctx context.Context, req *api.RemoveVantagePointsRequest) (*api.Ack, error) {
+	vps, err := s.knownVantagePoints(ctx, req.GetNames())
+	if err != nil {
+		return nil, err
+	}
+	if len(vps) == 0 {
+		return nil, invalid("no vantage point is named")
+	}
+	ack, err := s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{VPs: vps, Removed: new(true)}})
+	if err != nil {
+		return nil, err
+	}
+	entries := map[int][]shard.Entry{}
+	for index, names := range s.byShard(vps) {
+		entries[index] = []shard.Entry{{RemoveVPs: names}}
+	}
+	return ack, s.commitToShards(ctx, entries, nil)
+}
+
+// knownVantagePoints refuses a misspelt name, lest an operator believe that a vantage point was stopped.
+// If a shard cannot be asked just now, its names pass: stopping must not wait for it.
+func (s *Server) knownVantagePoints(ctx context.Context, names []string) ([]route.VP, error) {
+	vps, err := parseEach(names, wire.ParseVP)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
+	defer cancel()
+	var rules *catalog.Rules
+	s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })
+	for index, names := range s.byShard(vps) {
+		census, err := s.Census(ctx, index)
+		for _, name := range names {
+			if _, named := rules.VPs[name]; err == nil && !named && census.Find(name) == nil {
+				return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no vantage point %q", name))
+			}
+		}
+	}
+	return vps, nil
+}
+
+// SetPaused stops or restarts probing.
+func (s *Server) SetPaused(ctx context.Context, req *api.SetPausedRequest) (*api.Ack, error) {
+	vps, err := s.knownVantagePoints(ctx, req.GetVantagePoints())
+	if err != nil {
+		return nil, err
+	}
+	if len(vps) > 0 && !req.GetPaused() {
+		rules, _, err := s.rules(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if rules.Paused {
+			return nil, refused("the whole cluster is paused: resume it first")
+		}
+	}
+	return s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{VPs: vps, Paused: new(req.GetPaused())}})
+}
+
+// ListExclusions returns the networks that get no probe.
+func (s *Server) ListExclusions(ctx context.Context, _ *api.ListExclusionsRequest) (*api.ListExclusionsResponse, error) {
+	rules, asOf, err := s.rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ListExclusionsResponse{AsOf: wire.Stamp(asOf)}
+	for _, prefix := range rules.Excluded {
+		res.Prefixes = append(res.Prefixes, prefix.String())
+	}
+	return res, nil
+}
+
+// UpdateExclusions adds and removes exclusions.
+func (s *Server) UpdateExclusions(ctx context.Context, req *api.UpdateExclusionsRequest) (*api.Ack, error) {
+	add, errAdd := parseEach(req.GetAdd(), wire.ParsePrefix)
+	remove, errRemove := parseEach(req.GetRemove(), wire.ParsePrefix)
+	if err := cmp.Or(errAdd, errRemove); err != nil {
+		return nil, err
+	}
+	return s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{Exclude: add, Allow: remove}})
+}
+
+// SetOrigins replaces the prefix-to-AS table.
+func (s *Server) SetOrigins(ctx context.Context, req *api.SetOriginsRequest) (*api.Ack, error) {
+	table := &asn.Table{}
+	for i, o := range req.GetOrigins() {
+		prefix, err := wire.ParsePrefix(o.GetPrefix())
+		if err != nil {
+			return nil, invalid("origin %d: %w", i+1, err)
+		}
+		table.Add(prefix, route.ASN(o.GetAsn()))
+	}
+	return s.commit(ctx, &catalog.Entry{Origins: table})
+}
+
+// Hint has something probed at once.
+func (s *Server) Hint(ctx context.Context, req *api.HintRequest) (*api.Ack, error) {
+	if min(len(req.GetHops()), 1)+min(int(req.GetAsn()), 1)+min(len(req.GetPrefix()), 1) != 1 || len(req.GetHops()) > 2 {
+		return nil, invalid("a hint names one hop, the two ends of a link, an AS or a prefix")
+	}
+	hops, err := parseEach(req.GetHops(), wire.ParseAddr)
+	if err != nil {
+		return nil, err
+	}
+	hint := event.Hint{Hops: hops, AS: route.ASN(req.GetAsn())}
+	if req.GetPrefix() != "" {
+		prefix, err := wire.ParsePrefix(req.GetPrefix())
+		if err != nil {
+			return nil, invalid("%w", err)
+		}
+		hint.Prefix = prefix.String()
+	}
+	return s.commit(ctx, &catalog.Entry{Hints: []event.Hint{hint}})
+}

@@ -1,0 +1,267 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/lead"
+	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+const (
+	// statusWait is how long status waits for any one part. It must answer when the cluster does not.
+	statusWait = time.Second
+	// idleAfter is how long a prober that is heard may deliver nothing before that is a problem.
+	idleAfter = 30 * time.Second
+	// discoveryCost is about how many probes it takes to discover one route.
+	discoveryCost = 5
+)
+
+// leadership is what only the leader of a shard knows, for all that one server leads.
+type leadership struct {
+	Version string                   `cbor:"1,keyasint"`
+	Ready   bool                     `cbor:"2,keyasint,omitempty"`
+	Work    map[int]uint64           `cbor:"3,keyasint,omitempty"`
+	Probers map[route.VP]lead.Prober `cbor:"4,keyasint,omitempty"`
+}
+
+func (s *Server) leadershipHere(ctx context.Context, _ *struct{}) (*leadership, error) {
+	res := &leadership{Version: Version(), Ready: s.Node().Status().Ready, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
+	ctx, cancel := context.WithTimeout(ctx, statusWait/2)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, l := range s.leaders {
+		asking.Go(func() {
+			_ = l.do(ctx, func(ld *lead.Leader) { // a shard that is led elsewhere is left out
+				mu.Lock()
+				defer mu.Unlock()
+				res.Work[l.shard.index] = ld.Planner().Work()
+				for _, vp := range l.shard.state.VPs() {
+					if p, ok := ld.Prober(vp.Name); ok {
+						res.Probers[vp.Name] = p
+					}
+				}
+			})
+		})
+	}
+	asking.Wait()
+	return res, nil
+}
+
+// survey is what could be learnt of the cluster in a short while.
+type survey struct {
+	node replica.Status
+	asOf route.Time
+	// refusal is why some part could not be read. Then the catalog may be old, and some of censuses are nil.
+	refusal  error
+	rules    *catalog.Rules
+	censuses []*query.Census
+	// servers lacks those that did not answer.
+	servers map[string]*leadership
+}
+
+// survey reads the catalog and every shard.
+func (s *Server) survey(ctx context.Context, wait time.Duration) *survey {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	v := &survey{node: s.Node().Status(), censuses: make([]*query.Census, len(s.leaders)), servers: map[string]*leadership{}}
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		v.asOf, err = s.replicas.FreshCatalog(ctx)
+		return err
+	})
+	for i := range v.censuses {
+		group.Go(func() (err error) {
+			v.censuses[i], err = s.Census(ctx, i)
+			return err
+		})
+	}
+	v.refusal = group.Wait()
+	s.replicas.Catalog(func(c *catalog.State) { v.rules = c.Rules() })
+	v.asOf = cmp.Or(v.asOf, s.replicas.Now())
+	for _, c := range v.censuses {
+		if c != nil {
+			v.asOf = min(v.asOf, c.AsOf)
+		}
+	}
+	return v
+}
+
+// askServers adds what the leaders know.
+func (s *Server) askServers(ctx context.Context, v *survey) {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	answers := make([]*leadership, len(v.node.Servers))
+	var asking sync.WaitGroup
+	for i, server := range v.node.Servers {
+		if server.Name == s.cfg.Advertise {
+			asking.Go(func() { answers[i], _ = s.leadershipHere(ctx, nil) })
+		} else if server.Up {
+			asking.Go(func() { answers[i], _ = askLeadership.Call(ctx, s.peers, server.Name, &struct{}{}) })
+		}
+	}
+	asking.Wait()
+	for i, answer := range answers {
+		if answer != nil {
+			v.servers[v.node.Servers[i].Name] = answer
+		}
+	}
+}
+
+// Ready returns nil if this server can give a current answer about every shard, and otherwise says why not.
+func (s *Server) Ready(ctx context.Context) error {
+	if status := s.Node().Status(); !status.Ready {
+		return unavailable("%s", status.Advice)
+	}
+	return s.survey(ctx, statusWait).refusal
+}
+
+// GetStatus describes the cluster, as far as this server can see it.
+func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	v := s.survey(ctx, statusWait)
+	s.askServers(ctx, v)
+	res := &api.GetStatusResponse{
+		AsOf: wire.Stamp(v.asOf), Server: s.cfg.Advertise, Version: Version(), Ready: v.node.Ready && v.refusal == nil,
+		Strategy: s.cfg.Strategy, Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused,
+	}
+	if v.node.Advice != "" {
+		res.Problems = append(res.Problems, v.node.Advice)
+	} else if v.refusal != nil {
+		res.Problems = append(res.Problems, v.refusal.Error())
+	}
+	s.replicas.Catalog(func(c *catalog.State) {
+		for _, e := range c.Events().All() {
+			if e.Status == event.Open {
+				res.OpenEvents++
+			}
+		}
+	})
+	v.describeServers(res)
+	v.describeShards(res)
+	summarise(s.vantagePoints(v), res)
+	return res, nil
+}
+
+func (v *survey) describeServers(res *api.GetStatusResponse) {
+	for _, server := range v.node.Servers {
+		out := &api.Server{Address: server.Name, Leaving: server.Leaving}
+		if answer := v.servers[server.Name]; answer != nil {
+			out.Reachable, out.Version, out.CaughtUp = true, answer.Version, answer.Ready
+		} else {
+			res.Problems = append(res.Problems, fmt.Sprintf("Server %s does not answer.", server.Name))
+		}
+		res.Servers = append(res.Servers, out)
+	}
+}
+
+func (v *survey) describeShards(res *api.GetStatusResponse) {
+	for i, census := range v.censuses {
+		group := v.node.Groups[replica.Shard(i)]
+		out := &api.Shard{Index: uint32(i), Leader: group.Leader, Replicas: group.Voters, Available: census != nil}
+		if leader := v.servers[group.Leader]; leader != nil {
+			out.Work = leader.Work[i]
+		}
+		res.Shards = append(res.Shards, out)
+	}
+}
+
+// summarise adds up the vantage points.
+func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
+	const mostNamed = 5
+	troubled := 0
+	for _, vp := range vps {
+		sh := res.Shards[vp.GetShard()]
+		sh.VantagePoints, sh.Paths = sh.VantagePoints+1, sh.Paths+uint64(vp.GetPaths())
+		res.VantagePoints++
+		res.Paths, res.UnroutedPaths = res.Paths+uint64(vp.GetPaths()), res.UnroutedPaths+uint64(vp.GetUnroutedPaths())
+		if vp.GetOnline() {
+			res.VantagePointsOnline++
+		}
+		budget := float64(vp.GetBudget())
+		res.DiscoveryLeftS = max(res.DiscoveryLeftS, float64(vp.GetUnroutedPaths())*discoveryCost/(budget*(1-probe.WatchShare)))
+		if res.GetStrategy() == plan.Strategies[0] {
+			res.RecheckBoundS = max(res.RecheckBoundS, float64(vp.GetPaths())/(budget*probe.WatchShare*plan.TurnShare))
+		}
+		if vp.GetProblem() != "" {
+			if troubled++; troubled <= mostNamed {
+				res.Problems = append(res.Problems, fmt.Sprintf("Vantage point %s: %s.", vp.GetName(), vp.GetProblem()))
+			}
+		}
+	}
+	if troubled > mostNamed {
+		res.Problems = append(res.Problems, fmt.Sprintf("%d more vantage points have problems.", troubled-mostNamed))
+	}
+}
+
+// ListVantagePoints returns every vantage point.
+func (s *Server) ListVantagePoints(ctx context.Context, _ *api.ListVantagePointsRequest) (*api.ListVantagePointsResponse, error) {
+	v := s.survey(ctx, quorumWait)
+	if v.refusal != nil {
+		return nil, v.refusal
+	}
+	s.askServers(ctx, v)
+	return &api.ListVantagePointsResponse{AsOf: wire.Stamp(v.asOf), VantagePoints: s.vantagePoints(v)}, nil
+}
+
+func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
+	for index, census := range v.censuses {
+		if census == nil {
+			continue
+		}
+		var probers map[route.VP]lead.Prober
+		if leader := v.servers[v.node.Groups[replica.Shard(index)].Leader]; leader != nil {
+			probers = leader.Probers
+		}
+		for _, vp := range census.VPs {
+			settings, policy, prober := v.rules.VPs[vp.Name], v.rules.Policy(vp.Name, s.cfg.Budget), probers[vp.Name]
+			if settings.Removed && vp.Paths == 0 {
+				continue
+			}
+			budget := policy.Allowance(0)
+			if vp.Online && prober.Budget > 0 {
+				budget = prober.Budget // its own configuration may allow less
+			}
+			vps = append(vps, &api.VantagePoint{
+				Name: string(vp.Name), Shard: uint32(index), Budget: uint32(budget), Paused: policy.Paused, Labels: settings.Labels,
+				Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), ResultAt: wire.Stamp(vp.LastResult),
+				Paths: uint32(vp.Paths), UnroutedPaths: uint32(vp.Unrouted), Probes: prober.Sent, Problem: v.problem(vp, prober),
+			})
+		}
+	}
+	slices.SortFunc(vps, func(a, b *api.VantagePoint) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return vps
+}
+
+func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
+	switch {
+	case v.rules.VPs[vp.Name].Removed:
+		return "it was removed, and is not probed until it is added again"
+	case vp.Heard == 0:
+		return ""
+	case !vp.Online:
+		return fmt.Sprintf("it has not been heard for %v", v.asOf.Sub(vp.Heard).Round(time.Second))
+	case prober.Problem != "":
+		return prober.Problem
+	case v.asOf.Sub(prober.Rival) < shard.UnheardAfter && prober.Rival != 0:
+		return "a second prober is asking to run under the same name"
+	case vp.Paths > 0 && !v.rules.Policy(vp.Name, 0).Paused && v.asOf.Sub(vp.LastResult) > idleAfter && (vp.LastResult != 0 || prober.Sent == 0):
+		return "it is heard, but delivers no results"
+	}
+	return ""
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// followEvery is how often a live stream looks for news.
+const followEvery = 500 * time.Millisecond
+
+// StreamPaths sends one page after another. Each is a fresh read, made while the one before is being sent.
+func (s *Server) StreamPaths(ctx context.Context, req *api.ListPathsRequest, out *connect.ServerStream[api.ListPathsResponse]) error {
+	req.PageSize = cmp.Or(req.GetPageSize(), streamPage)
+	var sending errgroup.Group
+	for {
+		page, err := s.ListPaths(ctx, req)
+		if err := cmp.Or(sending.Wait(), err); err != nil {
+			return err
+		}
+		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
+			return out.Send(page)
+		}
+		sending.Go(func() error { return out.Send(page) })
+	}
+}
+
+// streamPage keeps a message well under the 4 MiB that gRPC clients accept by default.
+const streamPage = 4000
+
+// FollowMembership sends an event's changes of membership as they come.
+func (s *Server) FollowMembership(ctx context.Context, req *api.MembershipRequest, out *connect.ServerStream[api.MembershipUpdate]) error {
+	return follow(ctx, out, func() (*api.MembershipUpdate, bool, error) {
+		update, err := s.GetMembership(ctx, req)
+		req.Cursor = update.GetCursor()
+		return update, update.GetMore(), err
+	})
+}
+
+// WatchEvents sends events as they open, grow and close.
+func (s *Server) WatchEvents(ctx context.Context, req *api.WatchEventsRequest, out *connect.ServerStream[api.WatchEventsResponse]) error {
+	return follow(ctx, out, func() (*api.WatchEventsResponse, bool, error) {
+		news, err := s.EventNews(ctx, req)
+		req.Cursor = news.GetCursor()
+		return news, false, err
+	})
+}
+
+// follow sends what next returns until the client leaves, pausing unless it says that there is more.
+func follow[T any](ctx context.Context, out *connect.ServerStream[T], next func() (_ *T, more bool, _ error)) error {
+	for {
+		msg, more, err := next()
+		if err == nil {
+			err = out.Send(msg)
+		}
+		if err != nil {
+			return err
+		}
+		if !more {
+			select {
+			case <-ctx.Done():
+				return unavailable("the server is stopping")
+			case <-time.After(followEvery):
+			}
+		}
+	}
+}
