@@ -84,7 +84,7 @@ func (g *group) tickFollower() {
 // stand asks for pre-votes, which disturbs nobody, so it may soon be tried again.
 func (g *group) stand() {
 	g.silent, g.patience = 0, rankTicks+g.node.rand.IntN(2*rankTicks)
-	if g.whole() && !g.node.stopping && g.members.Votes(g.node.id) {
+	if g.electable(g.log.last()) && !g.node.stopping && g.members.Votes(g.node.id) {
 		_ = g.raft.Campaign() // never refused
 	}
 }

@@ -44,8 +44,8 @@ func cost(e *pb.Entry) int { return len(e.GetData()) + entryOverhead }
 
 func (l *raftLog) note(e *pb.Entry) {
 	l.terms = append(l.terms, e.GetTerm())
-	if voters := proposedVoters(e); voters != nil {
-		l.proposed = append(l.proposed, Proposed{Index: e.GetIndex(), Voters: voters})
+	if p, ok := proposal(e); ok {
+		l.proposed = append(l.proposed, p)
 	}
 }
 

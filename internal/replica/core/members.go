@@ -33,18 +33,22 @@ func decodeChange(e *pb.Entry) *pb.ConfChangeV2 {
 	return change
 }
 
-func proposedVoters(e *pb.Entry) (voters []roster.ID) {
-	if e.GetType() == pb.EntryConfChangeV2 {
-		if context := decodeChange(e).GetContext(); len(context) > 0 {
-			must(codec.Unmarshal(context, &voters))
-		}
+// proposal reports whether e begins or ends a change of voters.
+func proposal(e *pb.Entry) (p Proposed, ok bool) {
+	if e.GetType() != pb.EntryConfChangeV2 {
+		return p, false
 	}
-	return voters
+	change := decodeChange(e)
+	if len(change.GetContext()) > 0 {
+		must(codec.Unmarshal(change.GetContext(), &p.Voters))
+	}
+	p.Index = e.GetIndex()
+	return p, p.Voters != nil || change.LeaveJoint()
 }
 
 func (g *group) applyChange(e *pb.Entry) {
 	next := *g.members
-	next.Index = e.GetIndex()
+	next.Term, next.Index = e.GetTerm(), e.GetIndex()
 	if e.GetType() == pb.EntryConfChangeV2 {
 		state := g.raft.ApplyConfChange(decodeChange(e))
 		next.Voters, next.Outgoing, next.Learners = state.GetVoters(), state.GetVotersOutgoing(), state.GetLearners()
@@ -69,6 +73,8 @@ func (g *group) know(m *roster.Members) {
 	if m.Roster != nil {
 		g.node.meet(m.Roster)
 	}
+	names := g.node.names
+	g.node.cfg.Log.Debug("members", "group", g.id, "index", m.Index, "voters", names(m.Voters), "outgoing", names(m.Outgoing), "learners", names(m.Learners))
 }
 
 // ChangeRoster proposes what change makes of the roster. It shows in Roster once it has committed.

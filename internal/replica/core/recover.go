@@ -197,28 +197,40 @@ type survey struct {
 }
 
 func (g *group) survey() survey {
-	var s survey
 	known := g.record.Known
-	proposed := g.log.proposedAfter(known.Index)
+	s := survey{voter: known.Votes(g.node.id)}
+	// Until a change of voters has ended, nothing commits without a majority of the old ones.
+	if known.Changing() {
+		g.surveyVoters(&s, known.Outgoing)
+	} else {
+		g.surveyVoters(&s, known.Voters)
+	}
+	g.surveyProposed(&s, g.log.proposed)
 	for _, p := range g.node.peers {
 		if r := g.answerOf(p.id); r != nil {
 			s.term = max(s.term, r.Term)
-			proposed = append(proposed, r.Proposed...)
+			g.surveyProposed(&s, r.Proposed)
 		}
-	}
-	sets := [][]roster.ID{known.Voters, known.Outgoing}
-	for _, p := range proposed {
-		if p.Index > known.Index {
-			sets = append(sets, p.Voters)
-		}
-	}
-	for _, voters := range sets {
-		g.surveyVoters(&s, voters)
 	}
 	if restored := (store.Position{Term: store.Origin.Term + 1}); g.node.genesis.Restored && s.floor.Before(restored) {
 		s.floor = restored
 	}
 	return s
+}
+
+// surveyProposed covers the voters of each change whose end is in some log: it may have been applied elsewhere.
+func (g *group) surveyProposed(s *survey, log []Proposed) {
+	voters := g.record.Known.Voters
+	for _, p := range log {
+		switch {
+		case p.Index <= g.record.Known.Index:
+		case p.Voters != nil:
+			voters = p.Voters
+			s.voter = s.voter || slices.Contains(voters, g.node.id)
+		default:
+			g.surveyVoters(s, voters)
+		}
+	}
 }
 
 // surveyVoters needs either enough whole servers to overlap every quorum, or all the servers:
@@ -227,9 +239,7 @@ func (g *group) surveyVoters(s *survey, voters []roster.ID) {
 	var whole int
 	var silent []roster.ID
 	for _, id := range voters {
-		if id == g.node.id {
-			s.voter = true
-		} else if g.node.answerOf(id) == nil {
+		if id != g.node.id && g.node.answerOf(id) == nil {
 			silent = append(silent, id)
 		} else if r := g.answerOf(id); r != nil {
 			if r.Whole {
@@ -269,6 +279,7 @@ func (g *group) recover() {
 		g.drain()
 		g.votedUpTo = g.ballot.Term
 		g.silent, g.patience = 0, 1+g.rank()*rankTicks
+		g.node.cfg.Log.Debug("recovered", "group", g.id, "term", g.votedUpTo, "last", g.log.last(), "floor", g.floor, "members", g.record.Known.Index)
 	case s.floor.Before(g.floor):
 		// The floor was an entry that never committed, and its holder has lost it since.
 		g.floor = s.floor
@@ -287,14 +298,21 @@ func (g *group) mayStep(m *pb.Message) bool {
 	candidate := store.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	switch m.GetType() {
 	case pb.MsgVote:
-		return m.GetTerm() > g.votedUpTo && !candidate.Before(g.floor)
+		return m.GetTerm() > g.votedUpTo && g.electable(candidate)
 	case pb.MsgPreVote:
-		return !candidate.Before(g.floor)
+		return g.electable(candidate)
 	case pb.MsgTimeoutNow:
-		return g.whole()
+		return g.electable(g.log.last())
 	case pb.MsgReadIndex:
 		return g.mayAskIndex()
 	default:
 		return true
 	}
+}
+
+// electable also refuses a log that lacks the newest known change of members. Servers that were removed
+// have no floor, and those of them that lost their disks could otherwise revive the old configuration.
+func (g *group) electable(last store.Position) bool {
+	known := g.record.Known
+	return !last.Before(g.floor) && !last.Before(store.Position{Term: known.Term, Index: known.Index})
 }

@@ -36,7 +36,7 @@ type GroupReport struct {
 	Able bool
 }
 
-// Proposed is a set of voters in a log entry.
+// Proposed is a log entry that begins a change to new Voters or, without any, ends it.
 type Proposed struct {
 	_      struct{} `cbor:",toarray"`
 	Index  uint64

@@ -11,6 +11,8 @@ type Members struct {
 	Learners []ID `cbor:"4,keyasint,omitempty"`
 	// Roster is set in the catalog only.
 	Roster *Roster `cbor:"5,keyasint,omitempty"`
+	// Term is that of the entry at Index.
+	Term uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Has reports whether the server holds a replica.
