@@ -3,6 +3,7 @@ package network
 import (
 	"sync"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -52,7 +53,7 @@ func generate(n *Network) (*internet, error) {
 		return nil, err
 	}
 	// During an event, a background change may move other paths than it would in calm.
-	parallel(len(n.background), func(i int) { g.touched(&n.background[i]) })
+	cores.Each(len(n.background), func(i int) { g.touched(&n.background[i]) })
 	return g, nil
 }
 
@@ -79,7 +80,7 @@ func (g *internet) warm() {
 	for _, e := range g.timeline.episodes {
 		moments = append(moments, before(e.Occurrence), after(e.Occurrence), moment{at: e.Undo, settled: true})
 	}
-	parallel(len(g.dests), func(dest int) {
+	cores.Each(len(g.dests), func(dest int) {
 		var out trail
 		for i, m := range moments {
 			t := g.tripAt(m, (dest+i)%len(g.sources), dest)

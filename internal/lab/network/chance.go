@@ -3,9 +3,7 @@ package network
 import (
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 )
 
@@ -73,20 +71,6 @@ func (u *urn[T]) add(item T, weight float64) {
 func (u *urn[T]) draw(d dice) T {
 	i, _ := slices.BinarySearch(u.sums, d.Float64()*u.sums[len(u.sums)-1])
 	return u.items[i]
-}
-
-// parallel calls do for 0 to n-1 on all cores.
-func parallel(n int, do func(i int)) {
-	var next atomic.Int64
-	var wg sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0)) {
-		wg.Go(func() {
-			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				do(i)
-			}
-		})
-	}
-	wg.Wait()
 }
 
 // lazy returns what slot holds, first filling it if it is empty. Goroutines that race all get the same value.

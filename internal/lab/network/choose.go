@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
 )
 
@@ -101,7 +102,7 @@ func (c *chooser) choose() (best *candidate) {
 				change := c.changeAt(sites[i])
 				fresh[i] = &candidate{site: sites[i], effect: &effect{c.internet, change, append(slices.Clip(others), change), others, c.first.Converged()}}
 			}
-			parallel(len(fresh), func(i int) { c.estimate(fresh[i]) })
+			cores.Each(len(fresh), func(i int) { c.estimate(fresh[i]) })
 			sites, waiting = sites[len(fresh):], append(waiting, fresh...)
 			slices.SortStableFunc(waiting, func(a, b *candidate) int { return cmp.Compare(a.penalty, b.penalty) })
 			continue

@@ -3,6 +3,8 @@ package network
 import (
 	"slices"
 	"time"
+
+	"changewatch.dev/changewatch/internal/lab/cores"
 )
 
 // effect compares the converged network with and without one change.
@@ -108,8 +110,8 @@ func (e *effect) affected() Paths {
 		// One origin at a time keeps its routes in the cache.
 		const parts = 256
 		all, moved := origins[theirs], make([][][]uint32, parts)
-		parallel(parts, func(part int) { moved[part] = e.moved(askers, all[len(all)*part/parts:len(all)*(part+1)/parts]) })
-		parallel(len(askers), func(i int) {
+		cores.Each(parts, func(part int) { moved[part] = e.moved(askers, all[len(all)*part/parts:len(all)*(part+1)/parts]) })
+		cores.Each(len(askers), func(i int) {
 			var dests []uint32
 			for _, part := range moved {
 				dests = append(dests, part[i]...)

@@ -21,7 +21,8 @@ type Log struct {
 // three bytes of destination, and a byte of TTL and outcome. Chunks spare a long log from being copied as it grows.
 type Track struct {
 	Chunks [][]byte
-	Last   int64
+	// Origin is the microsecond from which times count, and Last the time of the latest probe.
+	Origin, Last int64
 }
 
 // Seen is one probe in the log. At is cut to microseconds, and TTL to route.MaxHops.
@@ -44,7 +45,7 @@ func (l *Log) add(vp int, s Seen) {
 	if n := len(t.Chunks); n == 0 || len(t.Chunks[n-1])+recordBytes > chunkBytes {
 		t.Chunks = append(t.Chunks, make([]byte, 0, chunkBytes))
 	}
-	chunk, now := &t.Chunks[len(t.Chunks)-1], s.At.Microseconds()
+	chunk, now := &t.Chunks[len(t.Chunks)-1], s.At.Microseconds()-t.Origin
 	ttl := min(max(s.TTL, 1), route.MaxHops) - 1
 	*chunk = binary.LittleEndian.AppendUint32(binary.AppendVarint(*chunk, now-t.Last), uint32(s.Dest<<8|ttl<<2)|uint32(s.Outcome))
 	t.Last = now
@@ -53,7 +54,7 @@ func (l *Log) add(vp int, s Seen) {
 // Probes yields a vantage point's probes in the order in which they were sent.
 func (l *Log) Probes(vp int) iter.Seq[Seen] {
 	return func(yield func(Seen) bool) {
-		var now int64
+		now := l.Tracks[vp].Origin
 		for _, b := range l.Tracks[vp].Chunks {
 			for len(b) > 0 {
 				step, n := binary.Varint(b)

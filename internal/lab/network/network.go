@@ -42,10 +42,18 @@ type Network struct {
 	background []touch
 }
 
-// VP is a vantage point. V6 is route.Silent if it has no IPv6 address, and V4 likewise.
+// VP is a vantage point.
 type VP struct {
 	Name   route.VP
 	V4, V6 route.Addr
+}
+
+// Source returns the address from which it probes dest.
+func (v VP) Source(dest route.Addr) route.Addr {
+	if dest.IP().Is4() {
+		return v.V4
+	}
+	return v.V6
 }
 
 // Prefix is a row of the prefix-to-AS table.
@@ -188,7 +196,6 @@ func Build(s scenario.Scenario) (*Network, error) {
 	for i, vp := range n.VPs {
 		n.vpIndex[vp.V4], n.vpIndex[vp.V6] = i, i
 	}
-	delete(n.vpIndex, route.Silent)
 	return n, nil
 }
 

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -45,7 +46,7 @@ func (g *internet) imported(vp, dest int, buf []route.Addr) (route.Route, bool) 
 
 func (g *internet) stale() Paths {
 	paths := newPaths(len(g.sources))
-	parallel(len(paths), func(vp int) {
+	cores.Each(len(paths), func(vp int) {
 		for dest := range g.dests {
 			if !g.drawnStale(vp, dest) {
 				continue

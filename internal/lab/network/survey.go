@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -29,7 +30,7 @@ func (g *internet) crossings(paths []path, tripOf func(path) trip) []int32 {
 	const parts = 16
 	total := make([]int32, len(g.links))
 	var adding sync.Mutex
-	parallel(parts, func(part int) {
+	cores.Each(parts, func(part int) {
 		counts := make([]int32, len(total))
 		var out trail
 		for _, p := range paths[len(paths)*part/parts : len(paths)*(part+1)/parts] {

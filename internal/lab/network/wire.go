@@ -69,12 +69,15 @@ func (n *Network) Packet(e *Exchange) packet.Reply {
 //  2. Settle, called alone, applies the rate limits that all vantage points share, in the order of the probes' times.
 //  3. Receive hands over the replies and logs the probes. Different vantage points may call it at the same time.
 //
-// One vantage point may Receive and then Send for the next step while others still Receive.
+// Each that sent must Receive before the next Settle. One may Receive and Send again while others still Receive.
 type Wire struct {
 	net    *Network
 	log    *Log
 	lanes  []lane
 	meters []meter
+	// origin is the time from which the meters count: that of the first probe, once metering is set.
+	origin   time.Duration
+	metering bool
 	// queue and order are scratch space for Settle.
 	queue []*Exchange
 	order []uint64
@@ -138,10 +141,13 @@ func (w *Wire) Settle() {
 		w.order = append(w.order, (uint64((e.At-first).Microseconds())<<tieBits|tie)<<indexBits|uint64(i))
 	}
 	slices.Sort(w.order)
-	start, ration := -w.net.Scenario.Start.Warmup, w.net.Scenario.Network.Noise.ICMPRate
+	if !w.metering {
+		w.origin, w.metering = first, len(w.queue) > 0
+	}
+	ration := w.net.Scenario.Network.Noise.ICMPRate
 	for _, key := range w.order {
 		e := w.queue[key&(1<<indexBits-1)]
-		m, since := &w.meters[e.router], max(e.At-start, 0)
+		m, since := &w.meters[e.router], max(e.At-w.origin, 0)
 		w.log.MaxProbesPerRouter = max(w.log.MaxProbesPerRouter, m.count(since))
 		if m.limited && !m.allow(since+time.Duration(mix(uint64(e.router))%1e9), ration) && e.Outcome != Unanswered {
 			e.Outcome = Limited
@@ -159,6 +165,14 @@ func (w *Wire) Receive(vp int) []Exchange {
 		w.log.add(vp, Seen{At: e.At, Dest: e.Dest, TTL: int(e.TTL), Outcome: e.Outcome})
 	}
 	return done
+}
+
+// Shift moves all that has happened by d, for a caller that resets its clock. It may be called only between steps.
+func (w *Wire) Shift(d time.Duration) {
+	w.origin += d
+	for vp := range w.log.Tracks {
+		w.log.Tracks[vp].Origin += d.Microseconds()
+	}
 }
 
 // Log returns the record of all probes received so far. It may be read only between steps.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
 )
 
@@ -68,7 +69,7 @@ type supplier struct {
 
 func (g *internet) newWorld() *world {
 	w := &world{net: g, views: make([]*view, len(g.systems)), table: &table{ribs: make([]atomic.Pointer[rib], len(g.systems))}}
-	parallel(len(g.systems), func(a int) { w.views[a] = w.newView(asID(a), w.newIGP(asID(a))) })
+	cores.Each(len(g.systems), func(a int) { w.views[a] = w.newView(asID(a), w.newIGP(asID(a))) })
 	return w
 }
 

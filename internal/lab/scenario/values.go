@@ -171,6 +171,16 @@ func moment(to *time.Time) reader {
 	})
 }
 
+// Seed is a seed as a command-line flag, which takes what a file does.
+type Seed uint64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Seed) UnmarshalText(text []byte) error {
+	seed, err := ParseSeed(string(text))
+	*s = Seed(seed)
+	return err
+}
+
 // ParseSeed reads any 64-bit value: signed or not, decimal or with 0x.
 func ParseSeed(s string) (uint64, error) {
 	digits, base := strings.ReplaceAll(s, "_", ""), 10
