@@ -27,12 +27,12 @@ type exportCmd struct {
 type exportFlags struct {
 	remote
 	Output string `short:"o" default:"-" help:"The file to write; standard output by default." placeholder:"FILE"`
-	Format string `help:"jsonl, csv or parquet. By default, what the file's name ends in, or else jsonl."`
+	Format string `help:"jsonl, csv, parquet, or for routes, bulk. By default, what the file's name ends in, or else jsonl."`
 }
 
 // exportRows writes whatever fill puts into a writer of the chosen format.
 func exportRows[T any](f exportFlags, open func(io.Writer, export.Format) (export.Writer[T], error), fill func(export.Writer[T]) error) error {
-	byName := map[string]export.Format{".csv": export.CSV, ".parquet": export.Parquet}[strings.ToLower(filepath.Ext(f.Output))]
+	byName := map[string]export.Format{".csv": export.CSV, ".parquet": export.Parquet, ".bulk": export.Bulk}[strings.ToLower(filepath.Ext(f.Output))]
 	return writeFile(f.Output, func(w io.Writer) error {
 		rows, err := open(w, cmp.Or(export.Format(strings.ToLower(f.Format)), byName, export.JSONLines))
 		if err != nil {

@@ -16,6 +16,8 @@ const (
 	JSONLines Format = "jsonl"
 	CSV       Format = "csv"
 	Parquet   Format = "parquet"
+	// Bulk is the format of package routepack. It is for traces only.
+	Bulk Format = "bulk"
 )
 
 // Path is one path in the account of an event.
@@ -39,6 +41,9 @@ type Writer[T any] interface {
 
 // Traces returns a writer of current routes or of history.
 func Traces(w io.Writer, format Format) (Writer[route.Record], error) {
+	if format == Bulk {
+		return &bulkWriter{to: w}, nil
+	}
 	return open(w, format, lineOfRecord, rowOfRecord)
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -52,15 +53,20 @@ func (r *Reader) ReadFile(ctx context.Context, path string, yield func(route.Rec
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
+	saved, err := SavedAt(file)
 	if err != nil {
 		return err
 	}
-	saved := time.Now()
-	if info.Mode().IsRegular() {
-		saved = info.ModTime()
+	return r.Read(ctx, Source{Name: name, Content: file, Saved: saved}, yield)
+}
+
+// SavedAt returns a file's Source.Saved: when it was last written, or now if it is a pipe.
+func SavedAt(file *os.File) (route.Time, error) {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return route.TimeOf(time.Now()), err
 	}
-	return r.Read(ctx, Source{Name: name, Content: file, Saved: route.TimeOf(saved)}, yield)
+	return route.TimeOf(info.ModTime()), nil
 }
 
 // Source is a stream of traces.
@@ -77,7 +83,7 @@ func (r *Reader) Read(ctx context.Context, src Source, yield func(route.Record) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches := make(chan *batch, 2*min(runtime.GOMAXPROCS(0), maxCores))
-	src.Content = counter{src.Content, &r.bytes}
+	src.Content = r.Counted(src.Content)
 	go produce(ctx, src, batches)
 
 	objects, unrecognised := 0, 0
@@ -127,6 +133,9 @@ func (r *Reader) deliver(b *batch, yield func(route.Record) error) error {
 	}
 	return nil
 }
+
+// Counted returns content, with what is read from it added to Bytes.
+func (r *Reader) Counted(content io.Reader) io.Reader { return counter{content, &r.bytes} }
 
 type counter struct {
 	io.Reader

@@ -1,0 +1,45 @@
+package export
+
+import (
+	"io"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routepack"
+)
+
+// bulkWriter writes packs. It takes one vantage point's routes together, and keeps no details of hops.
+type bulkWriter struct {
+	to       io.Writer
+	vp       route.VP
+	encoders [2]*routepack.Encoder // other flows, and the prober's own
+}
+
+func (b *bulkWriter) Write(r route.Record) error {
+	if r.VP != b.vp {
+		if err := b.Close(); err != nil {
+			return err
+		}
+		b.vp = r.VP
+	}
+	flow := 0
+	if r.OwnFlow {
+		flow = 1
+	}
+	if b.encoders[flow] == nil {
+		b.encoders[flow] = routepack.NewEncoder(r.VP, r.OwnFlow)
+	}
+	b.encoders[flow].Add(r.Dest, r.Trace.Route, r.Trace.At)
+	return nil
+}
+
+func (b *bulkWriter) Close() error {
+	for flow, e := range b.encoders {
+		if b.encoders[flow] = nil; e != nil {
+			if _, err := b.to.Write(slices.Concat(e.Packs()...)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
