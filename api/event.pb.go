@@ -177,7 +177,9 @@ type Event struct {
 	Suspects   []*Suspect `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	MergedInto uint64     `protobuf:"varint,9,opt,name=merged_into,json=mergedInto,proto3" json:"merged_into,omitempty"`
 	// Unset in membership updates.
-	Tally         *Tally `protobuf:"bytes,10,opt,name=tally,proto3" json:"tally,omitempty"`
+	Tally *Tally `protobuf:"bytes,10,opt,name=tally,proto3" json:"tally,omitempty"`
+	// The maintenance window that covers this round, if any.
+	Maintenance   string `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,10 +284,19 @@ func (x *Event) GetTally() *Tally {
 	return nil
 }
 
+func (x *Event) GetMaintenance() string {
+	if x != nil {
+		return x.Maintenance
+	}
+	return ""
+}
+
 type Suspect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Asn           uint32                 `protobuf:"varint,2,opt,name=asn,proto3" json:"asn,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Asn     uint32                 `protobuf:"varint,2,opt,name=asn,proto3" json:"asn,omitempty"`
+	// From the inventory.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +343,13 @@ func (x *Suspect) GetAsn() uint32 {
 		return x.Asn
 	}
 	return 0
+}
+
+func (x *Suspect) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // Tally counts the paths that intersect an event or a zone.
@@ -1038,7 +1056,9 @@ type ListPathsRequest struct {
 	// Only these paths; 10,000 at most.
 	Only []*PathKey `protobuf:"bytes,12,rep,name=only,proto3" json:"only,omitempty"`
 	// For CountPaths, with filter.vantage_point: also return the paths as sets, numbered as in GetMembership.
-	Sets          bool `protobuf:"varint,13,opt,name=sets,proto3" json:"sets,omitempty"`
+	Sets bool `protobuf:"varint,13,opt,name=sets,proto3" json:"sets,omitempty"`
+	// Only about one path in this many, picked by a hash. A larger number picks among the same paths.
+	OneIn         uint32 `protobuf:"varint,14,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1182,13 @@ func (x *ListPathsRequest) GetSets() bool {
 		return x.Sets
 	}
 	return false
+}
+
+func (x *ListPathsRequest) GetOneIn() uint32 {
+	if x != nil {
+		return x.OneIn
+	}
+	return 0
 }
 
 type PathKey struct {
@@ -1490,7 +1517,9 @@ type MembershipRequest struct {
 	// From the last update that was applied; empty to start afresh. Any server takes it.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Only these states; all if empty.
-	States        []PathState `protobuf:"varint,3,rep,packed,name=states,proto3,enum=changewatch.v1.PathState" json:"states,omitempty"`
+	States []PathState `protobuf:"varint,3,rep,packed,name=states,proto3,enum=changewatch.v1.PathState" json:"states,omitempty"`
+	// The caller has the numberings from another stream, so send none.
+	NoNumberings  bool `protobuf:"varint,4,opt,name=no_numberings,json=noNumberings,proto3" json:"no_numberings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1573,13 @@ func (x *MembershipRequest) GetStates() []PathState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *MembershipRequest) GetNoNumberings() bool {
+	if x != nil {
+		return x.NoNumberings
+	}
+	return false
 }
 
 // MembershipUpdate brings a copy of events' paths up to date. Apply its fields in order.
@@ -2192,7 +2228,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc9\x03\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xeb\x03\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -2206,10 +2242,12 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\vmerged_into\x18\t \x01(\x04R\n" +
 	"mergedInto\x12+\n" +
 	"\x05tally\x18\n" +
-	" \x01(\v2\x15.changewatch.v1.TallyR\x05tally\"5\n" +
+	" \x01(\v2\x15.changewatch.v1.TallyR\x05tally\x12 \n" +
+	"\vmaintenance\x18\x14 \x01(\tR\vmaintenance\"I\n" +
 	"\aSuspect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03asn\x18\x02 \x01(\rR\x03asn\"\xd5\x02\n" +
+	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xd5\x02\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x129\n" +
 	"\x06states\x18\x02 \x03(\v2!.changewatch.v1.Tally.StatesEntryR\x06states\x12\x1a\n" +
@@ -2269,7 +2307,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\tChangeKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xd9\x03\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xf0\x03\n" +
 	"\x10ListPathsRequest\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\tR\athrough\x124\n" +
@@ -2285,7 +2323,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\v \x01(\tR\tpageToken\x12+\n" +
 	"\x04only\x18\f \x03(\v2\x17.changewatch.v1.PathKeyR\x04only\x12\x12\n" +
-	"\x04sets\x18\r \x01(\bR\x04sets\"P\n" +
+	"\x04sets\x18\r \x01(\bR\x04sets\x12\x15\n" +
+	"\x06one_in\x18\x0e \x01(\rR\x05oneIn\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xb5\x01\n" +
@@ -2317,11 +2356,12 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\baccounts\x18\x04 \x03(\v2\x17.changewatch.v1.AccountR\baccounts\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
 	"\x11MembershipRequest\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x121\n" +
-	"\x06states\x18\x03 \x03(\x0e2\x19.changewatch.v1.PathStateR\x06states\"\x8e\x02\n" +
+	"\x06states\x18\x03 \x03(\x0e2\x19.changewatch.v1.PathStateR\x06states\x12#\n" +
+	"\rno_numberings\x18\x04 \x01(\bR\fnoNumberings\"\x8e\x02\n" +
 	"\x10MembershipUpdate\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.changewatch.v1.EventR\x06events\x129\n" +

@@ -389,7 +389,9 @@ type Hop struct {
 	// Top first.
 	MplsLabels []uint32 `protobuf:"varint,4,rep,packed,name=mpls_labels,json=mplsLabels,proto3" json:"mpls_labels,omitempty"`
 	// Further addresses that answered the same TTL on the same flow.
-	Others        []string `protobuf:"bytes,5,rep,name=others,proto3" json:"others,omitempty"`
+	Others []string `protobuf:"bytes,5,rep,name=others,proto3" json:"others,omitempty"`
+	// From the inventory.
+	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *Hop) GetOthers() []string {
 		return x.Others
 	}
 	return nil
+}
+
+func (x *Hop) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // Zone is one stretch in which a new route departs from an old one.
@@ -1533,14 +1542,15 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\adetails\x18\x05 \x03(\v2\x13.changewatch.v1.HopR\adetails\x12\x14\n" +
 	"\x05mixed\x18\x06 \x01(\bR\x05mixed\x12\x1c\n" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x19\n" +
-	"\bhop_refs\x18\b \x03(\rR\ahopRefs\"\x9d\x01\n" +
+	"\bhop_refs\x18\b \x03(\rR\ahopRefs\"\xb1\x01\n" +
 	"\x03Hop\x124\n" +
 	"\bevidence\x18\x01 \x01(\x0e2\x18.changewatch.v1.EvidenceR\bevidence\x12\x10\n" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x15\n" +
 	"\x06rtt_ms\x18\x03 \x01(\x01R\x05rttMs\x12\x1f\n" +
 	"\vmpls_labels\x18\x04 \x03(\rR\n" +
 	"mplsLabels\x12\x16\n" +
-	"\x06others\x18\x05 \x03(\tR\x06others\"\xa6\x01\n" +
+	"\x06others\x18\x05 \x03(\tR\x06others\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\"\xa6\x01\n" +
 	"\x04Zone\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x12\n" +
 	"\x04join\x18\x02 \x01(\tR\x04join\x12\x19\n" +

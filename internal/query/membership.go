@@ -74,6 +74,8 @@ type membersQuestion struct {
 	Event  event.ID
 	States []ledger.State
 	From   shardMark
+	// Numbered says that the reader has the numbers of destinations from elsewhere.
+	Numbered bool
 	// Book is what the reader will know of events once it has this update.
 	Book bookMark
 }
@@ -93,7 +95,7 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 		return nil, notFound("there is no event %d", id)
 	}
 	parts, err := membersOp.askEach(a, s.shardsOf(""), func(index int) *membersQuestion {
-		return &membersQuestion{Event: id, States: states, From: from.Shards[index], Book: book}
+		return &membersQuestion{Event: id, States: states, From: from.Shards[index], Numbered: req.GetNoNumberings(), Book: book}
 	})
 	if err != nil {
 		return nil, err
@@ -130,7 +132,9 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 			return errToken
 		}
 		// Accounts wait until the reader can tell what their numbers mean.
-		unnumbered = addrs[q.From.Dests:]
+		if !q.Numbered {
+			unnumbered = addrs[q.From.Dests:]
+		}
 		if res.More = len(unnumbered) > numbersAtOnce; res.More {
 			unnumbered = unnumbered[:numbersAtOnce]
 			return nil
