@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
@@ -80,6 +81,18 @@ func (p *product) begin() {
 		}
 	})
 	p.every(nil, 70*time.Millisecond, p.query)
+	p.every(nil, horizon.Every, p.noteHorizons)
+}
+
+func (p *product) noteHorizons() {
+	for _, server := range p.servers {
+		if l := server.life; l != nil && l.pausedUntil <= p.now {
+			for _, r := range l.replicas[1:] {
+				asked := l.mono()
+				r.read(func() { r.horizon.Note(asked, r.shard().Now()) })
+			}
+		}
+	}
 }
 
 // load imports a vantage point's routes, again and again until that is acknowledged, and then starts its prober.

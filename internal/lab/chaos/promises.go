@@ -123,7 +123,10 @@ func (p *product) query() {
 				p.breach(missed(began, t.ackedAt), "%s lacked the route from %s to %d acknowledged at %v", r.name, vp.name, d, t.ackedAt)
 			}
 		}
-		if held.Staleness(dest, r.clocks().Time) == shard.Fresh && p.now-vp.heard > staleAfter {
+		if held.Staleness(dest, r.horizon.Now(r.mono(), r.clocks().Time)) != shard.Fresh {
+			return
+		}
+		if p.count("routes served as current"); p.now-vp.heard > staleAfter {
 			p.breach(Fresh, "%s served a route of %s as current, which was last heard at %v", r.name, vp.name, vp.heard)
 		}
 	})
@@ -159,13 +162,17 @@ func (p *product) unaccounted(r *replica, vp *vantagePoint) string {
 		}
 	}
 	for d := range destinations {
-		if stored, _ := held.Routes.Route(destOf(state, d), nil); len(route.Diff(stored, p.world.route(vp.number, d))) > 0 {
-			return fmt.Sprintf("the route to %d is still %v", d, stored)
+		// A path that an open event reports may make do with a predicted route.
+		dest := destOf(state, d)
+		stored, _ := held.Routes.Route(dest, nil)
+		predicted := len(held.Reporting(dest)) > 0 && held.Staleness(dest, r.clocks().Time) != shard.Fresh
+		if !predicted && len(route.Diff(stored, p.world.route(vp.number, d))) > 0 {
+			return "a wrong route stands: " + describe(state, held, dest)
 		}
 	}
 	for _, e := range r.catalog().Events().All() {
 		if why := p.unaccountedIn(state, held, e); why != "" {
-			return fmt.Sprintf("event %d (%v, round %d): %s", e.ID, e.Status, e.Round, why)
+			return fmt.Sprintf("event %d (%v, round %d, began at %v): %s", e.ID, e.Status, e.Round, e.Began.Sub(dawn), why)
 		}
 	}
 	return ""
@@ -195,10 +202,23 @@ func (p *product) unaccountedIn(state *shard.State, vp *shard.VantagePoint, e *e
 		crossed, err := state.ThroughAt(vp, e.Began-1, lead.Hop)
 		check(err)
 		if crossed.AndNot(account.In()); !crossed.IsEmpty() {
-			return fmt.Sprintf("%d paths through %v are in no state", crossed.GetCardinality(), lead.Hop)
+			return fmt.Sprintf("a path that crossed %v is in no state: %s", lead.Hop, describe(state, vp, routeset.Dest(crossed.Minimum())))
 		}
 	}
 	return ""
+}
+
+func describe(state *shard.State, vp *shard.VantagePoint, dest routeset.Dest) string {
+	text := fmt.Sprintf("to %v, served as %v", state.Table().Addr(dest), vp.Staleness(dest, state.Now()))
+	for _, l := range state.Events() {
+		text += fmt.Sprintf("\n\tin event %d (round %d, closed %v) it is %v", l.ID, l.Round, l.Closed, l.Account(vp).State(dest))
+	}
+	steps, err := state.History(vp, dest)
+	check(err)
+	for _, step := range steps {
+		text += fmt.Sprintf("\n\tat %v: %v, %v %d", step.Trace.At.Sub(dawn), step.Trace.Route, step.Fate, step.Event)
+	}
+	return text
 }
 
 func (p *product) audit() func(*replica) {

@@ -7,7 +7,9 @@ import (
 
 	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/shard"
 )
 
 // agreedLog is what a group's replicas have applied, taken from whichever applied each entry first.
@@ -27,6 +29,7 @@ type replica struct {
 	sum     uint32
 	isNew   bool // the entry being applied
 	term    uint64
+	horizon horizon.Horizon
 
 	tasks               []*core.Task
 	busy, checkpointing bool
@@ -42,7 +45,7 @@ type reader struct {
 type proposer func(outcome any, known bool)
 
 func newReplica(l *life, id roster.Group) *replica {
-	r := &replica{life: l, id: id, machine: l.sim.workload.machine(id)}
+	r := &replica{life: l, id: id, machine: l.sim.workload.machine(id), horizon: horizon.Horizon{Span: shard.UnheardAfter}}
 	r.applier = core.Applier{Disk: l.disk, Machine: r, Observer: r, Lock: &sync.Mutex{}}
 	return r
 }
