@@ -1,0 +1,147 @@
+package query_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// Whatever happens between two polls, and whichever server is asked, a reader's copy equals the ledgers.
+func TestACopyOfTheMembershipStaysTrue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(t)
+		servers := []*query.Service{query.New(w.still()), query.New(elsewhere{w.still()})}
+		states := rapid.SampledFrom([][]api.PathState{nil, {api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_PENDING}}).Draw(t, "states")
+		var members client.Members
+		var ids []event.ID
+		some := func() *event.Event {
+			if len(ids) == 0 {
+				t.Skip("no event yet")
+			}
+			return w.cat.Events().Get(rapid.SampledFrom(ids).Draw(t, "event"))
+		}
+		poll := func(t *rapid.T) {
+			s := rapid.SampledFrom(servers).Draw(t, "server")
+			if err := members.Apply(must(s.GetMembership(t.Context(), &api.MembershipRequest{Cursor: members.Cursor, States: states}))); err != nil {
+				t.Fatal(err)
+			}
+			for _, e := range w.cat.Events().All() {
+				w.compare(&members, e, states)
+			}
+		}
+		move := func(t *rapid.T) {
+			lo, paths := rapid.Uint64Range(0, dests-1).Draw(t, "lo"), roaring.New()
+			paths.AddRange(lo, rapid.Uint64Range(lo+1, dests).Draw(t, "hi"))
+			w.move(some(), rapid.IntRange(0, vps-1).Draw(t, "vp"), ledger.State(rapid.IntRange(0, 5).Draw(t, "to")), paths)
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"poll": poll, "poll again": poll, "move": move, "move again": move,
+			"pass": func(t *rapid.T) { w.pass(time.Duration(rapid.IntRange(0, 5).Draw(t, "s")) * time.Second) },
+			"sight": func(*rapid.T) {
+				hop := func(n int) route.Addr { return addr(fmt.Sprintf("192.0.%d.%d", n, len(ids))) }
+				ids = append(ids, w.sight(route.Route{Hops: []route.Addr{hop(1), hop(2)}}, route.Route{Hops: []route.Addr{hop(1), hop(3)}}, 0).ID)
+			},
+			"undo":   func(*rapid.T) { w.undo(some()) },
+			"repeat": func(*rapid.T) { e := some(); w.sight(e.Example.Old, e.Example.New, e.ID) },
+		})
+		poll(t)
+	})
+}
+
+func (w *world) compare(members *client.Members, e *event.Event, states []api.PathState) {
+	copied := members.Events[uint64(e.ID)]
+	if e.Status != event.Open {
+		want(w.t, "shown as open", copied != nil && copied.Event.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN, false)
+		return
+	}
+	for state := ledger.Pending; state < ledger.States; state++ {
+		var truth, got []string
+		for _, s := range w.states {
+			if l := s.Event(e.ID); l != nil && l.Round == e.Round && (states == nil || slices.Contains(states, api.PathState(state))) {
+				for vp, account := range l.Accounts() {
+					for d := range routeset.Dests(account.Paths(state)) {
+						truth = append(truth, string(vp.Name)+s.Table().Addr(d).String())
+					}
+				}
+			}
+		}
+		for vp, dest := range members.Paths(uint64(e.ID), api.PathState(state)) {
+			got = append(got, vp+dest)
+		}
+		slices.Sort(truth)
+		if slices.Sort(got); !slices.Equal(got, truth) {
+			w.t.Fatalf("event %d: the copy has %d paths %v, and the ledgers %d", e.ID, len(got), state, len(truth))
+		}
+	}
+}
+
+func TestALongNumberingComesInPartsBeforeAnyAccount(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	var more []route.Addr
+	for i := range 40_000 {
+		more = append(more, addr(fmt.Sprintf("2001:db8::%x", i)))
+	}
+	w.do(0, shard.Entry{Tracking: &shard.Tracking{Add: more}})
+	var members client.Members
+	updates := 0
+	for more := true; more; updates++ {
+		u := must(query.New(w.still()).GetMembership(t.Context(), &api.MembershipRequest{EventId: uint64(e.ID), Cursor: members.Cursor}))
+		if more = u.GetMore(); members.Apply(u) != nil {
+			t.Fatal("an update could not be applied")
+		}
+	}
+	want(t, "updates", updates, 3)
+	w.compare(&members, e, nil)
+}
+
+func TestAWatcherHearsOfEachChangeOnce(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		var cursor string
+		next := func() (lines []string) {
+			news := must(s.EventNews(t.Context(), &api.WatchEventsRequest{Cursor: cursor}))
+			cursor = news.GetCursor()
+			for _, e := range news.GetEvents() {
+				lines = append(lines, fmt.Sprint(api.Name(e.GetStatus()), " ", e.GetTally().GetReported()))
+			}
+			return lines
+		}
+		want(t, "before", len(next()), 0)
+		e := w.westFails()
+		want(t, "opened", fmt.Sprint(next()), "[open 999]")
+		want(t, "nothing new", len(next()), 0)
+		w.move(e, 4, ledger.Changed, roaring.BitmapOf(1))
+		want(t, "recounted", fmt.Sprint(next()), "[open 1000]")
+		w.undo(e)
+		want(t, "closed", fmt.Sprint(next()), "[undone 1000]")
+	})
+}
+
+func TestTheAPINamesStatesAsTheLedgerDoes(t *testing.T) {
+	for s := ledger.Pending; s < ledger.States; s++ {
+		want(t, "state", api.Name(api.PathState(s)), s.String())
+	}
+	for f := shard.AwaitsFate; f <= shard.Undo; f++ {
+		want(t, "fate", api.Name(api.Fate(f)), f.String())
+	}
+	for s := event.Open; s <= event.Merged; s++ {
+		want(t, "status", api.Name(api.EventStatus(s)), s.String())
+	}
+	for s := route.Gap; s <= route.TooLong; s++ {
+		want(t, "stop", api.Name(wire.Stop(s)), s.String())
+	}
+}
