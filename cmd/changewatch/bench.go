@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"changewatch.dev/changewatch/internal/lab/bench"
+	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/lab/score"
+	"changewatch.dev/changewatch/internal/lab/stage"
+)
+
+func init() { command("bench", "Lab", "Run a scenario on a real cluster, and score it.", &benchCmd{}) }
+
+type benchCmd struct {
+	File    string   `arg:"" help:"The scenario."`
+	Servers []string `xor:"servers" placeholder:"HOST:PORT" help:"Use this running, empty cluster. Faults on its servers are then up to you."`
+	stageFlags
+	score.Output
+}
+
+// stageFlags are the flags of the commands that start a cluster of their own.
+type stageFlags struct {
+	Seed     *scenario.Seed `placeholder:"N" help:"Use this seed instead of the scenario's."`
+	Strategy string         `xor:"servers" placeholder:"NAME" help:"changewatch (the default), zones, dtrack or sweep."`
+	Keep     string         `type:"path" placeholder:"DIR" help:"Leave every process's log and data in this new directory."`
+}
+
+// with runs a scenario in a directory that lasts only as long, unless it is to be kept.
+func (f stageFlags) with(file string, run func(stage.Config) error) (err error) {
+	cfg := stage.Config{File: file, Dir: f.Keep, Progress: os.Stderr}
+	if cfg.Scenario, err = scenario.Load(file); err != nil {
+		return err
+	}
+	if f.Seed != nil {
+		cfg.Scenario.Seed = uint64(*f.Seed)
+	}
+	if f.Strategy != "" {
+		cfg.ServerArgs = []string{"--strategy", f.Strategy}
+	}
+	if cfg.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if f.Keep != "" {
+		if err := os.Mkdir(f.Keep, 0o755); err != nil {
+			return fmt.Errorf("--keep: %w", err)
+		}
+		return run(cfg)
+	}
+	if cfg.Dir, err = os.MkdirTemp("", "changewatch-"); err != nil {
+		return err
+	}
+	return errors.Join(run(cfg), os.RemoveAll(cfg.Dir))
+}
+
+func (c *benchCmd) Run(ctx context.Context) error {
+	return c.with(c.File, func(cfg stage.Config) error {
+		cfg.Servers = c.Servers
+		result, err := bench.Run(ctx, cfg, c.Output)
+		if err != nil {
+			return err
+		}
+		return c.Print(os.Stdout, result)
+	})
+}

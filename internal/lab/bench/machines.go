@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"math"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/lab/promise"
+	"changewatch.dev/changewatch/internal/lab/rig"
+	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/lab/score"
+)
+
+func (r *run) usage() (usage []rig.Usage) {
+	for _, p := range r.ServerProcesses {
+		usage = append(usage, p.Usage())
+	}
+	return usage
+}
+
+// machines works out how the cluster bore the run. before is the servers' usage at its start.
+func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
+	unavailable, _ := r.canaries.outages(span)
+	m := score.Machines{
+		QueryP99:           r.readers.latency.quantile(0.99, time.Millisecond),
+		AckP99:             r.record.ackLatency.quantile(0.99, time.Millisecond),
+		LongestUnavailable: in(unavailable, time.Second),
+		LongestPause:       in(r.longestPause(span), time.Second),
+		Recovery:           r.faults.recovery.quantile(1, time.Second),
+	}
+	if asked := r.readers.asked.Load(); asked > 0 {
+		m.RefusedShare = new(float64(r.readers.refused.Load()) / float64(asked))
+	}
+	var most rig.Usage
+	for i, u := range r.usage() {
+		most = rig.Usage{CPU: max(most.CPU, u.CPU-before[i].CPU), PeakRSS: max(most.PeakRSS, u.PeakRSS), Disk: max(most.Disk, u.Disk)}
+		m.DiskBytes, m.ServerRSSBytes, m.ServerCPUCores = &most.Disk, &most.PeakRSS, in(most.CPU, span.To.Sub(span.From))
+	}
+	return m
+}
+
+// longestPause leaves out the pauses that a fault on the vantage point itself had a part in.
+func (r *run) longestPause(span promise.Span) (longest time.Duration) {
+	for vp := range r.record.acks {
+		ill := append(r.faults.spans(vp, span.To, silencing...), r.faults.spans(vp, span.To, scenario.FullDisk)...)
+		for _, gap := range r.record.acks[vp].gaps(span) {
+			if !overlaps(gap, ill) {
+				longest = max(longest, gap.To.Sub(gap.From))
+			}
+		}
+	}
+	return longest
+}
+
+// loadRatio is the busiest shard's work over the mean.
+func loadRatio(shards []*api.Shard) float64 {
+	var most, total uint64
+	for _, s := range shards {
+		most, total = max(most, s.Work), total+s.Work
+	}
+	return math.Round(100*float64(most)*float64(len(shards))/float64(max(total, 1))) / 100
+}

@@ -1,0 +1,99 @@
+// Package demo plays a scenario on a real cluster, and tells a newcomer what is going on.
+package demo
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/lab/stage"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+// Scenario is the one that plays when no other is named.
+//
+//go:embed demo.yaml
+var Scenario []byte
+
+// Options say how the demo presents itself.
+type Options struct {
+	// Program is how to run changewatch in another terminal.
+	Program string
+	// Exit ends the demo with its scenario.
+	Exit bool
+}
+
+// Run plays until ctx ends, which is no error.
+func Run(ctx context.Context, cfg stage.Config, o Options) error {
+	if err := run(ctx, cfg, o); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func run(ctx context.Context, cfg stage.Config, o Options) error {
+	fmt.Fprintf(cfg.Progress, "Starting %d servers, their probers and a simulated Internet. No packet leaves this machine.\n\n", cfg.Scenario.Cluster.Servers)
+	s, err := stage.Open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if err := s.Start(ctx); err != nil {
+		return errors.Join(s.Err(), err)
+	}
+	fmt.Fprint(cfg.Progress, invitation(s, o.Program))
+
+	ctx, stop := context.WithCancelCause(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop(nil)
+	running.Go(func() { (&narrator{Stage: s, told: map[uint64]telling{}}).follow(ctx) })
+	running.Go(func() {
+		if err := s.Play(ctx, func(stage.Blow) {}); err != nil {
+			stop(err)
+		}
+	})
+	for _, occurrence := range s.Net.Occurrences {
+		running.Go(func() {
+			if stage.Sleep(ctx, occurrence.At-s.Clock()) {
+				s.Sayf("network: %s (%s), which moves %s paths; nobody tells the cluster",
+					occurrence.Event.Kind, occurrence.What, show.Number(occurrence.Affected.Count()))
+			}
+			if occurrence.Undo != scenario.Never && stage.Sleep(ctx, occurrence.Undo-s.Clock()) {
+				s.Sayf("network: the %s is undone", occurrence.Event.Kind)
+			}
+		})
+	}
+	for over := false; stage.Sleep(ctx, 200*time.Millisecond) && s.Err() == nil; {
+		if !over && s.Clock() >= cfg.Scenario.Duration {
+			if over = true; o.Exit {
+				s.Sayf("the scenario is over")
+				return nil
+			}
+			s.Sayf("the scenario is over; the cluster stays up for your questions until you press Ctrl-C")
+		}
+	}
+	return errors.Join(s.Err(), context.Cause(ctx))
+}
+
+// invitation lists commands to try, about a path that the first event moves.
+func invitation(s *stage.Stage, program string) string {
+	vp, dest := 0, uint32(0)
+	if len(s.Net.Occurrences) > 0 && s.Net.Occurrences[0].Affected.Count() > 0 {
+		vp, _ = s.Net.Occurrences[0].Affected.Busiest()
+		dest = s.Net.Occurrences[0].Affected[vp].Minimum()
+	}
+	path := fmt.Sprintf("%s %s", s.Net.VPs[vp].Name, s.Net.Dests[dest])
+	var b strings.Builder
+	fmt.Fprintf(&b, "\nThe web page is at http://%s/\n\nTry these in another terminal:\n\n", s.Servers[0])
+	fmt.Fprintf(&b, "  export CHANGEWATCH_SERVERS=%s\n", strings.Join(s.Servers, ","))
+	for _, command := range []string{"status", "events", "event 1", "paths --event 1 --state changed", "history " + path, "why " + path} {
+		fmt.Fprintf(&b, "  %s %s\n", program, command)
+	}
+	return b.String() + "\n"
+}

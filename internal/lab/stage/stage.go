@@ -1,0 +1,304 @@
+// Package stage sets a scenario up on a real cluster: the simulator, the servers and a prober for each vantage
+// point, each its own process, with the routes loaded through the public API. Then it plays the faults.
+package stage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/lab/network"
+	"changewatch.dev/changewatch/internal/lab/rig"
+	"changewatch.dev/changewatch/internal/lab/scenario"
+)
+
+const (
+	// serverCores is the size of the server that Changewatch is meant for.
+	serverCores = 8
+	// patience bounds each wait for the cluster.
+	patience = 2 * time.Minute
+)
+
+// Config says what to set up.
+type Config struct {
+	// Binary is the changewatch program, and Dir an empty directory for the data and logs.
+	Binary, Dir string
+	// File holds Scenario, all but its seed.
+	File     string
+	Scenario scenario.Scenario
+	// Servers are the addresses of a running, empty cluster. If there are none, the stage starts its own, with ServerArgs.
+	Servers    []string
+	ServerArgs []string
+	// Audit, if set, reads a prober's audit log to its end, for each run of each prober.
+	Audit    func(vp int, log io.Reader)
+	Progress io.Writer
+}
+
+// Stage is a scenario that is set up.
+type Stage struct {
+	Net     *network.Network
+	Client  *client.Client
+	Servers []string
+	// ServerProcesses is empty if the servers are not the stage's own.
+	ServerProcesses []*rig.Process
+	// ShardOf is the shard of each vantage point.
+	ShardOf []int
+	// Load is how long the cluster took to load the routes, and Zero is when the scenario's clock starts.
+	Load time.Duration
+	Zero time.Time
+
+	cfg     Config
+	rig     *rig.Rig
+	sim     simulator
+	probers []*rig.Process
+	saying  sync.Mutex
+}
+
+// Open starts everything but the probers, and loads the routes. The caller must Close the stage unless it fails.
+func Open(ctx context.Context, cfg Config) (*Stage, error) {
+	partitions := slices.ContainsFunc(cfg.Scenario.Faults, func(f scenario.Fault) bool {
+		return f.Kind == scenario.Partition || f.Kind == scenario.OneWay
+	})
+	r, err := rig.New(cfg.Binary, cfg.Dir, partitions)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stage{cfg: cfg, rig: r, Servers: cfg.Servers}
+	if err := s.open(ctx); err != nil {
+		err = errors.Join(r.Err(), err)
+		r.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Stage) open(ctx context.Context) (err error) {
+	if err := s.startSimulator(); err != nil {
+		return err
+	}
+	if err := s.startServers(); err != nil {
+		return err
+	}
+	if s.Client, err = client.New(s.Servers, client.Options{}); err != nil {
+		return err
+	}
+	s.Sayf("building the network")
+	if s.Net, err = network.Build(s.cfg.Scenario); err != nil {
+		return err
+	}
+	for _, warning := range s.Net.Warnings {
+		s.Sayf("warning: %s", warning)
+	}
+	packs := s.pack()
+	status, err := s.AwaitReady(ctx)
+	if err != nil {
+		return err
+	}
+	if status.VantagePoints > 0 {
+		return fmt.Errorf("the cluster has %d vantage points already: a scenario needs an empty one, since it fills it with made-up routes", status.VantagePoints)
+	}
+	s.Sayf("loading %d vantage points with %d destinations each", len(s.Net.VPs), len(s.Net.Dests))
+	began := time.Now()
+	err = s.load(ctx, packs)
+	s.Load = time.Since(began)
+	return err
+}
+
+func (s *Stage) startServers() error {
+	if len(s.Servers) > 0 {
+		s.rig.Admit(s.Servers)
+		return nil
+	}
+	for range s.cfg.Scenario.Cluster.Servers {
+		address, err := s.rig.FreeAddress()
+		if err != nil {
+			return err
+		}
+		s.Servers = append(s.Servers, address)
+	}
+	for i, address := range s.Servers {
+		args := []string{"server", "--listen", address, "--peers", strings.Join(s.Servers, ",")}
+		p, err := s.start(rig.Spec{
+			Name: "server" + strconv.Itoa(i), Args: append(args, s.cfg.ServerArgs...), Machine: true, Address: address,
+			Env: []string{"GOMAXPROCS=" + strconv.Itoa(min(serverCores, runtime.GOMAXPROCS(0)))},
+		})
+		if err != nil {
+			return err
+		}
+		s.ServerProcesses = append(s.ServerProcesses, p)
+	}
+	return nil
+}
+
+func (s *Stage) start(spec rig.Spec) (*rig.Process, error) {
+	p, err := s.rig.Add(spec)
+	if err != nil {
+		return nil, err
+	}
+	return p, p.Start()
+}
+
+func (s *Stage) startProber(vp int, suffix string) (*rig.Process, error) {
+	v := s.Net.VPs[vp]
+	spec := rig.Spec{
+		Name: "prober" + strconv.Itoa(vp) + suffix, Machine: true, Env: []string{"GOMAXPROCS=1"},
+		Args: []string{"prober", "--name", string(v.Name), "--servers", strings.Join(s.Servers, ","), "--tunnel", s.sim.Tunnel},
+	}
+	if v.V4.Answers() {
+		spec.Args = append(spec.Args, "--source", v.V4.String())
+	}
+	if v.V6.Answers() {
+		spec.Args = append(spec.Args, "--source", v.V6.String())
+	}
+	if s.cfg.Audit != nil {
+		spec.Args = append(spec.Args, "--audit-log", "/dev/fd/3")
+		spec.Tap = func(log *os.File) { s.cfg.Audit(vp, log) }
+	}
+	return s.start(spec)
+}
+
+// Start starts the probers, and returns when the warm-up is over and the scenario's clock is running.
+func (s *Stage) Start(ctx context.Context) error {
+	if err := s.await(ctx, "the simulator", s.sim.listening); err != nil {
+		return err
+	}
+	s.Sayf("loaded in %.1f s; starting %d probers", s.Load.Seconds(), len(s.Net.VPs))
+	for vp := range s.Net.VPs {
+		p, err := s.startProber(vp, "")
+		if err != nil {
+			return err
+		}
+		s.probers = append(s.probers, p)
+	}
+	if err := s.await(ctx, "the probers", s.probersOnline); err != nil {
+		return err
+	}
+	if err := s.snapshot(); err != nil {
+		return fmt.Errorf("copying the disks for a rollback: %w", err)
+	}
+	zero, err := s.Simulator().Start(ctx)
+	if err != nil {
+		return fmt.Errorf("starting the simulator's clock: %w", err)
+	}
+	s.saying.Lock()
+	s.Zero = zero
+	s.saying.Unlock()
+	Sleep(ctx, -s.Clock())
+	return ctx.Err()
+}
+
+func (s *Stage) probersOnline(ctx context.Context) error {
+	list, err := s.Client.ListVantagePoints(ctx, &api.ListVantagePointsRequest{})
+	if err != nil {
+		return err
+	}
+	byName := map[string]*api.VantagePoint{}
+	for _, vp := range list.VantagePoints {
+		byName[vp.Name] = vp
+	}
+	s.ShardOf = s.ShardOf[:0]
+	for _, vp := range s.Net.VPs {
+		if !byName[string(vp.Name)].GetOnline() {
+			return fmt.Errorf("%s is not online", vp.Name)
+		}
+		s.ShardOf = append(s.ShardOf, int(byName[string(vp.Name)].Shard))
+	}
+	return nil
+}
+
+// snapshot copies the disks that a rollback may come to need.
+func (s *Stage) snapshot() error {
+	var machines []*rig.Process
+	for _, f := range s.Faults() {
+		if f.Kind == scenario.Rollback && f.Target.HitsProbers() {
+			machines = append(machines, s.probers...)
+		} else if f.Kind == scenario.Rollback {
+			machines = append(machines, s.ServerProcesses...)
+		}
+	}
+	return rig.Snapshot(machines)
+}
+
+// AwaitReady waits until some server can answer about every shard.
+func (s *Stage) AwaitReady(ctx context.Context) (status *api.GetStatusResponse, err error) {
+	err = s.await(ctx, "the servers", func(ctx context.Context) error {
+		var err error
+		for _, address := range s.Servers {
+			if status, err = Status(ctx, address); status.GetReady() {
+				return nil
+			} else if err == nil {
+				err = fmt.Errorf("%s is not ready: %s", address, strings.Join(status.Problems, "; "))
+			}
+		}
+		return err
+	})
+	return status, err
+}
+
+// Status asks one server, and no other, how it is.
+func Status(ctx context.Context, address string) (*api.GetStatusResponse, error) {
+	c, err := client.New([]string{address}, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.GetStatus(ctx, &api.GetStatusRequest{})
+}
+
+// await tries until there is no error. It gives up early if a process has died.
+func (s *Stage) await(ctx context.Context, what string, try func(context.Context) error) error {
+	for began := time.Now(); ; {
+		err := try(ctx)
+		if err == nil {
+			return nil
+		}
+		if s.Err() != nil || time.Since(began) > patience {
+			return fmt.Errorf("waiting for %s: %w", what, err)
+		}
+		if !Sleep(ctx, 100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Clock returns the scenario's time.
+func (s *Stage) Clock() time.Duration { return time.Since(s.Zero) }
+
+// Sayf writes a line of progress, with the scenario's time once its clock runs.
+func (s *Stage) Sayf(format string, args ...any) {
+	s.saying.Lock()
+	defer s.saying.Unlock()
+	when := ""
+	if !s.Zero.IsZero() {
+		when = fmt.Sprintf("%.1fs", s.Clock().Seconds())
+	}
+	fmt.Fprintf(s.cfg.Progress, "%7s  %s\n", when, fmt.Sprintf(format, args...))
+}
+
+// Err reports the processes that ended without cause.
+func (s *Stage) Err() error { return s.rig.Err() }
+
+// Close stops every process.
+func (s *Stage) Close() {
+	s.Client.Close()
+	s.rig.Close()
+}
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
