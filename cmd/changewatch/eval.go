@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ func (c *evalCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Most of the heap is tables without pointers, so collecting often costs little and saves gigabytes.
+	debug.SetGCPercent(30)
 	began := time.Now()
 	net, err := network.Build(s)
 	if err != nil {

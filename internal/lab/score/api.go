@@ -103,7 +103,8 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 // follow brings members up to date.
 func (p *overAPI) follow(ctx context.Context, members *client.Members, req *api.MembershipRequest, applied func(*api.MembershipUpdate)) error {
 	for more := true; more; {
-		u, err := p.api.GetMembership(ctx, &api.MembershipRequest{EventId: req.GetEventId(), States: req.GetStates(), Cursor: members.Cursor})
+		req.Cursor = members.Cursor
+		u, err := p.api.GetMembership(ctx, req)
 		if err != nil {
 			return err
 		}
@@ -148,7 +149,7 @@ func (p *overAPI) learn(u *api.MembershipUpdate) error {
 	return nil
 }
 
-// renumber returns a copy of a shard's set in the simulator's numbers.
+// renumber returns a copy of a shard's set in the simulator's numbers. News has brought the shard's numbering.
 func (p *overAPI) renumber(shard uint32, set *roaring.Bitmap) *roaring.Bitmap {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
@@ -185,7 +186,7 @@ func (p *overAPI) Ledger(ctx context.Context, id event.ID) (Ledger, error) {
 		return Ledger{}, err
 	}
 	var members client.Members
-	if err := p.follow(ctx, &members, &api.MembershipRequest{EventId: uint64(id)}, func(*api.MembershipUpdate) {}); err != nil {
+	if err := p.follow(ctx, &members, &api.MembershipRequest{EventId: uint64(id), NoNumberings: true}, func(*api.MembershipUpdate) {}); err != nil {
 		return Ledger{}, err
 	}
 	e, tally := members.Events[uint64(id)], about.GetEvent().GetTally()
