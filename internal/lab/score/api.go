@@ -232,7 +232,7 @@ func (p *overAPI) Routes(ctx context.Context, id event.ID, paths []Path) ([]Rout
 
 func (p *overAPI) History(ctx context.Context, vp int, since route.Time) ([]Change, error) {
 	var history []Change
-	req := &api.ListChangesRequest{VantagePoint: string(p.vps[vp].Name), Since: timestamppb.New(since.Std()), PageSize: pageSize}
+	req := &api.ListChangesRequest{VantagePoint: string(p.vps[vp].Name), Since: timestamppb.New(since.Std()), FirstRoutes: true, PageSize: pageSize}
 	for {
 		page, err := p.api.ListChanges(ctx, req)
 		if err != nil {

@@ -79,7 +79,7 @@ type Routes struct {
 	Predicted bool
 }
 
-// Change is one step in a path's history.
+// Change is one step in a path's history. Old is empty for its first route.
 type Change struct {
 	Dest     uint32
 	At       route.Time

@@ -121,7 +121,7 @@ func (s *Scorer) unproven(vp int, log []network.Seen) int {
 				continue
 			}
 			if unproven.Add(dest); len(v.faults) == 0 {
-				last := "never"
+				last := "never, or only in vain"
 				if probed[dest] != never {
 					last = "last at " + probed[dest].String()
 				}

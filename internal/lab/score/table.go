@@ -26,7 +26,7 @@ func (r *Result) WriteTable(w io.Writer) error {
 			"recall\tprecision\tverified\troutes\tmissing (claimed)\tduplicates\tlocated\tprobes/path")
 		for _, e := range r.Events {
 			fmt.Fprintf(t, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%.1f\t%s\t%s\t%.4f\t%s\t%.4f\t%.4f\t%d (%s)\t%d\t%t\t%.2f\n",
-				e.ID, e.Affected, e.BusiestVantagePoint, seconds(e.Detect), seconds(e.Reach95), seconds(e.Reach),
+				e.label(), e.Affected, e.BusiestVantagePoint, seconds(e.Detect), seconds(e.Reach95), seconds(e.Reach),
 				seconds(e.Verified), e.Floor, seconds(e.Routes), seconds(e.Undo), e.Recall120, orDash("%.4f", e.Precision120),
 				e.Verified120, e.Routes120, e.Missing120, orDash("%d", e.MissingEstimate120), e.Duplicates, e.Located, e.ProbesPerPath)
 		}
@@ -52,6 +52,13 @@ func writeFields(w io.Writer, prefix string, v reflect.Value) {
 			fmt.Fprintf(w, "%s%s\t%.4g\n", prefix, name, value.Float())
 		}
 	}
+}
+
+func (e EventScore) label() string {
+	if e.Repeat == 0 {
+		return e.ID
+	}
+	return fmt.Sprintf("%s/%d", e.ID, e.Repeat+1)
 }
 
 func seconds(s *float64) string { return orDash("%.1f", s) }

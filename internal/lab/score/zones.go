@@ -151,7 +151,8 @@ func pick[T any](random *rand.Rand, from []T, n int) []T {
 func (a *audit) find(vp int, history []Change) findings {
 	f := findings{detections: map[detection]route.Time{}}
 	for _, c := range history {
-		if c.At.Sub(a.cfg.Start)+ledger.Deadline > a.now {
+		left := c.left()
+		if len(left) == 0 || c.At.Sub(a.cfg.Start)+ledger.Deadline > a.now {
 			continue
 		}
 		if !c.Decided {
@@ -163,7 +164,7 @@ func (a *audit) find(vp int, history []Change) findings {
 		if r == nil {
 			continue
 		}
-		for _, hop := range c.left() {
+		for _, hop := range left {
 			d := detection{r, hop, -1}
 			if hop.Local() {
 				d.only = vp
