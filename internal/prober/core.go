@@ -65,6 +65,7 @@ type Core struct {
 	reviewed  lease.Mono
 	rtts      roundTrips
 	doorstep  doorstep
+	atlas     atlas
 	lastReply lease.Mono
 
 	outbox outbox

@@ -66,8 +66,10 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 	c.jobs = append(c.jobs, j)
 	if o.Kind != probe.Check {
 		j.tracer = takeSpare(&c.spareTracers)
-		j.tracer.begin(o, c.cfg.GapLimit)
-		if o.Purpose != probe.Request {
+		j.tracer.begin(o, c.cfg.GapLimit, &c.atlas)
+		if o.Purpose == probe.Discover {
+			c.atlas.used = now
+		} else if o.Purpose != probe.Request {
 			j.tracer.skip = c.doorstep.shared(now, j.tracer.known)
 		}
 		j.tracer.plan()
@@ -108,6 +110,7 @@ func (c *Core) makeReady(j *job) {
 // review moves on every job that has had a reply or a silence.
 func (c *Core) review(now lease.Mono) {
 	c.reviewed = now
+	c.atlas.tidy(now)
 	c.expire(now)
 	for _, j := range c.stirred {
 		if !j.over {

@@ -19,8 +19,8 @@ const (
 	whole style = iota
 	// local measures outwards from one TTL until it is back on the path's old route.
 	local
-	// borrowed measures the far end, and backwards until it is on the route to a neighbouring destination.
-	borrowed
+	// discovery measures the far end of a new path, and carries the rest from the atlas where that is safe.
+	discovery
 )
 
 const (
@@ -65,10 +65,9 @@ type tracer struct {
 	purpose  probe.Purpose
 	known    route.Route
 	gapLimit int
-	// start is the TTL that a local or borrowed trace begins at. A whole one may carry the first skip hops.
+	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
-	// unsure has bit i set if a borrowed route's hop at TTL i+1 differs between paths that meet again after it.
-	unsure uint64
+	atlas       *atlas
 
 	// hops is indexed by TTL. hops[0] is the vantage point.
 	hops [farSlot + 1]hop
@@ -90,33 +89,14 @@ type tracer struct {
 	carryRest bool
 }
 
-func (t *tracer) begin(o probe.Order, gapLimit int) {
-	*t = tracer{purpose: o.Purpose, gapLimit: gapLimit, wanted: t.wanted[:0]}
-	if o.Known != nil && len(o.Known.Hops) <= route.MaxHops {
-		t.known = *o.Known
-	}
+func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
+	*t = tracer{purpose: o.Purpose, gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
 	switch {
-	case len(t.known.Hops) == 0:
-	case o.Kind == probe.Remap && o.TTLs[0] > 0:
-		t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 	case o.Purpose == probe.Discover:
-		t.borrow(o)
-	}
-}
-
-// borrow keeps the routers of a neighbour's route, whose ending says nothing about this path.
-func (t *tracer) borrow(o probe.Order) {
-	routers := t.known.Hops
-	if t.known.Stop == route.Reached {
-		routers = routers[:len(routers)-1]
-	}
-	t.known = route.Route{Hops: routers}
-	if t.start = len(route.Trim(routers)); t.start > 0 {
-		t.style = borrowed
-	}
-	for _, ttl := range o.TTLs {
-		if ttl > 0 {
-			t.unsure |= 1 << (ttl - 1)
+		t.style, t.start = discovery, a.guess(o.Known)
+	case o.Known != nil && len(o.Known.Hops) > 0 && len(o.Known.Hops) <= route.MaxHops:
+		if t.known = *o.Known; o.Kind == probe.Remap && o.TTLs[0] > 0 {
+			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 		}
 	}
 }
@@ -264,17 +244,15 @@ func (t *tracer) stretches(yield func(lo, hi int) bool) {
 	}
 }
 
-// mustMeasure reports whether a TTL may not be carried over from position pos of the known route.
-func (t *tracer) mustMeasure(ttl, pos int) bool {
+// mustMeasure reports whether a TTL may not be carried over from the known route.
+func (t *tracer) mustMeasure(ttl int) bool {
 	switch {
 	case t.ended && ttl == t.last-1:
 		return true // the end answers every TTL beyond it, so only the hop before shows its distance
 	case t.style == whole:
 		return ttl > t.skip
-	case t.style == local:
-		return ttl == t.start
 	}
-	return pos > 0 && t.unsure>>(pos-1)&1 == 1
+	return ttl == t.start
 }
 
 // result assembles the route. online says that the prober has had some reply since this trace began.
@@ -291,8 +269,8 @@ func (t *tracer) result(at route.Time, online bool) *route.Trace {
 	carry := func(ttl int, addr route.Addr) { hops[ttl-1], details[ttl-1].Carried = addr, addr.Answers() }
 	for lo, hi := range t.stretches {
 		for ttl := lo + 1; ttl < hi && t.unchanged(lo, hi); ttl++ {
-			if pos := ttl - t.shift(lo); !t.mustMeasure(ttl, pos) {
-				carry(ttl, t.known.At(pos))
+			if !t.mustMeasure(ttl) {
+				carry(ttl, t.known.At(ttl-t.shift(lo)))
 			}
 		}
 		h := &t.hops[hi]
@@ -300,6 +278,9 @@ func (t *tracer) result(at route.Time, online bool) *route.Trace {
 	}
 	for i, addr := range rest {
 		carry(t.last+1+i, addr)
+	}
+	if t.style == discovery {
+		t.chart(carry)
 	}
 	for ttl := 1; ttl <= t.last; ttl++ {
 		if h := &t.hops[ttl]; h.flips > 1 {

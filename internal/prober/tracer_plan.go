@@ -29,7 +29,11 @@ func (t *tracer) plan() bool {
 	}
 	t.wanted, t.open = t.wanted[:0], false
 	t.survey()
-	if t.style != whole && t.last == 0 && t.planOpening() {
+	if t.style == discovery {
+		t.planDiscovery()
+		return !t.open
+	}
+	if t.style == local && t.last == 0 && t.planOpening() {
 		return false
 	}
 	for lo, hi := range t.stretches {
@@ -46,15 +50,7 @@ func (t *tracer) plan() bool {
 }
 
 // window is how many TTLs are explored at once in one direction: each one more saves time and may waste a packet.
-func (t *tracer) window() int { return [...]int{whole: 3, local: 2, borrowed: 1}[t.style] }
-
-// newTries is how often silence is asked on new ground. Discovery leaves the rare miss to the watch.
-func (t *tracer) newTries() int {
-	if t.style == borrowed {
-		return fullTries - 1
-	}
-	return fullTries
-}
+func (t *tracer) window() int { return [...]int{whole: 3, local: 2}[t.style] }
 
 // send wants n more packets for a slot.
 func (t *tracer) send(slot, n int) {
@@ -95,13 +91,11 @@ func (t *tracer) askKnown(ttl, pos int) {
 // It reports false when it has given up.
 func (t *tracer) planOpening() bool {
 	t.ask(t.start, 1)
-	if t.style == local {
-		if t.purpose == probe.Triage {
-			t.hops[t.start].owed = 2
-			t.send(t.start, 2-int(t.hops[t.start].sent))
-		}
-		t.ask(max(t.start-1, 1), 1)
+	if t.purpose == probe.Triage {
+		t.hops[t.start].owed = 2 // a mismatch may be mere balancing by packet
+		t.send(t.start, 2-int(t.hops[t.start].sent))
 	}
+	t.ask(max(t.start-1, 1), 1)
 	t.ask(min(t.start+1, route.MaxHops), 1)
 	if t.open {
 		return true
@@ -117,11 +111,11 @@ func (t *tracer) planStretch(lo, hi int) {
 	unchanged := t.unchanged(lo, hi)
 	searching := !unchanged && t.placed(lo) && t.placed(hi) && t.search(lo, hi)
 	for ttl := lo + 1; ttl < hi; ttl++ {
-		switch pos := ttl - t.shift(lo); {
-		case unchanged && t.mustMeasure(ttl, pos):
-			t.askKnown(ttl, pos)
-		case !unchanged && (t.mustMeasure(ttl, 0) || t.hops[ttl].sent > 0 && !searching):
-			t.press(ttl, t.newTries())
+		switch {
+		case unchanged && t.mustMeasure(ttl):
+			t.askKnown(ttl, ttl-t.shift(lo))
+		case !unchanged && (t.mustMeasure(ttl) || t.hops[ttl].sent > 0 && !searching):
+			t.press(ttl, fullTries)
 		}
 	}
 	if !t.placed(hi) {
@@ -212,9 +206,9 @@ func (t *tracer) planRun(length, ahead int, sameEnd bool) {
 	}
 	for d := 1; d <= length && t.last+d <= route.MaxHops && room > 0; d++ {
 		ttl, tries := t.last+d, 1
-		if d > ahead && (!sameEnd || t.known.Stop != route.Gap || t.style == borrowed) {
+		if d > ahead && (!sameEnd || t.known.Stop != route.Gap) {
 			// A lost reply hides the rest of the route only if all the hops after it are silent too.
-			tries = max(t.newTries()+1-d, 1)
+			tries = max(fullTries+1-d, 1)
 		}
 		t.press(ttl, tries)
 		switch {
@@ -246,9 +240,9 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 	if t.known.Stop == route.Reached {
 		witnesses = append(witnesses, farSlot)
 	}
-	if t.style == borrowed || t.hops[farSlot].answered() {
+	if t.hops[farSlot].answered() {
 		for _, slot := range witnesses {
-			t.ask(slot, t.newTries())
+			t.ask(slot, fullTries)
 		}
 		return reach
 	}
@@ -308,9 +302,6 @@ func (t *tracer) suspects(again func(ttl int)) {
 		if t.hops[ttl].answered() && t.hops[ttl].kind == packet.Expired {
 			again(t.last)
 		}
-	}
-	if t.purpose == probe.Discover {
-		return
 	}
 	surprise := 0
 	for _, ttl := range t.stretches {

@@ -23,15 +23,13 @@ func TestRoutes(t *testing.T) {
 	long := path("A B C D E F G H I J K L Z")
 	refused := stopped("A B C D E", route.Unreachable)
 	refused.Code = 13
-	neighbour := path("A B C D E F G H Y")
-	neighbour.Stop = route.Reached
 	for _, c := range []struct {
 		name   string
 		order  probe.Order
 		truth  route.Route
 		probes int // at most
 	}{
-		{"nothing known", probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, long, 15},
+		{"nothing known", probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, long, 13},
 		{"same route", trace(long), long, 13},
 		{"known silence is asked once", trace(path("A * C * * F Z")), path("A * C * * F Z"), 7},
 		{"known silent end", trace(path("A B C")), path("A B C"), 5},
@@ -56,10 +54,6 @@ func TestRoutes(t *testing.T) {
 		{"remap a black hole far upstream", remap(long, 12), stopped("A B C D", route.Dark), 21},
 		{"remap a loop", remap(long, 9), stopped("A B C D C D", route.Loop), 13},
 		{"remap across a known run", remap(path("A B C * * * * * * * D Z"), 3), path("A B x * * * * * * * D Z"), 28},
-		{"discover a sibling", discover(neighbour), path("A B C D E F G H Z"), 2},
-		{"discover a silent sibling", discover(neighbour), path("A B C D E F G H"), 6},
-		{"discover a cousin", discover(neighbour), path("A B C D E F x y z Z"), 5},
-		{"discover a nearer one", discover(neighbour), path("A B C D E Z"), 6},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := warmWorld(t)

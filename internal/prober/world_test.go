@@ -220,10 +220,6 @@ func remap(known route.Route, ttl int) probe.Order {
 	return probe.Order{Kind: probe.Remap, Purpose: probe.Routes, Known: &known, TTLs: [3]uint8{uint8(ttl)}}
 }
 
-func discover(neighbour route.Route) probe.Order {
-	return probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Known: &neighbour}
-}
-
 // busiestSecond returns the most probes in any sliding second.
 func busiestSecond(sent []sentProbe) (most int) {
 	first := 0

@@ -1,0 +1,145 @@
+package prober
+
+import (
+	"math"
+	"time"
+
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Discovery is Doubletree's: find the far end of a path, then go backwards only until known ground.
+// But known ground is not one route, since paths part at load balancers and meet again. So the atlas keeps, for each
+// hop, the hop before it; that is trusted once it has been measured a few times, and measured again ever more rarely.
+const (
+	// proofs in a row make a hop's predecessor trusted; forkProofs do if it has ever had another.
+	proofs, forkProofs = 3, 24
+	// mostCarried is how many paths may take a predecessor on trust before it is measured again.
+	mostCarried = 64
+	// discoveryTries is less than fullTries, because a hop that other paths share is corrected by them.
+	discoveryTries = 2
+	// An atlas is dropped when it has been idle for atlasLife, or has atlasSize spots, which is about 60 MB.
+	atlasLife, atlasSize = time.Minute, 1 << 20
+)
+
+// spot is a hop at a distance. The zero spot is the vantage point.
+type spot struct {
+	hop route.Addr
+	ttl uint8
+}
+
+// landmark is what discovery has seen of one spot.
+type landmark struct {
+	// before is the answering hop that came before it, and seen how often in a row that was measured.
+	before spot
+	seen   uint8
+	// carried counts the paths that have taken before on trust since then.
+	carried uint8
+	forked  bool
+	// edge and transit say that a destination, or another router, has answered next.
+	edge, transit bool
+}
+
+func (l landmark) trusted() bool {
+	spare := int(l.seen) - proofs
+	if l.forked {
+		spare = int(l.seen) - forkProofs
+	}
+	return spare >= 0 && l.carried < mostCarried && int(l.carried) <= spare
+}
+
+// atlas is what one vantage point's discoveries share.
+type atlas struct {
+	marks map[spot]landmark
+	// lastRouter is the distance of the latest path's last router.
+	lastRouter int
+	used       lease.Mono
+}
+
+func (a *atlas) tidy(now lease.Mono) {
+	if now-a.used > atlasLife || len(a.marks) >= atlasSize {
+		a.marks = nil
+	}
+}
+
+// guess returns the likely distance of a path's last router, from the route to a neighbouring destination if there is one.
+func (a *atlas) guess(neighbour *route.Route) int {
+	ttl := a.lastRouter
+	if neighbour != nil {
+		if ttl = len(neighbour.Hops); neighbour.Stop == route.Reached {
+			ttl--
+		}
+	}
+	return min(max(ttl, 1), route.MaxHops)
+}
+
+func (t *tracer) spotAt(ttl int) spot { return spot{t.hops[ttl].addr, uint8(ttl)} }
+
+// planDiscovery has one packet out at a time: there are thousands of paths to do side by side, and none is in a hurry.
+func (t *tracer) planDiscovery() {
+	for ttl := t.start; t.last == 0 && ttl > 0 && !t.open; ttl-- {
+		t.ask(ttl, 1)
+	}
+	run := t.gapLimit
+	if l := t.atlas.marks[t.spotAt(t.last)]; l.edge && !l.transit {
+		run = min(run, 2)
+	}
+	for d := 1; !t.ended && !t.open && d <= min(run, route.MaxHops-t.last); d++ {
+		t.ask(t.last+d, max(discoveryTries+1-d, 1))
+	}
+	for here := t.spotAt(t.last); here.ttl > 0 && !t.open; {
+		here, _ = t.stepBack(here)
+	}
+}
+
+// stepBack returns the answering hop before here, and whether it was taken on trust. It may leave the plan open instead.
+func (t *tracer) stepBack(here spot) (before spot, carried bool) {
+	l := t.atlas.marks[here]
+	ttl := int(here.ttl) - 1
+	for ttl > int(l.before.ttl) && !t.hops[ttl].answered() {
+		ttl--
+	}
+	if l.trusted() && !t.hops[ttl].answered() {
+		return l.before, true
+	}
+	for ttl = int(here.ttl) - 1; ttl > 0 && !t.hops[ttl].answered() && !t.open; ttl-- {
+		if knownSilent := l.seen >= 2 && !l.forked && ttl > int(l.before.ttl); knownSilent {
+			t.ask(ttl, 1)
+		} else {
+			t.ask(ttl, discoveryTries)
+		}
+	}
+	return t.spotAt(ttl), false
+}
+
+// chart carries a finished discovery's missing hops from the atlas, and adds to that the ones it measured.
+func (t *tracer) chart(carry func(ttl int, hop route.Addr)) {
+	a := t.atlas
+	if a.marks == nil {
+		a.marks = map[spot]landmark{}
+	}
+	a.lastRouter = t.last - 1
+	for here := t.spotAt(t.last); here.ttl > 0; {
+		before, carried := t.stepBack(here)
+		l, arrived := a.marks[here], t.ended && int(here.ttl) == t.last
+		switch {
+		case carried:
+			l.carried++
+		case l.seen > 0 && l.before != before:
+			l.before, l.seen, l.carried, l.forked = before, 1, 0, true
+		default:
+			l.before, l.seen, l.carried = before, min(l.seen, math.MaxUint8-1)+1, 0
+		}
+		if !arrived {
+			a.marks[here] = l // no other path comes to this destination
+		}
+		if before.ttl > 0 {
+			b, adjacent := a.marks[before], arrived && before.ttl+1 == here.ttl
+			b.edge, b.transit = b.edge || adjacent, b.transit || !adjacent
+			if a.marks[before] = b; carried {
+				carry(int(before.ttl), before.hop)
+			}
+		}
+		here = before
+	}
+}

@@ -1,0 +1,119 @@
+package prober
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/lab/network"
+	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+func simulated(t testing.TB, routers, dests int) *network.Network {
+	s := scenario.Default()
+	s.Network.Routers, s.Network.Destinations, s.Network.VantagePoints = routers, dests, 4
+	s.Network.Noise.Churn, s.Start.Stale = 0, 0
+	n, err := network.Build(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+// onWire puts a world at a vantage point of a simulated network.
+func onWire(t testing.TB, n *network.Network, vp int) *world {
+	w, wire := newWorld(t, nil), n.NewWire()
+	var rtt [1]time.Duration
+	w.delays = func(packet.Probe) []time.Duration { return rtt[:] }
+	w.answer = func(p packet.Probe) packet.Reply {
+		dest, _ := n.DestOf(p.Dest)
+		wire.Send(vp, network.Probe{At: w.now, Dest: dest, TTL: p.TTL})
+		wire.Settle()
+		e := &wire.Receive(vp)[0]
+		if rtt[0] = e.RTT; e.Outcome != network.Answered {
+			return packet.Reply{}
+		}
+		return n.Packet(e)
+	}
+	return w
+}
+
+// discoverAll measures every destination in random order, and returns the probes a path and the share that are right.
+func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, right float64) {
+	w := onWire(t, n, vp)
+	todo, found, done := w.rand.Perm(len(n.Dests)), make([]*route.Route, len(n.Dests)), 0
+	for done < len(n.Dests) {
+		for len(todo) > 0 && w.core.backlog.Other+20*len(w.orders) < 1000 {
+			o := probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Dest: n.Dests[todo[0]]}
+			for d := 1; d < 200 && hints && o.Known == nil; d++ {
+				for _, near := range []int{todo[0] - d, todo[0] + d} {
+					if near >= 0 && near < len(found) && found[near] != nil {
+						o.Known = found[near]
+					}
+				}
+			}
+			w.order(o)
+			todo = todo[1:]
+		}
+		w.run(100 * time.Millisecond)
+		for _, r := range w.results {
+			dest, _ := n.DestOf(r.Dest)
+			if found[dest], done = &r.Trace.Route, done+1; n.RouteAt(0, vp, dest).Matches(r.Trace.Route) {
+				right++
+			}
+		}
+		probes += float64(len(w.sent))
+		w.sent, w.results, w.requests = w.sent[:0], w.results[:0], nil
+	}
+	return probes / float64(done), right / float64(done)
+}
+
+func TestDiscoveryIsRightAndThrifty(t *testing.T) {
+	if probes, right := discoverAll(t, simulated(t, 4000, 10_000), 0, true); probes > 8 || right < 0.99 {
+		t.Errorf("%.1f probes a path, and %.2f%% of routes right", probes, 100*right)
+	}
+}
+
+func TestDiscoveryMeasuresDiamondsAndCarriesTheRest(t *testing.T) {
+	branches := []route.Route{path("A B x D E F Z"), path("A B y D E F Z"), path("A B u v D E F Z")}
+	const atlases, paths = 40, 300
+	w, wrong := warmWorld(t), 0
+	for i := range atlases * paths {
+		if i%paths == 0 {
+			w.core.atlas = atlas{}
+		}
+		truth := branches[w.rand.IntN(len(branches))]
+		w.answer = along(truth)
+		got := w.measure(probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Known: &truth})
+		if !got.Route.Equal(truth) {
+			wrong++
+		}
+		if diamond := len(truth.Hops) == 7; i%paths == paths-1 && diamond && (got.Details[2].Carried || got.probes > 5) {
+			t.Errorf("path %d: %d probes gave %+v", i, got.probes, got.Details)
+		}
+	}
+	if wrong > atlases*paths/100 {
+		t.Errorf("%d of %d routes are wrong", wrong, atlases*paths)
+	}
+}
+
+// BenchmarkDiscovery finds all routes of four vantage points of a full-size network, from nothing.
+func BenchmarkDiscovery(b *testing.B) {
+	n := simulated(b, 200_000, 250_000)
+	for _, hints := range []bool{false, true} {
+		b.Run(fmt.Sprint("hints=", hints), func(b *testing.B) {
+			for b.Loop() {
+				var probes, right float64
+				for vp := range n.VPs {
+					p, r := discoverAll(b, n, vp, hints)
+					probes, right = probes+p/4, right+r/4
+				}
+				b.ReportMetric(probes, "probes/path")
+				b.ReportMetric(100*right, "%right")
+			}
+		})
+	}
+}
