@@ -1,6 +1,10 @@
 package routeset
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
 
 // draft is a trie under construction. Its nodes come after their parents, in no other order.
 type draft struct {
@@ -33,6 +37,26 @@ func (b *draft) child(parent Node, hop HopID) Node {
 		b.index[e], b.edges = n, append(b.edges, e)
 	}
 	return n
+}
+
+// addTree adds a tree's paths, less the hidden ones. It must come last, because it does not index
+// the nodes that it adds: they are distinct already, and nothing below a new one can be in the draft.
+func (b *draft) addTree(t *Tree, hidden *roaring.Bitmap) {
+	indexed, copied := Node(len(b.edges)), make([]Node, t.Nodes())
+	b.edges, b.paths = slices.Grow(b.edges, t.Nodes()), slices.Grow(b.paths, t.Paths())
+	for n := 1; n < t.Nodes(); n++ {
+		e := edge{copied[t.parent[n]], t.hop[n]}
+		if e.parent < indexed {
+			copied[n] = b.index[e]
+		}
+		if copied[n] == 0 {
+			copied[n], b.edges = Node(len(b.edges)), append(b.edges, e)
+		}
+	}
+	roaring.Flip(hidden, 0, uint64(t.Paths())).Iterate(func(p uint32) bool {
+		b.paths = append(b.paths, draftPath{t.dest[p], copied[t.leaf[p]], t.ending[p]})
+		return true
+	})
 }
 
 // extent is the size of a subtree, or a place in the preorder.

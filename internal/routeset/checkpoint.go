@@ -21,7 +21,7 @@ const (
 
 // savedState is how a set differs from what Checkpoint last captured.
 type savedState struct {
-	tree      *Tree
+	newTree   bool
 	restamped *roaring.Bitmap
 	allStamps bool // stamps changed that restamped does not list
 	stale     bool
@@ -34,7 +34,7 @@ func (s *Set) Checkpoint() func() Stored {
 		return func() Stored { return Stored{} }
 	}
 	var parts [len(Stored{})]func() []byte
-	if s.saved.tree != s.tree {
+	if s.saved.newTree {
 		parts[treePart] = s.tree.encode
 	}
 	if s.saved.allStamps || s.saved.restamped.GetCardinality() > s.tracked.GetCardinality()/4 {
@@ -42,7 +42,7 @@ func (s *Set) Checkpoint() func() Stored {
 		s.saved.restamped.Clear()
 	}
 	parts[recentPart] = s.captureRecent()
-	s.saved = savedState{tree: s.tree, restamped: s.saved.restamped}
+	s.saved = savedState{restamped: s.saved.restamped}
 	return func() (stored Stored) {
 		for i, encode := range parts {
 			if encode != nil {
@@ -67,7 +67,6 @@ func Load(table *Table, stored Stored) (*Set, error) {
 	}
 	s.tracked = roaring.FastOr(Bitmap(s.tree.dest), s.overlaid, s.unrouted)
 	s.tracked.RunOptimize()
-	s.saved.tree = s.tree
 	return s, nil
 }
 

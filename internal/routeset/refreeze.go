@@ -8,7 +8,7 @@ import (
 // Refreeze folds the overlay into a new tree.
 func (s *Set) Refreeze() {
 	if !s.overlaid.IsEmpty() {
-		s.adopt(s.draft(0, 0))
+		s.rebuild(newDraft(0, 0))
 	}
 }
 
@@ -29,7 +29,7 @@ func (s *Set) Graft(pack *routepack.Pack) (rest []routepack.Path) {
 	if len(fresh) == 0 {
 		return rest
 	}
-	b := s.draft(len(pack.Nodes), len(fresh))
+	b := newDraft(len(pack.Nodes), len(fresh))
 	nodes := make([]Node, len(pack.Nodes))
 	for i := 1; i < len(nodes); i++ {
 		nodes[i] = b.child(nodes[pack.Nodes[i].Parent], s.table.AddHop(pack.Nodes[i].Hop))
@@ -41,23 +41,13 @@ func (s *Set) Graft(pack *routepack.Pack) (rest []routepack.Path) {
 	s.tracked.Or(added)
 	s.unrouted.AndNot(added)
 	s.saved.allStamps = true
-	s.adopt(b)
+	s.rebuild(b)
 	return rest
 }
 
-// draft copies the current routes, with room for more. The result depends on the tree and on the
-// overlay's routes, but not on the order in which those came, so a restarted replica builds the same tree.
-func (s *Set) draft(moreNodes, morePaths int) *draft {
-	t := s.tree
-	b := newDraft(t.Nodes()+len(s.overlay.nodes)/2+moreNodes, t.Paths()+len(s.overlay.byDest)+morePaths)
-	for n := 1; n < t.Nodes(); n++ {
-		b.child(t.parent[n], t.hop[n])
-	}
-	for p, d := range t.dest {
-		if !s.hidden.Contains(uint32(p)) {
-			b.paths = append(b.paths, draftPath{d, t.leaf[p], t.ending[p]})
-		}
-	}
+// rebuild adds the current routes to a draft, and makes that the tree. The result does not depend on
+// the order in which the overlay's routes came, so a restarted replica builds the same one.
+func (s *Set) rebuild(b *draft) {
 	copied := make([]Node, len(s.overlay.nodes))
 	var copyNode func(Node) Node
 	copyNode = func(n Node) Node {
@@ -70,13 +60,11 @@ func (s *Set) draft(moreNodes, morePaths int) *draft {
 		p, _ := s.overlay.get(d)
 		b.paths = append(b.paths, draftPath{d, copyNode(p.leaf), p.ending})
 	}
-	return b
-}
+	b.addTree(s.tree, s.hidden)
 
-func (s *Set) adopt(b *draft) {
 	s.tree, s.overlay = b.freeze(s.table), overlay{}
 	s.overlaid.Clear()
 	s.hidden.Clear()
 	s.tracked.RunOptimize()
-	s.saved.stale = true
+	s.saved.newTree, s.saved.stale = true, true
 }

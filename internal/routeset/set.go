@@ -108,7 +108,7 @@ func (s *Set) Untrack(dests *roaring.Bitmap) {
 		}
 	}
 	s.saved.allStamps = true
-	s.adopt(s.draft(0, 0))
+	s.rebuild(newDraft(0, 0))
 }
 
 // Put makes r the current route to d, traced at a time above zero.

@@ -161,6 +161,9 @@ func checkShape(t *rapid.T, tree *routeset.Tree) {
 			t.Fatalf("node %d has no path, or the wrong depth", top)
 		}
 		for n := range routeset.Node(tree.Nodes()) {
+			if n > top && top != 0 && tree.Parent(n) == tree.Parent(top) && tree.HopID(n) == tree.HopID(top) {
+				t.Fatalf("nodes %d and %d are twins", top, n)
+			}
 			if below(n, top) != (top <= n && n < tree.End(top)) {
 				t.Fatalf("node %d is on the wrong side of node %d's end", n, top)
 			}

@@ -20,16 +20,13 @@ type Table struct {
 
 // NewTable returns a table that knows only the silent hop.
 func NewTable() *Table {
-	t := &Table{hops: numbering[HopID]{ids: map[route.Addr]HopID{}}, dests: numbering[Dest]{ids: map[route.Addr]Dest{}}}
+	t := &Table{hops: newNumbering[HopID](), dests: newNumbering[Dest]()}
 	t.AddHop(route.Silent)
 	return t
 }
 
 // DestOf looks up a destination.
-func (t *Table) DestOf(a route.Addr) (Dest, bool) {
-	d, ok := t.dests.ids[a]
-	return d, ok
-}
+func (t *Table) DestOf(a route.Addr) (Dest, bool) { return t.dests.find(a) }
 
 // AddDest returns a destination's number, giving it the next one if it has none.
 func (t *Table) AddDest(a route.Addr) Dest { return t.dests.add(a) }
@@ -41,10 +38,7 @@ func (t *Table) Addr(d Dest) route.Addr { return t.dests.addrs[d] }
 func (t *Table) Dests() int { return len(t.dests.addrs) }
 
 // HopID looks up a hop.
-func (t *Table) HopID(a route.Addr) (HopID, bool) {
-	h, ok := t.hops.ids[a]
-	return h, ok
-}
+func (t *Table) HopID(a route.Addr) (HopID, bool) { return t.hops.find(a) }
 
 // AddHop returns a hop's number, giving it the next one if it has none.
 func (t *Table) AddHop(a route.Addr) HopID { return t.hops.add(a) }
@@ -59,16 +53,36 @@ func (t *Table) Hops() int { return len(t.hops.addrs) }
 // The slices never change, so they may be read while the table grows.
 func (t *Table) Numbered() (hops, dests []route.Addr) { return t.hops.addrs, t.dests.addrs }
 
+// numbering keeps IPv4 addresses in a map of their own, which is under half the size.
 type numbering[ID ~uint32] struct {
-	ids   map[route.Addr]ID
+	v4    map[[4]byte]ID
+	other map[route.Addr]ID
 	addrs []route.Addr
 }
 
+func newNumbering[ID ~uint32]() numbering[ID] {
+	return numbering[ID]{v4: map[[4]byte]ID{}, other: map[route.Addr]ID{}}
+}
+
+func (n *numbering[ID]) find(a route.Addr) (id ID, ok bool) {
+	if ip := a.IP(); ip.Is4() {
+		id, ok = n.v4[ip.As4()]
+	} else {
+		id, ok = n.other[a]
+	}
+	return id, ok
+}
+
 func (n *numbering[ID]) add(a route.Addr) ID {
-	id, ok := n.ids[a]
-	if !ok {
-		id = ID(len(n.addrs))
-		n.ids[a], n.addrs = id, append(n.addrs, a)
+	id, ok := n.find(a)
+	if ok {
+		return id
+	}
+	id, n.addrs = ID(len(n.addrs)), append(n.addrs, a)
+	if ip := a.IP(); ip.Is4() {
+		n.v4[ip.As4()] = id
+	} else {
+		n.other[a] = id
 	}
 	return id
 }

@@ -204,6 +204,7 @@ func loadAddrs[ID any](s *State, prefix string, add func(route.Addr) ID) error {
 func (s *State) loadVP(saved *VantagePoint) (err error) {
 	vp := s.addVP(saved.Name)
 	vp.Heard, vp.LastResult, vp.Lease, vp.Removed = saved.Heard, saved.LastResult, saved.Lease, saved.Removed
+	vp.departures.floor = max(s.now, vp.LastResult)
 	var parts [notesPart + 1][]byte
 	for part := range parts {
 		if parts[part], err = s.rows.Get(vpKey(vp.Index, part)); err != nil {

@@ -56,10 +56,7 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	e, own := view.Event, cause{view.Event, view.Ledger, view.Ledger.Account(vp)}
 	all := append(slices.DeleteFunc(causes(vp, vp.ledgers, view.Lookup), func(c cause) bool { return c.event.ID == e.ID }), own)
 	slices.SortStableFunc(all, byBeginning)
-	how := reading{since: e.FirstSeen.Add(-earlySighting), onlyTraced: true}
-	if view.Details {
-		how = reading{details: true}
-	}
+	how := readFrom(e.FirstSeen.Add(-earlySighting), view.Details)
 	var reporting []cause
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: own.account.State(d)}

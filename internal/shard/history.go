@@ -51,19 +51,20 @@ func (s *State) Current(vp *VantagePoint, d routeset.Dest) (route.Trace, bool, e
 
 // RouteAt returns the latest route of a path that was measured at or before t.
 func (s *State) RouteAt(vp *VantagePoint, d routeset.Dest, t route.Time) (trace route.Trace, ok bool, err error) {
-	err = s.timelines(vp, []routeset.Dest{d}, reading{details: true}, func(_ routeset.Dest, line timeline) {
-		if p := line.at(t); p != nil {
-			trace, ok = p.Trace, true
-		}
-	})
+	err = s.Traces(vp, []routeset.Dest{d}, t, true, func(_ routeset.Dest, found route.Trace, _ routeset.Source) { trace, ok = found, true })
 	return trace, ok, err
 }
 
 // RoutesAt is RouteAt for many paths, which must be in order. It gives no details, and skips paths with no route then.
 func (s *State) RoutesAt(vp *VantagePoint, dests []routeset.Dest, t route.Time, visit func(routeset.Dest, route.Trace)) error {
-	return s.timelines(vp, dests, reading{since: t, onlyTraced: true}, func(d routeset.Dest, line timeline) {
+	return s.Traces(vp, dests, t, false, func(d routeset.Dest, trace route.Trace, _ routeset.Source) { visit(d, trace) })
+}
+
+// Traces is RoutesAt with each route's source and, if asked for, its details. At routeset.MaxTime it gives the latest.
+func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, details bool, visit func(routeset.Dest, route.Trace, routeset.Source)) error {
+	return s.timelines(vp, dests, readFrom(t, details), func(d routeset.Dest, line timeline) {
 		if p := line.at(t); p != nil {
-			visit(d, p.Trace)
+			visit(d, p.Trace, p.source)
 		}
 	})
 }
@@ -84,6 +85,14 @@ type reading struct {
 	// onlyTraced reads no rows for a path whose route in memory is as old as since.
 	onlyTraced bool
 	details    bool
+}
+
+// readFrom reads as little as tells the routes from t on. Their details may be in a row of any age.
+func readFrom(t route.Time, details bool) reading {
+	if details {
+		return reading{details: true}
+	}
+	return reading{since: t, onlyTraced: true}
 }
 
 const (

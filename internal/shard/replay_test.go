@@ -154,15 +154,19 @@ func TestThePastIsWhatWasOnceCurrent(t *testing.T) {
 		f := newFixture(t)
 		f.apply(trackAll)
 		f.apply(Entry{RetainDays: 2})
-		vp, past := f.VP("vp"), map[route.Time][4]*sample{}
+		past := map[route.Time][4]*sample{}
 		var times []route.Time
 		for range 1 + pick(t, 40, "results") {
 			f.result(drawResult(t, later(t, f.now)))
+			if pick(t, 20, "restart") == 19 {
+				f.restart()
+			}
+			vp := f.VP("vp")
 			times, past[f.now] = append(times, f.now), [4]*sample{currentOf(vp, 0), currentOf(vp, 1), currentOf(vp, 2), currentOf(vp, 3)}
 		}
 		for _, at := range times {
 			if len(f.days) > 0 && dayOf(at) >= f.days[0] {
-				f.checkPast(vp, at, past[at])
+				f.checkPast(f.VP("vp"), at, past[at])
 			}
 		}
 	})

@@ -154,12 +154,17 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trac
 func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	vp.Routes.Put(d, r.Route, r.At, r.source)
 	vp.traced(d, r.Route, r.At)
+	if r.beside != nil {
+		vp.departures.note(r.beside.Route, r.Route, r.At)
+	}
 	return a.writeRow(vp, d, r)
 }
 
 func (a *applier) writeLate(vp *VantagePoint, d routeset.Dest, r row) {
 	if r.kind = lateRow; r.Mixed {
 		r.kind = asideRow
+	} else {
+		vp.departures.note(r.Route, r.beside.Route, r.beside.At)
 	}
 	a.writeRow(vp, d, r)
 }

@@ -73,6 +73,9 @@ func TestLateTraceTakesItsPlaceInTheHistory(t *testing.T) {
 	late := f.trace("A C x", 5)
 	f.want([]any{late.Verdict, late.Change == nil, f.current("x")}, "[late true A B x]")
 	f.want(f.history("x"), "0: A B x (0); 5: A C x (1); 10: A B x (1)")
+	then, err := f.ThroughAt(f.VP("vp"), second(7), addr("C"))
+	f.ok(err)
+	f.want(then, "{0}")
 }
 
 func TestImportedRouteCostsNoRowUntilItChanges(t *testing.T) {

@@ -12,18 +12,10 @@ import (
 )
 
 // ThroughAt returns the tracked paths whose route at time t crossed any of the hops. The caller owns the result.
-// It reads the rows of the paths traced since then.
 func (s *State) ThroughAt(vp *VantagePoint, t route.Time, hops ...route.Addr) (*roaring.Bitmap, error) {
-	paths := roaring.New()
-	if len(hops) == 0 {
-		return paths, nil
-	}
-	for _, hop := range hops {
-		paths.Or(vp.Routes.Through(hop))
-	}
-	traced := vp.Routes.MeasuredAfter(t)
-	paths.AndNot(routeset.Bitmap(traced))
-	err := s.RoutesAt(vp, traced, t, func(d routeset.Dest, then route.Trace) {
+	paths, unsure := vp.Crossing(t, hops...)
+	paths.AndNot(routeset.Bitmap(unsure))
+	err := s.RoutesAt(vp, unsure, t, func(d routeset.Dest, then route.Trace) {
 		if slices.ContainsFunc(hops, then.Route.Crosses) {
 			paths.Add(uint32(d))
 		}
@@ -53,20 +45,29 @@ func (s *State) ZoneRule(vp *VantagePoint, d routeset.Dest, at route.Time) (Zone
 	return ZoneRule{}, false, err
 }
 
-// ZoneAccount accounts for the paths of one vantage point that crossed a change's zones just before it.
-// While the change is undecided they are Pending. Then they have their state in its event, or else are NotSpreading.
-func (s *State) ZoneAccount(vp *VantagePoint, rule ZoneRule) (*ledger.Account, error) {
-	var hops []route.Addr
-	for _, z := range rule.Zones {
+// Hops returns the hops that a vantage point's path must have crossed, at r.At-1, to intersect the zones.
+func (r ZoneRule) Hops(vp *VantagePoint) (hops []route.Addr) {
+	for _, z := range r.Zones {
 		hops = append(hops, z.Left()...)
 	}
-	if vp.Name != rule.VP {
-		hops = slices.DeleteFunc(hops, route.Addr.Local)
+	if vp.Name != r.VP {
+		return slices.DeleteFunc(hops, route.Addr.Local)
 	}
-	paths, err := s.ThroughAt(vp, rule.At-1, hops...)
+	return hops
+}
+
+// ZoneAccount accounts for the paths of one vantage point that crossed a change's zones just before it.
+func (s *State) ZoneAccount(vp *VantagePoint, rule ZoneRule) (*ledger.Account, error) {
+	paths, err := s.ThroughAt(vp, rule.At-1, rule.Hops(vp)...)
 	if err != nil {
 		return nil, err
 	}
+	return s.AccountFor(vp, rule, paths)
+}
+
+// AccountFor gives the paths that intersected a change's zones their states. While the change is undecided
+// they are Pending. Then they have their state in its event, or else are NotSpreading.
+func (s *State) AccountFor(vp *VantagePoint, rule ZoneRule, paths *roaring.Bitmap) (*ledger.Account, error) {
 	l, err := s.LedgerAt(rule.Event, rule.At)
 	if err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type VantagePoint struct {
 	table   *routeset.Table
 	ledgers []*EventLedger // the open ones with an account here, by ID
 	notes   notes
+
+	departures departures
 }
 
 // notes say which routes are not to be trusted, and why.
@@ -167,6 +169,7 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 		return
 	}
 	vp.Routes.Untrack(paths)
+	vp.departures.floor = max(a.now, vp.LastResult)
 	maps.DeleteFunc(vp.notes.doubts, func(d routeset.Dest, _ doubt) bool { return paths.Contains(uint32(d)) })
 	vp.notes.detoured.AndNot(paths)
 	vp.notes.outdated.AndNot(paths)

@@ -1,0 +1,109 @@
+package storebench
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+const (
+	eventsPerDay = 300
+	// changesPerEvent is each vantage point's background changes from one event to the next: 20 million a day at 400.
+	changesPerEvent = 167
+	// refreezeShare is the part of its routes that a vantage point's overlay may grow to.
+	refreezeShare = 32
+)
+
+// BenchmarkDay runs a day of 20 million background changes and 300 events over 100 million paths.
+func BenchmarkDay(b *testing.B) {
+	f := newFleet(b, 400)
+	empty := heap()
+	f.load(f.pack())
+	f.checkpoint()
+	f.report("heap-before-MiB", heap()-empty, 1<<20)
+	before := f.tableBytes()
+	changes, took := f.sum(func(m *member) int { return m.runDay(0) })
+	b.ReportMetric(float64(changes), "changes")
+	f.reportTime("day-s", took)
+	f.report("disk-B/change", f.tableBytes()-before, changes)
+	f.report("raw-B/change", f.rowBytes('d'), changes)
+	f.report("heap-after-MiB", heap()-empty, 1<<20)
+	f.checkAll(start.Add(day))
+	f.checkpoint()
+	f.report("checkpoint-B/path", f.rowBytes('c'), f.paths())
+	f.reportTime("restart-s", f.restart())
+}
+
+// BenchmarkMonths runs 90 such days at 8 vantage points, and logs how memory, disk and start-up level off.
+func BenchmarkMonths(b *testing.B) {
+	f := newFleet(b, 8)
+	empty := heap()
+	f.load(f.pack())
+	for n := range 90 {
+		f.each(func(m *member) { m.runDay(n) })
+		if f.checkpoint(); n == 0 || n%15 == 14 {
+			b.Logf("day %d: heap %d MiB, live rows %d MiB, table files %d MiB, restart %v",
+				n+1, (heap()-empty)>>20, (f.rowBytes('c')+f.rowBytes('d'))>>20, f.tableBytes()>>20, f.restart().Round(time.Millisecond))
+		}
+	}
+}
+
+func (m *member) runDay(n int) (changes int) {
+	for i := n * eventsPerDay; i < (n+1)*eventsPerDay && len(m.vps) > 0; i++ {
+		now := start.Add(time.Duration(i) * (day / eventsPerDay))
+		d := shard.Decisions{Events: []shard.EventUpdate{m.openEvent(event.ID(i + 1)), {ID: event.ID(i), Round: 1, Close: event.Undone}}}
+		for _, vp := range m.vps {
+			changes += m.churn(vp, now)
+			if routes := m.vp(vp).Routes; int(routes.Overlay().GetCardinality()) > routes.Tree().Paths()/refreezeShare {
+				d.Refreeze = append(d.Refreeze, m.vp(vp).Name)
+			}
+		}
+		m.apply(shard.Entry{Decisions: &d})
+	}
+	return changes
+}
+
+// openEvent reports the paths through a hop of some path. They are not traced: the core link measures that.
+func (m *member) openEvent(id event.ID) shard.EventUpdate {
+	u, net := shard.EventUpdate{ID: id, Round: 1}, m.fleet.net
+	r, _ := net.Import(int(id)%len(net.VPs), int(id)*7919%len(net.Dests), nil)
+	hop := r.At(len(r.Hops)/2 + int(id)%4)
+	for _, vp := range m.VPs() {
+		u.Moves = append(u.Moves, shard.Move{VP: vp.Name, To: ledger.InferredChanged, Paths: vp.Routes.Through(hop)})
+	}
+	return u
+}
+
+// churn remaps random paths, each with one hop near its far end replaced and the five around it measured.
+func (m *member) churn(vp int, now route.Time) int {
+	var results []probe.Result
+	for len(results) < changesPerEvent {
+		i := m.random.IntN(len(m.fleet.net.Dests))
+		r, _ := m.fleet.net.Import(vp, i, nil)
+		at := len(r.Hops) - 2 - m.random.IntN(3)
+		if at < 0 || !r.Hops[at].Answers() {
+			continue
+		}
+		// A hop has two stand-ins, so the routes do not drift ever further from a real network's.
+		d, _ := m.Table().DestOf(m.fleet.net.Dests[i])
+		r.Hops = slices.Clone(r.Hops)
+		if r.Hops[at][12] = 1; m.crosses(vp, d, r.Hops[at]) {
+			r.Hops[at][12] = 2
+		}
+		when := now.Add(time.Duration(len(results)) * time.Second).Add(time.Duration(m.random.IntN(1000)) * time.Millisecond)
+		results = append(results, probe.Result{Dest: m.fleet.net.Dests[i], At: when, Trace: m.measured(r, when, at-2, at+2)})
+	}
+	return m.settle(m.save(vp, now, results), shard.NotSpreading, 0)
+}
+
+func (m *member) crosses(vp int, d routeset.Dest, hop route.Addr) bool {
+	r, _ := m.vp(vp).Routes.Route(d, nil)
+	return r.Crosses(hop)
+}
