@@ -1,0 +1,133 @@
+// Package servertest runs small clusters inside a test, on loopback, with a toy network to probe.
+package servertest
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/server"
+)
+
+// patience bounds a wait that should take a few seconds. It only keeps a broken test from hanging.
+const patience = 90 * time.Second
+
+// TB is the part of testing.TB that this package uses.
+type TB interface {
+	Cleanup(func())
+	TempDir() string
+	Fatalf(string, ...any)
+}
+
+// Cluster is some servers in this process.
+type Cluster struct {
+	Addresses []string
+	// Client knows all the servers that founded the cluster.
+	Client *client.Client
+
+	t       TB
+	configs []server.Config
+	stops   []func()
+}
+
+// Start founds a cluster of n servers set up like base, and waits until it is ready.
+func Start(t TB, n int, base server.Config) *Cluster {
+	c := Plan(t, n, base)
+	for i := range n {
+		c.Run(i)
+	}
+	c.AwaitReady()
+	return c
+}
+
+// Plan gives n servers their addresses and directories, and starts none. Unless base says, there are 4 shards.
+func Plan(t TB, n int, base server.Config) *Cluster {
+	c := &Cluster{t: t}
+	base.Shards, base.Log = cmp.Or(base.Shards, 4), cmp.Or(base.Log, slog.New(slog.DiscardHandler))
+	for range n {
+		c.add(base)
+	}
+	for i := range n {
+		c.configs[i].Peers = slices.Clone(c.Addresses)
+	}
+	c.Client = c.Dial(c.Addresses...)
+	return c
+}
+
+func (c *Cluster) add(cfg server.Config) int {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.check(err)
+	i := len(c.configs)
+	cfg.Dir, cfg.Listener, cfg.Listen = c.t.TempDir(), listener, listener.Addr().String()
+	c.Addresses, c.configs, c.stops = append(c.Addresses, cfg.Listen), append(c.configs, cfg), append(c.stops, func() { listener.Close() })
+	c.t.Cleanup(func() { c.Stop(i) })
+	return i
+}
+
+// Join starts one more server that knows of the first, and returns its number. It is still to be added to the cluster.
+func (c *Cluster) Join() int {
+	i := c.add(c.configs[0])
+	c.configs[i].Peers = []string{c.Addresses[0], c.Addresses[i]}
+	c.Run(i)
+	return i
+}
+
+// Config returns how a server is set up.
+func (c *Cluster) Config(i int) server.Config { return c.configs[i] }
+
+// Run starts a server that is not running.
+func (c *Cluster) Run(i int) {
+	s, err := server.Open(c.configs[i])
+	c.check(err)
+	c.configs[i].Listener = nil
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- s.Run(ctx) }()
+	c.stops[i] = sync.OnceFunc(func() {
+		cancel()
+		c.check(<-done)
+	})
+}
+
+// Stop stops a server gracefully.
+func (c *Cluster) Stop(i int) { c.stops[i]() }
+
+// Dial returns a client of just these servers.
+func (c *Cluster) Dial(addresses ...string) *client.Client {
+	cl, err := client.New(addresses, client.Options{})
+	c.check(err)
+	c.t.Cleanup(cl.Close)
+	return cl
+}
+
+// AwaitReady waits until every server says that it is ready.
+func (c *Cluster) AwaitReady() {
+	for _, address := range c.Addresses {
+		cl := c.Dial(address)
+		Await(c.t, address+" to be ready", func() bool {
+			status, _ := cl.GetStatus(context.Background(), &api.GetStatusRequest{})
+			return status.GetReady()
+		})
+	}
+}
+
+func (c *Cluster) check(err error) {
+	if err != nil {
+		c.t.Fatalf("test cluster: %v", err)
+	}
+}
+
+// Await waits until done returns true.
+func Await(t TB, what string, done func() bool) {
+	for start := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}

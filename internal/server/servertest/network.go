@@ -1,0 +1,107 @@
+package servertest
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// The toy network has Dests destinations. Paths to the even ones cross West, or Bypass while that is down.
+const (
+	Dests  = 200
+	West   = "198.51.100.11"
+	Bypass = "198.51.100.13"
+	east   = "198.51.100.12"
+)
+
+// Network answers every order at once and without loss, in place of probers. It sends no packet.
+type Network struct {
+	// WestDown moves half of all paths.
+	WestDown atomic.Bool
+	// Orders counts the orders carried out.
+	Orders atomic.Int64
+}
+
+// Dest returns the address of a destination.
+func Dest(i int) string { return fmt.Sprint("203.0.113.", i+1) }
+
+func addr(s string) route.Addr { return route.AddrOf(netip.MustParseAddr(s)) }
+
+func (n *Network) route(dest route.Addr) route.Route {
+	i, core := int(dest[15])-1, east
+	if i%2 == 0 {
+		if core = West; n.WestDown.Load() {
+			core = Bypass
+		}
+	}
+	edge := fmt.Sprint("192.0.2.", 1+i%10)
+	return route.Route{Hops: []route.Addr{addr("10.0.0.1"), addr("198.51.100.1"), addr(core), addr(edge), dest}, Stop: route.Reached}
+}
+
+// Probe imports the routes of the vantage points, and serves their orders until the test ends.
+func (c *Cluster) Probe(vps ...route.VP) *Network {
+	n := &Network{}
+	ctx, cancel := context.WithCancel(context.Background())
+	var probers sync.WaitGroup
+	c.t.Cleanup(func() { cancel(); probers.Wait() })
+	for _, vp := range vps {
+		req := &api.ImportRequest{}
+		for i := range Dests {
+			trace := route.Trace{Route: n.route(addr(Dest(i))), At: route.TimeOf(time.Now().Add(-time.Hour))}
+			req.Records = append(req.Records, wire.Record(route.Record{VP: vp, Dest: addr(Dest(i)), Trace: trace, OwnFlow: true}))
+		}
+		_, err := c.Client.Import(ctx, req)
+		c.check(err)
+		line := link.NewProber(slices.Clone(c.Addresses), link.New(nil, nil))
+		probers.Go(func() { n.serve(ctx, vp, line) })
+	}
+	Await(c.t, "the vantage points to be online", func() bool {
+		status, _ := c.Client.GetStatus(ctx, &api.GetStatusRequest{})
+		return int(status.GetVantagePointsOnline()) >= len(vps)
+	})
+	return n
+}
+
+func (n *Network) serve(ctx context.Context, vp route.VP, line *link.Prober) {
+	start, holder := time.Now(), lease.NewHolder(vp, probe.Process{Nonce: 1}, 0)
+	var unsaved []probe.Batch
+	for seq := uint64(1); ctx.Err() == nil; time.Sleep(probe.SyncEvery) {
+		req := holder.Request(time.Since(start))
+		req.Batches, req.InHand = unsaved, &probe.InHand{}
+		reply, err := line.Sync(ctx, &req)
+		if err != nil {
+			continue
+		}
+		unsaved = slices.DeleteFunc(unsaved, func(b probe.Batch) bool { return slices.Contains(reply.Acked, b.ID()) })
+		if !holder.Accept(time.Since(start), reply) || len(reply.Orders) == 0 {
+			continue
+		}
+		batch := probe.Batch{Epoch: holder.Epoch(), Seq: seq}
+		for _, o := range reply.Orders {
+			batch.Results = append(batch.Results, n.carryOut(o, holder.Now(time.Since(start))))
+		}
+		unsaved, seq = append(unsaved, batch), seq+1
+	}
+}
+
+func (n *Network) carryOut(o probe.Order, now route.Time) probe.Result {
+	n.Orders.Add(1)
+	r, result := n.route(o.Dest), probe.Result{Order: o.ID, Dest: o.Dest, At: now}
+	if o.Kind == probe.Check {
+		result.TTL, result.Hop = o.TTLs[0], r.Expect(int(o.TTLs[0]))
+	} else {
+		result.Trace = &route.Trace{Route: r, At: now}
+	}
+	return result
+}
