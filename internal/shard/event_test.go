@@ -105,8 +105,8 @@ func TestUndoneEventMovesToRowsAndKeepsItsRecord(t *testing.T) {
 
 func TestSettledEventLeavesInferredRoutesSuspect(t *testing.T) {
 	f, _ := failB(t)
-	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Settled})
-	f.want([]any{f.stalenesses("x z"), f.Event(1).Account(f.VP("vp")).State(f.dest("w"))}, "[[fresh suspected] superseded]")
+	f.update(EventUpdate{ID: 1, Round: 1, Moves: []Move{f.moves(ledger.Offline, "w"), f.moves(ledger.Budget, "v")}, Close: event.Settled})
+	f.want([]any{f.stalenesses("x z w v"), f.Event(1).Counts[ledger.Superseded]}, "[[fresh suspected suspected fresh] 2]")
 }
 
 func TestEachRoundHasItsOwnLedger(t *testing.T) {

@@ -129,9 +129,9 @@ func (a *applier) closeLedger(l *EventLedger, status event.Status) {
 		leftover = ledger.Undone
 	}
 	for vp, acc := range l.Accounts() {
-		a.move(l, vp, acc.In(ledger.Pending), leftover)
-		vp.ledgers = withoutLedger(vp.ledgers, l)
 		vp.outdate(acc, status)
+		a.move(l, vp, acc.In(ledger.Pending, ledger.Budget, ledger.Offline), leftover)
+		vp.ledgers = withoutLedger(vp.ledgers, l)
 	}
 	l.Closed, l.ClosedAs, l.ClosedAt, l.Version = true, status, a.now, a.version
 	if status == event.Merged {
@@ -156,7 +156,7 @@ func (v *VantagePoint) outdate(acc *ledger.Account, status event.Status) {
 	reported := acc.In(ledger.Changed, ledger.InferredChanged)
 	wrong := roaring.And(reported, v.notes.detoured)
 	if status == event.Settled {
-		wrong = roaring.AndNot(acc.Paths(ledger.InferredChanged), v.notes.detoured)
+		wrong = roaring.AndNot(acc.In(ledger.InferredChanged, ledger.Offline), v.notes.detoured)
 		wrong.And(v.Routes.Tracked())
 	}
 	v.notes.outdated.Or(wrong)

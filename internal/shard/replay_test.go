@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -213,4 +214,28 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	if err := f.Load(f.rows); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Run with -race: readers share a shard with each other, and a checkpoint is written while entries go on.
+func TestReadersAndCheckpointsRunBesideEachOther(t *testing.T) {
+	f, e := failB(t)
+	f.update(EventUpdate{ID: 2, Round: 1, Moves: []Move{{"vp", ledger.Unchanged, roaring.Flip(roaring.New(), 0, 5000)}}})
+	var group sync.WaitGroup
+	var dumps [2]string
+	for i := range dumps {
+		group.Go(func() {
+			dumps[i] = f.dump() + f.served(e, &event.Event{ID: 2}) + fmt.Sprint(f.zoneAccount("vp", "x", 10))
+		})
+	}
+	group.Wait()
+	f.want(dumps[0], dumps[1])
+
+	restarted, write, want := newFixture(t), f.Checkpoint(), f.VP("vp").Routes.Count(addr("B"))
+	group.Go(func() { restarted.ok(write(restarted.rows)) })
+	f.trace("A G y", 20)
+	f.check("z", 2, "G", 21)
+	f.decide(Decisions{Refreeze: []route.VP{"vp"}, Events: []EventUpdate{{ID: 1, Round: 1, Close: event.Undone}}})
+	group.Wait()
+	restarted.ok(restarted.Load(restarted.rows))
+	f.want([]any{restarted.VP("vp").Routes.Count(addr("B")) == want, restarted.VP("vp").Doubts(), restarted.Event(1).Closed}, "[true 1 false]")
 }

@@ -49,6 +49,7 @@ func (a *applier) save(save Save) {
 	a.out.Findings = slices.Grow(a.out.Findings, len(save.Batch.Results))
 	for _, result := range save.Batch.Results {
 		d, known := a.table.DestOf(result.Dest)
+		result.Trace = trimmed(result.Trace)
 		switch {
 		case !known || !vp.Routes.Tracked().Contains(uint32(d)):
 			a.out.skip(Untracked)
@@ -59,6 +60,17 @@ func (a *applier) save(save Save) {
 			a.out.Findings = append(a.out.Findings, a.store(vp, d, result))
 		}
 	}
+}
+
+// trimmed drops the silence from a trace's end, rather than lose a result that is about to be acknowledged.
+func trimmed(t *route.Trace) *route.Trace {
+	if t == nil || len(route.Trim(t.Route.Hops)) == len(t.Route.Hops) {
+		return t
+	}
+	short := *t
+	short.Route.Hops = route.Trim(t.Route.Hops)
+	short.Details = t.Details[:min(len(t.Details), len(short.Route.Hops))]
+	return &short
 }
 
 func wellFormed(t route.Trace) bool {

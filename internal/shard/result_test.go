@@ -92,7 +92,7 @@ func TestSilenceIsNoChangeAndIsFilledEitherWay(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A * C x")
 	f.want(f.trace("* B C x", 1).Verdict, "confirmed")
-	f.want(f.traceOf("x", route.Trace{Route: routetest.Route("A", route.Gap), At: second(2)}).Verdict, "confirmed")
+	f.want(f.traceOf("x", route.Trace{Route: routetest.Route("A * *", route.Gap), At: second(2)}).Verdict, "confirmed")
 	f.want(f.traceOf("x", route.Trace{At: second(3)}).Verdict, "no_reply")
 	f.want(f.history("x"), "0: A * C x (0); 1: A B C x (0)")
 	current, _, err := f.Current(f.VP("vp"), f.dest("x"))

@@ -70,7 +70,8 @@ func (v *VantagePoint) Doubted() iter.Seq[routeset.Dest] {
 func (v *VantagePoint) Doubts() int { return len(v.notes.doubts) }
 
 // Outdated returns the paths that a closed event left with a route that is probably wrong: the detour of an
-// event that was undone, or the route before one that settled. A trace takes a path out. It is read-only.
+// event that was undone, or the route before one that settled while the path was only inferred or offline.
+// A trace takes a path out. It is read-only.
 func (v *VantagePoint) Outdated() *roaring.Bitmap { return v.notes.outdated }
 
 // Ledgers returns the open ledgers that have an account here, by ID. It is read-only.

@@ -22,8 +22,14 @@ const (
 )
 
 // BenchmarkDay runs a day of 20 million background changes and 300 events over 100 million paths.
-func BenchmarkDay(b *testing.B) {
-	f := newFleet(b, 400)
+func BenchmarkDay(b *testing.B) { measureDay(b, 400, 2) }
+
+// BenchmarkFullTraces runs that day at 32 vantage points, with an RTT for every hop of every change.
+func BenchmarkFullTraces(b *testing.B) { measureDay(b, 32, route.MaxHops) }
+
+func measureDay(b *testing.B, vps, remapped int) {
+	f := newFleet(b, vps)
+	f.remapped = remapped
 	empty := heap()
 	f.load(f.pack())
 	f.checkpoint()
@@ -81,7 +87,7 @@ func (m *member) openEvent(id event.ID) shard.EventUpdate {
 	return u
 }
 
-// churn remaps random paths, each with one hop near its far end replaced and the five around it measured.
+// churn remaps random paths, each with one hop near its far end replaced.
 func (m *member) churn(vp int, now route.Time) int {
 	var results []probe.Result
 	for len(results) < changesPerEvent {
@@ -98,7 +104,7 @@ func (m *member) churn(vp int, now route.Time) int {
 			r.Hops[at][12] = 2
 		}
 		when := now.Add(time.Duration(len(results)) * time.Second).Add(time.Duration(m.random.IntN(1000)) * time.Millisecond)
-		results = append(results, probe.Result{Dest: m.fleet.net.Dests[i], At: when, Trace: m.measured(r, when, at-2, at+2)})
+		results = append(results, probe.Result{Dest: m.fleet.net.Dests[i], At: when, Trace: m.measured(r, when, at-m.fleet.remapped, at+m.fleet.remapped)})
 	}
 	return m.settle(m.save(vp, now, results), shard.NotSpreading, 0)
 }

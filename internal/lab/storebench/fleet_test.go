@@ -41,6 +41,8 @@ type fleet struct {
 	dir    string
 	disk   *disk.Disk
 	shards []*member
+	// remapped is how many hops on each side of a background change are measured rather than carried.
+	remapped int
 }
 
 // member is one shard, with its vantage points' indexes in the network.
@@ -67,7 +69,7 @@ func check(err error) {
 // newFleet builds the default network, in which a core link under 3 million paths fails.
 func newFleet(b *testing.B, vps int) *fleet {
 	s := must(scenario.Parse([]byte("{seed: 2, events: [{id: core, at: 20s, kind: link_down, size: 3000000}]}"), "core-link"))
-	f := &fleet{b: b, net: must(network.Build(s)), dir: b.TempDir()}
+	f := &fleet{b: b, net: must(network.Build(s)), dir: b.TempDir(), remapped: 2}
 	f.net.Warm()
 	for i := range shard.DefaultCount {
 		rows := store.Rows{Group: roster.Group(i)}
