@@ -15,16 +15,17 @@ import (
 // than waking for each reply, and the kernel's timestamps keep round-trip times exact.
 type Conn interface {
 	Send(packet []byte) error
-	// Receive returns the next packet, valid until the next call, and how long ago it came. It is nil if none waits.
+	// Receive returns the next packet, valid until the next call, or nil if none waits.
+	// Its age is by the wall clock, which may have been set meanwhile.
 	Receive() (packet []byte, age time.Duration)
 	Close() error
 }
 
 // socket is kept out of Go's poller, which would wake the process for every packet.
 type socket struct {
+	control [64]byte // first, for its alignment
 	fd      int
 	buf     [header6Size + 1500]byte
-	control [64]byte
 }
 
 func openSocket(domain, kind, proto int) (*socket, error) {
@@ -48,12 +49,10 @@ func (s *socket) read() (data []byte, from unix.Sockaddr, age time.Duration) {
 	if err != nil {
 		return nil, nil, 0 // nothing waits, or an earlier packet was refused, which is loss like any other
 	}
-	if _, stamp, _, err := unix.ParseOneSocketControlMessage(s.control[:max(controlSize, unix.SizeofCmsghdr)]); err == nil &&
-		controlSize > 0 && len(stamp) >= int(unsafe.Sizeof(unix.Timeval{})) {
-		// The stamp is on the wall clock, so a step of that clock must not make a reply look ancient.
-		if age = time.Since(time.Unix((*unix.Timeval)(unsafe.Pointer(&stamp[0])).Unix())); age < 0 || age > time.Second {
-			age = 0
-		}
+	if controlSize >= unix.CmsgLen(int(unsafe.Sizeof(unix.Timeval{}))) {
+		// The timestamp is the only control message that was asked for.
+		stamp := (*unix.Timeval)(unsafe.Pointer(&s.control[unix.CmsgLen(0)]))
+		age = time.Since(time.Unix(stamp.Unix()))
 	}
 	return s.buf[header6Size:][:n], from, age
 }

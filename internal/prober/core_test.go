@@ -210,6 +210,25 @@ func TestProbingStopsAndResumes(t *testing.T) {
 	}
 }
 
+// A frozen process misses replies, which must not pass for silence in the network.
+func TestFrozenTraceIsDropped(t *testing.T) {
+	known := path("A B C D")
+	for steps := range 80 {
+		w := newWorld(t, along(path("A B C")))
+		w.order(trace(known))
+		for len(w.sent) == 0 {
+			w.step()
+		}
+		w.run(time.Duration(steps) * DefaultStep)
+		w.sync()
+		before := len(w.results)
+		w.now, w.arrivals = w.now+4*time.Second, nil
+		if w.run(5 * time.Second); len(w.results) > before || len(w.core.jobs) > 0 {
+			t.Fatalf("frozen after %d steps: got %+v", steps, w.results)
+		}
+	}
+}
+
 func TestFailoverRepeatsAndLosesNothing(t *testing.T) {
 	w := newWorld(t, plain)
 	w.checks(1200, probe.Reach, 3)

@@ -10,6 +10,9 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
+// longestBreak is how long a trace may be held up, by a frozen process or a lapsed lease, and still go on.
+const longestBreak = 2 * time.Second
+
 // job is an order under way. A Check has no tracer.
 type job struct {
 	order  probe.Order
@@ -109,6 +112,12 @@ func (c *Core) makeReady(j *job) {
 
 // review moves on every job that has had a reply or a silence.
 func (c *Core) review(now lease.Mono) {
+	// Half a trace from before a break and half from after it would be no route at all.
+	if now-c.reviewed > longestBreak || !c.maySend(now) {
+		c.abandon(func(j *job) bool {
+			return now-j.lastSent > longestBreak && (j.tracer != nil || j.wantsPacket())
+		})
+	}
 	c.reviewed = now
 	c.atlas.tidy(now)
 	c.expire(now)
@@ -120,10 +129,6 @@ func (c *Core) review(now lease.Mono) {
 		c.recycle(j)
 	}
 	c.stirred = c.stirred[:0]
-	if !c.maySend(now) {
-		// Half a trace from before a break and half from after it would be no route at all.
-		c.abandon(func(j *job) bool { return j.wantsPacket() && now-j.lastSent > maxWait })
-	}
 }
 
 func (c *Core) advance(j *job) {

@@ -43,6 +43,8 @@ type process struct {
 	audit AuditRecord
 	born  time.Time
 	buf   []byte
+	// drained is when the sockets were last found empty.
+	drained lease.Mono
 
 	calling  bool
 	outcomes chan outcome
@@ -119,15 +121,18 @@ func (p *process) receive() {
 	// A flood of other ICMP must not keep the prober from sending.
 	const mostAtOnce, worrying = 20_000, 1000
 	for range mostAtOnce {
+		before := p.now()
 		data, age := p.Conn.Receive()
 		if data == nil {
+			p.drained = before
 			return
 		}
 		reply, ok := p.Source.Flow.Parse(data)
 		if !ok {
 			continue
 		}
-		if p.unmatched++; p.core.Receive(p.now()-age, reply) {
+		now := p.now()
+		if p.unmatched++; p.core.Receive(min(max(now-age, p.drained), now), reply) {
 			p.unmatched = 0
 		} else if p.unmatched > worrying {
 			p.complain("replies match no probe; a middlebox may be rewriting them, so try another protocol", nil)
