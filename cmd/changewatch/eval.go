@@ -21,13 +21,13 @@ func init() {
 }
 
 type evalCmd struct {
-	Scenario string        `arg:"" help:"A scenario file."`
-	Seed     *uint64       `placeholder:"N" help:"Replace the scenario's seed."`
-	Strategy string        `default:"changewatch" enum:"changewatch,zones,dtrack,sweep" help:"One of ${enum}."`
-	Without  []string      `placeholder:"IDEA" help:"Switch off these ideas of the planner."`
-	Only     []string      `placeholder:"ID" help:"Keep only these events, and cut out the idle time."`
-	Duration time.Duration `placeholder:"TIME" help:"End after this long, if that is sooner."`
-	Shards   int           `default:"16" help:"How many shards share the vantage points."`
+	Scenario string         `arg:"" help:"A scenario file."`
+	Seed     *scenario.Seed `placeholder:"N" help:"Replace the scenario's seed."`
+	Strategy string         `default:"changewatch" enum:"changewatch,zones,dtrack,sweep" help:"One of ${enum}."`
+	Without  []string       `placeholder:"IDEA" help:"Switch off these ideas of the planner."`
+	Only     []string       `placeholder:"ID" help:"Keep only these events, and cut out the idle time."`
+	Duration time.Duration  `placeholder:"TIME" help:"End after this long, if that is sooner."`
+	Shards   int            `default:"16" help:"How many shards share the vantage points."`
 	score.Output
 	CPUProfile string `name:"cpuprofile" placeholder:"FILE" help:"Write a CPU profile."`
 }
@@ -44,9 +44,7 @@ func (c *evalCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, warning := range net.Warnings {
-		fmt.Fprintln(os.Stderr, "warning:", warning)
-	}
+	introduce(os.Stderr, net)
 	fmt.Fprintf(os.Stderr, "built the network in %.1f s\n", time.Since(began).Seconds())
 	if c.CPUProfile != "" {
 		file, err := os.Create(c.CPUProfile)
@@ -73,7 +71,7 @@ func (c *evalCmd) scenario() (scenario.Scenario, error) {
 		return s, err
 	}
 	if c.Seed != nil {
-		s.Seed = *c.Seed
+		s.Seed = uint64(*c.Seed)
 	}
 	if len(c.Only) > 0 {
 		if s, err = eval.Only(s, c.Only); err != nil {
