@@ -126,7 +126,7 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 		VP: route.VP(req.GetVantagePoint()), Since: instant(req.GetSince()), Until: instant(req.GetUntil()), FirstRoutes: req.GetFirstRoutes(),
 	}
 	a, res := s.begin(ctx), &api.ListChangesResponse{}
-	next, err := turnPage(req, s.shardsOf(q.VP), func(page pageQuestion) (int, string, error) {
+	next, err := a.turnPage(req, s.shardsOf(q.VP), func(page pageQuestion) (int, string, error) {
 		q.Page = page
 		part, err := changesOp.ask(a, page.From.Shard, &q)
 		res.Changes = append(res.Changes, part.GetChanges()...)

@@ -72,7 +72,7 @@ func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
 
 // ask puts the question to one shard, wherever it is.
 func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
-	asOf, err := a.store.FreshShard(a.ctx, index)
+	asOf, err := a.freshShard(index)
 	if err == nil {
 		a.drawsOn(asOf)
 		return o.run(&read{a.Service, a.ctx, index}, req)
@@ -116,9 +116,28 @@ type answer struct {
 	ctx    context.Context
 	mu     sync.Mutex
 	oldest route.Time
+	// warming waits for the shards that warm has started to bring up to date.
+	warming map[int]func() (route.Time, error)
 }
 
 func (s *Service) begin(ctx context.Context) *answer { return &answer{Service: s, ctx: ctx} }
+
+// warm starts bringing shards up to date, so that asking them in turn does not wait for a quorum each time.
+func (a *answer) warm(shards []int) {
+	a.warming = map[int]func() (route.Time, error){}
+	for _, index := range shards {
+		wait := sync.OnceValues(func() (route.Time, error) { return a.store.FreshShard(a.ctx, index) })
+		a.warming[index] = wait
+		go func() { _, _ = wait() }() // whoever needs the shard gets the error
+	}
+}
+
+func (a *answer) freshShard(index int) (route.Time, error) {
+	if wait := a.warming[index]; wait != nil {
+		return wait()
+	}
+	return a.store.FreshShard(a.ctx, index)
+}
 
 func (a *answer) drawsOn(asOf route.Time) {
 	a.mu.Lock()

@@ -41,7 +41,7 @@ type pageRequest interface {
 
 // turnPage fills a page from one shard after another, and returns the token of the next.
 // fill adds a shard's items, and returns their number, with a token unless that shard has no more.
-func turnPage(req pageRequest, shards []int, fill func(pageQuestion) (int, string, error)) (string, error) {
+func (a *answer) turnPage(req pageRequest, shards []int, fill func(pageQuestion) (int, string, error)) (string, error) {
 	size, err := pageSize(req.GetPageSize(), usualPage, largestPage)
 	if err != nil {
 		return "", err
@@ -54,12 +54,15 @@ func turnPage(req pageRequest, shards []int, fill func(pageQuestion) (int, strin
 	if first < 0 || from.VP < 0 {
 		return "", errToken
 	}
-	for _, index := range shards[first:] {
+	for i, index := range shards[first:] {
 		if index != from.Shard {
 			from = position{Shard: index}
 		}
 		if size <= 0 {
 			return token(from), nil
+		}
+		if i == 1 {
+			a.warm(shards[first+1:])
 		}
 		n, next, err := fill(pageQuestion{from, size})
 		if next != "" || err != nil {

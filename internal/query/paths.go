@@ -26,7 +26,7 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 		return nil, err
 	}
 	q := pathsQuestion{Choice: c, Routes: req.GetRoutes() || req.GetDetails(), Details: req.GetDetails()}
-	res.NextPageToken, err = turnPage(req, s.shardsOf(c.Filter.VP), func(page pageQuestion) (int, string, error) {
+	res.NextPageToken, err = a.turnPage(req, s.shardsOf(c.Filter.VP), func(page pageQuestion) (int, string, error) {
 		q.Page = page
 		part, err := pathsOp.ask(a, page.From.Shard, &q)
 		appendPage(res, part)
