@@ -250,7 +250,9 @@ type Description struct {
 	Routers       *Graph    `protobuf:"bytes,8,opt,name=routers,proto3" json:"routers,omitempty"`
 	Networks      *Graph    `protobuf:"bytes,9,opt,name=networks,proto3" json:"networks,omitempty"`
 	// Oldest first, over all rounds. It is empty for a small event.
-	Progress      []*Progress `protobuf:"bytes,10,rep,name=progress,proto3" json:"progress,omitempty"`
+	Progress []*Progress `protobuf:"bytes,10,rep,name=progress,proto3" json:"progress,omitempty"`
+	// The first change that was seen.
+	Example       *Change `protobuf:"bytes,11,opt,name=example,proto3" json:"example,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *Description) GetNetworks() *Graph {
 func (x *Description) GetProgress() []*Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *Description) GetExample() *Change {
+	if x != nil {
+		return x.Example
 	}
 	return nil
 }
@@ -1517,12 +1526,14 @@ func (x *ListWindowsResponse) GetWindows() []*Window {
 }
 
 // Lists the paths that a window's events moved and that are not known to be back on their routes from before.
-// The answer has a page for each vantage point, and old_route and new_route only if routes is set.
 type ListUnreturnedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Window        string                 `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`
-	Routes        bool                   `protobuf:"varint,2,opt,name=routes,proto3" json:"routes,omitempty"`
-	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Window string                 `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`
+	// Fill in old_route and new_route.
+	Routes bool `protobuf:"varint,2,opt,name=routes,proto3" json:"routes,omitempty"`
+	// 1,000 by default and 10,000 at most.
+	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1580,13 @@ func (x *ListUnreturnedRequest) GetRoutes() bool {
 		return x.Routes
 	}
 	return false
+}
+
+func (x *ListUnreturnedRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
 }
 
 func (x *ListUnreturnedRequest) GetPageToken() string {
@@ -1802,9 +1820,9 @@ var File_changewatch_v1_oncall_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"&\n" +
+	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"&\n" +
 	"\x14DescribeEventRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xea\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9c\x04\n" +
 	"\vDescription\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x18\n" +
@@ -1816,7 +1834,8 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\arouters\x18\b \x01(\v2\x15.changewatch.v1.GraphR\arouters\x121\n" +
 	"\bnetworks\x18\t \x01(\v2\x15.changewatch.v1.GraphR\bnetworks\x124\n" +
 	"\bprogress\x18\n" +
-	" \x03(\v2\x18.changewatch.v1.ProgressR\bprogress\"\xca\x01\n" +
+	" \x03(\v2\x18.changewatch.v1.ProgressR\bprogress\x120\n" +
+	"\aexample\x18\v \x01(\v2\x16.changewatch.v1.ChangeR\aexample\"\xca\x01\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12 \n" +
@@ -1898,12 +1917,13 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x12ListWindowsRequest\"x\n" +
 	"\x13ListWindowsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
-	"\awindows\x18\x02 \x03(\v2\x16.changewatch.v1.WindowR\awindows\"f\n" +
+	"\awindows\x18\x02 \x03(\v2\x16.changewatch.v1.WindowR\awindows\"\x83\x01\n" +
 	"\x15ListUnreturnedRequest\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\tR\x06window\x12\x16\n" +
-	"\x06routes\x18\x02 \x01(\bR\x06routes\x12\x1d\n" +
+	"\x06routes\x18\x02 \x01(\bR\x06routes\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"P\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"P\n" +
 	"\x13SetInventoryRequest\x129\n" +
 	"\n" +
 	"interfaces\x18\x01 \x03(\v2\x19.changewatch.v1.InterfaceR\n" +
@@ -1985,8 +2005,9 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*ListInventoryResponse)(nil), // 26: changewatch.v1.ListInventoryResponse
 	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
 	(*Event)(nil),                 // 28: changewatch.v1.Event
-	(*PathKey)(nil),               // 29: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*Change)(nil),                // 29: changewatch.v1.Change
+	(*PathKey)(nil),               // 30: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	27, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
@@ -1998,40 +2019,41 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	6,  // 6: changewatch.v1.Description.routers:type_name -> changewatch.v1.Graph
 	6,  // 7: changewatch.v1.Description.networks:type_name -> changewatch.v1.Graph
 	9,  // 8: changewatch.v1.Description.progress:type_name -> changewatch.v1.Progress
-	7,  // 9: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
-	8,  // 10: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
-	0,  // 11: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
-	1,  // 12: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
-	27, // 13: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
-	27, // 14: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
-	27, // 15: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
-	27, // 16: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
-	4,  // 17: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
-	2,  // 18: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
-	27, // 19: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
-	11, // 20: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
-	16, // 21: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
-	27, // 22: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 23: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	15, // 24: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	27, // 25: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	27, // 26: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	27, // 27: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	17, // 28: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	27, // 29: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	29, // 30: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	16, // 31: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	30, // 32: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	27, // 33: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	16, // 34: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	24, // 35: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	27, // 36: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	24, // 37: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	29, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
+	7,  // 10: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
+	8,  // 11: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
+	0,  // 12: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
+	1,  // 13: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
+	27, // 14: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
+	27, // 15: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
+	27, // 16: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
+	27, // 17: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
+	4,  // 18: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
+	2,  // 19: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
+	27, // 20: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
+	11, // 21: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
+	16, // 22: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
+	27, // 23: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 24: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	15, // 25: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	27, // 26: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	27, // 27: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	27, // 28: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	17, // 29: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	27, // 30: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	30, // 31: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	16, // 32: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	31, // 33: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	27, // 34: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	16, // 35: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	24, // 36: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	27, // 37: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	24, // 38: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }
@@ -2040,6 +2062,7 @@ func file_changewatch_v1_oncall_proto_init() {
 		return
 	}
 	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_route_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -90,6 +90,28 @@ const (
 	ChangewatchUpdateExclusionsProcedure = "/changewatch.v1.Changewatch/UpdateExclusions"
 	// ChangewatchSetOriginsProcedure is the fully-qualified name of the Changewatch's SetOrigins RPC.
 	ChangewatchSetOriginsProcedure = "/changewatch.v1.Changewatch/SetOrigins"
+	// ChangewatchDescribeEventProcedure is the fully-qualified name of the Changewatch's DescribeEvent
+	// RPC.
+	ChangewatchDescribeEventProcedure = "/changewatch.v1.Changewatch/DescribeEvent"
+	// ChangewatchGetReportProcedure is the fully-qualified name of the Changewatch's GetReport RPC.
+	ChangewatchGetReportProcedure = "/changewatch.v1.Changewatch/GetReport"
+	// ChangewatchListAlertsProcedure is the fully-qualified name of the Changewatch's ListAlerts RPC.
+	ChangewatchListAlertsProcedure = "/changewatch.v1.Changewatch/ListAlerts"
+	// ChangewatchListWindowsProcedure is the fully-qualified name of the Changewatch's ListWindows RPC.
+	ChangewatchListWindowsProcedure = "/changewatch.v1.Changewatch/ListWindows"
+	// ChangewatchSetWindowProcedure is the fully-qualified name of the Changewatch's SetWindow RPC.
+	ChangewatchSetWindowProcedure = "/changewatch.v1.Changewatch/SetWindow"
+	// ChangewatchEndWindowProcedure is the fully-qualified name of the Changewatch's EndWindow RPC.
+	ChangewatchEndWindowProcedure = "/changewatch.v1.Changewatch/EndWindow"
+	// ChangewatchListUnreturnedProcedure is the fully-qualified name of the Changewatch's
+	// ListUnreturned RPC.
+	ChangewatchListUnreturnedProcedure = "/changewatch.v1.Changewatch/ListUnreturned"
+	// ChangewatchListInventoryProcedure is the fully-qualified name of the Changewatch's ListInventory
+	// RPC.
+	ChangewatchListInventoryProcedure = "/changewatch.v1.Changewatch/ListInventory"
+	// ChangewatchSetInventoryProcedure is the fully-qualified name of the Changewatch's SetInventory
+	// RPC.
+	ChangewatchSetInventoryProcedure = "/changewatch.v1.Changewatch/SetInventory"
 	// ChangewatchAddServerProcedure is the fully-qualified name of the Changewatch's AddServer RPC.
 	ChangewatchAddServerProcedure = "/changewatch.v1.Changewatch/AddServer"
 	// ChangewatchRemoveServerProcedure is the fully-qualified name of the Changewatch's RemoveServer
@@ -129,6 +151,15 @@ type ChangewatchClient interface {
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
 	UpdateExclusions(context.Context, *UpdateExclusionsRequest) (*Ack, error)
 	SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error)
+	DescribeEvent(context.Context, *DescribeEventRequest) (*Description, error)
+	GetReport(context.Context, *DescribeEventRequest) (*Report, error)
+	ListAlerts(context.Context, *ListAlertsRequest) (*ListAlertsResponse, error)
+	ListWindows(context.Context, *ListWindowsRequest) (*ListWindowsResponse, error)
+	SetWindow(context.Context, *SetWindowRequest) (*Ack, error)
+	EndWindow(context.Context, *EndWindowRequest) (*Ack, error)
+	ListUnreturned(context.Context, *ListUnreturnedRequest) (*ListPathsResponse, error)
+	ListInventory(context.Context, *ListInventoryRequest) (*ListInventoryResponse, error)
+	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	Backup(context.Context, *BackupRequest) (*connect.ServerStreamForClient[BackupChunk], error)
@@ -311,6 +342,66 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("SetOrigins")),
 			connect.WithClientOptions(opts...),
 		),
+		describeEvent: connect.NewClient[DescribeEventRequest, Description](
+			httpClient,
+			baseURL+ChangewatchDescribeEventProcedure,
+			connect.WithSchema(changewatchMethods.ByName("DescribeEvent")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getReport: connect.NewClient[DescribeEventRequest, Report](
+			httpClient,
+			baseURL+ChangewatchGetReportProcedure,
+			connect.WithSchema(changewatchMethods.ByName("GetReport")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listAlerts: connect.NewClient[ListAlertsRequest, ListAlertsResponse](
+			httpClient,
+			baseURL+ChangewatchListAlertsProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListAlerts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listWindows: connect.NewClient[ListWindowsRequest, ListWindowsResponse](
+			httpClient,
+			baseURL+ChangewatchListWindowsProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListWindows")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		setWindow: connect.NewClient[SetWindowRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchSetWindowProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SetWindow")),
+			connect.WithClientOptions(opts...),
+		),
+		endWindow: connect.NewClient[EndWindowRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchEndWindowProcedure,
+			connect.WithSchema(changewatchMethods.ByName("EndWindow")),
+			connect.WithClientOptions(opts...),
+		),
+		listUnreturned: connect.NewClient[ListUnreturnedRequest, ListPathsResponse](
+			httpClient,
+			baseURL+ChangewatchListUnreturnedProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListUnreturned")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listInventory: connect.NewClient[ListInventoryRequest, ListInventoryResponse](
+			httpClient,
+			baseURL+ChangewatchListInventoryProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListInventory")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		setInventory: connect.NewClient[SetInventoryRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchSetInventoryProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SetInventory")),
+			connect.WithClientOptions(opts...),
+		),
 		addServer: connect.NewClient[AddServerRequest, Ack](
 			httpClient,
 			baseURL+ChangewatchAddServerProcedure,
@@ -359,6 +450,15 @@ type changewatchClient struct {
 	listExclusions      *connect.Client[ListExclusionsRequest, ListExclusionsResponse]
 	updateExclusions    *connect.Client[UpdateExclusionsRequest, Ack]
 	setOrigins          *connect.Client[SetOriginsRequest, Ack]
+	describeEvent       *connect.Client[DescribeEventRequest, Description]
+	getReport           *connect.Client[DescribeEventRequest, Report]
+	listAlerts          *connect.Client[ListAlertsRequest, ListAlertsResponse]
+	listWindows         *connect.Client[ListWindowsRequest, ListWindowsResponse]
+	setWindow           *connect.Client[SetWindowRequest, Ack]
+	endWindow           *connect.Client[EndWindowRequest, Ack]
+	listUnreturned      *connect.Client[ListUnreturnedRequest, ListPathsResponse]
+	listInventory       *connect.Client[ListInventoryRequest, ListInventoryResponse]
+	setInventory        *connect.Client[SetInventoryRequest, Ack]
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
 	backup              *connect.Client[BackupRequest, BackupChunk]
@@ -577,6 +677,87 @@ func (c *changewatchClient) SetOrigins(ctx context.Context, req *SetOriginsReque
 	return nil, err
 }
 
+// DescribeEvent calls changewatch.v1.Changewatch.DescribeEvent.
+func (c *changewatchClient) DescribeEvent(ctx context.Context, req *DescribeEventRequest) (*Description, error) {
+	response, err := c.describeEvent.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetReport calls changewatch.v1.Changewatch.GetReport.
+func (c *changewatchClient) GetReport(ctx context.Context, req *DescribeEventRequest) (*Report, error) {
+	response, err := c.getReport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAlerts calls changewatch.v1.Changewatch.ListAlerts.
+func (c *changewatchClient) ListAlerts(ctx context.Context, req *ListAlertsRequest) (*ListAlertsResponse, error) {
+	response, err := c.listAlerts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListWindows calls changewatch.v1.Changewatch.ListWindows.
+func (c *changewatchClient) ListWindows(ctx context.Context, req *ListWindowsRequest) (*ListWindowsResponse, error) {
+	response, err := c.listWindows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetWindow calls changewatch.v1.Changewatch.SetWindow.
+func (c *changewatchClient) SetWindow(ctx context.Context, req *SetWindowRequest) (*Ack, error) {
+	response, err := c.setWindow.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EndWindow calls changewatch.v1.Changewatch.EndWindow.
+func (c *changewatchClient) EndWindow(ctx context.Context, req *EndWindowRequest) (*Ack, error) {
+	response, err := c.endWindow.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUnreturned calls changewatch.v1.Changewatch.ListUnreturned.
+func (c *changewatchClient) ListUnreturned(ctx context.Context, req *ListUnreturnedRequest) (*ListPathsResponse, error) {
+	response, err := c.listUnreturned.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListInventory calls changewatch.v1.Changewatch.ListInventory.
+func (c *changewatchClient) ListInventory(ctx context.Context, req *ListInventoryRequest) (*ListInventoryResponse, error) {
+	response, err := c.listInventory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetInventory calls changewatch.v1.Changewatch.SetInventory.
+func (c *changewatchClient) SetInventory(ctx context.Context, req *SetInventoryRequest) (*Ack, error) {
+	response, err := c.setInventory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AddServer calls changewatch.v1.Changewatch.AddServer.
 func (c *changewatchClient) AddServer(ctx context.Context, req *AddServerRequest) (*Ack, error) {
 	response, err := c.addServer.CallUnary(ctx, connect.NewRequest(req))
@@ -630,6 +811,15 @@ type ChangewatchHandler interface {
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
 	UpdateExclusions(context.Context, *UpdateExclusionsRequest) (*Ack, error)
 	SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error)
+	DescribeEvent(context.Context, *DescribeEventRequest) (*Description, error)
+	GetReport(context.Context, *DescribeEventRequest) (*Report, error)
+	ListAlerts(context.Context, *ListAlertsRequest) (*ListAlertsResponse, error)
+	ListWindows(context.Context, *ListWindowsRequest) (*ListWindowsResponse, error)
+	SetWindow(context.Context, *SetWindowRequest) (*Ack, error)
+	EndWindow(context.Context, *EndWindowRequest) (*Ack, error)
+	ListUnreturned(context.Context, *ListUnreturnedRequest) (*ListPathsResponse, error)
+	ListInventory(context.Context, *ListInventoryRequest) (*ListInventoryResponse, error)
+	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	Backup(context.Context, *BackupRequest, *connect.ServerStream[BackupChunk]) error
@@ -808,6 +998,66 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("SetOrigins")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchDescribeEventHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchDescribeEventProcedure,
+		svc.DescribeEvent,
+		connect.WithSchema(changewatchMethods.ByName("DescribeEvent")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchGetReportHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchGetReportProcedure,
+		svc.GetReport,
+		connect.WithSchema(changewatchMethods.ByName("GetReport")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchListAlertsHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListAlertsProcedure,
+		svc.ListAlerts,
+		connect.WithSchema(changewatchMethods.ByName("ListAlerts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchListWindowsHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListWindowsProcedure,
+		svc.ListWindows,
+		connect.WithSchema(changewatchMethods.ByName("ListWindows")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchSetWindowHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSetWindowProcedure,
+		svc.SetWindow,
+		connect.WithSchema(changewatchMethods.ByName("SetWindow")),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchEndWindowHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchEndWindowProcedure,
+		svc.EndWindow,
+		connect.WithSchema(changewatchMethods.ByName("EndWindow")),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchListUnreturnedHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListUnreturnedProcedure,
+		svc.ListUnreturned,
+		connect.WithSchema(changewatchMethods.ByName("ListUnreturned")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchListInventoryHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListInventoryProcedure,
+		svc.ListInventory,
+		connect.WithSchema(changewatchMethods.ByName("ListInventory")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchSetInventoryHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSetInventoryProcedure,
+		svc.SetInventory,
+		connect.WithSchema(changewatchMethods.ByName("SetInventory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchAddServerHandler := connect.NewUnaryHandlerSimple(
 		ChangewatchAddServerProcedure,
 		svc.AddServer,
@@ -878,6 +1128,24 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchUpdateExclusionsHandler.ServeHTTP(w, r)
 		case ChangewatchSetOriginsProcedure:
 			changewatchSetOriginsHandler.ServeHTTP(w, r)
+		case ChangewatchDescribeEventProcedure:
+			changewatchDescribeEventHandler.ServeHTTP(w, r)
+		case ChangewatchGetReportProcedure:
+			changewatchGetReportHandler.ServeHTTP(w, r)
+		case ChangewatchListAlertsProcedure:
+			changewatchListAlertsHandler.ServeHTTP(w, r)
+		case ChangewatchListWindowsProcedure:
+			changewatchListWindowsHandler.ServeHTTP(w, r)
+		case ChangewatchSetWindowProcedure:
+			changewatchSetWindowHandler.ServeHTTP(w, r)
+		case ChangewatchEndWindowProcedure:
+			changewatchEndWindowHandler.ServeHTTP(w, r)
+		case ChangewatchListUnreturnedProcedure:
+			changewatchListUnreturnedHandler.ServeHTTP(w, r)
+		case ChangewatchListInventoryProcedure:
+			changewatchListInventoryHandler.ServeHTTP(w, r)
+		case ChangewatchSetInventoryProcedure:
+			changewatchSetInventoryHandler.ServeHTTP(w, r)
 		case ChangewatchAddServerProcedure:
 			changewatchAddServerHandler.ServeHTTP(w, r)
 		case ChangewatchRemoveServerProcedure:
@@ -991,6 +1259,42 @@ func (UnimplementedChangewatchHandler) UpdateExclusions(context.Context, *Update
 
 func (UnimplementedChangewatchHandler) SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetOrigins is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) DescribeEvent(context.Context, *DescribeEventRequest) (*Description, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.DescribeEvent is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) GetReport(context.Context, *DescribeEventRequest) (*Report, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.GetReport is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListAlerts(context.Context, *ListAlertsRequest) (*ListAlertsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListAlerts is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListWindows(context.Context, *ListWindowsRequest) (*ListWindowsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListWindows is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SetWindow(context.Context, *SetWindowRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetWindow is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) EndWindow(context.Context, *EndWindowRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.EndWindow is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListUnreturned(context.Context, *ListUnreturnedRequest) (*ListPathsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListUnreturned is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListInventory(context.Context, *ListInventoryRequest) (*ListInventoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListInventory is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SetInventory(context.Context, *SetInventoryRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetInventory is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) AddServer(context.Context, *AddServerRequest) (*Ack, error) {

@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1achangewatch/v1/route.proto2\xcc\x12\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto2\xc2\x18\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -55,7 +55,17 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\x0eListExclusions\x12%.changewatch.v1.ListExclusionsRequest\x1a&.changewatch.v1.ListExclusionsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x10UpdateExclusions\x12'.changewatch.v1.UpdateExclusionsRequest\x1a\x13.changewatch.v1.Ack\x12D\n" +
 	"\n" +
-	"SetOrigins\x12!.changewatch.v1.SetOriginsRequest\x1a\x13.changewatch.v1.Ack\x12B\n" +
+	"SetOrigins\x12!.changewatch.v1.SetOriginsRequest\x1a\x13.changewatch.v1.Ack\x12W\n" +
+	"\rDescribeEvent\x12$.changewatch.v1.DescribeEventRequest\x1a\x1b.changewatch.v1.Description\"\x03\x90\x02\x01\x12N\n" +
+	"\tGetReport\x12$.changewatch.v1.DescribeEventRequest\x1a\x16.changewatch.v1.Report\"\x03\x90\x02\x01\x12X\n" +
+	"\n" +
+	"ListAlerts\x12!.changewatch.v1.ListAlertsRequest\x1a\".changewatch.v1.ListAlertsResponse\"\x03\x90\x02\x01\x12[\n" +
+	"\vListWindows\x12\".changewatch.v1.ListWindowsRequest\x1a#.changewatch.v1.ListWindowsResponse\"\x03\x90\x02\x01\x12B\n" +
+	"\tSetWindow\x12 .changewatch.v1.SetWindowRequest\x1a\x13.changewatch.v1.Ack\x12B\n" +
+	"\tEndWindow\x12 .changewatch.v1.EndWindowRequest\x1a\x13.changewatch.v1.Ack\x12_\n" +
+	"\x0eListUnreturned\x12%.changewatch.v1.ListUnreturnedRequest\x1a!.changewatch.v1.ListPathsResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\rListInventory\x12$.changewatch.v1.ListInventoryRequest\x1a%.changewatch.v1.ListInventoryResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\fSetInventory\x12#.changewatch.v1.SetInventoryRequest\x1a\x13.changewatch.v1.Ack\x12B\n" +
 	"\tAddServer\x12 .changewatch.v1.AddServerRequest\x1a\x13.changewatch.v1.Ack\x12H\n" +
 	"\fRemoveServer\x12#.changewatch.v1.RemoveServerRequest\x1a\x13.changewatch.v1.Ack\x12F\n" +
 	"\x06Backup\x12\x1d.changewatch.v1.BackupRequest\x1a\x1b.changewatch.v1.BackupChunk0\x01B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
@@ -83,26 +93,39 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*ListExclusionsRequest)(nil),      // 19: changewatch.v1.ListExclusionsRequest
 	(*UpdateExclusionsRequest)(nil),    // 20: changewatch.v1.UpdateExclusionsRequest
 	(*SetOriginsRequest)(nil),          // 21: changewatch.v1.SetOriginsRequest
-	(*AddServerRequest)(nil),           // 22: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 23: changewatch.v1.RemoveServerRequest
-	(*BackupRequest)(nil),              // 24: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 25: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 26: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 27: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 28: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 29: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 30: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 31: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 32: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 33: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 34: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 35: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 36: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 37: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 38: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 39: changewatch.v1.ListVantagePointsResponse
-	(*ListExclusionsResponse)(nil),     // 40: changewatch.v1.ListExclusionsResponse
-	(*BackupChunk)(nil),                // 41: changewatch.v1.BackupChunk
+	(*DescribeEventRequest)(nil),       // 22: changewatch.v1.DescribeEventRequest
+	(*ListAlertsRequest)(nil),          // 23: changewatch.v1.ListAlertsRequest
+	(*ListWindowsRequest)(nil),         // 24: changewatch.v1.ListWindowsRequest
+	(*SetWindowRequest)(nil),           // 25: changewatch.v1.SetWindowRequest
+	(*EndWindowRequest)(nil),           // 26: changewatch.v1.EndWindowRequest
+	(*ListUnreturnedRequest)(nil),      // 27: changewatch.v1.ListUnreturnedRequest
+	(*ListInventoryRequest)(nil),       // 28: changewatch.v1.ListInventoryRequest
+	(*SetInventoryRequest)(nil),        // 29: changewatch.v1.SetInventoryRequest
+	(*AddServerRequest)(nil),           // 30: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 31: changewatch.v1.RemoveServerRequest
+	(*BackupRequest)(nil),              // 32: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 33: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 34: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 35: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 36: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 37: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 38: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 39: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 40: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 41: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 42: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 43: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 44: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 45: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 46: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 47: changewatch.v1.ListVantagePointsResponse
+	(*ListExclusionsResponse)(nil),     // 48: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 49: changewatch.v1.Description
+	(*Report)(nil),                     // 50: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 51: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 52: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 53: changewatch.v1.ListInventoryResponse
+	(*BackupChunk)(nil),                // 54: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -130,39 +153,57 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	19, // 22: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
 	20, // 23: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
 	21, // 24: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
-	22, // 25: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	23, // 26: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	24, // 27: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	25, // 28: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	26, // 29: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	27, // 30: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	28, // 31: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	29, // 32: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	29, // 33: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	30, // 34: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	31, // 35: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	31, // 36: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	32, // 37: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	33, // 38: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	34, // 39: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	35, // 40: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	36, // 41: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	32, // 42: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	37, // 43: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	38, // 44: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	39, // 45: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	37, // 46: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	37, // 47: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	37, // 48: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	37, // 49: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	40, // 50: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	37, // 51: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	37, // 52: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	37, // 53: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	37, // 54: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	41, // 55: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	28, // [28:56] is the sub-list for method output_type
-	0,  // [0:28] is the sub-list for method input_type
+	22, // 25: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
+	22, // 26: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
+	23, // 27: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
+	24, // 28: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
+	25, // 29: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
+	26, // 30: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
+	27, // 31: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
+	28, // 32: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
+	29, // 33: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
+	30, // 34: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	31, // 35: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	32, // 36: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	33, // 37: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	34, // 38: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	35, // 39: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	36, // 40: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	37, // 41: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	37, // 42: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	38, // 43: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	39, // 44: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	39, // 45: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	40, // 46: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	41, // 47: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	42, // 48: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	43, // 49: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	44, // 50: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	40, // 51: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	45, // 52: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	46, // 53: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	47, // 54: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	45, // 55: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	45, // 56: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	45, // 57: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	45, // 58: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	48, // 59: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	45, // 60: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	45, // 61: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	49, // 62: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	50, // 63: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	51, // 64: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	52, // 65: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	45, // 66: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	45, // 67: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	37, // 68: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	53, // 69: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	45, // 70: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	45, // 71: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	45, // 72: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	54, // 73: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	37, // [37:74] is the sub-list for method output_type
+	0,  // [0:37] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -175,6 +216,7 @@ func file_changewatch_v1_service_proto_init() {
 	}
 	file_changewatch_v1_cluster_proto_init()
 	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_oncall_proto_init()
 	file_changewatch_v1_route_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -42,6 +42,12 @@ var patience = map[string]time.Duration{
 	api.ChangewatchGetMembershipProcedure:     slowPatience,
 	api.ChangewatchExplainPathProcedure:       slowPatience,
 	api.ChangewatchListVantagePointsProcedure: slowPatience,
+	api.ChangewatchDescribeEventProcedure:     slowPatience,
+	api.ChangewatchGetReportProcedure:         slowPatience,
+	api.ChangewatchListAlertsProcedure:        slowPatience,
+	api.ChangewatchListWindowsProcedure:       slowPatience,
+	api.ChangewatchListUnreturnedProcedure:    slowPatience,
+	api.ChangewatchListInventoryProcedure:     slowPatience,
 	api.ChangewatchListExclusionsProcedure:    slowPatience,
 }
 
@@ -67,7 +73,9 @@ type attempt struct {
 }
 
 // settles reports whether another server would say the same.
-func (a attempt) settles() bool { return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable }
+func (a attempt) settles() bool {
+	return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable
+}
 
 // Do implements connect.HTTPClient.
 func (p *pool) Do(req *http.Request) (*http.Response, error) {

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"io"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/show"
@@ -13,10 +16,30 @@ func init() {
 
 type eventCmd struct {
 	remote
-	ID  uint64 `arg:"" help:"The event's id."`
-	Top uint32 `help:"How many vantage points, origins and labels to rank." default:"5"`
+	ID     uint64 `arg:"" help:"The event's id."`
+	Top    uint32 `help:"How many vantage points, origins and labels to rank." default:"5"`
+	Report bool   `help:"Write a post-mortem page, which needs no other file and no server."`
+	Output string `short:"o" help:"Where to write the page; - for standard output. By default, event-ID.html." placeholder:"FILE"`
 }
 
 func (c *eventCmd) Run(ctx context.Context) error {
+	if c.Report || c.Output != "" {
+		return c.writeReport(ctx, cmp.Or(c.Output, fmt.Sprintf("event-%d.html", c.ID)))
+	}
 	return answer(ctx, &c.remote, c.api.GetEvent, &api.GetEventRequest{Id: c.ID, Top: c.Top}, show.Event)
+}
+
+func (c *eventCmd) writeReport(ctx context.Context, path string) error {
+	page, err := c.api.GetReport(ctx, &api.DescribeEventRequest{Id: c.ID})
+	if err != nil {
+		return err
+	}
+	err = writeFile(path, func(w io.Writer) error {
+		_, err := io.WriteString(w, page.GetHtml())
+		return err
+	})
+	if err == nil && path != "-" {
+		fmt.Printf("Wrote %s.\n", path)
+	}
+	return err
 }

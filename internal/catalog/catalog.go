@@ -4,7 +4,9 @@ package catalog
 
 import (
 	"fmt"
+	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"changewatch.dev/changewatch/internal/asn"
@@ -166,3 +168,14 @@ func (s *State) Hints() []Hint { return slices.Clip(s.hints) }
 
 // Setting returns a setting's value for reading only, or nil.
 func (s *State) Setting(key string) []byte { return s.settings[key] }
+
+// Settings yields the settings whose keys have a prefix, in no set order and for reading only.
+func (s *State) Settings(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for key, value := range s.settings {
+			if strings.HasPrefix(key, prefix) && !yield(key, value) {
+				return
+			}
+		}
+	}
+}

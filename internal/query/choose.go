@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,13 +26,14 @@ type choice struct {
 	States  []ledger.State
 	Filter  filter
 	Only    map[route.VP][]route.Addr
+	OneIn   uint32
 }
 
 // accounted reports whether the paths have states.
 func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
 
 func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
-	c.At = instant(req.GetAt())
+	c.At, c.OneIn = instant(req.GetAt()), req.GetOneIn()
 	accounted := req.GetEventId() != 0 || req.GetZonesOf() != nil
 	switch {
 	case req.GetEventId() != 0 && req.GetZonesOf() != nil, accounted && (req.GetThrough() != "" || c.At != 0):
@@ -160,7 +162,23 @@ func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return named.narrow(c.dests.narrow(paths)), nil
+	return c.sample(index, named.narrow(c.dests.narrow(paths))), nil
+}
+
+// sample keeps the paths whose hash is lowest, so that the sample of a growing set changes little.
+func (c *chooser) sample(vp int, paths *roaring.Bitmap) *roaring.Bitmap {
+	if c.OneIn <= 1 {
+		return paths
+	}
+	kept, below, salt := roaring.New(), math.MaxUint64/uint64(c.OneIn), uint64(c.index)<<48|uint64(vp)<<32
+	paths.Iterate(func(d uint32) bool {
+		x := (salt | uint64(d) + 1) * 0x9e3779b97f4a7c15
+		if (x^x>>32)*0xd6e8feb86659fd93 < below {
+			kept.Add(d)
+		}
+		return true
+	})
+	return kept
 }
 
 func (c *chooser) named(s *shard.State, vp *shard.VantagePoint) destSet {

@@ -49,7 +49,7 @@ var countOp = newOp("count", func(r *read, q *countQuestion) (*api.CountPathsRes
 		return nil, err
 	}
 	res := &api.CountPathsResponse{States: map[string]uint32{}}
-	if c.Through.Answers() && c.At == 0 && c.Filter.anyDest() && len(c.Only) == 0 && !q.Sets {
+	if c.Through.Answers() && c.At == 0 && c.Filter.anyDest() && len(c.Only) == 0 && c.OneIn <= 1 && !q.Sets {
 		// The index counts without visiting the paths.
 		return res, r.hold(func(s *shard.State) error {
 			for _, vp := range s.VPs()[lo:hi] {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/link"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/replica"
@@ -45,6 +46,8 @@ type Config struct {
 	Budget int
 	// RetainDays is how long history and closed events are kept. Zero leaves the cluster's setting as it is.
 	RetainDays int
+	// Alerts can be replaced later, with SetAlerts.
+	Alerts alert.Config
 
 	// TLS secures the listener, and PeerTLS the calls to other servers. Set both or neither.
 	TLS, PeerTLS *tls.Config

@@ -51,6 +51,7 @@ func newLimits() limits {
 		api.ChangewatchBackupProcedure:             {"backups", make(chan struct{}, 1), maxRequest},
 		api.ChangewatchImportProcedure:             bulk,
 		api.ChangewatchUpdateDestinationsProcedure: bulk,
+		api.ChangewatchSetInventoryProcedure:       bulk,
 		api.ChangewatchSetOriginsProcedure:         bulk,
 		api.ChangewatchUpdateExclusionsProcedure:   brakes,
 		api.ChangewatchSetPausedProcedure:          brakes,

@@ -14,14 +14,18 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/oncall"
 	"changewatch.dev/changewatch/internal/query"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/web"
 )
 
 // Server is one member of a cluster. Its methods include the whole public API.
 type Server struct {
 	*query.Service
+	*oncall.Desk
 	cfg      Config
 	listener net.Listener
 	mux      *http.ServeMux
@@ -40,6 +44,10 @@ func Open(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.PeerTLS, cfg.Dial), limits: newLimits()}
+	s.Desk = oncall.New(s, func(read func(*catalog.State)) { s.replicas.Catalog(read) }, cfg.Log)
+	if err := s.SetAlerts(cfg.Alerts); err != nil {
+		return nil, err
+	}
 	if s.listener == nil {
 		if s.listener, err = net.Listen("tcp", cfg.Listen); err != nil {
 			return nil, err
@@ -63,13 +71,14 @@ func (s *Server) Handle(pattern string, h http.Handler) { s.mux.Handle(pattern, 
 func (s *Server) Node() *replica.Node { return s.replicas.node }
 
 func (s *Server) routes() {
-	path, public := api.NewChangewatchHandler(s,
+	path, public := api.NewChangewatchHandler(s, connect.WithInterceptors(s.Annotations()),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(public))
 	s.mux.Handle(replica.Path, s.replicas.node.Handler())
 	link.Sync.Handle(s.mux, maxSyncRequest, s.sync)
 	s.peerRoutes()
+	web.Mount(s.mux)
 	s.mux.HandleFunc("GET /healthz", health(func(context.Context) error { return nil }))
 	s.mux.HandleFunc("GET /readyz", health(s.Ready))
 	s.mux.HandleFunc("GET "+link.QuorumPath, health(func(ctx context.Context) error {
@@ -88,6 +97,7 @@ func (s *Server) Run(ctx context.Context) error {
 		workers.Go(func() { l.run(work) })
 	}
 	workers.Go(func() { s.keepHouse(work) })
+	workers.Go(func() { s.Attend(work) })
 
 	web, served := s.httpServer(work), make(chan error, 1)
 	workers.Go(func() {

@@ -24,7 +24,7 @@ func Events(w io.Writer, list *api.ListEventsResponse) {
 			end = list.GetAsOf()
 		}
 		t.row(e.GetId(), status(e), When(e.GetBeganAt()), span(end.AsTime().Sub(e.GetBeganAt().AsTime())),
-			Number(e.GetTally().GetReported()), verified(e.GetTally()), e.GetTally().GetVantagePoints(), suspects(e, 1))
+			Number(e.GetTally().GetReported()), verified(e.GetTally()), e.GetTally().GetVantagePoints(), Suspects(e, 1))
 	}
 	t.Flush()
 	if list.GetNextPageToken() != "" {
@@ -46,6 +46,13 @@ func coverage(w io.Writer, list *api.ListEventsResponse) {
 }
 
 func status(e *api.Event) string {
+	if e.GetMaintenance() != "" {
+		return stage(e) + ", in maintenance " + Text(e.GetMaintenance())
+	}
+	return stage(e)
+}
+
+func stage(e *api.Event) string {
 	switch {
 	case e.GetMergedInto() != 0:
 		return fmt.Sprint("merged into ", e.GetMergedInto())
@@ -62,10 +69,11 @@ func verified(t *api.Tally) string {
 	return percent(float64(t.GetStates()["changed"]) / float64(max(t.GetReported(), 1)))
 }
 
-func suspects(e *api.Event, most int) string {
+// Suspects names the likeliest few of an event's suspects.
+func Suspects(e *api.Event, most int) string {
 	var names []string
 	for _, s := range e.GetSuspects()[:min(most, len(e.GetSuspects()))] {
-		names = append(names, strings.TrimSpace(s.GetAddress()+" "+asName(s.GetAsn())))
+		names = append(names, strings.TrimSpace(named(s.GetAddress(), s.GetName())+" "+asName(s.GetAsn())))
 	}
 	return dash(strings.Join(names, ", "))
 }
@@ -74,7 +82,7 @@ func suspects(e *api.Event, most int) string {
 func EventLine(w io.Writer, update *api.WatchEventsResponse, e *api.Event) {
 	t := e.GetTally()
 	fmt.Fprintf(w, "%s  event %d %s: %s paths at %d vantage points, %s verified, near %s\n",
-		When(update.GetAsOf()), e.GetId(), status(e), Number(t.GetReported()), t.GetVantagePoints(), verified(t), suspects(e, 1))
+		When(update.GetAsOf()), e.GetId(), status(e), Number(t.GetReported()), t.GetVantagePoints(), verified(t), Suspects(e, 1))
 }
 
 // Event writes all that is known of one event.
@@ -86,7 +94,7 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	if e.GetClosedAt() != nil {
 		t.row("Closed", When(e.GetClosedAt()))
 	}
-	t.row("Suspects", suspects(e, len(e.GetSuspects())))
+	t.row("Suspects", Suspects(e, len(e.GetSuspects())))
 	t.row("Moved", fmt.Sprintf("%s paths at %d vantage points, %s of them verified",
 		Number(tally.GetReported()), tally.GetVantagePoints(), verified(tally)))
 	t.row("Complete", fmt.Sprintf("about %s: an estimated %s paths are not found yet",

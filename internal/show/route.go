@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"changewatch.dev/changewatch/api"
@@ -64,7 +65,7 @@ func hops(w io.Writer, r *api.Route) {
 		if len(h.GetOthers()) > 0 {
 			notes = append(notes, "also "+strings.Join(h.GetOthers(), " "))
 		}
-		t.row(i+1, addr, dash(asName(h.GetAsn())), rtt, dash(api.Name(h.GetEvidence())), strings.Join(notes, ", "))
+		t.row(i+1, named(addr, h.GetName()), dash(asName(h.GetAsn())), rtt, dash(api.Name(h.GetEvidence())), strings.Join(notes, ", "))
 	}
 	t.Flush()
 	fmt.Fprintf(w, "Ends: %s.\n", ending(r))
@@ -96,6 +97,14 @@ func inline(r *api.Route) string {
 		return "-"
 	}
 	return strings.Join(r.GetHops(), " ") + " (" + ending(r) + ")"
+}
+
+func namedHops(r *api.Route) []string {
+	hops := slices.Clone(r.GetHops())
+	for i, h := range r.GetDetails() {
+		hops[i] = named(hops[i], h.GetName())
+	}
+	return hops
 }
 
 func zones(zs []*api.Zone) string {
@@ -146,7 +155,7 @@ func Change(w io.Writer, c *api.Change) {
 // Diff writes two routes side by side, lined up at the hops that they share.
 func Diff(w io.Writer, d *api.DiffRoutesResponse) {
 	t := newTable(w, " ", When(d.GetOldRoute().GetMeasuredAt()), When(d.GetNewRoute().GetMeasuredAt()))
-	before, after := d.GetOldRoute().GetHops(), d.GetNewRoute().GetHops()
+	before, after := namedHops(d.GetOldRoute()), namedHops(d.GetNewRoute())
 	i, j := 0, 0
 	until := func(mark string, oldEnd, newEnd int) {
 		for i < oldEnd || j < newEnd {

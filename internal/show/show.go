@@ -65,11 +65,25 @@ func newTable(w io.Writer, heading ...any) table {
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, c := range cells {
-		if texts[i] = fmt.Sprint(c); strings.ContainsFunc(texts[i], unicode.IsControl) {
-			texts[i] = strconv.Quote(texts[i])
-		}
+		texts[i] = Text(fmt.Sprint(c))
 	}
 	fmt.Fprintln(t, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+// Text quotes what would otherwise break a line or drive a terminal.
+func Text(s string) string {
+	if strings.ContainsFunc(s, unicode.IsControl) {
+		return strconv.Quote(s)
+	}
+	return s
+}
+
+// named writes an address with its name from the inventory, if it has one.
+func named(address, name string) string {
+	if name == "" {
+		return address
+	}
+	return address + " (" + Text(name) + ")"
 }
 
 // When writes a time in a form that the flags take back.

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+func init() {
+	command("inventory", "Operate", "Load or search the table that names your routers' addresses.", &inventoryCmd{})
+}
+
+type inventoryCmd struct {
+	List listInventoryCmd `cmd:"" default:"withargs" help:"List the named addresses."`
+	Load loadInventoryCmd `cmd:"" help:"Replace the table."`
+}
+
+type listInventoryCmd struct {
+	remote
+	Search string `help:"Only those whose router, interface or site holds this."`
+}
+
+func (c *listInventoryCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.ListInventory, &api.ListInventoryRequest{Search: c.Search}, show.Inventory)
+}
+
+type loadInventoryCmd struct {
+	remote
+	File string `arg:"" help:"A CSV of address, router, interface and site; - for standard input."`
+}
+
+func (c *loadInventoryCmd) Run(ctx context.Context) error {
+	ports, err := lists.Inventory(c.File)
+	if err != nil {
+		return err
+	}
+	req := &api.SetInventoryRequest{}
+	for _, p := range ports {
+		req.Interfaces = append(req.Interfaces, &api.Interface{Address: p.Addr.String(), Router: p.Router, Name: p.Name, Site: p.Site})
+	}
+	return answer(ctx, &c.remote, c.api.SetInventory, req, say("Addresses named: %d.", len(ports)))
+}

@@ -1,0 +1,191 @@
+package alert
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// Defaults for a Config.
+const (
+	DefaultWait = 10 * time.Second
+	DefaultHold = 2 * time.Minute
+)
+
+// DefaultRules apply when there are no others. They are above the size of everyday change at the edge.
+var DefaultRules = []Rule{
+	{Name: "rerouted", MinPaths: 1000, MinPercent: 0.05},
+	{Name: "unreachable", MinUnreachable: 100, MinPercent: 0.01, Severity: "critical"},
+}
+
+// Config says which events are worth an alert, and who is told. Give every server the same.
+type Config struct {
+	// Wait is how long an open event is measured before it is judged, so that the first alert has its size.
+	Wait *time.Duration `yaml:"wait"`
+	// Hold is how long an undone event must stay away before its alert closes.
+	Hold *time.Duration `yaml:"hold"`
+	// PageURL is where people reach the web page.
+	PageURL   string     `yaml:"page_url"`
+	Rules     []Rule     `yaml:"rules"`
+	Receivers []Receiver `yaml:"receivers"`
+}
+
+// Rule matches an event that passes all its thresholds, counting only the paths that pass all its filters.
+type Rule struct {
+	Name string `yaml:"name"`
+
+	VantagePoint string            `yaml:"vantage_point"`
+	Prefix       string            `yaml:"prefix"`
+	AS           uint32            `yaml:"as"`
+	Labels       map[string]string `yaml:"labels"`
+
+	MinPaths uint32 `yaml:"min_paths"`
+	// MinPercent is of the tracked paths that pass the filters.
+	MinPercent     float64 `yaml:"min_percent"`
+	MinUnreachable uint32  `yaml:"min_unreachable"`
+
+	// Severity and AlertLabels are labels for Alertmanager.
+	Severity    string            `yaml:"severity"`
+	AlertLabels map[string]string `yaml:"alert_labels"`
+	// Receivers are all if empty.
+	Receivers []string `yaml:"receivers"`
+}
+
+// Receiver is a webhook or an Alertmanager.
+type Receiver struct {
+	Name         string `yaml:"name"`
+	Webhook      string `yaml:"webhook"`
+	Alertmanager string `yaml:"alertmanager"`
+	// SecretFile holds the key that signs a webhook, and TokenFile a bearer token.
+	SecretFile string `yaml:"secret_file"`
+	TokenFile  string `yaml:"token_file"`
+}
+
+func (c Config) wait() time.Duration { return *cmp.Or(c.Wait, new(DefaultWait)) }
+
+func (c Config) hold() time.Duration { return *cmp.Or(c.Hold, new(DefaultHold)) }
+
+// InForce returns the rules, or the default ones.
+func (c Config) InForce() []Rule {
+	if len(c.Rules) == 0 {
+		return DefaultRules
+	}
+	return c.Rules
+}
+
+// Ripe reports whether an event has been measured for long enough to be judged.
+func (c Config) Ripe(e *api.Event, now time.Time) bool {
+	return e.GetClosedAt() != nil || now.Sub(e.GetOpenedAt().AsTime()) >= c.wait()
+}
+
+// Link returns the address of a view of the web page, or "" if the page's own is not known.
+func (c Config) Link(view string) string {
+	if c.PageURL == "" {
+		return ""
+	}
+	return strings.TrimRight(c.PageURL, "/") + "/#/" + view
+}
+
+// Filter returns the paths that the rule counts.
+func (r Rule) Filter() *api.PathFilter {
+	return &api.PathFilter{VantagePoint: r.VantagePoint, Prefix: r.Prefix, Asn: r.AS, Labels: r.Labels}
+}
+
+// Least returns the fewest reported paths with which an event can match, given how many pass the filters.
+func (r Rule) Least(tracked uint32) uint32 {
+	return max(1, r.MinPaths, r.MinUnreachable, uint32(r.MinPercent/100*float64(tracked)))
+}
+
+// Tells reports whether the rule's alerts go to a receiver.
+func (r Rule) Tells(receiver string) bool {
+	return len(r.Receivers) == 0 || slices.Contains(r.Receivers, receiver)
+}
+
+var (
+	labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*$`)
+	// ownLabels identify an alert at Alertmanager.
+	ownLabels = []string{"alertname", "event", "rule", "severity"}
+)
+
+// Check reports the first thing that is wrong. It reads no file.
+func (c Config) Check() error {
+	if c.wait() < 0 || c.hold() < 0 || max(c.wait(), c.hold()) > event.SettleAfter {
+		return fmt.Errorf("alerts: wait and hold must be from 0s to %v", event.SettleAfter)
+	}
+	if c.PageURL != "" && !isURL(c.PageURL) {
+		return fmt.Errorf("alerts: page_url %q is not an http or https address", c.PageURL)
+	}
+	receivers, rules := map[string]bool{}, map[string]bool{}
+	for i, r := range c.Receivers {
+		if err := cmp.Or(claim(receivers, r.Name), r.check()); err != nil {
+			return fmt.Errorf("alerts: receiver %d (%s): %w", i+1, r.Name, err)
+		}
+	}
+	for i, r := range c.Rules {
+		if err := cmp.Or(claim(rules, r.Name), r.check(receivers)); err != nil {
+			return fmt.Errorf("alerts: rule %d (%s): %w", i+1, r.Name, err)
+		}
+	}
+	return nil
+}
+
+func claim(names map[string]bool, name string) error {
+	if name == "" || names[name] {
+		return errors.New("it needs a name of its own")
+	}
+	names[name] = true
+	return nil
+}
+
+func isURL(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != ""
+}
+
+// check never quotes an address, since those of webhooks often hold a secret.
+func (r Receiver) check() error {
+	switch {
+	case (r.Webhook == "") == (r.Alertmanager == ""):
+		return errors.New("set either webhook or alertmanager")
+	case !isURL(r.Webhook + r.Alertmanager):
+		return errors.New("its address must begin with http:// or https://")
+	case (r.Webhook == "") != (r.SecretFile == ""):
+		return errors.New("a webhook needs a secret_file to be signed with, and an alertmanager takes none")
+	}
+	return nil
+}
+
+func (r Rule) check(receivers map[string]bool) error {
+	if !(r.MinPercent >= 0 && r.MinPercent <= 100) {
+		return errors.New("min_percent must be from 0 to 100")
+	}
+	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 {
+		return errors.New("set min_paths, min_percent or min_unreachable")
+	}
+	if r.Prefix != "" {
+		if _, err := wire.ParsePrefix(r.Prefix); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.AlertLabels)) {
+		if !labelName.MatchString(name) || slices.Contains(ownLabels, name) {
+			return fmt.Errorf("alert label %q must be letters, digits and _, and none of %s", name, strings.Join(ownLabels, ", "))
+		}
+	}
+	for _, name := range r.Receivers {
+		if !receivers[name] {
+			return fmt.Errorf("there is no receiver %q", name)
+		}
+	}
+	return nil
+}

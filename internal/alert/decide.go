@@ -1,0 +1,259 @@
+package alert
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+const (
+	// overlap is how far a Look reaches back before the last one, since an event's end is dated before it is stored.
+	overlap = time.Minute
+	// updateEvery spaces the updates of one alert, and refreshEvery the changes to its text that nobody is told of.
+	updateEvery  = time.Minute
+	refreshEvery = 30 * time.Second
+	// keepAlerts outlasts the time in which an undone event can happen again.
+	keepAlerts = 2 * event.SettleAfter
+	// KeepLetters is how long a notice waits for a webhook.
+	KeepLetters = 3 * 24 * time.Hour
+)
+
+// Alert is one event that a rule has matched, over all its rounds.
+type Alert struct {
+	// ID is the event that raised it, and Event the one that it follows, which differs after a merge.
+	ID     uint64     `cbor:"1,keyasint"`
+	Event  uint64     `cbor:"2,keyasint"`
+	Round  uint32     `cbor:"3,keyasint"`
+	Rules  []string   `cbor:"4,keyasint"`
+	Opened route.Time `cbor:"5,keyasint"`
+	Closed route.Time `cbor:"6,keyasint,omitempty"`
+	// Ended is when the last round ended that was seen to, and Lull the longest wait between two rounds.
+	Ended route.Time    `cbor:"7,keyasint,omitempty"`
+	Lull  time.Duration `cbor:"8,keyasint,omitempty"`
+	// To are the webhooks that were told of the opening, and Told what they last heard.
+	To          []string                 `cbor:"9,keyasint,omitempty"`
+	Told        told                     `cbor:"10,keyasint"`
+	Description Stored[*api.Description] `cbor:"11,keyasint"`
+}
+
+type told struct {
+	At          route.Time `cbor:"1,keyasint"`
+	Paths       uint32     `cbor:"2,keyasint"`
+	Unreachable uint32     `cbor:"3,keyasint"`
+}
+
+// Look is what the cluster said of events at one time.
+type Look struct {
+	At route.Time
+	// Events holds those that match a rule, those that a firing alert follows, and those that a window may cover.
+	Events []*Sight
+	// Merged leads from events that firing alerts follow to those that they have joined.
+	Merged map[uint64]uint64
+}
+
+// Sight is one event in a Look.
+type Sight struct {
+	Event *api.Event
+	// Rules are those that it matches.
+	Rules []string
+	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
+	Description *api.Description
+	// Routers are the inventory's routers among its suspects.
+	Routers []string
+	// VantagePoints are those at which it moved paths. They are needed only while a window names some.
+	VantagePoints []string
+}
+
+// Since returns how far back the next Look must reach, so that no event goes unjudged while no server leads.
+func (s *State) Since(now route.Time) route.Time {
+	if s.Through == 0 {
+		return now
+	}
+	return s.Through.Add(-overlap)
+}
+
+// Advance takes in a Look. It returns the letters that it gave up on.
+// The state stays as it is while nothing happens, but for Through once a minute.
+func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
+	if look.At <= s.Through { // another server has seen more
+		return nil
+	}
+	before, _ := s.Encode() // whoever stores the state hears of a failure
+	for _, a := range s.Alerts {
+		if into := look.Merged[a.Event]; into != 0 && a.Closed == 0 {
+			s.merge(cfg, look.At, a, into)
+		}
+	}
+	for _, sight := range look.Events {
+		s.judge(cfg, look.At, sight)
+	}
+	abandoned = s.expire(cfg, look)
+	if after, _ := s.Encode(); !bytes.Equal(before, after) || look.At.Sub(s.Through) >= overlap {
+		s.Through = look.At
+	}
+	return abandoned
+}
+
+// following returns the latest alert that follows an event, or nil.
+func (s *State) following(id uint64) *Alert {
+	for _, a := range slices.Backward(s.Alerts) {
+		if a.Event == id {
+			return a
+		}
+	}
+	return nil
+}
+
+// merge makes an alert follow the event that its own has joined, or closes it if that has an alert already.
+func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
+	if other := s.following(into); other != nil && other.Closed == 0 {
+		e := a.Description.Is.GetEvent()
+		e.Status, e.MergedInto = api.EventStatus_EVENT_STATUS_MERGED, into
+		s.close(cfg, now, a)
+		return
+	}
+	s.Alerts = slices.DeleteFunc(slices.Clone(s.Alerts), func(other *Alert) bool { return other.Event == into })
+	a.Event, a.Round, a.Ended = into, 0, 0
+}
+
+func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
+	e, a := sight.Event, s.following(sight.Event.GetId())
+	planned := s.tag(sight)
+	if a == nil || a.Closed != 0 {
+		if planned || len(sight.Rules) == 0 || sight.Description == nil || a != nil && e.GetRound() <= a.Round {
+			return
+		}
+		a = s.open(now, e, a)
+	}
+	a.follow(now, sight)
+	if !planned && sight.Description != nil {
+		s.widen(cfg, now, a, sight)
+	}
+	switch {
+	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED,
+		e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && now.Sub(a.Ended) >= a.hold(cfg):
+		s.close(cfg, now, a)
+	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()):
+		a.describe(sight.Description)
+		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
+	}
+}
+
+// open starts an alert. It replaces an earlier one of the same event, and learns from it how slowly the event flaps.
+func (s *State) open(now route.Time, e *api.Event, earlier *Alert) *Alert {
+	a := &Alert{ID: e.GetId(), Event: e.GetId(), Opened: now}
+	if earlier != nil {
+		a.Round, a.Ended, a.Lull = earlier.Round, earlier.Ended, earlier.Lull
+	}
+	s.Alerts = append(slices.DeleteFunc(s.Alerts, func(other *Alert) bool { return other == earlier }), a)
+	return a
+}
+
+// follow keeps up with the event's rounds, and with its description.
+func (a *Alert) follow(now route.Time, sight *Sight) {
+	e := sight.Event
+	if rounds := int(e.GetRound()) - int(a.Round); rounds > 0 && a.Ended != 0 {
+		a.Lull = max(a.Lull, wire.Time(e.GetBeganAt()).Sub(a.Ended)/time.Duration(rounds))
+	}
+	a.Round, a.Ended = e.GetRound(), max(a.Ended, wire.Time(e.GetClosedAt()))
+	held := a.Description.Is
+	moved := held.GetEvent().GetId() != e.GetId() || held.GetEvent().GetRound() != e.GetRound() || held.GetEvent().GetStatus() != e.GetStatus()
+	if sight.Description != nil && (moved || now.Sub(wire.Time(held.GetAsOf())) >= refreshEvery) {
+		a.describe(sight.Description)
+	}
+}
+
+func (a *Alert) describe(d *api.Description) {
+	const top = 5
+	first := func(impacts []*api.Impact) []*api.Impact { return impacts[:min(top, len(impacts))] }
+	a.Description.Is = &api.Description{
+		AsOf: d.GetAsOf(), Event: d.GetEvent(), Sampled: d.GetSampled(), All: d.GetAll(),
+		VantagePoints: first(d.GetVantagePoints()), Origins: first(d.GetOrigins()), Labels: first(d.GetLabels()),
+	}
+}
+
+// hold grows with the lulls that the event has shown, so that a slow flap becomes one alert too.
+func (a *Alert) hold(cfg Config) time.Duration {
+	return min(max(cfg.hold(), 2*a.Lull), event.SettleAfter)
+}
+
+// widen adds the rules that match now, and announces the alert to the webhooks that they bring in.
+func (s *State) widen(cfg Config, now route.Time, a *Alert, sight *Sight) {
+	var newcomers []string
+	for _, rule := range cfg.InForce() {
+		if !slices.Contains(sight.Rules, rule.Name) {
+			continue
+		}
+		if !slices.Contains(a.Rules, rule.Name) {
+			a.Rules = append(a.Rules, rule.Name)
+			a.describe(sight.Description)
+		}
+		for _, name := range cfg.webhooks() {
+			if rule.Tells(name) && !slices.Contains(a.To, name) {
+				a.To, newcomers = append(a.To, name), append(newcomers, name)
+			}
+		}
+	}
+	if len(newcomers) > 0 || a.Told.At == 0 {
+		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_OPENED, newcomers)
+	}
+}
+
+func (c Config) webhooks() (names []string) {
+	for _, r := range c.Receivers {
+		if r.Webhook != "" {
+			names = append(names, r.Name)
+		}
+	}
+	return names
+}
+
+// grown reports whether the event has become much worse than its webhooks last heard.
+func (a *Alert) grown(now route.Time, all *api.Impact) bool {
+	return now.Sub(a.Told.At) >= updateEvery &&
+		(all.GetPaths() >= 2*a.Told.Paths || all.GetUnreachable() > max(2*a.Told.Unreachable, all.GetPaths()/20))
+}
+
+func (s *State) close(cfg Config, now route.Time, a *Alert) {
+	a.Closed = now
+	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
+}
+
+func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, to []string) {
+	m := a.Message()
+	if len(to) == len(a.To) {
+		a.Told = told{now, m.GetDescription().GetAll().GetPaths(), m.GetDescription().GetAll().GetUnreachable()}
+	}
+	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: m.GetSummary(), Url: a.Link(cfg), Alert: m}, fmt.Sprint("event-", a.ID), to)
+}
+
+// Link returns the address of the event on the web page, or "".
+func (a *Alert) Link(cfg Config) string { return cfg.Link(fmt.Sprint("event/", a.Event)) }
+
+// expire forgets what is old, and returns the letters that were never accepted.
+func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
+	now := look.At
+	for _, a := range s.Alerts {
+		seen := slices.ContainsFunc(look.Events, func(sight *Sight) bool { return sight.Event.GetId() == a.Event })
+		// An event is out of sight for a moment at the start of each round, and for good once retention has ended.
+		if a.Closed == 0 && !seen && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
+			s.close(cfg, now, a)
+		}
+	}
+	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool { return a.Closed != 0 && s.Through.Sub(a.Closed) > keepAlerts })
+	s.ageWindows(now)
+	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
+		old := s.Through.Sub(wire.Time(l.Notice.Is.GetAt())) > KeepLetters
+		if old {
+			abandoned = append(abandoned, l)
+		}
+		return old
+	})
+	return abandoned
+}

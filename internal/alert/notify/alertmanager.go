@@ -1,0 +1,81 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// RepeatEvery is how often Alertmanager must hear of an alert that goes on firing.
+	RepeatEvery = time.Minute
+	// validFor is how long it keeps one firing unheard. It outlasts a long election, which must not read as an all-clear.
+	validFor = 15 * time.Minute
+)
+
+// Posted is an alert as Alertmanager's API takes it. Its labels never change, since they are its identity.
+type Posted struct {
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	StartsAt     time.Time         `json:"startsAt"`
+	EndsAt       time.Time         `json:"endsAt"`
+	GeneratorURL string            `json:"generatorURL,omitempty"`
+}
+
+// Alerts returns what an Alertmanager should hold: an alert for each rule that has matched an event,
+// and one for each window that has lately left paths behind. Those that go on firing have no end.
+func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out []Posted) {
+	for _, a := range s.Alerts {
+		m := a.Message()
+		for _, rule := range cfg.InForce() {
+			if !rule.Tells(r.Name) || !slices.Contains(a.Rules, rule.Name) {
+				continue
+			}
+			p := Posted{
+				Labels:      map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID), "rule": rule.Name, "severity": cmp.Or(rule.Severity, "warning")},
+				Annotations: map[string]string{"summary": m.GetSummary(), "description": m.GetDetails(), "occurrences": fmt.Sprint(m.GetOccurrences())},
+				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg),
+			}
+			maps.Copy(p.Labels, rule.AlertLabels)
+			if a.Closed == a.Opened { // its event ended unseen, and Alertmanager tells nobody of an alert that arrives resolved
+				p.EndsAt = a.Closed.Add(2 * RepeatEvery).Std()
+			} else if a.Closed != 0 {
+				p.EndsAt = a.Closed.Std()
+			}
+			out = append(out, p)
+		}
+	}
+	for _, w := range s.Windows {
+		if after := w.Plan.Is.GetAftermath(); after.GetPaths() > 0 && now.Std().Sub(after.GetAt().AsTime()) < validFor {
+			out = append(out, Posted{
+				Labels:      map[string]string{"alertname": "PathsNotBack", "window": w.Plan.Is.GetName(), "severity": "warning"},
+				Annotations: map[string]string{"summary": w.Summary()},
+				StartsAt:    after.GetAt().AsTime(), EndsAt: after.GetAt().AsTime().Add(validFor), GeneratorURL: w.Link(cfg),
+			})
+		}
+	}
+	return out
+}
+
+// Post hands alerts to an Alertmanager. It moves their times from the cluster's clock, which reads now, to the wall clock.
+func (r *Receiver) Post(ctx context.Context, now route.Time, wall time.Time, alerts []Posted) error {
+	alerts, skew := slices.Clone(alerts), wall.Sub(now.Std()).Round(time.Minute)
+	for i := range alerts {
+		a := &alerts[i]
+		a.StartsAt, a.EndsAt = a.StartsAt.Add(skew), cmp.Or(a.EndsAt, now.Add(validFor).Std()).Add(skew)
+	}
+	body, err := json.Marshal(alerts)
+	if err != nil {
+		return err
+	}
+	return r.post(ctx, strings.TrimRight(r.Alertmanager, "/")+"/api/v2/alerts", http.Header{}, body)
+}

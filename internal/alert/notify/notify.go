@@ -1,0 +1,104 @@
+// Package notify carries alerts to webhooks and to Alertmanager. Each call is one attempt; the caller tries again.
+package notify
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/internal/alert"
+)
+
+const (
+	timeout = 10 * time.Second
+	// shortestKey is the least that the Standard Webhooks specification allows, in bytes.
+	shortestKey = 24
+)
+
+// Refusal is a receiver's answer other than success.
+type Refusal int
+
+func (r Refusal) Error() string {
+	return fmt.Sprintf("it answered %d %s", int(r), http.StatusText(int(r)))
+}
+
+// client follows no redirect, which would turn a POST into a GET and count as accepted.
+var client = &http.Client{Timeout: timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// Receiver is a configured receiver with its secrets.
+type Receiver struct {
+	alert.Receiver
+	key   []byte
+	token string
+}
+
+// Load checks a configuration, and reads the secrets of its receivers.
+func Load(cfg alert.Config) ([]*Receiver, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	receivers := make([]*Receiver, len(cfg.Receivers))
+	for i, c := range cfg.Receivers {
+		receivers[i] = &Receiver{Receiver: c}
+		if err := receivers[i].load(); err != nil {
+			return nil, fmt.Errorf("alerts: receiver %d (%s): %w", i+1, c.Name, err)
+		}
+	}
+	return receivers, nil
+}
+
+func (r *Receiver) load() (err error) {
+	if r.TokenFile != "" {
+		if r.token, err = readSecret(r.TokenFile); err != nil {
+			return err
+		}
+	}
+	if r.SecretFile == "" {
+		return nil
+	}
+	secret, err := readSecret(r.SecretFile)
+	if err != nil {
+		return err
+	}
+	if r.key, err = base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_")); err != nil || len(r.key) < shortestKey {
+		return fmt.Errorf("%s must hold %d or more random bytes in base64, as `openssl rand -base64 32` prints", r.SecretFile, shortestKey)
+	}
+	return nil
+}
+
+func readSecret(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	return strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff")), err
+}
+
+// post returns errors that leave out the address, since it may hold a secret.
+func (r *Receiver) post(ctx context.Context, address string, header http.Header, body []byte) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return errors.New("its address is not valid")
+	}
+	req.Header = header
+	header.Set("Content-Type", "application/json")
+	header.Set("User-Agent", "Changewatch")
+	if r.token != "" {
+		header.Set("Authorization", "Bearer "+r.token)
+	}
+	res, err := client.Do(req)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return failure.Err
+	}
+	defer res.Body.Close()
+	_, _ = io.CopyN(io.Discard, res.Body, 64<<10) // only so that the connection can be used again
+	if res.StatusCode/100 != 2 {
+		return Refusal(res.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package notify
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// Send posts a notice to a webhook, signed as the Standard Webhooks specification has it.
+// now must be the wall clock, against which receivers refuse replays.
+func (r *Receiver) Send(ctx context.Context, now time.Time, n *api.Notice) error {
+	body, err := wire.JSON.Marshal(n)
+	if err != nil {
+		return err
+	}
+	return r.post(ctx, r.Webhook, http.Header{
+		"Webhook-Id":        {n.GetId()},
+		"Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)},
+		"Webhook-Signature": {sign(r.key, n.GetId(), now, body)},
+	}, body)
+}
+
+func sign(key []byte, id string, at time.Time, body []byte) string {
+	mac := hmac.New(sha256.New, key)
+	fmt.Fprintf(mac, "%s.%d.%s", id, at.Unix(), body)
+	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}

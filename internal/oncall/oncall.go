@@ -1,0 +1,236 @@
+// Package oncall is the part of a server that works for the operator on call: it describes events, keeps the
+// inventory and the maintenance windows and, on the catalog's leader, raises alerts and records events' progress.
+//
+// It reads events through the public API, and keeps all that it must remember in the catalog's settings.
+package oncall
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/notify"
+	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// The catalog's settings that this package keeps.
+const (
+	alertsKey    = "alerts"
+	inventoryKey = "inventory"
+	progressKeys = "progress/"
+)
+
+const (
+	// tick is how often the leader looks for work.
+	tick = time.Second
+	// complainEvery bounds the log lines about one kind of failure.
+	complainEvery = time.Minute
+)
+
+// Host is the server that a Desk works in.
+type Host interface {
+	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
+	GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error)
+	ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
+	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
+
+	LeadsCatalog() bool
+	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
+	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)
+	// Commit may apply an entry twice, or fail although it was applied.
+	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
+}
+
+// Desk has the methods of the public API that oncall.proto describes. It is safe for concurrent use.
+type Desk struct {
+	host Host
+	// peek reads the catalog as this server has it, without waiting.
+	peek  func(func(*catalog.State))
+	log   *slog.Logger
+	setup atomic.Pointer[setup]
+
+	inventory decoded[inventory]
+	alerts    decoded[*alert.State]
+}
+
+// setup is one configuration, with its secrets read.
+type setup struct {
+	alert.Config
+	receivers []*notify.Receiver
+	// replaced is closed once there is another.
+	replaced chan struct{}
+}
+
+// New returns a Desk with the default alert rules and no receivers.
+func New(host Host, peek func(func(*catalog.State)), log *slog.Logger) *Desk {
+	d := &Desk{host: host, peek: peek, log: log}
+	d.setup.Store(&setup{replaced: make(chan struct{})})
+	return d
+}
+
+// SetAlerts puts a configuration in force. If it is wrong, the one before stays.
+func (d *Desk) SetAlerts(cfg alert.Config) error {
+	receivers, err := notify.Load(cfg)
+	if err == nil {
+		close(d.setup.Swap(&setup{cfg, receivers, make(chan struct{})}).replaced)
+	}
+	return err
+}
+
+// Attend does the leader's work whenever this server leads the catalog, until ctx ends.
+func (d *Desk) Attend(ctx context.Context) {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	jobs.Go(func() { d.repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
+	jobs.Go(func() { d.repeat(ctx, "recording the progress of events", (&recorder{Desk: d}).step) })
+	jobs.Go(func() { d.repeat(ctx, "counting the paths that maintenance left behind", d.conclude) })
+	for ctx.Err() == nil {
+		d.deliver(ctx, d.setup.Load())
+	}
+}
+
+// repeat runs a step at each tick while this server leads. A slow step rests for longer, and so does one that fails.
+func (d *Desk) repeat(ctx context.Context, doing string, step func(context.Context) error) {
+	const longestRest = 30 * time.Second
+	var complained time.Time
+	for rest := tick; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rest):
+		}
+		if !d.host.LeadsCatalog() {
+			rest = tick
+			continue
+		}
+		began := time.Now()
+		err := step(ctx)
+		if err == nil {
+			rest = min(max(tick, 2*time.Since(began)), 5*tick)
+			continue
+		}
+		if connect.CodeOf(err) != connect.CodeUnavailable { // an election passes sooner than other trouble
+			rest = min(2*rest, longestRest)
+		}
+		if ctx.Err() == nil && time.Since(complained) > complainEvery {
+			complained = time.Now()
+			d.log.Warn(doing+" failed, and will be tried again", "cause", err)
+		}
+	}
+}
+
+// setting returns a setting's present value, which must not be modified.
+func (d *Desk) setting(ctx context.Context, key string) (value []byte, now route.Time, err error) {
+	now, err = d.host.ReadCatalog(ctx, func(c *catalog.State) { value = c.Setting(key) })
+	return value, now, err
+}
+
+// change replaces a setting with what edit makes of it. It starts again if the setting changes meanwhile, or if its
+// own write is applied twice, so edit must be content to find its work done.
+func (d *Desk) change(ctx context.Context, key string, edit func(now route.Time, old []byte) ([]byte, error)) (route.Time, error) {
+	for {
+		old, now, err := d.setting(ctx, key)
+		if err != nil {
+			return 0, err
+		}
+		value, err := edit(now, old)
+		if err != nil || bytes.Equal(value, old) {
+			return now, err
+		}
+		outcome, err := d.host.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: key, Old: old, New: value}})
+		if err != nil || outcome.Swapped {
+			return now, err
+		}
+	}
+}
+
+// changeAlerts is change for the state of alerts.
+func (d *Desk) changeAlerts(ctx context.Context, edit func(route.Time, *alert.State) error) (route.Time, error) {
+	return d.change(ctx, alertsKey, func(now route.Time, old []byte) ([]byte, error) {
+		s, err := alert.Decode(old)
+		if err != nil {
+			return nil, err
+		}
+		if err := edit(now, s); err != nil {
+			return nil, err
+		}
+		return s.Encode()
+	})
+}
+
+// readAlerts returns the present state of alerts, which must not be modified.
+func (d *Desk) readAlerts(ctx context.Context) (*alert.State, route.Time, error) {
+	data, now, err := d.setting(ctx, alertsKey)
+	if err != nil {
+		return nil, 0, err
+	}
+	s, err := d.alerts.of(data, alert.Decode)
+	return s, now, err
+}
+
+// decoded remembers what a setting's last value decoded to.
+type decoded[T any] struct {
+	mu    sync.Mutex
+	data  []byte
+	value *T
+}
+
+func (c *decoded[T]) of(data []byte, decode func([]byte) (T, error)) (T, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.value == nil || !bytes.Equal(c.data, data) { // which is quick when they are the same slice
+		value, err := decode(data)
+		if err != nil {
+			return value, err
+		}
+		c.value = &value
+	}
+	c.data = data
+	return *c.value, nil
+}
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+// allEvents joins the pages of a listing.
+func (d *Desk) allEvents(ctx context.Context, req *api.ListEventsRequest) (events []*api.Event, err error) {
+	for req.PageSize = 1000; ; {
+		page, err := d.host.ListEvents(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, page.GetEvents()...)
+		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
+			return events, nil
+		}
+	}
+}
+
+// eachPath visits every path of a listing.
+func (d *Desk) eachPath(ctx context.Context, req *api.ListPathsRequest, visit func(*api.Path)) error {
+	for req.PageSize = 5000; ; {
+		page, err := d.host.ListPaths(ctx, req)
+		if err != nil {
+			return err
+		}
+		for _, p := range page.GetPaths() {
+			visit(p)
+		}
+		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
+			return nil
+		}
+	}
+}
+
+// reported are the states of the paths that an event is said to have moved.
+var reported = []api.PathState{api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED}
