@@ -81,10 +81,15 @@ func (g *internet) warm() {
 		moments = append(moments, before(e.Occurrence), after(e.Occurrence), moment{at: e.Undo, settled: true})
 	}
 	cores.Each(len(g.dests), func(dest int) {
-		var out trail
+		for _, m := range moments {
+			t := g.tripAt(m, 0, dest)
+			t.place.routesIn(t.world, g.dests[dest].as)
+		}
+	})
+	cores.Each(len(g.routers), func(r int) {
+		a := g.routers[r].as
 		for i, m := range moments {
-			t := g.tripAt(m, (dest+i)%len(g.sources), dest)
-			t.walk(route.MaxHops, &out)
+			g.tripAt(m, 0, (r+i)%len(g.dests)).world.views[a].towards(routerID(r) - g.systems[a].first)
 		}
 	})
 }

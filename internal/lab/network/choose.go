@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 const (
@@ -35,6 +36,8 @@ type chooser struct {
 	first *Occurrence
 	// earlier is what it must be near, if anything.
 	earlier *Occurrence
+	// followed says that a later event must be near this one, which therefore must not leave its paths without a route.
+	followed bool
 }
 
 // chooseEvents picks each event in the network as the earlier ones leave it, and works out what each occurrence affects.
@@ -55,6 +58,7 @@ func (g *internet) chooseEvents(n *Network) error {
 			c.earlier = occurrences[e.Near][0]
 			c.survey = g.near(calm, c.earlier, before(c.first))
 		}
+		c.followed = slices.ContainsFunc(events, func(later scenario.Event) bool { return later.Near == e.ID })
 		best := c.choose()
 		if best == nil {
 			return fmt.Errorf("event %s: found no %s that changes any path of this network", e.ID, e.Kind)
@@ -126,7 +130,7 @@ func (c *chooser) estimate(k *candidate) {
 	limit := func(pool int) int { return min(wanted*pool/c.event.Size+wanted, 4*pool, mostDraws) }
 	hits, weight := k.sample(newDice(k.change.salt, saltSample, 0), limit, 2*wanted)
 	// Only the best candidate's routing is worth its memory, and it is soon worked out again.
-	k.change.worlds.entries.Store(nil)
+	defer k.change.worlds.entries.Store(nil)
 	size := float64(len(hits)) * weight
 	if k.guess > 0 && weight > 0 {
 		size = (float64(len(hits)) + guessHits) / (1/weight + guessHits/k.guess)
@@ -142,7 +146,7 @@ func (c *chooser) estimate(k *candidate) {
 	if c.event.Spread == scenario.Wide {
 		busiest -= 2 * math.Sqrt(busiest) // the largest of many small counts is largely luck
 	}
-	k.penalty = c.penalty(k, size, busiest/float64(max(len(hits), 1)), float64(shared)*weight)
+	k.penalty = c.penalty(k, size, busiest/float64(max(len(hits), 1)), float64(shared)*weight) + c.deadEnd(k, hits)
 }
 
 func (c *chooser) measure(k *candidate) {
@@ -152,7 +156,23 @@ func (c *chooser) measure(k *candidate) {
 	for vp := 0; c.earlier != nil && vp < len(k.affected); vp++ {
 		shared += k.affected[vp].AndCardinality(c.earlier.Affected[vp])
 	}
-	k.penalty = c.penalty(k, size, float64(busiest)/size, float64(shared))
+	some, _ := k.affected.sample(100)
+	k.penalty = c.penalty(k, size, float64(busiest)/size, float64(shared)) + c.deadEnd(k, some)
+}
+
+// deadEnd is the penalty for leaving a follower nothing to act on, judged by some affected paths.
+func (c *chooser) deadEnd(k *candidate, paths []path) float64 {
+	routed := func(p path) bool {
+		var out trail
+		r := k.routingOf(p.dest)
+		t := k.trip(r.after, r.place, p.vp, p.dest)
+		t.walk(route.MaxHops, &out)
+		return out.ending != refused
+	}
+	if !c.followed || slices.ContainsFunc(paths, routed) {
+		return 0
+	}
+	return wrongSpread / 2
 }
 
 // penalty weighs being near above spread, and spread above size. busiest is one vantage point's share of the paths.

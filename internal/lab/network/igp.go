@@ -30,14 +30,19 @@ type tree []branch
 
 type branch struct {
 	distance uint16
-	// next is the offset of the router's first arc on a shortest path, with the tied bit if there are more.
+	// next packs the offset of the router's first arc on a shortest path above the number of such arcs.
 	next uint16
 }
 
 const (
 	farAway = math.MaxUint16
-	tied    = 1 << 15
+	tieBits = 5
+	// maxTies is the most next hops that a router balances over.
+	maxTies = 1<<tieBits - 1
 )
+
+func (b branch) first() int   { return int(b.next >> tieBits) }
+func (b branch) ties() uint64 { return uint64(b.next & maxTies) }
 
 func (t *topology) arcOf(l link, from routerID) arc {
 	const unitsPerKm, floor = 0.65, 8 // light in fibre, which does not run straight
@@ -93,10 +98,11 @@ func (p *igp) grow(root routerID) *tree {
 		}
 	}
 	for r := range t {
-		var flag uint16
+		var ties uint16
 		for i, a := range slices.Backward(p.arcsOf(routerID(r))) {
 			if t.shortest(routerID(r), a) {
-				t[r].next, flag = uint16(i)|flag, tied
+				ties = min(ties+1, maxTies)
+				t[r].next = uint16(i)<<tieBits | ties
 			}
 		}
 	}

@@ -40,9 +40,13 @@ func (g *internet) sightOf(t *trail, dest int, s sight) sight {
 
 // each visits the trail of every alternative that per-packet balancers give a trip, some maybe twice, until told to stop.
 func (t trip) each(visit func(*trail) bool) {
-	var out trail
-	for ways := uint64(1); t.spray < min(ways, maxWays); t.spray++ {
-		if t.walk(route.MaxHops, &out); !visit(&out) {
+	out := newTrail()
+	defer out.release()
+	for i, ways := uint64(0), uint64(1); i < min(ways, maxWays); i++ {
+		if t.spray = i; ways > maxWays {
+			t.spray = mix(i) // too many to list, as in a loop: a sample still shows every hop
+		}
+		if t.walk(route.MaxHops, out); !visit(out) {
 			return
 		}
 		ways = max(ways, out.ways)
@@ -51,29 +55,37 @@ func (t trip) each(visit func(*trail) bool) {
 
 // differ reports whether traces tell two trips to one destination apart: no alternative of one looks like any of the other.
 func (g *internet) differ(x, y *trip) bool {
-	var a, b trail
+	a, b := newTrail(), newTrail()
+	defer a.release()
+	defer b.release()
 	var bufA, bufB [route.MaxHops]iface
-	x.walk(route.MaxHops, &a)
-	y.walk(route.MaxHops, &b)
-	if slices.Equal(g.sightOf(&a, x.dest, bufA[:0]), g.sightOf(&b, y.dest, bufB[:0])) {
+	x.walk(route.MaxHops, a)
+	y.walk(route.MaxHops, b)
+	if slices.Equal(g.sightOf(a, x.dest, bufA[:0]), g.sightOf(b, y.dest, bufB[:0])) {
 		return false
 	}
 	return a.ways == 1 && b.ways == 1 || g.disjoint(*x, *y)
 }
 
 func (g *internet) disjoint(x, y trip) bool {
-	var sights []sight
+	prints := make([]uint64, 0, 16)
 	for t := range x.each {
-		sights = append(sights, g.sightOf(t, x.dest, nil))
+		prints = append(prints, g.fingerprint(t, x.dest))
 	}
-	var s sight
 	for t := range y.each {
-		s = g.sightOf(t, y.dest, s[:0])
-		if slices.ContainsFunc(sights, func(o sight) bool { return slices.Equal(o, s) }) {
+		if slices.Contains(prints, g.fingerprint(t, y.dest)) {
 			return false
 		}
 	}
 	return true
+}
+
+func (g *internet) fingerprint(t *trail, dest int) (h uint64) {
+	var buf [route.MaxHops]iface
+	for _, seen := range g.sightOf(t, dest, buf[:0]) {
+		h = mix(h ^ uint64(seen))
+	}
+	return h
 }
 
 func (g *internet) addrOf(i iface, v6 bool) route.Addr { return g.space.addr(g.ifaces[i], v6) }
@@ -114,8 +126,9 @@ func (g *internet) truth(m moment, vp, dest int) Truth {
 func (g *internet) answer(vp int, p *Probe, nonce uint64) (Reply, routerID) {
 	t, d := g.tripAt(moment{at: p.At}, vp, p.Dest), &g.dests[p.Dest]
 	t.flow, t.spray = t.flow^p.Flow, nonce>>1
-	var out trail
-	t.walk(max(int(p.TTL), 1), &out)
+	out := newTrail()
+	defer out.release()
+	t.walk(max(int(p.TTL), 1), out)
 	// A refusal has code 0, "no route", in both families.
 	last, reply := out.all[out.count-1], Reply{RTT: roundTrip(out.delay, nonce)}
 	switch {

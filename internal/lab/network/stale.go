@@ -17,8 +17,9 @@ func (g *internet) importTrip(vp, dest int) (trip, bool) {
 	}
 	// The import is the route as it would be if one link had been less attractive: one near the edge if any has
 	// an alternative that shows, and otherwise the nearest to it that has.
-	var today trail
-	now.walk(route.MaxHops, &today)
+	today := newTrail()
+	defer today.release()
+	now.walk(route.MaxHops, today)
 	then, links := now, today.count-1
 	near, turn := min(links, edgeLinks), int(mix(now.flow)>>33)
 	for i := range links {
@@ -39,9 +40,10 @@ func (g *internet) drawnStale(vp, dest int) bool {
 func (g *internet) imported(vp, dest int, buf []route.Addr) (route.Route, bool) {
 	t, _ := g.importTrip(vp, dest)
 	t.spray = t.flow
-	var out trail
-	t.walk(route.MaxHops, &out)
-	return g.routeOf(&out, dest, buf), true
+	out := newTrail()
+	defer out.release()
+	t.walk(route.MaxHops, out)
+	return g.routeOf(out, dest, buf), true
 }
 
 func (g *internet) stale() Paths {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -193,7 +194,10 @@ func (p *parser) mix(n *yaml.Node) error {
 		return errors.New("some kind of query needs a weight above 0")
 	}
 	for _, w := range weights {
-		*w /= sum
+		// Weights that are shares already stay exactly as written.
+		if math.Abs(sum-1) > 1e-9 {
+			*w /= sum
+		}
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ import (
 // maxTime keeps every time of a run within 32 bits of milliseconds.
 const maxTime = 7 * 24 * time.Hour
 
+const mergeKey = "<<"
+
 // A reader stores the value of one YAML node.
 type reader func(*yaml.Node) error
 
@@ -51,9 +53,15 @@ func (k keys) read(n *yaml.Node) error {
 	if n.Kind != yaml.MappingNode {
 		return errors.New("want keys with values")
 	}
+	if err := k.merge(n); err != nil {
+		return err
+	}
 	seen := map[string]bool{}
 	for pair := range slices.Chunk(n.Content, 2) {
 		key := pair[0]
+		if key.Value == mergeKey {
+			continue
+		}
 		read, ok := k[key.Value]
 		if !ok {
 			return errorAt(key, "unknown key %q; the keys here are %s", key.Value, strings.Join(slices.Sorted(maps.Keys(k)), ", "))
@@ -64,6 +72,24 @@ func (k keys) read(n *yaml.Node) error {
 		seen[key.Value] = true
 		if err := read(resolve(pair[1])); err != nil {
 			return placed(key, key.Value+": ", err)
+		}
+	}
+	return nil
+}
+
+// merge first reads the mapping that `<<: *anchor` names, so that the other keys override it.
+func (k keys) merge(n *yaml.Node) error {
+	for pair := range slices.Chunk(n.Content, 2) {
+		if pair[0].Value != mergeKey {
+			continue
+		}
+		// One level is enough for a scenario, and rules out cycles.
+		from := resolve(pair[1])
+		if from.Kind != yaml.MappingNode || keyOf(from, mergeKey) != from {
+			return errorAt(pair[0], "%s takes one anchor, whose keys do not include %[1]s", mergeKey)
+		}
+		if err := k.read(from); err != nil {
+			return err
 		}
 	}
 	return nil

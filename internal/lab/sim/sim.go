@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/packet"
 )
@@ -214,11 +215,15 @@ func (s *Sim) step(arrivals []arrival, outboxes []*outbox) {
 			l.latest = a.at
 		}
 		a.probe.At, l.arrivals = l.latest.Sub(s.zero), append(l.arrivals, a)
-		s.wire.Send(a.vp, a.probe)
 	}
+	s.eachLane(len(arrivals), func(vp int, l *lane) {
+		for _, a := range l.arrivals {
+			s.wire.Send(vp, a.probe)
+		}
+	})
 	s.wire.Settle()
-	for vp := range s.lanes {
-		l, exchanges := &s.lanes[vp], s.wire.Receive(vp)
+	s.eachLane(len(arrivals), func(vp int, l *lane) {
+		exchanges := s.wire.Receive(vp)
 		for i, a := range l.arrivals {
 			if e := &exchanges[i]; e.Outcome == network.Answered {
 				reply := packet.AppendReply(make([]byte, 0, 64+len(a.packet)), a.packet, s.net.Packet(e))
@@ -226,8 +231,21 @@ func (s *Sim) step(arrivals []arrival, outboxes []*outbox) {
 			}
 		}
 		l.arrivals = l.arrivals[:0]
-	}
+	})
 	s.probes.Add(int64(len(arrivals)))
+}
+
+// eachLane visits the lanes that have probes. It uses more cores only when there is a backlog to catch up on.
+func (s *Sim) eachLane(probes int, visit func(vp int, l *lane)) {
+	const probesPerCore = 300
+	parts := min(1+probes/probesPerCore, len(s.lanes))
+	cores.Each(parts, func(part int) {
+		for vp := part; vp < len(s.lanes); vp += parts {
+			if len(s.lanes[vp].arrivals) > 0 {
+				visit(vp, &s.lanes[vp])
+			}
+		}
+	})
 }
 
 // send writes the replies that are due.
