@@ -53,7 +53,7 @@ var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 		for _, vp := range s.VPs() {
 			if !vp.Removed {
 				c.VPs = append(c.VPs, CensusVP{
-					Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Online: r.store.Now().Sub(vp.Heard) < shard.UnheardAfter,
+					Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Online: r.store.Judged(r.index).Sub(vp.Heard) < shard.UnheardAfter,
 					Paths: int(vp.Routes.Tracked().GetCardinality()), Unrouted: int(vp.Routes.Unrouted().GetCardinality()),
 				})
 			}

@@ -54,7 +54,12 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	}
 	switch {
 	case req.GetEventId() != 0:
-		c.Event, err = a.findEvent(req.GetEventId())
+		e, err := a.findEvent(req.GetEventId())
+		if err != nil {
+			return c, err
+		}
+		c.Event = new(*e)
+		c.Event.Notes = nil // they can run to megabytes, and a choice may be forwarded
 	case req.GetZonesOf() != nil:
 		c.Zones, err = askPath(a, ruleOp, req.GetZonesOf(), pathQuestion{To: instant(req.GetZonesOf().GetAt())})
 	case req.GetThrough() != "":
@@ -142,22 +147,26 @@ func (c *chooser) account(s *shard.State, vp *shard.VantagePoint) (*ledger.Accou
 
 // choose returns the chosen paths of one vantage point. The caller owns the result.
 func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
-	var retraced []routeset.Dest
 	var named destSet
+	var past rewind
 	err = c.step(func(s *shard.State) error {
 		vp := s.VPs()[index]
 		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() {
-			paths = roaring.New()
+			paths, c.zones = roaring.New(), nil
 			return nil
 		}
-		if c.At != 0 {
-			retraced = vp.Routes.MeasuredAfter(c.At)
-		}
-		paths, err = c.latest(s, vp)
+		paths, past, err = c.latest(s, vp)
 		return err
 	})
-	if err == nil && c.At != 0 {
-		err = c.rewind(index, paths, retraced)
+	if err == nil {
+		err = c.rewind(index, paths, past)
+	}
+	if err == nil && c.Zones != nil && past.at != 0 {
+		err = c.step(func(s *shard.State) (err error) {
+			c.zones, err = s.AccountFor(s.VPs()[index], *c.Zones, paths)
+			paths = c.zones.In(c.States...)
+			return err
+		})
 	}
 	if err != nil {
 		return nil, err
@@ -194,29 +203,41 @@ func (c *chooser) named(s *shard.State, vp *shard.VantagePoint) destSet {
 	return destSet{set}
 }
 
-func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (_ *roaring.Bitmap, err error) {
+// rewind is what it takes to turn a choice made by the latest routes into one made by those of a past time.
+type rewind struct {
+	at route.Time
+	// unsure paths belong if they had a route then, and it crossed one of hops, unless that is nil.
+	unsure []routeset.Dest
+	hops   []route.Addr
+}
+
+// latest chooses by what is in memory.
+func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring.Bitmap, past rewind, err error) {
 	switch {
 	case c.Event != nil:
 		account, err := c.account(s, vp)
-		return account.In(c.States...), err
+		return account.In(c.States...), past, err
 	case c.Zones != nil:
-		c.zones, err = s.ZoneAccount(vp, *c.Zones)
-		return c.zones.In(c.States...), err
+		past = rewind{at: c.Zones.At - 1, hops: c.Zones.Hops(vp)}
+	case c.Through.Answers() && c.At != 0:
+		past = rewind{at: c.At, hops: []route.Addr{c.Through}}
 	case c.Through.Answers():
-		return vp.Routes.Through(c.Through), nil
+		return vp.Routes.Through(c.Through), past, nil
 	case c.At != 0:
-		return roaring.AndNot(vp.Routes.Tracked(), vp.Routes.Unrouted()), nil
+		return roaring.AndNot(vp.Routes.Tracked(), vp.Routes.Unrouted()), rewind{at: c.At, unsure: vp.Routes.MeasuredAfter(c.At)}, nil
+	default:
+		return vp.Routes.Tracked().Clone(), past, nil
 	}
-	return vp.Routes.Tracked().Clone(), nil
+	paths, past.unsure = vp.Crossing(past.at, past.hops...)
+	return paths, past, nil
 }
 
-// rewind corrects a choice made by the latest routes, for the paths that were traced after the time asked for.
-func (c *chooser) rewind(index int, paths *roaring.Bitmap, retraced []routeset.Dest) error {
-	paths.AndNot(routeset.Bitmap(retraced))
-	for dests := range slices.Chunk(retraced, pathsAtOnce) {
+func (c *chooser) rewind(index int, paths *roaring.Bitmap, past rewind) error {
+	paths.AndNot(routeset.Bitmap(past.unsure))
+	for dests := range slices.Chunk(past.unsure, pathsAtOnce) {
 		err := c.step(func(s *shard.State) error {
-			return s.RoutesAt(s.VPs()[index], dests, c.At, func(d routeset.Dest, then route.Trace) {
-				if c.crosses(then.Route) {
+			return s.RoutesAt(s.VPs()[index], dests, past.at, func(d routeset.Dest, then route.Trace) {
+				if past.hops == nil || slices.ContainsFunc(past.hops, then.Route.Crosses) {
 					paths.Add(uint32(d))
 				}
 			})

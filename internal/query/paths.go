@@ -136,7 +136,7 @@ func (l *lister) listStates(s *shard.State, vp *shard.VantagePoint, dests []rout
 }
 
 func (l *lister) listPast(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
-	return traces(s, vp, dests, l.At, func(d routeset.Dest, then route.Trace, source routeset.Source) {
+	return s.Traces(vp, dests, l.At, l.q.Details, func(d routeset.Dest, then route.Trace, source routeset.Source) {
 		p := add(d)
 		p.Current, p.Staleness = new(false), api.Staleness_STALENESS_PAST
 		l.measured(p, then, source)
@@ -147,13 +147,13 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 	var details map[routeset.Dest]route.Trace
 	if l.q.Details {
 		details = map[routeset.Dest]route.Trace{}
-		err := traces(s, vp, dests, routeset.MaxTime, func(d routeset.Dest, t route.Trace, _ routeset.Source) { details[d] = t })
+		err := s.Traces(vp, dests, routeset.MaxTime, true, func(d routeset.Dest, t route.Trace, _ routeset.Source) { details[d] = t })
 		if err != nil {
 			return err
 		}
 	}
 	var buf [route.MaxHops + 1]route.Addr
-	now := l.store.Now()
+	now := l.store.Judged(l.index)
 	for _, d := range dests {
 		r, routed := vp.Routes.Route(d, buf[:0])
 		if !l.crosses(r) || !routed && !vp.Routes.Tracked().Contains(uint32(d)) {

@@ -26,6 +26,9 @@ type Store interface {
 	Shards() int
 	// Now reads the cluster clock.
 	Now() route.Time
+	// Judged is the time against which to judge how lately a shard that is being held has heard of something.
+	// It is later than Now where the clock may have missed some time.
+	Judged(index int) route.Time
 	// FreshCatalog and FreshShard wait until the replica has all that was committed before the call,
 	// and return a time at which that was so.
 	FreshCatalog(ctx context.Context) (route.Time, error)
@@ -61,6 +64,9 @@ func (s Still) Shards() int { return len(s.States) }
 
 // Now implements Store.
 func (s Still) Now() route.Time { return s.Clock() }
+
+// Judged implements Store.
+func (s Still) Judged(int) route.Time { return s.Clock() }
 
 // FreshCatalog implements Store.
 func (s Still) FreshCatalog(context.Context) (route.Time, error) { return s.Clock(), nil }

@@ -134,7 +134,7 @@ func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	stale := p.vp.Staleness(p.dest, p.store.Now())
+	stale := p.vp.Staleness(p.dest, p.store.Judged(p.index))
 	_, checked := p.vp.Routes.Times(p.dest)
 	res := &api.GetRouteResponse{
 		VantagePoint: string(name.VP), Destination: name.Dest.String(), CheckedAt: wire.Stamp(checked),

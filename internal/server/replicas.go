@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/internal/link"
 	"changewatch.dev/changewatch/internal/query"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
 )
@@ -58,6 +59,7 @@ type shardReplica struct {
 	state *shard.State
 	// reached is the highest version that state has had. It is lower only once the shard has moved to other servers.
 	reached uint64
+	horizon horizon.Horizon
 }
 
 // term is one spell as a group's leader. Its context ends with it.
@@ -104,7 +106,7 @@ func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
 		r.catalog = c
 		return c.state, c
 	}
-	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New()}
+	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New(), horizon: horizon.Horizon{Span: shard.UnheardAfter}}
 	s.join(r, g, func() { r.witness(s.state.Now()) })
 	r.shards[s.index] = s
 	return s.state, s
@@ -193,7 +195,29 @@ func (r *replicas) Shards() int { return len(r.shards) }
 func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) { return r.catalog.fresh(ctx) }
 
 func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error) {
-	return r.shards[index].fresh(ctx)
+	s, asked := r.shards[index], r.mono()
+	asOf, err := s.fresh(ctx)
+	if err == nil {
+		s.read(func() { s.horizon.Note(asked, s.state.Now()) })
+	}
+	return asOf, err
+}
+
+func (r *replicas) Judged(index int) route.Time {
+	now := r.now()
+	return r.shards[index].horizon.Now(now.Mono, now.Time)
+}
+
+// watchHorizon reads a shard even while nobody asks about it, so that its first answer after a lull can be current.
+func (r *replicas) watchHorizon(ctx context.Context, index int) {
+	for ticks := time.Tick(horizon.Every); ; {
+		_, _ = r.FreshShard(ctx, index) // without a quorum there is nothing to note
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
 }
 
 func (r *replicas) Catalog(read func(*catalog.State)) {

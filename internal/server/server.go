@@ -95,6 +95,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for _, l := range s.leaders {
 		workers.Go(func() { l.run(work) })
+		workers.Go(func() { s.replicas.watchHorizon(work, l.shard.index) })
 	}
 	workers.Go(func() { s.keepHouse(work) })
 	workers.Go(func() { s.Attend(work) })
