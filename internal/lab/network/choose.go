@@ -51,7 +51,7 @@ func (g *internet) chooseEvents(n *Network) error {
 		occurrences[o.Event.ID] = append(occurrences[o.Event.ID], o)
 	}
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
-	calm, chosenIn := g.newSurvey(), map[*Occurrence][]*change{}
+	calm, chosen := g.newSurvey(), make([]*candidate, len(events))
 	for i, e := range events {
 		c := chooser{proposer: proposer{internet: g, survey: calm, dice: newDice(g.seed, saltEvent, uint64(i)), event: e, index: i}}
 		if c.first = occurrences[e.ID][0]; e.Near != "" {
@@ -63,19 +63,27 @@ func (g *internet) chooseEvents(n *Network) error {
 		if best == nil {
 			return fmt.Errorf("event %s: found no %s that changes any path of this network", e.ID, e.Kind)
 		}
-		c.first.Affected, chosenIn[c.first] = best.affected, best.without
+		c.first.Affected, chosen[i] = best.affected, best
 		n.Warnings = append(n.Warnings, c.warnings(best)...)
 		g.schedule(best.change, occurrences[e.ID])
 	}
-	for _, e := range g.timeline.episodes {
+	g.assess(chosen)
+	return nil
+}
+
+// assess works out each episode's truth, starting from what was known when its event was chosen.
+func (g *internet) assess(chosen []*candidate) {
+	episodes := g.timeline.episodes
+	for _, e := range episodes {
 		// An event chosen later may begin while this one converges, and a repeat meets other events.
-		effect := g.effectOf(e)
-		if without, ok := chosenIn[e.Occurrence]; !ok || !slices.Equal(without, effect.without) {
+		effect, known := g.effectOf(e), chosen[e.index]
+		if slices.Equal(known.without, effect.without) {
+			e.Affected = effect.update(known.affected, known.at)
+		} else {
 			e.Affected = effect.affected()
 		}
-		e.What, e.Cause = g.describe(e.change), g.cause(e)
 	}
-	return nil
+	cores.Each(len(episodes), func(i int) { episodes[i].What, episodes[i].Cause = g.describe(episodes[i].change), g.cause(episodes[i]) })
 }
 
 func (g *internet) schedule(c *change, occurrences []*Occurrence) {

@@ -123,6 +123,27 @@ func (e *effect) affected() Paths {
 	return paths
 }
 
+// update returns the affected paths, given those of the same changes at another time.
+// Only destinations that background change has moved in between can differ.
+func (e *effect) update(known Paths, at time.Duration) Paths {
+	var moved []int
+	for dest := range e.dests {
+		if e.dests[dest].placeAt(at) != e.dests[dest].placeAt(e.at) {
+			moved = append(moved, dest)
+		}
+	}
+	paths := make(Paths, len(known))
+	cores.Each(len(paths), func(vp int) {
+		paths[vp] = known[vp].Clone()
+		for _, dest := range moved {
+			if paths[vp].Remove(uint32(dest)); e.moves(e.routingOf(dest), vp, dest) {
+				paths[vp].AddInt(dest)
+			}
+		}
+	})
+	return paths
+}
+
 // moved returns, for each of vps, the destinations of some origins that the change moves.
 func (e *effect) moved(vps []int, origins []asID) [][]uint32 {
 	moved := make([][]uint32, len(vps))

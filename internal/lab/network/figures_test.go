@@ -142,7 +142,7 @@ func BenchmarkFigures(b *testing.B) {
 			t.addPaths(n, 20_000)
 			t.addChanges(n)
 		}
-		b.Log(placement, t)
+		fmt.Println(placement, t) // b.Log would cut it short
 	}
 }
 

@@ -81,7 +81,7 @@ func (p *igp) towards(root routerID) tree {
 	return *lazy(&p.trees[root], func() *tree { return p.grow(root) })
 }
 
-// grow relaxes arcs from a queue until nothing improves. In these shallow graphs that beats a heap.
+// grow relaxes arcs from a queue until nothing improves.
 func (p *igp) grow(root routerID) *tree {
 	t := slices.Repeat(tree{{distance: farAway}}, len(p.trees))
 	t[root].distance = 0
