@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/score"
 	"changewatch.dev/changewatch/internal/lab/sim"
 	"changewatch.dev/changewatch/internal/lab/stage"
+	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/wire"
 )
@@ -153,6 +154,10 @@ func (r *run) over(from promise.Wall) bool {
 			f.For = 0
 		}
 		end = max(end, f.At+f.For+settle)
+	}
+	// No zone can be audited before its paths may be pending no longer.
+	if first := r.readers.firstEvent.Load(); first != nil {
+		end = max(end, *first+ledger.Deadline+time.Second)
 	}
 	if r.Clock() < end || len(r.ServerProcesses) > 0 {
 		return r.Clock() >= end

@@ -32,7 +32,9 @@ type readers struct {
 	popular *popularity
 	// clients has one client for each server, which asks that server first.
 	clients []*client.Client
-	events  atomic.Pointer[[]*api.Event]
+	// events holds the newest events, and firstEvent when there first was one.
+	events     atomic.Pointer[[]*api.Event]
+	firstEvent atomic.Pointer[time.Duration]
 
 	latency        latencies
 	asked, refused atomic.Int64
@@ -56,8 +58,9 @@ func (r *readers) run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() {
 		for stage.Sleep(ctx, time.Second) {
-			if list, err := r.stage.Client.ListEvents(ctx, &api.ListEventsRequest{PageSize: 10}); err == nil {
+			if list, err := r.stage.Client.ListEvents(ctx, &api.ListEventsRequest{PageSize: 10}); err == nil && len(list.Events) > 0 {
 				r.events.Store(&list.Events)
+				r.firstEvent.CompareAndSwap(nil, new(r.stage.Clock()))
 			}
 		}
 	})

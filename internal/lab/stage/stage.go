@@ -20,6 +20,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/rig"
 	"changewatch.dev/changewatch/internal/lab/scenario"
+	"changewatch.dev/changewatch/internal/lease"
 )
 
 const (
@@ -183,6 +184,7 @@ func (s *Stage) Start(ctx context.Context) error {
 	if err := s.await(ctx, "the probers", s.probersOnline); err != nil {
 		return err
 	}
+	Sleep(ctx, lease.Quiet) // no prober sends sooner
 	if err := s.snapshot(); err != nil {
 		return fmt.Errorf("copying the disks for a rollback: %w", err)
 	}
