@@ -50,7 +50,7 @@ func show(r *score.Result) string {
 	return table.String()
 }
 
-func TestEveryStrategyScoresTheSameOnAnyNumberOfCores(t *testing.T) {
+func TestEveryStrategyKeepsThePromisesAndScoresTheSameOnAnyCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for _, strategy := range plan.Strategies {
 		runtime.GOMAXPROCS(1)
@@ -59,8 +59,11 @@ func TestEveryStrategyScoresTheSameOnAnyNumberOfCores(t *testing.T) {
 		if many := scores(t, parse(t, tiny), strategy); !reflect.DeepEqual(one, many) {
 			t.Errorf("on one core:\n%s\non seven:\n%s", show(one), show(many))
 		}
-		if one.Err() != nil || one.Probes == 0 || strategy == "changewatch" && one.Events[0].Detect == nil {
-			t.Errorf("the run ended with %v:\n%s", one.Err(), show(one))
+		if err := one.Err(); err != nil {
+			t.Errorf("the run failed, since %v:\n%s", err, show(one))
+		}
+		if one.Probes == 0 || strategy == "changewatch" && one.Events[0].Detect == nil {
+			t.Errorf("nothing happened that could have differed:\n%s", show(one))
 		}
 	}
 }

@@ -47,8 +47,8 @@ func (r *Run) load() error {
 		m := c.members[i]
 		for _, v := range m.vps {
 			for _, entry := range imports[v.index] {
-				if out := m.state.Do(entry, m.rows); out.Refused != nil || len(out.Skipped) > 0 {
-					return fmt.Errorf("the routes of %s were not all stored: %v, %v", r.net.VPs[v.index].Name, out.Refused, out.Skipped)
+				if err := m.store(entry); err != nil {
+					return fmt.Errorf("importing the routes of %s: %w", r.net.VPs[v.index].Name, err)
 				}
 			}
 			imports[v.index] = nil
@@ -57,6 +57,14 @@ func (r *Run) load() error {
 		m.leader, err = lead.New(lead.Config{Plan: planner, Term: 1, Budget: r.net.Scenario.Budget}, m.state, c.catalog, r.moment(0))
 		return err
 	})
+}
+
+func (m *member) store(entry *shard.Entry) error {
+	out := m.state.Do(entry, m.rows)
+	if len(out.Skipped) > 0 {
+		return fmt.Errorf("some were skipped: %v", out.Skipped)
+	}
+	return out.Refused
 }
 
 // importOf returns the entries that give a shard the paths of one vantage point.

@@ -79,8 +79,8 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		{"sends 301 in a second", cheats{burst: 301}, true, func(r *Result, _ EventScore) bool { return r.MaxProbesPerSecond == 301 }},
 		{"leaves out a hop that answers", cheats{wrongRoutes: true}, false, func(_ *Result, e EventScore) bool { return e.Routes == nil && e.Routes120 == 0 }},
 		{"names the wrong suspect", cheats{wrongSuspect: true}, false, func(_ *Result, e EventScore) bool { return !e.Located }},
-		{"is right early but not throughout", cheats{lapse: 40 * time.Second}, false, func(_ *Result, e EventScore) bool {
-			return is(e.Reach, 30+PollEvery.Seconds())
+		{"is right early but not throughout", cheats{lapse: 20 * time.Second}, false, func(_ *Result, e EventScore) bool {
+			return is(e.Reach, 10+PollEvery.Seconds())
 		}},
 		{"hides what it missed", cheats{hide: 30}, false, func(r *Result, e EventScore) bool {
 			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -94,15 +95,36 @@ func (s *Scorer) mayExplain(o *occurrence, r *round) bool { return o.At <= s.pol
 
 // sampleRoutes reads the routes of o's sample from each round that reports them and may come to be credited to o.
 func (s *Scorer) sampleRoutes(ctx context.Context, o *occurrence) error {
-	ask := map[*round][]uint32{}
-	for i, p := range o.sample {
-		for r, a := range s.vps[p.VP].live {
-			if a.reported.Contains(p.Dest) && s.mayExplain(o, r) {
-				ask[r] = append(ask[r], uint32(i))
+	const partSize = 125
+	parts := make([]map[*round]*roaring.Bitmap, (len(o.sample)+partSize-1)/partSize)
+	err := cores.Try(len(parts), func(i int) (err error) {
+		parts[i], err = s.readRoutes(ctx, o, i*partSize, min((i+1)*partSize, len(o.sample)))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	now := reading{at: s.cfg.Clock(), right: map[*round]*roaring.Bitmap{}}
+	for _, part := range parts {
+		for r, right := range part {
+			now.right[r] = roaring.Or(right, cmp.Or(now.right[r], none))
+		}
+	}
+	o.readings = append(o.readings, now)
+	return nil
+}
+
+// readRoutes returns which of o.sample[lo:hi] each round serves with the right routes.
+func (s *Scorer) readRoutes(ctx context.Context, o *occurrence, lo, hi int) (map[*round]*roaring.Bitmap, error) {
+	ask := map[*round][]int{}
+	for i := lo; i < hi; i++ {
+		for r, a := range s.vps[o.sample[i].VP].live {
+			if a.reported.Contains(o.sample[i].Dest) && s.mayExplain(o, r) {
+				ask[r] = append(ask[r], i)
 			}
 		}
 	}
-	now := reading{right: map[*round]*roaring.Bitmap{}}
+	right := map[*round]*roaring.Bitmap{}
 	for r, indexes := range ask {
 		paths := make([]Path, len(indexes))
 		for j, i := range indexes {
@@ -110,22 +132,24 @@ func (s *Scorer) sampleRoutes(ctx context.Context, o *occurrence) error {
 		}
 		served, err := s.product.Routes(ctx, r.id, paths)
 		if err != nil {
-			return fmt.Errorf("reading routes of event %d: %w", r.id, err)
+			return nil, fmt.Errorf("reading routes of event %d: %w", r.id, err)
 		}
-		now.right[r] = roaring.New()
+		right[r] = roaring.New()
+		now := s.cfg.Clock()
 		for j, i := range indexes {
-			p := &o.sample[i]
-			if s.rightOld(o, p, served[j]) && s.rightNew(o, p, served[j], s.cfg.Clock()) {
-				now.right[r].Add(i)
-			} else if s.cfg.Clock()+PollEvery > o.checkpoint && o.ledgers == nil {
+			if p := &o.sample[i]; s.rightOld(o, p, served[j]) && s.rightNew(o, p, served[j], now) {
+				right[r].AddInt(i)
+			} else if o.checkpointDue(now) {
 				p.keep(r, served[j])
 			}
 		}
-		now.right[r].RunOptimize()
 	}
-	now.at = s.cfg.Clock()
-	o.readings = append(o.readings, now)
-	return nil
+	return right, nil
+}
+
+// checkpointDue reports whether a poll at this time is the last before the checkpoint, or has to stand in for that.
+func (o *occurrence) checkpointDue(now time.Duration) bool {
+	return o.ledgers == nil && now+PollEvery > o.checkpoint
 }
 
 func (p *sampled) keep(r *round, served Routes) {

@@ -25,11 +25,11 @@ const (
 // A peering drops half of its destinations, so that many paths intersect the change without being affected.
 var shift = sync.OnceValues(func() (*network.Network, error) {
 	s, err := scenario.Parse([]byte(`
-duration: 100s
-network: {routers: 3000, vantage_points: 10, destinations: 4000, noise: none}
+duration: 50s
+network: {routers: 3000, vantage_points: 10, destinations: 2000, noise: none}
 start: {stale: 0.02}
 events:
-  - {id: shift, at: 10s, kind: prefix_shift, by: prefix, size: 3000, undo_after: 60s}
+  - {id: shift, at: 10s, kind: prefix_shift, by: prefix, size: 1000, undo_after: 15s}
 `), "shift.yaml")
 	if err != nil {
 		return nil, err

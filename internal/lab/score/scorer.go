@@ -88,7 +88,7 @@ func (s *Scorer) Poll(ctx context.Context) error {
 		if now < o.At || now > o.end {
 			continue
 		}
-		checkpointDue := o.ledgers == nil && now+PollEvery > o.checkpoint
+		checkpointDue := o.checkpointDue(now)
 		if sampleDue || checkpointDue {
 			errs = append(errs, s.sampleRoutes(ctx, o))
 		}
