@@ -4,37 +4,71 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
 
 // firstSightings of an event go to the catalog even if they bring no lead, since they narrow down its cause.
 const firstSightings = 6
 
+// Beyond manyLeads, a change that crosses one brings no more.
+const manyLeads = 256
+
 // adopt makes a measured change part of the event, and learns from it.
 func (q *inquiry) adopt(now route.Time, ch *change) {
-	expected := q.search(ch.v).expected(ch.key.Dest)
+	p, s := q.p, q.search(ch.v)
+	expected := s.expected(ch.key.Dest)
 	q.member(now, ch)
-	q.p.fate(ch.key, shard.InEvent, q.event.ID)
-	q.weigh(ch.old, ch.new, 1)
-
+	p.fate(ch.key, shard.InEvent, q.event.ID)
 	z, ok := q.zoneOf(ch)
 	if !ok {
 		return
 	}
-	s := q.p.sighting(ch, z)
-	s.Of = q.event.ID
-	fresh := slices.ContainsFunc(s.Leads, func(h route.Addr) bool { return !q.leads[h] })
-	if q.p.uses(learnRates) && (expected || len(q.leads) > 256 && q.leftLead(ch)) {
-		s.Leads, fresh = nil, false
+	q.weigh(ch.old, ch.new, 1)
+	if !expected && p.uses(neighbours) {
+		s.suspectNeighbours(ch.key.Dest, z)
 	}
-	unexplained := ch.marks.Fit(q.event.Causes) < event.Whole
-	if key := fingerprint(z); (fresh || unexplained || len(q.sighted) < firstSightings) && !q.sighted[key] {
+
+	sighting := p.sighting(ch, z, q.panel.paths+q.update.Missing/2)
+	sighting.Of = q.event.ID
+	if p.uses(learnRates) && (expected || len(q.leads) > manyLeads && q.leftLead(ch)) {
+		sighting.Leads = nil
+	}
+	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
+	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
+	if key := fingerprint(z) + uint64(len(sighting.Leads)); (fresh || news) && (!q.sighted[key] || ch.since < q.event.Began) {
 		q.sighted[key] = true
-		q.p.report.Sightings = append(q.p.report.Sightings, s)
+		p.report.Sightings = append(p.report.Sightings, sighting)
 	}
+}
+
+// suspectNeighbours makes suspects of a few paths at doubling distances in the tree, behind the hop that a path left.
+// That is how an event that has no leads yet is felt out.
+func (s *search) suspectNeighbours(d routeset.Dest, z route.Zone) {
+	pos, ok := s.tree.Pos(d)
+	if s.q.felt++; !ok || s.q.felt > 16+s.q.origins()*4 {
+		return
+	}
+	n := s.tree.Leaf(pos)
+	for s.tree.Depth(n) > z.OldAt+1 {
+		n = s.tree.Parent(n)
+	}
+	lo, hi := s.tree.Span(n)
+	near := roaring.New()
+	for step := routeset.Pos(1); step < 1<<10; step *= 2 {
+		if pos-lo >= step {
+			near.Add(uint32(pos - step))
+		}
+		if pos+step < hi {
+			near.Add(uint32(pos + step))
+		}
+	}
+	s.widen(near)
 }
 
 // member records that a trace showed the path moved.
@@ -96,6 +130,9 @@ func (q *inquiry) count(hop route.Addr, add hopRecord) {
 // zoneOf returns the zone of a change that the event most likely caused.
 func (q *inquiry) zoneOf(ch *change) (route.Zone, bool) {
 	zones := q.p.zones(ch.old, ch.new)
+	if len(zones) > 1 && slices.ContainsFunc(zones, func(z route.Zone) bool { return q.p.stale(ch, z) }) {
+		return route.Zone{}, false // it would teach a detour that no other path takes
+	}
 	for _, z := range zones {
 		for _, m := range slices.Concat(q.event.Causes...) {
 			if m.Hop.Answers() && (slices.Contains(z.Old, m.Hop) || slices.Contains(z.New, m.Hop)) {

@@ -53,6 +53,8 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, ch
 				power *= 0.5
 			case !next.Answers() && !guess.Route.Stop.Broken():
 				power *= 0.3
+			case !next.Answers() && q.p.rations(h):
+				power *= 0.3
 			case guess.Close || chance > 0.9:
 				power = max(power, 0.9)
 			default:
@@ -76,7 +78,8 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, ch
 		if guess.Found && chance >= 0.5 {
 			sh.responder = guess.Route.Expect(int(t.ttl))
 		}
-		if q.p.mayAim(now, sh.responder) {
+		// A black hole that is not one after all would leave the old hop to answer.
+		if q.p.mayAim(now, cmp.Or(sh.responder, before.At(int(t.ttl)))) {
 			for k := range sh.ttls {
 				sh.ttls[k] = targets[(i+k)%len(targets)].ttl
 			}

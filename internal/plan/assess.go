@@ -13,8 +13,8 @@ import (
 
 const (
 	// A path is inferred to have moved from reportAbove, and stays so down to keepAbove.
-	reportAbove = 0.8
-	keepAbove   = 0.5
+	reportAbove = 0.95
+	keepAbove   = 0.7
 	clearBelow  = 0.1
 	// patience is how long unprobed paths are pending before they are deferred for lack of budget.
 	patience = ledger.Deadline / 2
@@ -47,7 +47,7 @@ func (s *search) assess(now route.Time) {
 	q, p := s.q, s.q.p
 	s.began = cmp.Or(s.began, now)
 	s.assessed, s.version, s.dirty, s.widened, s.again = now, q.version, false, false, 0
-	a := assessment{likely: roaring.New(), unlikely: roaring.New(), unsure: roaring.New(), floor: 0.4 / float32(100+q.event.Paths/4)}
+	a := assessment{likely: roaring.New(), unlikely: roaring.New(), unsure: roaring.New(), floor: 0.4 / float32(30+max(q.event.Paths/(2*p.cfg.Shards), q.panel.paths/2))}
 	p.scratch.reset()
 
 	unprobed := s.all.Clone()
@@ -80,7 +80,9 @@ func (s *search) assess(now route.Time) {
 func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	chance, n := g.pool.rate(), float64(paths.GetCardinality())
 	kept := roaring.New()
-	if shown := s.shown[ledger.InferredChanged]; chance >= reportAbove {
+	if shown := s.shown[ledger.InferredChanged]; !g.pool.proven() {
+		kept = roaring.New()
+	} else if chance >= reportAbove {
 		kept = paths
 	} else if shown != nil && chance >= keepAbove {
 		kept = roaring.And(paths, shown)

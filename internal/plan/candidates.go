@@ -48,6 +48,11 @@ func (pl *pool) rate() float64 {
 	return (float64(pl.moved) + pl.prior*strength) / (n + strength)
 }
 
+// proven reports whether enough of the pool's paths have moved to infer anything of the rest.
+func (pl *pool) proven() bool {
+	return pl.moved >= 8 && pl.sig != 0 || pl.moved >= 200 || pl.prior > reportAbove && pl.stayed == 0
+}
+
 func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 }
 
 func (q *inquiry) suspects() *pool {
@@ -65,7 +70,13 @@ func (q *inquiry) narrower(from *pool, lead event.Lead) *pool {
 	if q.pools[sig] == nil {
 		q.pools[sig] = &pool{
 			sig: sig, leads: append(slices.Clone(from.leads), lead.Hop),
-			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.95),
+			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.97),
+		}
+		if from.sig == 0 {
+			q.pools[sig].prior = leadPrior
+		}
+		for _, hop := range q.pools[sig].leads {
+			q.byLead[hop] = append(q.byLead[hop], q.pools[sig])
 		}
 	}
 	return q.pools[sig]
@@ -87,12 +98,11 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 	if lead.Only != "" && lead.Only != v.Name {
 		return
 	}
-	crossing, strays := q.crossing(v, lead.Hop, others)
-	if crossing.IsEmpty() && len(strays) == 0 {
+	crossing := q.crossing(v, lead.Hop, others)
+	if crossing.IsEmpty() {
 		return
 	}
 	s := q.search(v)
-	s.strays = append(s.strays, strays...)
 	s.widen(crossing)
 	for _, g := range s.groups {
 		if !g.paths.Intersects(crossing) {
@@ -108,8 +118,8 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 	}
 }
 
-// crossing returns the positions of the paths that were believed to cross a hop, and those that have no position yet.
-func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) (*roaring.Bitmap, []routeset.Dest) {
+// crossing returns the positions of the paths that were believed to cross a hop.
+func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) *roaring.Bitmap {
 	t, set := v.tree, roaring.New()
 	for _, n := range t.Find(hop) {
 		lo, hi := t.Span(n)
@@ -119,6 +129,9 @@ func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) (*roar
 
 	// The tree may be wrong about paths that changed since it was built, or that other events have moved.
 	odd := slices.Clone(v.Routes.ThroughOverlay(hop))
+	if d, ok := q.p.table.DestOf(hop); ok && v.Routes.Tracked().Contains(uint32(d)) {
+		odd = append(odd, d)
+	}
 	if overlay := v.Routes.Overlay(); set.GetCardinality() < overlay.GetCardinality() {
 		for pos := range roaring.Values(set) {
 			if d := t.Dest(routeset.Pos(pos)); overlay.Contains(uint32(d)) {
@@ -144,20 +157,50 @@ func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) (*roar
 		}
 	}
 	var buf [route.MaxHops]route.Addr
-	var strays []routeset.Dest
 	for _, d := range odd {
 		r, sure := q.before(v, d, buf[:0])
 		pos, planted := t.Pos(d)
 		switch crosses := r.Crosses(hop) && (sure || q.p.owner(v, d) == nil || q.p.owner(v, d).hops[hop].left == 0); {
 		case crosses && planted:
 			set.Add(uint32(pos))
-		case crosses:
-			strays = append(strays, d)
-		case planted:
-			set.Remove(uint32(pos))
+		case planted && !set.CheckedRemove(uint32(pos)) && !v.Routes.Overlay().Contains(uint32(d)):
+		default:
+			q.search(v).putAside(d)
 		}
 	}
-	return set, strays
+	return set
+}
+
+// setAside accounts for the paths that crossed a lead when the event began, and have changed since.
+func (q *inquiry) setAside(nth int) {
+	lead := q.event.Leads[nth]
+	concerned := func(v *vantage) bool { return lead.Only == "" || lead.Only == v.Name }
+	for _, ch := range q.p.triage.recent {
+		if !ch.imported && concerned(ch.v) && (ch.old.Crosses(lead.Hop) || ch.stored.Crosses(lead.Hop)) {
+			q.search(ch.v).putAside(ch.key.Dest)
+		}
+	}
+	if l := q.ledger(); q.p.start < q.event.Began || l != nil && l.Leads > nth {
+		return
+	}
+	// An earlier leader saw those changes, so only the history has them.
+	for _, v := range q.p.vantages {
+		if crossed, err := q.p.state.ThroughAt(v.VantagePoint, q.event.Began, lead.Hop); err == nil && concerned(v) {
+			for d := range roaring.Values(roaring.And(crossed, v.Routes.Overlay())) {
+				q.search(v).putAside(routeset.Dest(d))
+			}
+		}
+	}
+}
+
+// putAside has the ledger mention a path that intersects a zone on paper, if nothing else does.
+func (s *search) putAside(d routeset.Dest) {
+	if pos, ok := s.tree.Pos(d); ok {
+		s.aside.Add(uint32(pos))
+	} else {
+		s.strays = append(s.strays, d)
+	}
+	s.dirty, s.widened = true, true
 }
 
 // before returns the route that a path would have without this event, and whether a probe can be held against it.

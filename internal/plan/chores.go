@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/probe"
@@ -110,15 +111,20 @@ func (p *Planner) restoreTask(v *vantage, d routeset.Dest) task {
 func (p *Planner) refreeze(now route.Time, v *vantage) {
 	routed := int(v.Routes.Tracked().GetCardinality() - v.Routes.Unrouted().GetCardinality())
 	missing, left := routed-v.tree.Paths(), int(v.Routes.Overlay().GetCardinality())
-	since := now.Sub(v.frozen)
+	since := now.Sub(max(v.frozen, p.start))
 	grown := missing > v.tree.Paths()/4 || missing > 0 && since > refreezeEvery
 	if len(p.decisions.Refreeze) > 0 {
 		return // one at a time, since it holds up the log
 	}
-	if grown || left > routed/8 && since > 30*refreezeEvery && len(v.searches)+len(v.restoring) == 0 {
+	if grown || left > routed/32+1000 && since > 30*refreezeEvery && len(v.restoring) == 0 && !p.crowded(v) {
 		v.frozen = now
 		p.decisions.Refreeze = append(p.decisions.Refreeze, v.Name)
 	}
+}
+
+// crowded reports whether a large search is under way, which a new tree would set back.
+func (p *Planner) crowded(v *vantage) bool {
+	return slices.ContainsFunc(v.searches, func(s *search) bool { return s.paths > v.tree.Paths()/100 })
 }
 
 // tellingTTL returns a TTL in or after the zone at which both routes answer and differ, or zero.

@@ -36,7 +36,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 	words := q.words()
 	originOf := p.origins.of
 	shown := s.shown[ledger.InferredChanged]
-	rate := float32(g.pool.rate())
+	rate, proven := float32(g.pool.rate()), g.pool.proven()
 	const likely, unlikely, unsure = 0, 1, 2
 	for i := range sc.sorted {
 		sc.sorted[i] = sc.sorted[i][:0]
@@ -60,14 +60,14 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 		}
 		d := s.tree.Dest(pos)
 		own, word := sc.own[originOf[d]], words[originOf[d]]
-		if word == originSplit || p.origins.as[originOf[d]] == 0 {
-			word = q.destWord(d, word)
+		if word&hasDests != 0 {
+			word = q.destWord(d, word&^hasDests)
 		}
 		originCell := treeLevel*kinships + int(own)*int(hearsays) + int(word)
 		chance := q.belief.origin[originCell].chance(byTree, ownFactor[own]*hearsayFactor[word])
 
 		kind := unsure
-		if chance >= reportAbove || chance >= keepAbove && shown != nil && shown.Contains(x) {
+		if proven && (chance >= reportAbove || chance >= keepAbove && (q.belief.origin[originCell].tried > 100 || shown != nil && shown.Contains(x))) {
 			kind = likely
 		} else if a.missing += float64(chance); chance < clearBelow {
 			kind = unlikely
@@ -145,6 +145,9 @@ func (sm *samples) around(pos routeset.Pos, look bool) (class int, factor float3
 	}
 }
 
+// hasDests marks an origin in words that has hearsay on single destinations.
+const hasDests hearsay = 1 << 7
+
 // words returns the hearsay on each origin.
 func (q *inquiry) words() []hearsay {
 	sc := &q.p.scratch
@@ -152,7 +155,9 @@ func (q *inquiry) words() []hearsay {
 		sc.words, sc.wordsOf, sc.wordsAt = slices.Grow(sc.words[:0], n)[:n], q, q.version
 		clear(sc.words)
 		for o, r := range q.notes.origins {
-			sc.words[o] = q.word(r)
+			if sc.words[o] = q.word(r); r.dests > 0 {
+				sc.words[o] |= hasDests
+			}
 		}
 	}
 	return sc.words
@@ -160,7 +165,7 @@ func (q *inquiry) words() []hearsay {
 
 // destWord returns the hearsay on one destination, or otherwise if there is none.
 func (q *inquiry) destWord(d routeset.Dest, otherwise hearsay) hearsay {
-	return [hearsays]hearsay{noWord: otherwise, originStayed: destStayed, originMoved: destMoved, originSplit: otherwise}[q.word(q.notes.dests[d])]
+	return [hearsays]hearsay{noWord: otherwise, originStayed: destStayed, originMoved: destMoved, originSplit: originSplit}[q.word(q.notes.dests[d])]
 }
 
 // values lists a bitmap in buf.

@@ -47,6 +47,9 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	for _, e := range events {
 		q := all.byID[e.ID]
 		if q != nil && q.live && (!e.Status.Live() || e.Round != q.event.Round) {
+			if e.Status == event.Undone {
+				q.restoreRecord()
+			}
 			orphans = append(orphans, p.retire(now, q, e)...)
 		}
 		if e.Status == event.Merged {
@@ -148,7 +151,7 @@ func (all *inquiries) index(q *inquiry, was, is []event.Marks) {
 }
 
 // match returns the live inquiry whose event best explains a change, or nil.
-func (all *inquiries) match(ch *change, via *inquiry) *inquiry {
+func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 	var best *inquiry
 	var bestFit event.Fit
 	for _, m := range ch.marks {
@@ -165,7 +168,7 @@ func (all *inquiries) match(ch *change, via *inquiry) *inquiry {
 			}
 		}
 	}
-	return best
+	return best, bestFit
 }
 
 // reversedBy returns the inquiry whose event the change takes back, or nil.
@@ -177,7 +180,7 @@ func (all *inquiries) reversedBy(now route.Time, ch *change) *inquiry {
 			if now.Sub(max(q.event.Closed, q.event.Stirred)) < time.Minute {
 				need = event.OneSide
 			}
-			if reversed.Fit(q.event.Causes) >= need && (q.live && q.traced(ch.v, ch.key.Dest) || !q.live && q.madeRoute(ch)) {
+			if reversed.Fit(q.event.Causes) >= need && (q.traced(ch.v, ch.key.Dest) || q.madeRoute(ch)) {
 				return q
 			}
 		}

@@ -22,6 +22,7 @@ type inquiry struct {
 	searches []*search // by vantage point; nil where no path is in question
 	leads    map[route.Addr]bool
 	pools    map[signature]*pool
+	byLead   map[route.Addr][]*pool
 	hops     map[route.Addr]hopRecord
 	belief   *belief
 	ages     ages
@@ -35,6 +36,7 @@ type inquiry struct {
 	wake      route.Time
 	spread    route.Time
 
+	felt      int
 	sighted   map[uint64]bool
 	update    shard.EventUpdate
 	told      shard.EventUpdate
@@ -51,7 +53,8 @@ func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	blank.Leads, blank.Causes, blank.Notes = nil, nil, nil
 	return &inquiry{
 		p: p, event: &blank, live: true, surprised: now, told: shard.EventUpdate{Leads: -1},
-		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, hops: map[route.Addr]hopRecord{}, sighted: map[uint64]bool{},
+		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, byLead: map[route.Addr][]*pool{},
+		hops: map[route.Addr]hopRecord{}, sighted: map[uint64]bool{},
 	}
 }
 
@@ -89,12 +92,14 @@ func (q *inquiry) ledger() *shard.EventLedger {
 func (q *inquiry) learn(now route.Time, e *event.Event) {
 	was := q.event
 	q.event = e
-	for _, lead := range e.Leads[min(len(was.Leads), len(e.Leads)):] {
+	for i := len(was.Leads); i < len(e.Leads); i++ {
+		lead := e.Leads[i]
 		q.leads[lead.Hop] = true
 		others := q.overlapping(lead.Hop)
 		for _, v := range q.p.vantages {
 			q.followLead(v, lead, others)
 		}
+		q.setAside(i)
 		q.surprised = now
 		q.touch(now)
 	}
@@ -108,11 +113,16 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	}
 	q.p.inquiries.index(q, was.Causes, e.Causes)
 	for _, ch := range q.p.triage.recent {
+		if ch.placed {
+			continue
+		}
 		need := max(e.Demands(ch.key.At), event.OneSide)
-		if ch.key.At < e.Began.Add(-2*resendAfter) {
+		if ch.key.At < e.Began.Add(-memory/3) {
+			continue
+		} else if ch.key.At < e.Began.Add(-2*resendAfter) {
 			need = event.Whole
 		}
-		if measured, _ := ch.v.Routes.Times(ch.key.Dest); !ch.placed && measured == ch.key.At && ch.marks.Fit(e.Causes) >= need {
+		if fit := ch.marks.Fit(e.Causes); fit >= need && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (fit == event.Whole || !q.p.corrects(ch)) {
 			q.adopt(now, ch)
 		}
 	}
@@ -225,24 +235,27 @@ func (q *inquiry) report(now route.Time) {
 	if since := now.Sub(q.tallied); since < 300*time.Millisecond || !urgent && !grown {
 		return
 	}
-	for _, lead := range q.event.Leads {
-		if len(t.Dead) < 8 && q.dead(lead.Hop) {
-			t.Dead = append(t.Dead, lead.Hop)
-		}
-	}
+	t.Dead = q.dead()
 	q.p.report.Tallies = append(q.p.report.Tallies, t)
 	q.tally, q.tallied, q.notes.out = t, now, nil
 }
 
-// dead reports whether every sampled group that crosses the hop has moved.
-func (q *inquiry) dead(hop route.Addr) bool {
-	moved, stayed := 0, 0
-	for _, pl := range q.pools {
-		if slices.Contains(pl.leads, hop) {
+// dead returns the hops among the causes that every sampled group crossing them has left.
+func (q *inquiry) dead() []route.Addr {
+	var hops []route.Addr
+	for _, m := range slices.Concat(q.event.Causes[:min(len(q.event.Causes), 4)]...) {
+		if m.Joined || !q.leads[m.Hop] {
+			continue
+		}
+		moved, stayed := 0, 0
+		for _, pl := range q.byLead[m.Hop] {
 			moved, stayed = moved+pl.moved, stayed+pl.stayed
 		}
+		if moved >= 3 && stayed*50 <= moved {
+			hops = append(hops, m.Hop)
+		}
 	}
-	return moved >= 3 && stayed*50 <= moved
+	return hops
 }
 
 // guess predicts a path's route from the event's detours.

@@ -11,17 +11,23 @@ import (
 
 // change is a measured change of a path, seen from the route that the path was believed to have.
 type change struct {
-	v     *vantage
-	key   shard.ChangeKey
-	old   route.Route
-	new   route.Route
-	marks event.Marks
+	v   *vantage
+	key shard.ChangeKey
+	old route.Route
+	new route.Route
+	// stored is the route that the shard held.
+	stored route.Route
+	marks  event.Marks
+	// since is when the path was first seen off its old route, which may have been on a passing one.
+	since route.Time
+	// imported and ownFlow say where the old route came from.
+	imported, ownFlow bool
 	// placed is set once an event has taken it.
 	placed bool
 }
 
 func (p *Planner) newChange(v *vantage, key shard.ChangeKey, prev, next route.Route) *change {
-	return &change{v: v, key: key, old: prev, new: next, marks: event.MarksOf(v.Name, prev, next, p.cfg.ASOf)}
+	return &change{v: v, key: key, since: key.At, old: prev, new: next, marks: event.MarksOf(v.Name, prev, next, p.cfg.ASOf)}
 }
 
 // zones returns the change's zones, less those that are only load balancing.
@@ -50,23 +56,31 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		}
 	}
 	ch := p.newChange(v, c.Key, old, c.New)
+	ch.imported, ch.ownFlow = c.OldImported, c.OldOwnFlow
+	if passing := p.triage.latest[path{v, d}]; passing != nil && passing.passing(ch) {
+		ch = p.newChange(v, c.Key, passing.old, c.New)
+		ch.since = passing.since
+	}
+	ch.stored = c.Old
+	p.triage.remember(now, ch)
 	if q := p.owner(v, d); q != nil && p.judgeMember(now, q, ch) {
 		return
 	}
-	if q := p.inquiries.match(ch, via); q != nil {
-		q.adopt(now, ch)
-		return
-	}
-	if q := p.inquiries.reversedBy(now, ch); q != nil {
-		q.returned(now, ch)
-		return
-	}
-	p.triage.remember(now, ch)
-	if c.OldImported && (!c.OldOwnFlow && !p.heard(ch) || p.uses(corrections) && p.stale(ch)) {
+	q, fit := p.inquiries.match(ch, via)
+	if fit < event.Whole && p.corrects(ch) {
 		p.fate(c.Key, shard.Correction, 0)
-		return
+	} else if q != nil {
+		q.adopt(now, ch)
+	} else if q := p.inquiries.reversedBy(now, ch); q != nil {
+		q.returned(now, ch)
+	} else {
+		p.try(now, ch)
 	}
-	p.try(now, ch)
+}
+
+// passing reports whether the change led to a loop or a black hole that was gone again soon, as while routers converge.
+func (ch *change) passing(next *change) bool {
+	return !ch.placed && ch.new.Stop.Broken() && next.key.At.Sub(ch.since) < memory/2
 }
 
 // judgeMember handles a change of a path that an event already reports, unless it is a change of its own.
@@ -83,7 +97,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		if guess.Found && !p.same(guess.Route, ch.new) {
 			// A later event may have moved it on from the detour, which says nothing about the detour itself.
 			onward := p.newChange(ch.v, ch.key, guess.Route, ch.new)
-			if later := p.inquiries.match(onward, nil); later != nil && later.event.Began > q.event.Began {
+			if later, _ := p.inquiries.match(onward, nil); later != nil && later.event.Began > q.event.Began {
 				q.member(now, ch)
 				later.adopt(now, onward)
 				return true
@@ -95,6 +109,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	case q.converging(now) || ch.old.Stop == route.Loop:
 		q.retract(earlier, ch.old)
 		q.spread = now
+		ch.placed = true
 		q.adopt(now, p.newChange(ch.v, ch.key, earlier, ch.new))
 	default:
 		return false
@@ -102,59 +117,40 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	return true
 }
 
-// heard reports whether the path's own probes have confirmed its route since the import.
-// Until then, a route measured on another flow may differ from ours by load balancing alone.
-func (p *Planner) heard(ch *change) bool {
-	return !slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
-		id, ok := p.table.HopID(m.Hop)
-		return !m.Joined && m.Hop.Answers() && (!ok || !p.links.wasSeen(id))
-	})
-}
-
-// staleCrowd is how many of a shard's imported routes may share a hop that was gone before we began.
-const staleCrowd = 24
-
-// stale reports whether every zone left a hop that few routes cross and that has never answered us.
-func (p *Planner) stale(ch *change) bool {
-	unheard := func(h route.Addr) bool {
-		id, _ := p.table.HopID(h)
-		return !p.links.wasSeen(id) && p.links.crossing(id) < staleCrowd
-	}
-	return !slices.ContainsFunc(p.zones(ch.old, ch.new), func(z route.Zone) bool {
-		return !slices.ContainsFunc(z.Left(), unheard)
-	})
-}
-
 // sighting describes a change for the catalog.
-func (p *Planner) sighting(ch *change, z route.Zone) event.Sighting {
-	s := event.Sighting{VP: ch.v.Name, Dest: p.table.Addr(ch.key.Dest), At: ch.key.At, Old: ch.old, New: ch.new}
-	s.Leads = p.leadsOf(z)
+func (p *Planner) sighting(ch *change, z route.Zone, size int) event.Sighting {
+	s := event.Sighting{VP: ch.v.Name, Dest: p.table.Addr(ch.key.Dest), At: ch.since, Old: ch.old, New: ch.new}
+	s.Leads = p.leadsOf(z, size)
 	for _, h := range z.Joined() {
-		if id, _ := p.table.HopID(h); p.links.crossing(id) == 0 {
+		if p.crossing(h) == 0 {
 			s.Novel = append(s.Novel, h)
 		}
 	}
 	return s
 }
 
-// leadsOf returns the hops of a zone that are worth following. The cause lies near the branch: a long zone
-// goes on through networks that merely lie behind it, and that most paths cross undisturbed.
-func (p *Planner) leadsOf(z route.Zone) []route.Addr {
-	left := z.Left()
-	switch {
-	case !p.uses(fanOut):
+// leadsOf returns the hops of a zone that are worth following, given about how many of the shard's paths have moved.
+// The cause lies near the branch: a long zone goes on through networks that merely lie behind it. And when one
+// destination moves, it may leave a core link whose million other paths have no part in that.
+func (p *Planner) leadsOf(z route.Zone, size int) []route.Addr {
+	if !p.uses(fanOut) {
 		return nil
-	case !p.uses(learnRates):
-		return left
 	}
-	as := p.cfg.ASOf(z.Branch)
+	left, as := z.Left(), p.cfg.ASOf(z.Branch)
 	for i, h := range left {
-		if i == 7 || p.cfg.ASOf(h) != as && i > 0 {
-			return left[:i+1]
+		if p.uses(learnRates) && (i == 7 || p.cfg.ASOf(h) != as && i > 0) {
+			left = left[:i+1]
+			break
 		}
 	}
-	return left
+	return slices.DeleteFunc(left, func(h route.Addr) bool { return p.crossing(h) > leadFloor+leadRatio*size })
 }
+
+// A hop becomes a lead if at most leadRatio paths cross it for each that has moved, and leadFloor more.
+const (
+	leadRatio = 40
+	leadFloor = 200
+)
 
 // aliases returns other addresses of the routers behind hops: those that lead on to the same next hops.
 func (p *Planner) aliases(hops []route.Addr) []route.Addr {

@@ -23,6 +23,8 @@ type notes struct {
 type rumour struct {
 	moved  bool
 	stayed uint8
+	// dests counts an origin's destinations with a note of their own, up to a few.
+	dests uint8
 }
 
 // hearsay is a rumour as the belief tables take it.
@@ -46,7 +48,9 @@ func (q *inquiry) note(d routeset.Dest, at route.Time, v verdict) {
 	o := q.p.origins.of[d]
 	n := event.Note{AS: q.p.origins.as[o], Moved: v == moved, Age: uint16(max(0, at.Sub(q.event.Began)/time.Second))}
 	r := q.notes.origins[o]
-	if n.AS == 0 || q.word(r) == originSplit {
+	// One destination can move by itself, so it takes a second, or a wide event, to implicate a large origin.
+	alone := !r.moved && q.origins() < 8 && len(q.p.origins.dests[o]) > 4 && (r.dests < 2 || !n.Moved)
+	if n.AS == 0 || alone || q.word(r) == originSplit {
 		n.AS, n.Dest, r = 0, q.p.table.Addr(d), q.notes.dests[d]
 	}
 	if word := q.word(r); word == originSplit || n.Moved && word == originMoved || !n.Moved && word == originStayed {
@@ -90,20 +94,28 @@ func (q *inquiry) hear(n event.Note, suspects *[]routeset.Dest) {
 	after := func(r rumour) rumour {
 		age := uint8(q.ageOf(q.event.Began.Add(time.Duration(n.Age)*time.Second))) + 1
 		if !n.Moved {
-			return rumour{r.moved, max(r.stayed, age)}
+			return rumour{r.moved, max(r.stayed, age), r.dests}
 		}
-		return rumour{true, r.stayed}
+		return rumour{true, r.stayed, r.dests}
 	}
 	var dests []routeset.Dest
 	if o, ok := q.p.origins.byAS[n.AS]; ok {
 		q.notes.origins[o], dests = after(q.notes.origins[o]), q.p.origins.dests[o]
-	} else if d, ok := q.p.table.DestOf(n.Dest); ok {
+	} else if d, ok := q.p.table.DestOf(n.Dest); ok && int(d) < len(q.p.origins.of) {
+		o := q.p.origins.of[d]
+		if r := q.notes.origins[o]; r.dests == 0 || r.dests < 4 && n.Moved && !q.notes.dests[d].moved {
+			r.dests++
+			q.notes.origins[o] = r
+		}
 		q.notes.dests[d], dests = after(q.notes.dests[d]), []routeset.Dest{d}
 	}
 	if n.Moved && suspects != nil {
 		*suspects = append(*suspects, dests...)
 	}
 }
+
+// origins returns how many origins there is word of.
+func (q *inquiry) origins() int { return len(q.notes.origins) }
 
 func (q *inquiry) forgetNotes() { q.notes = notes{} }
 

@@ -69,7 +69,7 @@ func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
 		rng:       rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
 		excluded:  func(route.Addr) bool { return false },
 		inquiries: newInquiries(),
-		triage:    triage{inherited: state.Undecided(), byHop: map[route.Addr]*trial{}},
+		triage:    triage{inherited: state.Undecided(), byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
 	}
 	p.throttle = throttle{limit: float32(cmp.Or(cfg.HopCap, DefaultHopCap)) / float32(cfg.Shards), start: now, adapt: p.uses(backOff)}
 	return p, nil

@@ -28,6 +28,8 @@ func (s *search) publish(now route.Time, a *assessment) {
 	}
 	place(ledger.Excluded, s.excluded())
 	place(s.waiting(now, a), a.unsure)
+	want[ledger.Superseded].Or(roaring.AndNot(roaring.AndNot(&s.aside, placed), a.unlikely))
+	placed.Or(want[ledger.Superseded])
 	// A suspect that crosses no lead enters the ledger only when it is reported, but then it stays.
 	for _, b := range s.shown {
 		a.unlikely.Or(b)
@@ -52,6 +54,35 @@ func (s *search) publish(now route.Time, a *assessment) {
 		s.strays = nil
 	}
 	s.paths, s.missing = int(is.GetCardinality()), a.missing
+	if !s.q.stirring(now) {
+		if now.Sub(s.calmAt) > stirFor {
+			s.calm[1], s.calmAt = s.calm[0], now
+		}
+		s.calm[0] = [2]*roaring.Bitmap{s.shown[ledger.Changed], s.shown[ledger.InferredChanged]}
+	}
+}
+
+// restoreRecord puts back in the ledger the paths that were seen to return while the event was being undone,
+// since a closed event's ledger is the record of what it moved.
+func (q *inquiry) restoreRecord() {
+	for _, s := range q.searches {
+		if s == nil {
+			continue
+		}
+		reported := s.reported()
+		for i, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
+			for _, calm := range s.calm {
+				if calm[i] != nil {
+					s.move(state, s.dests(roaring.AndNot(calm[i], reported)))
+					reported.Or(calm[i])
+				}
+			}
+		}
+	}
+	if len(q.update.Moves) > 0 {
+		q.update.ID, q.update.Round = q.event.ID, q.event.Round
+		q.p.decisions.Events = append(q.p.decisions.Events, q.update)
+	}
 }
 
 // waiting returns the state of paths that are neither probed nor inferred.
@@ -87,11 +118,15 @@ func (s *search) show(state ledger.State, paths *roaring.Bitmap) {
 		news = roaring.AndNot(paths, was)
 	}
 	s.shown[state] = paths
-	dests := make([]routeset.Dest, 0, news.GetCardinality())
-	for x := range roaring.Values(news) {
+	s.move(state, s.dests(news))
+}
+
+func (s *search) dests(paths *roaring.Bitmap) []routeset.Dest {
+	dests := make([]routeset.Dest, 0, paths.GetCardinality())
+	for x := range roaring.Values(paths) {
 		dests = append(dests, s.tree.Dest(routeset.Pos(x)))
 	}
-	s.move(state, dests)
+	return dests
 }
 
 func (s *search) move(to ledger.State, dests []routeset.Dest) {

@@ -81,7 +81,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	switch {
 	case !hop.Answers():
 		distinct := sm.shot.ttls[0] != sm.shot.ttls[1]
-		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && (distinct || sm.pick.chance > 0.9) && sm.darkFrom() {
+		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && distinct && sm.darkFrom() {
 			sm.settle(now, f, moved)
 		} else {
 			sm.trace(0)
@@ -112,9 +112,11 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	}
 }
 
-// darkFrom reports whether every probe was aimed beyond the end of the predicted route.
+// darkFrom reports whether every probe was aimed beyond the end of the predicted route, at a hop that does not ration its replies.
 func (sm *sample) darkFrom() bool {
-	return int(slices.Min(sm.shot.ttls[:])) > len(sm.guess.Route.Hops)
+	return !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool {
+		return int(ttl) <= len(sm.guess.Route.Hops) || sm.s.q.p.rations(sm.before.At(int(ttl)))
+	})
 }
 
 func (sm *sample) othersInvolved() bool {
@@ -126,7 +128,7 @@ func (sm *sample) othersInvolved() bool {
 func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
 	q := sm.s.q
 	return sm.guess.Found && sm.guess.Route.Expect(int(ttl)) == hop || sm.earlier.TTL == int(ttl) && sm.earlier.Hop == hop ||
-		q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.leads[sm.before.Expect(int(ttl))]
+		q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
 }
 
 func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {

@@ -38,6 +38,8 @@ type search struct {
 
 	groups []*group
 	all    roaring.Bitmap
+	// aside holds paths whose stored route crosses a lead, though another event or change has taken them off it.
+	aside roaring.Bitmap
 	// strays cross a lead but are not in the tree yet.
 	strays []routeset.Dest
 
@@ -49,7 +51,10 @@ type search struct {
 	before routes
 
 	// shown is what the ledger has been told.
-	shown   map[ledger.State]*roaring.Bitmap
+	shown map[ledger.State]*roaring.Bitmap
+	// calm holds the changed and the inferred paths at the last two times that none was returning.
+	calm    [2][2]*roaring.Bitmap
+	calmAt  route.Time
 	paths   int
 	missing float64
 
@@ -80,7 +85,11 @@ func newSearch(q *inquiry, v *vantage) *search {
 		if len(positions) > 0 {
 			slices.Sort(positions)
 			s.shown[state] = roaring.BitmapOf(positions...)
-			s.widen(s.shown[state])
+			if state == ledger.Superseded {
+				s.aside.Or(s.shown[state])
+			} else {
+				s.widen(s.shown[state])
+			}
 		}
 	}
 	for verdict, state := range stateOf[:mute] {
@@ -207,7 +216,7 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 			s.found.Add(x)
 		}
 	}
-	if g := s.groupOf(pos); v == moved || v == stayed && g.pool.sig != 0 && !g.pool.pure() {
+	if g := s.groupOf(pos); v == moved || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {
 		q.note(d, at, v)
 	}
 	s.dirty = true

@@ -90,6 +90,12 @@ func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
 	return true
 }
 
+// rations reports whether the hop has lately left more probes unanswered than loss explains.
+func (p *Planner) rations(hop route.Addr) bool {
+	id, ok := p.table.HopID(hop)
+	return ok && p.throttle.bucket(id).allowance < 0.75*p.throttle.limit
+}
+
 // noteReply learns from a check which hops are alive and which ration their replies.
 func (p *Planner) noteReply(v *vantage, f *shard.Finding, responder route.Addr) {
 	r := &f.Result

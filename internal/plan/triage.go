@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -28,7 +27,14 @@ type triage struct {
 	inherited []*shard.Change
 	trials    []*trial
 	byHop     map[route.Addr]*trial
-	recent    []*change
+	// recent holds all the changes of the last minute, and latest the newest of each path.
+	recent []*change
+	latest map[path]*change
+}
+
+type path struct {
+	v    *vantage
+	dest routeset.Dest
 }
 
 // trial finds out whether a zone has moved other paths, and is no load balancing.
@@ -39,9 +45,14 @@ type trial struct {
 	waiting int
 	// moved counts other paths with the same change; steady counts replies from the new route.
 	moved, steady int
-	repeats       []repeat
-	sent          route.Time
-	over          bool
+	// rounds counts the times that siblings were asked, and asked who was.
+	rounds int
+	asked  []path
+	// Of the paths through the hop that were drawn at random, so many moved.
+	drawn, drawnMoved int
+	repeats           []repeat
+	sent              route.Time
+	over              bool
 }
 
 // repeat is one more probe of the path on trial.
@@ -53,9 +64,11 @@ type repeat struct {
 
 func (t *triage) remember(now route.Time, ch *change) {
 	for len(t.recent) > 0 && now.Sub(t.recent[0].key.At) > memory {
-		pop(&t.recent)
+		if old := pop(&t.recent); t.latest[path{old.v, old.key.Dest}] == old {
+			delete(t.latest, path{old.v, old.key.Dest})
+		}
 	}
-	t.recent = append(t.recent, ch)
+	t.recent, t.latest[path{ch.v, ch.key.Dest}] = append(t.recent, ch), ch
 }
 
 // try puts a change on trial, or has it wait for the trial of its zone.
@@ -76,60 +89,6 @@ func (p *Planner) try(now route.Time, ch *change) {
 	t := &trial{changes: []*change{ch}, zone: zones[0], began: now}
 	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
 	p.askSiblings(t, hop)
-}
-
-// askSiblings probes the paths likeliest to share the change: the nearest in the tree, any others
-// through the hop, and the same destination from other vantage points.
-func (p *Planner) askSiblings(t *trial, hop route.Addr) {
-	ch := t.changes[0]
-	var book detour.Book
-	if d, ok := detour.Of(ch.old, ch.new); ok {
-		book.Add(d)
-	}
-	ask := func(v *vantage, d routeset.Dest) bool {
-		r, ok := v.Routes.Route(d, nil)
-		if !ok || v.offline || v.busy[d] > 0 || !r.Crosses(hop) || v == ch.v && d == ch.key.Dest || p.outdated(v, d) {
-			return false
-		}
-		ttl := uint8(slices.Index(r.Hops, hop) + 1)
-		guess := book.Guess(r, 0, route.Silent)
-		if zones := route.Diff(r, guess.Route); guess.Found && len(zones) > 0 {
-			ttl = cmp.Or(tellingTTL(r, guess.Route, zones[0]), ttl)
-		}
-		t.check(v, d, ttl, func(f *shard.Finding) {
-			hop := f.Result.Hop
-			if f.Verdict == shard.Mismatch && ch.new.Crosses(hop) || !hop.Answers() && ch.new.Stop == route.Dark {
-				t.moved++
-				t.steady++
-			}
-		})
-		return true
-	}
-	if pos, ok := ch.v.tree.Pos(ch.key.Dest); ok {
-		for _, step := range []int{-1, 1} {
-			for i := int(pos) + step; i >= 0 && i < ch.v.tree.Paths() && (i-int(pos))*step < 4; i += step {
-				if ask(ch.v, ch.v.tree.Dest(routeset.Pos(i))) {
-					break
-				}
-			}
-		}
-	}
-	for _, d := range ch.v.Routes.ThroughOverlay(hop) {
-		if t.waiting >= 3 {
-			break
-		}
-		ask(ch.v, d)
-	}
-	if nodes := ch.v.tree.Find(hop); len(nodes) > 0 {
-		lo, hi := ch.v.tree.Span(nodes[p.rng.IntN(len(nodes))])
-		ask(ch.v, ch.v.tree.Dest(lo+routeset.Pos(p.rng.IntN(int(hi-lo)))))
-	}
-	first, others := p.rng.IntN(len(p.vantages)), 0
-	for i := 0; i < len(p.vantages) && others < 2 && !hop.Local(); i++ {
-		if v := p.vantages[(first+i)%len(p.vantages)]; v != ch.v && ask(v, ch.key.Dest) {
-			others++
-		}
-	}
 }
 
 func (t *trial) check(v *vantage, d routeset.Dest, ttl uint8, got func(*shard.Finding)) {
@@ -164,23 +123,41 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	case t.over:
 	case ch.placed:
 		p.end(now, t)
-	case t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
+	case t.steady >= steadyReplies && t.moved >= t.needs() && !t.wavered():
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
 		if now.Sub(t.sent) > resendAfter {
-			s := p.sighting(ch, t.zone)
-			s.Near = p.aliases(append(slices.Clone(s.Leads[:min(len(s.Leads), 4)]), t.zone.Branch))
+			s := p.sighting(ch, t.zone, t.size(p))
+			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
 			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
 		}
-	case t.waiting > 0 && now.Sub(t.began) < trialLife && (t.moved == 0 || len(t.repeats) > 0 || t.waiting > 6):
+	case t.moved > 0 && t.rounds == 1:
+		p.askSiblings(t, t.zone.Left()[0])
+		if t.moved > 1 {
+			p.askAgain(t)
+		}
+	case t.waiting > 0 && now.Sub(t.began) < trialLife:
 	case t.flaps() >= 3:
 		p.balancing(t)
 		p.end(now, t)
-	case t.moved == 0 || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
+	case t.moved < t.needs() || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
 		p.fate(ch.key, shard.NotSpreading, 0)
 		p.end(now, t)
 	default:
 		p.askAgain(t)
 	}
+}
+
+// needs returns how many other paths must have moved. One stale import in fifty is soon taken for another.
+func (t *trial) needs() int {
+	if t.changes[0].imported {
+		return 3
+	}
+	return 1
+}
+
+// size estimates how many of the shard's paths have moved.
+func (t *trial) size(p *Planner) int {
+	return t.moved + max(t.drawnMoved-1, 0)*p.crossing(t.zone.Left()[0])/max(t.drawn, 1)
 }
 
 // askAgain repeats the probe that tells the two routes apart.
@@ -249,7 +226,7 @@ func (p *Planner) end(now route.Time, t *trial) {
 		if ch.placed {
 			continue
 		}
-		if q := p.inquiries.match(ch, nil); q != nil {
+		if q, _ := p.inquiries.match(ch, nil); q != nil {
 			q.adopt(now, ch)
 		} else {
 			p.try(now, ch)

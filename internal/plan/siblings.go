@@ -1,0 +1,73 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/detour"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// askSiblings probes the paths likeliest to share a change: the nearest in the tree, the same destination
+// from other vantage points, and any others through the hop. A second round asks more of each.
+func (p *Planner) askSiblings(t *trial, hop route.Addr) {
+	ch := t.changes[0]
+	each := 1 + 2*t.rounds
+	t.rounds++
+	var book detour.Book
+	if d, ok := detour.Of(ch.old, ch.new); ok {
+		book.Add(d)
+	}
+	askSome := func(n, tries int, drawn bool, nth func(i int) path) {
+		for i := 0; i < tries && n > 0; i++ {
+			if p.askSibling(t, &book, hop, nth(i), drawn) {
+				n--
+			}
+		}
+	}
+	tree := ch.v.tree
+	if pos, ok := tree.Pos(ch.key.Dest); ok {
+		askSome(each, min(int(pos), 4*each), false, func(i int) path { return path{ch.v, tree.Dest(pos - routeset.Pos(i) - 1)} })
+		askSome(each, min(tree.Paths()-int(pos)-1, 4*each), false, func(i int) path { return path{ch.v, tree.Dest(pos + routeset.Pos(i) + 1)} })
+	}
+	overlay := ch.v.Routes.ThroughOverlay(hop)
+	askSome(each, min(len(overlay), 8*each), false, func(i int) path { return path{ch.v, overlay[i]} })
+	if nodes := tree.Find(hop); len(nodes) > 0 {
+		askSome(each+t.rounds-1, 4*each, true, func(int) path {
+			lo, hi := tree.Span(nodes[p.rng.IntN(len(nodes))])
+			return path{ch.v, tree.Dest(lo + routeset.Pos(p.rng.IntN(int(hi-lo))))}
+		})
+	}
+	if first := p.rng.IntN(len(p.vantages)); !hop.Local() {
+		askSome(each+1, len(p.vantages), false, func(i int) path { return path{p.vantages[(first+i)%len(p.vantages)], ch.key.Dest} })
+	}
+}
+
+func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, sibling path, drawn bool) bool {
+	ch, v, d := t.changes[0], sibling.v, sibling.dest
+	var buf [route.MaxHops]route.Addr
+	r, ok := v.Routes.Route(d, buf[:0])
+	if !ok || v.offline || v.busy[d] > 0 || !r.Crosses(hop) || sibling == (path{ch.v, ch.key.Dest}) || p.outdated(v, d) || slices.Contains(t.asked, sibling) {
+		return false
+	}
+	t.asked = append(t.asked, sibling)
+	ttl := uint8(slices.Index(r.Hops, hop) + 1)
+	guess := book.Guess(r, 0, route.Silent)
+	if zones := route.Diff(r, guess.Route); guess.Found && len(zones) > 0 {
+		ttl = cmp.Or(tellingTTL(r, guess.Route, zones[0]), ttl)
+	}
+	t.check(v, d, ttl, func(f *shard.Finding) {
+		reply := f.Result.Hop
+		hit := 0
+		if f.Verdict == shard.Mismatch && ch.new.Crosses(reply) || !reply.Answers() && ch.new.Stop == route.Dark {
+			hit = 1
+		}
+		t.moved, t.steady = t.moved+hit, t.steady+hit
+		if drawn {
+			t.drawn, t.drawnMoved = t.drawn+1, t.drawnMoved+hit
+		}
+	})
+	return true
+}

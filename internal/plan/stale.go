@@ -1,0 +1,97 @@
+package plan
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+const (
+	// staleCrowd is how many of a shard's imported routes may share a hop that was gone before we began.
+	staleCrowd = 24
+	// outvote is how many routes must have a zone's new side, for each that has its old one, to call it stale.
+	outvote = 4
+)
+
+// corrects reports whether a change merely corrects an import that was wrong from the start.
+func (p *Planner) corrects(ch *change) bool {
+	if !ch.imported {
+		return false
+	}
+	if !ch.ownFlow && !p.heard(ch) {
+		return true
+	}
+	return p.uses(corrections) && !slices.ContainsFunc(p.zones(ch.old, ch.new), func(z route.Zone) bool { return !p.stale(ch, z) })
+}
+
+// heard reports whether every hop that the path left has answered us. Until then, a route that was measured
+// on another flow may differ from ours by load balancing alone.
+func (p *Planner) heard(ch *change) bool {
+	return !slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		id, ok := p.table.HopID(m.Hop)
+		return !m.Joined && m.Hop.Answers() && (!ok || !p.links.wasSeen(id))
+	})
+}
+
+// stale reports whether the other stored routes knew of a zone's change already. A router sends like paths the
+// same way, so if they took the new side while this one had the old, this one was out of date.
+func (p *Planner) stale(ch *change, z route.Zone) bool {
+	if !ch.imported || ch.new.Stop.Broken() {
+		return false
+	}
+	left, joined := z.Left(), z.Joined()
+	if len(joined) > 0 {
+		if onOld, onNew := p.witnesses(ch, left, joined); onNew > outvote*onOld {
+			return true
+		}
+	}
+	newSide := 1 << 30
+	for _, h := range joined {
+		newSide = min(newSide, p.crossing(h))
+	}
+	return slices.ContainsFunc(left, func(h route.Addr) bool {
+		id, _ := p.table.HopID(h)
+		n := p.links.crossing(id)
+		return !p.links.wasSeen(id) && newSide > 0 && (n < staleCrowd || len(joined) > 0 && newSide > 2*outvote*n)
+	})
+}
+
+// witnesses counts the imports of like paths that cross all of each side of a zone:
+// the same destination from other vantage points, and its origin AS from this one.
+func (p *Planner) witnesses(ch *change, left, joined []route.Addr) (onOld, onNew int) {
+	var buf [route.MaxHops]route.Addr
+	ask := func(v *vantage, d routeset.Dest) {
+		pos, ok := v.tree.Pos(d)
+		if !ok || v == ch.v && d == ch.key.Dest {
+			return
+		}
+		r := v.tree.Route(pos, buf[:0])
+		misses := func(h route.Addr) bool { return !r.Crosses(h) }
+		if !slices.ContainsFunc(joined, misses) {
+			onNew++
+		} else if !slices.ContainsFunc(left, misses) {
+			onOld++
+		}
+	}
+	for _, v := range p.vantages[:min(len(p.vantages), 32)] {
+		ask(v, ch.key.Dest)
+	}
+	if d := ch.key.Dest; int(d) < len(p.origins.of) {
+		kin := p.origins.dests[p.origins.of[d]]
+		for _, other := range kin[:min(len(kin), 32)] {
+			ask(ch.v, other)
+		}
+	}
+	return onOld, onNew
+}
+
+// crossing returns how many of the shard's paths crossed the hop when the trees were built.
+func (p *Planner) crossing(hop route.Addr) int {
+	id, ok := p.table.HopID(hop)
+	if !ok {
+		return 0
+	}
+	return p.links.crossing(id)
+}
