@@ -95,7 +95,7 @@ type sim struct {
 
 // Run plays one seed, and tells what happens to story unless that is nil.
 func Run(w Workload, seed uint64, story io.Writer) (result Result) {
-	s := newSim(w, seed, story)
+	s := newSim(w, seed, 2, story)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.breach(Recovers, "a process crashed: %v\n%s", cause, debug.Stack())
@@ -113,9 +113,9 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 	return s.result
 }
 
-func newSim(w Workload, seed uint64, story io.Writer) *sim {
+func newSim(w Workload, seed uint64, shards int, story io.Writer) *sim {
 	s := &sim{
-		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: 2,
+		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: shards,
 		result: Result{Broken: map[Promise]string{}, Counts: map[string]int{}},
 	}
 	s.net = network{sim: s, latency: pick(s, 200*time.Microsecond, 2*time.Millisecond, 40*time.Millisecond)}

@@ -17,7 +17,7 @@ var (
 	seeds     = flag.Uint64("seeds", 0, "run this many seeds of each workload, and not the usual few")
 	firstSeed = flag.Uint64("first", 1, "the first of those seeds")
 	oneSeed   = flag.Uint64("seed", 0, "run this seed alone, and tell its story")
-	hunted    = flag.String("until", "", "stop at the first breach of a promise whose name starts so")
+	hunted    = flag.String("until", "", "report only breaches whose text has this, and stop at the first")
 )
 
 // usual is how many seeds of each workload run by default.
@@ -68,10 +68,9 @@ func runSeeds(t *testing.T, w Workload, count uint64) map[string]int {
 			for what, n := range result.Counts {
 				totals[what] += n
 			}
-			for p := range result.Broken {
-				found = found || *hunted != "" && strings.HasPrefix(string(p), *hunted)
-			}
-			if len(result.Broken) > 0 {
+			hit := strings.Contains(result.String(), *hunted)
+			found = found || *hunted != "" && hit
+			if len(result.Broken) > 0 && hit {
 				t.Errorf("%vreplay: go test ./internal/lab/chaos -run Seeds/%s -seed %d", result, w, seed)
 			}
 			return nil

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// mostSteps is many times what a run takes.
+const mostSteps = 3_000_000
+
 // process is something that can be paused or killed.
 type process struct {
 	dead        bool
@@ -26,7 +29,9 @@ type scheduler struct {
 }
 
 func (s *scheduler) after(owner *process, d time.Duration, do func()) {
-	s.made++
+	if s.made++; s.made > mostSteps {
+		panic("the run does not come to rest: messages seem to go round in a loop")
+	}
 	heap.Push(&s.steps, &step{s.now + d, s.made, owner, do})
 }
 

@@ -31,6 +31,7 @@ type server struct {
 	clockStep time.Duration
 	// syncTime and applyTime are the longest that a write and a task take.
 	syncTime, applyTime time.Duration
+	hungUntil           time.Duration // no write ends sooner
 }
 
 // life is one run of a server's process.
@@ -74,13 +75,17 @@ func (s *server) start() {
 	}
 	sim := s.sim
 	sim.say("%s starts", s.name)
+	saved, err := store.ReadServer(s.disk)
+	check(err)
 	peers := map[string]string{s.name: s.name}
-	for _, other := range sim.members() {
-		peers[other.name] = other.name
+	for _, other := range sim.servers {
+		// An empty server must be told of one that has the data, or it is being asked to found a cluster.
+		if !other.removed || saved == nil || saved.Genesis == nil {
+			peers[other.name] = other.name
+		}
 	}
 	l := &life{server: s, born: sim.now}
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
-	var err error
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.shards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
 	}, s.disk)
@@ -164,7 +169,7 @@ func (l *life) save() {
 		return
 	}
 	l.saving, l.waiting = l.waiting, nil
-	l.sim.after(&l.process, l.sim.upTo(l.syncTime), func() {
+	l.sim.after(&l.process, max(l.sim.upTo(l.syncTime), l.hungUntil-l.sim.now), func() {
 		check(core.Save(l.disk, l.saving))
 		l.node.Written(l.saving)
 		l.saving = nil
