@@ -64,14 +64,28 @@ func spreadLeaders(shards [][]ID) {
 	for moved := true; moved; {
 		moved = false
 		for _, ids := range shards {
-			if to := slices.MinFunc(ids, led.compare); led[ids[0]] > led[to]+1 {
-				led[ids[0]]--
-				led[to]++
-				toFront(ids, to)
-				moved = true
+			moved = passOn(shards, led, ids[0], led[ids[0]]-1, map[ID]bool{}) || moved
+		}
+	}
+}
+
+// passOn takes one leadership from a server, and gives one to a server that leads fewer than limit.
+// If the two share no shard, those between them each take one and pass one on.
+func passOn(shards [][]ID, led tally, from ID, limit int, seen map[ID]bool) bool {
+	seen[from] = true
+	for _, direct := range []bool{true, false} {
+		for _, ids := range shards {
+			for _, to := range ids[1:] {
+				if ids[0] == from && !seen[to] && (led[to] < limit || !direct && passOn(shards, led, to, limit, seen)) {
+					led[from]--
+					led[to]++
+					toFront(ids, to)
+					return true
+				}
 			}
 		}
 	}
+	return false
 }
 
 // spreadSuccessors shares one server's shards among all the others for when it fails.
