@@ -238,3 +238,15 @@ func TestEachBatchIsAdmittedOnce(t *testing.T) {
 		}
 	}
 }
+
+// Random histories take thousands of tries to find this one.
+func TestALateRenewalCountsFromItsRequest(t *testing.T) {
+	w := newWorld()
+	p := w.launch("a")
+	resumes(t, w, p)
+	reply := w.serve(p.Request(w.now))
+	w.pass(t, Duration-time.Second)
+	p.Accept(w.now, &reply)
+	resumes(t, w, w.launch("b"))
+	w.pass(t, Duration)
+}

@@ -146,10 +146,7 @@ func readFinals(ctx context.Context, s *stage.Stage, vp int, w *promise.Witness)
 	name, finals, byName := string(s.Net.VPs[vp].Name), map[route.Addr]*promise.Final{}, map[string]*promise.Final{}
 	var keys []*api.PathKey
 	for _, dest := range w.Dests() {
-		f := &promise.Final{Balanced: func(when promise.Wall) bool {
-			d, _ := s.Net.DestOf(dest)
-			return len(s.Net.RouteAt(when.Sub(promise.WallOf(s.Zero)), vp, d).Others) > 0
-		}}
+		f := &promise.Final{}
 		key := &api.PathKey{VantagePoint: name, Destination: dest.String()}
 		finals[dest], byName[key.Destination], keys = f, f, append(keys, key)
 		if w.NeedsHistory(dest) {

@@ -24,8 +24,6 @@ type Final struct {
 	History []route.Trace
 	// Probes holds when the network saw each of the path's probes, in order.
 	Probes []Wall
-	// Balanced reports whether the path then crossed a router that balances packet by packet. It may be nil.
-	Balanced func(Wall) bool
 }
 
 // Breaches counts one kind of broken promise.
@@ -161,7 +159,7 @@ func (c pathCase) checkKept() []write {
 func (c pathCase) isNews(o observation) bool {
 	for _, row := range slices.Backward(c.History) {
 		if row.At < o.at && !row.Mixed {
-			return len(route.Diff(row.Route, o.trace.Route)) > 0 && (c.Balanced == nil || !c.Balanced(o.To))
+			return len(route.Diff(row.Route, o.trace.Route)) > 0
 		}
 	}
 	return !o.trace.Mixed
