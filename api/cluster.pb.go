@@ -472,9 +472,11 @@ type VantagePoint struct {
 	// Packets sent by its present prober.
 	Probes uint64 `protobuf:"varint,11,opt,name=probes,proto3" json:"probes,omitempty"`
 	// What is wrong with it, if anything.
-	Problem       string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Splits probes by why they were sent, such as "watch" or "triage".
+	ProbesByPurpose map[string]uint64 `protobuf:"bytes,13,rep,name=probes_by_purpose,json=probesByPurpose,proto3" json:"probes_by_purpose,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VantagePoint) Reset() {
@@ -589,6 +591,13 @@ func (x *VantagePoint) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *VantagePoint) GetProbesByPurpose() map[string]uint64 {
+	if x != nil {
+		return x.ProbesByPurpose
+	}
+	return nil
 }
 
 type ListVantagePointsRequest struct {
@@ -895,7 +904,8 @@ func (x *Destination) GetLabels() map[string]string {
 
 type UpdateDestinationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If empty, every vantage point that there is now.
+	// If empty, every vantage point there is, and the common list. A new vantage point starts with
+	// that list, unless an import or this call names it first.
 	VantagePoints []string       `protobuf:"bytes,1,rep,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	Add           []*Destination `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
 	// Addresses.
@@ -1404,7 +1414,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\tavailable\x18\x04 \x01(\bR\tavailable\x12%\n" +
 	"\x0evantage_points\x18\x05 \x01(\rR\rvantagePoints\x12\x14\n" +
 	"\x05paths\x18\x06 \x01(\x04R\x05paths\x12\x12\n" +
-	"\x04work\x18\a \x01(\x04R\x04work\"\xdc\x03\n" +
+	"\x04work\x18\a \x01(\x04R\x04work\"\xff\x04\n" +
 	"\fVantagePoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1418,10 +1428,14 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x0eunrouted_paths\x18\n" +
 	" \x01(\rR\runroutedPaths\x12\x16\n" +
 	"\x06probes\x18\v \x01(\x04R\x06probes\x12\x18\n" +
-	"\aproblem\x18\f \x01(\tR\aproblem\x1a9\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\x12]\n" +
+	"\x11probes_by_purpose\x18\r \x03(\v21.changewatch.v1.VantagePoint.ProbesByPurposeEntryR\x0fprobesByPurpose\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14ProbesByPurposeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1a\n" +
 	"\x18ListVantagePointsRequest\"\x91\x01\n" +
 	"\x19ListVantagePointsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12C\n" +
@@ -1481,7 +1495,7 @@ func file_changewatch_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_cluster_proto_rawDescData
 }
 
-var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*Ack)(nil),                        // 0: changewatch.v1.Ack
 	(*GetStatusRequest)(nil),           // 1: changewatch.v1.GetStatusRequest
@@ -1506,30 +1520,32 @@ var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*BackupRequest)(nil),              // 20: changewatch.v1.BackupRequest
 	(*BackupChunk)(nil),                // 21: changewatch.v1.BackupChunk
 	nil,                                // 22: changewatch.v1.VantagePoint.LabelsEntry
-	nil,                                // 23: changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	nil,                                // 24: changewatch.v1.Destination.LabelsEntry
-	(*timestamppb.Timestamp)(nil),      // 25: google.protobuf.Timestamp
+	nil,                                // 23: changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	nil,                                // 24: changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	nil,                                // 25: changewatch.v1.Destination.LabelsEntry
+	(*timestamppb.Timestamp)(nil),      // 26: google.protobuf.Timestamp
 }
 var file_changewatch_v1_cluster_proto_depIdxs = []int32{
-	25, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
-	25, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
+	26, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
+	26, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
 	22, // 4: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	25, // 5: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	25, // 6: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	25, // 7: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 8: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	23, // 9: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	24, // 10: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 11: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	25, // 12: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 13: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 5: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	26, // 6: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	23, // 7: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	26, // 8: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 9: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	24, // 10: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	25, // 11: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 12: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	26, // 13: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 14: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }
@@ -1544,7 +1560,7 @@ func file_changewatch_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_cluster_proto_rawDesc), len(file_changewatch_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 type Prober struct {
 	// Budget is the probes a second in force, and Sent and Problem are as it last reported them.
 	Budget  int
-	Sent    uint64
+	Sent    probe.Spending
 	Problem string
 	// Rival is when another process last asked for the lease and was refused.
 	Rival route.Time

@@ -76,7 +76,7 @@ type SyncRequest struct {
 	// Problem says why the prober cannot take orders, such as a full spool. It is empty if it can.
 	Problem string `cbor:"14,keyasint,omitempty"`
 	// Sent counts the packets that this process has sent.
-	Sent uint64 `cbor:"15,keyasint,omitempty"`
+	Sent Spending `cbor:"15,keyasint,omitempty"`
 }
 
 // InHand lists the destinations of the orders that are queued or under way, or whose results are in no batch yet.
@@ -122,4 +122,24 @@ func (p Policy) Allowance(limit int) int {
 		return max(p.Budget, limit)
 	}
 	return DefaultBudget
+}
+
+// Spending counts packets by their purpose.
+type Spending [Purposes]uint64
+
+// Total counts them all.
+func (s Spending) Total() (n uint64) {
+	for _, packets := range s {
+		n += packets
+	}
+	return n
+}
+
+// ByName returns the counts under the purposes' names.
+func (s Spending) ByName() map[string]uint64 {
+	named := map[string]uint64{}
+	for p, packets := range s {
+		named[Purpose(p).String()] = packets
+	}
+	return named
 }

@@ -50,6 +50,7 @@ type Core struct {
 	problem  string
 
 	waiting [probe.Purposes]queue[waitingOrder]
+	spent   probe.Spending
 	backlog probe.Backlog
 	// watchCredit counts the packets that the watch is owed.
 	watchCredit float64
@@ -109,6 +110,7 @@ func (c *Core) Next(now lease.Mono) (packet.Probe, bool) {
 		return packet.Probe{}, false
 	}
 	c.budget.spend(now, perSecond)
+	c.spent[j.order.Purpose]++
 	if j.order.Purpose == probe.Watch {
 		c.watchCredit = max(c.watchCredit-1, -probe.WatchShare)
 	}

@@ -41,7 +41,6 @@ type flights struct {
 	// firstID is the ID of the oldest, less one. None before position settled can still become overdue.
 	firstID uint64
 	settled int
-	total   uint64
 }
 
 func (fs *flights) add(f flight) packet.ID {
@@ -49,7 +48,6 @@ func (fs *flights) add(f flight) packet.ID {
 		fs.drop()
 	}
 	fs.push(f)
-	fs.total++
 	return packet.ID((fs.firstID+uint64(fs.len())-1)%idCount + 1)
 }
 

@@ -65,7 +65,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 		results += len(o.unacked[n].Results)
 	}
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
-	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.flights.total
+	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}

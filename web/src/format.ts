@@ -1,0 +1,81 @@
+// Numbers, times and the API's terms, in words. Times are in UTC, as on the command line.
+import { timestampMs, type Timestamp } from "@bufbuild/protobuf/wkt";
+import { PathState, Staleness, Stop, type Event, type Route } from "./messages";
+
+export const millis = (t: Timestamp | undefined) => (t ? timestampMs(t) : 0);
+
+const grouped = new Intl.NumberFormat("en");
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+export const number = (n: number | bigint) => grouped.format(n);
+export const short = (n: number | bigint) => compact.format(n);
+export const count = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const sum = (values: number[]) => values.reduce((a, b) => a + b, 0);
+
+/** Rounds down, so that 100% means all. */
+export function percent(part: number, whole: number): string {
+  const share = whole ? (100 * part) / whole : 0;
+  return share > 0 && share < 1 ? "<1%" : `${Math.floor(share)}%`;
+}
+
+export const iso = (ms: number) => new Date(ms).toISOString();
+export const clock = (ms: number) => iso(ms).slice(11, 19);
+export const when = (t: Timestamp | undefined) => (t ? iso(millis(t)).slice(0, 19).replace("T", " ") : "–");
+
+export function span(ms: number): string {
+  const s = Math.max(0, Math.round(ms / 1000));
+  const two = (big: number, unit: string, small: number, next: string) =>
+    `${Math.floor(big)} ${unit}` + (small ? ` ${small} ${next}` : "");
+  if (s < 60) return `${s} s`;
+  if (s < 3600) return two(s / 60, "min", s % 60, "s");
+  if (s < 172800) return two(s / 3600, "h", Math.floor(s / 60) % 60, "min");
+  return `${Math.floor(s / 86400)} days`;
+}
+
+export const ago = (t: Timestamp | undefined, now: Timestamp | undefined) =>
+  t ? span(millis(now) - millis(t)) + " ago" : "never";
+export const lasted = (e: Event, now: Timestamp | undefined) => span(millis(e.closedAt ?? now) - millis(e.beganAt));
+export const asName = (asn: number | undefined) => (asn ? `AS${asn}` : "");
+export const verified = (e: Event) => e.tally?.states["changed"] ?? 0;
+
+/** The ledger's states in the order they are shown, each with what it means. */
+export const states = {
+  changed: "A probe on this path showed that it moved.",
+  inferred_changed: "Every sample of its group moved. It has not been probed yet.",
+  pending: "Waiting for a probe or a verdict.",
+  unchanged: "A probe on this path showed that it stayed.",
+  inferred_unchanged: "No sample of its group moved. It has not been probed yet.",
+  not_spreading: "The change moved none of the other paths that were sampled.",
+  budget: "Its vantage point has no probes to spare yet.",
+  no_answer: "Its probes drew no reply.",
+  vantage_point_offline: "Its vantage point is not probing.",
+  excluded: "Its destination must get no probe.",
+  superseded: "A later change overtook it.",
+  undone: "The event was over before its turn came.",
+};
+export type State = keyof typeof states;
+export const stateNames = Object.keys(states) as State[];
+export const stateName = (state: PathState) => (PathState[state] ?? "").toLowerCase() as State;
+export const stateOf = (name: string) => PathState[name.toUpperCase() as keyof typeof PathState];
+export const words = (name: string | undefined) => (name ?? "").toLowerCase().replaceAll("_", " ");
+
+export const whyStale: Record<Staleness, string> = {
+  [Staleness.UNSPECIFIED]: "",
+  [Staleness.VANTAGE_POINT_UNHEARD]: "its vantage point has not been heard for 10 s",
+  [Staleness.DOUBTED]: "a probe was answered by another hop",
+  [Staleness.SUSPECTED]: "an event or its undo may have moved it, and it has not been traced since",
+  [Staleness.PAST]: "this is an earlier route",
+  [Staleness.NO_ROUTE]: "it has not been measured yet",
+};
+
+export const broken = (r: Route | undefined) => [Stop.UNREACHABLE, Stop.LOOP, Stop.DARK].includes(r?.stop ?? Stop.GAP);
+
+export function ending(r: Route): string {
+  const text: Partial<Record<Stop, string>> = {
+    [Stop.REACHED]: "reaches the destination",
+    [Stop.UNREACHABLE]: `refused, ICMP code ${r.icmpCode}`,
+    [Stop.LOOP]: "loops",
+    [Stop.DARK]: "goes dark",
+    [Stop.TOO_LONG]: "too long to trace",
+  };
+  return (text[r.stop] ?? "goes on unseen") + (r.mixed ? "; changed during the trace" : "");
+}

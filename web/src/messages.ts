@@ -1,0 +1,5 @@
+// The public API's messages, generated from its .proto files.
+export * from "../gen/changewatch/v1/cluster_pb";
+export * from "../gen/changewatch/v1/event_pb";
+export * from "../gen/changewatch/v1/oncall_pb";
+export * from "../gen/changewatch/v1/route_pb";

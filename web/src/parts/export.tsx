@@ -1,0 +1,70 @@
+// Files to take away.
+import { ConnectError } from "@connectrpc/connect";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { api, explain, type PathQuery } from "../api";
+import { short, stateName, words } from "../format";
+import { Stop, type Path, type Route } from "../messages";
+
+/** A spreadsheet would run a cell that begins like a formula. */
+function cell(text: string): string {
+  const inert = /^[=+\-@\t\r]/.test(text) ? "'" + text : text;
+  return /[",\n\r]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
+}
+
+function row(p: Path, hopTable: string[]): string {
+  const route = (r?: Route) => (r ? [r.hopRefs.map((ref) => hopTable[ref]).join(" "), words(Stop[r.stop])] : ["", ""]);
+  const evidence = !p.newRoute ? "" : p.newRoute.predicted ? "predicted" : "measured";
+  return (
+    [p.vantagePoint, p.destination, stateName(p.state), ...route(p.oldRoute), ...route(p.newRoute), evidence]
+      .map(cell)
+      .join(",") + "\r\n"
+  );
+}
+
+/** Each page becomes a Blob at once, which the browser may keep on disk. */
+export async function pathsAsCSV(query: PathQuery, signal: AbortSignal, progress: (text: string) => void): Promise<Blob> {
+  const parts = [new Blob(["\ufeffvantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence\r\n"])];
+  let rows = 0;
+  for await (const page of api.streamPaths({ ...query, routes: true, compact: true }, { signal })) {
+    parts.push(new Blob([page.paths.map((p) => row(p, page.hopTable)).join("")]));
+    progress(short((rows += page.paths.length)));
+  }
+  return new Blob(parts, { type: "text/csv" });
+}
+
+type Maker = (signal: AbortSignal, progress: (text: string) => void) => Promise<Blob>;
+
+/** Saves a file only once it is whole. Pressed again meanwhile, it cancels. */
+export function Download({ label, name, make }: { label: string; name: string; make: Maker }) {
+  const job = useRef<AbortController | undefined>(undefined);
+  const [progress, setProgress] = useState<string>();
+  const [failure, setFailure] = useState<string>();
+  useEffect(() => () => job.current?.abort(), []);
+  const press = async () => {
+    if (job.current) return job.current.abort();
+    const { signal } = (job.current = new AbortController());
+    setProgress("");
+    setFailure(undefined);
+    try {
+      const href = URL.createObjectURL(await make(signal, setProgress));
+      Object.assign(document.createElement("a"), { href, download: name }).click();
+      setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    } catch (thrown) {
+      if (!signal.aborted) setFailure(`Nothing was saved. ${explain(ConnectError.from(thrown))}`);
+    }
+    job.current = undefined;
+    setProgress(undefined);
+  };
+  return (
+    <>
+      {failure && (
+        <span class="bad" role="alert">
+          {failure}
+        </span>
+      )}
+      <button type="button" onClick={press}>
+        {progress === undefined ? label : `Cancel ${progress}`}
+      </button>
+    </>
+  );
+}

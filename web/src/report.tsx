@@ -1,0 +1,107 @@
+// The post-mortem: an event's page as it stood at one time, drawn from data that the file itself holds.
+import { fromBinary } from "@bufbuild/protobuf";
+import { base64Decode } from "@bufbuild/protobuf/wire";
+import type { Timestamp } from "@bufbuild/protobuf/wkt";
+import { render } from "preact";
+import { count, millis, number, span, when } from "./format";
+import { DescriptionSchema, EventStatus, type Description, type Progress } from "./messages";
+import { RouteGraph } from "./parts/graph";
+import { ProgressChart } from "./parts/progress";
+import { Routes } from "./parts/routes";
+import { Figures, Headline, Impacts, Ledger, ledgerNote, sampleNote } from "./parts/summary";
+import { Card, Table } from "./parts/ui";
+
+function milestones(d: Description): [Timestamp, string][] {
+  const e = d.event!;
+  const paths = e.tally!.reported;
+  const reached = (value: (p: Progress) => number, share: number) =>
+    d.progress.find((p) => p.round === e.round && paths > 0 && value(p) >= share * paths)?.at;
+  const all: [Timestamp | undefined, string][] = [
+    [e.round > 1 ? e.firstSeen : undefined, "It happens for the first time."],
+    ...d.progress
+      .filter((p) => p.closed && p.round < e.round)
+      .map((p): [Timestamp | undefined, string] => [
+        p.at,
+        `Round ${p.round} is undone, having moved ${count(p.reported, "path")}.`,
+      ]),
+    [e.beganAt, e.round > 1 ? `A probe shows the first sign of round ${e.round}.` : "A probe shows the first sign."],
+    [e.openedAt, "The event is opened."],
+    [reached((p) => p.reported, 0.99), `99% of its ${number(paths)} paths are found.`],
+    [reached((p) => p.verified, 0.5), "Half of them are verified by a probe."],
+    [reached((p) => p.verified, 0.99), "99% of them are verified by a probe."],
+    [e.closedAt, e.status === EventStatus.UNDONE ? "Its paths have returned." : "Its routes now count as normal."],
+  ];
+  return all.filter((row): row is [Timestamp, string] => !!row[0]).sort((a, b) => millis(a[0]) - millis(b[0]));
+}
+
+function Report({ d }: { d: Description }) {
+  const [e, first] = [d.event!, d.example];
+  const since = (t: Timestamp) => (millis(t) < millis(e.beganAt) ? "" : "+" + span(millis(t) - millis(e.beganAt)));
+  const groups = [
+    ["Vantage point", d.vantagePoints],
+    ["Origin AS", d.origins],
+    ["Label", d.labels],
+  ] as const;
+  return (
+    <main>
+      <Headline d={d} prefix="Post-mortem of event" />
+      <p class={e.closedAt ? "sub faint" : "banner warn"}>
+        Written by Changewatch at {when(d.asOf)} UTC
+        {e.closedAt ? "." : ", while the event was still open: its figures are not final."}{" "}
+        {e.round > 1 && "The figures are those of its latest round."} {sampleNote(d)}
+      </p>
+      <Figures d={d} />
+      <div class="columns">
+        <Card title="What happened when">
+          <Table
+            rows={milestones(d)}
+            keyOf={([, text]) => text}
+            columns={[
+              { head: "UTC", cell: ([at]) => when(at) },
+              { head: "", cell: ([at]) => since(at), class: "num faint" },
+              { head: "What", cell: ([, text]) => text, class: "fill wrap" },
+            ]}
+          />
+        </Card>
+        <Card title="Found and verified">
+          <ProgressChart description={d} />
+        </Card>
+      </div>
+      <Card title="Routes before and after, by router">
+        <RouteGraph graph={d.routers} />
+      </Card>
+      <Card title="Routes before and after, by network">
+        <RouteGraph graph={d.networks} />
+      </Card>
+      <div class="columns">
+        {groups.map(
+          ([head, rows]) =>
+            rows.length > 0 && (
+              <Card title={`Most affected, by ${head.replace(/^./, (c) => c.toLowerCase())}`}>
+                <Impacts d={d} head={head} rows={rows} />
+              </Card>
+            ),
+        )}
+      </div>
+      <Card title="Ledger" note={ledgerNote(e.tally!)}>
+        <Ledger tally={e.tally!} />
+      </Card>
+      {first?.previous && first.route && (
+        <Card title={`The first change seen: ${first.vantagePoint} → ${first.destination}`}>
+          <Routes
+            sides={[
+              ["Before", first.previous],
+              ["After", first.route],
+            ]}
+            zones={first.zones}
+          />
+        </Card>
+      )}
+    </main>
+  );
+}
+
+const root = document.getElementById("report")!;
+const description = fromBinary(DescriptionSchema, base64Decode(root.dataset.description!));
+root.replaceChildren();
+render(<Report d={description} />, root);

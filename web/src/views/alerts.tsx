@@ -1,0 +1,116 @@
+import type { Timestamp } from "@bufbuild/protobuf/wkt";
+import { api } from "../api";
+import { ago, asName, count, millis, when } from "../format";
+import { useLive } from "../live";
+import type { Alert, Window } from "../messages";
+import { Await } from "../parts/loading";
+import { PagedPaths } from "../parts/paths";
+import { Badge, Card, Empty, Table } from "../parts/ui";
+import { eventLink, link, type Params } from "../router";
+
+export function AlertsView() {
+  const alerts = useLive("alerts", 2000, (call) => api.listAlerts({}, call));
+  const windows = useLive("windows", 2000, (call) => api.listWindows({}, call));
+  return (
+    <>
+      <h1>Alerts</h1>
+      {alerts.data?.backlogs.map((b) => (
+        <p class="banner warn">
+          Webhook {b.receiver} has not accepted {count(b.notices, "notice")}, the oldest from {ago(b.oldest, alerts.data?.asOf)}.
+        </p>
+      ))}
+      <Card title="Firing, or closed in the last hour">
+        <Await
+          live={alerts}
+          show={(list) =>
+            list.alerts.length ? list.alerts.map((a) => <OneAlert key={a.id} a={a} />) : <Empty>No alerts.</Empty>
+          }
+        />
+      </Card>
+      <Card
+        title="Maintenance windows"
+        note={
+          <>
+            To plan one: <code>changewatch maintenance add NAME --for 2h --hop ADDRESS</code>
+          </>
+        }
+      >
+        <Await
+          live={windows}
+          show={(list) =>
+            list.windows.length ? <Windows rows={list.windows} asOf={list.asOf} /> : <Empty>None is planned.</Empty>
+          }
+        />
+      </Card>
+    </>
+  );
+}
+
+function OneAlert({ a }: { a: Alert }) {
+  return (
+    <article class="alert">
+      <h3>
+        <Badge tone={a.closedAt ? "good" : "bad"}>{a.closedAt ? "closed" : "firing"}</Badge>{" "}
+        <a href={eventLink(a.id)}>{a.summary}</a>
+      </h3>
+      <p class="faint">{`Rules: ${a.rules.join(", ")}\n${a.details}`}</p>
+    </article>
+  );
+}
+
+function WindowState({ w, asOf }: { w: Window; asOf?: Timestamp }) {
+  if (w.aftermath?.paths) return <Badge tone="bad">{count(w.aftermath.paths, "path")} not back at its end</Badge>;
+  if (w.aftermath) return <Badge tone="good">every path came back</Badge>;
+  return (
+    <Badge tone="info">{millis(asOf) < millis(w.start) ? "planned" : millis(asOf) < millis(w.end) ? "going on" : "ended"}</Badge>
+  );
+}
+
+function Windows({ rows, asOf }: { rows: Window[]; asOf?: Timestamp }) {
+  return (
+    <Table
+      rows={rows}
+      keyOf={(w) => w.name}
+      columns={[
+        { head: "Name", cell: (w) => <a href={link(["window", w.name])}>{w.name}</a>, class: "wrap" },
+        { head: "State", cell: (w) => <WindowState w={w} asOf={asOf} /> },
+        { head: "Start (UTC)", cell: (w) => when(w.start) },
+        { head: "End (UTC)", cell: (w) => when(w.end) },
+        { head: "Events", cell: (w) => w.eventIds.length, class: "num" },
+        { head: "Covers", cell: (w) => [...w.hops, ...w.asns.map(asName), ...w.vantagePoints].join(", "), class: "fill wrap" },
+      ]}
+    />
+  );
+}
+
+export function WindowView({ name, params }: { name: string; params: Params }) {
+  const { data } = useLive("windows", 2000, (call) => api.listWindows({}, call));
+  const w = data?.windows.find((w) => w.name === name);
+  return (
+    <>
+      <h1>
+        <span class="faint">Maintenance</span> {name}
+      </h1>
+      {w && (
+        <Card
+          title="Window"
+          note={w.eventIds.slice(0, 100).map((id) => (
+            <>
+              <a href={eventLink(id)}>Event {String(id)}</a>{" "}
+            </>
+          ))}
+        >
+          <Windows rows={[w]} asOf={data?.asOf} />
+        </Card>
+      )}
+      <Card title="Paths that have not come back">
+        <PagedPaths
+          id={name}
+          params={params}
+          moved
+          list={(page, call) => api.listUnreturned({ ...page, window: name, routes: true }, call)}
+        />
+      </Card>
+    </>
+  );
+}

@@ -1,0 +1,161 @@
+import type { Timestamp } from "@bufbuild/protobuf/wkt";
+import { api } from "../api";
+import { ago, count, number, percent, short, sum } from "../format";
+import { useLive, type Live } from "../live";
+import type { GetStatusResponse, Server, VantagePoint } from "../messages";
+import { Await } from "../parts/loading";
+import { Badge, Card, Empty, Meter, Table } from "../parts/ui";
+import { searchLink } from "../router";
+import { Overview } from "./events";
+
+export function ClusterView({ status }: { status: Live<GetStatusResponse> }) {
+  const probers = useLive("vantage points", 2000, (call) => api.listVantagePoints({}, call));
+  return (
+    <>
+      <h1>Cluster</h1>
+      <Await
+        live={status}
+        show={(s) => (
+          <>
+            <Overview status={s} />
+            {s.problems.length > 0 && (
+              <Card title="Problems">
+                <ul class="reasons warn">
+                  {s.problems.map((problem) => (
+                    <li>{problem}</li>
+                  ))}
+                </ul>
+              </Card>
+            )}
+            <div class="columns">
+              <div>
+                <Servers status={s} />
+                <Card title="Budget spent, by purpose" note="Packets that the present probers have sent since they started.">
+                  <Await live={probers} show={(list) => <Spending probers={list.vantagePoints} />} />
+                </Card>
+              </div>
+              <Shards status={s} />
+            </div>
+          </>
+        )}
+      />
+      <Card title="Probers">
+        <Await live={probers} show={(list) => <VantagePointTable rows={list.vantagePoints} asOf={list.asOf} />} />
+      </Card>
+    </>
+  );
+}
+
+function ServerState({ server: s }: { server: Server }) {
+  if (!s.reachable) return <Badge tone="bad">unreachable</Badge>;
+  return s.leaving || !s.caughtUp ? (
+    <Badge tone="warn">{s.leaving ? "leaving" : "catching up"}</Badge>
+  ) : (
+    <Badge tone="good">up</Badge>
+  );
+}
+
+function Servers({ status: s }: { status: GetStatusResponse }) {
+  const held = s.replicas ? `Each shard is on ${count(s.replicas, "server")}` : "Every server holds every shard";
+  return (
+    <Card title="Servers" note={`${held}; saved data survives the loss of a minority of those. Strategy: ${s.strategy}.`}>
+      <Table
+        rows={s.servers}
+        keyOf={(server) => server.address}
+        columns={[
+          { head: "Address", cell: (server) => <code>{server.address}</code> },
+          { head: "State", cell: (server) => <ServerState server={server} /> },
+          {
+            head: "Shards led",
+            cell: (server) => s.shards.filter((shard) => shard.leader === server.address).length,
+            class: "num",
+          },
+          { head: "Version", cell: (server) => server.version, class: "wrap faint" },
+        ]}
+      />
+    </Card>
+  );
+}
+
+function Shards({ status: { shards } }: { status: GetStatusResponse }) {
+  const most = Math.max(...shards.map((s) => Number(s.work)));
+  return (
+    <Card title="Shards">
+      <Table
+        rows={shards}
+        keyOf={(s) => s.index}
+        columns={[
+          { head: "Shard", cell: (s) => s.index, class: "num" },
+          {
+            head: "Leader",
+            cell: (s) => (s.leader && s.available ? <code>{s.leader}</code> : <Badge tone="bad">unavailable</Badge>),
+          },
+          { head: "Replicas", cell: (s) => <span title={s.replicas.join(", ")}>{s.replicas.length}</span>, class: "num" },
+          { head: "Probers", cell: (s) => (s.available ? s.vantagePoints : "–"), class: "num" },
+          { head: "Paths", cell: (s) => (s.available ? short(s.paths) : "–"), class: "num" },
+          { head: "Planning work", cell: (s) => <Meter part={Number(s.work)} whole={most} />, class: "fill" },
+        ]}
+      />
+    </Card>
+  );
+}
+
+function Spending({ probers }: { probers: VantagePoint[] }) {
+  const spent = new Map<string, number>();
+  for (const [purpose, n] of probers.flatMap((vp) => Object.entries(vp.probesByPurpose)))
+    spent.set(purpose, (spent.get(purpose) ?? 0) + Number(n));
+  const total = sum([...spent.values()]);
+  if (!total) return <Empty>No probe has been sent.</Empty>;
+  return (
+    <Table
+      rows={[...spent].sort((a, b) => b[1] - a[1])}
+      keyOf={([purpose]) => purpose}
+      columns={[
+        { head: "Purpose", cell: ([purpose]) => purpose },
+        { head: "Packets", cell: ([, n]) => number(n), class: "num" },
+        { head: "Share", cell: ([, n]) => percent(n, total), class: "num" },
+        { head: "", cell: ([, n]) => <Meter part={n} whole={total} />, class: "fill" },
+      ]}
+    />
+  );
+}
+
+function ProberState({ vp }: { vp: VantagePoint }) {
+  if (!vp.online) return <Badge tone="bad">offline</Badge>;
+  return vp.paused || vp.problem ? (
+    <Badge tone="warn">{vp.paused ? "paused" : vp.problem}</Badge>
+  ) : (
+    <Badge tone="good">online</Badge>
+  );
+}
+
+/** Those in trouble come first. */
+export function VantagePointTable({ rows, asOf }: { rows: VantagePoint[]; asOf?: Timestamp }) {
+  if (!rows.length) return <Empty>No prober has connected, and no route has been imported.</Empty>;
+  const well = (vp: VantagePoint) => Number(vp.online && !vp.problem);
+  return (
+    <Table
+      rows={rows.toSorted((a, b) => well(a) - well(b))}
+      keyOf={(vp) => vp.name}
+      columns={[
+        { head: "Vantage point", cell: (vp) => <a href={searchLink(vp.name)}>{vp.name}</a> },
+        { head: "State", cell: (vp) => <ProberState vp={vp} /> },
+        { head: "Shard", cell: (vp) => vp.shard, class: "num" },
+        { head: "Paths", cell: (vp) => number(vp.paths), class: "num" },
+        { head: "Budget", cell: (vp) => `${number(vp.budget)}/s`, class: "num" },
+        { head: "Packets sent", cell: (vp) => number(vp.probes), class: "num" },
+        { head: "Heard", cell: (vp) => ago(vp.heardAt, asOf) },
+        { head: "Last result", cell: (vp) => ago(vp.resultAt, asOf) },
+        {
+          head: "Labels",
+          cell: (vp) =>
+            Object.entries(vp.labels)
+              .map((pair) => pair.join("="))
+              .sort()
+              .join(" "),
+          class: "fill wrap faint",
+        },
+      ]}
+    />
+  );
+}

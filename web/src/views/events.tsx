@@ -1,0 +1,127 @@
+import { timestampFromMs } from "@bufbuild/protobuf/wkt";
+import type { CallOptions } from "@connectrpc/connect";
+import { api } from "../api";
+import { iso, millis, number, short, span } from "../format";
+import { clusterNow, useLive } from "../live";
+import { EventStatus, type GetStatusResponse } from "../messages";
+import { EventTable, NoEvents, Timeline } from "../parts/eventlist";
+import { Await } from "../parts/loading";
+import { Card, Choice, Stat } from "../parts/ui";
+import { go, varied, type Params } from "../router";
+
+const minute = 60_000;
+const ranges: Record<string, number> = { "5m": 5, "15m": 15, "1h": 60, "6h": 360, "24h": 1440, "7d": 10080, "30d": 43200 };
+const pageSize = 200;
+const large = 1000;
+
+/** Lists the newest events, and the large ones too, which a crowd of small ones must not push out of sight. */
+async function listEvents(params: Params, length: number, until: number | undefined, call: CallOptions) {
+  const minPaths = Math.max(0, parseInt(params.min ?? "") || 0);
+  const req = {
+    since: timestampFromMs((until ?? clusterNow()) - length),
+    until: until ? timestampFromMs(until) : undefined,
+    statuses: params.status === "open" ? [EventStatus.OPEN] : [],
+    pageSize,
+  };
+  const list = await api.listEvents({ ...req, minPaths }, call);
+  if (list.nextPageToken && minPaths < large) {
+    list.events.push(...(await api.listEvents({ ...req, minPaths: large, pageToken: list.nextPageToken }, call)).events);
+  }
+  return list;
+}
+
+export function EventsView({ params, status }: { params: Params; status?: GetStatusResponse }) {
+  const range = Object.hasOwn(ranges, params.range ?? "") ? params.range! : "15m";
+  const [length, until] = [ranges[range]! * minute, Date.parse(params.until ?? "") || undefined];
+  const live = useLive(JSON.stringify(params), 1000, (call) => listEvents(params, length, until, call));
+  const end = until ?? (millis(live.data?.asOf) || clusterNow());
+  const set = (name: string) => (value: string) => go(varied({ [name]: value }));
+  const shift = (by: string) =>
+    set("until")(by === "now" || end + Number(by) * length >= clusterNow() ? "" : iso(end + Number(by) * length));
+  return (
+    <>
+      <h1>Events</h1>
+      {status && <Overview status={status} />}
+      <Card
+        title="Timeline"
+        note="Each bar is an event, as high as the paths that it moved."
+        tools={
+          <>
+            <Choice label="Span" value={range} options={Object.keys(ranges).map((r) => [r, r])} pick={set("range")} />
+            <Choice
+              label="Time"
+              value={until ? "" : "now"}
+              options={[
+                ["-1", "Earlier"],
+                ["1", "Later"],
+                ["now", "Now"],
+              ]}
+              pick={shift}
+            />
+          </>
+        }
+      >
+        <Timeline events={live.data?.events ?? []} from={end - length} to={end} />
+      </Card>
+      <Card
+        title="Newest first"
+        note={
+          live.data?.nextPageToken && `There are more. These are the newest, and older ones of ${number(large)} paths or more.`
+        }
+        tools={
+          <>
+            <Choice
+              label="Status"
+              value={params.status ?? ""}
+              options={[
+                ["", "All"],
+                ["open", "Open"],
+              ]}
+              pick={set("status")}
+            />
+            <Choice
+              label="Size"
+              value={params.min ?? ""}
+              options={[["", "Any size"], ...[100, large, 100_000].map((n): [string, string] => [String(n), short(n) + "+"])]}
+              pick={set("min")}
+            />
+          </>
+        }
+      >
+        <Await
+          live={live}
+          show={(list) => (list.events.length ? <EventTable events={list.events} asOf={list.asOf} /> : <NoEvents list={list} />)}
+        />
+      </Card>
+    </>
+  );
+}
+
+export function Overview({ status: s }: { status: GetStatusResponse }) {
+  const reachable = s.servers.filter((server) => server.reachable).length;
+  const discovering =
+    s.unroutedPaths > 0 && `${short(s.unroutedPaths)} still to discover, in about ${span(1000 * s.discoveryLeftS)}`;
+  return (
+    <dl class="stats">
+      <Stat label="Open events" hint="of any size">
+        {number(s.openEvents)}
+      </Stat>
+      <Stat
+        label="Paths watched"
+        hint={discovering || (s.recheckBoundS > 0 && `each checked within ${span(1000 * s.recheckBoundS)}`)}
+      >
+        {number(s.paths)}
+      </Stat>
+      <Stat
+        label="Vantage points online"
+        tone={s.vantagePointsOnline < s.vantagePoints || s.paused ? "warn" : undefined}
+        hint={s.paused && "probing is paused"}
+      >
+        {s.vantagePointsOnline} of {s.vantagePoints}
+      </Stat>
+      <Stat label="Servers reachable" tone={reachable < s.servers.length ? "warn" : undefined} hint={`asking ${s.server}`}>
+        {reachable} of {s.servers.length}
+      </Stat>
+    </dl>
+  );
+}

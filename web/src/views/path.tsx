@@ -1,0 +1,185 @@
+import { timestampFromMs } from "@bufbuild/protobuf/wkt";
+import { ConnectError } from "@connectrpc/connect";
+import { useState } from "preact/hooks";
+import { api, explain } from "../api";
+import { ago, broken, ending, iso, millis, stateName, states, when, whyStale, words } from "../format";
+import { useLive } from "../live";
+import { Fate, type Change, type ExplainPathResponse, type GetHistoryResponse, type GetRouteResponse } from "../messages";
+import { Await } from "../parts/loading";
+import { Routes, Swap } from "../parts/routes";
+import { Badge, Card, Empty, StateLabel, Table } from "../parts/ui";
+import { eventLink, go, searchLink, varied, type Params } from "../router";
+
+type Key = { vantagePoint: string; destination: string };
+
+export function PathView({ path, params }: { path: Key; params: Params }) {
+  const id = JSON.stringify(path);
+  const why = useLive(id, 2000, (call) => api.explainPath(path, call));
+  const history = useLive(id, 2000, (call) => api.getHistory({ ...path, limit: 200 }, call));
+  const now = why.data?.route;
+  return (
+    <>
+      <div class="top">
+        <div>
+          <h1>
+            {path.vantagePoint} <span class="faint">→</span> <code>{path.destination}</code>{" "}
+            {now && <Badge tone={now.current ? "good" : "warn"}>{now.current ? "current" : "not current"}</Badge>}
+          </h1>
+          <p class="sub">{now && standing(now)}</p>
+        </div>
+        <TraceNow path={path} />
+      </div>
+      <div class="columns">
+        <Card
+          title="Latest route"
+          note="Measured: it answered this trace. Carried: taken from an earlier trace. Predicted: taken from another path's detour."
+        >
+          <Await live={why} show={(e) => <Latest now={e.route!} />} />
+        </Card>
+        <div>
+          <Card title="Why it is in this state">
+            <Await live={why} show={(e) => <Reasons e={e} />} />
+          </Card>
+          <Card title="History" note={history.data?.truncated && "There are older rows: use changewatch history."}>
+            <Await live={history} show={(h) => <History history={h} params={params} />} />
+          </Card>
+        </div>
+      </div>
+      {history.data && history.data.changes.length > 1 && <Comparison path={path} times={chosen(history.data, params)} />}
+    </>
+  );
+}
+
+function standing(r: GetRouteResponse): string {
+  const stale = r.current ? "" : `Not current: ${whyStale[r.staleness]}. `;
+  return (
+    stale +
+    (r.route
+      ? `${r.imported ? "Imported route, measured" : "Measured"} ${ago(r.route.measuredAt, r.asOf)}; last checked ${ago(r.checkedAt, r.asOf)}.`
+      : "")
+  );
+}
+
+function TraceNow({ path }: { path: Key }) {
+  const [said, say] = useState("");
+  const trace = () => {
+    say("Tracing…");
+    api.trace(path).then(
+      (r) => say(`Traced at ${when(r.route?.measuredAt)} UTC.`),
+      (thrown) => say(explain(ConnectError.from(thrown))),
+    );
+  };
+  return (
+    <div class="tools">
+      <span class="faint" role="status">
+        {said}
+      </span>
+      <button type="button" onClick={trace}>
+        Trace now
+      </button>
+    </div>
+  );
+}
+
+function Latest({ now: { route, predicted } }: { now: GetRouteResponse }) {
+  if (!route) return <Empty>This path has not been measured yet.</Empty>;
+  return (
+    <>
+      {predicted && <Routes sides={[["Predicted now", predicted]]} hrefOf={searchLink} />}
+      <Routes sides={[[`Measured ${when(route.measuredAt)} UTC`, route]]} hrefOf={searchLink} />
+    </>
+  );
+}
+
+function Reasons({ e }: { e: ExplainPathResponse }) {
+  return (
+    <ul class="reasons">
+      {e.standings.map((s) => (
+        <li>
+          <a href={eventLink(s.eventId)}>Event {String(s.eventId)}</a>: <StateLabel state={stateName(s.state)} />.{" "}
+          {states[stateName(s.state)]} {s.crossed.length > 0 && `It crossed ${s.crossed.join(", ")}.`}
+        </li>
+      ))}
+      {!e.standings.length && <li>It is in no open event.</li>}
+      {e.reasons.map((reason) => (
+        <li>{reason}</li>
+      ))}
+    </ul>
+  );
+}
+
+const timeOf = (c: Change | undefined) => millis(c?.route?.measuredAt);
+
+/** The times of the two routes to compare: those in the address, or else the last two. */
+const chosen = (h: GetHistoryResponse, params: Params): [number, number] => [
+  Date.parse(params.a ?? "") || timeOf(h.changes.at(-2)),
+  Date.parse(params.b ?? "") || timeOf(h.changes.at(-1)),
+];
+
+function Cause({ c }: { c: Change }) {
+  if (c.eventId) return <a href={eventLink(c.eventId)}>{`${c.fate === Fate.UNDO ? "undo of event" : "event"} ${c.eventId}`}</a>;
+  return <>{c.imported ? "import" : c.fate ? words(Fate[c.fate]) : "trace"}</>;
+}
+
+function Difference({ c }: { c: Change }) {
+  if (!c.zones.length) return <span class="faint">{c.previous ? ending(c.route!) : "first route"}</span>;
+  return (
+    <>
+      <Swap left={c.zones.flatMap((z) => z.oldHops)} joined={c.zones.flatMap((z) => z.newHops)} />{" "}
+      {broken(c.route) && <Badge tone="bad">{ending(c.route!)}</Badge>}
+    </>
+  );
+}
+
+function History({ history, params }: { history: GetHistoryResponse; params: Params }) {
+  if (!history.changes.length) return <Empty>No route has been measured.</Empty>;
+  const times = chosen(history, params);
+  const pick = (side: 0 | 1) => (c: Change) => (
+    <input
+      type="radio"
+      name={`side${side}`}
+      aria-label={`Compare as ${"AB"[side]}: ${when(c.route?.measuredAt)}`}
+      checked={timeOf(c) === times[side]}
+      onChange={() => go(varied({ a: iso(times[0]), b: iso(times[1]), ["ab"[side]!]: iso(timeOf(c)) }))}
+    />
+  );
+  return (
+    <Table
+      rows={history.changes.toReversed()}
+      keyOf={timeOf}
+      columns={[
+        ...(history.changes.length > 1
+          ? [
+              { head: "A", cell: pick(0) },
+              { head: "B", cell: pick(1) },
+            ]
+          : []),
+        { head: "Measured (UTC)", cell: (c) => when(c.route?.measuredAt) },
+        { head: "Cause", cell: (c) => <Cause c={c} /> },
+        { head: "Change", cell: (c) => <Difference c={c} />, class: "wrap fill" },
+      ]}
+    />
+  );
+}
+
+function Comparison({ path, times }: { path: Key; times: [number, number] }) {
+  const [from, to] = times.map(timestampFromMs);
+  const live = useLive(JSON.stringify([path, times]), 4000, (call) => api.diffRoutes({ ...path, from, to }, call));
+  return (
+    <Card title="Side by side" note={live.data?.zones.length === 0 && "The routes do not differ."}>
+      <Await
+        live={live}
+        show={({ oldRoute: a, newRoute: b, zones }) => (
+          <Routes
+            sides={[
+              [`A: ${when(a!.measuredAt)} UTC`, a!],
+              [`B: ${when(b!.measuredAt)} UTC`, b!],
+            ]}
+            zones={zones}
+            hrefOf={searchLink}
+          />
+        )}
+      />
+    </Card>
+  );
+}
