@@ -49,7 +49,7 @@ func New(servers []string, opts Options) (*Client, error) {
 	}
 	p := &pool{net: link.New(opts.TLS, opts.Dial), servers: servers, token: opts.Token}
 	// Compression would cost a server more than the answer does.
-	rpc := api.NewChangewatchClient(p, p.net.URL(servers[0], ""), connect.WithAcceptCompression("gzip", nil, nil))
+	rpc := api.NewChangewatchClient(p, p.net.URL(servers[0], ""), connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
 	return &Client{ChangewatchClient: rpc, pool: p}, nil
 }
 

@@ -30,6 +30,7 @@ type fake struct {
 	breakAfter int // pages
 	stallAfter int
 	writes     atomic.Int32
+	requests   atomic.Int32
 	conns      chan net.Conn
 	closed     chan struct{}
 	once       sync.Once
@@ -92,6 +93,7 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 		mux.Handle(api.NewChangewatchHandler(f))
 		mux.HandleFunc(link.QuorumPath, func(http.ResponseWriter, *http.Request) {})
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			f.requests.Add(1)
 			select {
 			case <-time.After(f.delay):
 			case <-f.closed:
@@ -130,6 +132,22 @@ func TestAPausedServerCostsOneShortWait(t *testing.T) {
 		}
 		if took := time.Since(start); took != 40*time.Millisecond {
 			t.Errorf("ten reads took %v of virtual time", took)
+		}
+	})
+}
+
+func TestABusyClusterIsNotMadeBusier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, delay = 2000, 200 * time.Millisecond
+		fakes := []*fake{{name: "a", delay: delay}, {name: "b", delay: delay}, {name: "c", delay: delay}}
+		c := cluster(t, fakes...)
+		for range reads {
+			if _, err := c.GetRoute(t.Context(), &api.GetRouteRequest{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if n := fakes[0].requests.Load() + fakes[1].requests.Load() + fakes[2].requests.Load(); n > reads+reads/10+100 {
+			t.Errorf("%d reads made %d requests", reads, n)
 		}
 	})
 }

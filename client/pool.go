@@ -13,14 +13,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/link"
 )
 
 const (
-	// A read that has had no answer for this long is sent to the next server as well.
-	quickPatience = 40 * time.Millisecond
-	slowPatience  = 500 * time.Millisecond
 	// stayFor is how long the client keeps to another server before it tries its first choice again.
 	stayFor = 5 * time.Second
 	// writeTimeout bounds a write, with all its attempts.
@@ -28,35 +24,13 @@ const (
 	retryPause   = 100 * time.Millisecond
 )
 
-// patience lists the reads. Every other call is a write, and goes to one server at a time.
-var patience = map[string]time.Duration{
-	api.ChangewatchGetRouteProcedure:          quickPatience,
-	api.ChangewatchGetHistoryProcedure:        quickPatience,
-	api.ChangewatchDiffRoutesProcedure:        quickPatience,
-	api.ChangewatchGetEventProcedure:          quickPatience,
-	api.ChangewatchCountPathsProcedure:        quickPatience,
-	api.ChangewatchListPathsProcedure:         quickPatience,
-	api.ChangewatchGetStatusProcedure:         slowPatience,
-	api.ChangewatchListEventsProcedure:        slowPatience,
-	api.ChangewatchListChangesProcedure:       slowPatience,
-	api.ChangewatchGetMembershipProcedure:     slowPatience,
-	api.ChangewatchExplainPathProcedure:       slowPatience,
-	api.ChangewatchListVantagePointsProcedure: slowPatience,
-	api.ChangewatchDescribeEventProcedure:     slowPatience,
-	api.ChangewatchGetReportProcedure:         slowPatience,
-	api.ChangewatchListAlertsProcedure:        slowPatience,
-	api.ChangewatchListWindowsProcedure:       slowPatience,
-	api.ChangewatchListUnreturnedProcedure:    slowPatience,
-	api.ChangewatchListInventoryProcedure:     slowPatience,
-	api.ChangewatchListExclusionsProcedure:    slowPatience,
-}
-
 // pool is the HTTP client under the generated one. It decides which server gets a request.
 type pool struct {
 	net     *link.Net
 	servers []string
 	token   string
 	detour  atomic.Pointer[detour]
+	hedges  allowance
 }
 
 // detour notes that a server other than the first choice answered.
@@ -74,7 +48,7 @@ type attempt struct {
 
 // settles reports whether another server would say the same.
 func (a attempt) settles() bool {
-	return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable
+	return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable && a.res.StatusCode != http.StatusTooManyRequests
 }
 
 // Do implements connect.HTTPClient.
@@ -87,7 +61,7 @@ func (p *pool) Do(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	var a attempt
-	if wait, ok := patience[req.URL.Path]; ok {
+	if wait, ok := req.Context().Value(patienceKey{}).(time.Duration); ok {
 		a = p.race(req, body, wait)
 	} else if strings.HasPrefix(req.Header.Get("Content-Type"), "application/connect+") {
 		return p.send(req.Context(), req, body, p.pick(req).server)
@@ -104,15 +78,26 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	defer cancel()
 	done := make(chan attempt, len(p.servers))
 	var refusal attempt
-	for asked, failed := 0, 0; failed < len(p.servers); {
-		var impatient <-chan time.Time
+	p.hedges.earn()
+	asked, impatient := 0, time.NewTimer(wait)
+	defer impatient.Stop()
+	askNext := func() {
 		if asked < len(p.servers) {
 			server := (first + asked) % len(p.servers)
 			go func() { done <- p.fetch(ctx, req, body, server) }()
-			asked, impatient = asked+1, time.After(wait)
+			asked++
+			impatient.Reset(wait)
 		}
+	}
+	askNext()
+	for failed := 0; failed < len(p.servers); {
 		select {
-		case <-impatient:
+		case <-impatient.C:
+			if time.Since(start) >= slowPatience || asked == len(p.servers) || p.hedges.spend() {
+				askNext()
+			} else {
+				impatient.Reset(slowPatience)
+			}
 		case a := <-done:
 			// The clock is read again because this process may itself have been paused.
 			if time.Since(start) >= MaxAge {
@@ -127,6 +112,7 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 			if failed++; refusal.res == nil { // a server's own refusal says more than a broken connection
 				refusal = a
 			}
+			askNext()
 		}
 	}
 	return refusal

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strconv"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/lists"
@@ -20,7 +22,7 @@ type destinationsCmd struct {
 type destinationListCmd struct {
 	remote
 	File   string   `arg:"" help:"Addresses or prefixes, one a line or as CSV with labels; - for standard input."`
-	VP     []string `name:"vp" help:"Only at these vantage points. By default, at all that there are now."`
+	VP     []string `name:"vp" help:"Only at these vantage points. By default at all, and at those that come later."`
 	remove bool
 }
 
@@ -39,7 +41,7 @@ func (c *destinationListCmd) Run(ctx context.Context) error {
 			if c.remove {
 				req.Remove = append(req.Remove, d.Addr.String())
 			} else {
-				req.Add = append(req.Add, &api.Destination{Address: d.Addr.String(), Labels: d.Labels})
+				req.Add = append(req.Add, &api.Destination{Address: d.Addr.String(), Labels: labelsOf(d)})
 			}
 		}
 		if ack, err = c.api.UpdateDestinations(ctx, req); err != nil {
@@ -50,4 +52,14 @@ func (c *destinationListCmd) Run(ctx context.Context) error {
 		return report(&c.remote, ack, say("Destinations removed: %d.", len(list)))
 	}
 	return report(&c.remote, ack, say("Destinations added: %d.", len(list)))
+}
+
+// labelsOf keeps a destination's weight as one more label.
+func labelsOf(d lists.Destination) map[string]string {
+	if d.Weight == 1 {
+		return d.Labels
+	}
+	labels := map[string]string{"weight": strconv.FormatFloat(d.Weight, 'g', -1, 64)}
+	maps.Copy(labels, d.Labels)
+	return labels
 }

@@ -18,28 +18,28 @@ import (
 	"changewatch.dev/changewatch/internal/wire"
 )
 
-func routeOf(t *testing.T, s *query.Service, vp, i int) *api.GetRouteResponse {
-	return must(s.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: string(vpName(vp)), Destination: dest(i).String()}))
+func routeOf(t *testing.T, s *query.Service, i int) *api.GetRouteResponse {
+	return must(s.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp0", Destination: dest(i).String()}))
 }
 
 func TestARouteIsCurrentOnlyWhileNothingSpeaksAgainstIt(t *testing.T) {
 	both(t, func(t *testing.T, w *world, s *query.Service) {
-		want(t, "at first", routeOf(t, s, 0, 2).GetCurrent(), true)
+		want(t, "at first", routeOf(t, s, 2).GetCurrent(), true)
 
 		w.save(0, probe.Result{Dest: dest(1), TTL: 2, Hop: bypass})
-		want(t, "after a mismatch", routeOf(t, s, 0, 1).GetStaleness(), api.Staleness_STALENESS_DOUBTED)
+		want(t, "after a mismatch", routeOf(t, s, 1).GetStaleness(), api.Staleness_STALENESS_DOUBTED)
 
 		e := w.westFails()
-		inferred := routeOf(t, s, 0, 2)
+		inferred := routeOf(t, s, 2)
 		want(t, "inferred", inferred.GetStaleness(), api.Staleness_STALENESS_SUSPECTED)
 		want(t, "its event", inferred.GetEventIds()[0], uint64(e.ID))
 		want(t, "its measured route", hops(inferred.GetRoute()), text(via(west, 2)))
 		want(t, "its predicted route", hops(inferred.GetPredicted()), text(via(bypass, 2)))
 		want(t, "the predicted hop", inferred.GetPredicted().GetDetails()[1].GetEvidence(), api.Evidence_EVIDENCE_PREDICTED)
-		want(t, "traced since", routeOf(t, s, 0, 0).GetCurrent(), true)
+		want(t, "traced since", routeOf(t, s, 0).GetCurrent(), true)
 
 		w.now = w.now.Add(10 * time.Second)
-		unheard := routeOf(t, s, 0, 0)
+		unheard := routeOf(t, s, 0)
 		want(t, "unheard", unheard.GetStaleness(), api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD)
 		want(t, "unheard and current", unheard.GetCurrent(), false)
 		want(t, "as of", wire.Time(unheard.GetAsOf()), w.now)

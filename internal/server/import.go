@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routepack"
 	"changewatch.dev/changewatch/internal/shard"
@@ -91,52 +90,6 @@ func (s *Server) commitToShards(ctx context.Context, entries map[int][]shard.Ent
 		})
 	}
 	return group.Wait()
-}
-
-// UpdateDestinations adds and removes destinations.
-func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
-	vps, err := parseEach(req.GetVantagePoints(), wire.ParseVP)
-	if err != nil {
-		return nil, err
-	}
-	var change shard.Tracking
-	if change.Remove, err = parseEach(req.GetRemove(), wire.ParseAddr); err != nil {
-		return nil, err
-	}
-	var labels []catalog.Labelled
-	for _, d := range req.GetAdd() {
-		addr, err := wire.ParseAddr(d.GetAddress())
-		if err != nil {
-			return nil, invalid("%w", err)
-		}
-		if change.Add = append(change.Add, addr); len(d.GetLabels()) > 0 {
-			labels = append(labels, catalog.Labelled{Dest: addr, Labels: d.GetLabels()})
-		}
-	}
-	if len(vps) == 0 {
-		if vps, err = s.allVantagePoints(ctx); err != nil {
-			return nil, err
-		}
-	}
-	entries := map[int][]shard.Entry{}
-	for index, names := range s.byShard(vps) {
-		entries[index] = []shard.Entry{{Tracking: &shard.Tracking{VPs: names, Add: change.Add, Remove: change.Remove}}}
-	}
-	if err := s.commitToShards(ctx, entries, nil); err != nil {
-		return nil, err
-	}
-	return s.commit(ctx, &catalog.Entry{Labels: labels})
-}
-
-func (s *Server) allVantagePoints(ctx context.Context) (vps []route.VP, err error) {
-	list, err := s.ListVantagePoints(ctx, &api.ListVantagePointsRequest{})
-	for _, vp := range list.GetVantagePoints() {
-		vps = append(vps, route.VP(vp.GetName()))
-	}
-	if err == nil && len(vps) == 0 {
-		err = refused("there is no vantage point yet: start a prober, or name the vantage points")
-	}
-	return vps, err
 }
 
 func (s *Server) byShard(vps []route.VP) map[int][]route.VP {

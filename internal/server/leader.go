@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
 	"changewatch.dev/changewatch/internal/wire"
 )
@@ -138,8 +139,11 @@ func (l *leader) serve(t *term) error {
 
 func (l *leader) takeOver(t *term) (ld *lead.Leader, err error) {
 	r, cfg := l.server.replicas, l.server.cfg
-	if err := r.catalog.group.Read(t.ctx); err != nil {
-		return nil, err
+	for r.catalog.group.Read(t.ctx) != nil { // a server that has just joined may lead a shard before it holds the catalog
+		if !t.live() {
+			return nil, t.ctx.Err()
+		}
+		time.Sleep(leaderPoll)
 	}
 	// Building a planner takes a while, and holding the catalog for that long would stop every query.
 	// So it starts from the origins alone, and the first round briefs it on the rest.
@@ -188,15 +192,24 @@ func (l *leader) round(t *term, ld *lead.Leader, calls []*syncCall, reports chan
 		requests[i] = c.request
 	}
 	var days int
+	var common []byte
 	r.Catalog(func(c *catalog.State) {
 		ld.Brief(c)
-		days = retainDays(c)
+		days, common = retainDays(c), c.Setting(commonKey)
 	})
 	var round *lead.Round
 	err := l.during(t, func() {
-		if round = ld.Begin(r.now(), requests); round.Entry != nil && days != l.shard.state.RetainDays() {
+		if round = ld.Begin(r.now(), requests); round.Entry == nil {
+			return
+		}
+		if days != l.shard.state.RetainDays() {
 			round.Entry.RetainDays = days
 		}
+		var granted []route.VP
+		for _, g := range round.Entry.Grants {
+			granted = append(granted, g.VP)
+		}
+		round.Entry.Tracking = welcome(l.shard.state, granted, common)
 	})
 	if err != nil {
 		return err

@@ -178,6 +178,13 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 		return nil, ctx.Err()
 	}
 	t, stamped := l.shard.term.Load(), req.Entry
+	if len(stamped.AddVPs) > 0 {
+		var common []byte
+		if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { common = c.Setting(commonKey) }); err != nil {
+			return nil, err
+		}
+		l.shard.read(func() { stamped.Tracking = welcome(l.shard.state, stamped.AddVPs, common) })
+	}
 	stamped.Now = s.replicas.Now()
 	out, err := propose[shard.Outcome](ctx, &l.shard.member, t, &stamped)
 	if out.Refused != nil {

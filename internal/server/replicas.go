@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,10 @@ type replicas struct {
 	clock   *lease.Clock
 	catalog *catalogReplica
 	shards  []*shardReplica
+
+	// closing is held for reading by every query, so that none is in the rows when the disk closes.
+	closing sync.RWMutex
+	closed  bool
 }
 
 // member is this server's place in one Raft group. It implements replica.Observer.
@@ -113,6 +118,9 @@ func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
 }
 
 func (r *replicas) close() error {
+	r.closing.Lock()
+	r.closed = true
+	r.closing.Unlock()
 	err := r.node.Close()
 	r.catalog.Lead(0)
 	for _, s := range r.shards {
@@ -225,6 +233,11 @@ func (r *replicas) Catalog(read func(*catalog.State)) {
 }
 
 func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
+	r.closing.RLock()
+	defer r.closing.RUnlock()
+	if r.closed {
+		return errStopping
+	}
 	s := r.shards[index]
 	s.read(func() {
 		if err = query.ErrElsewhere; s.state.Version() >= max(s.reached, 1) || s.reached == 0 && s.group.Hosted() {
@@ -239,6 +252,8 @@ func (r *replicas) Forward(ctx context.Context, call *query.Call) (*query.Reply,
 		return forwardRead.Call(ctx, r.peers, leader, call)
 	})
 }
+
+var errStopping = unavailable("the server is stopping")
 
 func invalid(format string, args ...any) error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, args...))

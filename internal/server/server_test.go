@@ -16,6 +16,9 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -81,7 +84,10 @@ func TestAServerWithoutAQuorumRefuses(t *testing.T) {
 		t.Errorf("status: %v", status)
 	}
 	for path, want := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
-		res := must(http.Get("http://" + c.Addresses[0] + path))
+		res, err := http.Get("http://" + c.Addresses[0] + path)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if res.Body.Close(); res.StatusCode != want {
 			t.Errorf("%s: %s", path, res.Status)
 		}
@@ -164,6 +170,15 @@ func TestOperatorsSteerTheProbing(t *testing.T) {
 	servertest.Await(t, "the new destination's route", func() bool {
 		return must(c.Client.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: "ams", Destination: servertest.Dest(240)})).GetCurrent()
 	})
+
+	// A prober that comes later is given that destination too.
+	hello := lease.NewHolder("new", probe.Process{Nonce: 1}, 0).Request(0)
+	line := link.NewProber(c.Addresses, link.New(nil, nil))
+	servertest.Await(t, "a leader to take the new prober", func() bool {
+		_, err := line.Sync(ctx, &hello)
+		return err == nil
+	})
+	must(c.Client.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: "new", Destination: servertest.Dest(240)}))
 }
 
 func TestServersComeAndGo(t *testing.T) {
@@ -223,9 +238,12 @@ func TestJSONAndGRPCClientsAreServed(t *testing.T) {
 	for body, want := range map[string]string{
 		`{"vantage_point": "ams", "destination": "203.0.113.1"}`: `"198.51.100.11"`,
 		`{"vantagePoint": "ams", "destination": "203.0.113.1"}`:  `"as_of"`,
-		`{"vantage_point": "ams", "destinaton": "203.0.113.1"}`:  `unknown field \"destinaton\"`,
+		`{"vantage_point": "ams", "dest": "203.0.113.1"}`:        `unknown field \"dest\"`,
 	} {
-		res := must(http.Post(base+api.ChangewatchGetRouteProcedure, "application/json", strings.NewReader(body)))
+		res, err := http.Post(base+api.ChangewatchGetRouteProcedure, "application/json", strings.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
 		got := string(must(io.ReadAll(res.Body)))
 		if res.Body.Close(); !strings.Contains(got, want) {
 			t.Errorf("%s gave %s, which lacks %s", body, got, want)

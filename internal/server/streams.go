@@ -64,7 +64,7 @@ func follow[T any](ctx context.Context, out *connect.ServerStream[T], next func(
 		if !more {
 			select {
 			case <-ctx.Done():
-				return unavailable("the server is stopping")
+				return errStopping
 			case <-time.After(followEvery):
 			}
 		}
