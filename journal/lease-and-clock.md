@@ -42,8 +42,10 @@ clocks that are behind, the clock resumes from the last log entry, and the time 
 simulation found a vantage point that had been silent for 30 s served as current, in 8 of 100 seeds. Age is now also
 measured on each server's monotonic clock (`internal/replica/horizon`).
 
-**Left as it is.** A server that starts with its wall clock ahead drags the cluster clock with it for good. That is safe,
-but the timestamps are then off. Starting from the median of the peers' clocks would prevent it.
+**A second one.** A server that started with its wall clock ahead dragged the cluster clock with it for good. That is
+safe, but every timestamp is then off. A starting server now asks its peers for their wall clocks, and holds its own back
+to the median. Taking the earliest instead would let one slow clock hold back all that start after it. The first server
+of a cluster to start has nobody to ask, and can still do the damage.
 
 ## How good the random test is
 

@@ -54,7 +54,7 @@ type Config struct {
 	// Middleware wraps every request, before any limit counts it.
 	Middleware func(http.Handler) http.Handler
 	Dial       link.DialFunc
-	// WallClock is read once, to start the cluster clock.
+	// WallClock is read only to start the cluster clock, here or at a peer.
 	WallClock func() time.Time
 	Log       *slog.Logger
 }

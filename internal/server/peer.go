@@ -42,6 +42,7 @@ func (s *Server) peerRoutes() {
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
 	changeRoster.Handle(s.mux, most, s.changeRosterHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
+	askWallClock.Handle(s.mux, most, s.wallClockHere)
 }
 
 // atLeader calls try with a group's leader, and again with the next one if that refuses or is replaced.

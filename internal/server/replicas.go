@@ -77,9 +77,10 @@ type term struct {
 func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 
 func openReplicas(cfg Config, peers *link.Net) (*replicas, error) {
+	wall := startingTime(cfg, peers)
 	r := &replicas{
 		peers: peers, streams: streamClient(cfg), started: time.Now(),
-		clock: lease.NewClock(route.TimeOf(cfg.WallClock()), 0), shards: make([]*shardReplica, cfg.Shards),
+		clock: lease.NewClock(wall, 0), shards: make([]*shardReplica, cfg.Shards),
 	}
 	rc := cfg.replicaConfig()
 	rc.Client, rc.Machine = r.streams, r.machine
