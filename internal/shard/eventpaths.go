@@ -54,7 +54,10 @@ type EventView struct {
 // EventPaths visits paths of an event, which must be in order, with their old and new routes.
 func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.Dest, visit func(EventPath)) error {
 	e, own := view.Event, cause{view.Event, view.Ledger, view.Ledger.Account(vp)}
-	all := append(slices.DeleteFunc(causes(vp, vp.ledgers, view.Lookup), func(c cause) bool { return c.event.ID == e.ID }), own)
+	asked := routeset.Bitmap(dests)
+	all := append(slices.DeleteFunc(causes(vp, vp.ledgers, view.Lookup), func(c cause) bool {
+		return c.event.ID == e.ID || !asked.Intersects(c.account.Paths(ledger.Changed)) && !asked.Intersects(c.account.Paths(ledger.InferredChanged))
+	}), own)
 	slices.SortStableFunc(all, byBeginning)
 	how := readFrom(e.FirstSeen.Add(-earlySighting), view.Details)
 	var reporting []cause

@@ -143,7 +143,7 @@ func TestBatchSizeChangesNoAnswer(t *testing.T) {
 					verdicts = append(verdicts, found.Verdict)
 				}
 			}
-			return fmt.Sprint(verdicts, f.answers())
+			return fmt.Sprintf("%v\n%s", verdicts, f.answers())
 		}
 		newFixture(t).want(run(1+pick(t, 30, "size")), run(1))
 	})
@@ -191,6 +191,47 @@ func (f *fixture) checkPast(vp *VantagePoint, at route.Time, then [4]*sample) {
 		f.ok(err)
 		f.want(got, want.String())
 	}
+}
+
+// A trace that contradicts the route is in the history at its own time, whatever became of it.
+func TestNoDifferingTraceIsLost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(t)
+		f.apply(trackAll)
+		f.decide(Decisions{Varying: reached("A B").Hops})
+		vp := f.VP("vp")
+		var differing []Finding
+		for _, at := range rapid.SliceOfDistinct(rapid.IntRange(1, 60), rapid.ID).Draw(t, "times") {
+			r := drawResult(t, second(at))
+			d, _ := f.table.DestOf(r.Dest)
+			before, routed, err := f.RouteAt(vp, d, r.At)
+			f.ok(err)
+			found := f.result(r)
+			if r.Trace != nil && heardAnything(*r.Trace) && (!routed || len(route.Diff(before.Route, r.Trace.Route)) > 0) {
+				differing = append(differing, found)
+			}
+			for _, found := range differing {
+				f.checkKept(found)
+			}
+		}
+	})
+}
+
+// checkKept accepts a trace whose step gave way to an earlier sighting of the same route, which came later.
+func (f *fixture) checkKept(found Finding) {
+	steps, err := f.History(found.VP, found.Dest)
+	f.ok(err)
+	for _, s := range slices.Backward(steps) {
+		if s.Trace.At > found.Result.At || s.Aside && s.Trace.At < found.Result.At {
+			continue
+		}
+		if len(route.Diff(s.Trace.Route, found.Result.Trace.Route)) == 0 {
+			return
+		} else if s.Trace.At < found.Result.At {
+			break
+		}
+	}
+	f.t.Fatalf("%v is not in %v", *found.Result.Trace, steps)
 }
 
 func TestRetentionLevelsOffAndKeepsTheCurrentRoute(t *testing.T) {

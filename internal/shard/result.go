@@ -149,7 +149,12 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trac
 		return Mismatch, nil
 	case len(moved) > 0:
 		return Mismatch, a.change(vp, d, held, route.Fill(held.Route, trace, zones), moved)
-	case len(zones) > 0 || trace.Mixed:
+	case len(zones) > 0:
+		// The balancer's other choice is no change, but it was measured, so the history keeps it.
+		trace.Mixed = true
+		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
+		fallthrough
+	case trace.Mixed:
 		trace = reprise(held.Route, trace)
 	default:
 		trace = route.Fill(held.Route, trace, nil)

@@ -137,7 +137,8 @@ func TestLearntBalancerMakesNoZonesButHidesNoChange(t *testing.T) {
 	f.load("vp", "A P C D x")
 	f.decide(Decisions{Varying: reached("P Q R").Hops})
 	f.want([]Verdict{f.check("x", 2, "Q", 1), f.check("x", 4, "C", 1), f.trace("A Q R C D x", 2).Verdict}, "[unknown unknown confirmed]")
-	f.want(f.history("x"), "0: A P C D x (0)")
+	f.want(f.history("x"), "0: A P C D x (0); 2: A Q R C D x (0)")
+	f.want(f.current("x"), "A P C D x")
 	f.want(f.check("x", 4, "E", 3), "mismatch")
 	zones := f.trace("A Q C E x", 4).Change.Zones
 	f.want([]any{len(zones), zones[0].Branch == addr("C")}, "[1 true]")

@@ -55,6 +55,13 @@ func BenchmarkCoreLink(b *testing.B) {
 	}
 	pause, _ = f.checkpoint()
 	f.reportTime("checkpoint-moved-pause-s", pause)
+	vps, took := f.sum(func(m *member) int {
+		for _, vp := range m.VPs() {
+			vp.Routes.Refreeze()
+		}
+		return len(slices.DeleteFunc(slices.Clone(m.vps), func(vp int) bool { return f.net.Occurrences[0].Affected[vp].IsEmpty() }))
+	})
+	f.reportTime("core-s/refreeze", took*cores/time.Duration(vps))
 }
 
 func (f *fleet) measureLoad() {
