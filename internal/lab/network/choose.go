@@ -83,7 +83,9 @@ func (g *internet) assess(chosen []*candidate) {
 			e.Affected = effect.affected()
 		}
 	}
-	cores.Each(len(episodes), func(i int) { episodes[i].What, episodes[i].Cause = g.describe(episodes[i].change), g.cause(episodes[i]) })
+	cores.Each(len(episodes), func(i int) {
+		episodes[i].What, episodes[i].Cause = g.describe(episodes[i].change), g.cause(episodes[i])
+	})
 }
 
 func (g *internet) schedule(c *change, occurrences []*Occurrence) {
@@ -197,7 +199,7 @@ func (c *chooser) penalty(k *candidate, size, busiest, shared float64) float64 {
 	}
 	// Sharing a handful of paths meets the letter only.
 	overlap := shared / min(size, float64(c.earlier.Affected.Count()))
-	return penalty + min(k.site.distance, onPaths) + onPaths*max(1-2*overlap, 0)
+	return penalty + min(k.distance, onPaths) + onPaths*max(1-2*overlap, 0)
 }
 
 func (c *chooser) warnings(k *candidate) (warnings []string) {

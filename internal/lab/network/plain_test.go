@@ -16,7 +16,8 @@ type plain struct {
 	dest    int
 	router  routerID
 	changes []*change
-	links   map[routerID][]link
+	links   [][]link
+	borders [][]link
 	// next holds each AS's best neighbours.
 	next      map[asID][]asID
 	distances map[routerID]map[routerID]int
@@ -30,7 +31,8 @@ type plainRoute struct {
 
 func newPlain(g *internet, m moment, dest int) *plain {
 	d := &g.dests[dest]
-	p := &plain{g: g, dest: dest, router: d.router, links: map[routerID][]link{}, distances: map[routerID]map[routerID]int{}}
+	p := &plain{g: g, dest: dest, router: d.router, distances: map[routerID]map[routerID]int{}}
+	p.links, p.borders = make([][]link, len(g.routers)), make([][]link, len(g.systems))
 	withheld := noAS
 	for _, move := range d.moves {
 		if move.at <= m.at {
@@ -39,7 +41,7 @@ func newPlain(g *internet, m moment, dest int) *plain {
 	}
 	links := slices.Clone(g.links)
 	for _, e := range g.timeline.episodes {
-		inForce := e.Occurrence.At <= m.at && m.at < e.Undo && e.Occurrence != m.without || e.Occurrence == m.with
+		inForce := e.At <= m.at && m.at < e.Undo && e.Occurrence != m.without || e.Occurrence == m.with
 		if inForce && e.hits(dest, d.as) {
 			p.changes, links = append(p.changes, e.change), append(links, e.added...)
 		}
@@ -58,6 +60,9 @@ func newPlain(g *internet, m moment, dest int) *plain {
 		}
 		if up && (withheld == noAS || pairOf(g.asOf(l.a), g.asOf(l.b)) != pairOf(d.as, withheld)) {
 			p.links[l.a], p.links[l.b] = append(p.links[l.a], l), append(p.links[l.b], l)
+			if a, b := g.asOf(l.a), g.asOf(l.b); a != b {
+				p.borders[a], p.borders[b] = append(p.borders[a], l), append(p.borders[b], l)
+			}
 		}
 	}
 	p.converge(d.as)
@@ -74,10 +79,8 @@ func (p *plain) neighbours(a asID) []session {
 		}
 	}
 	linked := map[asID]bool{}
-	for r := s.first; r < s.first+routerID(s.routers); r++ {
-		for _, l := range p.links[r] {
-			linked[p.g.asOf(l.other(r))] = true
-		}
+	for _, l := range p.borders[a] {
+		linked[p.g.asOf(l.a)], linked[p.g.asOf(l.b)] = true, true
 	}
 	return slices.DeleteFunc(all, func(n session) bool { return !linked[n.as] })
 }
@@ -144,12 +147,14 @@ func (p *plain) target(r routerID) (to routerID, out *link) {
 		return p.router, nil
 	}
 	to = noRouter
-	for border, distance := range from {
-		for _, l := range p.links[border] {
-			if slices.Contains(p.next[a], p.g.asOf(l.other(border))) &&
-				(out == nil || cmp.Or(cmp.Compare(distance, from[to]), cmp.Compare(l.id, out.id)) < 0) {
-				to, out = border, &l
-			}
+	for _, l := range p.borders[a] {
+		border := l.a
+		if p.g.asOf(border) != a {
+			border = l.b
+		}
+		if distance, ok := from[border]; ok && slices.Contains(p.next[a], p.g.asOf(l.other(border))) &&
+			(out == nil || cmp.Or(cmp.Compare(distance, from[to]), cmp.Compare(l.id, out.id)) < 0) {
+			to, out = border, new(l)
 		}
 	}
 	return to, out

@@ -100,7 +100,7 @@ func (r *recording) schedule() error {
 	for i, o := range r.net.Occurrences {
 		r.episodes = append(r.episodes, &episode{o, &change{Event: o.Event}, hash(r.net.Scenario.Seed, saltSwitch, uint64(i), 0)})
 	}
-	slices.SortStableFunc(r.episodes, func(a, b *episode) int { return cmp.Compare(a.Occurrence.At, b.Occurrence.At) })
+	slices.SortStableFunc(r.episodes, func(a, b *episode) int { return cmp.Compare(a.At, b.At) })
 	for _, o := range r.net.Occurrences {
 		o.What, o.Affected = "the routes of "+o.Event.To.UTC().Format(time.RFC3339), newPaths(len(r.net.VPs))
 		for p := range r.histories {

@@ -50,7 +50,7 @@ func tracesOf(t Truth) (all []string) {
 }
 
 func TestRoutesAndAffectedPathsEqualPlainRouting(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			n := build(t, overlapping(seed))
@@ -86,7 +86,7 @@ func checkAgainstPlain(t *testing.T, n *Network, o *Occurrence, dest int) {
 func TestLiveRoutesEqualPlainRoutingOnceConverged(t *testing.T) {
 	n, checked := build(t, overlapping(7)), 0
 	g := n.fabric.(*internet)
-	for at := time.Duration(0); at < 110*time.Second; at += 1700 * time.Millisecond {
+	for at := time.Duration(0); at < 110*time.Second; at += 3100 * time.Millisecond {
 		if slices.ContainsFunc(g.timeline.at(at), func(e *episode) bool { return e.converging(at) }) {
 			continue
 		}

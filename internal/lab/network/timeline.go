@@ -17,7 +17,7 @@ type episode struct {
 func (e *episode) over() time.Duration { return e.Undo + e.Converge }
 
 // begun reports whether the cause is there at t, whatever the routers know of it.
-func (e *episode) begun(t time.Duration) bool { return e.Occurrence.At <= t && t < e.Undo }
+func (e *episode) begun(t time.Duration) bool { return e.At <= t && t < e.Undo }
 
 // converging reports whether routers may disagree about it at t.
 func (e *episode) converging(t time.Duration) bool { return t < e.Converged() || t >= e.Undo }
@@ -28,7 +28,7 @@ func (e *episode) known(r routerID, t time.Duration) bool {
 		return true
 	}
 	luck, span := mix(e.salt^uint64(r)), float64(e.Converge)
-	return t >= e.Occurrence.At+time.Duration(unit(luck)*span) && t < e.Undo+time.Duration(unit(mix(luck))*span)
+	return t >= e.At+time.Duration(unit(luck)*span) && t < e.Undo+time.Duration(unit(mix(luck))*span)
 }
 
 // counts reports whether it is in force at a settled moment.
@@ -49,13 +49,13 @@ type timeline struct {
 func (l *timeline) add(episodes []*episode) {
 	l.episodes = append(l.episodes, episodes...)
 	for _, e := range episodes {
-		l.starts = append(l.starts, e.Occurrence.At, e.over())
+		l.starts = append(l.starts, e.At, e.over())
 	}
 	slices.Sort(l.starts)
 	l.starts = slices.Compact(l.starts)
 	l.underWay = make([][]*episode, len(l.starts))
 	for _, e := range l.episodes {
-		for i, _ := slices.BinarySearch(l.starts, e.Occurrence.At); l.starts[i] < e.over(); i++ {
+		for i, _ := slices.BinarySearch(l.starts, e.At); l.starts[i] < e.over(); i++ {
 			l.underWay[i] = append(l.underWay[i], e)
 		}
 	}

@@ -111,8 +111,8 @@ func (p *parser) top() keys {
 		"cluster": keys{"servers": whole(&p.Cluster.Servers, 1, 99)}.read,
 		"faults":  list(p.fault),
 		"queries": keys{
-			"rate": number(&p.Queries.Rate, 0, 1e6),
-			"skew": number(&p.Queries.Skew, 0, 100),
+			"rate": number(&p.Queries.Rate, 1e6),
+			"skew": number(&p.Queries.Skew, 100),
 			"mix":  p.mix,
 		}.read,
 	}
@@ -167,7 +167,7 @@ func (p *parser) noise(n *yaml.Node) error {
 		"per_flow_balancers":   share(&noise.PerFlowBalancers),
 		"per_packet_balancers": share(&noise.PerPacketBalancers),
 		"hidden_tunnels":       share(&noise.HiddenTunnels),
-		"churn":                number(&noise.Churn, 0, 1000),
+		"churn":                number(&noise.Churn, 1000),
 	}.read(n)
 	if err != nil && n.Kind != yaml.MappingNode {
 		return fmt.Errorf("%w, or none", err)
@@ -184,7 +184,7 @@ func (p *parser) mix(n *yaml.Node) error {
 	}
 	k := keys{}
 	for name, w := range weights {
-		k[name] = number(w, 0, 1e6)
+		k[name] = number(w, 1e6)
 	}
 	if err := k.read(n); err != nil {
 		return err

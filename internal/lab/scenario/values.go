@@ -154,16 +154,16 @@ func parseNumber(s string) (float64, error) {
 	return strconv.ParseFloat(strings.ReplaceAll(s, "_", ""), 64)
 }
 
-func number(to *float64, lo, hi float64) reader {
+func number(to *float64, hi float64) reader {
 	return scalar(to, func(s string) (float64, error) {
-		if x, err := parseNumber(s); err == nil && x >= lo && x <= hi {
+		if x, err := parseNumber(s); err == nil && x >= 0 && x <= hi {
 			return x, nil
 		}
-		return 0, fmt.Errorf("%q is not a number from %g to %g", s, lo, hi)
+		return 0, fmt.Errorf("%q is not a number from 0 to %g", s, hi)
 	})
 }
 
-func share(to *float64) reader { return number(to, 0, 1) }
+func share(to *float64) reader { return number(to, 1) }
 
 func whole(to *int, lo, hi int) reader {
 	return scalar(to, func(s string) (int, error) {

@@ -54,8 +54,8 @@ func dial(t testing.TB, address string) net.Conn {
 	return conn
 }
 
-func tunnelTo(t testing.TB, n *network.Network, address string) (*Sim, string) {
-	ports, bound, err := Listen(t.Context(), address)
+func tunnelTo(t testing.TB, n *network.Network) (*Sim, string) {
+	ports, bound, err := Listen(t.Context(), "127.0.0.1:0")
 	must(t, err)
 	return serve(t, n, ports...), bound
 }
@@ -87,7 +87,7 @@ func trace(t *testing.T, conn net.Conn, from packet.Source, dest route.Addr, wan
 
 func TestTracesShowTheTruthBeforeAndAfterStart(t *testing.T) {
 	n := clean(t)
-	s, address := tunnelTo(t, n, "127.0.0.1:0")
+	s, address := tunnelTo(t, n)
 	control := httptest.NewServer(s.Handler())
 	defer control.Close()
 	client, conn, o := Client{strings.TrimPrefix(control.URL, "http://")}, dial(t, address), n.Occurrences[0]
@@ -124,7 +124,7 @@ func TestTracesShowTheTruthBeforeAndAfterStart(t *testing.T) {
 
 func TestOtherPacketsAreCountedAndIgnored(t *testing.T) {
 	n := clean(t)
-	s, address := tunnelTo(t, n, "127.0.0.1:0")
+	s, address := tunnelTo(t, n)
 	conn, own := dial(t, address), packet.Source{V4: n.VPs[0].V4, Flow: packet.DefaultFlow(packet.ICMP)}
 	stranger := packet.Source{V4: n.Dests[1], Flow: own.Flow}
 	probe := packet.Probe{Dest: n.Dests[0], TTL: 1, ID: 1}
@@ -142,7 +142,7 @@ func TestOtherPacketsAreCountedAndIgnored(t *testing.T) {
 }
 
 func TestTheTunnelsAddressIsNotShared(t *testing.T) {
-	_, address := tunnelTo(t, clean(t), "127.0.0.1:0")
+	_, address := tunnelTo(t, clean(t))
 	if _, _, err := Listen(t.Context(), address); err == nil {
 		t.Error("a second simulator took half of the first one's probes")
 	}
@@ -171,7 +171,7 @@ func TestSaysWhenItFellBehind(t *testing.T) {
 func BenchmarkTwiceFullRate(b *testing.B) {
 	const burst, period, bursts = 12, 20 * time.Millisecond, 1000
 	n := build(b, "events: [{at: 5s, converge: 1s, undo_after: 8s}]")
-	s, address := tunnelTo(b, n, "127.0.0.1:0")
+	s, address := tunnelTo(b, n)
 	s.Start()
 	var senders sync.WaitGroup
 	var received atomic.Int64
