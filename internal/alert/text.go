@@ -42,6 +42,9 @@ func harm(d *api.Description) string {
 	if all.GetUnreachable() == 0 {
 		return count(all.GetPaths(), "path") + " rerouted"
 	}
+	if all.GetUnreachable() == all.GetPaths() {
+		return count(all.GetPaths(), "path") + " unreachable"
+	}
 	about := ""
 	if d.GetSampled() < all.GetPaths() {
 		about = "about "

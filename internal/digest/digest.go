@@ -13,6 +13,9 @@ import (
 	"changewatch.dev/changewatch/internal/wire"
 )
 
+// leastTimed keeps one or two paths from speaking for all. Routes that were imported in bulk have no times.
+const leastTimed = 5
+
 // Directory says what is known of addresses.
 type Directory struct {
 	Origin func(route.Addr) route.ASN
@@ -108,6 +111,9 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 				before, after = append(before, was), append(after, is)
 			}
 		}
+	}
+	if len(before) < min(leastTimed, len(s)) {
+		before, after = nil, nil
 	}
 	out := &api.Impact{Paths: paths, Unreachable: s.scale(broken, paths), Timed: uint32(len(before))}
 	out.Unknown, out.RttBeforeMs, out.RttAfterMs = s.scale(broken+unknown, paths)-out.Unreachable, median(before), median(after)

@@ -11,10 +11,10 @@ import (
 
 const (
 	// mostHops and mostEnds are what a person can take in: nodes in the middle, and named ones on each side.
-	mostHops = 18
-	mostEnds = 6
+	mostHops = 12
+	mostEnds = 5
 	// A hop is drawn only if it weighs at least 1/faintest of the heaviest.
-	faintest = 25
+	faintest = 15
 )
 
 // node is a router, a network or an end of paths. It is the others of its kind if nothing else is set.

@@ -15,7 +15,7 @@ const (
 	// sampleSize puts a share within about two points of the truth, 19 times in 20.
 	sampleSize = 2000
 	// ranked is how many vantage points, origins and labels a description lists.
-	ranked = 10
+	ranked = 15
 )
 
 // DescribeEvent sums an event up.
@@ -68,7 +68,7 @@ func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter)
 	var paths []*api.Path
 	err := d.eachPath(ctx, &api.ListPathsRequest{
 		EventId: e.GetId(), States: reported, Filter: filter, Details: true,
-		OneIn: (e.GetTally().GetReported() + sampleSize - 1) / sampleSize,
+		OneIn: (e.GetTally().GetReported() + sampleSize/2) / sampleSize,
 	}, func(p *api.Path) { paths = append(paths, p) })
 	if err != nil {
 		return nil, err

@@ -40,10 +40,10 @@ export const verified = (e: Event) => e.tally?.states["changed"] ?? 0;
 /** The ledger's states in the order they are shown, each with what it means. */
 export const states = {
   changed: "A probe on this path showed that it moved.",
-  inferred_changed: "Every sample of its group moved. It has not been probed yet.",
+  inferred_changed: "Paths like it were probed and had moved. This one is not probed yet.",
   pending: "Waiting for a probe or a verdict.",
   unchanged: "A probe on this path showed that it stayed.",
-  inferred_unchanged: "No sample of its group moved. It has not been probed yet.",
+  inferred_unchanged: "Paths like it were probed and had stayed. This one is not probed yet.",
   not_spreading: "The change moved none of the other paths that were sampled.",
   budget: "Its vantage point has no probes to spare yet.",
   no_answer: "Its probes drew no reply.",

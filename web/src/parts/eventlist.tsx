@@ -53,7 +53,7 @@ export function Timeline({ events, from, to }: { events: Event[]; from: number; 
   const decades = Math.max(3, ...events.map((e) => Math.ceil(Math.log10(size(e) + 1))));
   const draw = (width: number) => {
     const [left, right, bottom] = [48, width - 24, 194];
-    const [x, y] = [scale(from, to, left, right), scale(0, decades, bottom - 8, 14)];
+    const [x, y] = [scale(from, to, left, right), scale(0, decades, bottom - 8, 22)];
     const at = (t: number) => x(Math.min(to, Math.max(from, t)));
     return (
       <svg width={width} height={220} role="img" aria-label="Timeline of the events that the table lists">
@@ -63,13 +63,20 @@ export function Timeline({ events, from, to }: { events: Event[]; from: number; 
         <TimeAxis from={from} to={to} x={x} bottom={bottom} />
         {events
           .toSorted((a, b) => size(a) - size(b))
-          .map((e) => {
+          .map((e, rank) => {
             const [level, start, end] = [Math.log10(Math.max(1, size(e))), at(millis(e.beganAt)), at(millis(e.closedAt) || to)];
             return (
               <a key={e.id} href={eventLink(e.id)} tabindex={-1} class={`bar ${e.maintenance ? "planned" : statusName(e)}`}>
                 <title>{`Event ${e.id}, ${statusName(e)}: ${count(size(e), "path")}`}</title>
                 {e.round > 1 && <line class="earlier" x1={at(millis(e.firstSeen))} x2={start} y1={y(level)} y2={y(level)} />}
-                <line x1={start} x2={end} y1={y(level)} y2={y(level)} stroke-width={3 + 1.8 * level} />
+                {rank === events.length - 1 && (
+                  <text
+                    x={Math.max(end, left + 180)}
+                    y={y(level) - 10}
+                    text-anchor="end"
+                  >{`Event ${e.id}: ${count(size(e), "path")}`}</text>
+                )}
+                <line x1={start} x2={end} y1={y(level)} y2={y(level)} stroke-width={4 + level} />
               </a>
             );
           })}

@@ -45,7 +45,9 @@ export function RouteGraph({ graph, hrefOf }: Props) {
         <span>
           <i class="swatch suspect" /> suspect
         </span>
-        <span class="readout">{node ? describe(node) : "Width shows paths. Hops far from the change are left out."}</span>
+        <span class="readout">
+          {node ? describe(node) : "Width shows paths. Thin flows, and hops far from the change, are left out."}
+        </span>
       </p>
     </>
   );
@@ -57,6 +59,7 @@ function Drawing(props: Props & { graph: Graph; room: number; pointed?: GraphNod
   const { graph, pointed } = props;
   const { width, height, slots, ribbons } = useMemo(() => layOut(graph, props.room), [graph, props.room]);
   const ends = (l: GraphLink) => [graph.nodes[l.from]!, graph.nodes[l.to]!];
+  const tone = (l: GraphLink) => (graph.nodes[l.to]!.kind === NodeKind.UNREACHABLE ? "lost" : linkClass[l.kind]);
   // A drawing that is a little too wide shrinks to fit. A much wider one scrolls.
   const shown = Math.max(props.room, width * 0.75);
   return (
@@ -69,7 +72,7 @@ function Drawing(props: Props & { graph: Graph; room: number; pointed?: GraphNod
       aria-label="Routes"
     >
       {ribbons.map(({ link, path }) => (
-        <path d={path} class={`ribbon ${linkClass[link.kind]} ${pointed ? (ends(link).includes(pointed) ? "lit" : "dim") : ""}`}>
+        <path d={path} class={`ribbon ${tone(link)} ${pointed ? (ends(link).includes(pointed) ? "lit" : "dim") : ""}`}>
           <title>{`${count(link.paths, "path")} ${linkVerb[linkClass[link.kind]!]} ${ends(link).map(title).join(" → ")}`}</title>
         </path>
       ))}

@@ -40,7 +40,7 @@ const leastStep = 104;
 const isSink = (n: GraphNode) => n.kind === NodeKind.ORIGIN || n.kind === NodeKind.UNREACHABLE;
 
 export function layOut(graph: Graph, room: number): Layout {
-  const links = forward(graph);
+  const links = forward(visible(graph));
   const slots = inColumns(graph.nodes, links);
   const scale = fullHeight / Math.max(1, ...graph.nodes.map((n) => Math.max(n.before, n.after)));
   const chains = links.map((link) => chain(link, slots, Math.max(1, link.paths * scale)));
@@ -62,12 +62,19 @@ export function layOut(graph: Graph, room: number): Layout {
   };
 }
 
+/** Hairlines would hide what most paths do. A node keeps its widest link on each side, however thin. */
+function visible({ nodes, links }: Graph): GraphLink[] {
+  const least = Math.max(...nodes.map((n) => n.before)) / 60;
+  const widest = (link: GraphLink, end: "from" | "to") => links.every((l) => l[end] !== link[end] || l.paths <= link.paths);
+  return links.filter((l) => l.paths >= least || widest(l, "from") || widest(l, "to"));
+}
+
 /** Paths may cross two nodes in either order. The lighter links of such a cycle are left out. */
-function forward(graph: Graph): GraphLink[] {
+function forward(links: GraphLink[]): GraphLink[] {
   const kept: GraphLink[] = [];
   const leads = (from: number, to: number, seen = new Set<number>()): boolean =>
     from === to || (!seen.has(from) && seen.add(from) && kept.some((l) => l.from === from && leads(l.to, to, seen)));
-  for (const link of graph.links.toSorted((a, b) => b.paths - a.paths)) if (!leads(link.to, link.from)) kept.push(link);
+  for (const link of links.toSorted((a, b) => b.paths - a.paths)) if (!leads(link.to, link.from)) kept.push(link);
   return kept;
 }
 
@@ -111,11 +118,18 @@ function arrange(columns: Slot[][]) {
   for (let pass = 0; pass < 40; pass++) {
     for (const column of pass % 2 ? columns.toReversed() : columns) {
       for (const s of column ?? []) {
-        s.y = mean(s, (leg) => middle(leg.from === s ? leg.to : leg.from) + lane(leg) * (pass < 8 ? 80 : 8)) - s.height / 2;
+        s.y = mean(s, (leg) => middle(leg.from === s ? leg.to : leg.from) + lane(leg) * (pass < 8 ? 80 : 0)) - s.height / 2;
       }
       spread(column ?? []);
+      level(column ?? []);
     }
   }
+}
+
+/** Keeps a column's weight on the drawing's middle line, so that the whole does not slope. */
+function level(column: Slot[]) {
+  const offset = sum(column.map((s) => s.height * middle(s))) / sum(column.map((s) => s.height));
+  for (const slot of column) slot.y -= offset;
 }
 
 /** Parts the slots that overlap, moving each run of them as little as it can. */

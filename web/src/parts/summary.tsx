@@ -32,7 +32,7 @@ export function Headline({ d, prefix, hrefOf }: { d: Description; prefix: string
         {prefix} {String(e.id)} <EventBadges event={e} />
       </h1>
       <p class="sub">
-        <span class="faint">Suspects </span>
+        <span class="faint">Suspects</span>
         {e.suspects.length ? <Suspects event={e} most={5} hrefOf={hrefOf} /> : "none yet"}
       </p>
     </div>
@@ -53,7 +53,7 @@ export function Figures({ d }: { d: Description }) {
         tone={all.unreachable ? "bad" : undefined}
         hint={all.unknown ? `${short(all.unknown)} new routes not known yet` : "of the paths moved"}
       >
-        {all.unreachable && estimated(d) ? "≈" + short(all.unreachable) : number(all.unreachable)}
+        {all.unreachable && estimated(d) ? "≈" + number(all.unreachable) : number(all.unreachable)}
       </Stat>
       <Stat label="Verified" hint={`${number(verified(e))} by a probe, ${number(tally.reported - verified(e))} inferred`}>
         {percent(verified(e), tally.reported)}
@@ -75,7 +75,7 @@ export function Figures({ d }: { d: Description }) {
         hint={
           all.timed
             ? `${all.rttBeforeMs.toFixed(1)} → ${all.rttAfterMs.toFixed(1)} ms, ${count(all.timed, "path")}`
-            : "no path timed before and after"
+            : "too few paths timed before"
         }
       >
         {all.timed ? delay(all) : "–"}

@@ -108,7 +108,6 @@ function Paths({ id, params }: { id: bigint; params: Params }) {
         aria-label="Narrow the paths"
         placeholder="Vantage point, prefix, AS or label"
         defaultValue={params.only}
-        autofocus={false}
         onKeyDown={(key) => key.key === "Enter" && set({ only: key.currentTarget.value.trim() })}
       />
       <select aria-label="State" value={params.state ?? ""} onChange={(event) => set({ state: event.currentTarget.value })}>

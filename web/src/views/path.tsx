@@ -97,7 +97,7 @@ function Reasons({ e }: { e: ExplainPathResponse }) {
       {e.standings.map((s) => (
         <li>
           <a href={eventLink(s.eventId)}>Event {String(s.eventId)}</a>: <StateLabel state={stateName(s.state)} />.{" "}
-          {states[stateName(s.state)]} {s.crossed.length > 0 && `It crossed ${s.crossed.join(", ")}.`}
+          {states[stateName(s.state)]}
         </li>
       ))}
       {!e.standings.length && <li>It is in no open event.</li>}
