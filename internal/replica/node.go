@@ -67,7 +67,8 @@ type Config struct {
 	Shards int
 	// Replicas is how many servers hold each shard when the cluster is founded. Zero means all.
 	Replicas int
-	// Client reaches the other servers. It must speak HTTP/2, with the settings of HTTP2, and have no timeout.
+	// Client reaches the other servers. Its Transport must be an *http.Transport that speaks HTTP/2
+	// with the settings of HTTP2. The node uses copies of that.
 	Client *http.Client
 	// Machine is called by Open once for each group. The Observer may be nil.
 	Machine func(*Group) (kv.Machine, Observer)
@@ -80,24 +81,29 @@ type Config struct {
 	FS     vfs.FS
 }
 
-func (c Config) withDefaults() (Config, error) {
-	if c.Shards < 1 || c.Shards > MaxShards {
-		return c, fmt.Errorf("a cluster must have 1 to %d shards, not %d", MaxShards, c.Shards)
+func checkShards(shards int) error {
+	if shards < 1 || shards > MaxShards {
+		return fmt.Errorf("a cluster must have 1 to %d shards, not %d", MaxShards, shards)
 	}
+	return nil
+}
+
+func (c Config) withDefaults() Config {
 	c.Log, c.Limits = cmp.Or(c.Log, slog.Default()), cmp.Or(c.Limits, core.DefaultLimits)
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
-	return c, nil
+	return c
 }
 
 // Node is one running server's share of every group.
 type Node struct {
-	cfg    Config
-	disk   *disk.Disk
-	groups []*Group
-	writes queue[*core.Write]
-	sends  chan struct{} // a token for each snapshot being sent
+	cfg        Config
+	disk       *disk.Disk
+	groups     []*Group
+	writes     queue[*core.Write]
+	transports [traffics]*http.Transport
+	sends      chan struct{} // a token for each snapshot being sent
 
 	life    context.Context // ends at Close or at a failure
 	end     context.CancelFunc
@@ -115,13 +121,21 @@ type Node struct {
 
 // Open starts a server's groups. It returns before they have leaders or have loaded their data.
 func Open(cfg Config) (*Node, error) {
-	cfg, err := cfg.withDefaults()
+	err := checkShards(cfg.Shards)
 	if err != nil {
 		return nil, err
 	}
+	cfg = cfg.withDefaults()
 	n := &Node{
 		cfg: cfg, wake: make(chan struct{}, 1), sends: make(chan struct{}, snapshotsAtOnce), writes: newQueue[*core.Write](),
 		links: map[linkKey]*link{}, addresses: map[string]string{},
+	}
+	transport, ok := cfg.Client.Transport.(*http.Transport)
+	if !ok {
+		return nil, fmt.Errorf("the client's transport is a %T, not an *http.Transport", cfg.Client.Transport)
+	}
+	for i := range n.transports {
+		n.transports[i] = transport.Clone()
 	}
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.life, n.end = context.WithCancel(n.failed)
@@ -282,6 +296,9 @@ func (n *Node) shutDown() error {
 	go func() {
 		n.inspect(nil) // no worker is started after this
 		n.workers.Wait()
+		for _, t := range n.transports {
+			t.CloseIdleConnections()
+		}
 		closed <- n.disk.Close()
 	}()
 	select {

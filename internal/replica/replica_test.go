@@ -61,9 +61,9 @@ func TestPipelinedProposalsCommitInOrder(t *testing.T) {
 
 func TestOldAndEmptyDisksCatchUp(t *testing.T) {
 	c := started(t, 3, "a", "b", "c")
-	old := c.copyDisk("a")
+	old := c.copyDisk("c")
 	stop := c.load()
-	for name, disk := range map[string]vfs.FS{"a": old, "b": vfs.NewMem()} {
+	for name, disk := range map[string]vfs.FS{"c": old, "b": vfs.NewMem()} {
 		c.write(30)
 		c.must(c.stop(name))
 		c.write(30)
@@ -148,6 +148,17 @@ func restoreAndCheck(old *cluster, file []byte) {
 	c.write(1)
 	c.settle()
 	c.check()
+}
+
+func TestASurvivorsDiskCanBeSalvaged(t *testing.T) {
+	c := started(t, 2, "a")
+	c.write(30)
+	var file bytes.Buffer
+	if err := replica.Salvage(replica.Config{Dir: "nowhere", FS: c.disks["a"]}, &file); err == nil {
+		t.Error("a directory that does not exist was salvaged")
+	}
+	c.must(replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: c.copyDisk("a")}, &file))
+	restoreAndCheck(c, file.Bytes())
 }
 
 func TestBadBackupsAreRefused(t *testing.T) {

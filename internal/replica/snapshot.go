@@ -27,7 +27,7 @@ func (n *Node) sendSnapshot(packet *core.Packet) {
 	var to string
 	n.inspect(func(c *core.Node) { to = c.Name(packet.To) })
 	group := packet.Messages[0].Group
-	err := n.post(to, snapshotPath, func(_ context.Context, w *bufio.Writer) error {
+	err := n.post(bulkTraffic, to, snapshotPath, func(_ context.Context, w *bufio.Writer) error {
 		view := n.disk.View()
 		defer view.Close()
 		if err := writePacket(w, packet); err != nil {

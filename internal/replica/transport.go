@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"time"
 
@@ -31,6 +32,20 @@ const (
 	linkBacklog = 1024
 	redialAfter = 50 * time.Millisecond
 	linkBuffer  = 32 << 10
+	// connectLimit makes a dial start afresh. TCP's own retries grow so far apart
+	// that they would notice the end of a long partition late.
+	connectLimit = 2 * time.Second
+)
+
+// traffic is a kind of request. Each has its own connections, so that heartbeats never wait behind
+// entries in a socket's buffer, nor entries behind a snapshot that its receiver is slow to store.
+type traffic int
+
+const (
+	urgentTraffic traffic = iota
+	logTraffic
+	bulkTraffic
+	traffics
 )
 
 // HTTP2 returns the settings for both the HTTP server and Config.Client. Pings end a connection
@@ -89,13 +104,17 @@ func writePacket(w io.Writer, packet *core.Packet) error {
 }
 
 // call makes one request of another server, and returns the body of a good response.
-func (n *Node) call(ctx context.Context, to, method, path string, body io.Reader) (io.ReadCloser, error) {
+func (n *Node) call(ctx context.Context, kind traffic, to, method, path string, body io.Reader) (io.ReadCloser, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	connecting := time.AfterFunc(connectLimit, func() { giveUp(errors.New("no connection could be made in time")) })
+	defer connecting.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connecting.Stop() }})
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.Address(to), "/")+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set(FromHeader, n.cfg.Name)
-	response, err := n.cfg.Client.Do(request)
+	response, err := n.transports[kind].RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +126,7 @@ func (n *Node) call(ctx context.Context, to, method, path string, body io.Reader
 }
 
 // post streams to another server what write writes. The context given to write ends with the request.
-func (n *Node) post(to, path string, write func(context.Context, *bufio.Writer) error) error {
+func (n *Node) post(kind traffic, to, path string, write func(context.Context, *bufio.Writer) error) error {
 	ctx, cancel := context.WithCancel(n.life)
 	defer cancel()
 	body, pipe := io.Pipe()
@@ -118,7 +137,7 @@ func (n *Node) post(to, path string, write func(context.Context, *bufio.Writer) 
 		w := bufio.NewWriterSize(pipe, linkBuffer)
 		pipe.CloseWithError(errors.Join(write(ctx, w), w.Flush()))
 	}()
-	response, err := n.call(ctx, to, http.MethodPost, path, body)
+	response, err := n.call(ctx, kind, to, http.MethodPost, path, body)
 	if err == nil {
 		err = response.Close()
 	}
@@ -137,14 +156,14 @@ type linkKey struct {
 type link struct {
 	node    *Node
 	to      string
-	logs    bool
+	kind    traffic
 	packets chan *core.Packet
 }
 
 func (n *Node) link(to roster.ID, lane int) *link {
 	key := linkKey{to, lane}
 	if n.links[key] == nil {
-		n.links[key] = &link{node: n, to: n.core.Name(to), logs: lane == 0, packets: make(chan *core.Packet, linkBacklog)}
+		n.links[key] = &link{node: n, to: n.core.Name(to), kind: min(traffic(lane), logTraffic), packets: make(chan *core.Packet, linkBacklog)}
 		n.workers.Go(n.links[key].run)
 	}
 	return n.links[key]
@@ -166,8 +185,8 @@ func (l *link) run() {
 		case <-life.Done():
 			return
 		}
-		err := l.node.post(l.to, packetsPath, func(ctx context.Context, w *bufio.Writer) error { return l.stream(ctx, w, first) })
-		if l.logs && life.Err() == nil && time.Since(complained) > time.Minute {
+		err := l.node.post(l.kind, l.to, packetsPath, func(ctx context.Context, w *bufio.Writer) error { return l.stream(ctx, w, first) })
+		if l.kind == urgentTraffic && life.Err() == nil && time.Since(complained) > time.Minute {
 			complained = time.Now()
 			l.node.cfg.Log.Warn("cannot reach a server", "server", l.to, "error", err)
 		}

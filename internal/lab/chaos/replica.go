@@ -50,10 +50,10 @@ func newReplica(l *life, id roster.Group) *replica {
 	return r
 }
 
-// propose reports whether the entry was taken.
-func (r *replica) propose(term uint64, entry []byte, then proposer) bool {
+// propose is like a request that may be refused, of which the proposer is not told.
+func (r *replica) propose(term uint64, entry []byte, then proposer) {
 	r.flushSoon()
-	return r.node.Propose(r.id, term, entry, then) == nil
+	_ = r.node.Propose(r.id, term, entry, then)
 }
 
 // read calls then once the machine is up to date. It reports whether the server holds the group.

@@ -132,6 +132,7 @@ func (g *group) yield() {
 }
 
 // heir returns the first fit server in the order of succession, or zero if that is this one.
+// A server must have caught up in the catalog too, since it cannot lead a shard without that.
 func (g *group) heir(passOverSelf bool) roster.ID {
 	for _, id := range g.places() {
 		switch {
@@ -140,7 +141,7 @@ func (g *group) heir(passOverSelf bool) roster.ID {
 				return 0
 			}
 		case id == g.shunned && g.node.now < g.shunnedUntil:
-		case slices.Contains(g.members.Voters, id) && g.keepingUp(id):
+		case slices.Contains(g.members.Voters, id) && g.keepingUp(id) && g.node.groupReport(id, roster.Catalog).Able:
 			return id
 		}
 	}

@@ -77,10 +77,10 @@ type Node struct {
 	groups       []*group
 	peers        []*peer
 
-	trusted, stopping bool
-	lastHandover      int
-	writing           []int // when each unfinished write was issued
-	work              Work
+	stopping     bool
+	lastHandover int
+	writing      []int // when each unfinished write was issued
+	work         Work
 }
 
 // Failure is a reason why the server must stop.

@@ -158,8 +158,12 @@ func (n *Node) answerOf(id roster.ID) *Report {
 // Trust ends the wait for servers that have not answered. The operator vouches that this
 // server's disk is the one it last ran with; if it is not, acknowledged data may be lost.
 func (n *Node) Trust() {
-	n.trusted = true
-	n.recover()
+	for _, g := range n.groups {
+		if s := g.survey(); !g.recovered {
+			n.cfg.Log.Warn("trusting this disk", "group", g.id, "unheard", n.names(s.missing))
+			g.conclude(s)
+		}
+	}
 }
 
 func (n *Node) recover() {
@@ -167,8 +171,11 @@ func (n *Node) recover() {
 		n.found()
 	}
 	for _, g := range n.groups {
-		if !g.whole() {
-			g.recover()
+		if g.whole() {
+			continue
+		}
+		if s := g.survey(); len(s.missing) == 0 {
+			g.conclude(s)
 		}
 	}
 }
@@ -264,11 +271,7 @@ func (g *group) answerOf(id roster.ID) *GroupReport {
 
 func quorum(voters int) int { return voters/2 + 1 }
 
-func (g *group) recover() {
-	s := g.survey()
-	if len(s.missing) > 0 && !g.node.trusted {
-		return
-	}
+func (g *group) conclude(s survey) {
 	if !s.voter {
 		s.floor = store.Position{}
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 		CacheSize:          128 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 6,
 		// Most of what is written is log, and is deleted soon. Stalling it would stall acknowledgements.
 		L0StopWritesThreshold: 1000, LBaseMaxBytes: 512 << 20,
+		FlushDelayDeleteRange:      time.Minute, // so that a quiet server frees the space of its old log too
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -52,6 +53,26 @@ func (r Rows) Backup(w io.Writer, view View, applied Position) error {
 		return fmt.Errorf("%v was being replaced by a snapshot: try again", r.Group)
 	}
 	return WriteFrame(w, nil)
+}
+
+// Salvage is Backup for a server that is not running. It takes the whole log, since any entry may have been acknowledged.
+func Salvage(w io.Writer, view View, g roster.Group) error {
+	rec, err := ReadReplica(view, g)
+	if err != nil {
+		return err
+	}
+	last := rec.Base
+	err = ScanEntries(view, g, last.Index+1, math.MaxUint64, func(e *pb.Entry) bool {
+		last = Position{e.GetTerm(), e.GetIndex()}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	if last == Origin {
+		return errors.New("this server has no copy of it")
+	}
+	return Rows{g, rec.Generation}.Backup(w, view, last)
 }
 
 // ForMachine reports whether e is for the group's machine, and not for Raft itself.

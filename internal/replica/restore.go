@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// Restore fills cfg.Dir, which must not exist or be empty, from a backup. That founds a new cluster of cfg.Peers.
+// The other servers may start empty, or be restored from the same backup with the same Peers.
+// Shards may be zero; the cluster has as many as the backup.
+func Restore(cfg Config, backup io.Reader) error {
+	in, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	from := bufio.NewReader(in)
+	header, err := readBackupHeader(from)
+	if err != nil {
+		return err
+	}
+	if cfg.Shards = cmp.Or(cfg.Shards, header.Shards); cfg.Shards != header.Shards {
+		return fmt.Errorf("the backup has %d shards, not %d", header.Shards, cfg.Shards)
+	}
+	if err := checkShards(cfg.Shards); err != nil {
+		return err
+	}
+	cfg = cfg.withDefaults()
+	if _, ok := cfg.Peers[cfg.Name]; !ok {
+		return fmt.Errorf("the list of servers lacks this one, %q", cfg.Name)
+	}
+	founders, err := roster.New(cfg.Peers, cfg.Shards, cfg.Replicas)
+	if err != nil {
+		return err
+	}
+	if names, _ := cfg.FS.List(cfg.Dir); len(names) > 0 { // any other trouble shows when it is opened
+		return fmt.Errorf("%s is not empty: restore into a new directory", cfg.Dir)
+	}
+	genesis := &roster.Genesis{Cluster: header.Cluster, Roster: founders, Restored: true}
+	if err := withDisk(cfg, func(d *disk.Disk) error { return restoreGroups(d, from, cfg.Name, genesis) }); err != nil {
+		return fmt.Errorf("%w; delete %s before trying again", err, cfg.Dir)
+	}
+	return nil
+}
+
+func readBackupHeader(from io.Reader) (header backupHeader, err error) {
+	frame, err := store.ReadFrame(from)
+	if err == nil {
+		err = codec.Unmarshal(frame, &header)
+	}
+	if err != nil || header.Magic != backupMagic {
+		return header, errors.Join(errors.New("this is not a Changewatch backup"), err)
+	}
+	if header.Format != store.Format {
+		return header, fmt.Errorf("the backup has format %d, and this build reads format %d", header.Format, store.Format)
+	}
+	return header, nil
+}
+
+// withDisk opens the data of a server that is not running, for use.
+func withDisk(cfg Config, use func(*disk.Disk) error) error {
+	failed, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	d, err := disk.Open(cfg.FS, cfg.Dir, cfg.Log, fail)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- errors.Join(use(d), d.Close()) }()
+	select {
+	case err = <-done:
+		return err
+	case <-failed.Done():
+		return context.Cause(failed)
+	}
+}
+
+func restoreGroups(d store.Disk, from io.Reader, name string, genesis *roster.Genesis) error {
+	mark := func(s store.Server) error {
+		batch := d.Batch()
+		s.Write(batch)
+		return batch.Commit(true)
+	}
+	if err := mark(store.Server{Name: name, Restoring: true}); err != nil {
+		return err
+	}
+	for _, id := range backupOrder(len(genesis.Roster.Places) - 1) {
+		if err := store.Restore(from, d, id, genesis.Members(id)); err != nil {
+			return fmt.Errorf("restoring %v: %w", id, err)
+		}
+	}
+	return mark(store.Server{Name: name, Genesis: genesis})
+}
+
+// Salvage makes a backup from the directory of a stopped server, for when a majority is lost for good.
+// It lacks whatever only the others had. Of cfg it needs only Dir.
+func Salvage(cfg Config, w io.Writer) error {
+	cfg = cfg.withDefaults()
+	if found, err := pebble.Peek(cfg.Dir, cfg.FS); err != nil || !found.Exists {
+		return errors.Join(fmt.Errorf("%s holds no server's data", cfg.Dir), err)
+	}
+	return withDisk(cfg, func(d *disk.Disk) error {
+		server, err := store.ReadServer(d)
+		if err != nil {
+			return err
+		}
+		if server == nil || server.Genesis == nil {
+			return fmt.Errorf("the server of %s never joined a cluster", cfg.Dir)
+		}
+		view := d.View()
+		defer view.Close()
+		return writeBackup(w, len(server.Genesis.Roster.Places)-1, func(id GroupID, out io.Writer) error {
+			return store.Salvage(out, view, id)
+		})
+	})
+}
