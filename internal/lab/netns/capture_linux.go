@@ -12,8 +12,10 @@ import (
 
 // capture logs a line for every packet that the vantage point's addresses send, other than scamper's and neighbour discovery.
 func (vp VP) capture(ctx context.Context) error {
-	filter := fmt.Sprintf("(src host %s and ip and ip[1] != %d) or (src host %s and ip6[0:2] & 0xff0 != %d and not (icmp6 and ip6[40] > 129))",
-		vp.V4, scamperClass, vp.V6, scamperClass<<4)
+	v4 := fmt.Sprintf("src host %s and ip and ip[1] != %d", vp.V4, scamperClass)
+	// Over IPv6 scamper sets the class only for TCP. Its other probes are 20 bytes long, and ours 10 or 12.
+	v6 := fmt.Sprintf("src host %s and ip6[0:2] & 0xff0 != %d and (tcp or ip6[4:2] != 20) and not (icmp6 and ip6[40] > 129)", vp.V6, scamperClass<<4)
+	filter := "(" + v4 + ") or (" + v6 + ")"
 	return vp.Start(ctx, "capture", "tcpdump", "-Z", "root", "-i", "to-edge", "-l", "-n", "-q", "-tt", "-s", "128", filter)
 }
 
