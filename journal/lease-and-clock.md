@@ -47,6 +47,11 @@ safe, but every timestamp is then off. A starting server now asks its peers for 
 to the median. Taking the earliest instead would let one slow clock hold back all that start after it. The first server
 of a cluster to start has nobody to ask, and can still do the damage.
 
+**A third.** On the real cluster we killed all servers for 12 s and restarted them with wall clocks 300 s behind. The
+cluster clock resumed 12 s short. The probers' clocks could not step back, so they stood still for 12 s, every result
+got the same time, and `bench` counted 401 stale answers. A new leader now takes the time from a lease holder that is over
+a second ahead of it. Only a new leader does, and only past that second, or the fastest prober would set the cluster's pace.
+
 ## How good the random test is
 
 `TestNoSecondHoldsPacketsOfTwoProbers` plays random launches, elections and delayed or repeated messages. We broke the

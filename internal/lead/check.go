@@ -9,8 +9,8 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// maxAhead is how far past the leader's clock a result may be dated. A prober's clock follows the leader's,
-// so a later one is damaged, and would keep its path from ever being updated.
+// maxAhead is how far past both the leader's clock and the prober's a result may be dated.
+// A later one is damaged, and would keep its path from ever being updated.
 const maxAhead = time.Minute
 
 // Check says why a call cannot be served. The prober keeps its results, and sending them again will not help.
@@ -27,7 +27,7 @@ func Check(now route.Time, call *probe.SyncRequest) error {
 	}
 	last := map[probe.Epoch]uint64{}
 	for _, b := range call.Batches {
-		err := checkBatch(now, b, last[b.Epoch])
+		err := checkBatch(max(now, call.Now), b, last[b.Epoch])
 		if err != nil {
 			return fmt.Errorf("vantage point %q, batch %d of epoch %d: %w", call.VP, b.Seq, b.Epoch, err)
 		}

@@ -171,6 +171,21 @@ func TestADelayedCallMakesNothingLookFresh(t *testing.T) {
 	}
 }
 
+func TestProbersRestoreTheTimeThatTheServersLost(t *testing.T) {
+	c, p := newCluster(t), newCaller(1, "a")
+	p.orders(c)
+	stray := p.request(c)
+	stray.Now = stray.Now.Add(time.Hour)
+	if c.round(stray); c.state.Now() != c.now().Time {
+		t.Fatal("a prober moved the clock of a leader that had been running")
+	}
+	c.elect()
+	call := p.Request(c.mono + time.Hour)
+	if c.round(&call); c.state.Now() != call.Now {
+		t.Errorf("the log is at %d, and the prober at %d", c.state.Now(), call.Now)
+	}
+}
+
 func TestEveryAcknowledgedResultIsStoredOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, p := newCluster(t), newCaller(0, "a")

@@ -56,9 +56,14 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 		return 0
 	}
 	p.call = max(p.call, call.Call)
+	// If all servers were down and their wall clocks are behind, only the probers know how much time has passed.
+	// Theirs cannot step back, so it would stand still until ours caught up.
+	if !p.adopted && call.Epoch == epoch && call.Now.Sub(e.Now) > lease.MaxAnchorDelay {
+		e.Now = call.Now
+	}
 	if call.Now != 0 {
 		// A call may have waited long in a socket, so it vouches only for the moment when it was made.
-		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, now.Time)})
+		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, e.Now)})
 	}
 	return epoch
 }
