@@ -61,9 +61,7 @@ func TestBrokenBuildsAreCaught(t *testing.T) {
 	for _, b := range brokenBuilds {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=4m", "-overlay", overlay(t, b.file, b.sound, b.broken), ".",
-				"-run", "^TestSeeds$/"+string(b.workload), "-seeds", "1000", "-until", b.caughtAs)
-			output, _ := run.CombinedOutput() // it is meant to fail
+			output := testWith(t, overlay(t, b.file, b.sound, b.broken), "^TestSeeds$/"+string(b.workload), "-seeds", "1000", "-until", b.caughtAs)
 			match := regexp.MustCompile(`replay: .* -seed (\d+)`).FindSubmatch(output)
 			if match == nil {
 				t.Fatalf("no seed caught it:\n%s", output)
@@ -75,6 +73,34 @@ func TestBrokenBuildsAreCaught(t *testing.T) {
 			t.Logf("caught by seed %d", seed)
 		})
 	}
+}
+
+// These need so many things to happen in turn that random faults seldom get there.
+func TestBrokenBuildsFailTheScripts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the simulation several times")
+	}
+	for script, b := range map[string]struct{ file, sound, broken string }{
+		"TestAForgottenVoteIsNotCastAgain": {"replica/core/recover.go", "m.GetTerm() > g.votedUpTo && ", ""},
+		// Once it has been up for a while, a server hears of a restart only from the one that restarted.
+		"TestAForgottenAcknowledgementIsNotCounted": {
+			"replica/core/packet.go", "n.learn(packet.Incarnations)",
+			"n.learn(slices.DeleteFunc(slices.Clone(packet.Incarnations), func(i store.Incarnation) bool { return i.Server != from.id && n.now > 50 }))",
+		},
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			if output := testWith(t, overlay(t, b.file, b.sound, b.broken), "^"+script+"$"); !strings.Contains(string(output), "broken at") {
+				t.Errorf("it was not caught:\n%s", output)
+			}
+		})
+	}
+}
+
+func testWith(t *testing.T, overlay, pattern string, flags ...string) []byte {
+	args := append([]string{"test", "-vet=off", "-timeout=4m", "-overlay", overlay, ".", "-run", pattern}, flags...)
+	output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // it is meant to fail
+	return output
 }
 
 // overlay returns a file for go's -overlay flag that makes one replacement in one source file.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
 )
 
@@ -22,7 +23,7 @@ type storm struct {
 func (s *sim) rage() {
 	s.storm.gap = pick(s, 700*time.Millisecond, 2*time.Second, 6*time.Second)
 	for _, fault := range []func(){
-		s.kill, s.kill, s.blackout, s.stopGently, s.pause, s.partition, s.partition, s.slowDown,
+		s.kill, s.kill, s.blackout, s.stopGently, s.pause, s.partition, s.partition, s.tangle, s.slowDown,
 		s.loseDisk, s.loseDisk, s.ambush, s.stepClock, s.workload.strike, s.workload.strike,
 	} {
 		if s.chance(0.6) {
@@ -51,7 +52,7 @@ func (s *sim) strike() {
 func (s *sim) calm() {
 	s.say("the faults end")
 	s.storm.dead = true
-	s.net.cuts, s.net.loss, s.net.repeats, s.net.stragglers = nil, 0, 0, 0
+	s.net.cuts, s.net.loss, s.net.repeats, s.net.stragglers, s.net.censor = nil, 0, 0, 0, nil
 	for _, server := range s.servers {
 		server.recoverSpeed()
 		server.start()
@@ -125,6 +126,22 @@ func (s *sim) partition() {
 		c.inside = append(c.inside, &s.victim().host)
 	}
 	s.cutOff(c, s.awhile())
+}
+
+// tangle breaks some links between servers in one direction, so that who can reach whom follows no pattern.
+func (s *sim) tangle() {
+	s.count("tangles")
+	broken := map[[2]*server]bool{}
+	for _, from := range s.servers {
+		for _, to := range s.servers {
+			if broken[[2]*server{from, to}] = from != to && s.chance(0.35); broken[[2]*server{from, to}] {
+				s.say("%s cannot reach %s", from.name, to.name)
+			}
+		}
+	}
+	until := s.now + s.awhile()
+	s.say("that lasts until %v", until)
+	s.net.censor = func(from, to *server, _ *core.Packet) bool { return s.now >= until || !broken[[2]*server{from, to}] }
 }
 
 func (s *sim) cutOff(c *cut, lasts time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/codec"
+	"changewatch.dev/changewatch/internal/replica/core"
 )
 
 // host is a place on the network.
@@ -21,6 +22,8 @@ type network struct {
 	// The shares of messages that are lost, repeated, and held for seconds.
 	loss, repeats, stragglers float64
 	cuts                      []*cut
+	// censor, if set, sees each packet between servers, may remove messages, and reports whether it goes on.
+	censor func(from, to *server, p *core.Packet) bool
 }
 
 // cut loses what some hosts send to the rest, and perhaps what they are sent.

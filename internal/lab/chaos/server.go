@@ -146,6 +146,9 @@ func (l *life) flush() {
 	work := l.node.Flush()
 	for _, p := range work.Packets {
 		to := l.sim.serverOf(p.To)
+		if censor := l.sim.net.censor; censor != nil && !censor(l.server, to, p) {
+			continue
+		}
 		post(&l.sim.net, &l.host, &to.host, p, func(p *core.Packet) {
 			to.life.node.Receive(p)
 			to.life.flushSoon()
