@@ -28,6 +28,7 @@ type evalCmd struct {
 	Only     []string       `placeholder:"ID" help:"Keep only these events, and cut out the idle time."`
 	Duration time.Duration  `placeholder:"TIME" help:"End after this long, if that is sooner."`
 	Shards   int            `default:"16" help:"How many shards share the vantage points."`
+	HopCap   int            `placeholder:"N" help:"Replace the cap on probes a second at one hop."`
 	score.Output
 	CPUProfile string `name:"cpuprofile" placeholder:"FILE" help:"Write a CPU profile."`
 }
@@ -57,7 +58,7 @@ func (c *evalCmd) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	run, err := eval.Play(ctx, net, eval.Config{Strategy: c.Strategy, Without: c.Without, Shards: c.Shards, Purposes: c.Explain, Progress: os.Stderr})
+	run, err := eval.Play(ctx, net, eval.Config{Strategy: c.Strategy, Without: c.Without, Shards: c.Shards, HopCap: c.HopCap, Purposes: c.Explain, Progress: os.Stderr})
 	if err != nil {
 		return err
 	}

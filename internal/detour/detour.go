@@ -2,6 +2,7 @@
 package detour
 
 import (
+	"cmp"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -53,14 +54,19 @@ type Book struct {
 	byKey map[route.Addr][]int32
 }
 
-// Add records a detour, or adds its count to an equal one.
+// Add records a detour, or adds its count to an equal one. A hop that either missed is filled in from the other,
+// since the routers on a detour are the likeliest to run out of replies.
 func (b *Book) Add(d Detour) {
 	if d.key() < 0 {
 		return
 	}
 	key := d.Old[d.key()]
 	for _, i := range b.byKey[key] {
-		if o := &b.all[i]; o.Join == d.Join && o.Stop == d.Stop && slices.Equal(o.Old, d.Old) && slices.Equal(o.New, d.New) {
+		if o := &b.all[i]; o.Join == d.Join && o.Stop == d.Stop && slices.Equal(o.Old, d.Old) && slices.EqualFunc(o.New, d.New, agree) {
+			o.New = slices.Clone(o.New)
+			for k, h := range d.New {
+				o.New[k] = cmp.Or(h, o.New[k])
+			}
 			o.Seen += d.Seen
 			return
 		}
@@ -71,6 +77,8 @@ func (b *Book) Add(d Detour) {
 	b.byKey[key] = append(b.byKey[key], int32(len(b.all)))
 	b.all = append(b.all, d)
 }
+
+func agree(a, b route.Addr) bool { return a == b || !a.Answers() || !b.Answers() }
 
 // All returns a copy of the detours. Adding them to an empty Book makes an equal one.
 func (b *Book) All() []Detour {

@@ -111,7 +111,7 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	if marks.Fit(e.Causes) < Whole && e.Status == Open || len(f.Changes) == 0 {
 		f.Grew = now
 	}
-	if lead := e.Began.Sub(s.At); lead > 0 && lead < adolescence && now.Sub(e.Began) < adolescence {
+	if lead := e.Began.Sub(s.At); lead > 0 && lead < 3*youth && now.Sub(e.Began) < adolescence {
 		e.Began, e.FirstSeen = s.At, min(e.FirstSeen, s.At)
 	}
 	for _, h := range s.Leads {

@@ -151,6 +151,7 @@ func causesOf(changes []Marks) []Marks {
 			break
 		}
 		var cause Marks
+		unexplained := len(rest)
 		rest = slices.DeleteFunc(rest, func(c Marks) bool {
 			if !slices.Contains(c, top) {
 				return false
@@ -161,6 +162,9 @@ func causesOf(changes []Marks) []Marks {
 			cause = slices.DeleteFunc(cause, func(m Mark) bool { return !slices.Contains(c, m) })
 			return true
 		})
+		if len(causes) > 0 && unexplained-len(rest) < 2 {
+			break // a change that is like no other may be a stray
+		}
 		causes = append(causes, cause)
 	}
 	return causes

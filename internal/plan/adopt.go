@@ -34,10 +34,13 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		s.suspectNeighbours(ch.key.Dest, z)
 	}
 
-	sighting := p.sighting(ch, z, q.panel.paths+q.update.Missing/2)
+	sighting := p.sighting(ch, z, q.panel.paths)
 	sighting.Of = q.event.ID
 	if p.uses(learnRates) && (expected || len(q.leads) > manyLeads && q.leftLead(ch)) {
 		sighting.Leads = nil
+	} else if p.uses(learnRates) && len(q.leads) > manyLeads/8 {
+		// The cause lies near the branch. A long zone goes on through networks that merely lie behind it.
+		sighting.Leads = sighting.Leads[:min(len(sighting.Leads), 4)]
 	}
 	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
 	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
 )
 
 const (
@@ -18,8 +20,6 @@ const (
 	clearBelow  = 0.1
 	// patience is how long unprobed paths are pending before they are deferred for lack of budget.
 	patience = ledger.Deadline / 2
-	// tolerance is the expected error, as a share of the event, that is not worth more probes.
-	tolerance = 0.001
 )
 
 // Weights of a search's lanes.
@@ -34,12 +34,10 @@ const (
 // assessment sorts a search's unprobed paths by what is believed of them.
 type assessment struct {
 	likely, unlikely, unsure *roaring.Bitmap
-	// lots are the paths worth probing for what they would teach, and risk is their expected number of errors.
+	// lots are the paths worth probing for what they would teach, and odd those whose stay is hard to believe.
 	lots    []lot
-	risk    float64
+	odd     []pick
 	missing float64
-	// floor is the least chance of an error that is worth a probe.
-	floor float32
 }
 
 // assess works out what is believed now, tells the ledger, and picks the next paths to probe.
@@ -47,21 +45,18 @@ func (s *search) assess(now route.Time) {
 	q, p := s.q, s.q.p
 	s.began = cmp.Or(s.began, now)
 	s.assessed, s.version, s.dirty, s.widened, s.again = now, q.version, false, false, 0
-	a := assessment{likely: roaring.New(), unlikely: roaring.New(), unsure: roaring.New(), floor: 0.4 / float32(30+max(q.event.Paths/(2*p.cfg.Shards), q.panel.paths/2))}
-	p.scratch.reset()
+	a := assessment{likely: roaring.New(), unlikely: roaring.New(), unsure: roaring.New()}
+	p.scratch.graded = p.scratch.graded[:0]
 
-	unprobed := s.all.Clone()
-	for v := range verdicts {
-		unprobed.AndNot(&s.seen[v])
-	}
 	// A path that gave no usable reply is inferred like any other.
-	open := roaring.Or(unprobed, &s.seen[mute])
+	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.seen[stayed], &s.seen[elsewhere]))
 	for _, g := range s.groups {
+		s.vetStays(&a, g)
 		switch paths := roaring.And(g.paths, open); {
 		case paths.IsEmpty():
 		case !p.uses(learnRates):
 			a.unsure.Or(paths)
-			a.lots = append(a.lots, lot{paths: paths, chance: 0.5, share: g.pool.share})
+			a.lots = append(a.lots, lot{paths: paths, chance: 0.5, gain: g.pool.share})
 		case g.pool.pure():
 			s.assessWhole(&a, g, paths)
 		default:
@@ -73,7 +68,7 @@ func (s *search) assess(now route.Time) {
 	}
 	s.planRechecks(now, &a)
 	s.publish(now, &a)
-	s.choose(now, &a, unprobed)
+	s.choose(now, &a)
 }
 
 // assessWhole treats alike all the paths of a group whose pool has shown only one verdict.
@@ -97,18 +92,28 @@ func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	default:
 		a.unsure.Or(rest)
 	}
-	if worth := worthOf(float32(chance)); worth >= a.floor {
-		a.lots = append(a.lots, lot{paths: paths, chance: float32(chance), worth: float64(worth) * n})
-		a.risk += float64(worth) * n
+	wrong := chance
+	if kept == paths {
+		wrong = 1 - chance
+	}
+	tried := float64(max(g.pool.moved, g.pool.shared) + g.pool.stayed)
+	mass := max(float64(g.pool.paths), n)
+	a.lots = append(a.lots, lot{paths: paths, chance: float32(chance), stake: (mass + tried) * wrong * (tried + 1), tried: tried, part: n / max(mass-float64(g.pool.moved+g.pool.stayed+g.pool.found), n)})
+	if wrong > 0.1 && n <= 8 {
+		a.lots[len(a.lots)-1].stake, a.lots[len(a.lots)-1].gain = 0, wrong
 	}
 }
 
-// worthOf returns the chance that an unprobed path is reported wrongly.
-func worthOf(chance float32) float32 {
-	if chance >= reportAbove {
-		return 1 - chance
+// vetStays asks for a second opinion on the few paths that stayed in a pool where most moved.
+// They may have been probed at the wrong hop, and even one casts doubt on all the rest.
+func (s *search) vetStays(a *assessment, g *group) {
+	pl := g.pool
+	if g.counted.stayed == 0 || pl.stayed > 12 || pl.moved+pl.found < 2*pl.stayed || pl.sig == 0 || !s.q.p.uses(learnRates) {
+		return
 	}
-	return chance
+	for x := range roaring.Values(roaring.AndNot(roaring.And(g.paths, &s.seen[stayed]), &s.vetted)) {
+		a.odd = append(a.odd, pick{pos: routeset.Pos(x), chance: 0.5, vet: true})
+	}
 }
 
 // planRechecks adds the samples that may have been taken before routing settled.
@@ -128,9 +133,8 @@ func (s *search) planRechecks(now route.Time, a *assessment) {
 			}
 			paths := roaring.And(b, &s.seen[v])
 			// A sample speaks for other paths too, so it is worth more than its own chance of being wrong.
-			worth := 2 * doubt * float64(paths.GetCardinality())
-			a.lots = append(a.lots, lot{paths: paths, chance: [mute]float32{1 - float32(doubt), float32(doubt)}[v], worth: worth, share: doubt})
-			a.risk += worth
+			gain := doubt * math.Sqrt(float64(s.all.GetCardinality())/float64(1+s.seen[moved].GetCardinality()+s.seen[stayed].GetCardinality()))
+			a.lots = append(a.lots, lot{paths: paths, chance: [mute]float32{1 - float32(doubt), float32(doubt)}[v], gain: gain})
 		}
 	}
 }
@@ -142,29 +146,28 @@ func (s *search) remind(at route.Time) {
 }
 
 // choose fills the search's lanes with enough picks to last until the next assessment.
-func (s *search) choose(now route.Time, a *assessment, unprobed *roaring.Bitmap) {
-	q, p := s.q, s.q.p
+func (s *search) choose(now route.Time, a *assessment) {
+	p := s.q.p
 	s.reach, s.verify, s.routes = nil, nil, nil
 	if s.v.offline {
 		return
 	}
 	n := int(float64(s.v.budget)*(s.interval(now)+200*time.Millisecond).Seconds()) + 1
-	slack := tolerance * float64(max(q.event.Paths, s.paths)) / float64(len(p.vantages)*p.cfg.Shards)
-	s.reachWeight = idleWeight
-	switch {
-	case !p.uses(learnRates):
-		s.reachWeight = urgentWeight
-		slices.SortStableFunc(a.lots, func(x, y lot) int { return cmp.Compare(y.share, x.share) })
+	s.reachWeight = urgentWeight
+	if p.uses(learnRates) {
+		var gain float64
+		s.reach, gain = p.drawByGain(a.lots, n)
+		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
+		if gain > 0 {
+			s.remind(now)
+		}
+	} else {
+		slices.SortStableFunc(a.lots, func(x, y lot) int { return cmp.Compare(y.gain, x.gain) })
 		for _, l := range a.lots {
 			s.reach = l.draw(p, s.reach, n-len(s.reach))
 		}
-	case a.risk > slack:
-		if a.risk > 3*tolerance*float64(s.paths)+slack {
-			s.reachWeight = urgentWeight
-		}
-		s.reach = p.drawByWorth(a, n)
 	}
-	s.verify = lot{paths: roaring.And(a.likely, unprobed), chance: 0.99}.draw(p, nil, n)
+	s.verify = lot{paths: roaring.Or(a.likely, &s.hushed), chance: 0.99}.draw(p, nil, n)
 	if p.uses(learnRates) || len(s.reach) == 0 {
 		s.chooseTraces(n/8 + 1)
 	}

@@ -23,7 +23,7 @@ type group struct {
 }
 
 // counts sums up samples. Found paths were not picked but ran into, so they say nothing about rates.
-type counts struct{ moved, stayed, found int }
+type counts struct{ moved, stayed, found, paths int }
 
 // pool is what all the shard's groups with one signature have shown.
 type pool struct {
@@ -33,6 +33,8 @@ type pool struct {
 	// share is how much of a zone its paths cross.
 	share float64
 	prior float64
+	// shared counts the moved paths, of any pool, behind a hop that this one crosses and that no path has kept.
+	shared int
 }
 
 const (
@@ -43,14 +45,16 @@ const (
 // rate estimates the share of the pool's paths that moved.
 func (pl *pool) rate() float64 {
 	const strength = 1.5
-	n := float64(pl.moved + pl.stayed)
-	// The prior fades as the samples come in, since most pools turn out to be all of one kind.
-	return (float64(pl.moved) + pl.prior*strength) / (n + strength)
+	movedN := pl.moved
+	if pl.stayed == 0 {
+		movedN = max(movedN, pl.shared)
+	}
+	return (float64(movedN) + pl.prior*strength) / (float64(movedN+pl.stayed) + strength)
 }
 
 // proven reports whether enough of the pool's paths have moved to infer anything of the rest.
 func (pl *pool) proven() bool {
-	return pl.moved >= 8 && pl.sig != 0 || pl.moved >= 200 || pl.prior > reportAbove && pl.stayed == 0
+	return max(pl.moved, pl.shared) >= 8 && pl.sig != 0 || pl.moved >= 200
 }
 
 func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 }
@@ -70,8 +74,9 @@ func (q *inquiry) narrower(from *pool, lead event.Lead) *pool {
 	if q.pools[sig] == nil {
 		q.pools[sig] = &pool{
 			sig: sig, leads: append(slices.Clone(from.leads), lead.Hop),
-			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.97),
+			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.8), shared: from.shared,
 		}
+		q.poolList = append(q.poolList, q.pools[sig])
 		if from.sig == 0 {
 			q.pools[sig].prior = leadPrior
 		}
@@ -111,7 +116,8 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 		part := roaring.And(g.paths, crossing)
 		g.paths.AndNot(part)
 		if g.pool.sig == 0 {
-			// Those were probed without knowing where to look.
+			// Those were probed for being suspect, and without knowing where to look.
+			s.found.Or(roaring.And(part, &s.seen[moved]))
 			s.forget(roaring.And(part, &s.seen[stayed]))
 		}
 		s.groups = append(s.groups, &group{pool: q.narrower(g.pool, lead), paths: part})

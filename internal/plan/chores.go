@@ -12,7 +12,9 @@ import (
 
 const (
 	maxMismatches = 48
-	tidyEvery     = 2 * time.Second
+	// tracesPerProbe of the budget is the most that mismatches may start.
+	tracesPerProbe = 0.015
+	tidyEvery      = 2 * time.Second
 	// doubtPatience leaves an event time to claim a doubted path before it is probed by itself.
 	doubtPatience = 8 * time.Second
 	refreezeEvery = 20 * time.Second
@@ -26,14 +28,22 @@ type mismatch struct {
 
 // suspect queues a trace. If the queue is full nothing is lost: the shard keeps the doubt, and tidy comes back to it.
 func (v *vantage) suspect(m mismatch) {
-	if len(v.mismatches) < maxMismatches {
-		v.mismatches = append(v.mismatches, m)
+	if len(v.mismatches) == maxMismatches {
+		pop(&v.mismatches)
 	}
+	v.mismatches = append(v.mismatches, m)
 }
 
-func (p *Planner) nextMismatch(v *vantage) (task, bool) {
-	for len(v.mismatches) > 0 {
-		if m := pop(&v.mismatches); v.busy[m.dest] == 0 && !p.outdated(v, m.dest) {
+// nextMismatch paces the traces: in a large event's first seconds every other check disagrees, and tracing
+// them all would only silence the routers on the detour.
+func (p *Planner) nextMismatch(now route.Time, v *vantage) (task, bool) {
+	every := time.Duration(float64(time.Second) / max(1, float64(v.budget)*tracesPerProbe))
+	for len(v.mismatches) > 0 && v.nextTrace <= now {
+		// The newest is likeliest to be a sign of something that is still going on.
+		m := v.mismatches[len(v.mismatches)-1]
+		v.mismatches = v.mismatches[:len(v.mismatches)-1]
+		if v.busy[m.dest] == 0 && !p.outdated(v, m.dest) {
+			v.nextTrace = max(v.nextTrace, now.Add(-time.Second/2)).Add(every)
 			return p.traceTask(m.dest, m.ttl, probe.Triage), true
 		}
 	}

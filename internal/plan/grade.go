@@ -15,16 +15,14 @@ type scratch struct {
 	positions, samples, movedBefore []uint32
 	sorted                          [3][]uint32
 	weights                         []float32
-	// graded holds the paths of mixed groups that are worth a probe, beside their weights.
-	graded []pick
+	// graded holds the paths of mixed groups that are worth a probe.
+	graded []graded
 	own    []uint8
 	words  []hearsay
 	// wordsOf and wordsAt say whose hearsay words holds, and how current it is.
 	wordsOf *inquiry
 	wordsAt uint64
 }
-
-func (sc *scratch) reset() { sc.graded, sc.weights = sc.graded[:0], sc.weights[:0] }
 
 // assessEach grades the unprobed paths of a mixed group one by one.
 func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
@@ -42,7 +40,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 		sc.sorted[i] = sc.sorted[i][:0]
 	}
 
-	var byTree, boost float32
+	var byTree, block float32
 	var treeCell, treeLevel int
 	var blockEnd routeset.Pos
 	sc.positions = values(sc.positions, paths)
@@ -55,8 +53,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 			around, factor, blockEnd = near.around(pos, p.uses(neighbours))
 			treeCell = level(rate)*surroundings + around
 			byTree = q.belief.tree[treeCell].chance(rate, factor)
-			// One probe in a large unsampled subtree settles more paths than one in a small one.
-			treeLevel, boost = level(byTree), float32(math.Sqrt(float64(min(blockEnd-pos, 64))))
+			treeLevel, block = level(byTree), float32(min(int(blockEnd-pos), len(sc.positions)/8+1, 1024))
 		}
 		d := s.tree.Dest(pos)
 		own, word := sc.own[originOf[d]], words[originOf[d]]
@@ -66,17 +63,22 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 		originCell := treeLevel*kinships + int(own)*int(hearsays) + int(word)
 		chance := q.belief.origin[originCell].chance(byTree, ownFactor[own]*hearsayFactor[word])
 
-		kind := unsure
+		kind, wrong := unsure, chance
 		if proven && (chance >= reportAbove || chance >= keepAbove && (q.belief.origin[originCell].tried > 100 || shown != nil && shown.Contains(x))) {
-			kind = likely
+			kind, wrong = likely, 1-chance
 		} else if a.missing += float64(chance); chance < clearBelow {
 			kind = unlikely
 		}
 		sc.sorted[kind] = append(sc.sorted[kind], x)
-		if worth := worthOf(chance); worth >= a.floor {
-			a.risk += float64(worth)
-			sc.graded = append(sc.graded, pick{pos, chance, uint8(treeCell), uint8(originCell), true})
-			sc.weights = append(sc.weights, worth*boost)
+		kin := float32(1)
+		if own == 0 {
+			kin = float32(min(len(p.origins.dests[originOf[d]]), 1024))
+		}
+		// A probe settles the path's unit, and sharpens a cell that many paths rest on.
+		unit := float32(math.Sqrt(float64(block * kin)))
+		teaches := 1 + min(float32(len(sc.positions))/(q.belief.origin[originCell].tried+cellPrior), 4)
+		if rank := rankOf(wrong * unit * teaches); rank > 0 {
+			sc.graded = append(sc.graded, graded{pick{pos, chance, uint8(treeCell), uint8(originCell), true, false}, rank, 1 / unit})
 		}
 	}
 	for _, x := range near.positions {

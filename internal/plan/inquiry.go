@@ -22,12 +22,16 @@ type inquiry struct {
 	searches []*search // by vantage point; nil where no path is in question
 	leads    map[route.Addr]bool
 	pools    map[signature]*pool
-	byLead   map[route.Addr][]*pool
-	hops     map[route.Addr]hopRecord
-	belief   *belief
-	ages     ages
-	notes    notes
-	panel    panel
+	poolList []*pool
+	// failed holds the hops that the rules rest on.
+	failed []route.Addr
+	ruled  route.Time
+	byLead map[route.Addr][]*pool
+	hops   map[route.Addr]hopRecord
+	belief *belief
+	ages   ages
+	notes  notes
+	panel  panel
 
 	// version goes up with everything that could change a search's assessment, and surprised is the last
 	// time that a reply went against one.
@@ -195,6 +199,10 @@ func (q *inquiry) step(now route.Time) {
 				due = append(due, s)
 			}
 		}
+		if len(due) > 0 && now.Sub(q.ruled) >= time.Duration(len(q.poolList))*50*time.Microsecond {
+			q.ruled = now
+			q.findRules()
+		}
 		for _, s := range due {
 			s.assess(now)
 		}
@@ -235,27 +243,9 @@ func (q *inquiry) report(now route.Time) {
 	if since := now.Sub(q.tallied); since < 300*time.Millisecond || !urgent && !grown {
 		return
 	}
-	t.Dead = q.dead()
+	t.Dead = slices.Clone(q.failed)
 	q.p.report.Tallies = append(q.p.report.Tallies, t)
 	q.tally, q.tallied, q.notes.out = t, now, nil
-}
-
-// dead returns the hops among the causes that every sampled group crossing them has left.
-func (q *inquiry) dead() []route.Addr {
-	var hops []route.Addr
-	for _, m := range slices.Concat(q.event.Causes[:min(len(q.event.Causes), 4)]...) {
-		if m.Joined || !q.leads[m.Hop] {
-			continue
-		}
-		moved, stayed := 0, 0
-		for _, pl := range q.byLead[m.Hop] {
-			moved, stayed = moved+pl.moved, stayed+pl.stayed
-		}
-		if moved >= 3 && stayed*50 <= moved {
-			hops = append(hops, m.Hop)
-		}
-	}
-	return hops
 }
 
 // guess predicts a path's route from the event's detours.

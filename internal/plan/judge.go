@@ -130,20 +130,12 @@ func (p *Planner) sighting(ch *change, z route.Zone, size int) event.Sighting {
 }
 
 // leadsOf returns the hops of a zone that are worth following, given about how many of the shard's paths have moved.
-// The cause lies near the branch: a long zone goes on through networks that merely lie behind it. And when one
-// destination moves, it may leave a core link whose million other paths have no part in that.
+// When one destination moves, it may leave a core link whose million other paths have no part in that.
 func (p *Planner) leadsOf(z route.Zone, size int) []route.Addr {
 	if !p.uses(fanOut) {
 		return nil
 	}
-	left, as := z.Left(), p.cfg.ASOf(z.Branch)
-	for i, h := range left {
-		if p.uses(learnRates) && (i == 7 || p.cfg.ASOf(h) != as && i > 0) {
-			left = left[:i+1]
-			break
-		}
-	}
-	return slices.DeleteFunc(left, func(h route.Addr) bool { return p.crossing(h) > leadFloor+leadRatio*size })
+	return slices.DeleteFunc(z.Left(), func(h route.Addr) bool { return p.crossing(h) > leadFloor+leadRatio*size })
 }
 
 // A hop becomes a lead if at most leadRatio paths cross it for each that has moved, and leadFloor more.

@@ -57,7 +57,8 @@ func (l *links) duty(id routeset.HopID, paths uint32, shards int) float32 {
 		return 1
 	}
 	sharers := min(shards, 3*int(l.vantages[id])*int(l.vantages[id]))
-	return float32(paths) / float32(l.paths[id]) / float32(sharers)
+	// A link with a handful of paths can carry no event to speak of, and is often just a stale import.
+	return float32(paths) / float32(max(l.paths[id], 12)) / float32(sharers)
 }
 
 func (l *links) markSeen(id routeset.HopID) {

@@ -67,7 +67,7 @@ func (p *Planner) lanes(now route.Time, v *vantage) []lane {
 	}
 	traceCost := float64(probe.Order{Kind: p.traceKind()}.Cost())
 	if len(v.mismatches) > 0 {
-		add(mismatchWeight, traceCost, func() (task, bool) { return p.nextMismatch(v) })
+		add(mismatchWeight, traceCost, func() (task, bool) { return p.nextMismatch(now, v) })
 	}
 	if len(v.chores) > 0 {
 		add(choreWeight, traceCost, func() (task, bool) { return p.nextChore(now, v) })

@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"math"
+	"math/bits"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/routeset"
@@ -13,18 +16,47 @@ type pick struct {
 	// If it was graded, the cells of the belief tables that its outcome goes to.
 	treeCell, originCell uint8
 	graded               bool
+	// vet asks for a trace of a path that stayed while its like moved.
+	vet bool
 }
 
 // lot is paths that are equally worth probing.
 type lot struct {
 	paths  *roaring.Bitmap
 	chance float32
-	// worth is their expected number of errors. The classic method goes by share instead.
-	worth, share float64
+	// gain is the errors that probing one is expected to put right.
+	gain float64
+	// For a pool, stake/(tried+1)² is what one more sample adds, and part is this vantage point's share of the sampling.
+	stake, tried, part float64
 }
 
-// lotBoost puts lots on a par with graded paths, whose weights count the size of their subtree.
-const lotBoost = 8
+// wanted returns how many of the lot's paths gain at least so much.
+func (l lot) wanted(least float64) float64 {
+	size := float64(l.paths.GetCardinality())
+	if l.gain >= least && l.stake == 0 {
+		return size
+	}
+	// A pool is sampled in steps, since the first replies may make the rest needless.
+	return min(size, l.part*max(0, min(math.Sqrt(l.stake/least)-l.tried-1, 2*l.tried+48)))
+}
+
+// graded is a path of a mixed group. One probe in a unit, such as an unsampled subtree, settles the others too.
+type graded struct {
+	pick
+	rank uint8
+	unit float32
+}
+
+// Gains are ranked in steps of a factor √2, from leastGain: below that the watch makes better use of a probe.
+const (
+	leastGain = 1.0 / 64
+	ranks     = 48
+)
+
+func rankOf(gain float32) uint8 {
+	x := gain * (1 / leastGain)
+	return uint8(min(bits.Len64(uint64(min(x*x, 1<<60))), ranks-1))
+}
 
 func (l lot) draw(p *Planner, picks []pick, n int) []pick {
 	for _, x := range p.some(l.paths, n) {
@@ -53,29 +85,42 @@ func (p *Planner) some(b *roaring.Bitmap, n int) []uint32 {
 	return out
 }
 
-// drawByWorth picks about n paths, each with a chance in proportion to what it is worth. Stepping through
-// them in tree order spreads the picks over the subtrees better than independent draws would.
-func (p *Planner) drawByWorth(a *assessment, n int) []pick {
+// drawByGain picks the n paths that gain most, or as many as gain enough, and returns the least gain among them.
+// Stepping through them in tree order spreads the picks over the units.
+func (p *Planner) drawByGain(lots []lot, n int) ([]pick, float64) {
 	sc := &p.scratch
-	total := 0.0
-	for _, l := range a.lots {
-		total += l.worth * lotBoost
+	var units [ranks]float64
+	for _, g := range sc.graded {
+		units[g.rank] += float64(g.unit)
 	}
-	for _, w := range sc.weights {
-		total += float64(w)
+	gainAt := func(rank int) float64 { return leastGain * math.Exp2(float64(rank-1)/2) }
+	rank, above, total := ranks, 0.0, 0.0
+	for rank > 1 && total < float64(n) {
+		rank--
+		above += units[rank]
+		total = above
+		for _, l := range lots {
+			total += l.wanted(gainAt(rank))
+		}
 	}
 	var picks []pick
-	scale, credit := float64(n)/total, p.rng.Float64()
-	for _, l := range a.lots {
-		credit += l.worth * lotBoost * scale
+	scale, credit := min(1, float64(n)/total), p.rng.Float64()
+	for _, l := range lots {
+		credit += l.wanted(gainAt(rank)) * scale
 		picks = l.draw(p, picks, int(credit))
-		credit -= float64(int(credit))
+		credit -= math.Floor(credit)
 	}
-	for i, w := range sc.weights {
-		if credit += min(1, float64(w)*scale); credit >= 1 {
-			picks, credit = append(picks, sc.graded[i]), credit-1
+	for _, g := range sc.graded {
+		if int(g.rank) < rank {
+			continue
+		}
+		if credit += float64(g.unit) * scale; credit >= 1 {
+			picks, credit = append(picks, g.pick), credit-1
 		}
 	}
 	p.rng.Shuffle(len(picks), func(i, j int) { picks[i], picks[j] = picks[j], picks[i] })
-	return picks
+	if total == 0 {
+		return nil, 0
+	}
+	return picks, gainAt(rank)
 }

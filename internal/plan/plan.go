@@ -91,7 +91,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		case j.done != nil:
 			j.done(now, f)
 		case !ordered && f.Result.Trace == nil:
-			p.watched(v, f)
+			p.watched(now, v, f)
 		}
 	}
 	p.work += uint64(len(findings))

@@ -18,7 +18,8 @@ func (s *search) publish(now route.Time, a *assessment) {
 		want[state] = s.seen[v].Clone()
 	}
 	if s.q.p.uses(infer) {
-		want[ledger.InferredChanged] = a.likely
+		want[ledger.Changed].AndNot(&s.hushed)
+		want[ledger.InferredChanged] = roaring.Or(a.likely, &s.hushed)
 		want[ledger.NoAnswer].AndNot(a.likely)
 	}
 	placed := roaring.FastOr(slices.DeleteFunc(slices.Clone(want[:]), func(b *roaring.Bitmap) bool { return b == nil })...)

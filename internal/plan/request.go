@@ -67,9 +67,9 @@ func (p *Planner) checkHinted(now route.Time, v *vantage, d routeset.Dest, conce
 	}
 	var o probe.Order
 	if p.aimWatch(now, r, ttl, &o) {
-		v.urgent = append(v.urgent, task{kind: probe.Check, purpose: probe.Request, ttls: o.TTLs, job: job{dest: d, done: func(_ route.Time, f *shard.Finding) {
+		v.urgent = append(v.urgent, task{kind: probe.Check, purpose: probe.Request, ttls: o.TTLs, job: job{dest: d, done: func(now route.Time, f *shard.Finding) {
 			if f != nil {
-				p.watched(v, f)
+				p.watched(now, v, f)
 			}
 		}}})
 	}

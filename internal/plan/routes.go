@@ -79,8 +79,10 @@ func (s *search) traceDone(pk pick, kind probe.Kind) func(route.Time, *shard.Fin
 			if len(s.v.chores) < maxMismatches {
 				s.v.chores = append(s.v.chores, t)
 			}
-		case f.Result.Trace != nil && !f.Result.Trace.Mixed && !s.q.p.outdatedByOthers(s.v, d, s.q):
-			s.record(now, d, f.Result.At, stayed, nil)
+		case !s.q.p.outdatedByOthers(s.v, d, s.q):
+			if stored, _ := s.v.Routes.Route(d, nil); heardAll(f.Result.Trace, stored, s.q) {
+				s.record(now, d, f.Result.At, stayed, nil)
+			}
 		}
 	}
 }

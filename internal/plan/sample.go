@@ -49,6 +49,16 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 		return task{}, false
 	}
 	sm := &sample{s: s, pick: pk, dest: d, before: before, then: then}
+	if pk.vet {
+		// If it has moved after all, that is no sign of late convergence.
+		s.vetted.Add(uint32(pk.pos))
+		for _, b := range s.byAge {
+			if b != nil {
+				b.Remove(uint32(pk.pos))
+			}
+		}
+		return sm.traceTask(0), true
+	}
 	if s.seen[moved].Contains(uint32(pk.pos)) {
 		sm.earlier, _ = s.v.Doubt(d)
 	}
@@ -83,9 +93,14 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		distinct := sm.shot.ttls[0] != sm.shot.ttls[1]
 		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && distinct && sm.darkFrom() {
 			sm.settle(now, f, moved)
+		} else if sm.hushed() {
+			sm.settle(now, f, moved)
+			s.hushed.Add(uint32(sm.pick.pos))
 		} else {
 			sm.trace(0)
 		}
+	case hop == was && f.Result.Unanswered > 0 && ttl != sm.shot.ttls[0] && q.power(was) < 0.8:
+		// The silence may have been the detour's, and this hop one that moved paths keep.
 	case hop == was:
 		if sm.pick.chance > 0.9 && q.power(was) < 0.6 && sm.earlier.TTL != int(ttl) && !traced {
 			sm.trace(0)
@@ -119,6 +134,16 @@ func (sm *sample) darkFrom() bool {
 	})
 }
 
+// hushed reports whether hops that answer freely were all silent, just where the predicted route has hops that do not.
+// That is no proof of a move, but good grounds for inferring one.
+func (sm *sample) hushed() bool {
+	p := sm.s.q.p
+	return p.uses(infer) && sm.guess.Found && !sm.s.seen[moved].Contains(uint32(sm.pick.pos)) && !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool {
+		next := sm.guess.Route.Expect(int(ttl))
+		return p.rations(sm.before.At(int(ttl))) || next.Answers() && !p.rations(next)
+	})
+}
+
 func (sm *sample) othersInvolved() bool {
 	o := sm.s.q.p.owner(sm.s.v, sm.dest)
 	return o != nil && o != sm.s.q
@@ -138,6 +163,21 @@ func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
 	}
 }
 
+// heardAll reports whether a trace that found no change heard from every hop that the event makes paths leave.
+// If one was silent, it may have been the detour's.
+func heardAll(t *route.Trace, before route.Route, q *inquiry) bool {
+	if t == nil || t.Mixed {
+		return false
+	}
+	for i, h := range before.Hops {
+		measured := t.Route.At(i+1) == h && (i >= len(t.Details) || !t.Details[i].Carried)
+		if h.Answers() && !measured && q.power(h) >= 0.5 {
+			return false
+		}
+	}
+	return true
+}
+
 // learn has the path traced for what its route can teach; the verdict does not wait for it.
 func (sm *sample) learn(ttl uint8) {
 	if v := sm.s.v; len(v.chores) < maxMismatches {
@@ -149,10 +189,13 @@ func (sm *sample) learn(ttl uint8) {
 
 // trace has the path traced, and takes the verdict from that.
 func (sm *sample) trace(ttl uint8) {
-	s, p := sm.s, sm.s.q.p
-	if len(s.v.urgent) >= maxMismatches/4 {
-		return
+	if v := sm.s.v; len(v.urgent) < maxMismatches/8 {
+		v.urgent = append(v.urgent, sm.traceTask(ttl))
 	}
+}
+
+func (sm *sample) traceTask(ttl uint8) task {
+	s, p := sm.s, sm.s.q.p
 	t := p.traceTask(sm.dest, ttl, probe.Reach)
 	t.via = s.q
 	t.done = func(now route.Time, f *shard.Finding) {
@@ -166,11 +209,11 @@ func (sm *sample) trace(ttl uint8) {
 			sm.settle(now, f, moved)
 		case !p.same(sm.before, is):
 			sm.settle(now, f, elsewhere)
-		case trace == nil || trace.Mixed || len(trace.Route.Hops) < int(sm.shot.best):
+		case !heardAll(trace, sm.before, s.q):
 			sm.settle(now, f, mute)
 		default:
 			sm.settle(now, f, stayed)
 		}
 	}
-	s.v.urgent = append(s.v.urgent, t)
+	return t
 }

@@ -43,8 +43,11 @@ type search struct {
 	// strays cross a lead but are not in the tree yet.
 	strays []routeset.Dest
 
-	seen  [verdicts]roaring.Bitmap
-	found roaring.Bitmap
+	seen [verdicts]roaring.Bitmap
+	// found holds the moved paths that were run into rather than picked, and hushed those known only by silence.
+	found, hushed roaring.Bitmap
+	// vetted holds the stays that have had a second opinion.
+	vetted roaring.Bitmap
 	// byAge holds the moved and stayed paths by when they were probed.
 	byAge []*roaring.Bitmap
 	// before holds the earlier routes of the paths that were traced after they moved.
@@ -196,11 +199,13 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 			q.rechecked(now, age, was, v, picked != nil)
 		}
 	}
+	if v < mute && s.hushed.CheckedRemove(x) {
+		s.dirty, q.wake = true, min(q.wake, now)
+	}
 	if v < mute {
 		s.aged(q.ageOf(at)).Add(x)
 	}
 	if picked != nil {
-		s.found.Remove(x)
 		q.scored(now, picked, v)
 	}
 	if had && was == v {
@@ -249,9 +254,10 @@ func (s *search) forget(paths *roaring.Bitmap) {
 func (s *search) count() {
 	s.dropUnsettled()
 	s.found.And(&s.seen[moved])
+	s.hushed.And(&s.seen[moved])
 	for _, g := range s.groups {
 		found := int(g.paths.AndCardinality(&s.found))
-		g.set(counts{int(g.paths.AndCardinality(&s.seen[moved])) - found, int(g.paths.AndCardinality(&s.seen[stayed])), found})
+		g.set(counts{int(g.paths.AndCardinality(&s.seen[moved])) - found, int(g.paths.AndCardinality(&s.seen[stayed])), found, int(g.paths.GetCardinality())})
 	}
 	if len(s.groups) > 1 {
 		s.groups = append(s.groups[:1], slices.DeleteFunc(s.groups[1:], func(g *group) bool { return g.paths.IsEmpty() })...)
@@ -262,6 +268,7 @@ func (g *group) set(c counts) {
 	g.pool.moved += c.moved - g.counted.moved
 	g.pool.stayed += c.stayed - g.counted.stayed
 	g.pool.found += c.found - g.counted.found
+	g.pool.paths += c.paths - g.counted.paths
 	g.counted = c
 }
 
@@ -277,7 +284,7 @@ func (s *search) interval(now route.Time) time.Duration {
 // due returns when the search should next be assessed.
 func (s *search) due(now route.Time) route.Time {
 	next := s.assessed.Add(s.interval(now))
-	switch unsampled := s.all.GetCardinality() - s.seen[moved].GetCardinality() - s.seen[stayed].GetCardinality(); {
+	switch unsampled := s.all.GetCardinality() - s.seen[moved].GetCardinality() - s.seen[stayed].GetCardinality() + s.hushed.GetCardinality(); {
 	case s.dirty, s.version != s.q.version && (unsampled > 0 || s.q.converging(now)):
 		return next
 	case s.again != 0:

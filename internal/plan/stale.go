@@ -42,7 +42,11 @@ func (p *Planner) stale(ch *change, z route.Zone) bool {
 		return false
 	}
 	left, joined := z.Left(), z.Joined()
-	if len(joined) > 0 {
+	onOld := sharing(ch.v.tree, ch.old, z.OldAt+len(z.Old)+1)
+	if sharing(ch.v.tree, ch.new, z.NewAt+len(z.New)+1) > outvote*onOld {
+		return true
+	}
+	if len(joined) > 0 && onOld <= 2 {
 		if onOld, onNew := p.witnesses(ch, left, joined); onNew > outvote*onOld {
 			return true
 		}
@@ -56,6 +60,27 @@ func (p *Planner) stale(ch *change, z route.Zone) bool {
 		n := p.links.crossing(id)
 		return !p.links.wasSeen(id) && newSide > 0 && (n < staleCrowd || len(joined) > 0 && newSide > 2*outvote*n)
 	})
+}
+
+// sharing counts the paths in a tree whose first n hops are those of r, leaving out its destination.
+func sharing(t *routeset.Tree, r route.Route, n int) int {
+	if n >= len(r.Hops) && r.Stop == route.Reached {
+		n = len(r.Hops) - 1
+	}
+	hops := route.Trim(r.Hops[:min(n, len(r.Hops))])
+	if len(hops) == 0 {
+		return 0
+	}
+	for _, node := range t.Find(hops[len(hops)-1]) {
+		at, depth := node, len(hops)
+		for t.Depth(node) == len(hops) && depth > 0 && (t.Hop(at) == hops[depth-1] || !hops[depth-1].Answers()) {
+			at, depth = t.Parent(at), depth-1
+		}
+		if lo, hi := t.Span(node); depth == 0 {
+			return int(hi - lo)
+		}
+	}
+	return 0
 }
 
 // witnesses counts the imports of like paths that cross all of each side of a zone:

@@ -19,6 +19,7 @@ const (
 	fanOut                        // probe the paths that cross a zone
 	learnRates                    // rank them by measured hit rate, and trace surprises to learn new zones
 	infer                         // report groups whose samples moved
+	tomography                    // pool the samples of all paths through a link that none has kept
 	neighbours                    // weigh the nearest samples in the route tree
 	origins                       // weigh samples with the same origin AS
 	follow                        // pass verdicts on origins and destinations between vantage points
@@ -31,7 +32,7 @@ const (
 
 // Ideas names the parts that Config.Off can switch off, in the order of their bits.
 var Ideas = []string{
-	"check-first", "watch-links", "remap", "fan-out", "learn-rates", "infer", "neighbours",
+	"check-first", "watch-links", "remap", "fan-out", "learn-rates", "infer", "tomography", "neighbours",
 	"origins", "follow", "predict", "recheck", "back-off", "corrections",
 }
 

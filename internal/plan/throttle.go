@@ -14,7 +14,7 @@ const DefaultHopCap = 1000
 const (
 	cutOnSilence = 0.88
 	raiseOnReply = 1.011
-	minAllowance = 0.5
+	minAllowance = 2
 	// burst is how many seconds of allowance may be spent at once.
 	burst = 0.25
 )

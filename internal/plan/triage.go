@@ -16,7 +16,7 @@ const (
 	// steadyReplies in a row on the new route rule out a per-packet balancer, bar one time in a million.
 	steadyReplies = 20
 	// A trial that cannot finish in trialLife, for instance because its vantage point is away, does not spread.
-	trialLife   = 20 * time.Second
+	trialLife   = 16 * time.Second
 	resendAfter = 2 * time.Second
 	// memory is how long a change that did not spread may still be claimed by an event.
 	memory = time.Minute
@@ -228,6 +228,8 @@ func (p *Planner) end(now route.Time, t *trial) {
 		}
 		if q, _ := p.inquiries.match(ch, nil); q != nil {
 			q.adopt(now, ch)
+		} else if t.moved < t.needs() || now.Sub(ch.key.At) > trialLife/2 {
+			p.fate(ch.key, shard.NotSpreading, 0)
 		} else {
 			p.try(now, ch)
 		}

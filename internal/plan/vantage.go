@@ -31,6 +31,7 @@ type vantage struct {
 	// urgent tasks go first; mismatches wait for a trace; chores get a small share.
 	urgent     []task
 	mismatches []mismatch
+	nextTrace  route.Time
 	chores     []task
 	searches   []*search // those with something to probe
 

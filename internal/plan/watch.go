@@ -173,9 +173,10 @@ func (p *Planner) drawTurn(v *vantage, picks []watchPick, n int) []watchPick {
 }
 
 // watched queues a trace if a check disagreed with the stored route, or a hop that answers kept silent.
-func (p *Planner) watched(v *vantage, f *shard.Finding) {
+func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	r := &f.Result
 	switch {
+	case f.Verdict == shard.Mismatch && p.foreseen(now, v, f):
 	case f.Verdict == shard.Mismatch:
 		v.suspect(mismatch{f.Dest, r.TTL})
 	case r.Unanswered >= 2:
@@ -185,4 +186,20 @@ func (p *Planner) watched(v *vantage, f *shard.Finding) {
 			v.suspect(mismatch{f.Dest, 0})
 		}
 	}
+}
+
+// foreseen reports whether a large event's search is about to reach the path, and predicts this very reply.
+func (p *Planner) foreseen(now route.Time, v *vantage, f *shard.Finding) bool {
+	pos, planted := v.tree.Pos(f.Dest)
+	stored, _ := v.Routes.Route(f.Dest, nil)
+	for _, s := range v.searches {
+		if !planted || !s.all.Contains(uint32(pos)) || s.q.traced(v, f.Dest) || p.owner(v, f.Dest) != nil {
+			continue
+		}
+		if g := s.groupOf(pos); g.pool.sig != 0 && g.pool.moved > g.pool.stayed && s.q.guess(stored, int(f.Result.TTL), f.Result.Hop).Found {
+			s.record(now, f.Dest, f.Result.At, moved, nil)
+			return true
+		}
+	}
+	return false
 }

@@ -39,6 +39,8 @@ type Config struct {
 	// Without names the planner's ideas to switch off.
 	Without []string
 	Shards  int
+	// HopCap is zero for the default.
+	HopCap int
 	// Purposes keeps count of what probes were for, which Run.Notes shows.
 	Purposes bool
 	// Progress gets a line every few seconds.

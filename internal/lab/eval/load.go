@@ -53,7 +53,7 @@ func (r *Run) load() error {
 			}
 			imports[v.index] = nil
 		}
-		planner := plan.Config{Strategy: r.cfg.Strategy, Seed: r.net.Scenario.Seed, Shard: i, Shards: len(c.members), Off: r.cfg.Without}
+		planner := plan.Config{Strategy: r.cfg.Strategy, Seed: r.net.Scenario.Seed, Shard: i, Shards: len(c.members), Off: r.cfg.Without, HopCap: r.cfg.HopCap}
 		m.leader, err = lead.New(lead.Config{Plan: planner, Term: 1, Budget: r.net.Scenario.Budget}, m.state, c.catalog, r.moment(0))
 		return err
 	})

@@ -1,0 +1,81 @@
+package plan
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// maxRules bounds the search for failed links. One event seldom has more, and what is left over is still sampled.
+const maxRules = 24
+
+// findRules looks for the links that failed, as tomography does: the fewest hops that only moved paths cross and
+// that account for them all. Every pool behind such a hop then shares the evidence of the others.
+func (q *inquiry) findRules() {
+	for _, pl := range q.poolList {
+		pl.shared = 0
+	}
+	q.failed = q.failed[:0]
+	if !q.p.uses(tomography) {
+		return
+	}
+	var clean []route.Addr
+	for _, lead := range q.event.Leads {
+		if c := sum(q.byLead[lead.Hop]); c.moved > 0 && c.stayed*100 <= c.moved {
+			clean = append(clean, lead.Hop)
+		}
+	}
+	for range maxRules {
+		var best route.Addr
+		most := 1
+		for _, hop := range clean {
+			if n := unexplained(q.byLead[hop]); n > most {
+				best, most = hop, n
+			}
+		}
+		if !best.Answers() {
+			return
+		}
+		q.addRule(q.byLead[best])
+	}
+}
+
+// addRule shares the evidence of some pools. Hops that their moved paths all cross cannot be told apart yet,
+// so only a pool that crosses every one of them gains by it.
+func (q *inquiry) addRule(pools []*pool) {
+	var common []route.Addr
+	for _, pl := range pools {
+		if pl.moved > 0 && common == nil {
+			common = slices.Clone(pl.leads)
+		} else if pl.moved > 0 {
+			common = slices.DeleteFunc(common, func(h route.Addr) bool { return !slices.Contains(pl.leads, h) })
+		}
+	}
+	evidence := sum(pools).moved
+	for _, pl := range pools {
+		if !slices.ContainsFunc(common, func(h route.Addr) bool { return !slices.Contains(pl.leads, h) }) {
+			pl.shared = max(pl.shared, evidence)
+		}
+	}
+	if evidence >= 3 && len(q.failed) < 8 {
+		q.failed = append(q.failed, common...)
+	}
+}
+
+func sum(pools []*pool) counts {
+	var c counts
+	for _, pl := range pools {
+		c.moved, c.stayed = c.moved+pl.moved, c.stayed+pl.stayed
+	}
+	return c
+}
+
+func unexplained(pools []*pool) int {
+	n := 0
+	for _, pl := range pools {
+		if pl.shared == 0 {
+			n += pl.moved
+		}
+	}
+	return n
+}
