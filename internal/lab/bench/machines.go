@@ -41,14 +41,17 @@ func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
 
 // longestPause leaves out the pauses that a fault on the vantage point itself had a part in.
 func (r *run) longestPause(span promise.Span) (longest time.Duration) {
+	var at int
+	var from promise.Wall
 	for vp := range r.record.acks {
 		ill := append(r.faults.spans(vp, span.To, silencing...), r.faults.spans(vp, span.To, scenario.FullDisk)...)
 		for _, gap := range r.record.acks[vp].gaps(span) {
-			if !overlaps(gap, ill) {
-				longest = max(longest, gap.To.Sub(gap.From))
+			if length := gap.To.Sub(gap.From); length > longest && !overlaps(gap, ill) {
+				longest, at, from = length, vp, gap.From
 			}
 		}
 	}
+	r.Sayf("the longest pause was %.1f s, at %s from %.1fs", longest.Seconds(), r.Net.VPs[at].Name, from.Sub(promise.WallOf(r.Zero)).Seconds())
 	return longest
 }
 
