@@ -3,7 +3,12 @@ package main
 import (
 	"context"
 	"os"
+	"os/signal"
+	"syscall"
 
+	"github.com/alecthomas/kong"
+
+	"changewatch.dev/changewatch/internal/config"
 	"changewatch.dev/changewatch/internal/server"
 )
 
@@ -11,15 +16,22 @@ func init() { command("server", "Run", "Run a server.", &serverCmd{}) }
 
 // clusterFlags say where a server keeps its data, and which cluster it belongs to.
 type clusterFlags struct {
-	Data      string   `required:"" help:"The directory for this server's data." placeholder:"DIR"`
-	Listen    string   `help:"The one address for clients, probers and other servers." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
-	Advertise string   `help:"Where the others reach this server, if not at --listen. It names the server for life." placeholder:"HOST:PORT"`
-	Peers     []string `help:"Every server of a new cluster, this one included; to join a running one, this one and any of its servers." placeholder:"HOST:PORT"`
-	Replicas  int      `help:"How many servers hold each shard of a new cluster. By default, all."`
+	settings
+	Data       string   `required:"" help:"The directory for this server's data." placeholder:"DIR"`
+	Listen     string   `help:"The one address for clients, probers and other servers." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
+	Advertise  string   `help:"Where the others reach this server, if not at --listen. It names the server for life." placeholder:"HOST:PORT"`
+	Peers      []string `help:"Every server of a new cluster, this one included; to join a running one, this one and any of its servers." placeholder:"HOST:PORT"`
+	Replicas   int      `help:"How many servers hold each shard of a new cluster. By default, all."`
+	ClusterKey string   `help:"The key that 'changewatch init' made. It turns on TLS and credentials, and is needed beyond loopback." placeholder:"FILE"`
+}
+
+// BeforeResolve is called by kong.
+func (f *clusterFlags) BeforeResolve(ctx *kong.Context) error {
+	return f.resolve(ctx, func(file *config.File) config.Section { return file.Server })
 }
 
 func (f clusterFlags) config() server.Config {
-	return server.Config{Dir: f.Data, Listen: f.Listen, Advertise: f.Advertise, Peers: f.Peers, Replicas: f.Replicas}
+	return server.Config{Dir: f.Data, Listen: f.Listen, Advertise: f.Advertise, Peers: f.Peers, Replicas: f.Replicas, KeyFile: f.ClusterKey}
 }
 
 type serverCmd struct {
@@ -31,20 +43,40 @@ type serverCmd struct {
 	HopCap     int    `help:"The most probes a second aimed at one hop by all vantage points together. By default, 1000."`
 	RetainDays int    `help:"For how many days the cluster keeps history. By default, as it was last set, or 30."`
 	Seed       uint64 `help:"Seeds the planner's sampling."`
-	TrustDisk  bool   `help:"Take part without hearing from servers that are lost for good. If this disk is old, saved data may be lost."`
+	TrustDisk  bool   `config:"-" help:"Take part without hearing from servers that are lost for good. If this disk is old, saved data may be lost."`
+	PageCert   string `help:"A certificate for browsers that ask for one of its names, in place of the cluster's own." placeholder:"FILE"`
+	PageKey    string `help:"That certificate's key." placeholder:"FILE"`
+	logFlags
 }
 
-func (c *serverCmd) Run(ctx context.Context) error {
+func (c *serverCmd) serverConfig() server.Config {
 	cfg := c.config()
 	cfg.Shards, cfg.Strategy, cfg.Budget, cfg.HopCap = c.Shards, c.Strategy, c.Budget, c.HopCap
 	cfg.RetainDays, cfg.Seed, cfg.TrustDisk = c.RetainDays, c.Seed, c.TrustDisk
 	cfg.Dial, cfg.WallClock = c.dial, c.wallClock
+	cfg.PageCert, cfg.PageKey, cfg.Alerts = c.PageCert, c.PageKey, c.file.Alerts
+	return cfg
+}
+
+func (c *serverCmd) Run(ctx context.Context) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	lists, err := c.file.ReadAll()
+	if err != nil {
+		return err
+	}
 	if os.Getenv("GOGC") == "" {
 		go server.TuneCollector(ctx)
 	}
+	cfg := c.serverConfig()
+	cfg.Log = c.log()
 	s, err := server.Open(cfg)
 	if err != nil {
 		return err
 	}
+	go config.Reloader{
+		Server: s, Started: c.file, Load: func() (*config.File, error) { return loadConfig(c.Config) },
+		Dir: c.Data, InForce: s.Metrics().ConfigInForce, Log: cfg.Log,
+	}.Run(ctx, lists, hangups)
 	return s.Run(ctx)
 }

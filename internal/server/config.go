@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/auth"
 	"changewatch.dev/changewatch/internal/link"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/replica"
@@ -49,7 +50,12 @@ type Config struct {
 	// Alerts can be replaced later, with SetAlerts.
 	Alerts alert.Config
 
-	// TLS secures the listener, and PeerTLS the calls to other servers. Set both or neither.
+	// KeyFile holds the cluster's key. Without one the server speaks plain HTTP, takes no credentials and keeps to loopback.
+	KeyFile string
+	// PageCert and PageKey are files that hold a certificate for browsers to see, in place of the cluster's own.
+	PageCert, PageKey string
+	key               *auth.Key
+	// TLS secures the listener, and PeerTLS the calls to other servers. They are made from KeyFile.
 	TLS, PeerTLS *tls.Config
 	// Middleware wraps every request, before any limit counts it.
 	Middleware func(http.Handler) http.Handler
@@ -78,10 +84,29 @@ func (c Config) withDefaults() (Config, error) {
 	if len(c.Peers) == 0 {
 		c.Peers = []string{c.Advertise}
 	}
-	return c, c.check()
+	if err := c.check(); err != nil {
+		return c, err
+	}
+	return c.withKey()
 }
 
-// Check reports what is wrong with the configuration, without touching the disk or the network.
+func (c Config) withKey() (_ Config, err error) {
+	if c.KeyFile == "" {
+		return c, nil
+	}
+	if c.key, err = auth.LoadKey(c.KeyFile); err != nil {
+		return c, fmt.Errorf("the cluster key: %w", err)
+	}
+	own, err := auth.WatchCertificate(c.PageCert, c.PageKey)
+	if err != nil {
+		return c, fmt.Errorf("the page's certificate: %w", err)
+	}
+	host, _, _ := net.SplitHostPort(c.Advertise)
+	c.TLS, c.PeerTLS = c.key.ServerTLS(host, own), c.key.PeerTLS()
+	return c, nil
+}
+
+// Check reports what is wrong with the configuration, without touching the data or the network.
 func (c Config) Check() error {
 	_, err := c.withDefaults()
 	return err
@@ -106,8 +131,8 @@ func (c Config) check() error {
 		return errors.New("replicas, the days of retention and the hop cap must not be negative")
 	case c.Budget < 0 || c.Budget > maxBudget:
 		return fmt.Errorf("a budget is 1 to %d probes a second, not %d", maxBudget, c.Budget)
-	case (c.TLS == nil) != (c.PeerTLS == nil):
-		return errors.New("TLS must be set up for both the listener and the calls to other servers")
+	case (c.PageCert == "") != (c.PageKey == "") || c.PageCert != "" && c.KeyFile == "":
+		return errors.New("a certificate for the page needs its key, and a cluster key")
 	}
 	return nil
 }
@@ -124,8 +149,14 @@ func checkAddress(address string) error {
 	return nil
 }
 
+// release is set by the linker in a packaged build.
+var release string
+
 // Version names the running release.
 func Version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

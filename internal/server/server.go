@@ -14,8 +14,10 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/auth/gate"
 	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/metrics"
 	"changewatch.dev/changewatch/internal/oncall"
 	"changewatch.dev/changewatch/internal/query"
 	"changewatch.dev/changewatch/internal/replica"
@@ -33,6 +35,7 @@ type Server struct {
 	replicas *replicas
 	leaders  []*leader
 	limits   limits
+	metrics  *metrics.Metrics
 }
 
 var _ api.ChangewatchHandler = (*Server)(nil)
@@ -70,13 +73,27 @@ func (s *Server) Handle(pattern string, h http.Handler) { s.mux.Handle(pattern, 
 // Node gives access to the state of replication.
 func (s *Server) Node() *replica.Node { return s.replicas.node }
 
+// Metrics gives access to what Prometheus is told.
+func (s *Server) Metrics() *metrics.Metrics { return s.metrics }
+
 func (s *Server) routes() {
-	path, public := api.NewChangewatchHandler(s, connect.WithInterceptors(s.Annotations()),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
+	s.metrics = metrics.New(s)
+	door := gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
+	s.cfg.Middleware = door.Wrap
+	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	path, public := api.NewChangewatchHandler(s, connect.WithInterceptors(s.metrics.Interceptor(), s.Annotations()),
+		json, connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(public))
-	s.mux.Handle(replica.Path, s.replicas.node.Handler())
-	link.Sync.Handle(s.mux, maxSyncRequest, s.sync)
+	door.Mount(s.mux, json)
+	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
+	s.mux.Handle(replica.Path+"v1/", s.replicas.node.Handler())
+	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), door.OwnOnly(s.sync)))
+	// Every call between servers has its protocol's version in its path.
+	for _, path := range []string{replica.Path, PeerPath} {
+		s.mux.Handle(path, health(func(context.Context) error {
+			return refused("%s runs release %s, which speaks only version 1 of the protocol between servers", s.cfg.Advertise, Version())
+		}))
+	}
 	s.peerRoutes()
 	web.Mount(s.mux)
 	s.mux.HandleFunc("GET /healthz", health(func(context.Context) error { return nil }))
