@@ -66,6 +66,7 @@ func newRecord(n *network.Network) *record {
 
 // audit reads the log of one run of a prober.
 func (r *record) audit(vp int, log io.Reader) {
+	probing := false
 	for entry, err := range prober.ReadAudit(log) {
 		if err != nil {
 			r.mu.Lock()
@@ -74,6 +75,10 @@ func (r *record) audit(vp int, log io.Reader) {
 			break
 		}
 		r.while(func() { r.sync(vp, entry) })
+		// A restarted prober may deliver its spool long before it gets the lease, and is not healthy until then.
+		if probing = probing || len(entry.Started) > 0; probing && len(entry.Acked) > 0 {
+			r.acks[vp].beat(promise.Wall(entry.Answered))
+		}
 	}
 	_, _ = io.Copy(io.Discard, log)
 }
@@ -87,7 +92,6 @@ func (r *record) sync(vp int, entry *prober.AuditRecord) {
 		w.Acked(b.Results, answered)
 	}
 	if len(entry.Acked) > 0 {
-		r.acks[vp].beat(answered)
 		r.ackLatency.add(time.Duration(entry.Answered - entry.Asked))
 	}
 }
