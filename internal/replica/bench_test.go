@@ -4,6 +4,7 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -95,8 +96,8 @@ func fill(c *cluster) {
 	writers.Wait()
 }
 
-func BenchmarkIdle(b *testing.B) {
-	onDisk(b)
+// timeCPU reports what three servers in this process use while during runs.
+func timeCPU(b *testing.B, during func()) {
 	cpu := func() time.Duration {
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // never fails for this process
@@ -104,16 +105,35 @@ func BenchmarkIdle(b *testing.B) {
 	}
 	before := cpu()
 	for b.Loop() {
-		time.Sleep(5 * time.Second)
+		during()
 	}
 	b.ReportMetric((cpu()-before).Seconds()/b.Elapsed().Seconds()/3, "cores/server")
 }
 
-func BenchmarkAcks(b *testing.B) {
+func BenchmarkIdle(b *testing.B) {
+	onDisk(b)
+	timeCPU(b, func() { time.Sleep(5 * time.Second) })
+}
+
+// BenchmarkSteady adds 2,000 reads a second, spread over all servers and shards.
+func BenchmarkSteady(b *testing.B) {
 	c := onDisk(b)
-	for b.Loop() {
-		timeAcks(b, c, func() { time.Sleep(5 * time.Second) })
+	read := func() {
+		var readers sync.WaitGroup
+		servers, ticks := slices.Collect(maps.Values(c.servers())), time.Tick(time.Millisecond)
+		for i := range 10_000 {
+			if i%2 == 0 {
+				<-ticks
+			}
+			readers.Go(func() {
+				if err := servers[i%3].Group(replica.Shard(i % 16)).Read(b.Context()); err != nil {
+					b.Error(err)
+				}
+			})
+		}
+		readers.Wait()
 	}
+	timeCPU(b, func() { timeAcks(b, c, read) })
 }
 
 func BenchmarkAcksDuringImport(b *testing.B) {
