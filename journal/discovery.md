@@ -16,8 +16,9 @@ hops that never answer are missing.
 | Plain trace | 19.2 | 100.0% |
 | Walk back to the route of the nearest destination, and carry the rest | 7.1 | 48.4% |
 | Atlas, carrying twice as many paths after each confirmation | 7.2 | 99.35% |
-| **Atlas, carrying one more path after each confirmation** | **7.35** | **99.44%** |
-| The same, without a neighbour's length as a first guess | 8.6 | 99.58% |
+| Atlas, carrying one more path after each confirmation | 7.35 | 99.44% |
+| **The same, with the first 1,000 paths measured in full** | **7.4** | **99.46%** |
+| The same, without a neighbour's length as a first guess | 8.7 | 99.62% |
 
 **A neighbour's route** came first, because it needs no state in the prober: the order holds the route, and the remap
 code already walks back to known ground. Half of the routes came out wrong. We had expected load balancers to spoil some,
@@ -40,6 +41,10 @@ Doubling looked fine on average, and a unit test showed its tail: the first eigh
 one branch, and 19 of 300 routes were wrong before the other was seen. Over 40 such diamonds doubling gave 70 wrong
 routes and linear growth 12, for 0.2 more probes a path. A gap limit of 2 saved 0.2 probes and lost a whole point of
 accuracy, so discovery keeps the operator's limit, except after a router that has only ever led to destinations.
+
+Then the network lab failed two runs in three. With 144 destinations, one discovered route had the wrong branch carried
+into it; the watch found that as a change, and the link failure seven seconds later was dated from it. Thrift is worth
+nothing on a short list, so the first 1,000 paths now carry nothing.
 
 ## Why 5 was missed
 

@@ -46,7 +46,7 @@ than the change is doubted whenever it comes into the route.
 
 The first rule was six unanswered probes, sent within half a second, and then a wait for late replies. Reading how the
 simulator's routers ration replies showed the mistake: a spent ration silences a router for the rest of that second, so
-six quick probes are one sample. They are now spread over 0.9 s. A black hole takes 1.1 to 1.5 s to prove.
+six quick probes are one sample. They are now spread over 0.9 s. A black hole takes 1.2 to 1.5 s to prove.
 
 ## Packets
 

@@ -16,8 +16,8 @@ const (
 	proofs, forkProofs = 3, 24
 	// mostCarried is how many paths may take a predecessor on trust before it is measured again.
 	mostCarried = 64
-	// discoveryTries is less than fullTries, because a hop that other paths share is corrected by them.
-	discoveryTries = 2
+	// firstPaths are measured in full. A short list of destinations gains little from thrift, and can afford no wrong hop.
+	firstPaths = 1000
 	// An atlas is dropped when it has been idle for atlasLife, or has atlasSize spots, which is about 60 MB.
 	atlasLife, atlasSize = time.Minute, 1 << 20
 )
@@ -51,6 +51,7 @@ func (l landmark) trusted() bool {
 // atlas is what one vantage point's discoveries share.
 type atlas struct {
 	marks map[spot]landmark
+	paths int
 	// lastRouter is the distance of the latest path's last router.
 	lastRouter int
 	used       lease.Mono
@@ -58,7 +59,7 @@ type atlas struct {
 
 func (a *atlas) tidy(now lease.Mono) {
 	if now-a.used > atlasLife || len(a.marks) >= atlasSize {
-		a.marks = nil
+		a.marks, a.paths = nil, 0
 	}
 }
 
@@ -75,38 +76,56 @@ func (a *atlas) guess(neighbour *route.Route) int {
 
 func (t *tracer) spotAt(ttl int) spot { return spot{t.hops[ttl].addr, uint8(ttl)} }
 
-// planDiscovery has one packet out at a time: there are thousands of paths to do side by side, and none is in a hurry.
+func (t *tracer) discoveryTries() int {
+	if t.thrifty {
+		return fullTries - 1
+	}
+	return fullTries
+}
+
+// planDiscovery tries one new TTL at a time: there are thousands of paths to do side by side, and none is in a hurry.
 func (t *tracer) planDiscovery() {
-	for ttl := t.start; t.last == 0 && ttl > 0 && !t.open; ttl-- {
-		t.ask(ttl, 1)
+	for ttl, stride := t.start, 1; t.last == 0 && ttl > 0; ttl, stride = ttl-stride, stride+1 {
+		if t.ask(ttl, 1); t.open {
+			return
+		}
 	}
 	run := t.gapLimit
-	if l := t.atlas.marks[t.spotAt(t.last)]; l.edge && !l.transit {
+	if l := t.atlas.marks[t.spotAt(t.last)]; t.thrifty && l.edge && !l.transit {
 		run = min(run, 2)
 	}
-	for d := 1; !t.ended && !t.open && d <= min(run, route.MaxHops-t.last); d++ {
-		t.ask(t.last+d, max(discoveryTries+1-d, 1))
+	for d := 1; !t.ended && d <= min(run, route.MaxHops-t.last); d++ {
+		if t.ask(t.last+d, max(t.discoveryTries()+1-d, 1)); t.hops[t.last+d].misses() == 0 {
+			break
+		}
 	}
-	for here := t.spotAt(t.last); here.ttl > 0 && !t.open; {
+	if t.open {
+		return
+	}
+	for here := t.spotAt(t.last); here.ttl > 0; {
 		here, _ = t.stepBack(here)
 	}
 }
 
-// stepBack returns the answering hop before here, and whether it was taken on trust. It may leave the plan open instead.
+// stepBack returns the answering hop before here, and whether it was taken on trust.
+// While that is not known yet it returns the zero spot. Retries of silent hops do not hold it up.
 func (t *tracer) stepBack(here spot) (before spot, carried bool) {
 	l := t.atlas.marks[here]
 	ttl := int(here.ttl) - 1
 	for ttl > int(l.before.ttl) && !t.hops[ttl].answered() {
 		ttl--
 	}
-	if l.trusted() && !t.hops[ttl].answered() {
+	if t.thrifty && l.trusted() && !t.hops[ttl].answered() {
 		return l.before, true
 	}
-	for ttl = int(here.ttl) - 1; ttl > 0 && !t.hops[ttl].answered() && !t.open; ttl-- {
-		if knownSilent := l.seen >= 2 && !l.forked && ttl > int(l.before.ttl); knownSilent {
+	for ttl = int(here.ttl) - 1; ttl > 0 && !t.hops[ttl].answered(); ttl-- {
+		if knownSilent := t.thrifty && l.seen >= 2 && !l.forked && ttl > int(l.before.ttl); knownSilent {
 			t.ask(ttl, 1)
 		} else {
-			t.ask(ttl, discoveryTries)
+			t.ask(ttl, t.discoveryTries())
+		}
+		if t.hops[ttl].misses() == 0 {
+			return spot{}, false
 		}
 	}
 	return t.spotAt(ttl), false
@@ -118,7 +137,7 @@ func (t *tracer) chart(carry func(ttl int, hop route.Addr)) {
 	if a.marks == nil {
 		a.marks = map[spot]landmark{}
 	}
-	a.lastRouter = t.last - 1
+	a.paths, a.lastRouter = a.paths+1, t.last-1
 	for here := t.spotAt(t.last); here.ttl > 0; {
 		before, carried := t.stepBack(here)
 		l, arrived := a.marks[here], t.ended && int(here.ttl) == t.last

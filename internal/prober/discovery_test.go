@@ -72,8 +72,14 @@ func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, 
 }
 
 func TestDiscoveryIsRightAndThrifty(t *testing.T) {
-	if probes, right := discoverAll(t, simulated(t, 4000, 10_000), 0, true); probes > 8 || right < 0.99 {
+	if probes, right := discoverAll(t, simulated(t, 4000, 20_000), 0, true); probes > 8 || right < 0.99 {
 		t.Errorf("%.1f probes a path, and %.2f%% of routes right", probes, 100*right)
+	}
+}
+
+func TestShortListIsDiscoveredExactly(t *testing.T) {
+	if _, right := discoverAll(t, simulated(t, 4000, firstPaths), 0, true); right != 1 {
+		t.Errorf("%.2f%% of routes are right", 100*right)
 	}
 }
 
@@ -83,7 +89,7 @@ func TestDiscoveryMeasuresDiamondsAndCarriesTheRest(t *testing.T) {
 	w, wrong := warmWorld(t), 0
 	for i := range atlases * paths {
 		if i%paths == 0 {
-			w.core.atlas = atlas{}
+			w.core.atlas = atlas{paths: firstPaths, used: w.now}
 		}
 		truth := branches[w.rand.IntN(len(branches))]
 		w.answer = along(truth)

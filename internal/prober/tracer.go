@@ -67,7 +67,9 @@ type tracer struct {
 	gapLimit int
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
-	atlas       *atlas
+	// A discovery takes hops from the atlas on trust only if it is thrifty.
+	atlas   *atlas
+	thrifty bool
 
 	// hops is indexed by TTL. hops[0] is the vantage point.
 	hops [farSlot + 1]hop
@@ -93,7 +95,7 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	*t = tracer{purpose: o.Purpose, gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
 	switch {
 	case o.Purpose == probe.Discover:
-		t.style, t.start = discovery, a.guess(o.Known)
+		t.style, t.start, t.thrifty = discovery, a.guess(o.Known), a.paths >= firstPaths
 	case o.Known != nil && len(o.Known.Hops) > 0 && len(o.Known.Hops) <= route.MaxHops:
 		if t.known = *o.Known; o.Kind == probe.Remap && o.TTLs[0] > 0 {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
@@ -192,7 +194,7 @@ func (t *tracer) endsAt(ttl int) (route.Stop, bool) {
 		return route.Reached, true
 	case t.hops[ttl].kind == packet.Unreachable:
 		return route.Unreachable, true
-	case t.loopsAt(ttl):
+	case loopsAt(ttl, func(ttl int) route.Addr { return t.hops[ttl].addr }):
 		return route.Loop, true
 	case ttl == route.MaxHops:
 		return route.TooLong, true
@@ -202,21 +204,21 @@ func (t *tracer) endsAt(ttl int) (route.Stop, bool) {
 
 // loopsAt reports whether the hop at ttl closes a second lap. One address at a few TTLs in a row is no loop:
 // some routers forward a packet whose TTL has run out, and so the next one answers twice.
-func (t *tracer) loopsAt(ttl int) bool {
+func loopsAt(ttl int, at func(ttl int) route.Addr) bool {
 	const longestStutter = 5
-	here, before := t.hops[ttl].addr, t.hops[ttl-1].addr
-	for lap := 1; lap < ttl; lap++ {
-		if t.hops[ttl-lap].addr != here {
+	here, before := at(ttl), at(ttl-1)
+	for lap := 1; lap < ttl && here.Answers(); lap++ {
+		if at(ttl-lap) != here {
 			continue
 		}
 		if lap == 1 {
 			run := 2
-			for t.hops[ttl-run].addr == here {
+			for at(ttl-run) == here {
 				run++
 			}
 			return run > longestStutter
 		}
-		return before.Answers() && t.hops[ttl-lap-1].addr == before || ttl > 2*lap && t.hops[ttl-2*lap].addr == here
+		return before.Answers() && at(ttl-lap-1) == before || ttl > 2*lap && at(ttl-2*lap) == here
 	}
 	return false
 }
@@ -289,6 +291,12 @@ func (t *tracer) result(at route.Time, online bool) *route.Trace {
 		}
 	}
 	out.Route.Hops, out.Details = hops, details
+	for ttl := 1; ttl < len(hops) && out.Route.Stop == route.Loop; ttl++ {
+		if loopsAt(ttl, out.Route.At) { // the carried hops hold a lap already
+			out.Route.Hops, out.Details = hops[:ttl], details[:ttl]
+			break
+		}
+	}
 	return out
 }
 

@@ -53,6 +53,7 @@ func TestRoutes(t *testing.T) {
 		{"remap to the end", remap(path("A B C D E F G H I J K L"), 11), path("A B C D E F G H I J x y"), 15},
 		{"remap a black hole far upstream", remap(long, 12), stopped("A B C D", route.Dark), 21},
 		{"remap a loop", remap(long, 9), stopped("A B C D C D", route.Loop), 13},
+		{"remap the same loop", remap(stopped("A B C B C", route.Loop), 5), stopped("A B C B C", route.Loop), 9},
 		{"remap across a known run", remap(path("A B C * * * * * * * D Z"), 3), path("A B x * * * * * * * D Z"), 28},
 	} {
 		t.Run(c.name, func(t *testing.T) {
