@@ -202,7 +202,7 @@ func (w *world) routesTo(origin asID) *rib {
 			return w.announce(origin, noAS)
 		}
 		old := t.parent.routesTo(origin)
-		if slices.ContainsFunc(t.cause.scope, func(a asID) bool { return w.net.systems[a].slot < 0 && !w.net.isAbove(a, origin) }) {
+		if !t.parent.mayAlter(t.cause, old, origin) {
 			return old
 		}
 		if r := w.announce(origin, noAS); !r.equal(old) {
@@ -210,4 +210,20 @@ func (w *world) routesTo(origin asID) *rib {
 		}
 		return old
 	})
+}
+
+// mayAlter reports whether a change to sessions could alter this world's routes to an origin.
+func (w *world) mayAlter(c *change, routes *rib, origin asID) bool {
+	if slices.ContainsFunc(c.scope, func(a asID) bool { return w.net.systems[a].slot < 0 && !w.net.isAbove(a, origin) }) {
+		return false
+	}
+	if len(c.scope) == 1 || len(c.added) > 0 {
+		return true
+	}
+	// It ends one session, which matters only if one side had chosen it.
+	chose := func(a, b asID) bool {
+		best := routes.choiceOf(a, w.net.systems[a].slot)
+		return slices.ContainsFunc(best[:], func(s uint16) bool { return s != noSession && w.views[a].neighbours[s].as == b })
+	}
+	return chose(c.scope[0], c.scope[1]) || chose(c.scope[1], c.scope[0])
 }
