@@ -251,7 +251,7 @@ func (n *Node) Group(id GroupID) *Group { return n.groups[id] }
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
-	s := Status{Name: n.cfg.Name, Advice: "This server is stopping."}
+	s := Status{Name: n.cfg.Name, Advice: "This server is stopping.", Groups: core.WaitingGroups(n.cfg.Shards)}
 	n.inspect(func(c *core.Node) { s = c.Status() })
 	return s
 }

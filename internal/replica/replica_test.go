@@ -40,6 +40,19 @@ func TestOneServerSurvivesPowerLoss(t *testing.T) {
 	c.check()
 }
 
+func TestFoundingWaitsForEveryServer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, "a", "b", "c")
+	c.start("a", "b")
+	a := c.servers()["a"]
+	c.await("a waits for c alone", func() bool { return slices.Equal(a.Status().Waiting, []string{"c"}) })
+	if status := a.Status(); status.Ready || len(status.Groups) != 3 {
+		t.Errorf("the status is %+v", status)
+	}
+	c.start("c")
+	c.settle()
+}
+
 func TestPipelinedProposalsCommitInOrder(t *testing.T) {
 	c := started(t, 1, "a")
 	g := c.servers()["a"].Group(replica.Shard(0))

@@ -79,7 +79,7 @@ func TestAForgottenAcknowledgementIsNotCounted(t *testing.T) {
 	x.crash()
 	x.disk = newDisk()
 	x.start()
-	s.await("x has recovered", func() bool { return x.life.node.Cluster() != 0 && catalogAt(x).Phase != core.Waiting })
+	s.await("x has recovered", func() bool { return catalogAt(x).Phase != core.Waiting })
 
 	// With y's copy the leader would count three, had y not told it of x's restart.
 	s.connect([]*server{leader, y})

@@ -215,7 +215,7 @@ func (s *server) whole() bool {
 		return false
 	}
 	groups := s.life.node.Status().Groups
-	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g core.GroupStatus) bool {
+	return !slices.ContainsFunc(groups, func(g core.GroupStatus) bool {
 		return g.Phase == core.Waiting || g.Phase == core.CatchingUp
 	})
 }

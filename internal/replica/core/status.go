@@ -23,7 +23,8 @@ type Status struct {
 	// Moving is how many groups are not yet where the roster wants them.
 	Moving  int
 	Servers []ServerStatus
-	Groups  []GroupStatus
+	// Groups always has every group, by ID.
+	Groups []GroupStatus
 }
 
 // ServerStatus describes one server of the roster.
@@ -62,7 +63,7 @@ func (n *Node) Status() Status {
 	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas}
 	var missing []roster.ID
 	if n.genesis == nil {
-		missing = n.unheardFounders()
+		missing, s.Groups = n.unheardFounders(), WaitingGroups(n.cfg.Shards)
 	}
 	for _, g := range n.groups {
 		s.Groups = append(s.Groups, g.status())
@@ -80,6 +81,15 @@ func (n *Node) Status() Status {
 	s.Advice = n.advice(s)
 	s.Ready = s.Advice == ""
 	return s
+}
+
+// WaitingGroups describes the groups of a server that takes part in none.
+func WaitingGroups(shards int) []GroupStatus {
+	groups := make([]GroupStatus, shards+1)
+	for id := range groups {
+		groups[id] = GroupStatus{ID: roster.Group(id), Phase: Waiting}
+	}
+	return groups
 }
 
 func (g *group) status() GroupStatus {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,6 +85,9 @@ func (d *Disk) open() (err error) {
 
 // Explain adds to a storage error what the operator should do.
 func Explain(dir string, err error) error {
+	if errors.Is(err, syscall.EAGAIN) { // from locking the directory
+		return fmt.Errorf("%s is in use by a running server", dir)
+	}
 	if pebble.IsCorruptionError(err) {
 		return fmt.Errorf("a file in %s is damaged: %w. Move that directory aside and start this server again: it will copy its data from the others", dir, err)
 	}
