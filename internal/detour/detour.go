@@ -122,6 +122,9 @@ func (b *Book) Guess(old route.Route, ttl int, hop route.Addr) Guess {
 			if d.rejoins(old, to) {
 				rank[0] = 1
 			}
+			if b.missedBranch(d) {
+				continue
+			}
 			if slices.Compare(rank[:], bestRank[:]) < 0 {
 				continue
 			}
@@ -131,6 +134,18 @@ func (b *Book) Guess(old route.Route, ttl int, hop route.Addr) Guess {
 		}
 	}
 	return best
+}
+
+// missedBranch reports whether d is just another detour whose trace got no reply from the hops before it.
+func (b *Book) missedBranch(d *Detour) bool {
+	for n := 1; n <= d.key() && n <= len(d.New) && !d.New[n-1].Answers(); n++ {
+		for _, i := range b.byKey[d.Old[d.key()]] {
+			if o := &b.all[i]; o.Seen > 0 && slices.Equal(o.Old, d.Old[n:]) && slices.EqualFunc(o.New, d.New[n:], agree) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // rejoins reports whether old goes on from index to as the traced path did.

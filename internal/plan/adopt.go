@@ -25,6 +25,9 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 	expected := s.expected(ch.key.Dest)
 	q.member(now, ch)
 	p.fate(ch.key, shard.InEvent, q.event.ID)
+	if q.staleness--; !expected && p.corrects(ch) {
+		q.staleness += 2
+	}
 	z, ok := q.zoneOf(ch)
 	if !ok {
 		return
@@ -34,7 +37,10 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		s.suspectNeighbours(ch.key.Dest, z)
 	}
 
-	sighting := p.sighting(ch, z, q.panel.paths)
+	q.countOrigin(ch.key.Dest, z)
+	sighting := p.sighting(ch, z, func(hop route.Addr) bool {
+		return p.affords(hop, q.panel.paths) || q.hops[hop].origins[2] != 0 && q.staleness <= 0
+	})
 	sighting.Of = q.event.ID
 	if p.uses(learnRates) && (expected || len(q.leads) > manyLeads && q.leftLead(ch)) {
 		sighting.Leads = nil
@@ -47,6 +53,20 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 	if key := fingerprint(z) + uint64(len(sighting.Leads)); (fresh || news) && (!q.sighted[key] || ch.since < q.event.Began) {
 		q.sighted[key] = true
 		p.report.Sightings = append(p.report.Sightings, sighting)
+	}
+}
+
+// countOrigin notes the origin of a path that left a zone. A hop that several origins have left is worth following, however busy.
+func (q *inquiry) countOrigin(d routeset.Dest, z route.Zone) {
+	if int(d) >= len(q.p.origins.of) {
+		return
+	}
+	for _, hop := range z.Left() {
+		r, o := q.hops[hop], q.p.origins.of[d]+1
+		if free := slices.Index(r.origins[:], 0); free >= 0 && !slices.Contains(r.origins[:], o) {
+			r.origins[free] = o
+			q.hops[hop] = r
+		}
 	}
 }
 
@@ -126,7 +146,7 @@ func (q *inquiry) weigh(before, after route.Route, n int32) {
 func (q *inquiry) count(hop route.Addr, add hopRecord) {
 	r, known := q.hops[hop]
 	if hop.Answers() && (known || add.kept == 0 || q.leads[hop]) {
-		q.hops[hop] = hopRecord{r.left + add.left, r.kept + add.kept, r.joined + add.joined}
+		q.hops[hop] = hopRecord{r.left + add.left, r.kept + add.kept, r.joined + add.joined, r.origins}
 	}
 }
 

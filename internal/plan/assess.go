@@ -96,7 +96,7 @@ func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	if kept == paths {
 		wrong = 1 - chance
 	}
-	tried := float64(max(g.pool.moved, g.pool.shared) + g.pool.stayed)
+	tried := float64(g.pool.evidence() + g.pool.stayed)
 	mass := max(float64(g.pool.paths), n)
 	a.lots = append(a.lots, lot{paths: paths, chance: float32(chance), stake: (mass + tried) * wrong * (tried + 1), tried: tried, part: n / max(mass-float64(g.pool.moved+g.pool.stayed+g.pool.found), n)})
 	if wrong > 0.1 && n <= 8 {

@@ -42,19 +42,24 @@ const (
 	suspectPrior = 0.05
 )
 
+// evidence counts the moved paths that speak for the pool. A large one needs a few of its own before it borrows.
+func (pl *pool) evidence() int {
+	if pl.stayed > 0 || pl.moved < min(3, pl.paths/32) {
+		return pl.moved
+	}
+	return max(pl.moved, pl.shared)
+}
+
 // rate estimates the share of the pool's paths that moved.
 func (pl *pool) rate() float64 {
 	const strength = 1.5
-	movedN := pl.moved
-	if pl.stayed == 0 {
-		movedN = max(movedN, pl.shared)
-	}
+	movedN := pl.evidence()
 	return (float64(movedN) + pl.prior*strength) / (float64(movedN+pl.stayed) + strength)
 }
 
 // proven reports whether enough of the pool's paths have moved to infer anything of the rest.
 func (pl *pool) proven() bool {
-	return max(pl.moved, pl.shared) >= 8 && pl.sig != 0 || pl.moved >= 200
+	return pl.evidence() >= 8 && pl.sig != 0 || pl.moved >= 200
 }
 
 func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 }
@@ -115,6 +120,7 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 		}
 		part := roaring.And(g.paths, crossing)
 		g.paths.AndNot(part)
+		s.found.Or(roaring.And(part, &s.steered))
 		if g.pool.sig == 0 {
 			// Those were probed for being suspect, and without knowing where to look.
 			s.found.Or(roaring.And(part, &s.seen[moved]))
@@ -178,12 +184,17 @@ func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) *roari
 }
 
 // setAside accounts for the paths that crossed a lead when the event began, and have changed since.
-func (q *inquiry) setAside(nth int) {
+func (q *inquiry) setAside(now route.Time, nth int) {
 	lead := q.event.Leads[nth]
 	concerned := func(v *vantage) bool { return lead.Only == "" || lead.Only == v.Name }
 	for _, ch := range q.p.triage.recent {
-		if !ch.imported && concerned(ch.v) && (ch.old.Crosses(lead.Hop) || ch.stored.Crosses(lead.Hop)) {
-			q.search(ch.v).putAside(ch.key.Dest)
+		if !concerned(ch.v) || !ch.old.Crosses(lead.Hop) && !ch.stored.Crosses(lead.Hop) {
+			continue
+		}
+		q.search(ch.v).putAside(ch.key.Dest)
+		left := ch.old.Crosses(lead.Hop) && !ch.new.Crosses(lead.Hop) && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch
+		if !ch.placed && left && ch.key.At >= q.event.Began && ch.marks.Fit(q.event.Causes) >= event.OneSide && !q.p.corrects(ch) {
+			q.adopt(now, ch)
 		}
 	}
 	if l := q.ledger(); q.p.start < q.event.Began || l != nil && l.Leads > nth {
@@ -191,7 +202,7 @@ func (q *inquiry) setAside(nth int) {
 	}
 	// An earlier leader saw those changes, so only the history has them.
 	for _, v := range q.p.vantages {
-		if crossed, err := q.p.state.ThroughAt(v.VantagePoint, q.event.Began, lead.Hop); err == nil && concerned(v) {
+		if crossed, err := q.p.state.ThroughAt(v.VantagePoint, q.event.Began-1, lead.Hop); err == nil && concerned(v) {
 			for d := range roaring.Values(roaring.And(crossed, v.Routes.Overlay())) {
 				q.search(v).putAside(routeset.Dest(d))
 			}

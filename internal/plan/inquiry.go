@@ -40,6 +40,8 @@ type inquiry struct {
 	wake      route.Time
 	spread    route.Time
 
+	// staleness goes up with each adopted change that looks like a correction, and down with the others.
+	staleness int
 	felt      int
 	sighted   map[uint64]bool
 	update    shard.EventUpdate
@@ -50,7 +52,11 @@ type inquiry struct {
 }
 
 // hopRecord counts the event's traced paths by what they did with a hop.
-type hopRecord struct{ left, kept, joined int32 }
+type hopRecord struct {
+	left, kept, joined int32
+	// origins holds the first few origins, plus one, whose paths left it.
+	origins [3]origin
+}
 
 func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	blank := *e
@@ -103,7 +109,7 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		for _, v := range q.p.vantages {
 			q.followLead(v, lead, others)
 		}
-		q.setAside(i)
+		q.setAside(now, i)
 		q.surprised = now
 		q.touch(now)
 	}
@@ -126,7 +132,7 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		} else if ch.key.At < e.Began.Add(-2*resendAfter) {
 			need = event.Whole
 		}
-		if fit := ch.marks.Fit(e.Causes); fit >= need && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (fit == event.Whole || !q.p.corrects(ch)) {
+		if fit := ch.marks.Fit(e.Causes); fit >= need && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(ch, fit) || !q.p.corrects(ch)) {
 			q.adopt(now, ch)
 		}
 	}

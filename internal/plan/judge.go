@@ -67,7 +67,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		return
 	}
 	q, fit := p.inquiries.match(ch, via)
-	if fit < event.Whole && p.corrects(ch) {
+	if !q.vouches(ch, fit) && p.corrects(ch) {
 		p.fate(c.Key, shard.Correction, 0)
 	} else if q != nil {
 		q.adopt(now, ch)
@@ -106,9 +106,11 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		q.adopt(now, ch)
 	case p.same(earlier, ch.new):
 		q.returned(now, ch)
-	case q.converging(now) || ch.old.Stop == route.Loop:
+	case q.converging(now) || ch.old.Stop == route.Loop || q.completes(ch):
 		q.retract(earlier, ch.old)
-		q.spread = now
+		if q.converging(now) {
+			q.spread = now
+		}
 		ch.placed = true
 		q.adopt(now, p.newChange(ch.v, ch.key, earlier, ch.new))
 	default:
@@ -117,10 +119,26 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	return true
 }
 
+// completes reports whether a later trace of a moved path shows only what the first one missed: silent hops, or a
+// second zone among the hops that it carried over. A change on the detour itself is a new event.
+func (q *inquiry) completes(ch *change) bool {
+	if other, _ := q.p.inquiries.match(ch, nil); other != nil && other != q {
+		return false
+	}
+	before := q.existing(ch.v).before[ch.key.Dest]
+	return !slices.ContainsFunc(q.p.zones(ch.old, ch.new), func(z route.Zone) bool {
+		return !slices.Contains(z.Old, route.Silent) && slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !before.Crosses(h) })
+	})
+}
+
 // sighting describes a change for the catalog.
-func (p *Planner) sighting(ch *change, z route.Zone, size int) event.Sighting {
+func (p *Planner) sighting(ch *change, z route.Zone, worth func(route.Addr) bool) event.Sighting {
 	s := event.Sighting{VP: ch.v.Name, Dest: p.table.Addr(ch.key.Dest), At: ch.since, Old: ch.old, New: ch.new}
-	s.Leads = p.leadsOf(z, size)
+	for _, h := range z.Left() {
+		if p.uses(fanOut) && worth(h) {
+			s.Leads = append(s.Leads, h)
+		}
+	}
 	for _, h := range z.Joined() {
 		if p.crossing(h) == 0 {
 			s.Novel = append(s.Novel, h)
@@ -129,13 +147,10 @@ func (p *Planner) sighting(ch *change, z route.Zone, size int) event.Sighting {
 	return s
 }
 
-// leadsOf returns the hops of a zone that are worth following, given about how many of the shard's paths have moved.
+// affords reports whether a hop is worth following for an event that has moved so many of the shard's paths.
 // When one destination moves, it may leave a core link whose million other paths have no part in that.
-func (p *Planner) leadsOf(z route.Zone, size int) []route.Addr {
-	if !p.uses(fanOut) {
-		return nil
-	}
-	return slices.DeleteFunc(z.Left(), func(h route.Addr) bool { return p.crossing(h) > leadFloor+leadRatio*size })
+func (p *Planner) affords(hop route.Addr, size int) bool {
+	return p.crossing(hop) <= leadFloor+leadRatio*size
 }
 
 // A hop becomes a lead if at most leadRatio paths cross it for each that has moved, and leadFloor more.

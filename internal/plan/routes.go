@@ -12,15 +12,18 @@ import (
 // chooseTraces picks up to n moved paths to trace. Those that no detour predicts go first, and since they
 // are drawn at random, the detours that most paths take are learnt soonest.
 func (s *search) chooseTraces(n int) {
-	if len(s.before) >= s.paths {
-		return
-	}
 	var guessed []pick
 	var buf [route.MaxHops]route.Addr
 	looked := 0
 	for _, x := range s.q.p.some(s.reported(), 8*n) {
 		pk, d := pick{pos: routeset.Pos(x)}, s.tree.Dest(routeset.Pos(x))
-		if _, traced := s.before[d]; traced || len(s.routes) == n {
+		if len(s.routes) == n {
+			break
+		}
+		if _, traced := s.before[d]; traced {
+			if ttl, _ := s.hole(d); ttl > 0 && !s.mended.Contains(x) {
+				guessed = append(guessed, pk)
+			}
 			continue
 		}
 		looked++
@@ -40,7 +43,16 @@ func (s *search) nextTrace(now route.Time) (task, bool) {
 	for misses := 0; len(s.routes) > 0 && misses < maxMisses; misses++ {
 		pk := pop(&s.routes)
 		d := s.tree.Dest(pk.pos)
-		if _, traced := s.before[d]; traced || s.v.busy[d] > 0 {
+		if s.v.busy[d] > 0 {
+			continue
+		}
+		if _, traced := s.before[d]; traced {
+			if ttl, hop := s.hole(d); ttl > 0 && p.mayAim(now, hop) {
+				if p.rng.IntN(4) == 0 {
+					s.mended.Add(uint32(pk.pos))
+				}
+				return p.traceTask(d, ttl, probe.Routes), true
+			}
 			continue
 		}
 		stored, _ := s.v.Routes.Route(d, nil)
@@ -59,6 +71,21 @@ func (s *search) nextTrace(now route.Time) (task, bool) {
 		return t, true
 	}
 	return task{}, false
+}
+
+// hole returns a TTL at which a path's trace got no reply although its siblings' did, and the hop that they saw.
+func (s *search) hole(d routeset.Dest) (uint8, route.Addr) {
+	stored, _ := s.v.Routes.Route(d, nil)
+	if !stored.Crosses(route.Silent) {
+		return 0, route.Silent
+	}
+	guess := s.q.guess(s.before[d], 0, route.Silent).Route
+	for i, h := range stored.Hops {
+		if !h.Answers() && len(guess.Hops) == len(stored.Hops) && guess.Hops[i].Answers() {
+			return uint8(i + 1), guess.Hops[i]
+		}
+	}
+	return 0, route.Silent
 }
 
 // traceDone handles a trace that did not find the move it was sent to measure.

@@ -46,8 +46,12 @@ type search struct {
 	seen [verdicts]roaring.Bitmap
 	// found holds the moved paths that were run into rather than picked, and hushed those known only by silence.
 	found, hushed roaring.Bitmap
+	// steered holds the moved paths that were picked for their evidence, and so mislead once their group is split.
+	steered roaring.Bitmap
 	// vetted holds the stays that have had a second opinion.
 	vetted roaring.Bitmap
+	// mended holds the traced paths whose silent hops have been asked often enough.
+	mended roaring.Bitmap
 	// byAge holds the moved and stayed paths by when they were probed.
 	byAge []*roaring.Bitmap
 	// before holds the earlier routes of the paths that were traced after they moved.
@@ -219,6 +223,8 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 		q.panel.offer(q.p, s.v, d)
 		if picked == nil {
 			s.found.Add(x)
+		} else if picked.graded {
+			s.steered.Add(x)
 		}
 	}
 	if g := s.groupOf(pos); v == moved || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {

@@ -65,7 +65,10 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 			hit = 1
 		}
 		t.moved, t.steady = t.moved+hit, t.steady+hit
-		if drawn {
+		if as := p.cfg.ASOf(f.Result.Dest); hit > 0 && !slices.Contains(t.origins, as) {
+			t.origins = append(t.origins, as)
+		}
+		if drawn && (hit > 0 || reply.Answers()) {
 			t.drawn, t.drawnMoved = t.drawn+1, t.drawnMoved+hit
 		}
 	})

@@ -120,3 +120,9 @@ func (p *Planner) crossing(hop route.Addr) int {
 	}
 	return p.links.crossing(id)
 }
+
+// vouches reports whether a change fits the event so well that it is part of it even if it looks like a correction.
+// An event made mostly of such changes is itself just a patch of stale imports, and vouches for none.
+func (q *inquiry) vouches(ch *change, fit event.Fit) bool {
+	return q != nil && fit == event.Whole && q.staleness <= 2 && ch.key.At >= q.event.Began
+}

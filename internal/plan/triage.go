@@ -50,6 +50,7 @@ type trial struct {
 	asked  []path
 	// Of the paths through the hop that were drawn at random, so many moved.
 	drawn, drawnMoved int
+	origins           []route.ASN
 	repeats           []repeat
 	sent              route.Time
 	over              bool
@@ -126,7 +127,7 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	case t.steady >= steadyReplies && t.moved >= t.needs() && !t.wavered():
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
 		if now.Sub(t.sent) > resendAfter {
-			s := p.sighting(ch, t.zone, t.size(p))
+			s := p.sighting(ch, t.zone, func(hop route.Addr) bool { return p.affords(hop, t.size(p)) })
 			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
 			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
 		}
@@ -157,7 +158,11 @@ func (t *trial) needs() int {
 
 // size estimates how many of the shard's paths have moved.
 func (t *trial) size(p *Planner) int {
-	return t.moved + max(t.drawnMoved-1, 0)*p.crossing(t.zone.Left()[0])/max(t.drawn, 1)
+	sure := t.drawnMoved
+	if len(t.origins) < 3 {
+		sure = max(sure-1, 0)
+	}
+	return t.moved + sure*p.crossing(t.zone.Left()[0])/max(t.drawn, 1)
 }
 
 // askAgain repeats the probe that tells the two routes apart.
