@@ -64,6 +64,9 @@ The first 300 seeds gave two faults in the design, both from changes of members.
 One in the next 10,000 seeds was the simulated operator's fault, but a real operator can make it too: three new, empty
 servers that were told only of each other founded a second cluster. A joining server must be given a running member.
 
+One in a later 10,000 lost data through `status`. A server on a disk from before it had joined a group reported that group
+as living elsewhere, before it had asked anyone. The simulated operator took it to have caught up, and replaced a second disk.
+
 ## Does the simulation have teeth?
 
 We broke each rule in turn and ran up to 400 seeds.

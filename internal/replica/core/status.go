@@ -67,7 +67,7 @@ func (n *Node) Status() Status {
 	}
 	for _, g := range n.groups {
 		s.Groups = append(s.Groups, g.status())
-		if !g.recovered && n.Hosts(g.id) {
+		if !g.recovered {
 			missing = append(missing, g.survey().missing...)
 		}
 		if known := g.record.Known; known.Changing() || !slices.Equal(n.names(known.Voters), n.names(g.places())) {
@@ -105,10 +105,10 @@ func (g *group) status() GroupStatus {
 		leaderApplied = r.Applied
 	}
 	switch {
-	case !known.Has(n.id):
-		s.Phase = Elsewhere
-	case !g.recovered:
+	case !g.recovered: // an old disk may be wrong even about where the group lives
 		s.Phase = Waiting
+	case !known.Has(n.id) && g.whole():
+		s.Phase = Elsewhere
 	case g.leading != 0:
 		s.Phase = Leading
 	case !g.whole() || g.loading > 0 || !g.members.Votes(n.id) || max(g.ballot.Commit, leaderApplied) > g.applied+backlogLimit:
