@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -62,29 +61,8 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 		return answer(ctx, &c.remote, c.api.CountPaths, req, func(w io.Writer, n *api.CountPathsResponse) { fmt.Fprintln(w, n.GetPaths()) })
 	}
 	req.Routes = c.Routes
-	out := bufio.NewWriterSize(os.Stdout, 1<<16)
-	return errors.Join(c.list(ctx, req, out), out.Flush())
-}
-
-func (c *pathsCmd) list(ctx context.Context, req *api.ListPathsRequest, out io.Writer) error {
-	listed, pages := 0, 0
-	for page, err := range c.api.Paths(ctx, req) {
-		if err != nil {
-			return err
-		}
-		if pages++; pages == 1 && !c.JSON {
-			show.PathsHeading(out)
-		}
-		for _, p := range page.GetPaths() {
-			if !c.JSON {
-				show.Path(out, p)
-			} else if err := show.Line(out, page.GetAsOf(), p); err != nil {
-				return err
-			}
-			if listed++; listed == c.Limit {
-				return nil
-			}
-		}
+	if c.Limit > 0 && c.Limit < 1000 {
+		req.PageSize = uint32(c.Limit)
 	}
-	return nil
+	return show.Paths(os.Stdout, c.api.Paths(ctx, req), c.Limit, c.JSON)
 }

@@ -105,13 +105,13 @@ type chooser struct {
 	dests destSet
 	// closed is the event's ledger once it can no longer change. It may have taken long to read.
 	closed *shard.EventLedger
-	// zones is the account of the vantage point last chosen.
-	zones *ledger.Account
+	// zones holds the account of each vantage point that has been chosen from, by its index.
+	zones map[int]*ledger.Account
 }
 
 func (r *read) chooser(c *choice) (*chooser, error) {
 	dests, err := r.matching(c.Filter)
-	return &chooser{read: r, choice: c, dests: dests}, err
+	return &chooser{read: r, choice: c, dests: dests, zones: map[int]*ledger.Account{}}, err
 }
 
 func (c *chooser) ledger(s *shard.State) (*shard.EventLedger, error) {
@@ -136,10 +136,10 @@ func ledgerOf(s *shard.State, of round, fromRows func(event.ID) (*shard.EventLed
 	return l, nil
 }
 
-// account returns the states of the paths of the vantage point last chosen.
+// account returns the states of the paths that were chosen from a vantage point.
 func (c *chooser) account(s *shard.State, vp *shard.VantagePoint) (*ledger.Account, error) {
 	if c.Event == nil {
-		return c.zones, nil
+		return c.zones[vp.Index], nil
 	}
 	l, err := c.ledger(s)
 	return l.Account(vp), err
@@ -152,7 +152,7 @@ func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
 	err = c.step(func(s *shard.State) error {
 		vp := s.VPs()[index]
 		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() {
-			paths, c.zones = roaring.New(), nil
+			paths = roaring.New()
 			return nil
 		}
 		paths, past, err = c.latest(s, vp)
@@ -163,8 +163,8 @@ func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
 	}
 	if err == nil && c.Zones != nil && past.at != 0 {
 		err = c.step(func(s *shard.State) (err error) {
-			c.zones, err = s.AccountFor(s.VPs()[index], *c.Zones, paths)
-			paths = c.zones.In(c.States...)
+			c.zones[index], err = s.AccountFor(s.VPs()[index], *c.Zones, paths)
+			paths = c.zones[index].In(c.States...)
 			return err
 		})
 	}

@@ -151,14 +151,17 @@ var changesOp = newOp("changes", func(r *read, q *changesQuestion) (*api.ListCha
 		})
 		return dests, err
 	}
-	list := func(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) (int, error) {
+	list := func(b batch) (int, error) {
 		before := len(res.Changes)
-		err := s.Histories(vp, dests, func(d routeset.Dest, steps []shard.Step) {
-			for _, step := range steps {
-				if (q.FirstRoutes || step.Previous != nil) && within(step.Trace.At, q.Since, q.Until) {
-					res.Changes = append(res.Changes, r.change(Path{vp.Name, s.Table().Addr(d)}, step))
+		err := r.step(func(s *shard.State) error {
+			vp := s.VPs()[b.vp]
+			return s.Histories(vp, b.dests, func(d routeset.Dest, steps []shard.Step) {
+				for _, step := range steps {
+					if (q.FirstRoutes || step.Previous != nil) && within(step.Trace.At, q.Since, q.Until) {
+						res.Changes = append(res.Changes, r.change(Path{vp.Name, s.Table().Addr(d)}, step))
+					}
 				}
-			}
+			})
 		})
 		return len(res.Changes) - before, err
 	}

@@ -88,11 +88,15 @@ func (r *read) vantagePoints(only route.VP) (lo, hi int, err error) {
 	return lo, hi, err
 }
 
-// walk goes through a shard's paths for one page. choose picks a vantage point's paths, and list takes a few
-// of them at a time and says how many items they made. It returns a token unless it came to the shard's end.
-func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roaring.Bitmap, error),
-	list func(*shard.State, *shard.VantagePoint, []routeset.Dest) (int, error),
-) (string, error) {
+// batch is as many of one vantage point's paths as are read in one hold.
+type batch struct {
+	vp    int
+	dests []routeset.Dest
+}
+
+// walk goes through a shard's paths for one page. choose picks a vantage point's paths, and take is given them
+// in batches and says how many items each makes. It returns a token unless it came to the shard's end.
+func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roaring.Bitmap, error), take func(batch) (int, error)) (string, error) {
 	lo, hi, err := r.vantagePoints(only)
 	if err != nil {
 		return "", err
@@ -108,21 +112,19 @@ func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roar
 		if vp == page.From.VP {
 			rest.AdvanceIfNeeded(uint32(page.From.Dest))
 		}
-		for dests := make([]routeset.Dest, 0, pathsAtOnce); rest.HasNext(); dests = dests[:0] {
+		for rest.HasNext() {
 			if scanned > 0 && full() {
 				return token(position{Shard: r.index, VP: vp, Dest: routeset.Dest(rest.PeekNext())}), nil
 			}
-			for len(dests) < min(room, pathsAtOnce) && rest.HasNext() {
+			dests := make([]routeset.Dest, 0, min(room, pathsAtOnce))
+			for len(dests) < cap(dests) && rest.HasNext() {
 				dests = append(dests, routeset.Dest(rest.Next()))
 			}
-			err := r.step(func(s *shard.State) error {
-				n, err := list(s, s.VPs()[vp], dests)
-				room, scanned = room-n, scanned+len(dests)
-				return err
-			})
+			n, err := take(batch{vp, dests})
 			if err != nil {
 				return "", err
 			}
+			room, scanned = room-n, scanned+len(dests)
 		}
 		if vp+1 < hi && room > 0 && full() {
 			return token(position{Shard: r.index, VP: vp + 1}), nil

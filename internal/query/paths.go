@@ -2,6 +2,9 @@ package query
 
 import (
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/asn"
@@ -55,19 +58,43 @@ func appendPage(to, part *api.ListPathsResponse) {
 	to.Paths, to.HopTable = append(to.Paths, part.GetPaths()...), append(to.HopTable, part.GetHopTable()...)
 }
 
+// pathsOp first picks a page's paths, which is quick, and then has them written out side by side.
 var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResponse, error) {
 	c, err := r.chooser(&q.Choice)
 	if err != nil {
 		return nil, err
 	}
-	l := &lister{chooser: c, q: q, page: &api.ListPathsResponse{}, refs: map[route.Addr]uint32{}, asns: r.origins()}
-	l.page.NextPageToken, err = r.walk(q.Choice.Filter.VP, q.Page, c.choose, l.list)
-	return l.page, err
+	var picked []batch
+	page := &api.ListPathsResponse{}
+	page.NextPageToken, err = r.walk(c.Filter.VP, q.Page, c.choose, func(b batch) (int, error) {
+		picked = append(picked, b)
+		return len(b.dests), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var listers []*lister
+	var group errgroup.Group
+	for batches := range slices.Chunk(picked, max((len(picked)+mostListers-1)/mostListers, 1)) {
+		l := &lister{chooser: *c, q: q, page: &api.ListPathsResponse{}, refs: map[route.Addr]uint32{}, asns: r.origins()}
+		listers = append(listers, l)
+		group.Go(func() error { return l.listAll(batches) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, l := range listers {
+		appendPage(page, l.page)
+	}
+	return page, nil
 })
+
+// mostListers is how many cores may share one page.
+const mostListers = 4
 
 // lister writes chosen paths into a compact page. A path may have moved since it was chosen, so it is judged again.
 type lister struct {
-	*chooser
+	chooser
 	q    *pathsQuestion
 	page *api.ListPathsResponse
 	refs map[route.Addr]uint32
@@ -75,8 +102,16 @@ type lister struct {
 	asns *asn.Table
 }
 
-func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) (int, error) {
-	before := len(l.page.Paths)
+func (l *lister) listAll(batches []batch) error {
+	for _, b := range batches {
+		if err := l.step(func(s *shard.State) error { return l.list(s, s.VPs()[b.vp], b.dests) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) error {
 	add := func(d routeset.Dest) *api.Path {
 		p := &api.Path{VantagePoint: string(vp.Name), Destination: s.Table().Addr(d).String()}
 		l.page.Paths = append(l.page.Paths, p)
@@ -91,8 +126,7 @@ func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.D
 	case l.At != 0:
 		list = l.listPast
 	}
-	err := list(s, vp, dests, add)
-	return len(l.page.Paths) - before, err
+	return list(s, vp, dests, add)
 }
 
 type addPath func(routeset.Dest) *api.Path

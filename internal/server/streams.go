@@ -1,37 +1,16 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
 )
 
 // followEvery is how often a live stream looks for news.
 const followEvery = 500 * time.Millisecond
-
-// StreamPaths sends one page after another. Each is a fresh read, made while the one before is being sent.
-func (s *Server) StreamPaths(ctx context.Context, req *api.ListPathsRequest, out *connect.ServerStream[api.ListPathsResponse]) error {
-	req.PageSize = cmp.Or(req.GetPageSize(), streamPage)
-	var sending errgroup.Group
-	for {
-		page, err := s.ListPaths(ctx, req)
-		if err := cmp.Or(sending.Wait(), err); err != nil {
-			return err
-		}
-		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
-			return out.Send(page)
-		}
-		sending.Go(func() error { return out.Send(page) })
-	}
-}
-
-// streamPage keeps a message well under the 4 MiB that gRPC clients accept by default.
-const streamPage = 4000
 
 // FollowMembership sends an event's changes of membership as they come.
 func (s *Server) FollowMembership(ctx context.Context, req *api.MembershipRequest, out *connect.ServerStream[api.MembershipUpdate]) error {

@@ -201,20 +201,3 @@ func Why(w io.Writer, e *api.ExplainPathResponse) {
 	}
 	footer(w, e.GetAsOf())
 }
-
-// pathColumns has fixed widths, because a list of millions cannot wait to be measured.
-const pathColumns = "%-16s  %-18s  %s\n"
-
-// PathsHeading opens a list of paths.
-func PathsHeading(w io.Writer) { fmt.Fprintf(w, pathColumns, "VANTAGE POINT", "DESTINATION", "STATE") }
-
-// Path writes one path of a list, with whichever routes it has.
-func Path(w io.Writer, p *api.Path) {
-	state := cmp.Or(api.Name(p.GetState()), api.Name(p.GetStaleness()), "current")
-	fmt.Fprintf(w, pathColumns, p.GetVantagePoint(), p.GetDestination(), state)
-	for i, r := range [...]*api.Route{p.GetRoute(), p.GetOldRoute(), p.GetNewRoute()} {
-		if r != nil {
-			fmt.Fprintf(w, "  %s  %s\n", [...]string{"via", "old", "new"}[i], inline(r))
-		}
-	}
-}
