@@ -1,0 +1,211 @@
+package web_test
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/servertest"
+)
+
+// markup and formula are names that must stay text, in a page and in a spreadsheet.
+const (
+	markup  = `</script><img src=x onerror="window.ran=1">`
+	formula = `=1+1,"a/b?c#d"`
+)
+
+// gate stands between browsers and the API.
+type gate struct {
+	hung  atomic.Bool
+	token atomic.Pointer[string]
+}
+
+func (g *gate) wrap(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		guarded := r.Method == http.MethodPost && strings.Contains(r.UserAgent(), "Chrome")
+		for guarded && g.hung.Load() && r.Context().Err() == nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if token := g.token.Load(); guarded && token != nil && r.Header.Get("Authorization") != "Bearer "+*token {
+			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New("no such token")))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func check[T any](t *testing.T) func(T, error) {
+	return func(_ T, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestPage(t *testing.T) {
+	needChromium(t)
+	var g gate
+	c := servertest.Start(t, 1, server.Config{
+		Middleware: g.wrap, Alerts: alert.Config{Wait: new(time.Second), Rules: []alert.Rule{{Name: "any", MinPaths: 200}}},
+	})
+	net, home, ctx, ok := c.Probe("ams", formula), "http://"+c.Addresses[0]+"/", t.Context(), check[*api.Ack](t)
+	ok(c.Client.SetInventory(ctx, &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: servertest.West, Router: markup}}}))
+	ok(c.Client.SetOrigins(ctx, &api.SetOriginsRequest{Origins: []*api.Origin{{Prefix: "198.51.100.0/24", Asn: 64500}, {Prefix: "203.0.113.0/24", Asn: 64501}}}))
+	ok(c.Client.UpdateDestinations(ctx, &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: servertest.Dest(0), Labels: map[string]string{"customer": markup}}}}))
+	ok(c.Client.SetWindow(ctx, &api.SetWindowRequest{Window: &api.Window{Name: markup, Asns: []uint32{1}}, Length: durationpb.New(time.Hour)}))
+
+	// Each step starts with a new browser, and so shows that its address is a link to share.
+	step := func(name, view string, test func(*testing.T, *browser)) {
+		t.Run(name, func(t *testing.T) {
+			b := newBrowser(t, home+view)
+			test(t, b)
+			b.await(fmt.Sprintf(`!window.ran && performance.getEntriesByType("resource").every((r) => r.name.startsWith(%q))`, home))
+		})
+	}
+	step("an event comes by itself", "", func(_ *testing.T, b *browser) {
+		b.see("No events.", "2 of 2")
+		net.WestDown.Store(true)
+		b.see("Event 1 open", "200 2 100%")
+		b.await(`document.querySelector("a.bar.open line")`)
+		b.press("j\r")
+		b.see("Routes before and after", markup, "200 by a probe")
+	})
+	step("one event", "#/event/1", func(_ *testing.T, b *browser) {
+		b.await(`document.querySelector(".node.left.suspect") && document.querySelector(".ribbon.joined") && document.querySelector(".area.changed")`)
+		b.see("changed 200 A probe on this path showed that it moved", formula+" 100")
+		b.choose("Networks")
+		b.await(`document.querySelector(".node.suspect")?.textContent === "AS64500"`)
+		b.choose("Labels")
+		b.choose("customer=" + markup)
+		b.await(`document.querySelectorAll("#paths tbody tr").length === 2`)
+	})
+	step("pages of paths", "#/event/1?only=ams", func(_ *testing.T, b *browser) {
+		first := func(dest int) {
+			b.await(fmt.Sprintf(`document.querySelector("#paths tbody a")?.textContent === %q`, servertest.Dest(dest)))
+		}
+		first(0)
+		b.see("100 paths")
+		b.choose("Next")
+		first(50)
+		b.choose("Next")
+		first(100)
+		b.choose("Previous")
+		first(50)
+		b.do(chromedp.Reload())
+		first(50)
+	})
+	step("export", "#/event/1", func(t *testing.T, b *browser) {
+		b.choose("Export CSV")
+		_, text := b.saved("event-1.csv")
+		rows, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+		counts := map[string]int{}
+		for _, row := range rows {
+			if strings.Contains(row[3], servertest.West) && strings.Contains(row[5], servertest.Bypass) {
+				counts[row[0]]++
+			}
+		}
+		if err != nil || len(rows) != 201 || counts["ams"] != 100 || counts["'"+formula] != 100 {
+			t.Errorf("%d rows, by vantage point %v: %v", len(rows), counts, err)
+		}
+	})
+	step("post-mortem", "#/event/1", func(t *testing.T, b *browser) {
+		b.choose("Save post-mortem")
+		path, _ := b.saved("event-1.html")
+		b.do(chromedp.Navigate("file://" + path))
+		b.see("Post-mortem of event 1", "its figures are not final", "99% of its 200 paths are found", markup, "The first change seen")
+		b.await(`document.querySelectorAll("svg.graph").length === 2 && getComputedStyle(document.querySelector(".stats")).display === "grid"`)
+		if links := b.eval(`document.querySelectorAll("[href], [src]").length`); links != "0" {
+			t.Errorf("it refers to %s other things", links)
+		}
+	})
+	step("one path", "#/cluster", func(_ *testing.T, b *browser) {
+		b.see("Budget spent", formula+" online")
+		b.search(formula + " " + servertest.Dest(0))
+		b.see("Event 1: changed")
+		b.choose("Trace now")
+		b.see("Traced at", "Side by side", markup)
+		b.do(chromedp.Reload())
+		b.await(fmt.Sprintf(`document.querySelector("td.left code")?.textContent === %q`, servertest.West))
+		b.await(fmt.Sprintf(`document.querySelector("td.joined code")?.textContent === %q`, servertest.Bypass))
+		b.eval(`document.querySelector("input[name=side0]").click()`)
+		b.see("The routes do not differ")
+	})
+	step("search", "", func(_ *testing.T, b *browser) {
+		b.see("Timeline")
+		for query, want := range map[string]string{
+			"AS64501": "400 paths", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
+			servertest.Dest(1): "No events. Of the 2 paths that match", "onerror": servertest.West, "nowhere": "No vantage point or router",
+			"#99": "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
+		} {
+			b.search(query)
+			b.see(want)
+		}
+	})
+	step("alerts", "#/alerts", func(_ *testing.T, b *browser) {
+		b.see("firing Event 1: 200 paths rerouted")
+		b.choose(markup)
+		b.see("going on", "No path matches")
+	})
+	step("light and dark", "", func(_ *testing.T, b *browser) {
+		b.see("Timeline")
+		light := b.eval(`getComputedStyle(document.documentElement).backgroundColor`)
+		b.press("t")
+		b.do(chromedp.Reload())
+		b.see("Timeline")
+		b.await(fmt.Sprintf(`getComputedStyle(document.documentElement).backgroundColor !== %q`, light))
+	})
+	step("a server that hangs", "#/event/1", func(_ *testing.T, b *browser) {
+		b.see("As of", "200 by a probe")
+		g.hung.Store(true)
+		defer g.hung.Store(false)
+		b.see("This view is no longer current", "200 by a probe")
+		g.hung.Store(false)
+		b.await(`!document.querySelector(".stale, .banner")`)
+	})
+	g.token.Store(new("s3cret"))
+	step("tokens", "#/event/1", func(_ *testing.T, b *browser) {
+		for _, try := range [][2]string{{"wrong", "refused the last token"}, {"s3cret", "200 by a probe"}} {
+			b.await(`document.activeElement.id === "token"`)
+			b.press(try[0] + "\r")
+			b.see(try[1])
+		}
+		b.await(`!location.href.includes("s3cret")`)
+		b.choose("Sign out")
+		b.see("This cluster needs a token")
+	})
+}
+
+func TestOnlyThePageIsServedAndUnderItsPolicy(t *testing.T) {
+	c := servertest.Start(t, 1, server.Config{})
+	get := func(path, tag string) *http.Response {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.Addresses[0]+path, nil)
+		req.Header.Set("If-None-Match", tag)
+		res, err := http.DefaultClient.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return res
+	}
+	for path, want := range map[string]int{"/": 200, "/assets/app.js": 200, "/assets/": 404, "/src/app.tsx": 404} {
+		res := get(path, "")
+		again := get(path, res.Header.Get("ETag"))
+		res.Body.Close()
+		again.Body.Close()
+		guarded := strings.HasPrefix(res.Header.Get("Content-Security-Policy"), "default-src 'none'")
+		if res.StatusCode != want || want == 200 && (!guarded || again.StatusCode != http.StatusNotModified) {
+			t.Errorf("%s: %s, then %s, with %v", path, res.Status, again.Status, res.Header)
+		}
+	}
+}
