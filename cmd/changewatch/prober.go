@@ -1,13 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 
+	"github.com/alecthomas/kong"
+
+	"changewatch.dev/changewatch/internal/auth/enrol"
+	"changewatch.dev/changewatch/internal/config"
 	"changewatch.dev/changewatch/internal/link"
 	"changewatch.dev/changewatch/internal/packet"
 	"changewatch.dev/changewatch/internal/prober"
@@ -18,9 +25,13 @@ import (
 func init() { command("prober", "Run", "Probe from one vantage point.", &proberCmd{}) }
 
 type proberCmd struct {
+	settings
 	Name    string   `required:"" help:"The vantage point's name."`
 	Servers []string `help:"The cluster's servers." placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"CHANGEWATCH_SERVERS" aliases:"server"`
 	Data    string   `required:"" type:"path" placeholder:"DIR" help:"Where results wait until the cluster has saved them."`
+
+	JoinTokenFile string `group:"Enrolment" placeholder:"FILE" help:"A file that holds a join token; or put the token in CHANGEWATCH_JOIN_TOKEN. It is needed only once."`
+	Identity      string `group:"Enrolment" placeholder:"FILE" help:"Where the prober keeps its key and certificate, in place of identity.pem in --data."`
 
 	Raw       bool     `required:"" xor:"network" group:"Network" help:"Send real packets to the real network. Needs Linux and CAP_NET_RAW."`
 	Tunnel    string   `required:"" xor:"network,interface" group:"Network" placeholder:"HOST:PORT" help:"Send packets to a simulator instead."`
@@ -34,7 +45,13 @@ type proberCmd struct {
 	GapLimit  int             `group:"Probes" default:"5" help:"Silent hops in a row that end a trace."`
 
 	AuditLog string `placeholder:"FILE" help:"Append every order started and every result acknowledged to this file, as CBOR."`
+	logFlags
 	faultFlags
+}
+
+// BeforeResolve is called by kong.
+func (c *proberCmd) BeforeResolve(ctx *kong.Context) error {
+	return c.resolve(ctx, func(file *config.File) config.Section { return file.Prober })
 }
 
 // Validate is called by kong.
@@ -65,8 +82,7 @@ func (c *proberCmd) Run(ctx context.Context) error {
 	}
 	o := prober.Options{
 		VP: route.VP(c.Name), Limit: c.Budget, GapLimit: c.GapLimit, Dir: c.Data, SpoolLimit: spool.DefaultLimit, Source: source,
-		Sync: link.NewProber(c.Servers, link.New(nil, c.dial)).Sync,
-		Log:  slog.New(slog.NewTextHandler(os.Stderr, nil)).With("vp", c.Name),
+		Log: c.log().With("vp", c.Name),
 	}
 	if c.Raw {
 		o.Conn, err = packet.OpenRaw(&o.Source, c.Interface)
@@ -85,7 +101,23 @@ func (c *proberCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		o.Audit = file
 	}
+	identity, err := c.enrol(ctx, o.Log)
+	if err != nil {
+		return err
+	}
+	go identity.Keep(ctx)
+	o.Sync = link.NewProber(c.Servers, identity.Net).Sync
 	return prober.Run(ctx, o)
+}
+
+func (c *proberCmd) enrol(ctx context.Context, log *slog.Logger) (*enrol.Identity, error) {
+	file := cmp.Or(c.Identity, filepath.Join(c.Data, "identity.pem"))
+	token, err := readToken(c.JoinTokenFile, "CHANGEWATCH_JOIN_TOKEN")
+	// A token that has been used may be deleted.
+	if _, missing := os.Stat(file); err != nil && (missing != nil || !errors.Is(err, fs.ErrNotExist)) {
+		return nil, fmt.Errorf("the join token: %w", err)
+	}
+	return enrol.Open(ctx, enrol.Config{VP: route.VP(c.Name), File: file, JoinToken: token, Servers: c.Servers, Dial: c.dial, Log: log})
 }
 
 func (c *proberCmd) source() (packet.Source, error) {
