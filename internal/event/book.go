@@ -25,6 +25,8 @@ type file struct {
 	Changes []Marks      `cbor:"2,keyasint,omitempty"`
 	Near    []route.Addr `cbor:"3,keyasint,omitempty"`
 	Novel   []route.Addr `cbor:"4,keyasint,omitempty"`
+	// First is the time of the sighting that began this round.
+	First route.Time `cbor:"7,keyasint,omitempty"`
 	// Grew is when it last took in a change that its causes did not explain.
 	Grew   route.Time    `cbor:"5,keyasint,omitempty"`
 	Shards []shardReport `cbor:"6,keyasint,omitempty"`
@@ -71,7 +73,7 @@ func (b *Book) Prune(before route.Time) {
 func (b *Book) Absorb(now route.Time, r Report, asOf func(route.Addr) route.ASN) []ID {
 	ids := make([]ID, len(r.Sightings))
 	for i, s := range r.Sightings {
-		ids[i] = b.place(now, s, MarksOf(s.VP, s.Old, s.New, asOf))
+		ids[i] = b.place(now, s, MarksOf(s, asOf))
 	}
 	for _, t := range r.Tallies {
 		if f := b.file(t.Event); f != nil && f.Event.Status.Live() && f.Event.Round == t.Round {

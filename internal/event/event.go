@@ -116,9 +116,8 @@ type Sighting struct {
 	Near []route.Addr `cbor:"7,keyasint,omitempty"`
 	// Novel are the new hops that no stored route crossed.
 	Novel []route.Addr `cbor:"8,keyasint,omitempty"`
-	// Of is set when the shard knows the event; Via when it only found the change while searching for that event's paths.
-	Of  ID `cbor:"9,keyasint,omitempty"`
-	Via ID `cbor:"10,keyasint,omitempty"`
+	// Of is set when the shard knows the event.
+	Of ID `cbor:"9,keyasint,omitempty"`
 }
 
 // Report is what one shard tells the catalog. Applying it twice does no harm.

@@ -15,6 +15,9 @@ const (
 	// Grace is how long after an undo a path may still be found on the detour without that being news.
 	Grace = 4 * time.Second
 
+	// Hindsight is how long before its first sighting an event may turn out to have begun.
+	Hindsight = 8 * time.Second
+
 	maxChanges = 96
 	maxLeads   = 4096
 	maxNear    = 1024
@@ -53,7 +56,7 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 	switch {
 	case best == nil:
 		b.lastID++
-		best = &file{Event: &Event{ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s}}
+		best = &file{First: s.At, Event: &Event{ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s}}
 		b.files, b.recent = append(b.files, best), append(b.recent, best)
 	case best.Event.Status == Undone && s.At.Sub(best.Event.Closed) < Grace:
 		return best.Event.ID
@@ -61,6 +64,7 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 		e := b.edit(best)
 		e.Status, e.Began, e.Opened, e.Closed, e.Stirred, e.Spread, e.Paths = Open, s.At, now, 0, 0, 0, 0
 		e.Round++
+		best.First = s.At
 	case best.young(now):
 		// The change is a bridge between events that began together.
 		best = young[0]
@@ -69,7 +73,28 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 		}
 	}
 	b.take(now, best, s, marks)
+	for _, f := range b.recent {
+		if f != best && f.twin(best) {
+			older, newer := f, best
+			if newer.Event.ID < older.Event.ID {
+				older, newer = newer, older
+			}
+			b.merge(now, newer, older)
+			older.explain()
+			best = older
+		}
+	}
 	return best.Event.ID
+}
+
+// twin reports whether two live events that began close together have come down to the same cause.
+func (f *file) twin(o *file) bool {
+	a, b := f.Event, o.Event
+	if !a.Status.Live() || !b.Status.Live() || f.First.Sub(o.First).Abs() > adolescence || len(a.Causes) == 0 || len(b.Causes) == 0 {
+		return false
+	}
+	ab, ba := a.Causes[0].Fit(b.Causes[:1]), b.Causes[0].Fit(a.Causes[:1])
+	return max(ab, ba) == Whole || min(ab, ba) == OneSide
 }
 
 // takes reports whether a sighting belongs to the file's event, and how well it fits.
@@ -81,13 +106,11 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 	fit := marks.Fit(e.Causes)
 	switch {
 	case e.Status == Undone:
-		return fit, fit == Whole
+		return fit, fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace
 	case !e.Status.Live():
 		return fit, false
 	case f.young(now):
 		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
-	case s.Via == e.ID:
-		return fit, fit >= max(e.Demands(s.At)-1, Touches)
 	}
 	return fit, fit >= e.Demands(s.At)
 }
@@ -108,10 +131,10 @@ func (f *file) borders(s Sighting, marks Marks) bool {
 // take adds a sighting to an event.
 func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	e := b.edit(f)
-	if marks.Fit(e.Causes) < Whole && e.Status == Open || len(f.Changes) == 0 {
+	if marks.Fit(e.Causes) < OneSide && e.Status == Open || len(f.Changes) == 0 {
 		f.Grew = now
 	}
-	if lead := e.Began.Sub(s.At); lead > 0 && lead < 3*youth && now.Sub(e.Began) < adolescence {
+	if s.At < e.Began && f.First.Sub(s.At) <= Hindsight && now.Sub(f.First) < adolescence {
 		e.Began, e.FirstSeen = s.At, min(e.FirstSeen, s.At)
 	}
 	for _, h := range s.Leads {

@@ -15,7 +15,12 @@ type Mark struct {
 	Only route.VP `cbor:"3,keyasint,omitempty"`
 	// Border holds the lower AS number first. A zero there marks a route that breaks off inside the other AS.
 	Border [2]route.ASN `cbor:"4,keyasint"`
+	// Origin is the destination's AS. It stays in a cause as long as the event has moved no other.
+	Origin route.ASN `cbor:"5,keyasint,omitempty"`
 }
+
+// Dark reports whether the mark is that of a route which breaks off.
+func (m Mark) Dark() bool { return m.Joined && m.Border[0] == 0 && m.Border[1] != 0 }
 
 func (m Mark) compare(o Mark) int {
 	if m.Joined != o.Joined {
@@ -24,14 +29,15 @@ func (m Mark) compare(o Mark) int {
 		}
 		return -1
 	}
-	return cmp.Or(m.Hop.Compare(o.Hop), cmp.Compare(m.Only, o.Only), slices.Compare(m.Border[:], o.Border[:]))
+	return cmp.Or(m.Hop.Compare(o.Hop), cmp.Compare(m.Only, o.Only), slices.Compare(m.Border[:], o.Border[:]), cmp.Compare(m.Origin, o.Origin))
 }
 
 // Marks is a set of marks, in the order in which a path met them.
 type Marks []Mark
 
-// MarksOf returns what a path left and joined when its route went from prev to next.
-func MarksOf(vp route.VP, prev, next route.Route, asOf func(route.Addr) route.ASN) Marks {
+// MarksOf returns what a path left and joined in a sighting.
+func MarksOf(s Sighting, asOf func(route.Addr) route.ASN) Marks {
+	vp, prev, next := s.VP, s.Old, s.New
 	var marks Marks
 	add := func(m Mark) {
 		if !slices.Contains(marks, m) {
@@ -58,6 +64,9 @@ func MarksOf(vp route.VP, prev, next route.Route, asOf func(route.Addr) route.AS
 		if !slices.Contains(was, b) {
 			add(Mark{Border: b, Joined: true})
 		}
+	}
+	if origin := asOf(s.Dest); origin != 0 {
+		add(Mark{Origin: origin})
 	}
 	return marks
 }
@@ -89,15 +98,6 @@ func borders(r route.Route, asOf func(route.Addr) route.ASN) [][2]route.ASN {
 	return out
 }
 
-// Reversed returns the marks of the opposite change.
-func (ms Marks) Reversed() Marks {
-	out := slices.Clone(ms)
-	for i := range out {
-		out[i].Joined = !out[i].Joined
-	}
-	return out
-}
-
 // Fit says how much of a cause a change shows.
 type Fit uint8
 
@@ -106,7 +106,7 @@ const (
 	NoFit Fit = iota
 	// Touches means that they have something in common.
 	Touches
-	// OneSide means that the change left all that the cause leaves, or joined all that it joins.
+	// OneSide means that the change left all that the cause leaves, or joined all that it joins, or did the same at one of its borders.
 	OneSide
 	// Whole means both.
 	Whole
@@ -117,7 +117,15 @@ func (ms Marks) Fit(causes []Marks) Fit {
 	best := NoFit
 	for _, cause := range causes {
 		var shown, all [2]int
+		border, foreign := false, false
 		for _, m := range cause {
+			if m.Origin != 0 {
+				foreign = !slices.Contains(ms, m)
+				if !foreign {
+					best = max(best, Touches)
+				}
+				continue
+			}
 			side := 0
 			if m.Joined {
 				side = 1
@@ -125,13 +133,16 @@ func (ms Marks) Fit(causes []Marks) Fit {
 			all[side]++
 			if slices.Contains(ms, m) {
 				shown[side]++
+				border = border || m.Border[1] != 0
 			}
 		}
 		switch {
 		case shown == [2]int{}:
+		case foreign:
+			best = max(best, Touches)
 		case shown == all:
 			return Whole
-		case shown[0] > 0 && shown[0] == all[0], shown[1] > 0 && shown[1] == all[1]:
+		case border, shown[0] > 0 && shown[0] == all[0], shown[1] > 0 && shown[1] == all[1]:
 			best = max(best, OneSide)
 		default:
 			best = max(best, Touches)
@@ -183,7 +194,7 @@ func countMarks(changes []Marks) map[Mark]int {
 func commonest(changes []Marks) (top Mark, ok bool) {
 	most := 0
 	for m, n := range countMarks(changes) {
-		if n > most || n == most && m.compare(top) < 0 {
+		if n = 2*n - min(int(m.Origin), 1); n > most || n == most && m.compare(top) < 0 {
 			top, most = m, n
 		}
 	}

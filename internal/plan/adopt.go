@@ -29,7 +29,7 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		q.staleness += 2
 	}
 	z, ok := q.zoneOf(ch)
-	if !ok {
+	if !ok || p.dim(ch) {
 		return
 	}
 	q.weigh(ch.old, ch.new, 1)
@@ -104,6 +104,9 @@ func (q *inquiry) member(now route.Time, ch *change) {
 	s.before[ch.key.Dest] = ch.old
 	ch.v.claim(ch.key.Dest, q.slot)
 	s.record(now, ch.key.Dest, ch.key.At, moved, nil)
+	if pos, ok := s.tree.Pos(ch.key.Dest); ok && (ch.new.Stop == route.Dark && !q.dark() || q.p.dim(ch)) {
+		s.hushed.Add(uint32(pos))
+	}
 }
 
 // returned records that a trace showed the path back on its old route.
@@ -137,7 +140,7 @@ func (q *inquiry) weigh(before, after route.Route, n int32) {
 			q.count(h, hopRecord{joined: n})
 		}
 	}
-	if d, ok := detour.Of(before, after); ok && q.p.uses(predict) && after.Stop != route.Loop {
+	if d, ok := detour.Of(before, after); ok && q.p.uses(predict) && after.Stop != route.Loop && (after.Stop != route.Dark || q.dark() || !q.converging(q.p.state.Now())) {
 		d.Seen = int(n)
 		q.update.Detours = append(q.update.Detours, d)
 	}

@@ -197,6 +197,14 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 			q.adopt(now, ch)
 		}
 	}
+	for _, ch := range slices.Backward(q.p.triage.earlier) {
+		if ch.key.At < q.event.Began {
+			break
+		}
+		if concerned(ch.v) && ch.stored.Crosses(lead.Hop) {
+			q.search(ch.v).putAside(ch.key.Dest)
+		}
+	}
 	if l := q.ledger(); q.p.start < q.event.Began || l != nil && l.Leads > nth {
 		return
 	}

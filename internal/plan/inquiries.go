@@ -3,7 +3,6 @@ package plan
 import (
 	"math"
 	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
@@ -18,8 +17,9 @@ type inquiries struct {
 	live  []*inquiry
 	byID  map[event.ID]*inquiry
 	slots []*inquiry
-	// byMark finds the inquiries, live or lately undone, whose causes have a mark.
+	// byMark and byLead find the live inquiries whose causes have a mark, or that follow a hop.
 	byMark map[event.Mark][]*inquiry
+	byLead map[route.Addr][]*inquiry
 	undone []*inquiry
 	merged map[event.ID]event.ID
 	// promised holds changes that the catalog gave to events which its local replica may not show yet.
@@ -35,7 +35,7 @@ type promise struct {
 func newInquiries() inquiries {
 	return inquiries{
 		byID: map[event.ID]*inquiry{}, slots: []*inquiry{nil},
-		byMark: map[event.Mark][]*inquiry{}, merged: map[event.ID]event.ID{},
+		byMark: map[event.Mark][]*inquiry{}, byLead: map[route.Addr][]*inquiry{}, merged: map[event.ID]event.ID{},
 	}
 }
 
@@ -65,10 +65,9 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		if l := p.state.Event(e.ID); l != nil && !l.Closed || q != nil && q.published {
 			p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Close: e.Status})
 		}
-		if q == nil && e.Status == event.Undone && now.Sub(e.Closed) < event.SettleAfter {
+		if q == nil && e.Status == event.Undone && now.Sub(e.Closed) < memory {
 			q = &inquiry{p: p, event: e}
 			all.byID[e.ID], all.undone = q, append(all.undone, q)
-			all.index(q, nil, e.Causes)
 		}
 		if q != nil {
 			q.published = false
@@ -76,7 +75,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	}
 	all.promised = append(all.promised, orphans...)
 	p.keepPromises(now)
-	for len(all.undone) > 0 && now.Sub(all.undone[0].event.Closed) > event.SettleAfter {
+	for len(all.undone) > 0 && now.Sub(all.undone[0].event.Closed) > memory {
 		all.forget(pop(&all.undone))
 	}
 }
@@ -122,9 +121,12 @@ func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 	}
 	all.live = slices.DeleteFunc(all.live, func(o *inquiry) bool { return o == q })
 	all.slots[q.slot] = nil
+	all.index(q, q.event.Causes, nil)
+	for _, lead := range q.event.Leads {
+		unlist(all.byLead, lead.Hop, q)
+	}
 	*q = inquiry{p: p, event: q.event, published: q.published}
 	if e.Status == event.Undone {
-		all.index(q, q.event.Causes, e.Causes)
 		q.event, all.undone = e, append(all.undone, q)
 	} else {
 		all.forget(q)
@@ -135,18 +137,21 @@ func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 func (all *inquiries) forget(q *inquiry) {
 	if all.byID[q.event.ID] == q {
 		delete(all.byID, q.event.ID)
-		all.index(q, q.event.Causes, nil)
 	}
 }
 
 func (all *inquiries) index(q *inquiry, was, is []event.Marks) {
 	for _, m := range slices.Concat(was...) {
-		if all.byMark[m] = slices.DeleteFunc(all.byMark[m], func(o *inquiry) bool { return o == q }); len(all.byMark[m]) == 0 {
-			delete(all.byMark, m)
-		}
+		unlist(all.byMark, m, q)
 	}
 	for _, m := range slices.Concat(is...) {
 		all.byMark[m] = append(all.byMark[m], q)
+	}
+}
+
+func unlist[K comparable](index map[K][]*inquiry, key K, q *inquiry) {
+	if index[key] = slices.DeleteFunc(index[key], func(o *inquiry) bool { return o == q }); len(index[key]) == 0 {
+		delete(index, key)
 	}
 }
 
@@ -156,12 +161,9 @@ func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 	var bestFit event.Fit
 	for _, m := range ch.marks {
 		for _, q := range all.byMark[m] {
-			if !q.live {
-				continue
-			}
 			fit, need := ch.marks.Fit(q.event.Causes), q.event.Demands(ch.key.At)
-			if q == via {
-				need--
+			if q == via && q.search(ch.v).likely(ch.key.Dest) {
+				need = event.Touches
 			}
 			if fit >= need && (fit > bestFit || fit == bestFit && q.event.Paths > best.event.Paths) {
 				best, bestFit = q, fit
@@ -171,36 +173,18 @@ func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 	return best, bestFit
 }
 
-// reversedBy returns the inquiry whose event the change takes back, or nil.
-func (all *inquiries) reversedBy(now route.Time, ch *change) *inquiry {
-	reversed := ch.marks.Reversed()
-	for _, m := range reversed {
-		for _, q := range all.byMark[m] {
-			need := event.Whole
-			if now.Sub(max(q.event.Closed, q.event.Stirred)) < time.Minute {
-				need = event.OneSide
-			}
-			if reversed.Fit(q.event.Causes) >= need && (q.traced(ch.v, ch.key.Dest) || q.madeRoute(ch)) {
-				return q
-			}
-		}
+// resolve returns the inquiry of an event, or of the one it was merged into, or nil.
+func (all *inquiries) resolve(id event.ID) *inquiry {
+	for into, ok := all.merged[id]; ok; into, ok = all.merged[id] {
+		id = into
 	}
-	return nil
-}
-
-// madeRoute reports whether the route that the path is leaving was first measured during the event.
-func (q *inquiry) madeRoute(ch *change) bool {
-	earlier, ok, err := q.p.state.RouteAt(ch.v.VantagePoint, ch.key.Dest, q.event.FirstSeen.Add(-memory))
-	return err == nil && ok && !q.p.same(earlier.Route, ch.old)
+	return all.byID[id]
 }
 
 func (p *Planner) keepPromises(now route.Time) {
 	all := &p.inquiries
 	all.promised = slices.DeleteFunc(all.promised, func(pr promise) bool {
-		for into, ok := all.merged[pr.id]; ok; into, ok = all.merged[pr.id] {
-			pr.id = into
-		}
-		switch q := all.byID[pr.id]; {
+		switch q := all.resolve(pr.id); {
 		case pr.change.placed:
 		case q != nil && q.live:
 			q.adopt(now, pr.change)

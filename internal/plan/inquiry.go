@@ -105,6 +105,7 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	for i := len(was.Leads); i < len(e.Leads); i++ {
 		lead := e.Leads[i]
 		q.leads[lead.Hop] = true
+		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
 		others := q.overlapping(lead.Hop)
 		for _, v := range q.p.vantages {
 			q.followLead(v, lead, others)
@@ -127,9 +128,9 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 			continue
 		}
 		need := max(e.Demands(ch.key.At), event.OneSide)
-		if ch.key.At < e.Began.Add(-memory/3) {
+		if ch.key.At < e.Began.Add(-event.Hindsight) {
 			continue
-		} else if ch.key.At < e.Began.Add(-2*resendAfter) {
+		} else if ch.key.At < e.Began {
 			need = event.Whole
 		}
 		if fit := ch.marks.Fit(e.Causes); fit >= need && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(ch, fit) || !q.p.corrects(ch)) {

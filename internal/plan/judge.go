@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -27,7 +28,7 @@ type change struct {
 }
 
 func (p *Planner) newChange(v *vantage, key shard.ChangeKey, prev, next route.Route) *change {
-	return &change{v: v, key: key, since: key.At, old: prev, new: next, marks: event.MarksOf(v.Name, prev, next, p.cfg.ASOf)}
+	return &change{v: v, key: key, since: key.At, old: prev, new: next, marks: event.MarksOf(event.Sighting{VP: v.Name, Dest: p.table.Addr(key.Dest), Old: prev, New: next}, p.cfg.ASOf)}
 }
 
 // zones returns the change's zones, less those that are only load balancing.
@@ -63,17 +64,30 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	}
 	ch.stored = c.Old
 	p.triage.remember(now, ch)
+	for _, hop := range c.New.Hops {
+		for _, q := range p.inquiries.byLead[hop] {
+			if !c.Old.Crosses(hop) && q.live {
+				q.search(v).putAside(d)
+				q.wake = min(q.wake, now)
+			}
+		}
+	}
 	if q := p.owner(v, d); q != nil && p.judgeMember(now, q, ch) {
 		return
 	}
-	q, fit := p.inquiries.match(ch, via)
-	if !q.vouches(ch, fit) && p.corrects(ch) {
+	if p.judgeReturn(now, ch) {
+		return
+	}
+	switch q, fit := p.inquiries.match(ch, via); {
+	case !q.vouches(ch, fit) && p.corrects(ch):
 		p.fate(c.Key, shard.Correction, 0)
-	} else if q != nil {
+	case p.dim(ch) && (fit < event.Whole || !q.dark() || p.witnessesOfDark(ch) == 0):
+		ch.placed = true
+		p.fate(c.Key, shard.NotSpreading, 0)
+		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
+	case q != nil:
 		q.adopt(now, ch)
-	} else if q := p.inquiries.reversedBy(now, ch); q != nil {
-		q.returned(now, ch)
-	} else {
+	default:
 		p.try(now, ch)
 	}
 }
@@ -91,7 +105,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	switch {
 	case !traced:
 		guess := q.guess(ch.old, 0, route.Silent)
-		if ch.marks.Fit(q.event.Causes) == event.NoFit && !q.leftLead(ch) {
+		if !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) < event.OneSide || p.dim(ch) && !q.dark() {
 			return false
 		}
 		if guess.Found && !p.same(guess.Route, ch.new) {
@@ -106,7 +120,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		q.adopt(now, ch)
 	case p.same(earlier, ch.new):
 		q.returned(now, ch)
-	case q.converging(now) || ch.old.Stop == route.Loop || q.completes(ch):
+	case q.converging(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
 		q.retract(earlier, ch.old)
 		if q.converging(now) {
 			q.spread = now

@@ -80,6 +80,9 @@ func (p *Planner) lanes(now route.Time, v *vantage) []lane {
 		return !s.queued
 	})
 	for _, s := range v.searches {
+		if s.q.ebbing(now) {
+			continue
+		}
 		if len(s.reach) > 0 {
 			add(s.reachWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.reach, probe.Reach) })
 		}

@@ -91,12 +91,12 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	switch {
 	case !hop.Answers():
 		distinct := sm.shot.ttls[0] != sm.shot.ttls[1]
-		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && distinct && sm.darkFrom() {
+		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && q.dark() && distinct && sm.darkFrom() && sm.pick.chance > 0.2 {
 			sm.settle(now, f, moved)
 		} else if sm.hushed() {
 			sm.settle(now, f, moved)
 			s.hushed.Add(uint32(sm.pick.pos))
-		} else {
+		} else if sm.then == nil && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
 		}
 	case hop == was && f.Result.Unanswered > 0 && ttl != sm.shot.ttls[0] && q.power(was) < 0.8:
@@ -138,6 +138,9 @@ func (sm *sample) darkFrom() bool {
 // That is no proof of a move, but good grounds for inferring one.
 func (sm *sample) hushed() bool {
 	p := sm.s.q.p
+	if g := sm.s.groupOf(sm.pick.pos); g == nil || g.pool.sig == 0 || g.pool.moved+g.pool.found <= g.pool.stayed || sm.guess.Route.Stop == route.Dark {
+		return false
+	}
 	return p.uses(infer) && sm.guess.Found && !sm.s.seen[moved].Contains(uint32(sm.pick.pos)) && !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool {
 		next := sm.guess.Route.Expect(int(ttl))
 		return p.rations(sm.before.At(int(ttl))) || next.Answers() && !p.rations(next)
@@ -206,7 +209,10 @@ func (sm *sample) traceTask(ttl uint8) task {
 		_, traced := s.before[sm.dest]
 		switch trace := f.Result.Trace; {
 		case traced:
-			sm.settle(now, f, moved)
+			hushed := s.hushed.Contains(uint32(sm.pick.pos))
+			if sm.settle(now, f, moved); hushed && is.Stop == route.Dark {
+				s.hushed.Add(uint32(sm.pick.pos))
+			}
 		case !p.same(sm.before, is):
 			sm.settle(now, f, elsewhere)
 		case !heardAll(trace, sm.before, s.q):

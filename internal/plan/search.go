@@ -166,6 +166,13 @@ func (s *search) expected(d routeset.Dest) bool {
 	return ok && g != nil && g.pool.rate() > 0.9
 }
 
+// likely reports whether most probed paths of the path's group have moved.
+func (s *search) likely(d routeset.Dest) bool {
+	pos, ok := s.tree.Pos(d)
+	g := s.groupOf(pos)
+	return ok && g != nil && g.pool.sig != 0 && g.pool.evidence()+g.pool.found > g.pool.stayed+1
+}
+
 func (s *search) groupOf(pos routeset.Pos) *group {
 	for _, g := range s.groups {
 		if g.paths.Contains(uint32(pos)) {

@@ -106,6 +106,10 @@ func (p *Planner) noteReply(v *vantage, f *shard.Finding, responder route.Addr) 
 	if r.Unanswered == 0 {
 		return
 	}
+	if stored, _ := v.Routes.Route(f.Dest, nil); !r.Hop.Answers() && stored.Crosses(responder) && !p.outdated(v, f.Dest) && !p.rations(responder) {
+		// Nothing answered at all, which may be a black hole rather than this hop's doing.
+		return
+	}
 	if !responder.Answers() && f.Verdict == shard.Confirmed && !p.outdated(v, f.Dest) {
 		responder = r.Hop
 	}

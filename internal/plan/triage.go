@@ -29,7 +29,10 @@ type triage struct {
 	byHop     map[route.Addr]*trial
 	// recent holds all the changes of the last minute, and latest the newest of each path.
 	recent []*change
-	latest map[path]*change
+	// earlier holds the older changes that left a route which no tree may have.
+	earlier []*change
+	swept   route.Time
+	latest  map[path]*change
 }
 
 type path struct {
@@ -65,9 +68,16 @@ type repeat struct {
 
 func (t *triage) remember(now route.Time, ch *change) {
 	for len(t.recent) > 0 && now.Sub(t.recent[0].key.At) > memory {
-		if old := pop(&t.recent); t.latest[path{old.v, old.key.Dest}] == old {
+		old := pop(&t.recent)
+		if t.latest[path{old.v, old.key.Dest}] == old {
 			delete(t.latest, path{old.v, old.key.Dest})
 		}
+		if !old.imported {
+			t.earlier = append(t.earlier, &change{v: old.v, key: old.key, stored: old.stored})
+		}
+	}
+	for len(t.earlier) > 0 && now.Sub(t.earlier[0].key.At) > event.SettleAfter/3 {
+		pop(&t.earlier)
 	}
 	t.recent, t.latest[path{ch.v, ch.key.Dest}] = append(t.recent, ch), ch
 }
@@ -109,11 +119,26 @@ func (p *Planner) runTriage(now route.Time) {
 		p.judge(now, p.vantage(p.state.VP(c.Key.VP)), c, nil)
 	}
 	p.triage.inherited = nil
+	p.sweep(now)
 	trials := p.triage.trials
 	p.triage.trials = nil
 	for _, t := range trials {
 		if p.advance(now, t); !t.over {
 			p.triage.trials = append(p.triage.trials, t)
+		}
+	}
+}
+
+// sweep rules on the changes that have waited too long behind other trials.
+func (p *Planner) sweep(now route.Time) {
+	if now.Sub(p.triage.swept) < resendAfter {
+		return
+	}
+	p.triage.swept = now
+	for _, c := range p.state.Undecided() {
+		reported := func(t *trial) bool { return t.sent != 0 && t.changes[0].key == c.Key }
+		if now.Sub(max(c.Key.At, p.start)) > trialLife+2*resendAfter && !slices.ContainsFunc(p.triage.trials, reported) {
+			p.fate(c.Key, shard.NotSpreading, 0)
 		}
 	}
 }
@@ -168,6 +193,10 @@ func (t *trial) size(p *Planner) int {
 // askAgain repeats the probe that tells the two routes apart.
 func (p *Planner) askAgain(t *trial) {
 	ch := t.changes[0]
+	if ch.new.Stop == route.Dark && !t.zone.Join.Answers() {
+		p.askDark(t)
+		return
+	}
 	ttl := tellingTTL(ch.old, ch.new, t.zone)
 	if ttl == 0 {
 		// With no hop to tell them by, ask the old one a few times: any reply is a return.

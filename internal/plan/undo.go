@@ -59,7 +59,7 @@ func (pn *panel) count(now route.Time) (back, away int) {
 		}
 		polled++
 	}
-	if 2*polled <= len(pn.members) {
+	if 3*polled <= len(pn.members) {
 		return 0, 0
 	}
 	return back, away
@@ -67,6 +67,12 @@ func (pn *panel) count(now route.Time) (back, away int) {
 
 func (q *inquiry) stirring(now route.Time) bool {
 	return now.Sub(max(q.panel.stirred, q.event.Stirred)) < stirFor
+}
+
+// ebbing reports whether so many paths have returned that only the panel is worth probing.
+func (q *inquiry) ebbing(now route.Time) bool {
+	back, away := q.panel.count(now)
+	return q.stirring(now) && !q.converging(now) && back >= 3 && back > away/2
 }
 
 func (q *inquiry) watchForUndo(now route.Time) {
