@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"changewatch.dev/changewatch/api"
 )
@@ -16,6 +18,10 @@ const (
 	maxCalls   = 2048
 	maxStreams = 128
 	maxBulk    = 16
+	// callsPerCore a second keep a flood to a small part of each core. Go's scheduler has no priorities,
+	// so once every core is busy with queries, a prober's call queues behind them at every step.
+	callsPerCore = 2000
+	callBurst    = 64
 
 	maxRequest     = 1 << 20
 	maxBulkRequest = 64 << 20
@@ -35,6 +41,7 @@ type class struct {
 
 type limits struct {
 	calls   *class
+	pace    *rate.Limiter
 	classes map[string]*class
 }
 
@@ -44,7 +51,8 @@ func newLimits() limits {
 	bulk := &class{"uploads", make(chan struct{}, maxBulk), maxBulkRequest}
 	// Stopping probes must work however busy the server is.
 	brakes := &class{"changes to pauses and exclusions", make(chan struct{}, maxBulk), maxBulkRequest}
-	return limits{calls: calls, classes: map[string]*class{
+	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
+	return limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,
 		api.ChangewatchFollowMembershipProcedure:   streams,
 		api.ChangewatchWatchEventsProcedure:        streams,
@@ -78,6 +86,10 @@ func (l limits) guard(next http.Handler) http.Handler {
 			defer func() { <-c.slots }()
 		default:
 			refuse(connect.CodeResourceExhausted, "this server is at its limit of %d %s at once", cap(c.slots), c.name)
+			return
+		}
+		// The wait is short, since only so many calls can be waiting.
+		if c == l.calls && l.pace.Wait(r.Context()) != nil {
 			return
 		}
 		impatient := &impatient{w, http.NewResponseController(w)}
