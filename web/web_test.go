@@ -4,7 +4,12 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,7 +31,7 @@ const (
 	formula = `=1+1,"a/b?c#d"`
 )
 
-// gate stands between browsers and the API.
+// gate is a proxy between browsers and a server, which can hang or ask for a token.
 type gate struct {
 	hung  atomic.Bool
 	token atomic.Pointer[string]
@@ -34,7 +39,7 @@ type gate struct {
 
 func (g *gate) wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		guarded := r.Method == http.MethodPost && strings.Contains(r.UserAgent(), "Chrome")
+		guarded := r.Method == http.MethodPost
 		for guarded && g.hung.Load() && r.Context().Err() == nil {
 			time.Sleep(20 * time.Millisecond)
 		}
@@ -42,6 +47,7 @@ func (g *gate) wrap(next http.Handler) http.Handler {
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New("no such token")))
 			return
 		}
+		r.Header.Del("Authorization")
 		next.ServeHTTP(w, r)
 	})
 }
@@ -57,10 +63,12 @@ func check[T any](t *testing.T) func(T, error) {
 func TestPage(t *testing.T) {
 	needChromium(t)
 	var g gate
-	c := servertest.Start(t, 1, server.Config{
-		Middleware: g.wrap, Alerts: alert.Config{Wait: new(time.Second), Rules: []alert.Rule{{Name: "any", MinPaths: 200}}},
-	})
-	net, home, ctx, ok := c.Probe("ams", formula), "http://"+c.Addresses[0]+"/", t.Context(), check[*api.Ack](t)
+	c := servertest.Start(t, 1, server.Config{Alerts: alert.Config{Wait: new(time.Second), Rules: []alert.Rule{{Name: "any", MinPaths: 200}}}})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Addresses[0]})
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // browsers hang up on it
+	front := httptest.NewServer(g.wrap(proxy))
+	t.Cleanup(front.Close)
+	net, home, ctx, ok := c.Probe("ams", formula), front.URL+"/", t.Context(), check[*api.Ack](t)
 	ok(c.Client.SetInventory(ctx, &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: servertest.West, Router: markup}}}))
 	ok(c.Client.SetOrigins(ctx, &api.SetOriginsRequest{Origins: []*api.Origin{{Prefix: "198.51.100.0/24", Asn: 64500}, {Prefix: "203.0.113.0/24", Asn: 64501}}}))
 	ok(c.Client.UpdateDestinations(ctx, &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: servertest.Dest(0), Labels: map[string]string{"customer": markup}}}}))
