@@ -1,21 +1,26 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/route"
 )
 
-// Sync is a prober's call to the leader of its shard.
-const Sync Method[probe.SyncRequest, probe.SyncReply] = "/prober/v1/Sync"
+// The calls of a prober. Sync goes to the leader of its shard. Leader asks any server who that is, if it knows.
+const (
+	Sync   Method[probe.SyncRequest, probe.SyncReply] = "/prober/v1/Sync"
+	Leader Method[route.VP, string]                   = "/prober/v1/Leader"
+)
 
 const (
-	// syncTimeout is what a paused leader costs a prober.
-	syncTimeout = time.Second
-	// backlogTimeout leaves time for the largest requests, which empty a spool.
-	backlogTimeout = 2500 * time.Millisecond
+	// doubtAfter is how often a prober that waits for a reply asks whether its server still leads.
+	doubtAfter = 400 * time.Millisecond
+	// syncTimeout ends the wait even if it does. It is shorter than a lease.
+	syncTimeout = 6 * time.Second
 )
 
 // Prober is a prober's line to whichever server leads its shard. It is not safe for concurrent use.
@@ -33,21 +38,53 @@ func NewProber(servers []string, n *Net) *Prober {
 
 // Sync makes one attempt. After an error, the next one goes to the leader that was named, or else the next server.
 func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
-	timeout := syncTimeout
-	if req.More {
-		timeout = backlogTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	asked := p.server
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	asked, vp := p.server, req.VP
+	doubt := time.AfterFunc(doubtAfter, func() {
+		leader := asked
+		for leader == asked {
+			leader = p.poll(ctx, asked, vp)
+		}
+		giveUp(NotLeader(leader))
+	})
+	defer doubt.Stop()
 	reply, err := Sync.Call(ctx, p.net, asked, req)
 	if err == nil {
 		return reply, nil
 	}
-	if p.server = leaderIn(err); p.server == "" {
+	if p.server = cmp.Or(leaderIn(err), leaderIn(context.Cause(ctx))); p.server == "" {
 		p.server = p.after(asked)
 	}
 	return nil, fmt.Errorf("%s: %w", asked, err)
+}
+
+// poll asks every server who leads, and returns "" if none can say. It takes doubtAfter unless the leader has changed.
+// A timeout alone cannot tell a paused leader from a busy one, and giving up on a busy one
+// loses its reply and sends it the same results again.
+func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) (named string) {
+	round, cancel := context.WithTimeout(ctx, doubtAfter)
+	defer cancel()
+	answers := make(chan string, len(p.servers))
+	for _, server := range p.servers {
+		go func() {
+			if name, err := Leader.Call(round, p.net, server, &vp); err == nil && *name != "" {
+				answers <- *name
+			}
+		}()
+	}
+	for {
+		select {
+		case named = <-answers:
+			if named != leader {
+				return named
+			}
+		case <-round.Done():
+			return named
+		}
+	}
 }
 
 // Server returns the address that the next call goes to.

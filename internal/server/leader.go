@@ -76,6 +76,12 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	}
 }
 
+// leaderOf tells a prober which server leads its shard, or "" if none is known to.
+func (s *Server) leaderOf(_ context.Context, vp *route.VP) (*string, error) {
+	name, _ := s.replicas.shards[s.shardOf(*vp)].group.Leader()
+	return &name, nil
+}
+
 // hand gives v to the leader's goroutine, unless the term ends first.
 func hand[T any](ctx context.Context, l *leader, t *term, to chan<- T, v T) error {
 	select {

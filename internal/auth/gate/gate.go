@@ -82,7 +82,8 @@ const (
 var needs = func() map[string]need {
 	all := map[string]need{
 		"/": needNothing, "/healthz": needNothing, "/readyz": needNothing, link.QuorumPath: needNothing,
-		string(link.Sync): needProber, string(enrol.Renew): needProber, string(enrol.Join): needJoin,
+		string(link.Sync): needProber, string(link.Leader): needProber,
+		string(enrol.Renew): needProber, string(enrol.Join): needJoin,
 	}
 	methods := api.File_changewatch_v1_service_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
