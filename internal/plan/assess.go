@@ -46,7 +46,8 @@ func (s *search) assess(now route.Time) {
 	s.began = cmp.Or(s.began, now)
 	s.assessed, s.version, s.dirty, s.widened, s.again = now, q.version, false, false, 0
 	a := assessment{likely: roaring.New(), unlikely: roaring.New(), unsure: roaring.New()}
-	p.scratch.graded = p.scratch.graded[:0]
+	p.scratch.graded, s.mixed = p.scratch.graded[:0], 0
+	p.work += uint64(1000 + 200*len(s.groups))
 
 	// A path that gave no usable reply is inferred like any other.
 	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.seen[stayed], &s.seen[elsewhere]))
@@ -75,11 +76,9 @@ func (s *search) assess(now route.Time) {
 func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	chance, n := g.pool.rate(), float64(paths.GetCardinality())
 	kept := roaring.New()
-	if shown := s.shown[ledger.InferredChanged]; !g.pool.proven() {
-		kept = roaring.New()
-	} else if chance >= reportAbove {
+	if shown := s.shown[ledger.InferredChanged]; g.pool.proven() && chance >= reportAbove {
 		kept = paths
-	} else if shown != nil && chance >= keepAbove {
+	} else if shown != nil && g.pool.stayed == 0 {
 		kept = roaring.And(paths, shown)
 	}
 	a.likely.Or(kept)

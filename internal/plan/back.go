@@ -10,14 +10,7 @@ import (
 
 // goesBack reports whether a change takes a path back to a route that it left lately, and which event had moved it.
 // Such a change is no news, unless the route that it leaves was itself a way back.
-func (p *Planner) goesBack(ch *change) (event.ID, bool) {
-	if ch.imported {
-		return 0, false
-	}
-	steps, err := p.state.History(ch.v.VantagePoint, ch.key.Dest)
-	if err != nil {
-		return 0, false
-	}
+func (p *Planner) goesBack(steps []shard.Step, ch *change) (event.ID, bool) {
 	for _, step := range slices.Backward(steps) {
 		switch {
 		case step.Trace.At >= ch.key.At || len(step.Zones) == 0:
@@ -30,10 +23,48 @@ func (p *Planner) goesBack(ch *change) (event.ID, bool) {
 	return 0, false
 }
 
+// changeOf returns the change that a result shows. A path that was last traced on the detour of an undone event
+// is believed to be back, so finding it on the detour still, or again, is a change although the history has none.
+func (p *Planner) changeOf(v *vantage, f *shard.Finding) *shard.Change {
+	before, restoring := v.restoring[f.Dest]
+	if f.Change != nil || !restoring || f.Result.Trace == nil || f.Verdict != shard.Confirmed {
+		return f.Change
+	}
+	stored, _ := v.Routes.Route(f.Dest, nil)
+	if !heardFrom(f.Result.Trace, func(h route.Addr) bool { return !before.Crosses(h) }) && !stored.Stop.Broken() {
+		return nil
+	}
+	return &shard.Change{Key: shard.ChangeKey{VP: v.Name, Dest: f.Dest, At: f.Result.At}, Old: stored, New: stored}
+}
+
+// heardFrom reports whether a trace itself measured a hop that is wanted.
+func heardFrom(t *route.Trace, wanted func(route.Addr) bool) bool {
+	for i, h := range t.Route.Hops {
+		if h.Answers() && wanted(h) && (i >= len(t.Details) || !t.Details[i].Carried) {
+			return true
+		}
+	}
+	return false
+}
+
+// borrowed reports whether a path's old route was its first, and had the hops that it left only from other paths.
+func borrowed(steps []shard.Step, ch *change) bool {
+	if len(steps) == 0 || slices.ContainsFunc(steps, func(s shard.Step) bool { return len(s.Zones) > 0 && s.Trace.At < ch.key.At }) {
+		return false
+	}
+	return !heardFrom(&steps[0].Trace, func(h route.Addr) bool { return !ch.new.Crosses(h) })
+}
+
 // judgeReturn handles a change that undoes an earlier one.
 func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
-	id, ok := p.goesBack(ch)
-	if !ok {
+	if ch.imported {
+		return false
+	}
+	steps, err := p.state.History(ch.v.VantagePoint, ch.key.Dest)
+	id, ok := p.goesBack(steps, ch)
+	if err != nil || !ok {
+		// Hops that discovery borrowed deserve no more trust than an import.
+		ch.imported, ch.ownFlow = borrowed(steps, ch), true
 		return false
 	}
 	if q := p.inquiries.resolve(id); q != nil {

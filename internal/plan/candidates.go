@@ -121,7 +121,7 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 		part := roaring.And(g.paths, crossing)
 		g.paths.AndNot(part)
 		s.found.Or(roaring.And(part, &s.steered))
-		if g.pool.sig == 0 {
+		if g.pool.sig == 0 && !q.resuming {
 			// Those were probed for being suspect, and without knowing where to look.
 			s.found.Or(roaring.And(part, &s.seen[moved]))
 			s.forget(roaring.And(part, &s.seen[stayed]))

@@ -44,7 +44,8 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 	var treeCell, treeLevel int
 	var blockEnd routeset.Pos
 	sc.positions = values(sc.positions, paths)
-	p.work += uint64(len(sc.positions))
+	s.mixed += len(sc.positions) + 8*len(near.positions)
+	p.work += uint64(len(sc.positions) + 8*len(near.positions))
 	for _, x := range sc.positions {
 		pos := routeset.Pos(x)
 		if pos >= blockEnd {
@@ -64,7 +65,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 		chance := q.belief.origin[originCell].chance(byTree, ownFactor[own]*hearsayFactor[word])
 
 		kind, wrong := unsure, chance
-		if proven && (chance >= reportAbove || chance >= keepAbove && (q.belief.origin[originCell].tried > 100 || shown != nil && shown.Contains(x))) {
+		if proven && (chance >= reportAbove || chance >= keepAbove && q.belief.origin[originCell].tried > 100) || chance >= keepAbove && shown != nil && shown.Contains(x) {
 			kind, wrong = likely, 1-chance
 		} else if a.missing += float64(chance); chance < clearBelow {
 			kind = unlikely

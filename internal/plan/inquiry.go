@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -49,6 +50,8 @@ type inquiry struct {
 	tally     event.Tally
 	tallied   route.Time
 	published bool
+	// resuming is set while the samples of an earlier leader are sorted into groups.
+	resuming bool
 }
 
 // hopRecord counts the event's traced paths by what they did with a hop.
@@ -74,7 +77,7 @@ func (q *inquiry) resume(now route.Time) {
 	if l == nil {
 		return
 	}
-	q.published = true
+	q.published, q.resuming = true, true
 	for _, d := range l.Detours.All() {
 		for _, h := range d.Old {
 			q.count(h, hopRecord{left: int32(d.Seen)})
@@ -115,6 +118,7 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		q.touch(now)
 	}
 	q.readNotes(now)
+	q.resuming = false
 	if e.Spread > was.Spread {
 		q.ages.unsettle(e.Spread)
 		q.touch(now)
@@ -153,9 +157,11 @@ func (q *inquiry) revisit(now route.Time, v *vantage, replanted bool) {
 			q.searches[v.Index] = nil
 			q.search(v).before = s.before
 		}
+		q.resuming = true
 		for _, lead := range q.event.Leads {
 			q.followLead(v, lead, q.overlapping(lead.Hop))
 		}
+		q.resuming = false
 	}
 	if s := q.existing(v); s != nil {
 		s.dirty, q.wake = true, min(q.wake, now)
@@ -197,7 +203,7 @@ func (q *inquiry) converging(now route.Time) bool {
 // step assesses the searches that are due, and passes on what changed.
 func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
-	if now >= q.wake {
+	if now >= q.wake && !q.p.spent() {
 		q.wake = math.MaxInt64
 		var due []*search
 		for _, s := range q.searches {
@@ -206,12 +212,15 @@ func (q *inquiry) step(now route.Time) {
 				due = append(due, s)
 			}
 		}
+		slices.SortStableFunc(due, func(a, b *search) int { return cmp.Compare(a.assessed, b.assessed) })
 		if len(due) > 0 && now.Sub(q.ruled) >= time.Duration(len(q.poolList))*50*time.Microsecond {
 			q.ruled = now
 			q.findRules()
 		}
-		for _, s := range due {
-			s.assess(now)
+		for i, s := range due {
+			if i == 0 || !q.p.spent() {
+				s.assess(now)
+			}
 		}
 		q.sum(now)
 	}

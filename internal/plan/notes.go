@@ -40,6 +40,13 @@ const (
 	hearsays
 )
 
+// worthTelling reports whether a move in a pool is likely to help find others. Where a failed link explains
+// a pool, its origins are only passed on until it is clear that nothing else moved with them.
+func (q *inquiry) worthTelling(pl *pool) bool {
+	suspects := q.suspects()
+	return pl.stayed > 0 || pl.evidence() < 12 || suspects.rate()*float64(suspects.stayed+suspects.moved) > 2 && suspects.rate() > 0.004
+}
+
 // note passes on a verdict, if it is news.
 func (q *inquiry) note(d routeset.Dest, at route.Time, v verdict) {
 	if !q.p.uses(follow) || int(d) >= len(q.p.origins.of) {

@@ -49,10 +49,14 @@ type Planner struct {
 	triage    triage
 	scratch   scratch
 
-	decisions shard.Decisions
-	report    event.Report
-	work      uint64
+	decisions      shard.Decisions
+	report         event.Report
+	work, sliceEnd uint64
+	turn           int
 }
+
+// slice bounds the work of one Decide to some ten milliseconds, since results wait for it to be acknowledged.
+const slice = 400_000
 
 // New returns a planner that carries on from state.
 func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
@@ -84,8 +88,8 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		if f.Result.Trace == nil {
 			p.noteReply(v, f, j.responder)
 		}
-		if f.Change != nil {
-			p.judge(now, v, f.Change, j.via)
+		if c := p.changeOf(v, f); c != nil {
+			p.judge(now, v, c, j.via)
 		}
 		switch {
 		case j.done != nil:
@@ -101,8 +105,11 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	p.refresh(now)
 	p.runTriage(now)
-	for _, q := range p.inquiries.live {
-		q.step(now)
+	// The inquiries take turns at going first, since the last may find the slice spent.
+	live := p.inquiries.live
+	p.sliceEnd, p.turn = p.work+slice, p.turn+1
+	for i := range live {
+		live[(i+p.turn*7919)%len(live)].step(now)
 	}
 	d, r := p.decisions, p.report
 	p.decisions, p.report = shard.Decisions{}, event.Report{}
@@ -118,6 +125,8 @@ func (p *Planner) Exclude(now route.Time, excluded func(route.Addr) bool) {
 		q.touch(now)
 	}
 }
+
+func (p *Planner) spent() bool { return p.work >= p.sliceEnd }
 
 // Work counts the index and planning work done so far, in paths and nodes visited.
 func (p *Planner) Work() uint64 { return p.work }

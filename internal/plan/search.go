@@ -64,6 +64,8 @@ type search struct {
 	calmAt  route.Time
 	paths   int
 	missing float64
+	// mixed is what grading cost at the last assessment, in paths.
+	mixed int
 
 	reach, verify, routes     []pick
 	reachWeight, routesWeight float64
@@ -234,7 +236,7 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 			s.steered.Add(x)
 		}
 	}
-	if g := s.groupOf(pos); v == moved || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {
+	if g := s.groupOf(pos); v == moved && q.worthTelling(g.pool) || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {
 		q.note(d, at, v)
 	}
 	s.dirty = true
@@ -287,9 +289,9 @@ func (g *group) set(c counts) {
 
 // interval is the time between assessments: longer for a large search, and much longer when nothing surprises.
 func (s *search) interval(now route.Time) time.Duration {
-	every := max(150*time.Millisecond, time.Duration(s.all.GetCardinality())*2*time.Microsecond)
+	every := max(200*time.Millisecond, time.Duration(s.mixed)*8*time.Microsecond+time.Duration(len(s.groups))*2*time.Millisecond)
 	if calm := now.Sub(s.q.surprised); calm > 2*time.Second {
-		every = max(every, min(calm/4, 4*every, 2*time.Second))
+		every = max(every, min(calm/4, 6*every, 3*time.Second))
 	}
 	return every
 }

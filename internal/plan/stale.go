@@ -51,14 +51,18 @@ func (p *Planner) stale(ch *change, z route.Zone) bool {
 			return true
 		}
 	}
-	newSide := 1 << 30
+	busiest := 0
 	for _, h := range joined {
-		newSide = min(newSide, p.crossing(h))
+		n := p.crossing(h)
+		if n == 0 {
+			return false // no import knew of it
+		}
+		busiest = max(busiest, n)
 	}
 	return slices.ContainsFunc(left, func(h route.Addr) bool {
 		id, _ := p.table.HopID(h)
 		n := p.links.crossing(id)
-		return !p.links.wasSeen(id) && newSide > 0 && (n < staleCrowd || len(joined) > 0 && newSide > 2*outvote*n)
+		return !p.links.wasSeen(id) && (n < staleCrowd || busiest > 2*outvote*n)
 	})
 }
 

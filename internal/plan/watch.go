@@ -55,6 +55,9 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 			continue
 		}
 		if !p.uses(checkFirst) {
+			if !p.mayAim(now, r.Hops...) {
+				continue
+			}
 			known := r.Clone()
 			o.Kind, o.Known = probe.Trace, &known
 		} else if p.outdated(v, pick.dest) || !p.aimWatch(now, r, int(pick.ttl), &o) {
