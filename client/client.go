@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/auth"
 	"changewatch.dev/changewatch/internal/link"
 )
 
@@ -23,10 +24,11 @@ const MaxAge = 10 * time.Second
 
 // Options are optional.
 type Options struct {
-	// TLS is nil for plain HTTP.
-	TLS *tls.Config
-	// Token is sent as a bearer token.
+	// Token is needed by a cluster that has a key, as any beyond loopback does. It tells the client how to
+	// know the cluster's servers, and is sent only to them, over TLS.
 	Token string
+	// TLS replaces that check of the server, as is needed behind a proxy that has a certificate of its own.
+	TLS *tls.Config
 	// Dial replaces the system's network.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -34,6 +36,7 @@ type Options struct {
 // Client is safe for concurrent use.
 type Client struct {
 	api.ChangewatchClient
+	api.AccessClient
 	pool *pool
 }
 
@@ -47,10 +50,17 @@ func New(servers []string, opts Options) (*Client, error) {
 			return nil, fmt.Errorf("server %q is not of the form host:port", s)
 		}
 	}
+	if opts.TLS == nil && opts.Token != "" {
+		pin, err := auth.PinOf(opts.Token)
+		if err != nil {
+			return nil, err
+		}
+		opts.TLS = pin.TLS()
+	}
 	p := &pool{net: link.New(opts.TLS, opts.Dial), servers: servers, token: opts.Token}
 	// Compression would cost a server more than the answer does.
-	rpc := api.NewChangewatchClient(p, p.net.URL(servers[0], ""), connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
-	return &Client{ChangewatchClient: rpc, pool: p}, nil
+	url, options := p.net.URL(servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
+	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options), p}, nil
 }
 
 // Close closes idle connections.

@@ -17,6 +17,7 @@ func init() { command("bench", "Lab", "Run a scenario on a real cluster, and sco
 type benchCmd struct {
 	File    string   `arg:"" help:"The scenario."`
 	Servers []string `xor:"servers" placeholder:"HOST:PORT" help:"Use this running, empty cluster. Faults on its servers are then up to you."`
+	credentials
 	stageFlags
 	score.Output
 }
@@ -56,8 +57,12 @@ func (f stageFlags) with(file string, run func(stage.Config) error) (err error) 
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
-	return c.with(c.File, func(cfg stage.Config) error {
-		cfg.Servers = c.Servers
+	return c.with(c.File, func(cfg stage.Config) (err error) {
+		if cfg.Servers = c.Servers; len(c.Servers) > 0 {
+			if cfg.Token, err = c.token(c.Servers); err != nil {
+				return err
+			}
+		}
 		result, err := bench.Run(ctx, cfg, c.Output)
 		if err != nil {
 			return err

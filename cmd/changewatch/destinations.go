@@ -2,12 +2,8 @@ package main
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"strconv"
 
-	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/listsync"
 )
 
 func init() {
@@ -26,40 +22,19 @@ type destinationListCmd struct {
 	remove bool
 }
 
-// destinationsAtOnce keeps each call short, however many vantage points it is for.
-const destinationsAtOnce = 20_000
-
 func (c *destinationListCmd) Run(ctx context.Context) error {
-	list, err := lists.Destinations(c.File)
+	req, err := listsync.Destinations(c.File)
 	if err != nil {
 		return err
 	}
-	ack := &api.Ack{}
-	for part := range slices.Chunk(list, destinationsAtOnce) {
-		req := &api.UpdateDestinationsRequest{VantagePoints: c.VP}
-		for _, d := range part {
-			if c.remove {
-				req.Remove = append(req.Remove, d.Addr.String())
-			} else {
-				req.Add = append(req.Add, &api.Destination{Address: d.Addr.String(), Labels: labelsOf(d)})
-			}
-		}
-		if ack, err = c.api.UpdateDestinations(ctx, req); err != nil {
-			return err
-		}
+	done := say("Destinations added: %d.", len(req.Add))
+	if req.VantagePoints = c.VP; c.remove {
+		req.Add, req.Remove = nil, listsync.Addresses(req.Add)
+		done = say("Destinations removed: %d.", len(req.Remove))
 	}
-	if c.remove {
-		return report(&c.remote, ack, say("Destinations removed: %d.", len(list)))
+	ack, err := listsync.SendDestinations(ctx, c.api, req)
+	if err != nil {
+		return err
 	}
-	return report(&c.remote, ack, say("Destinations added: %d.", len(list)))
-}
-
-// labelsOf keeps a destination's weight as one more label.
-func labelsOf(d lists.Destination) map[string]string {
-	if d.Weight == 1 {
-		return d.Labels
-	}
-	labels := map[string]string{"weight": strconv.FormatFloat(d.Weight, 'g', -1, 64)}
-	maps.Copy(labels, d.Labels)
-	return labels
+	return report(&c.remote, ack, done)
 }

@@ -7,7 +7,7 @@ import (
 	"io"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/listsync"
 )
 
 func init() {
@@ -45,13 +45,11 @@ func (c *editExclusionsCmd) Run(ctx context.Context) error {
 		return errors.New("name some prefixes, or a --file")
 	}
 	if c.File != "" {
-		list, err := lists.Exclusions(c.File)
+		list, err := listsync.Exclusions(c.File)
 		if err != nil {
 			return err
 		}
-		for _, e := range list {
-			c.Prefixes = append(c.Prefixes, e.Prefix.String())
-		}
+		c.Prefixes = append(c.Prefixes, list.GetAdd()...)
 	}
 	req := &api.UpdateExclusionsRequest{Add: c.Prefixes}
 	if c.remove {

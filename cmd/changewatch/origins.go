@@ -3,8 +3,7 @@ package main
 import (
 	"context"
 
-	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/listsync"
 )
 
 func init() {
@@ -17,13 +16,9 @@ type originsCmd struct {
 }
 
 func (c *originsCmd) Run(ctx context.Context) error {
-	table, err := lists.Origins(c.File)
+	req, err := listsync.Origins(c.File)
 	if err != nil {
 		return err
 	}
-	req := &api.SetOriginsRequest{}
-	for prefix, origin := range table.All() {
-		req.Origins = append(req.Origins, &api.Origin{Prefix: prefix.String(), Asn: uint32(origin)})
-	}
-	return answer(ctx, &c.remote, c.api.SetOrigins, req, say("Prefixes loaded: %d.", table.Len()))
+	return answer(ctx, &c.remote, c.api.SetOrigins, req, say("Prefixes loaded: %d.", len(req.GetOrigins())))
 }

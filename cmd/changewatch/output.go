@@ -5,7 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
+
+	"changewatch.dev/changewatch/internal/durable"
 )
 
 // writeFile has write fill a file, or standard output if path is "-".
@@ -28,13 +29,5 @@ func writeFile(path string, write func(io.Writer) error) error {
 		}
 		return errors.Join(buffered(f), f.Close())
 	}
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := errors.Join(buffered(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
+	return durable.Replace(path, buffered)
 }

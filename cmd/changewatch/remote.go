@@ -21,14 +21,18 @@ import (
 // remote holds the flags of every command that is a client of the public API.
 type remote struct {
 	Servers []string `help:"Servers to ask." placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"CHANGEWATCH_SERVERS" aliases:"server" group:"Connection"`
-	JSON    bool     `help:"Print JSON."`
+	credentials
+	JSON bool `help:"Print JSON."`
 
 	api *client.Client
 }
 
 // AfterApply is called by kong once the flags are read.
-func (r *remote) AfterApply() (err error) {
-	r.api, err = client.New(r.Servers, client.Options{})
+func (r *remote) AfterApply() error {
+	token, err := r.token(r.Servers)
+	if err == nil {
+		r.api, err = client.New(r.Servers, client.Options{Token: token})
+	}
 	return err
 }
 

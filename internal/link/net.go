@@ -5,9 +5,12 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 // DialFunc opens a connection, as net.Dialer.DialContext does.
@@ -36,6 +39,18 @@ func New(config *tls.Config, dial DialFunc) *Net {
 		n.scheme = "https://"
 	}
 	return n
+}
+
+// Do makes a request. It names the mistake of speaking plain HTTP to a server that has a key.
+func (n *Net) Do(req *http.Request) (*http.Response, error) {
+	res, err := n.Client.Do(req)
+	// Go's TLS listener answers so, and nothing else here speaks HTTP/1.0.
+	if err == nil && res.StatusCode == http.StatusBadRequest && res.Proto == "HTTP/1.0" {
+		_ = res.Body.Close()
+		return nil, connect.NewError(connect.CodeUnauthenticated,
+			fmt.Errorf("%s needs TLS and credentials: a client's token, or a prober's join token", req.URL.Host))
+	}
+	return res, err
 }
 
 // URL returns the address of a path at a server, which is given as host:port.

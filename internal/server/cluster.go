@@ -21,7 +21,7 @@ type rosterChange struct {
 
 // AddServer adds a server to the cluster.
 func (s *Server) AddServer(ctx context.Context, req *api.AddServerRequest) (*api.Ack, error) {
-	if err := checkAddress(req.GetAddress()); err != nil {
+	if err := errors.Join(checkAddress(req.GetAddress()), s.cfg.mayServe(req.GetAddress())); err != nil {
 		return nil, invalid("%w", err)
 	}
 	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress()})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -54,15 +53,15 @@ type Config struct {
 	KeyFile string
 	// PageCert and PageKey are files that hold a certificate for browsers to see, in place of the cluster's own.
 	PageCert, PageKey string
-	key               *auth.Key
-	// TLS secures the listener, and PeerTLS the calls to other servers. They are made from KeyFile.
-	TLS, PeerTLS *tls.Config
-	// Middleware wraps every request, before any limit counts it.
-	Middleware func(http.Handler) http.Handler
-	Dial       link.DialFunc
+
+	Dial link.DialFunc
 	// WallClock is read only to start the cluster clock, here or at a peer.
 	WallClock func() time.Time
 	Log       *slog.Logger
+
+	// These are made from KeyFile. listenTLS secures the listener, and peerTLS the calls to other servers.
+	key                *auth.Key
+	listenTLS, peerTLS *tls.Config
 }
 
 // withDefaults fills in what is unset, and checks the rest.
@@ -92,7 +91,7 @@ func (c Config) withDefaults() (Config, error) {
 
 func (c Config) withKey() (_ Config, err error) {
 	if c.KeyFile == "" {
-		return c, nil
+		return c, c.mayServe(append([]string{c.Listen}, c.Peers...)...)
 	}
 	if c.key, err = auth.LoadKey(c.KeyFile); err != nil {
 		return c, fmt.Errorf("the cluster key: %w", err)
@@ -102,8 +101,16 @@ func (c Config) withKey() (_ Config, err error) {
 		return c, fmt.Errorf("the page's certificate: %w", err)
 	}
 	host, _, _ := net.SplitHostPort(c.Advertise)
-	c.TLS, c.PeerTLS = c.key.ServerTLS(host, own), c.key.PeerTLS()
+	c.listenTLS, c.peerTLS = c.key.ServerTLS(host, own), c.key.PeerTLS()
 	return c, nil
+}
+
+// mayServe refuses a server address beyond loopback, unless there is a key.
+func (c Config) mayServe(addresses ...string) error {
+	if address, ok := auth.Remote(addresses...); ok && c.KeyFile == "" {
+		return fmt.Errorf("%s is beyond loopback, which needs TLS and credentials: make a key with `changewatch init DIR`, and give it to every server in --cluster-key", address)
+	}
+	return nil
 }
 
 // Check reports what is wrong with the configuration, without touching the data or the network.

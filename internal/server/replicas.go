@@ -90,7 +90,7 @@ func openReplicas(cfg Config, peers *link.Net) (*replicas, error) {
 }
 
 func (c Config) replicaConfig() replica.Config {
-	urls, net := map[string]string{}, link.New(c.PeerTLS, c.Dial)
+	urls, net := map[string]string{}, link.New(c.peerTLS, c.Dial)
 	for _, address := range c.Peers {
 		urls[address] = net.URL(address, "")
 	}
@@ -99,7 +99,7 @@ func (c Config) replicaConfig() replica.Config {
 
 // streamClient carries Raft's streams, on connections that no query shares.
 func streamClient(cfg Config) *http.Client {
-	t := &http.Transport{DialContext: cfg.Dial, TLSClientConfig: cfg.PeerTLS.Clone(), HTTP2: replica.HTTP2(), Protocols: new(http.Protocols)}
+	t := &http.Transport{DialContext: cfg.Dial, TLSClientConfig: cfg.peerTLS.Clone(), HTTP2: replica.HTTP2(), Protocols: new(http.Protocols)}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
 	return &http.Client{Transport: t}

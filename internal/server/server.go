@@ -35,6 +35,7 @@ type Server struct {
 	replicas *replicas
 	leaders  []*leader
 	limits   limits
+	gate     *gate.Gate
 	metrics  *metrics.Metrics
 }
 
@@ -46,7 +47,7 @@ func Open(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.PeerTLS, cfg.Dial), limits: newLimits()}
+	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits()}
 	s.Desk = oncall.New(s, func(read func(*catalog.State)) { s.replicas.Catalog(read) }, cfg.Log)
 	if err := s.SetAlerts(cfg.Alerts); err != nil {
 		return nil, err
@@ -78,22 +79,22 @@ func (s *Server) Metrics() *metrics.Metrics { return s.metrics }
 
 func (s *Server) routes() {
 	s.metrics = metrics.New(s)
-	door := gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
-	s.cfg.Middleware = door.Wrap
+	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	path, public := api.NewChangewatchHandler(s, connect.WithInterceptors(s.metrics.Interceptor(), s.Annotations()),
 		json, connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(public))
-	door.Mount(s.mux, json)
+	s.gate.Mount(s.mux, json)
 	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
 	s.mux.Handle(replica.Path+"v1/", s.replicas.node.Handler())
-	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), door.OwnOnly(s.sync)))
+	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), s.gate.OwnOnly(s.sync)))
 	// Every call between servers has its protocol's version in its path.
 	for _, path := range []string{replica.Path, PeerPath} {
 		s.mux.Handle(path, health(func(context.Context) error {
 			return refused("%s runs release %s, which speaks only version 1 of the protocol between servers", s.cfg.Advertise, Version())
 		}))
 	}
+	link.Leader.Handle(s.mux, maxRequest, s.leaderOf)
 	s.peerRoutes()
 	web.Mount(s.mux)
 	s.mux.HandleFunc("GET /healthz", health(func(context.Context) error { return nil }))
@@ -119,7 +120,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 	web, served := s.httpServer(work), make(chan error, 1)
 	workers.Go(func() {
-		if s.cfg.TLS != nil {
+		if s.cfg.listenTLS != nil {
 			served <- web.ServeTLS(s.listener, "", "")
 		} else {
 			served <- web.Serve(s.listener)
@@ -146,7 +147,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) httpServer(ctx context.Context) *http.Server {
 	web := &http.Server{
-		Handler: s.mux, TLSConfig: s.cfg.TLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: s.gate.Wrap(s.mux), TLSConfig: s.cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelDebug),
@@ -154,8 +155,5 @@ func (s *Server) httpServer(ctx context.Context) *http.Server {
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)
 	web.Protocols.SetUnencryptedHTTP2(true)
-	if s.cfg.Middleware != nil {
-		web.Handler = s.cfg.Middleware(s.mux)
-	}
 	return web
 }

@@ -37,7 +37,7 @@ func (l *faultLog) note(ctx context.Context, running *sync.WaitGroup, b stage.Bl
 func (l *faultLog) timeRecovery(ctx context.Context, server int, restarted time.Time) {
 	name := l.stage.ServerProcesses[server].Name
 	for stage.Sleep(ctx, 100*time.Millisecond) {
-		if status, _ := stage.Status(ctx, l.stage.Servers[server]); status.GetReady() {
+		if status, _ := l.stage.Status(ctx, l.stage.Servers[server]); status.GetReady() {
 			took := time.Since(restarted)
 			l.recovery.add(took)
 			l.stage.Sayf("%s has caught up after %.1f s", name, took.Seconds())

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/auth"
 )
 
 const (
@@ -51,7 +53,11 @@ func Run(ctx context.Context, binary, dir string, out io.Writer) error {
 	defer l.cluster.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if l.api, err = client.New(servers, client.Options{Dial: l.cluster.Dial}); err != nil {
+	key := auth.NewKey()
+	if err := os.WriteFile(l.cluster.file("key"), key.PEM(), 0o600); err != nil {
+		return err
+	}
+	if l.api, err = client.New(servers, client.Options{Token: key.FirstToken(), Dial: l.cluster.Dial}); err != nil {
 		return err
 	}
 	defer l.api.Close()
@@ -85,8 +91,15 @@ func (l *lab) start(ctx context.Context, binary string) error {
 	for i, address := range servers {
 		name := "server" + strconv.Itoa(i)
 		err = errors.Join(err, l.cluster.Start(ctx, name, binary, "server", "--data", l.cluster.file(name),
-			"--listen", address, "--peers", peers, "--shards", "3", "--budget", strconv.Itoa(budget)))
+			"--listen", address, "--peers", peers, "--cluster-key", l.cluster.file("key"), "--shards", "3", "--budget", strconv.Itoa(budget)))
 	}
+	if err != nil {
+		return err
+	}
+	err = l.await(ctx, "A join token", func() error {
+		join, err := l.api.CreateToken(ctx, &api.CreateTokenRequest{Name: "lab", Role: api.Role_ROLE_JOIN, RequestId: "lab"})
+		return errors.Join(err, os.WriteFile(l.cluster.file("token"), []byte(join.GetSecret()), 0o600))
+	})
 	destinations := &api.UpdateDestinationsRequest{}
 	for i, vp := range l.VPs {
 		err = errors.Join(err, connect(ctx, l.cluster, vp.Host),
@@ -94,7 +107,7 @@ func (l *lab) start(ctx context.Context, binary string) error {
 			vp.IP(ctx, "link set to-cluster up", fmt.Sprintf("address add 10.0.1.%d peer 10.0.0.1 dev to-cluster", i+1)),
 			vp.capture(ctx),
 			vp.Start(ctx, "prober", binary, "prober", "--name", vp.Name, "--servers", peers, "--data", vp.file("prober"),
-				"--raw", "--interface", "to-edge", "--protocol", vp.Protocol.String()))
+				"--join-token-file", l.cluster.file("token"), "--raw", "--interface", "to-edge", "--protocol", vp.Protocol.String()))
 		destinations.VantagePoints = append(destinations.VantagePoints, vp.Name)
 	}
 	if err != nil {

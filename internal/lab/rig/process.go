@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -50,7 +52,9 @@ func (p *Process) Start() error {
 		return err
 	}
 	cmd := exec.Command(p.rig.binary, p.Args...)
-	cmd.Env, cmd.SysProcAttr = append(os.Environ(), p.Env...), childAttributes()
+	// The user's own settings would point the process at a real cluster's data, or a real network.
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CHANGEWATCH_") })
+	cmd.Env, cmd.SysProcAttr = append(env, p.Env...), childAttributes()
 	// Hiding the file behind a pipe lets a process whose disk is full still say so.
 	cmd.Stdout = struct{ io.Writer }{log}
 	cmd.Stderr = cmd.Stdout

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -40,6 +41,8 @@ type Config struct {
 	// Servers are the addresses of a running, empty cluster. If there are none, the stage starts its own, with ServerArgs.
 	Servers    []string
 	ServerArgs []string
+	// Token is an admin token, if those Servers need one.
+	Token string
 	// Audit, if set, reads a prober's audit log to its end, for each run of each prober.
 	Audit    func(vp int, log io.Reader)
 	Progress io.Writer
@@ -63,6 +66,8 @@ type Stage struct {
 	sim     simulator
 	probers []*rig.Process
 	saying  sync.Mutex
+	// joinToken is empty if the servers need none.
+	joinToken string
 }
 
 // Open starts everything but the probers, and loads the routes. The caller must Close the stage unless it fails.
@@ -90,7 +95,7 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	if err := s.startServers(); err != nil {
 		return err
 	}
-	if s.Client, err = client.New(s.Servers, client.Options{}); err != nil {
+	if s.Client, err = s.Dial(s.Servers...); err != nil {
 		return err
 	}
 	s.Sayf("building the network")
@@ -161,6 +166,11 @@ func (s *Stage) startProber(vp int, suffix string) (*rig.Process, error) {
 	if v.V6.Answers() {
 		spec.Args = append(spec.Args, "--source", v.V6.String())
 	}
+	if s.joinToken != "" {
+		// The identity is kept off the disk that faults wipe, and a twin shares it.
+		spec.Args = append(spec.Args, "--identity", filepath.Join(s.cfg.Dir, "identity"+strconv.Itoa(vp)+".pem"))
+		spec.Env = append(spec.Env, "CHANGEWATCH_JOIN_TOKEN="+s.joinToken)
+	}
 	if s.cfg.Audit != nil {
 		spec.Args = append(spec.Args, "--audit-log", "/dev/fd/3")
 		spec.Tap = func(log *os.File) { s.cfg.Audit(vp, log) }
@@ -174,6 +184,13 @@ func (s *Stage) Start(ctx context.Context) error {
 		return err
 	}
 	s.Sayf("loaded in %.1f s; starting %d probers", s.Load.Seconds(), len(s.Net.VPs))
+	if s.cfg.Token != "" {
+		join, err := s.Client.CreateToken(ctx, &api.CreateTokenRequest{Name: "bench", Role: api.Role_ROLE_JOIN, RequestId: "bench"})
+		if err != nil {
+			return fmt.Errorf("making a join token: %w", err)
+		}
+		s.joinToken = join.GetSecret()
+	}
 	for vp := range s.Net.VPs {
 		p, err := s.startProber(vp, "")
 		if err != nil {
@@ -236,7 +253,7 @@ func (s *Stage) AwaitReady(ctx context.Context) (status *api.GetStatusResponse, 
 	err = s.await(ctx, "the servers", func(ctx context.Context) error {
 		var err error
 		for _, address := range s.Servers {
-			if status, err = Status(ctx, address); status.GetReady() {
+			if status, err = s.Status(ctx, address); status.GetReady() {
 				return nil
 			} else if err == nil {
 				err = fmt.Errorf("%s is not ready: %s", address, strings.Join(status.Problems, "; "))
@@ -247,9 +264,14 @@ func (s *Stage) AwaitReady(ctx context.Context) (status *api.GetStatusResponse, 
 	return status, err
 }
 
+// Dial returns a client of some of the servers.
+func (s *Stage) Dial(servers ...string) (*client.Client, error) {
+	return client.New(servers, client.Options{Token: s.cfg.Token})
+}
+
 // Status asks one server, and no other, how it is.
-func Status(ctx context.Context, address string) (*api.GetStatusResponse, error) {
-	c, err := client.New([]string{address}, client.Options{})
+func (s *Stage) Status(ctx context.Context, address string) (*api.GetStatusResponse, error) {
+	c, err := s.Dial(address)
 	if err != nil {
 		return nil, err
 	}

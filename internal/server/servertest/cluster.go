@@ -12,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/auth"
 	"changewatch.dev/changewatch/internal/server"
 )
 
@@ -98,9 +99,15 @@ func (c *Cluster) Run(i int) {
 // Stop stops a server gracefully.
 func (c *Cluster) Stop(i int) { c.stops[i]() }
 
-// Dial returns a client of just these servers.
+// Dial returns a client of just these servers. If they have a key, it is an admin.
 func (c *Cluster) Dial(addresses ...string) *client.Client {
-	cl, err := client.New(addresses, client.Options{})
+	var opts client.Options
+	if file := c.configs[0].KeyFile; file != "" {
+		key, err := auth.LoadKey(file)
+		c.check(err)
+		opts.Token = key.HolderToken(time.Now())
+	}
+	cl, err := client.New(addresses, opts)
 	c.check(err)
 	c.t.Cleanup(cl.Close)
 	return cl

@@ -31,6 +31,8 @@ type Network struct {
 	WestDown atomic.Bool
 	// Orders counts the orders carried out.
 	Orders atomic.Int64
+	// Away holds the vantage points whose probers make no calls, and Mute those that call but carry out no orders.
+	Away, Mute sync.Map
 }
 
 // Dest returns the address of a destination.
@@ -77,6 +79,9 @@ func (n *Network) serve(ctx context.Context, vp route.VP, line *link.Prober) {
 	start, holder := time.Now(), lease.NewHolder(vp, probe.Process{Nonce: 1}, 0)
 	var unsaved []probe.Batch
 	for seq := uint64(1); ctx.Err() == nil; time.Sleep(probe.SyncEvery) {
+		if _, away := n.Away.Load(vp); away {
+			continue
+		}
 		req := holder.Request(time.Since(start))
 		req.Batches, req.InHand = unsaved, &probe.InHand{}
 		reply, err := line.Sync(ctx, &req)
@@ -84,7 +89,7 @@ func (n *Network) serve(ctx context.Context, vp route.VP, line *link.Prober) {
 			continue
 		}
 		unsaved = slices.DeleteFunc(unsaved, func(b probe.Batch) bool { return slices.Contains(reply.Acked, b.ID()) })
-		if !holder.Accept(time.Since(start), reply) || len(reply.Orders) == 0 {
+		if _, mute := n.Mute.Load(vp); !holder.Accept(time.Since(start), reply) || mute || len(reply.Orders) == 0 {
 			continue
 		}
 		batch := probe.Batch{Epoch: holder.Epoch(), Seq: seq}

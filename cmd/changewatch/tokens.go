@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/show"
+)
+
+func init() {
+	command("tokens", "Operate", "List, make and revoke tokens.", &tokensCmd{})
+	command("probers", "Operate", "List and revoke enrolled probers.", &probersCmd{})
+}
+
+type tokensCmd struct {
+	List   listTokensCmd  `cmd:"" default:"withargs" help:"List the tokens."`
+	Create createTokenCmd `cmd:"" help:"Make a token. It is shown only this once."`
+	Revoke revokeTokenCmd `cmd:"" help:"Revoke a token. Probers that it enrolled stay."`
+}
+
+type listTokensCmd struct{ remote }
+
+func (c *listTokensCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.ListCredentials, &api.ListCredentialsRequest{}, show.Tokens)
+}
+
+type createTokenCmd struct {
+	remote
+	Name     string        `arg:"" help:"Who or what it is for."`
+	Role     string        `default:"read" enum:"read,admin,join" help:"read, admin, or join to enrol probers."`
+	Lifetime time.Duration `help:"How long it lasts, such as 720h. By default an hour for a join token, and for ever for others."`
+	VP       []string      `name:"vp" help:"Let a join token enrol only these vantage points, and replace their probers."`
+	Output   string        `short:"o" default:"-" placeholder:"FILE" help:"Write it to a file that only you can read."`
+}
+
+func (c *createTokenCmd) Run(ctx context.Context) error {
+	roles, err := enums[api.Role]("--role", []string{c.Role})
+	if err != nil {
+		return err
+	}
+	req := &api.CreateTokenRequest{Name: c.Name, Role: roles[0], Lifetime: durationpb.New(c.Lifetime), VantagePoints: c.VP, RequestId: rand.Text()}
+	// The file is opened first, so that no token is made that cannot be kept.
+	return writeFile(c.Output, func(w io.Writer) error {
+		res, err := c.api.CreateToken(ctx, req)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return show.JSON(w, res)
+		}
+		if expires := res.GetToken().GetExpiresAt(); expires != nil {
+			fmt.Fprintf(os.Stderr, "It expires at %s.\n", show.When(expires))
+		}
+		_, err = fmt.Fprintln(w, res.GetSecret())
+		return err
+	})
+}
+
+type revokeTokenCmd struct {
+	remote
+	Name string `arg:"" help:"Its name, as the list shows it."`
+}
+
+func (c *revokeTokenCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.RevokeToken, &api.RevokeRequest{Name: c.Name}, say("Revoked."))
+}
+
+type probersCmd struct {
+	List   listProbersCmd  `cmd:"" default:"withargs" help:"List the enrolled probers."`
+	Revoke revokeProberCmd `cmd:"" help:"Shut a prober out. Its routes stay."`
+}
+
+type listProbersCmd struct{ remote }
+
+func (c *listProbersCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.ListCredentials, &api.ListCredentialsRequest{}, show.Probers)
+}
+
+type revokeProberCmd struct {
+	remote
+	VP string `arg:"" name:"vp" help:"Its vantage point."`
+}
+
+func (c *revokeProberCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.RevokeProber, &api.RevokeRequest{Name: c.VP}, say("Revoked."))
+}
