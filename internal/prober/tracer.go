@@ -166,7 +166,9 @@ func (t *tracer) survey() {
 		if !h.answered() {
 			continue
 		}
-		if usual := t.known.At(ttl - shift); h.flips > 1 && h.kind == packet.Expired && slices.Contains(h.others, usual) {
+		// Among routers that take turns, keep the known one. The known route's end may be no router.
+		usual, inside := t.known.At(ttl-shift), ttl-shift < len(t.known.Hops)
+		if inside && h.flips > 1 && h.kind == packet.Expired && slices.Contains(h.others, usual) {
 			h.addr, h.others, h.labels = usual, appendNew(h.others, h.addr), nil
 		}
 		if h.pos = t.find(h.addr, pos, ttl-shift); h.pos > 0 {

@@ -192,6 +192,19 @@ func TestBalancingByPacketIsRecorded(t *testing.T) {
 	}
 }
 
+// Branches of unequal length make one TTL answer now from a router and now from the destination.
+func TestDestinationIsNeverTakenForARouter(t *testing.T) {
+	w, branches := warmWorld(t), []route.Route{path("A B C Z"), path("A x y C Z")}
+	w.answer = func(p packet.Probe) packet.Reply { return along(branches[w.rand.IntN(2)])(p) }
+	for i := range 400 {
+		o := remap(branches[i%2], 4)
+		o.Purpose = probe.Triage
+		if got := w.measure(o).Route; slices.Index(got.Hops, target) != len(got.Hops)-1 {
+			t.Fatalf("got %v", got)
+		}
+	}
+}
+
 func TestSharedFirstHopsAreSpared(t *testing.T) {
 	w, known := warmWorld(t), path("A B C D E F Z")
 	w.answer = along(known)
