@@ -67,21 +67,16 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 		best.First = s.At
 	case best.young(now):
 		// The change is a bridge between events that began together.
-		best = young[0]
-		for _, f := range young[1:] {
-			b.merge(now, f, best)
+		for _, f := range young {
+			if f != best && f.Event.Status.Live() {
+				best = b.merge(now, f, best)
+			}
 		}
 	}
 	b.take(now, best, s, marks)
 	for _, f := range b.recent {
 		if f != best && f.twin(best) {
-			older, newer := f, best
-			if newer.Event.ID < older.Event.ID {
-				older, newer = newer, older
-			}
-			b.merge(now, newer, older)
-			older.explain()
-			best = older
+			best = b.merge(now, f, best)
 		}
 	}
 	return best.Event.ID
@@ -109,6 +104,9 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace
 	case !e.Status.Live():
 		return fit, false
+	case f.young(now) && len(f.Changes) > 3 && e.Causes[0].oneOrigin():
+		// One destination's paths leave hops all over the network, so touching one of those means nothing.
+		return fit, fit > NoFit
 	case f.young(now):
 		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
 	}
@@ -161,7 +159,11 @@ func (f *file) explain() {
 	f.Event.Suspects = f.suspects()
 }
 
-func (b *Book) merge(now route.Time, from, into *file) {
+// merge joins two events, and returns the one that is left: the larger, since the other's work is lost.
+func (b *Book) merge(now route.Time, from, into *file) *file {
+	if cmp.Or(cmp.Compare(from.Event.Paths, into.Event.Paths), cmp.Compare(into.Event.ID, from.Event.ID)) > 0 {
+		from, into = into, from
+	}
 	e := b.edit(into)
 	for _, l := range from.Event.Leads {
 		e.addLead(l)
@@ -172,6 +174,8 @@ func (b *Book) merge(now route.Time, from, into *file) {
 	}
 	b.close(now, from, Merged)
 	from.Event.Into = e.ID
+	into.explain()
+	return into
 }
 
 func (e *Event) addLead(l Lead) {

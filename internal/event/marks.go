@@ -53,6 +53,10 @@ func MarksOf(s Sighting, asOf func(route.Addr) route.ASN) Marks {
 				add(hopMark(vp, h, true))
 			}
 		}
+		if next.Stop == route.Dark && !z.Join.Answers() && z.Branch.Answers() && len(z.New) == 0 {
+			// The last hop heard is where the packets end.
+			add(hopMark(vp, z.Branch, true))
+		}
 	}
 	was, is := borders(prev, asOf), borders(next, asOf)
 	for _, b := range was {
@@ -98,6 +102,20 @@ func borders(r route.Route, asOf func(route.Addr) route.ASN) [][2]route.ASN {
 	return out
 }
 
+// Reversed returns the marks of the opposite change.
+func (ms Marks) Reversed() Marks {
+	out := slices.Clone(ms)
+	for i := range out {
+		out[i].Joined = !out[i].Joined && out[i].Origin == 0
+	}
+	return out
+}
+
+// oneOrigin reports whether all that a cause explains lies in one origin AS.
+func (ms Marks) oneOrigin() bool {
+	return slices.ContainsFunc(ms, func(m Mark) bool { return m.Origin != 0 })
+}
+
 // Fit says how much of a cause a change shows.
 type Fit uint8
 
@@ -137,6 +155,8 @@ func (ms Marks) Fit(causes []Marks) Fit {
 			}
 		}
 		switch {
+		case all == [2]int{} && !foreign:
+			best = max(best, OneSide)
 		case shown == [2]int{}:
 		case foreign:
 			best = max(best, Touches)

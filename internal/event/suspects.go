@@ -27,6 +27,8 @@ func (f *file) suspects() []route.Addr {
 			delete(counts, m)
 			score := float64(n)
 			switch {
+			case m.Joined && slices.ContainsFunc(c, Mark.Dark):
+				score *= 8
 			case m.Joined && slices.Contains(f.Novel, m.Hop):
 				score *= 1.5
 			case m.Joined:

@@ -29,7 +29,7 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		q.staleness += 2
 	}
 	z, ok := q.zoneOf(ch)
-	if !ok || p.dim(ch) {
+	if !ok || p.dim(ch) && !q.dark() {
 		return
 	}
 	q.weigh(ch.old, ch.new, 1)
@@ -128,6 +128,10 @@ func (q *inquiry) returned(now route.Time, ch *change) {
 func (q *inquiry) retract(before, after route.Route) { q.weigh(before, after, -1) }
 
 func (q *inquiry) weigh(before, after route.Route, n int32) {
+	if z, ok := q.zoneOf(&change{old: before, new: after}); ok && len(route.Diff(before, after)) > 1 && !after.Stop.Broken() {
+		// The other zones may have other causes, and must not be expected of other paths.
+		after = route.Route{Hops: slices.Concat(before.Hops[:z.OldAt], z.New, before.Hops[z.OldAt+len(z.Old):]), Stop: before.Stop}
+	}
 	for _, h := range before.Hops {
 		if after.Crosses(h) {
 			q.count(h, hopRecord{kept: n})

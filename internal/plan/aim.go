@@ -14,6 +14,8 @@ type shot struct {
 	responder route.Addr
 	// best is the TTL at which a move is surest to show.
 	best uint8
+	// most is the power of that TTL's hop.
+	most float32
 }
 
 type target struct {
@@ -37,15 +39,14 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, ch
 	var buf [route.MaxHops]target
 	targets := buf[:0]
 	var sh shot
-	var most float32
 	for i, h := range before.Hops {
 		if !h.Answers() || q.p.state.Varies(h) {
 			continue
 		}
 		// With nothing better to go by, the far end shows any change of length.
 		power := max(q.power(h), 0.05) + 0.002*float32(i)
-		if power > most {
-			most, sh.best = power, uint8(i+1)
+		if power > sh.most {
+			sh.most, sh.best = power, uint8(i+1)
 		}
 		if next := guess.Route.Expect(i + 1); guess.Found {
 			switch {

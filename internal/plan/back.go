@@ -55,6 +55,11 @@ func borrowed(steps []shard.Step, ch *change) bool {
 	return !heardFrom(&steps[0].Trace, func(h route.Addr) bool { return !ch.new.Crosses(h) })
 }
 
+// reversedBy reports whether a change is the opposite of the event's.
+func (q *inquiry) reversedBy(ch *change) bool {
+	return ch.marks.Reversed().Fit(q.event.Causes) >= event.OneSide && ch.marks.Fit(q.event.Causes) < event.OneSide
+}
+
 // judgeReturn handles a change that undoes an earlier one.
 func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 	if ch.imported {
@@ -62,6 +67,18 @@ func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 	}
 	steps, err := p.state.History(ch.v.VantagePoint, ch.key.Dest)
 	id, ok := p.goesBack(steps, ch)
+	for _, m := range ch.marks.Reversed() {
+		for _, q := range p.inquiries.byMark[m] {
+			if !ok && q.reversedBy(ch) && slices.ContainsFunc(steps, func(s shard.Step) bool { return s.Trace.At >= q.event.Began && s.Trace.At < ch.key.At }) {
+				id, ok = q.event.ID, true
+			}
+		}
+	}
+	if ok && id == 0 && !ch.old.Stop.Broken() && !ch.new.Stop.Broken() {
+		// A path that goes to and fro by itself may be crossing a balancer.
+		p.tryAlone(now, ch)
+		return true
+	}
 	if err != nil || !ok {
 		// Hops that discovery borrowed deserve no more trust than an import.
 		ch.imported, ch.ownFlow = borrowed(steps, ch), true

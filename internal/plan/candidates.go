@@ -193,7 +193,7 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 		}
 		q.search(ch.v).putAside(ch.key.Dest)
 		left := ch.old.Crosses(lead.Hop) && !ch.new.Crosses(lead.Hop) && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch
-		if !ch.placed && left && ch.key.At >= q.event.Began && ch.marks.Fit(q.event.Causes) >= event.OneSide && !q.p.corrects(ch) {
+		if !ch.placed && left && ch.key.At >= q.event.Began && ch.marks.Fit(q.event.Causes) == event.Whole && !q.p.corrects(ch) {
 			q.adopt(now, ch)
 		}
 	}

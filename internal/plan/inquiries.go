@@ -9,6 +9,9 @@ import (
 	"changewatch.dev/changewatch/internal/shard"
 )
 
+// remembered is how long after its undo an event is still expected to have paths coming back.
+const remembered = 5 * memory
+
 // slot is a short name for a live inquiry. Zero is none.
 type slot uint16
 
@@ -17,7 +20,7 @@ type inquiries struct {
 	live  []*inquiry
 	byID  map[event.ID]*inquiry
 	slots []*inquiry
-	// byMark and byLead find the live inquiries whose causes have a mark, or that follow a hop.
+	// byMark and byLead find the inquiries whose causes have a mark, lately undone ones too, or that follow a hop.
 	byMark map[event.Mark][]*inquiry
 	byLead map[route.Addr][]*inquiry
 	undone []*inquiry
@@ -65,9 +68,10 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		if l := p.state.Event(e.ID); l != nil && !l.Closed || q != nil && q.published {
 			p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Close: e.Status})
 		}
-		if q == nil && e.Status == event.Undone && now.Sub(e.Closed) < memory {
+		if q == nil && e.Status == event.Undone && now.Sub(e.Closed) < remembered {
 			q = &inquiry{p: p, event: e}
 			all.byID[e.ID], all.undone = q, append(all.undone, q)
+			all.index(q, nil, e.Causes)
 		}
 		if q != nil {
 			q.published = false
@@ -75,7 +79,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	}
 	all.promised = append(all.promised, orphans...)
 	p.keepPromises(now)
-	for len(all.undone) > 0 && now.Sub(all.undone[0].event.Closed) > memory {
+	for len(all.undone) > 0 && now.Sub(all.undone[0].event.Closed) > remembered {
 		all.forget(pop(&all.undone))
 	}
 }
@@ -121,12 +125,12 @@ func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 	}
 	all.live = slices.DeleteFunc(all.live, func(o *inquiry) bool { return o == q })
 	all.slots[q.slot] = nil
-	all.index(q, q.event.Causes, nil)
 	for _, lead := range q.event.Leads {
 		unlist(all.byLead, lead.Hop, q)
 	}
 	*q = inquiry{p: p, event: q.event, published: q.published}
 	if e.Status == event.Undone {
+		all.index(q, q.event.Causes, e.Causes)
 		q.event, all.undone = e, append(all.undone, q)
 	} else {
 		all.forget(q)
@@ -137,6 +141,7 @@ func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 func (all *inquiries) forget(q *inquiry) {
 	if all.byID[q.event.ID] == q {
 		delete(all.byID, q.event.ID)
+		all.index(q, q.event.Causes, nil)
 	}
 }
 
@@ -161,6 +166,9 @@ func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 	var bestFit event.Fit
 	for _, m := range ch.marks {
 		for _, q := range all.byMark[m] {
+			if !q.live {
+				continue
+			}
 			fit, need := ch.marks.Fit(q.event.Causes), q.event.Demands(ch.key.At)
 			if q == via && q.search(ch.v).likely(ch.key.Dest) {
 				need = event.Touches

@@ -128,16 +128,10 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	}
 	q.p.inquiries.index(q, was.Causes, e.Causes)
 	for _, ch := range q.p.triage.recent {
-		if ch.placed {
+		if ch.placed || ch.key.At < e.Began.Add(-event.Hindsight) {
 			continue
 		}
-		need := max(e.Demands(ch.key.At), event.OneSide)
-		if ch.key.At < e.Began.Add(-event.Hindsight) {
-			continue
-		} else if ch.key.At < e.Began {
-			need = event.Whole
-		}
-		if fit := ch.marks.Fit(e.Causes); fit >= need && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(ch, fit) || !q.p.corrects(ch)) {
+		if fit := ch.marks.Fit(e.Causes); fit == event.Whole && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(ch, fit) || !q.p.corrects(ch)) {
 			q.adopt(now, ch)
 		}
 	}

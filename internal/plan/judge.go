@@ -60,7 +60,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	ch.imported, ch.ownFlow = c.OldImported, c.OldOwnFlow
 	if passing := p.triage.latest[path{v, d}]; passing != nil && passing.passing(ch) {
 		ch = p.newChange(v, c.Key, passing.old, c.New)
-		ch.since = passing.since
+		ch.since, ch.imported, ch.ownFlow = passing.since, passing.imported, passing.ownFlow
 	}
 	ch.stored = c.Old
 	p.triage.remember(now, ch)
@@ -81,14 +81,15 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	switch q, fit := p.inquiries.match(ch, via); {
 	case !q.vouches(ch, fit) && p.corrects(ch):
 		p.fate(c.Key, shard.Correction, 0)
-	case p.dim(ch) && (fit < event.Whole || !q.dark() || p.witnessesOfDark(ch) == 0):
+	case p.dim(ch) && (q == nil || !q.dark()):
 		ch.placed = true
 		p.fate(c.Key, shard.NotSpreading, 0)
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
-	case q != nil:
+	case fit == event.Whole || p.dim(ch):
 		q.adopt(now, ch)
 	default:
-		p.try(now, ch)
+		// A change that only resembles an event's must still prove steady, or one balancer would spoil the event.
+		p.try(now, ch, q)
 	}
 }
 
@@ -118,7 +119,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			}
 		}
 		q.adopt(now, ch)
-	case p.same(earlier, ch.new):
+	case p.same(earlier, ch.new) || q.reversedBy(ch):
 		q.returned(now, ch)
 	case q.converging(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
 		q.retract(earlier, ch.old)

@@ -87,6 +87,8 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		j, ordered := v.finish(f.Result.Order)
 		if f.Result.Trace == nil {
 			p.noteReply(v, f, j.responder)
+		} else {
+			p.noteOthers(f.Result.Trace)
 		}
 		if c := p.changeOf(v, f); c != nil {
 			p.judge(now, v, c, j.via)

@@ -70,7 +70,7 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 	}
 	var ok bool
 	if ttl := uint8(sm.earlier.TTL); ttl != 0 && before.Expect(int(ttl)).Answers() && before.Expect(int(ttl)) != sm.earlier.Hop {
-		sm.shot = shot{[3]uint8{ttl, ttl, ttl}, sm.earlier.Hop, ttl}
+		sm.shot = shot{ttls: [3]uint8{ttl, ttl, ttl}, responder: sm.earlier.Hop, best: ttl}
 		ok = then != nil || q.p.mayAim(now, sm.earlier.Hop)
 	} else if sm.shot, ok = q.aim(now, before, sm.guess, pk.chance); sm.shot.best == 0 {
 		s.record(now, d, now, mute, nil)
@@ -99,13 +99,10 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		} else if sm.then == nil && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
 		}
-	case hop == was && f.Result.Unanswered > 0 && ttl != sm.shot.ttls[0] && q.power(was) < 0.8:
-		// The silence may have been the detour's, and this hop one that moved paths keep.
+	case hop == was && !traced && sm.earlier.TTL != int(ttl) && q.power(was)+0.1 < 0.8*sm.shot.most && (sm.pick.chance > 0.3 || !sm.guess.Close):
+		// The probe went by a prediction, which may be wrong, to a hop that moved paths often keep.
+		sm.askBest(now)
 	case hop == was:
-		if sm.pick.chance > 0.9 && q.power(was) < 0.6 && sm.earlier.TTL != int(ttl) && !traced {
-			sm.trace(0)
-			return
-		}
 		sm.settle(now, f, stayed)
 		if traced {
 			sm.learn(ttl)
@@ -143,7 +140,7 @@ func (sm *sample) hushed() bool {
 	}
 	return p.uses(infer) && sm.guess.Found && !sm.s.seen[moved].Contains(uint32(sm.pick.pos)) && !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool {
 		next := sm.guess.Route.Expect(int(ttl))
-		return p.rations(sm.before.At(int(ttl))) || next.Answers() && !p.rations(next)
+		return ttl != 0 && (p.rations(sm.before.At(int(ttl))) || next.Answers() && !p.rations(next))
 	})
 }
 
@@ -181,6 +178,15 @@ func heardAll(t *route.Trace, before route.Route, q *inquiry) bool {
 	return true
 }
 
+// askBest probes again, at the hop where a move is surest to show.
+func (sm *sample) askBest(now route.Time) {
+	v, best := sm.s.v, sm.shot.best
+	sm.shot = shot{ttls: [3]uint8{best, best}, responder: sm.before.At(int(best)), best: best}
+	if len(v.urgent) < maxMismatches && sm.s.q.p.mayAim(now, sm.shot.responder) {
+		v.urgent = append(v.urgent, task{kind: probe.Check, purpose: probe.Reach, ttls: sm.shot.ttls, job: job{dest: sm.dest, done: sm.checked}})
+	}
+}
+
 // learn has the path traced for what its route can teach; the verdict does not wait for it.
 func (sm *sample) learn(ttl uint8) {
 	if v := sm.s.v; len(v.chores) < maxMismatches {
@@ -213,9 +219,9 @@ func (sm *sample) traceTask(ttl uint8) task {
 			if sm.settle(now, f, moved); hushed && is.Stop == route.Dark {
 				s.hushed.Add(uint32(sm.pick.pos))
 			}
-		case !p.same(sm.before, is):
+		case !p.same(sm.before, is) && is.Stop != route.Dark:
 			sm.settle(now, f, elsewhere)
-		case !heardAll(trace, sm.before, s.q):
+		case !heardAll(trace, sm.before, s.q) || is.Stop == route.Dark:
 			sm.settle(now, f, mute)
 		default:
 			sm.settle(now, f, stayed)

@@ -14,6 +14,8 @@ const DefaultHopCap = 1000
 const (
 	cutOnSilence = 0.88
 	raiseOnReply = 1.011
+	// recovery is how much of it comes back each second by itself, for hops that are seldom asked.
+	recovery     = 0.02
 	minAllowance = 2
 	// burst is how many seconds of allowance may be spent at once.
 	burst = 0.25
@@ -49,7 +51,8 @@ func (t *throttle) bucket(id routeset.HopID) *bucket {
 // free reports whether another probe may be aimed at the hop.
 func (t *throttle) free(now route.Time, id routeset.HopID) bool {
 	b := t.bucket(id)
-	at := uint32(now - t.start)
+	at := max(uint32(max(now-t.start, 0)), b.at)
+	b.allowance = min(t.limit, b.allowance*(1+recovery*float32(at-b.at)/1000))
 	b.debt, b.at = max(0, b.debt-b.allowance*float32(at-b.at)/1000), at
 	return b.debt <= b.allowance*burst
 }
@@ -93,6 +96,9 @@ func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
 // rations reports whether the hop has lately left more probes unanswered than loss explains.
 func (p *Planner) rations(hop route.Addr) bool {
 	id, ok := p.table.HopID(hop)
+	if ok {
+		p.throttle.free(p.state.Now(), id)
+	}
 	return ok && p.throttle.bucket(id).allowance < 0.75*p.throttle.limit
 }
 

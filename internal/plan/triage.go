@@ -56,7 +56,9 @@ type trial struct {
 	origins           []route.ASN
 	repeats           []repeat
 	sent              route.Time
-	over              bool
+	// like is the event that the change resembles. An alone trial needs no verdict.
+	like        *inquiry
+	alone, over bool
 }
 
 // repeat is one more probe of the path on trial.
@@ -83,7 +85,8 @@ func (t *triage) remember(now route.Time, ch *change) {
 }
 
 // try puts a change on trial, or has it wait for the trial of its zone.
-func (p *Planner) try(now route.Time, ch *change) {
+// If it resembles an event, that is spread enough.
+func (p *Planner) try(now route.Time, ch *change, like *inquiry) {
 	zones := p.zones(ch.old, ch.new)
 	if len(zones) == 0 || len(zones[0].Left()) == 0 {
 		p.fate(ch.key, shard.Balancing, 0)
@@ -97,9 +100,34 @@ func (p *Planner) try(now route.Time, ch *change) {
 		}
 		return
 	}
-	t := &trial{changes: []*change{ch}, zone: zones[0], began: now}
+	t := &trial{changes: []*change{ch}, zone: zones[0], began: now, like: like}
 	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
-	p.askSiblings(t, hop)
+	if like == nil {
+		p.askSiblings(t, hop)
+		return
+	}
+	t.moved, t.steady = t.needs(), steadyReplies/2
+	p.askAgain(t)
+}
+
+// tryAlone rules that a change is a return, and repeats its probe only to learn of a balancer.
+func (p *Planner) tryAlone(now route.Time, ch *change) {
+	ch.placed = true
+	p.fate(ch.key, shard.Undo, 0)
+	if zones := p.zones(ch.old, ch.new); len(zones) > 0 && len(zones[0].Left()) > 0 {
+		t := &trial{changes: []*change{ch}, zone: zones[0], began: now, alone: true, steady: steadyReplies / 4}
+		p.triage.trials = append(p.triage.trials, t)
+		p.askAgain(t)
+	}
+}
+
+// noteOthers learns of the balancers that a trace saw for itself.
+func (p *Planner) noteOthers(t *route.Trace) {
+	for i, d := range t.Details {
+		if len(d.Others) > 0 && !p.state.Varies(d.Others[0]) {
+			p.decisions.Varying = append(append(p.decisions.Varying, t.Route.Hops[i]), d.Others...)
+		}
+	}
 }
 
 func (t *trial) check(v *vantage, d routeset.Dest, ttl uint8, got func(*shard.Finding)) {
@@ -147,7 +175,14 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	ch := t.changes[0]
 	switch {
 	case t.over:
+	case t.alone:
+		if t.over = t.waiting == 0; t.over && t.flaps() >= 3 {
+			p.balancing(t)
+		}
 	case ch.placed:
+		p.end(now, t)
+	case t.like != nil && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
+		t.like.adopt(now, ch)
 		p.end(now, t)
 	case t.steady >= steadyReplies && t.moved >= t.needs() && !t.wavered():
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
@@ -165,6 +200,8 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	case t.flaps() >= 3:
 		p.balancing(t)
 		p.end(now, t)
+	case t.wavered() && t.flaps() > 0 && len(t.repeats) < 2*steadyReplies && now.Sub(t.began) < trialLife:
+		p.askAgain(t)
 	case t.moved < t.needs() || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
 		p.fate(ch.key, shard.NotSpreading, 0)
 		p.end(now, t)
@@ -247,6 +284,7 @@ func (p *Planner) balancing(t *trial) {
 	}
 	p.decisions.Varying = append(p.decisions.Varying, slices.DeleteFunc(hops, func(h route.Addr) bool { return !h.Answers() })...)
 	for _, c := range t.changes {
+		c.placed = true
 		p.fate(c.key, shard.Balancing, 0)
 	}
 	t.changes = t.changes[:1]
@@ -260,12 +298,13 @@ func (p *Planner) end(now route.Time, t *trial) {
 		if ch.placed {
 			continue
 		}
-		if q, _ := p.inquiries.match(ch, nil); q != nil {
+		switch q, fit := p.inquiries.match(ch, nil); {
+		case fit == event.Whole:
 			q.adopt(now, ch)
-		} else if t.moved < t.needs() || now.Sub(ch.key.At) > trialLife/2 {
+		case q == nil && t.moved < t.needs() || now.Sub(ch.key.At) > trialLife/2:
 			p.fate(ch.key, shard.NotSpreading, 0)
-		} else {
-			p.try(now, ch)
+		default:
+			p.try(now, ch, q)
 		}
 	}
 }

@@ -60,6 +60,9 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 			}
 			known := r.Clone()
 			o.Kind, o.Known = probe.Trace, &known
+		} else if ttl := p.unheardTTL(r, pick); ttl != 0 && !p.outdated(v, pick.dest) {
+			known := r.Clone()
+			o.Kind, o.Known, o.TTLs = probe.Remap, &known, [3]uint8{ttl}
 		} else if p.outdated(v, pick.dest) || !p.aimWatch(now, r, int(pick.ttl), &o) {
 			continue
 		}
@@ -67,6 +70,14 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 		orders, room = append(orders, o), room-o.Cost()
 	}
 	return orders
+}
+
+// unheardTTL now and then returns the TTL of a silent hop, which may only have been out of replies when it was traced.
+func (p *Planner) unheardTTL(r route.Route, pick watchPick) uint8 {
+	if ttl := 1 + p.rng.IntN(3*len(r.Hops)+1); pick.ttl == 0 && ttl < len(r.Hops) && !r.At(ttl).Answers() {
+		return uint8(ttl)
+	}
+	return 0
 }
 
 // aimWatch aims at ttl, or anywhere in the far half of the route if it is zero. Silence is asked again,
