@@ -158,7 +158,7 @@ func (p *product) unaccounted(r *replica, vp *vantagePoint) string {
 		}
 		rule, found, err := state.ZoneRule(held, key.Dest, key.At)
 		if check(err); !found || rule.Fate == shard.AwaitsFate {
-			return fmt.Sprintf("the change of %v at %d has no fate", state.Table().Addr(key.Dest), key.At)
+			return fmt.Sprintf("the change at %v has no fate: %s", key.At.Sub(dawn), describe(state, held, key.Dest))
 		}
 	}
 	for d := range destinations {
