@@ -1,0 +1,49 @@
+package server_test
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/servertest"
+)
+
+// A link fails while one of two vantage points is away, and some destinations are excluded before it is back.
+// Where the other's probes show that a path has moved, that inference is its reason for being deferred.
+func TestDeferredPathsAreListedWithTheirReasonsAndTakenUp(t *testing.T) {
+	for strategy, reason := range map[string]struct{ away, excluded api.PathState }{
+		"changewatch": {api.PathState_PATH_STATE_INFERRED_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED},
+		"zones":       {api.PathState_PATH_STATE_VANTAGE_POINT_OFFLINE, api.PathState_PATH_STATE_EXCLUDED},
+	} {
+		t.Run(strategy, func(t *testing.T) {
+			t.Parallel()
+			c, ctx := servertest.Start(t, 1, server.Config{Strategy: strategy}), t.Context()
+			network := c.Probe("ams", "fra")
+			const crossing, excluded = servertest.Dests / 2, 8
+			count := func(states ...api.PathState) int {
+				n, _ := c.Client.CountPaths(ctx, &api.ListPathsRequest{EventId: 1, States: states, Filter: &api.PathFilter{VantagePoint: "fra"}})
+				return int(n.GetPaths())
+			}
+			await := func(want int, state api.PathState) {
+				servertest.Await(t, "paths that are "+api.Name(state), func() bool { return count(state) == want })
+				if all := count(); all != crossing {
+					t.Errorf("%d paths cross the link, but the ledger holds %d", crossing, all)
+				}
+			}
+
+			network.Away.Store(route.VP("fra"), true)
+			network.WestDown.Store(true)
+			must(c.Client.Hint(ctx, &api.HintRequest{Hops: []string{servertest.West}}))
+			await(crossing, reason.away)
+
+			must(c.Client.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: []string{"203.0.113.0/28"}}))
+			network.Away.Clear()
+			await(crossing-excluded, api.PathState_PATH_STATE_CHANGED)
+			await(excluded, reason.excluded)
+
+			must(c.Client.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Remove: []string{"203.0.113.0/28"}}))
+			await(crossing, api.PathState_PATH_STATE_CHANGED)
+		})
+	}
+}
