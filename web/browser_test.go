@@ -117,4 +117,5 @@ func (b *browser) search(query string) {
 	b.press("/")
 	b.await(`document.activeElement.id === "search" && !document.activeElement.select()`)
 	b.press(query + "\r")
+	b.await(`document.activeElement.tagName === "MAIN"`) // the new view has replaced the old
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/listsync"
 	"changewatch.dev/changewatch/internal/show"
 )
 
@@ -32,13 +32,9 @@ type loadInventoryCmd struct {
 }
 
 func (c *loadInventoryCmd) Run(ctx context.Context) error {
-	ports, err := lists.Inventory(c.File)
+	req, err := listsync.Inventory(c.File)
 	if err != nil {
 		return err
 	}
-	req := &api.SetInventoryRequest{}
-	for _, p := range ports {
-		req.Interfaces = append(req.Interfaces, &api.Interface{Address: p.Addr.String(), Router: p.Router, Name: p.Name, Site: p.Site})
-	}
-	return answer(ctx, &c.remote, c.api.SetInventory, req, say("Addresses named: %d.", len(ports)))
+	return answer(ctx, &c.remote, c.api.SetInventory, req, say("Addresses named: %d.", len(req.GetInterfaces())))
 }

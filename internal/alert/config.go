@@ -50,7 +50,7 @@ type Rule struct {
 	Labels       map[string]string `yaml:"labels"`
 
 	MinPaths uint32 `yaml:"min_paths"`
-	// MinPercent is of the tracked paths that pass the filters.
+	// MinPercent is of the tracked paths that pass the filters. With MinUnreachable, it is they that must be unreachable.
 	MinPercent     float64 `yaml:"min_percent"`
 	MinUnreachable uint32  `yaml:"min_unreachable"`
 
@@ -103,8 +103,18 @@ func (r Rule) Filter() *api.PathFilter {
 
 // Least returns the fewest reported paths with which an event can match, given how many pass the filters.
 func (r Rule) Least(tracked uint32) uint32 {
-	return max(1, r.MinPaths, r.MinUnreachable, uint32(r.MinPercent/100*float64(tracked)))
+	return max(1, r.MinPaths, r.MinUnreachable, r.share(tracked))
 }
+
+// LeastUnreachable is Least for the paths that no longer arrive. It is zero if the rule is not about those.
+func (r Rule) LeastUnreachable(tracked uint32) uint32 {
+	if r.MinUnreachable == 0 {
+		return 0
+	}
+	return max(r.MinUnreachable, r.share(tracked))
+}
+
+func (r Rule) share(tracked uint32) uint32 { return uint32(r.MinPercent / 100 * float64(tracked)) }
 
 // Tells reports whether the rule's alerts go to a receiver.
 func (r Rule) Tells(receiver string) bool {

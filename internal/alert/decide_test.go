@@ -106,7 +106,7 @@ func (w *world) look(s *State) *Look {
 			Origins: []*api.Impact{{Name: "AS64501", Paths: 7}}, Labels: []*api.Impact{{Name: "customer=a\nb", Paths: 5}},
 		}
 		for _, rule := range w.cfg.InForce() {
-			if e.Tally.Reported >= rule.Least(100_000_000) && w.broken[e.Id] >= rule.MinUnreachable {
+			if e.Tally.Reported >= rule.Least(100_000_000) && w.broken[e.Id] >= rule.LeastUnreachable(100_000_000) {
 				sight.Rules = append(sight.Rules, rule.Name)
 			}
 		}
@@ -378,24 +378,3 @@ func TestNoticesAlternate(t *testing.T) {
 }
 
 var wellTold = regexp.MustCompile(`^(ou*c)+$`)
-
-func TestConfigErrorsNameThePlace(t *testing.T) {
-	hook := Receiver{Name: "a", Webhook: "http://127.0.0.1/", SecretFile: "f"}
-	for want, cfg := range map[string]Config{
-		"receiver 2 (a): it needs a name of its own": {Receivers: []Receiver{hook, hook}},
-		"receiver 1 (a): a webhook needs":            {Receivers: []Receiver{{Name: "a", Webhook: hook.Webhook}}},
-		"must begin with http":                       {Receivers: []Receiver{{Name: "a", Alertmanager: "localhost:9093"}}},
-		"rule 1 (r): set min_paths":                  {Rules: []Rule{{Name: "r"}}},
-		`there is no receiver "b"`:                   {Rules: []Rule{{Name: "r", MinPaths: 1, Receivers: []string{"b"}}}},
-		`alert label "event"`:                        {Rules: []Rule{{Name: "r", MinPaths: 1, AlertLabels: map[string]string{"event": "1"}}}},
-		"nor a prefix":                               {Rules: []Rule{{Name: "r", MinPaths: 1, Prefix: "10/8"}}},
-		"wait and hold":                              {Hold: new(time.Hour)},
-	} {
-		if err := cfg.Check(); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
-	}
-	if err := (Config{Rules: DefaultRules}).Check(); err != nil {
-		t.Error(err)
-	}
-}

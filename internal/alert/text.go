@@ -65,8 +65,9 @@ func (a *Alert) details() string {
 	lines := []string{
 		"Began: " + show.When(e.GetBeganAt()),
 		"Suspects: " + show.Suspects(e, len(e.GetSuspects())),
-		fmt.Sprintf("Evidence: %s of %s verified by a probe, the rest inferred; an estimated %s more not found yet",
-			show.Number(tally.GetStates()["changed"]), count(tally.GetReported(), "path"), show.Number(tally.GetMissing())),
+		fmt.Sprintf("Evidence: %s of %s verified by a probe, %s inferred; an estimated %s more not found yet",
+			show.Number(tally.GetStates()["changed"]), count(tally.GetReported(), "path"),
+			show.Number(tally.GetStates()["inferred_changed"]), show.Number(tally.GetMissing())),
 	}
 	if all := d.GetAll(); all.GetTimed() > 0 {
 		lines = append(lines, fmt.Sprintf("Round trip: %.1f ms before, %.1f ms after (medians of %s)",

@@ -151,21 +151,22 @@ func (l *looking) match(rule alert.Rule) error {
 }
 
 // passes applies the thresholds that a listing cannot.
-func (l *looking) passes(rule alert.Rule, e *api.Event) (bool, error) {
+func (l *looking) passes(rule alert.Rule, e *api.Event) (_ bool, err error) {
+	var tracked *api.CountPathsResponse
 	if rule.MinPercent > 0 {
-		tracked, err := remember(l, question{rule: rule.Name}, recountEvery, func() (*api.CountPathsResponse, error) {
+		tracked, err = remember(l, question{rule: rule.Name}, recountEvery, func() (*api.CountPathsResponse, error) {
 			return l.host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
 		})
-		if err != nil || e.GetTally().GetReported() < rule.Least(tracked.GetPaths()) {
-			return false, err
-		}
+	}
+	if err != nil || e.GetTally().GetReported() < rule.Least(tracked.GetPaths()) {
+		return false, err
 	}
 	if rule.MinUnreachable == 0 {
 		return true, nil
 	}
 	return remember(l, about(e, rule.Name), describeEvery, func() (bool, error) {
 		sample, err := l.sample(l.ctx, e, rule.Filter())
-		return sample.Impact(e.GetTally().GetReported()).GetUnreachable() >= rule.MinUnreachable, err
+		return sample.Impact(e.GetTally().GetReported()).GetUnreachable() >= rule.LeastUnreachable(tracked.GetPaths()), err
 	})
 }
 

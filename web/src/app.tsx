@@ -1,6 +1,6 @@
 // The frame around every view: navigation, search, keys, and the word on whether the page is current.
 import { render } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { api, explain, setToken, token } from "./api";
 import { clock, millis, span, when } from "./format";
 import { freshness, maxAge, useLive, type Live } from "./live";
@@ -134,7 +134,8 @@ function App() {
   const status = useLive("status", 2000, (call) => api.getStatus({}, call));
   const [locked, lock] = useState(false);
   const where = link(place.parts) + (place.params.q ?? "");
-  useEffect(() => {
+  // Done any later, this could take the focus from someone who has begun to type.
+  useLayoutEffect(() => {
     document.title = [[...place.parts, place.params.q].filter(Boolean).join(" "), "Changewatch"].filter(Boolean).join(" · ");
     document.querySelector("main")?.focus({ preventScroll: true });
     scrollTo(0, 0);

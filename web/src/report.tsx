@@ -68,10 +68,10 @@ function Report({ d }: { d: Description }) {
         </Card>
       </div>
       <Card title="Routes before and after, by router">
-        <RouteGraph graph={d.routers} />
+        <RouteGraph likeliest={e.suspects[0]} graph={d.routers} />
       </Card>
       <Card title="Routes before and after, by network">
-        <RouteGraph graph={d.networks} />
+        <RouteGraph likeliest={e.suspects[0]} graph={d.networks} />
       </Card>
       <div class="columns">
         {groups.map(

@@ -4,7 +4,7 @@ import { ago, count, lasted, millis, number, percent, short, verified, when } fr
 import type { Event, ListEventsResponse } from "../messages";
 import { eventLink } from "../router";
 import { Rule, scale, TimeAxis } from "./axis";
-import { Suspects } from "./summary";
+import { Near } from "./summary";
 import { Empty, EventBadges, Meter, Sized, statusName, Table } from "./ui";
 
 const size = (e: Event) => e.tally?.reported ?? 0;
@@ -17,7 +17,7 @@ export function EventTable({ events, asOf }: { events: Event[]; asOf?: Timestamp
       columns={[
         { head: "Event", cell: (e) => <a href={eventLink(e.id)}>Event {String(e.id)}</a> },
         { head: "Status", cell: (e) => <EventBadges event={e} /> },
-        { head: "Near", cell: (e) => <Suspects event={e} most={1} />, class: "fill wrap" },
+        { head: "Near", cell: (e) => <Near event={e} />, class: "fill wrap" },
         { head: "Paths", cell: (e) => <b>{number(size(e))}</b>, class: "num" },
         { head: "Vantage points", cell: (e) => e.tally?.vantagePoints, class: "num" },
         {

@@ -1,7 +1,7 @@
 // An event's old and new routes as one drawing.
 import { useMemo, useState } from "preact/hooks";
 import { asName, count, number } from "../format";
-import { LinkKind, NodeKind, type Graph, type GraphLink, type GraphNode } from "../messages";
+import { LinkKind, NodeKind, type Graph, type GraphLink, type GraphNode, type Suspect } from "../messages";
 import { barWidth, layOut, type Slot } from "./layout";
 import { Empty, Sized } from "./ui";
 
@@ -23,15 +23,15 @@ const describe = (n: GraphNode) =>
   [title(n), n.name, n.kind === NodeKind.HOP && asName(n.asn), n.suspect && "suspect"].filter(Boolean).join(" · ") +
   `: ${count(n.before, "path")} before, ${number(n.after)} after`;
 
-type Props = { graph: Graph | undefined; hrefOf?: (n: GraphNode) => string | undefined };
+type Props = { graph: Graph | undefined; likeliest?: Suspect; hrefOf?: (n: GraphNode) => string | undefined };
 
-export function RouteGraph({ graph, hrefOf }: Props) {
+export function RouteGraph({ graph, likeliest, hrefOf }: Props) {
   const [pointed, point] = useState<string>();
   if (!graph?.links.length) return <Empty>No path's new route is known yet.</Empty>;
   const node = graph.nodes.find((n) => keyOf(n) === pointed);
   return (
     <>
-      <Sized draw={(width) => <Drawing graph={graph} hrefOf={hrefOf} room={width} pointed={node} point={point} />} />
+      <Sized draw={(width) => <Drawing {...{ graph, likeliest, hrefOf }} room={width} pointed={node} point={point} />} />
       <p class="legend">
         <span>
           <i class="swatch left" /> route before
@@ -87,7 +87,7 @@ function Drawing(props: Props & { graph: Graph; room: number; pointed?: GraphNod
               aria-label={describe(slot.node!)}
               {...{ onMouseEnter: enter, onFocus: enter, onMouseLeave: leave, onBlur: leave }}
             >
-              <Node slot={slot} />
+              <Node slot={slot} likeliest={props.likeliest} />
             </a>
           );
         })}
@@ -95,15 +95,16 @@ function Drawing(props: Props & { graph: Graph; room: number; pointed?: GraphNod
   );
 }
 
-function Node({ slot: { node, x, y, height } }: { slot: Slot }) {
+function Node({ slot: { node, x, y, height }, likeliest }: { slot: Slot; likeliest?: Suspect }) {
   const n = node!;
   const fate =
     n.kind === NodeKind.UNREACHABLE ? "lost" : n.after < n.before / 2 ? "left" : n.before < n.after / 2 ? "joined" : "kept";
   const inMiddle = n.kind === NodeKind.HOP || n.kind === NodeKind.NETWORK;
   const side = n.kind === NodeKind.VANTAGE_POINT ? -1 : 1;
   const second = n.kind === NodeKind.HOP ? n.name || asName(n.asn) : "";
+  const blame = !n.suspect ? "" : [likeliest?.address, asName(likeliest?.asn)].includes(n.id) ? "suspect likeliest" : "suspect";
   return (
-    <g class={`node ${fate} ${n.suspect ? "suspect" : ""}`}>
+    <g class={`node ${fate} ${blame}`}>
       <rect x={x - barWidth / 2} y={y} width={barWidth} height={height} rx={3} />
       {inMiddle ? (
         <>

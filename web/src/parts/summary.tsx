@@ -1,6 +1,6 @@
 // What is said of an event both on its page and in its post-mortem.
 import { asName, count, lasted, number, percent, short, stateNames, states, verified, when } from "../format";
-import type { Description, Event, Impact, Tally } from "../messages";
+import type { Description, Event, Impact, Suspect, Tally } from "../messages";
 import { timeToFind } from "./progress";
 import { Empty, EventBadges, Maybe, Meter, Stat, StateLabel, Table } from "./ui";
 
@@ -9,31 +9,54 @@ export const estimated = (d: Description) => d.sampled < (d.all?.paths ?? 0);
 export const sampleNote = (d: Description) =>
   estimated(d) ? `Routes, reachability and delay are estimated from an even sample of ${count(d.sampled, "path")}.` : undefined;
 
-export function Suspects({ event, most, hrefOf }: { event: Event; most: number; hrefOf?: (address: string) => string }) {
-  return (
+type HrefOf = (address: string) => string;
+
+const Address = ({ suspect: s, hrefOf }: { suspect: Suspect; hrefOf?: HrefOf }) => (
+  <Maybe href={hrefOf?.(s.address)}>
+    <code title={`${s.name} ${asName(s.asn)}`.trim()}>{s.address}</code>
+  </Maybe>
+);
+
+/** The likeliest suspect. */
+export function Near({
+  event: {
+    suspects: [s],
+  },
+  hrefOf,
+}: {
+  event: Event;
+  hrefOf?: HrefOf;
+}) {
+  return s ? (
     <span class="suspects">
-      {event.suspects.slice(0, most).map((s) => (
-        <span>
-          <Maybe href={hrefOf?.(s.address)}>
-            <code>{s.address}</code>
-          </Maybe>{" "}
-          {s.name} <span class="faint">{asName(s.asn)}</span>
-        </span>
-      ))}
+      <Address suspect={s} hrefOf={hrefOf} /> {s.name} <span class="faint">{asName(s.asn)}</span>
     </span>
+  ) : (
+    <>no suspect yet</>
   );
 }
 
-export function Headline({ d, prefix, hrefOf }: { d: Description; prefix: string; hrefOf?: (address: string) => string }) {
+export function Headline({ d, prefix, hrefOf }: { d: Description; prefix: string; hrefOf?: HrefOf }) {
   const e = d.event!;
   return (
     <div>
       <h1>
         {prefix} {String(e.id)} <EventBadges event={e} />
       </h1>
-      <p class="sub">
-        <span class="faint">Suspects</span>
-        {e.suspects.length ? <Suspects event={e} most={5} hrefOf={hrefOf} /> : "none yet"}
+      <p class="sub spaced">
+        <span>
+          Near <Near event={e} hrefOf={hrefOf} />
+        </span>
+        {e.suspects.length > 1 && (
+          <span class="suspects faint">
+            Other suspects:{" "}
+            {e.suspects.slice(1).map((s) => (
+              <>
+                <Address suspect={s} hrefOf={hrefOf} />{" "}
+              </>
+            ))}
+          </span>
+        )}
       </p>
     </div>
   );

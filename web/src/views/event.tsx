@@ -60,7 +60,7 @@ function Described({ d, asked, params }: { d: Description; asked: bigint; params
           />
         }
       >
-        <RouteGraph graph={params.level === "as" ? d.networks : d.routers} hrefOf={nodeLink} />
+        <RouteGraph likeliest={e.suspects[0]} graph={params.level === "as" ? d.networks : d.routers} hrefOf={nodeLink} />
       </Card>
       <div class="columns">
         <div>
