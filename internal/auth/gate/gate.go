@@ -46,13 +46,19 @@ type Gate struct {
 	host  Host
 	local Local
 	log   *slog.Logger
+	// tokenKeys and proberKeys are followed by a name.
+	tokenKeys, proberKeys string
 	// confirmed is when the local catalog was last known to be up to date.
 	confirmed atomic.Pointer[time.Time]
 }
 
 // New returns a Gate. The key may be nil.
 func New(key *auth.Key, host Host, local Local, log *slog.Logger) *Gate {
-	return &Gate{key: key, host: host, local: local, log: log}
+	g := &Gate{key: key, host: host, local: local, log: log}
+	if key != nil {
+		g.tokenKeys, g.proberKeys = recordKeys(key, "token"), recordKeys(key, "prober")
+	}
+	return g
 }
 
 // Mount serves the calls that hand out and take back credentials.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,12 +43,17 @@ type secured struct {
 	key *auth.Key
 }
 
-func start(t *testing.T, servers int) secured {
-	t.Parallel()
-	key, file := auth.NewKey(), filepath.Join(t.TempDir(), "cluster.key")
+func newKey(t testing.TB) (key *auth.Key, file string) {
+	key, file = auth.NewKey(), filepath.Join(t.TempDir(), "cluster.key")
 	if err := os.WriteFile(file, key.PEM(), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return key, file
+}
+
+func start(t *testing.T, servers int) secured {
+	t.Parallel()
+	key, file := newKey(t)
 	return secured{servertest.Start(t, servers, server.Config{KeyFile: file, Shards: 1}), t, key}
 }
 
@@ -141,6 +147,8 @@ func TestEachCallerGetsOnlyItsOwnPaths(t *testing.T) {
 		}
 	}
 	c.refused(only(c.as("", 0).GetStatus(t.Context(), &api.GetStatusRequest{})), connect.CodeUnauthenticated, "needs TLS and credentials")
+	const future link.Method[int, int] = "/peer/v2/Read"
+	c.refused(only(future.Call(t.Context(), link.New(c.key.PeerTLS(), nil), c.Addresses[0], new(0))), connect.CodeFailedPrecondition, "only version 1")
 }
 
 func TestARevokedTokenIsRefusedEvenByAServerThatMissedIt(t *testing.T) {
@@ -236,6 +244,57 @@ func TestAProberEnrolsRenewsAndIsRevoked(t *testing.T) {
 	c.Addresses = c.Addresses[1:]
 	restart(c.token("late", api.Role_ROLE_JOIN, "ams"))
 	c.refused(c.sync(ams.Net, "ams"), connect.CodeUnauthenticated, "revoked or replaced")
+}
+
+func TestANewKeyKeepsTheDataAndEndsAllCredentials(t *testing.T) {
+	c, ctx := start(t, 1), t.Context()
+	reader, file := c.token("reader", api.Role_ROLE_READ), filepath.Join(t.TempDir(), "identity.pem")
+	must(c.enrol("ams", file, c.token("fleet", api.Role_ROLE_JOIN)))
+	must(c.Client.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: []string{"192.0.2.0/24"}}))
+	must(c.Client.RevokeToken(ctx, &api.RevokeRequest{Name: auth.InitialToken}))
+	c.Stop(0)
+	key := auth.NewKey()
+	if err := os.WriteFile(c.Config(0).KeyFile, key.PEM(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.Run(0)
+	c.AwaitReady()
+	c.Client = c.as(key.FirstToken(), 0)
+	if list := must(c.Client.ListExclusions(ctx, &api.ListExclusionsRequest{})); len(list.GetPrefixes()) != 1 {
+		t.Errorf("the exclusions are now %v", list)
+	}
+	c.refused(only(c.as(reader, 0).GetStatus(ctx, &api.GetStatusRequest{})), connect.CodeUnavailable, "does not hold this cluster's key")
+	if list := must(c.Client.ListCredentials(ctx, &api.ListCredentialsRequest{})); len(list.GetTokens()) != 1 || len(list.GetProbers()) != 0 {
+		t.Errorf("these are still listed: %v", list)
+	}
+	if err := c.sync(must(c.enrol("ams", file, c.token("fleet", api.Role_ROLE_JOIN))).Net, "ams"); err != nil {
+		t.Error(err)
+	}
+}
+
+// BenchmarkRead asks for a route from 16 clients at once.
+func BenchmarkRead(b *testing.B) {
+	_, file := newKey(b)
+	for name, file := range map[string]string{"open": "", "secured": file} {
+		c, ctx := servertest.Start(b, 3, server.Config{KeyFile: file}), b.Context()
+		must(c.Client.UpdateDestinations(ctx, &api.UpdateDestinationsRequest{VantagePoints: []string{"ams"}, Add: []*api.Destination{{Address: "192.0.2.1"}}}))
+		token, _ := c.Client.CreateToken(ctx, &api.CreateTokenRequest{Name: "reader", Role: api.Role_ROLE_READ})
+		reader := must(client.New(c.Addresses[:1], client.Options{Token: token.GetSecret()}))
+		b.Run(name, func(b *testing.B) {
+			var clients sync.WaitGroup
+			for range 16 {
+				clients.Go(func() {
+					for range b.N/16 + 1 {
+						must(reader.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: "ams", Destination: "192.0.2.1"}))
+					}
+				})
+			}
+			clients.Wait()
+		})
+		for i := range c.Addresses {
+			c.Stop(i)
+		}
+	}
 }
 
 func TestAnotherSiteCannotDriveALoopbackServer(t *testing.T) {

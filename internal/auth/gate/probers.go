@@ -41,7 +41,7 @@ func (g *Gate) admitProber(r *http.Request) (*prober, error) {
 	if g.local.Now().Std().After(cert.NotAfter) {
 		return nil, unknown("the certificate of %q expired at %s: %s", vp, cert.NotAfter.Format(time.RFC3339), remedy)
 	}
-	return &prober{vp, cert}, judge(r.Context(), g, proberKeys+string(vp), forProbers, func(p proberRecord) error {
+	return &prober{vp, cert}, judge(r.Context(), g, g.proberKeys+string(vp), forProbers, func(p proberRecord) error {
 		if p.Key != key {
 			return unknown("this certificate of %q was revoked or replaced: %s", vp, remedy)
 		}
@@ -59,12 +59,12 @@ func (g *Gate) join(ctx context.Context, req *enrol.Request) (*enrol.Reply, erro
 		return nil, invalid("a prober's key must be an ECDSA key in PKIX form")
 	}
 	name := callerOf(ctx).token.Name
-	token, err := peek[tokenRecord](g, tokenKeys+name)
+	token, err := peek[tokenRecord](g, g.tokenKeys+name)
 	if err != nil {
 		return nil, err
 	}
 	named, key := slices.Contains(token.VPs, req.VP), fingerprint(sha256.Sum256(req.PublicKey))
-	_, err = change(ctx, g, proberKeys+string(req.VP), func(now route.Time, p *proberRecord) error {
+	_, err = change(ctx, g, g.proberKeys+string(req.VP), func(now route.Time, p *proberRecord) error {
 		switch {
 		case len(token.VPs) > 0 && !named:
 			return denied("the token %q does not name %q", name, req.VP)
@@ -95,7 +95,7 @@ func (g *Gate) renew(ctx context.Context, _ *struct{}) (*enrol.Reply, error) {
 
 // RevokeProber shuts out the prober of a vantage point, whose routes stay.
 func (g *Gate) RevokeProber(ctx context.Context, req *api.RevokeRequest) (*api.Ack, error) {
-	return revoke(ctx, g, proberKeys, req, func(now route.Time, p *proberRecord) bool {
+	return revoke(ctx, g, g.proberKeys, req, func(now route.Time, p *proberRecord) bool {
 		if !p.revoked() {
 			p.Key, p.Revoked = fingerprint{}, now
 		}

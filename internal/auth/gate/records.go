@@ -18,12 +18,11 @@ import (
 	"changewatch.dev/changewatch/internal/wire"
 )
 
-// Records are settings of the catalog, under a name that follows one of these. The number is their format.
-// None holds a secret, so a backup gives no access.
-const (
-	tokenKeys  = "access/1/token/"
-	proberKeys = "access/1/prober/"
-)
+// recordKeys returns what begins the names of the catalog's settings that hold a kind of record. The number is their
+// format. They are filed under the cluster's key, so a new key starts afresh. None holds a secret, so a backup gives no access.
+func recordKeys(key *auth.Key, kind string) string {
+	return fmt.Sprintf("access/1/%x/%s/", key.Pin(), kind)
+}
 
 // How long ago the local catalog may have been up to date, for it to admit a caller.
 const (
@@ -54,8 +53,8 @@ type proberRecord struct {
 var initial, _ = codec.Marshal(tokenRecord{Claims: auth.Claims{Name: auth.InitialToken, Role: api.Role_ROLE_ADMIN}})
 
 // decode returns the zero record for a setting that is absent.
-func decode[R any](key string, data []byte) (record R, err error) {
-	if data == nil && key == tokenKeys+auth.InitialToken {
+func decode[R any](g *Gate, key string, data []byte) (record R, err error) {
+	if data == nil && key == g.tokenKeys+auth.InitialToken {
 		data = initial
 	}
 	if data != nil {
@@ -70,7 +69,7 @@ func decode[R any](key string, data []byte) (record R, err error) {
 func peek[R any](g *Gate, key string) (R, error) {
 	var data []byte
 	g.local.Catalog(func(c *catalog.State) { data = c.Setting(key) })
-	return decode[R](key, data)
+	return decode[R](g, key, data)
 }
 
 // judge has accept look at a record that is no older than maxAge. It never refuses on an old one.
@@ -101,7 +100,7 @@ func change[R any](ctx context.Context, g *Gate, key string, edit func(now route
 		swap := &catalog.Swap{Key: key}
 		now, err := g.host.ReadCatalog(ctx, func(c *catalog.State) { swap.Old = c.Setting(key) })
 		if err == nil {
-			record, err = decode[R](key, swap.Old)
+			record, err = decode[R](g, key, swap.Old)
 		}
 		if err == nil {
 			err = edit(now, &record)
@@ -123,23 +122,23 @@ func (g *Gate) ListCredentials(ctx context.Context, _ *api.ListCredentialsReques
 	if g.key == nil {
 		return nil, errNoKey
 	}
-	records := map[string][]byte{tokenKeys + auth.InitialToken: nil}
+	records := map[string][]byte{g.tokenKeys + auth.InitialToken: nil}
 	asOf, err := g.host.ReadCatalog(ctx, func(c *catalog.State) {
-		maps.Insert(records, c.Settings(tokenKeys))
-		maps.Insert(records, c.Settings(proberKeys))
+		maps.Insert(records, c.Settings(g.tokenKeys))
+		maps.Insert(records, c.Settings(g.proberKeys))
 	})
 	if err != nil {
 		return nil, err
 	}
 	res := &api.ListCredentialsResponse{AsOf: wire.Stamp(asOf)}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
-		if vp, ok := strings.CutPrefix(key, proberKeys); ok {
+		if vp, ok := strings.CutPrefix(key, g.proberKeys); ok {
 			var p proberRecord
-			p, err = decode[proberRecord](key, records[key])
+			p, err = decode[proberRecord](g, key, records[key])
 			res.Probers = append(res.Probers, p.message(vp))
 		} else {
 			var t tokenRecord
-			t, err = decode[tokenRecord](key, records[key])
+			t, err = decode[tokenRecord](g, key, records[key])
 			res.Tokens = append(res.Tokens, t.message())
 		}
 		if err != nil {

@@ -50,7 +50,7 @@ func (g *Gate) admitToken(r *http.Request, need need) (auth.Claims, error) {
 	if need == needRead {
 		maxAge = forReads
 	}
-	return c, judge(r.Context(), g, tokenKeys+c.Name, maxAge, func(t tokenRecord) error {
+	return c, judge(r.Context(), g, g.tokenKeys+c.Name, maxAge, func(t tokenRecord) error {
 		if t.Claims != c {
 			return unknown("the token %q is no longer on record", c.Name)
 		}
@@ -60,7 +60,7 @@ func (g *Gate) admitToken(r *http.Request, need need) (auth.Claims, error) {
 
 // notKnownBad goes by the local catalog, which may not have heard of the token yet.
 func (g *Gate) notKnownBad(c auth.Claims) error {
-	t, err := peek[tokenRecord](g, tokenKeys+c.Name)
+	t, err := peek[tokenRecord](g, g.tokenKeys+c.Name)
 	return cmp.Or(err, t.refusal(c, g.local.Now()))
 }
 
@@ -104,7 +104,7 @@ func (g *Gate) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*a
 		return nil, err
 	}
 	request := cmp.Or(req.GetRequestId(), rand.Text())
-	t, err := change(ctx, g, tokenKeys+req.GetName(), func(now route.Time, t *tokenRecord) error {
+	t, err := change(ctx, g, g.tokenKeys+req.GetName(), func(now route.Time, t *tokenRecord) error {
 		if t.Request == request {
 			return nil
 		}
@@ -152,7 +152,7 @@ func checkRequest(req *api.CreateTokenRequest) (vps []route.VP, life time.Durati
 
 // RevokeToken ends a token. Probers that it enrolled stay.
 func (g *Gate) RevokeToken(ctx context.Context, req *api.RevokeRequest) (*api.Ack, error) {
-	return revoke(ctx, g, tokenKeys, req, func(now route.Time, t *tokenRecord) bool {
+	return revoke(ctx, g, g.tokenKeys, req, func(now route.Time, t *tokenRecord) bool {
 		t.Revoked = cmp.Or(t.Revoked, now)
 		return t.Claims.Name != ""
 	})
