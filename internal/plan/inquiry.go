@@ -131,7 +131,7 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		if ch.placed || ch.key.At < e.Began.Add(-event.Hindsight) {
 			continue
 		}
-		if fit := ch.marks.Fit(e.Causes); fit == event.Whole && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(ch, fit) || !q.p.corrects(ch)) {
+		if fit := ch.marks.Fit(e.Causes); fit == event.Whole && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(fit) && ch.key.At >= e.Began.Add(-resendAfter) || !q.p.corrects(ch)) {
 			q.adopt(now, ch)
 		}
 	}

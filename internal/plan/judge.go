@@ -79,7 +79,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		return
 	}
 	switch q, fit := p.inquiries.match(ch, via); {
-	case !q.vouches(ch, fit) && p.corrects(ch):
+	case !q.vouches(fit) && p.corrects(ch):
 		p.fate(c.Key, shard.Correction, 0)
 	case p.dim(ch) && (q == nil || !q.dark()):
 		ch.placed = true

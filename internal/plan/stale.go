@@ -62,8 +62,23 @@ func (p *Planner) stale(ch *change, z route.Zone) bool {
 	return slices.ContainsFunc(left, func(h route.Addr) bool {
 		id, _ := p.table.HopID(h)
 		n := p.links.crossing(id)
-		return !p.links.wasSeen(id) && (n < staleCrowd || busiest > 2*outvote*n)
+		return !p.links.wasSeen(id) && (n < staleCrowd || busiest > 2*outvote*n) && !p.corroborated(ch, h)
 	})
+}
+
+// corroborated reports whether too many like paths cross a hop for all of them to be stale.
+func (p *Planner) corroborated(ch *change, hop route.Addr) bool {
+	crossing, all := [2]int{}, [2]int{}
+	p.likePaths(ch, func(v *vantage, r route.Route) {
+		kind := 0
+		if v == ch.v {
+			kind = 1
+		}
+		if all[kind]++; r.Crosses(hop) {
+			crossing[kind]++
+		}
+	})
+	return crossing[0] >= max(2, all[0]/6) || crossing[1] >= max(2, all[1]/4)
 }
 
 // sharing counts the paths in a tree whose first n hops are those of r, leaving out its destination.
@@ -87,33 +102,37 @@ func sharing(t *routeset.Tree, r route.Route, n int) int {
 	return 0
 }
 
-// witnesses counts the imports of like paths that cross all of each side of a zone:
-// the same destination from other vantage points, and its origin AS from this one.
+// witnesses counts the like paths that cross all of each side of a zone.
 func (p *Planner) witnesses(ch *change, left, joined []route.Addr) (onOld, onNew int) {
-	var buf [route.MaxHops]route.Addr
-	ask := func(v *vantage, d routeset.Dest) {
-		pos, ok := v.tree.Pos(d)
-		if !ok || v == ch.v && d == ch.key.Dest {
-			return
-		}
-		r := v.tree.Route(pos, buf[:0])
+	p.likePaths(ch, func(_ *vantage, r route.Route) {
 		misses := func(h route.Addr) bool { return !r.Crosses(h) }
 		if !slices.ContainsFunc(joined, misses) {
 			onNew++
 		} else if !slices.ContainsFunc(left, misses) {
 			onOld++
 		}
+	})
+	return onOld, onNew
+}
+
+// likePaths visits the imports of the same destination from other vantage points, and of its origin AS from this one.
+func (p *Planner) likePaths(ch *change, visit func(*vantage, route.Route)) {
+	const most = 24
+	var buf [route.MaxHops]route.Addr
+	ask := func(v *vantage, d routeset.Dest) {
+		if pos, ok := v.tree.Pos(d); ok && (v != ch.v || d != ch.key.Dest) {
+			visit(v, v.tree.Route(pos, buf[:0]))
+		}
 	}
-	for _, v := range p.vantages[:min(len(p.vantages), 32)] {
+	for _, v := range p.vantages[:min(len(p.vantages), most)] {
 		ask(v, ch.key.Dest)
 	}
 	if d := ch.key.Dest; int(d) < len(p.origins.of) {
 		kin := p.origins.dests[p.origins.of[d]]
-		for _, other := range kin[:min(len(kin), 32)] {
+		for _, other := range kin[:min(len(kin), most)] {
 			ask(ch.v, other)
 		}
 	}
-	return onOld, onNew
 }
 
 // crossing returns how many of the shard's paths crossed the hop when the trees were built.
@@ -127,6 +146,6 @@ func (p *Planner) crossing(hop route.Addr) int {
 
 // vouches reports whether a change fits the event so well that it is part of it even if it looks like a correction.
 // An event made mostly of such changes is itself just a patch of stale imports, and vouches for none.
-func (q *inquiry) vouches(ch *change, fit event.Fit) bool {
-	return q != nil && fit == event.Whole && q.staleness <= 2 && ch.key.At >= q.event.Began
+func (q *inquiry) vouches(fit event.Fit) bool {
+	return q != nil && fit >= event.OneSide && q.staleness <= 2
 }
