@@ -27,7 +27,8 @@ in the product, and wrappers can only break what has a seam.
 
 - A "slow disk" made a checkpoint take up to 160 s, well past the end of the faults, and the server was blamed for not
   catching up. A fault now lasts 14 s at most.
-- It checked for recovery while a server was still paused, or halfway through a gentle stop.
+- It checked for recovery while a server was still paused, halfway through a gentle stop, or (once in 26,000 seeds) still
+  in a write that began on a slow disk.
 - It wanted every stored route to equal the true one at the end. A path that an open event reports may rightly have only a
   predicted route, so long as the stored one is not served as current.
 - Its operator could tell new servers only of each other, which founds a new cluster.

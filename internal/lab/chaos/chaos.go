@@ -166,8 +166,8 @@ func (s *sim) awaitRecovery() bool {
 
 func (s *sim) unready() string {
 	for _, server := range s.members() {
-		if server.life == nil || server.life.pausedUntil > s.now {
-			return server.name + " is still down"
+		if server.life == nil || max(server.life.pausedUntil, server.life.slowUntil) > s.now {
+			return server.name + " is still under a fault"
 		}
 		if status := server.life.node.Status(); !status.Ready || status.Moving > 0 {
 			return fmt.Sprintf("%+v", status)

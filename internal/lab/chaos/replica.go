@@ -97,7 +97,7 @@ func (r *replica) work() {
 			done()
 		} else {
 			r.checkpointing = true
-			r.sim.after(&r.process, r.sim.upTo(min(20*r.syncTime, longestFault)), func() {
+			r.sim.after(&r.process, r.diskTime(min(20*r.syncTime, longestFault)), func() {
 				check(rest())
 				r.sim.count("checkpoints")
 				r.checkpointing = false

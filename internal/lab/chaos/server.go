@@ -17,6 +17,8 @@ import (
 // dawn is the true time at which every run begins.
 var dawn = route.TimeOf(time.Date(2030, time.January, 1, 23, 59, 30, 0, time.UTC))
 
+const usualSync = 5 * time.Millisecond
+
 // server is a machine. It does in simulated time what package replica does with goroutines.
 type server struct {
 	host
@@ -43,6 +45,8 @@ type life struct {
 	born     time.Duration
 	clock    *lease.Clock
 
+	// slowUntil is when the last write that a fault has slowed will end.
+	slowUntil       time.Duration
 	flushing        bool
 	waiting, saving []*core.Write
 }
@@ -54,7 +58,7 @@ func (s *sim) addServer() *server {
 	return added
 }
 
-func (s *server) recoverSpeed() { s.syncTime, s.applyTime = 5*time.Millisecond, time.Millisecond }
+func (s *server) recoverSpeed() { s.syncTime, s.applyTime = usualSync, time.Millisecond }
 
 func (s *sim) members() []*server {
 	return slices.DeleteFunc(slices.Clone(s.servers), func(s *server) bool { return s.removed })
@@ -167,12 +171,20 @@ func (l *life) flush() {
 	}
 }
 
+func (l *life) diskTime(most time.Duration) time.Duration {
+	takes := l.sim.upTo(most)
+	if l.syncTime > usualSync {
+		l.slowUntil = max(l.slowUntil, l.sim.now+takes)
+	}
+	return takes
+}
+
 func (l *life) save() {
 	if len(l.saving) > 0 || len(l.waiting) == 0 {
 		return
 	}
 	l.saving, l.waiting = l.waiting, nil
-	l.sim.after(&l.process, max(l.sim.upTo(l.syncTime), l.hungUntil-l.sim.now), func() {
+	l.sim.after(&l.process, max(l.diskTime(l.syncTime), l.hungUntil-l.sim.now), func() {
 		check(core.Save(l.disk, l.saving))
 		l.node.Written(l.saving)
 		l.saving = nil
