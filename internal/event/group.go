@@ -45,6 +45,9 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 	var bestFit Fit
 	var young []*file
 	for _, f := range b.recent {
+		if e := f.Event; e.Status == Undone && s.Of == 0 && now.Sub(e.Closed) < echoFor && f.echoedBy(marks) {
+			return e.ID
+		}
 		fit, ok := f.takes(now, s, marks)
 		if ok && f.young(now) {
 			young = append(young, f)

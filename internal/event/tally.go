@@ -10,6 +10,11 @@ import (
 const (
 	// undoneShare of the moved paths that were probed again must have returned.
 	undoneShare = 0.94
+	// If no more have returned for a lull, lullShare will do: the rest moved for other reasons.
+	lull      = 3 * time.Second
+	lullShare = 0.7
+	// echoFor is how long before and after an undo its paths may be seen on their way back.
+	echoFor = time.Minute
 	// tallyLife is how long a shard's count of returned paths stands.
 	tallyLife = 3 * time.Second
 	maxNotes  = 1 << 20
@@ -43,6 +48,7 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 	}
 	if f.returned(now) {
 		b.close(now, f, Undone)
+		b.dismissEchoes(now, f)
 	}
 }
 
@@ -56,5 +62,24 @@ func (f *file) returned(now route.Time) bool {
 			back += float64(s.Peak) * float64(s.Back) / float64(s.Back+s.Away)
 		}
 	}
-	return heard > all/2 && back >= undoneShare*heard
+	need := undoneShare
+	if now.Sub(f.Event.Stirred) > lull {
+		need = lullShare
+	}
+	return heard > all/2 && back >= need*heard
+}
+
+// dismissEchoes merges into an undone event those that were only its way back.
+func (b *Book) dismissEchoes(now route.Time, undone *file) {
+	for _, f := range b.recent {
+		if e := f.Event; e.Status.Live() && e.Began > undone.Event.Began && now.Sub(f.First) < echoFor && len(e.Causes) > 0 && undone.echoedBy(e.Causes[0]) {
+			b.close(now, f, Merged)
+			f.Event.Into = undone.Event.ID
+		}
+	}
+}
+
+// echoedBy reports whether the marks are those of the event's way back.
+func (f *file) echoedBy(marks Marks) bool {
+	return marks.Reversed().Fit(f.Event.Causes) >= OneSide && marks.Fit(f.Event.Causes) < OneSide
 }

@@ -17,7 +17,10 @@ import (
 const firstSightings = 6
 
 // Beyond manyLeads, a change that crosses one brings no more.
-const manyLeads = 256
+const manyLeads = 96
+
+// nearBranch is how many of a zone's first hops are always worth following.
+const nearBranch = 3
 
 // adopt makes a measured change part of the event, and learns from it.
 func (q *inquiry) adopt(now route.Time, ch *change) {
@@ -42,11 +45,8 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		return p.affords(hop, q.panel.paths) || q.hops[hop].origins[2] != 0 && q.staleness <= 0
 	})
 	sighting.Of = q.event.ID
-	if p.uses(learnRates) && (expected || len(q.leads) > manyLeads && q.leftLead(ch)) {
-		sighting.Leads = nil
-	} else if p.uses(learnRates) && len(q.leads) > manyLeads/8 {
-		// The cause lies near the branch. A long zone goes on through networks that merely lie behind it.
-		sighting.Leads = sighting.Leads[:min(len(sighting.Leads), 4)]
+	if p.uses(learnRates) {
+		sighting.Leads = q.needed(sighting.Leads, ch, expected)
 	}
 	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
 	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
@@ -54,6 +54,23 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		q.sighted[key] = true
 		p.report.Sightings = append(p.report.Sightings, sighting)
 	}
+}
+
+// needed cuts a change's leads down to those that would tell something new. Each lead splits the pools,
+// and so thins out their evidence.
+func (q *inquiry) needed(leads []route.Addr, ch *change, expected bool) []route.Addr {
+	failed := slices.ContainsFunc(q.failed, func(h route.Addr) bool { return ch.old.Crosses(h) && !ch.new.Crosses(h) })
+	if expected || failed || len(q.leads) > manyLeads && q.leftLead(ch) {
+		return nil
+	}
+	// The cause lies near the branch, or is common to the changes. The rest of a long zone merely lies behind it.
+	var kept []route.Addr
+	for i, h := range leads {
+		if i < nearBranch || (event.Marks{{Hop: h}}).Fit(q.event.Causes) > event.NoFit {
+			kept = append(kept, h)
+		}
+	}
+	return kept
 }
 
 // countOrigin notes the origin of a path that left a zone. A hop that several origins have left is worth following, however busy.

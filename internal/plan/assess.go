@@ -15,8 +15,8 @@ import (
 
 const (
 	// A path is inferred to have moved from reportAbove, and stays so down to keepAbove.
-	reportAbove = 0.95
-	keepAbove   = 0.7
+	reportAbove = 0.96
+	keepAbove   = 0.85
 	clearBelow  = 0.1
 	// patience is how long unprobed paths are pending before they are deferred for lack of budget.
 	patience = ledger.Deadline / 2
@@ -107,7 +107,7 @@ func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 // They may have been probed at the wrong hop, and even one casts doubt on all the rest.
 func (s *search) vetStays(a *assessment, g *group) {
 	pl := g.pool
-	if g.counted.stayed == 0 || pl.stayed > 12 || pl.moved+pl.found < 2*pl.stayed || pl.sig == 0 || !s.q.p.uses(learnRates) {
+	if g.counted.stayed == 0 || pl.stayed > 24 || pl.moved+pl.found < 2*pl.stayed || pl.sig == 0 || !s.q.p.uses(learnRates) {
 		return
 	}
 	for x := range roaring.Values(roaring.AndNot(roaring.And(g.paths, &s.seen[stayed]), &s.vetted)) {

@@ -35,6 +35,8 @@ type pool struct {
 	prior float64
 	// shared counts the moved paths, of any pool, behind a hop that this one crosses and that no path has kept.
 	shared int
+	// broad says that those were many, and of several origins.
+	broad bool
 }
 
 const (
@@ -44,7 +46,7 @@ const (
 
 // evidence counts the moved paths that speak for the pool. A large one needs a few of its own before it borrows.
 func (pl *pool) evidence() int {
-	if pl.stayed > 0 || pl.moved < min(3, pl.paths/32) {
+	if pl.stayed > 0 || !pl.broad && pl.moved < min(3, pl.paths/32) {
 		return pl.moved
 	}
 	return max(pl.moved, pl.shared)
@@ -79,7 +81,7 @@ func (q *inquiry) narrower(from *pool, lead event.Lead) *pool {
 	if q.pools[sig] == nil {
 		q.pools[sig] = &pool{
 			sig: sig, leads: append(slices.Clone(from.leads), lead.Hop),
-			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.8), shared: from.shared,
+			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.8), shared: from.shared, broad: from.broad,
 		}
 		q.poolList = append(q.poolList, q.pools[sig])
 		if from.sig == 0 {
@@ -239,6 +241,10 @@ func (q *inquiry) before(v *vantage, d routeset.Dest, buf []route.Addr) (route.R
 		return r, true
 	}
 	r, ok := v.Routes.Route(d, buf)
+	if ch := q.p.triage.latest[path{v, d}]; ch != nil && !ch.placed && q.leftLead(ch) && ch.key.At >= q.event.Began.Add(-event.Hindsight) {
+		// It has changed, whatever triage makes of that, so finding it on its new route would prove nothing.
+		return r, false
+	}
 	switch o := q.p.owner(v, d); {
 	case o == nil || o == q:
 		return r, ok

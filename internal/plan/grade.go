@@ -65,7 +65,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 		chance := q.belief.origin[originCell].chance(byTree, ownFactor[own]*hearsayFactor[word])
 
 		kind, wrong := unsure, chance
-		if proven && (chance >= reportAbove || chance >= keepAbove && q.belief.origin[originCell].tried > 100) || chance >= keepAbove && shown != nil && shown.Contains(x) {
+		if proven && chance >= reportAbove || chance >= keepAbove && shown != nil && shown.Contains(x) {
 			kind, wrong = likely, 1-chance
 		} else if a.missing += float64(chance); chance < clearBelow {
 			kind = unlikely

@@ -198,6 +198,8 @@ func (p *Planner) keepPromises(now route.Time) {
 			q.adopt(now, pr.change)
 		case now.Sub(pr.at) < resendAfter/2:
 			return false
+		case q != nil && q.reversedBy(pr.change):
+			q.returned(now, pr.change)
 		case q != nil:
 			// It is a straggler of an event that was just undone.
 			pr.change.placed, pr.change.v.restoring[pr.change.key.Dest] = true, pr.change.old

@@ -72,7 +72,11 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 			}
 		}
 	}
-	if q := p.owner(v, d); q != nil && p.judgeMember(now, q, ch) {
+	q := p.owner(v, d)
+	if q == nil && via != nil && via.live && via.search(v).has(d, moved) {
+		q = via
+	}
+	if q != nil && p.judgeMember(now, q, ch) {
 		return
 	}
 	if p.judgeReturn(now, ch) {
@@ -121,7 +125,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		q.adopt(now, ch)
 	case p.same(earlier, ch.new) || q.reversedBy(ch):
 		q.returned(now, ch)
-	case q.converging(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
+	case q.converging(now) || q.turning(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
 		q.retract(earlier, ch.old)
 		if q.converging(now) {
 			q.spread = now

@@ -13,7 +13,7 @@ const maxRules = 24
 // that account for them all. Every pool behind such a hop then shares the evidence of the others.
 func (q *inquiry) findRules() {
 	for _, pl := range q.poolList {
-		pl.shared = 0
+		pl.shared, pl.broad = 0, false
 	}
 	q.failed = q.failed[:0]
 	if !q.p.uses(tomography) {
@@ -36,13 +36,13 @@ func (q *inquiry) findRules() {
 		if !best.Answers() {
 			return
 		}
-		q.addRule(q.byLead[best])
+		q.addRule(q.byLead[best], q.hops[best].origins[2] != 0)
 	}
 }
 
 // addRule shares the evidence of some pools. Hops that their moved paths all cross cannot be told apart yet,
 // so only a pool that crosses every one of them gains by it.
-func (q *inquiry) addRule(pools []*pool) {
+func (q *inquiry) addRule(pools []*pool, severalOrigins bool) {
 	var common []route.Addr
 	for _, pl := range pools {
 		if pl.moved > 0 && common == nil {
@@ -54,7 +54,7 @@ func (q *inquiry) addRule(pools []*pool) {
 	evidence := sum(pools).moved
 	for _, pl := range pools {
 		if !slices.ContainsFunc(common, func(h route.Addr) bool { return !slices.Contains(pl.leads, h) }) {
-			pl.shared = max(pl.shared, evidence)
+			pl.shared, pl.broad = max(pl.shared, evidence), pl.broad || severalOrigins && evidence >= 40
 		}
 	}
 	if evidence >= 3 && len(q.failed) < 8 {

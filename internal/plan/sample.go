@@ -99,7 +99,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		} else if sm.then == nil && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
 		}
-	case hop == was && !traced && sm.earlier.TTL != int(ttl) && q.power(was)+0.1 < 0.8*sm.shot.most && (sm.pick.chance > 0.3 || !sm.guess.Close):
+	case hop == was && !traced && sm.earlier.TTL != int(ttl) && ttl != sm.shot.best && sm.weak(was):
 		// The probe went by a prediction, which may be wrong, to a hop that moved paths often keep.
 		sm.askBest(now)
 	case hop == was:
@@ -131,10 +131,22 @@ func (sm *sample) darkFrom() bool {
 	})
 }
 
+// weak reports whether finding a hop still in place leaves too much room for a move.
+func (sm *sample) weak(hop route.Addr) bool {
+	power := sm.s.q.power(hop)
+	if sm.pick.chance > 0.3 {
+		return power+0.05 < sm.shot.most
+	}
+	return !sm.guess.Close && power+0.1 < 0.8*sm.shot.most
+}
+
 // hushed reports whether hops that answer freely were all silent, just where the predicted route has hops that do not.
 // That is no proof of a move, but good grounds for inferring one.
 func (sm *sample) hushed() bool {
 	p := sm.s.q.p
+	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.4 && sm.then == nil {
+		return !sm.s.seen[moved].Contains(uint32(sm.pick.pos))
+	}
 	if g := sm.s.groupOf(sm.pick.pos); g == nil || g.pool.sig == 0 || g.pool.moved+g.pool.found <= g.pool.stayed || sm.guess.Route.Stop == route.Dark {
 		return false
 	}

@@ -184,6 +184,11 @@ func (s *search) groupOf(pos routeset.Pos) *group {
 	return nil
 }
 
+func (s *search) has(d routeset.Dest, v verdict) bool {
+	pos, ok := s.tree.Pos(d)
+	return ok && s.seen[v].Contains(uint32(pos))
+}
+
 func (s *search) verdictOf(pos routeset.Pos) (verdict, bool) {
 	for v := range verdicts {
 		if s.seen[v].Contains(uint32(pos)) {

@@ -188,6 +188,9 @@ func (p *Planner) advance(now route.Time, t *trial) {
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
 		if now.Sub(t.sent) > resendAfter {
 			s := p.sighting(ch, t.zone, func(hop route.Addr) bool { return p.affords(hop, t.size(p)) })
+			if p.uses(learnRates) {
+				s.Leads = s.Leads[:min(len(s.Leads), 2*nearBranch)]
+			}
 			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
 			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
 		}

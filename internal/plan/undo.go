@@ -69,6 +69,12 @@ func (q *inquiry) stirring(now route.Time) bool {
 	return now.Sub(max(q.panel.stirred, q.event.Stirred)) < stirFor
 }
 
+// turning reports whether an undo seems to be under way, with its own passing routes.
+func (q *inquiry) turning(now route.Time) bool {
+	back, _ := q.panel.count(now)
+	return q.stirring(now) && back >= 2
+}
+
 // ebbing reports whether so many paths have returned that only the panel is worth probing.
 func (q *inquiry) ebbing(now route.Time) bool {
 	back, away := q.panel.count(now)
