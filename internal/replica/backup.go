@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -24,7 +25,11 @@ type backupHeader struct {
 	Shards  int    `cbor:"4,keyasint"`
 }
 
-const backupMagic = "changewatch backup"
+const (
+	backupMagic = "changewatch backup"
+	// backupReadLimit outlasts an election.
+	backupReadLimit = 10 * time.Second
+)
 
 func backupOrder(shards int) (ids []GroupID) {
 	for i := range shards {
@@ -62,7 +67,11 @@ func writeBackup(w io.Writer, shards int, writeGroup func(GroupID, io.Writer) er
 }
 
 func (g *Group) backup(ctx context.Context, w io.Writer) error {
-	if err := g.Read(ctx); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, backupReadLimit)
+	defer cancel()
+	if err := g.Read(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("it has no majority that this server can reach, or is still catching up here")
+	} else if err != nil {
 		return err
 	}
 	g.RLock()

@@ -52,8 +52,12 @@ var (
 	ErrStopped = errors.New("the server is stopping")
 )
 
-// handoverLimit is how long Close waits for other servers to take over.
-const handoverLimit = 2 * time.Second
+const (
+	// handoverLimit is how long Close waits for other servers to take over.
+	handoverLimit = 2 * time.Second
+	// closeLimit is how long it then waits for users of the disk, such as a backup to a client that has stalled.
+	closeLimit = 10 * time.Second
+)
 
 // Config describes one server.
 type Config struct {
@@ -306,6 +310,9 @@ func (n *Node) shutDown() error {
 		return cmp.Or(n.Err(), err)
 	case <-n.Failed():
 		return n.Err()
+	case <-time.After(closeLimit):
+		n.cfg.Log.Warn("stopping with the disk still in use; all that was acknowledged is on it")
+		return nil
 	}
 }
 
