@@ -11,7 +11,9 @@ import (
 	"changewatch.dev/changewatch/internal/durable"
 )
 
-func init() { command("init", "Run", "Make a new cluster's key, and its first admin token.", &initCmd{}) }
+func init() {
+	command("init", "Run", "Make a new cluster's key, and its first admin token.", &initCmd{})
+}
 
 type initCmd struct {
 	Dir string `arg:"" help:"Where to write them."`

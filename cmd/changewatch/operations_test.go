@@ -33,7 +33,7 @@ func blocks(doc, language string) (all []string) {
 }
 
 // site follows the set-up in docs/operations.md, with a directory for each machine and loopback for the network.
-// It stands in for the package manager and systemd, and the prober sends to a port of the test's own.
+// It stands in for install and systemd, and the prober sends to a port of the test's own.
 type site struct {
 	t       *testing.T
 	dir     string
@@ -110,7 +110,7 @@ func (s *site) run(machine, block string) (out string) {
 			s.start(machine, strings.TrimSpace(unit))
 		} else if strings.HasPrefix(line, "export ") {
 			s.exports += line
-		} else if !strings.HasPrefix(line, "apt ") && !strings.HasPrefix(line, "install ") {
+		} else if !strings.HasPrefix(line, "install ") {
 			var err error
 			if out, err = s.try(machine, line); err != nil {
 				s.t.Fatalf("%s: %v\n%s", line, err, out)
@@ -194,14 +194,13 @@ func TestARollingRestartBreaksNoPromise(t *testing.T) {
 	s := newSite(t)
 	cmd.Args = append(cmd.Args, "--servers", strings.Join(s.servers, ","), "--token-file", filepath.Join(s.dir, "own/secrets/admin.token"))
 	benched := make(chan struct{})
-	var restarts int
 	go func() {
 		defer close(benched)
 		t.Run("bench", func(t *testing.T) { checkBench(t, cmd) })
 	}()
 	defer func() { <-benched }()
 	s.await(`4 of 4 online`, "changewatch status")
-	for ; ; restarts++ {
+	for restarts := range 3 * len(s.servers) {
 		select {
 		case <-benched:
 			if restarts < len(s.servers) {

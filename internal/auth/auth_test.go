@@ -34,6 +34,13 @@ func TestAKeySurvivesItsFile(t *testing.T) {
 	}
 }
 
+func TestATokenInPlaceOfItsFileIsNotRepeated(t *testing.T) {
+	token := NewKey().FirstToken()
+	if _, err := ReadToken("/etc/changewatch/" + token); err == nil || strings.Contains(err.Error(), token) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func FuzzOnlyTheTokenItselfVerifies(f *testing.F) {
 	key := NewKey()
 	claims := Claims{Name: "alice", Role: api.Role_ROLE_READ, Serial: 7, Expires: 1000}

@@ -97,7 +97,7 @@ func splitToken(token string) (body, seal []byte, err error) {
 
 // ReadToken reads a token from a file.
 func ReadToken(path string) (string, error) {
-	if strings.HasPrefix(path, tokenPrefix) && len(path) > 60 {
+	if anyToken.MatchString(path) {
 		return "", errors.New("a token was given in place of the name of its file")
 	}
 	data, err := ReadSecret(path)
@@ -111,7 +111,7 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
-var anyToken = regexp.MustCompile(tokenPrefix + `[\w-]{20,}`)
+var anyToken = regexp.MustCompile(tokenPrefix + `[\w-]{40,}`)
 
 // Redact removes any tokens from text.
 func Redact(text string) string { return anyToken.ReplaceAllString(text, tokenPrefix+"...") }
