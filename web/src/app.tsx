@@ -106,6 +106,8 @@ const entered = (use: (text: string) => void) => (event: SubmitEvent) => {
   use((event.currentTarget as HTMLFormElement).querySelector("input")!.value.trim());
 };
 
+const takeFocus = (input: HTMLElement | null) => input?.focus();
+
 function SignIn() {
   return (
     <Card
@@ -114,15 +116,7 @@ function SignIn() {
     >
       {token() && <p class="empty bad">The server refused the last token.</p>}
       <form class="signin" onSubmit={entered(setToken)}>
-        <input
-          id="token"
-          type="password"
-          aria-label="Token"
-          autocomplete="off"
-          pattern="\s*[!-~]+\s*"
-          required
-          ref={(input) => input?.focus()}
-        />
+        <input id="token" type="password" aria-label="Token" autocomplete="off" pattern="\s*[!-~]+\s*" required ref={takeFocus} />
         <button>Sign in</button>
       </form>
     </Card>
