@@ -170,14 +170,13 @@ func (r *run) over(from promise.Wall) bool {
 // report shows progress.
 func (r *run) report(ctx context.Context) {
 	for stage.Sleep(ctx, reportEvery) {
-		open, paths := 0, 0
+		var largest uint32
 		for _, e := range *r.readers.events.Load() {
 			if e.Status == api.EventStatus_EVENT_STATUS_OPEN {
-				open, paths = open+1, paths+int(e.Tally.GetReported())
+				largest = max(largest, e.Tally.GetReported())
 			}
 		}
-		r.Sayf("%d of the newest events are open, with %d paths; %d reads, %d refused",
-			open, paths, r.readers.asked.Load(), r.readers.refused.Load())
+		r.Sayf("the largest open event has %d paths; %d reads, %d refused", largest, r.readers.asked.Load(), r.readers.refused.Load())
 	}
 }
 

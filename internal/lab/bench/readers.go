@@ -32,7 +32,7 @@ type readers struct {
 	popular *popularity
 	// clients has one client for each server, which asks that server first.
 	clients []*client.Client
-	// events holds the newest events, and firstEvent when there first was one.
+	// events holds the events to ask about, and firstEvent when there first was one.
 	events     atomic.Pointer[[]*api.Event]
 	firstEvent atomic.Pointer[time.Duration]
 
@@ -56,14 +56,7 @@ func newReaders(s *stage.Stage, rec *record) (*readers, error) {
 func (r *readers) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() {
-		for stage.Sleep(ctx, time.Second) {
-			if list, err := r.stage.Client.ListEvents(ctx, &api.ListEventsRequest{PageSize: 10}); err == nil && len(list.Events) > 0 {
-				r.events.Store(&list.Events)
-				r.firstEvent.CompareAndSwap(nil, new(r.stage.Clock()))
-			}
-		}
-	})
+	running.Go(func() { r.followEvents(ctx) })
 	scenario, began, waiting := r.stage.Net.Scenario, time.Now(), make(chan struct{}, maxWaiting)
 	for n := 0; stage.Sleep(ctx, readerStep); {
 		for ; float64(n) < time.Since(began).Seconds()*scenario.Queries.Rate; n++ {
@@ -78,6 +71,24 @@ func (r *readers) run(ctx context.Context) {
 				r.asked.Add(1)
 				r.refused.Add(1)
 			}
+		}
+	}
+}
+
+// followEvents keeps the readers on the large events, which cost most to ask about, or failing those the newest.
+func (r *readers) followEvents(ctx context.Context) {
+	large := 0
+	for _, o := range r.stage.Net.Occurrences {
+		large = max(large, o.Affected.Count()/10)
+	}
+	for stage.Sleep(ctx, time.Second) {
+		list, err := r.stage.Client.ListEvents(ctx, &api.ListEventsRequest{PageSize: 10, MinPaths: uint32(large)})
+		if err == nil && len(list.Events) == 0 {
+			list, err = r.stage.Client.ListEvents(ctx, &api.ListEventsRequest{PageSize: 10})
+		}
+		if err == nil && len(list.Events) > 0 {
+			r.events.Store(&list.Events)
+			r.firstEvent.CompareAndSwap(nil, new(r.stage.Clock()))
 		}
 	}
 }
