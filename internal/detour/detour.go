@@ -88,6 +88,17 @@ func (b *Book) All() []Detour {
 	return slices.Clone(b.all)
 }
 
+// Onto returns, for the detours that cross a hop, the last old hop of each.
+func (b *Book) Onto(hop route.Addr) []route.Addr {
+	var keys []route.Addr
+	for i := range b.all {
+		if d := &b.all[i]; d.Seen > 0 && slices.Contains(d.New, hop) && !slices.Contains(keys, d.Old[d.key()]) {
+			keys = append(keys, d.Old[d.key()])
+		}
+	}
+	return keys
+}
+
 // Predict returns the likeliest new route of a path that took old.
 // If a probe of the path drew hop at ttl, only routes that agree count; otherwise ttl is 0.
 func (b *Book) Predict(old route.Route, ttl int, hop route.Addr) (route.Route, bool) {

@@ -74,6 +74,8 @@ type Event struct {
 	// Stirred is when a shard last saw a path return to its old route, and Spread when one last saw a path move late.
 	Stirred route.Time `cbor:"15,keyasint,omitempty"`
 	Spread  route.Time `cbor:"16,keyasint,omitempty"`
+	// Dark says that most of its changes are routes that broke off in silence.
+	Dark bool `cbor:"18,keyasint,omitempty"`
 	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.
 	Paths int `cbor:"17,keyasint,omitempty"`
 }
@@ -116,6 +118,8 @@ type Sighting struct {
 	Near []route.Addr `cbor:"7,keyasint,omitempty"`
 	// Novel are the new hops that no stored route crossed.
 	Novel []route.Addr `cbor:"8,keyasint,omitempty"`
+	// Wide says that paths to several origin ASes were seen to move alike.
+	Wide bool `cbor:"10,keyasint,omitempty"`
 	// Of is set when the shard knows the event.
 	Of ID `cbor:"9,keyasint,omitempty"`
 }

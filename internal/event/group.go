@@ -92,6 +92,9 @@ func (f *file) twin(o *file) bool {
 		return false
 	}
 	ab, ba := a.Causes[0].Fit(b.Causes[:1]), b.Causes[0].Fit(a.Causes[:1])
+	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.First.Sub(o.First).Abs() < youth {
+		return min(ab, ba) >= Touches && len(f.Changes) > 1 && len(o.Changes) > 1
+	}
 	return max(ab, ba) == Whole || min(ab, ba) == OneSide
 }
 
@@ -107,9 +110,8 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace
 	case !e.Status.Live():
 		return fit, false
-	case f.young(now) && len(f.Changes) > 3 && e.Causes[0].oneOrigin():
-		// One destination's paths leave hops all over the network, so touching one of those means nothing.
-		return fit, fit > NoFit
+	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():
+		return fit, fit > NoFit || f.borders(s, marks)
 	case f.young(now):
 		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
 	}
@@ -119,13 +121,11 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 // borders reports whether the change happened at a router that the event's changes touched too.
 // That is how the two directions of a link, or the links of one router, are recognised.
 func (f *file) borders(s Sighting, marks Marks) bool {
-	for _, m := range marks {
-		if m.Only == "" && m.Hop.Answers() && slices.Contains(f.Near, m.Hop) {
-			return true
-		}
+	if !slices.ContainsFunc(marks, func(m Mark) bool { return m.Only == "" && m.Hop.Answers() && slices.Contains(f.Near, m.Hop) }) {
+		return false
 	}
 	return slices.ContainsFunc(s.Near, func(h route.Addr) bool {
-		return Marks{{Hop: h}, {Hop: h, Joined: true}}.Fit(f.Changes) > NoFit
+		return slices.ContainsFunc(f.Changes, func(c Marks) bool { return slices.ContainsFunc(c, func(m Mark) bool { return m.Hop == h }) })
 	})
 }
 
@@ -160,6 +160,13 @@ func (f *file) sample(marks Marks) {
 func (f *file) explain() {
 	f.Event.Causes = causesOf(f.Changes)
 	f.Event.Suspects = f.suspects()
+	dark := 0
+	for _, c := range f.Changes {
+		if slices.ContainsFunc(c, Mark.Dark) {
+			dark++
+		}
+	}
+	f.Event.Dark = 2*dark > len(f.Changes)
 }
 
 // merge joins two events, and returns the one that is left: the larger, since the other's work is lost.

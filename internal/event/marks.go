@@ -69,7 +69,7 @@ func MarksOf(s Sighting, asOf func(route.Addr) route.ASN) Marks {
 			add(Mark{Border: b, Joined: true})
 		}
 	}
-	if origin := asOf(s.Dest); origin != 0 {
+	if origin := asOf(s.Dest); origin != 0 && !s.Wide {
 		add(Mark{Origin: origin})
 	}
 	return marks
@@ -159,7 +159,10 @@ func (ms Marks) Fit(causes []Marks) Fit {
 			best = max(best, OneSide)
 		case shown == [2]int{}:
 		case foreign:
-			best = max(best, Touches)
+			// An event of one origin leaves hops all over the network, so touching one of those means nothing.
+			if border || shown[0] > 0 && shown[0] == all[0] || shown[1] > 0 && shown[1] == all[1] {
+				best = max(best, Touches)
+			}
 		case shown == all:
 			return Whole
 		case border, shown[0] > 0 && shown[0] == all[0], shown[1] > 0 && shown[1] == all[1]:

@@ -28,8 +28,10 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 	expected := s.expected(ch.key.Dest)
 	q.member(now, ch)
 	p.fate(ch.key, shard.InEvent, q.event.ID)
-	if q.staleness--; !expected && p.corrects(ch) {
+	if q.staleness = max(q.staleness-1, -3); !expected && p.corrects(ch) {
+		// It may be part of the event, but must not lead it astray.
 		q.staleness += 2
+		return
 	}
 	z, ok := q.zoneOf(ch)
 	if !ok || p.dim(ch) && !q.dark() {
@@ -149,6 +151,7 @@ func (q *inquiry) weigh(before, after route.Route, n int32) {
 		// The other zones may have other causes, and must not be expected of other paths.
 		after = route.Route{Hops: slices.Concat(before.Hops[:z.OldAt], z.New, before.Hops[z.OldAt+len(z.Old):]), Stop: before.Stop}
 	}
+	q.lessons += int(n)
 	for _, h := range before.Hops {
 		if after.Crosses(h) {
 			q.count(h, hopRecord{kept: n})

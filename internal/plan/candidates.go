@@ -135,11 +135,8 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 // crossing returns the positions of the paths that were believed to cross a hop.
 func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) *roaring.Bitmap {
 	t, set := v.tree, roaring.New()
-	for _, n := range t.Find(hop) {
-		lo, hi := t.Span(n)
-		set.AddRange(uint64(lo), uint64(hi))
-	}
-	q.p.work += set.GetCardinality()
+	addCrossing(set, t, hop)
+	q.p.work += set.GetCardinality() / 8
 
 	// The tree may be wrong about paths that changed since it was built, or that other events have moved.
 	odd := slices.Clone(v.Routes.ThroughOverlay(hop))
@@ -159,30 +156,62 @@ func (q *inquiry) crossing(v *vantage, hop route.Addr, others []*inquiry) *roari
 			}
 		}
 	}
+	off, stored := roaring.New(), len(odd)
 	for _, o := range others {
-		if s := o.existing(v); s != nil {
-			moved := s.reported()
-			if o.hops[hop].joined <= 0 {
-				moved.And(set)
-			}
-			for pos := range roaring.Values(moved) {
-				odd = append(odd, t.Dest(routeset.Pos(pos)))
-			}
+		s := o.existing(v)
+		if s == nil {
+			continue
 		}
+		moved := s.reported()
+		check := roaring.And(moved, o.detouredOnto(t, hop))
+		if o.power(hop) > 0.98 {
+			off.Or(roaring.And(moved, set))
+		} else {
+			check.Or(roaring.And(moved, set))
+		}
+		odd = append(odd, s.dests(check)...)
 	}
+	q.p.work += 20 * uint64(len(odd))
 	var buf [route.MaxHops]route.Addr
-	for _, d := range odd {
+	on := roaring.New()
+	for i, d := range odd {
 		r, sure := q.before(v, d, buf[:0])
 		pos, planted := t.Pos(d)
-		switch crosses := r.Crosses(hop) && (sure || q.p.owner(v, d) == nil || q.p.owner(v, d).hops[hop].left == 0); {
-		case crosses && planted:
-			set.Add(uint32(pos))
-		case planted && !set.CheckedRemove(uint32(pos)) && !v.Routes.Overlay().Contains(uint32(d)):
-		default:
+		switch o := q.p.owner(v, d); {
+		case !planted:
 			q.search(v).putAside(d)
+		case r.Crosses(hop) && (sure || o == nil || o.hops[hop].left == 0):
+			on.Add(uint32(pos))
+		case i < stored || set.Contains(uint32(pos)):
+			off.Add(uint32(pos))
 		}
 	}
+	if !off.IsEmpty() {
+		s := q.search(v)
+		s.aside.Or(off)
+		s.dirty, s.widened = true, true
+	}
+	set.AndNot(off)
+	set.Or(on)
 	return set
+}
+
+// detouredOnto returns the paths of a tree that have a detour through a hop to choose from.
+func (q *inquiry) detouredOnto(t *routeset.Tree, hop route.Addr) *roaring.Bitmap {
+	paths := roaring.New()
+	if l := q.ledger(); l != nil && q.hops[hop].joined > 0 {
+		for _, from := range l.Detours.Onto(hop) {
+			addCrossing(paths, t, from)
+		}
+	}
+	return paths
+}
+
+func addCrossing(paths *roaring.Bitmap, t *routeset.Tree, hop route.Addr) {
+	for _, n := range t.Find(hop) {
+		lo, hi := t.Span(n)
+		paths.AddRange(uint64(lo), uint64(hi))
+	}
 }
 
 // setAside accounts for the paths that crossed a lead when the event began, and have changed since.
@@ -190,7 +219,7 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 	lead := q.event.Leads[nth]
 	concerned := func(v *vantage) bool { return lead.Only == "" || lead.Only == v.Name }
 	for _, ch := range q.p.triage.recent {
-		if !concerned(ch.v) || !ch.old.Crosses(lead.Hop) && !ch.stored.Crosses(lead.Hop) {
+		if ch.imported && (ch.placed || ch.key.At < q.event.Began) || !concerned(ch.v) || !ch.old.Crosses(lead.Hop) && !ch.stored.Crosses(lead.Hop) {
 			continue
 		}
 		q.search(ch.v).putAside(ch.key.Dest)

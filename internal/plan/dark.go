@@ -1,9 +1,6 @@
 package plan
 
 import (
-	"slices"
-
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
@@ -33,9 +30,7 @@ func (p *Planner) dim(ch *change) bool {
 }
 
 // dark reports whether the event is a black hole.
-func (q *inquiry) dark() bool {
-	return len(q.event.Causes) > 0 && slices.ContainsFunc(q.event.Causes[0], event.Mark.Dark)
-}
+func (q *inquiry) dark() bool { return q.event.Dark }
 
 // askDark repeats a trial's probe across the lost hops, the destination among them. Any reply is a return.
 func (p *Planner) askDark(t *trial) {

@@ -43,6 +43,8 @@ type inquiry struct {
 
 	// staleness goes up with each adopted change that looks like a correction, and down with the others.
 	staleness int
+	// lessons counts the traces that hops rests on.
+	lessons   int
 	felt      int
 	sighted   map[uint64]bool
 	update    shard.EventUpdate
@@ -79,6 +81,7 @@ func (q *inquiry) resume(now route.Time) {
 	}
 	q.published, q.resuming = true, true
 	for _, d := range l.Detours.All() {
+		q.lessons += d.Seen
 		for _, h := range d.Old {
 			q.count(h, hopRecord{left: int32(d.Seen)})
 		}

@@ -169,7 +169,18 @@ func (p *Planner) sighting(ch *change, z route.Zone, worth func(route.Addr) bool
 // affords reports whether a hop is worth following for an event that has moved so many of the shard's paths.
 // When one destination moves, it may leave a core link whose million other paths have no part in that.
 func (p *Planner) affords(hop route.Addr, size int) bool {
-	return p.crossing(hop) <= leadFloor+leadRatio*size
+	return p.load(hop) <= leadFloor+leadRatio*size
+}
+
+// load estimates how many of the shard's paths cross a hop, those that events have moved onto it included.
+func (p *Planner) load(hop route.Addr) int {
+	n := p.crossing(hop)
+	for _, q := range p.inquiries.live {
+		if q.panel.paths > leadFloor {
+			n += q.panel.paths * int(max(q.hops[hop].joined, 0)) / max(q.lessons, 1)
+		}
+	}
+	return n
 }
 
 // A hop becomes a lead if at most leadRatio paths cross it for each that has moved, and leadFloor more.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -64,11 +65,15 @@ func (s *search) publish(now route.Time, a *assessment) {
 }
 
 // restoreRecord puts back in the ledger the paths that were seen to return while the event was being undone,
-// since a closed event's ledger is the record of what it moved.
+// since a closed event's ledger is the record of what it moved. Paths that it never got round to are deferred.
 func (q *inquiry) restoreRecord() {
 	for _, s := range q.searches {
 		if s == nil {
 			continue
+		}
+		if s.widened {
+			unlisted := roaring.AndNot(roaring.Or(&s.all, &s.aside), roaring.FastOr(slices.Collect(maps.Values(s.shown))...))
+			s.move(ledger.Undone, append(s.dests(unlisted), s.strays...))
 		}
 		reported := s.reported()
 		for i, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
@@ -80,10 +85,8 @@ func (q *inquiry) restoreRecord() {
 			}
 		}
 	}
-	if len(q.update.Moves) > 0 {
-		q.update.ID, q.update.Round = q.event.ID, q.event.Round
-		q.p.decisions.Events = append(q.p.decisions.Events, q.update)
-	}
+	q.update.ID, q.update.Round, q.update.Leads, q.published = q.event.ID, q.event.Round, len(q.event.Leads), true
+	q.p.decisions.Events = append(q.p.decisions.Events, q.update)
 }
 
 // waiting returns the state of paths that are neither probed nor inferred.

@@ -33,7 +33,9 @@ func (p *Planner) askSiblings(t *trial, hop route.Addr) {
 		askSome(each, min(tree.Paths()-int(pos)-1, 4*each), false, func(i int) path { return path{ch.v, tree.Dest(pos + routeset.Pos(i) + 1)} })
 	}
 	overlay := ch.v.Routes.ThroughOverlay(hop)
-	askSome(each, min(len(overlay), 8*each), false, func(i int) path { return path{ch.v, overlay[i]} })
+	askSome(each, min(len(overlay), 8*each), len(overlay) > 8*each, func(i int) path {
+		return path{ch.v, overlay[(i+int(ch.key.At))%len(overlay)]}
+	})
 	if nodes := tree.Find(hop); len(nodes) > 0 {
 		askSome(each+t.rounds-1, 4*each, true, func(int) path {
 			lo, hi := tree.Span(nodes[p.rng.IntN(len(nodes))])

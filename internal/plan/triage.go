@@ -191,6 +191,7 @@ func (p *Planner) advance(now route.Time, t *trial) {
 			if p.uses(learnRates) {
 				s.Leads = s.Leads[:min(len(s.Leads), 2*nearBranch)]
 			}
+			s.Wide = len(t.origins) >= 3
 			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
 			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
 		}
@@ -227,7 +228,7 @@ func (t *trial) size(p *Planner) int {
 	if len(t.origins) < 3 {
 		sure = max(sure-1, 0)
 	}
-	return t.moved + sure*p.crossing(t.zone.Left()[0])/max(t.drawn, 1)
+	return t.moved + sure*p.load(t.zone.Left()[0])/max(t.drawn, 1)
 }
 
 // askAgain repeats the probe that tells the two routes apart.
