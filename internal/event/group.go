@@ -91,6 +91,9 @@ func (f *file) twin(o *file) bool {
 	if !a.Status.Live() || !b.Status.Live() || f.First.Sub(o.First).Abs() > adolescence || len(a.Causes) == 0 || len(b.Causes) == 0 {
 		return false
 	}
+	if a.Round > 1 && b.Opened != 0 && b.Opened < a.Began || b.Round > 1 && a.Opened != 0 && a.Opened < b.Began {
+		return false // what was going on while the other was undone is no part of it
+	}
 	ab, ba := a.Causes[0].Fit(b.Causes[:1]), b.Causes[0].Fit(a.Causes[:1])
 	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.First.Sub(o.First).Abs() < youth {
 		return min(ab, ba) >= Touches && len(f.Changes) > 1 && len(o.Changes) > 1
@@ -175,6 +178,9 @@ func (b *Book) merge(now route.Time, from, into *file) *file {
 		from, into = into, from
 	}
 	e := b.edit(into)
+	if began := from.Event.Began; began < e.Began && into.First.Sub(began) <= Hindsight && e.Round == 1 {
+		e.Began, e.FirstSeen = began, began
+	}
 	for _, l := range from.Event.Leads {
 		e.addLead(l)
 	}

@@ -37,7 +37,7 @@ type Marks []Mark
 
 // MarksOf returns what a path left and joined in a sighting.
 func MarksOf(s Sighting, asOf func(route.Addr) route.ASN) Marks {
-	vp, prev, next := s.VP, s.Old, s.New
+	vp, prev, next := s.VP, upToBreak(s.Old, s.New), s.New
 	var marks Marks
 	add := func(m Mark) {
 		if !slices.Contains(marks, m) {
@@ -73,6 +73,19 @@ func MarksOf(s Sighting, asOf func(route.Addr) route.ASN) Marks {
 		add(Mark{Origin: origin})
 	}
 	return marks
+}
+
+// upToBreak cuts a route after the first hop that a loop or black hole has cost it. The rest merely lay behind.
+func upToBreak(prev, next route.Route) route.Route {
+	zones := route.Diff(prev, next)
+	if !next.Stop.Broken() || len(zones) == 0 || zones[len(zones)-1].Join.Answers() {
+		return prev
+	}
+	z := zones[len(zones)-1]
+	if first := slices.IndexFunc(z.Old, route.Addr.Answers); first >= 0 {
+		prev.Hops = prev.Hops[:z.OldAt+first+1]
+	}
+	return prev
 }
 
 func hopMark(vp route.VP, hop route.Addr, joined bool) Mark {

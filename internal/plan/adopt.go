@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -52,7 +53,12 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 	}
 	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
 	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
-	if key := fingerprint(z) + uint64(len(sighting.Leads)); (fresh || news) && (!q.sighted[key] || ch.since < q.event.Began) {
+	key := fingerprint(z) + uint64(len(sighting.Leads))
+	if len(q.sighted) < firstSightings {
+		// Like zones of other origins show that the cause is not that one origin's.
+		key += uint64(p.cfg.ASOf(sighting.Dest)) << 8
+	}
+	if (fresh || news) && (!q.sighted[key] || ch.since < q.event.Began) {
 		q.sighted[key] = true
 		p.report.Sightings = append(p.report.Sightings, sighting)
 	}
@@ -139,6 +145,10 @@ func (q *inquiry) returned(now route.Time, ch *change) {
 	if before, ok := s.before[ch.key.Dest]; ok {
 		q.retract(before, ch.old)
 		delete(s.before, ch.key.Dest)
+	}
+	if pos, ok := s.tree.Pos(ch.key.Dest); !ok || !s.shows(ledger.Changed, pos) && !s.shows(ledger.InferredChanged, pos) {
+		// The ledger has nothing to take back, which is when a path is otherwise let go.
+		ch.v.release(ch.key.Dest, q.slot)
 	}
 	s.record(now, ch.key.Dest, ch.key.At, stayed, nil)
 }

@@ -17,7 +17,8 @@ func (p *Planner) goesBack(steps []shard.Step, ch *change) (event.ID, bool) {
 		case step.Fate == shard.Undo || step.Fate == shard.Correction || step.Fate == shard.NoFate || ch.key.At.Sub(step.Trace.At) > event.SettleAfter:
 			return 0, false
 		case p.same(step.Previous.Route, ch.new):
-			return step.Event, true
+			// The routes of a settled event are the normal ones, so leaving them is news.
+			return step.Event, step.Event == 0 || p.endOf(step.Event) != event.Settled
 		}
 	}
 	return 0, false
@@ -57,7 +58,8 @@ func borrowed(steps []shard.Step, ch *change) bool {
 
 // reversedBy reports whether a change is the opposite of the event's.
 func (q *inquiry) reversedBy(ch *change) bool {
-	return ch.marks.Reversed().Fit(q.event.Causes) >= event.OneSide && ch.marks.Fit(q.event.Causes) < event.OneSide
+	// The end of a loop or black hole rejoins every hop behind it, wherever the path goes next.
+	return !ch.old.Stop.Broken() && ch.marks.Reversed().Fit(q.event.Causes) >= event.OneSide && ch.marks.Fit(q.event.Causes) < event.OneSide
 }
 
 // judgeReturn handles a change that undoes an earlier one.
@@ -91,4 +93,36 @@ func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 		p.fate(ch.key, shard.Undo, id)
 	}
 	return true
+}
+
+// judgeStraggler handles a path that is found on an event's detour just after the undo. That is no news yet,
+// and a trial of it would hold up the one that shows whether the event has happened again.
+func (p *Planner) judgeStraggler(ch *change) bool {
+	for _, q := range slices.Backward(p.inquiries.undone) {
+		if ch.key.At.Sub(q.event.Closed) < event.Grace && p.inquiries.byID[q.event.ID] == q && ch.marks.Fit(q.event.Causes) == event.Whole {
+			p.straggle(ch, q.event.ID)
+			return true
+		}
+	}
+	return false
+}
+
+// judgeOverdue handles the first trace of a path that an event had moved by the time that it settled.
+func (p *Planner) judgeOverdue(ch *change) bool {
+	all := &p.inquiries
+	all.settled = slices.DeleteFunc(all.settled, func(e *event.Event) bool { return ch.key.At.Sub(e.Closed) > event.SettleAfter })
+	for _, e := range all.settled {
+		if ch.marks.Fit(e.Causes) == event.Whole {
+			ch.placed = true
+			p.fate(ch.key, shard.InEvent, e.ID)
+			return true
+		}
+	}
+	return false
+}
+
+// straggle leaves a change to an undone event, and expects the path back.
+func (p *Planner) straggle(ch *change, id event.ID) {
+	ch.placed, ch.v.restoring[ch.key.Dest] = true, ch.old
+	p.fate(ch.key, shard.InEvent, id)
 }

@@ -242,7 +242,8 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 	// An earlier leader saw those changes, so only the history has them.
 	for _, v := range q.p.vantages {
 		if crossed, err := q.p.state.ThroughAt(v.VantagePoint, q.event.Began-1, lead.Hop); err == nil && concerned(v) {
-			for d := range roaring.Values(roaring.And(crossed, v.Routes.Overlay())) {
+			crossed.AndNot(roaring.AndNot(v.Routes.Through(lead.Hop), v.Routes.Overlay()))
+			for d := range roaring.Values(crossed) {
 				q.search(v).putAside(routeset.Dest(d))
 			}
 		}

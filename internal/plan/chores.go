@@ -110,7 +110,7 @@ func (p *Planner) restoreTask(v *vantage, d routeset.Dest) task {
 		t.responder = before.At(int(t.ttls[0]))
 	}
 	t.done = func(_ route.Time, f *shard.Finding) {
-		if f != nil && p.rng.IntN(4) == 0 {
+		if f != nil && p.changeOf(v, f) == nil && p.rng.IntN(4) == 0 {
 			delete(v.restoring, d) // a trace that tells nothing is tried a few times, not for ever
 		}
 	}

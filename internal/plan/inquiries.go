@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -24,7 +25,9 @@ type inquiries struct {
 	byMark map[event.Mark][]*inquiry
 	byLead map[route.Addr][]*inquiry
 	undone []*inquiry
-	merged map[event.ID]event.ID
+	// settled holds the events whose paths may not all have been traced onto their new routes yet.
+	settled []*event.Event
+	merged  map[event.ID]event.ID
 	// promised holds changes that the catalog gave to events which its local replica may not show yet.
 	promised []promise
 }
@@ -62,6 +65,9 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		}
 		if e.Status == event.Merged {
 			all.merged[e.ID] = e.Into
+		}
+		if e.Status == event.Settled && now.Sub(e.Closed) < event.SettleAfter {
+			all.settled = append(all.settled, e)
 		}
 		if e.Status.Live() {
 			if q == nil || !q.live {
@@ -109,6 +115,9 @@ func (p *Planner) open(now route.Time, e *event.Event) *inquiry {
 // retire ends an inquiry. If its event was merged, it returns the measured changes that the other must take over.
 func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 	all := &p.inquiries
+	for _, dv := range q.deviations {
+		p.fate(dv.whole.key, shard.InEvent, cmp.Or(e.Into, e.ID))
+	}
 	var orphans []promise
 	for _, s := range q.searches {
 		if s == nil {
@@ -206,9 +215,7 @@ func (p *Planner) keepPromises(now route.Time) {
 		case q != nil && q.reversedBy(pr.change):
 			q.returned(now, pr.change)
 		case q != nil:
-			// It is a straggler of an event that was just undone.
-			pr.change.placed, pr.change.v.restoring[pr.change.key.Dest] = true, pr.change.old
-			p.fate(pr.change.key, shard.InEvent, pr.id)
+			p.straggle(pr.change, pr.id)
 		}
 		return true
 	})

@@ -34,6 +34,8 @@ type inquiry struct {
 	notes  notes
 	panel  panel
 
+	deviations []deviation
+
 	// version goes up with everything that could change a search's assessment, and surprised is the last
 	// time that a reply went against one.
 	version   uint64
@@ -200,11 +202,13 @@ func (q *inquiry) converging(now route.Time) bool {
 // step assesses the searches that are due, and passes on what changed.
 func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
+	q.settleDeviations(now)
 	if now >= q.wake && !q.p.spent() {
 		q.wake = math.MaxInt64
 		var due []*search
 		for _, s := range q.searches {
 			if s != nil && s.due(now) <= now {
+				s.reclaimAside(now)
 				s.count()
 				due = append(due, s)
 			}

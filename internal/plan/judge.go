@@ -79,7 +79,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	if q != nil && p.judgeMember(now, q, ch) {
 		return
 	}
-	if p.judgeReturn(now, ch) {
+	if p.judgeStraggler(ch) || p.judgeReturn(now, ch) {
 		return
 	}
 	switch q, fit := p.inquiries.match(ch, via); {
@@ -91,6 +91,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
 	case fit == event.Whole || p.dim(ch):
 		q.adopt(now, ch)
+	case q == nil && p.judgeOverdue(ch):
 	default:
 		// A change that only resembles an event's must still prove steady, or one balancer would spoil the event.
 		p.try(now, ch, q)
@@ -114,11 +115,13 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			return false
 		}
 		if guess.Found && !p.same(guess.Route, ch.new) {
-			// A later event may have moved it on from the detour, which says nothing about the detour itself.
-			onward := p.newChange(ch.v, ch.key, guess.Route, ch.new)
-			if later, _ := p.inquiries.match(onward, nil); later != nil && later.event.Began > q.event.Began {
+			dv := deviation{ch, p.newChange(ch.v, ch.key, guess.Route, ch.new)}
+			if q.passOn(now, dv) {
+				return true
+			}
+			if guess.Close && !q.converging(now) {
 				q.member(now, ch)
-				later.adopt(now, onward)
+				q.deviations = append(q.deviations, dv)
 				return true
 			}
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -51,6 +52,9 @@ func (q *inquiry) worthTelling(pl *pool) bool {
 func (q *inquiry) note(d routeset.Dest, at route.Time, v verdict) {
 	if !q.p.uses(follow) || int(d) >= len(q.p.origins.of) {
 		return
+	}
+	if len(q.event.Leads) > 0 && !slices.ContainsFunc(q.event.Leads, func(l event.Lead) bool { return l.Only == "" }) {
+		return // what happens on one vantage point's own network says nothing of the others' paths
 	}
 	o := q.p.origins.of[d]
 	n := event.Note{AS: q.p.origins.as[o], Moved: v == moved, Age: uint16(max(0, at.Sub(q.event.Began)/time.Second))}

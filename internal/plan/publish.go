@@ -2,6 +2,7 @@ package plan
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -84,9 +85,33 @@ func (q *inquiry) restoreRecord() {
 				}
 			}
 		}
+		s.inferRecord(reported)
 	}
 	q.update.ID, q.update.Round, q.update.Leads, q.published = q.event.ID, q.event.Round, len(q.event.Leads), true
 	q.p.decisions.Events = append(q.p.decisions.Events, q.update)
+}
+
+// inferRecord puts back what no calm moment shows, as when it was an earlier leader that took the paths out.
+// A group in which no path was seen to stay until the last had been seen to move had moved whole.
+func (s *search) inferRecord(reported *roaring.Bitmap) {
+	for _, g := range s.groups {
+		lastMove, firstStay, moves := route.Time(0), route.Time(math.MaxInt64), 0
+		for x := range roaring.Values(roaring.And(g.paths, &s.seen[moved])) {
+			d := s.tree.Dest(routeset.Pos(x))
+			doubt, _ := s.v.Doubt(d)
+			if s.q.traced(s.v, d) {
+				doubt.At, _ = s.v.Routes.Times(d) // a probe that disagreed with the trace found it back
+			}
+			lastMove, moves = max(lastMove, doubt.At), moves+1
+		}
+		for x := range roaring.Values(roaring.And(g.paths, &s.seen[stayed])) {
+			_, checked := s.v.Routes.Times(s.tree.Dest(routeset.Pos(x)))
+			firstStay = min(firstStay, checked)
+		}
+		if g.pool.sig != 0 && moves >= 8 && firstStay >= lastMove {
+			s.move(ledger.InferredChanged, s.dests(roaring.AndNot(g.paths, reported)))
+		}
+	}
 }
 
 // waiting returns the state of paths that are neither probed nor inferred.

@@ -40,7 +40,10 @@ func (p *Planner) Hint(now route.Time, h event.Hint) {
 	for _, v := range p.vantages {
 		paths := roaring.And(dests, v.Routes.Tracked())
 		for _, hop := range h.Hops {
-			paths.Or(v.Routes.Through(hop))
+			// A link's ends are drawn from apart, or a busy one would crowd out the other.
+			for _, d := range p.some(v.Routes.Through(hop), hintPaths/len(h.Hops)) {
+				paths.Add(d)
+			}
 		}
 		for n := routeset.Node(1); h.AS != 0 && int(n) < v.tree.Nodes(); n++ {
 			in, known := verdicts[v.tree.HopID(n)]

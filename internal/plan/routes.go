@@ -36,6 +36,15 @@ func (s *search) chooseTraces(n int) {
 	}
 	s.routesWeight = guessedWeight + unguessedWeight*min(1, 4*float64(len(s.routes))/float64(max(looked, 1)))
 	s.routes = append(s.routes, guessed[:min(len(guessed), n-len(s.routes))]...)
+	if looked > 0 {
+		return
+	}
+	// A draw misses the last few.
+	for x := range roaring.Values(s.reported()) {
+		if len(s.routes) < n && !s.q.traced(s.v, s.tree.Dest(routeset.Pos(x))) {
+			s.routes = append(s.routes, pick{pos: routeset.Pos(x)})
+		}
+	}
 }
 
 func (s *search) nextTrace(now route.Time) (task, bool) {

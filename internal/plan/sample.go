@@ -43,6 +43,7 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 	if s.v.busy[d] > 0 || q.p.excluded(q.p.table.Addr(d)) {
 		return task{}, false
 	}
+	s.reclaim(now, d)
 	before, sure := q.before(s.v, d, nil)
 	if !sure {
 		s.record(now, d, now, mute, nil)
@@ -71,7 +72,10 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 	var ok bool
 	if ttl := uint8(sm.earlier.TTL); ttl != 0 && before.Expect(int(ttl)).Answers() && before.Expect(int(ttl)) != sm.earlier.Hop {
 		sm.shot = shot{ttls: [3]uint8{ttl, ttl, ttl}, responder: sm.earlier.Hop, best: ttl}
-		ok = then != nil || q.p.mayAim(now, sm.earlier.Hop)
+		if ok = q.p.mayAim(now, sm.earlier.Hop); !ok && then != nil {
+			q.p.insist(sm.earlier.Hop)
+			ok = true
+		}
 	} else if sm.shot, ok = q.aim(now, before, sm.guess, pk.chance); sm.shot.best == 0 {
 		s.record(now, d, now, mute, nil)
 		return task{}, false
@@ -87,8 +91,10 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	}
 	ttl, hop := f.Result.TTL, f.Result.Hop
 	was := sm.before.Expect(int(ttl))
-	_, traced := s.before[sm.dest]
+	before, traced := s.before[sm.dest]
 	switch {
+	case traced && !q.p.same(before, sm.before):
+		// The event took the path while the probe was under way, so that was held against the wrong route.
 	case !hop.Answers():
 		distinct := sm.shot.ttls[0] != sm.shot.ttls[1]
 		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && q.dark() && distinct && sm.darkFrom() && sm.pick.chance > 0.2 {
@@ -219,6 +225,7 @@ func (sm *sample) traceTask(ttl uint8) task {
 	s, p := sm.s, sm.s.q.p
 	t := p.traceTask(sm.dest, ttl, probe.Reach)
 	t.via = s.q
+	unknown := !s.has(sm.dest, moved)
 	t.done = func(now route.Time, f *shard.Finding) {
 		if f == nil || s.closed {
 			return
@@ -227,6 +234,10 @@ func (sm *sample) traceTask(ttl uint8) task {
 		_, traced := s.before[sm.dest]
 		switch trace := f.Result.Trace; {
 		case traced:
+			if unknown && !sm.pick.graded {
+				// The event took the trace for a path that it ran into, but it was picked, and so counts as a sample.
+				s.found.Remove(uint32(sm.pick.pos))
+			}
 			hushed := s.hushed.Contains(uint32(sm.pick.pos))
 			if sm.settle(now, f, moved); hushed && is.Stop == route.Dark {
 				s.hushed.Add(uint32(sm.pick.pos))

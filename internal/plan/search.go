@@ -40,6 +40,8 @@ type search struct {
 	all    roaring.Bitmap
 	// aside holds paths whose stored route crosses a lead, though another event or change has taken them off it.
 	aside roaring.Bitmap
+	// reclaimed holds those of them whose last change has been looked at.
+	reclaimed roaring.Bitmap
 	// strays cross a lead but are not in the tree yet.
 	strays []routeset.Dest
 
@@ -121,12 +123,12 @@ func (s *search) recall(d routeset.Dest, hasMoved bool) {
 	measured, checked := s.v.Routes.Times(d)
 	doubt, _ := s.v.Doubt(d)
 	s.aged(s.q.ageOf(max(checked, doubt.At))).Add(uint32(pos))
-	if !hasMoved {
-		s.seen[stayed].Add(uint32(pos))
+	if hasMoved {
+		s.seen[moved].Add(uint32(pos))
+		s.q.panel.offer(s.q.p, s.v, d)
+	} else if s.seen[stayed].Add(uint32(pos)); !s.leftByEvent(d) {
 		return
 	}
-	s.seen[moved].Add(uint32(pos))
-	s.q.panel.offer(s.q.p, s.v, d)
 	if imported, _ := s.v.Routes.Imported(d); imported || measured < s.q.event.Began.Add(-memory) {
 		return
 	}
@@ -159,6 +161,10 @@ func (s *search) reported() *roaring.Bitmap {
 		}
 	}
 	return out
+}
+
+func (s *search) shows(state ledger.State, pos routeset.Pos) bool {
+	return s.shown[state] != nil && s.shown[state].Contains(uint32(pos))
 }
 
 // expected reports whether the path was already thought to have moved, on the strength of its group.

@@ -66,6 +66,9 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 		if f.Verdict == shard.Mismatch && ch.new.Crosses(reply) || !reply.Answers() && ch.new.Stop == route.Dark {
 			hit = 1
 		}
+		if f.Verdict == shard.Confirmed {
+			t.stayed++
+		}
 		t.moved, t.steady = t.moved+hit, t.steady+hit
 		if as := p.cfg.ASOf(f.Result.Dest); hit > 0 && !slices.Contains(t.origins, as) {
 			t.origins = append(t.origins, as)

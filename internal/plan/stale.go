@@ -35,6 +35,13 @@ func (p *Planner) heard(ch *change) bool {
 	})
 }
 
+// otherFlow reports whether the change on trial is just a balancer's other branch: the import was measured on
+// another flow than ours, other imports know the new branch, and the old one is still in use.
+func (p *Planner) otherFlow(t *trial) bool {
+	ch, unknown := t.changes[0], func(h route.Addr) bool { return p.crossing(h) == 0 }
+	return ch.imported && !ch.ownFlow && t.stayed > 0 && !ch.new.Stop.Broken() && !slices.ContainsFunc(t.zone.Joined(), unknown)
+}
+
 // stale reports whether the other stored routes knew of a zone's change already. A router sends like paths the
 // same way, so if they took the new side while this one had the old, this one was out of date.
 func (p *Planner) stale(ch *change, z route.Zone) bool {

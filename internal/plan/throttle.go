@@ -93,6 +93,13 @@ func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
 	return true
 }
 
+// insist spends a probe that cannot wait, and has the others at that hop make up for it.
+func (p *Planner) insist(hop route.Addr) {
+	if id, ok := p.table.HopID(hop); ok && hop.Answers() {
+		p.throttle.bucket(id).debt++
+	}
+}
+
 // rations reports whether the hop has lately left more probes unanswered than loss explains.
 func (p *Planner) rations(hop route.Addr) bool {
 	id, ok := p.table.HopID(hop)

@@ -48,6 +48,8 @@ type trial struct {
 	waiting int
 	// moved counts other paths with the same change; steady counts replies from the new route.
 	moved, steady int
+	// stayed counts the other paths that are still on their stored route.
+	stayed int
 	// rounds counts the times that siblings were asked, and asked who was.
 	rounds int
 	asked  []path
@@ -184,6 +186,14 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	case t.like != nil && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
 		t.like.adopt(now, ch)
 		p.end(now, t)
+	case t.like == nil && p.otherFlow(t):
+		for _, c := range t.changes {
+			if c.imported && !c.ownFlow {
+				c.placed = true
+				p.fate(c.key, shard.Correction, 0)
+			}
+		}
+		p.end(now, t)
 	case t.steady >= steadyReplies && t.moved >= t.needs() && !t.wavered():
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
 		if now.Sub(t.sent) > resendAfter {
@@ -318,7 +328,7 @@ func (p *Planner) Assigned(now route.Time, r event.Report, ids []event.ID) {
 	for i, s := range r.Sightings[:min(len(ids), len(r.Sightings))] {
 		d, _ := p.table.DestOf(s.Dest)
 		for _, t := range p.triage.trials {
-			if ch := t.changes[0]; !ch.placed && ch.key == (shard.ChangeKey{VP: s.VP, Dest: d, At: s.At}) {
+			if ch := t.changes[0]; !ch.placed && ch.key.VP == s.VP && ch.key.Dest == d && ch.since == s.At {
 				p.inquiries.promised = append(p.inquiries.promised, promise{ch, ids[i], now})
 			}
 		}

@@ -80,6 +80,7 @@ func (p *Planner) vantage(vp *shard.VantagePoint) *vantage {
 			VantagePoint: next, tree: next.Routes.Tree(), nextID: p.cfg.FirstOrder, cursor: -1,
 			jobs: map[probe.OrderID]job{}, busy: map[routeset.Dest]int{}, restoring: map[routeset.Dest]route.Route{},
 		})
+		p.recallRestoring(p.vantages[next.Index])
 		p.links.stale = true
 		for _, q := range p.inquiries.live {
 			q.revisit(p.start, p.vantages[next.Index], true)

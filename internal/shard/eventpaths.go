@@ -126,7 +126,15 @@ func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Ser
 			i+1 < len(reporting) && doubt.At >= reporting[i+1].event.Began {
 			probed = Doubt{}
 		}
-		if r, ok := c.ledger.Detours.Predict(from.Route, probed.TTL, probed.Hop); ok {
+		if doubt.At < c.event.Began && from.Route.Expect(doubt.TTL) == doubt.Hop {
+			probed = Doubt{} // it met the detour of an earlier event
+		}
+		r, ok := c.ledger.Detours.Predict(from.Route, probed.TTL, probed.Hop)
+		if !ok && i+1 < len(reporting) {
+			probed = Doubt{} // it met the next event, before that was first seen
+			r, ok = c.ledger.Detours.Predict(from.Route, 0, route.Silent)
+		}
+		if ok {
 			from.Route, guess = r, Served{Trace: route.Trace{Route: r}, Evidence: Predicted, CheckedTTL: probed.TTL}
 		}
 	}

@@ -1,0 +1,47 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// deviationWait gives a second event time to be found.
+const deviationWait = 4 * time.Second
+
+// deviation is a moved path whose first trace shows another detour than was predicted. It may always have taken that
+// one, or a later event may have moved it on. To learn it at once would let the later event's routes outvote the true ones.
+type deviation struct {
+	whole *change
+	// onward leads from the predicted route to the measured one.
+	onward *change
+}
+
+// passOn gives a deviation to the later event that explains it, if there is one.
+func (q *inquiry) passOn(now route.Time, dv deviation) bool {
+	later, _ := q.p.inquiries.match(dv.onward, nil)
+	if later == nil || later.event.Began <= q.event.Began {
+		return false
+	}
+	q.member(now, dv.whole)
+	later.adopt(now, dv.onward)
+	return true
+}
+
+// settleDeviations learns from those that no later event has claimed in time.
+func (q *inquiry) settleDeviations(now route.Time) {
+	q.deviations = slices.DeleteFunc(q.deviations, func(dv deviation) bool {
+		switch ch := dv.whole; {
+		case q.p.triage.latest[path{ch.v, ch.key.Dest}] != ch:
+			q.p.fate(ch.key, shard.InEvent, q.event.ID)
+		case q.passOn(now, dv):
+		case now.Sub(ch.key.At) < deviationWait:
+			return false
+		default:
+			q.adopt(now, ch)
+		}
+		return true
+	})
+}
