@@ -1,0 +1,182 @@
+package plan_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/internal/asn"
+	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// path is a vantage point and the number of a destination.
+type path struct {
+	vp   route.VP
+	dest int
+}
+
+// Ten destinations in a row share an origin AS, and the router in front of them.
+func (p path) origin() int { return p.dest / 10 }
+
+func (p path) addr() route.Addr {
+	return route.AddrOf(netip.AddrFrom4([4]byte{241, byte(p.origin() >> 8), byte(p.origin()), byte(p.dest%10 + 1)}))
+}
+
+func numberOf(dest route.Addr) int {
+	b := dest.IP().As4()
+	return (int(b[1])<<8+int(b[2]))*10 + int(b[3]) - 1
+}
+
+// Paths are chosen by rules such as these.
+func everywhere(path) bool { return true }
+func west(p path) bool     { return p.origin()%2 == 0 }
+
+// fork is the network of most tests. Even origins lie west and odd ones east.
+//
+//	ams ─ v-ams ┐      ┌ w1 ─ w2 ─ x1 ─ x-0, x-2 ... ─ destinations
+//	bos ─ v-bos ┼─ a1 ─┤
+//	cpt ─ v-cpt ┘      └ e1 ─ e2 ─ y1 ─ y-1, y-3 ... ─ destinations
+func fork(p path) string {
+	if west(p) {
+		return fmt.Sprintf("v-%s a1 w1 w2 x1 x-%d", p.vp, p.origin())
+	}
+	return fmt.Sprintf("v-%s a1 e1 e2 y1 y-%d", p.vp, p.origin())
+}
+
+// network answers probes from routes that are written as words, without their destination.
+// A word names a router, whose AS is its first letter, or is an address, or one of:
+//
+//	"*"     a router that never answers
+//	"p|q"   one of several routers, chosen packet by packet
+//	"drop"  a black hole
+//	"loop"  back to the router before last
+type network struct {
+	layout  func(path) string
+	changes []*rewrite
+	routes  map[path][]string
+	routers map[string]route.Addr
+	// rations holds the routers that answer once a second, and when each next will.
+	rations map[route.Addr]time.Duration
+	// lossPercent of the probes get no reply.
+	lossPercent int
+	rng         *rand.Rand
+}
+
+type rewrite struct {
+	paths    func(path) bool
+	from, to string
+}
+
+// reroute replaces a stretch on some paths, until undo is called.
+func (n *network) reroute(paths func(path) bool, from, to string) (undo func()) {
+	r := &rewrite{paths, from, to}
+	n.changes = append(n.changes, r)
+	clear(n.routes)
+	return func() {
+		n.changes = slices.DeleteFunc(n.changes, func(o *rewrite) bool { return o == r })
+		clear(n.routes)
+	}
+}
+
+func (n *network) words(p path) []string {
+	if n.routes[p] == nil {
+		text := " " + n.layout(p) + " "
+		for _, r := range n.changes {
+			if r.paths(p) {
+				text = strings.Replace(text, " "+r.from+" ", " "+r.to+" ", 1)
+			}
+		}
+		n.routes[p] = strings.Fields(text)
+	}
+	return n.routes[p]
+}
+
+// hop returns a router's address.
+func (n *network) hop(name string) route.Addr {
+	if _, known := n.routers[name]; !known && name != "*" {
+		ip, err := netip.ParseAddr(name)
+		if err != nil {
+			ip = netip.AddrFrom4([4]byte{240, name[0], byte(len(n.routers) >> 8), byte(len(n.routers))})
+		}
+		n.routers[name] = route.AddrOf(ip)
+	}
+	return n.routers[name]
+}
+
+func (n *network) hops(names string) (hops []route.Addr) {
+	for name := range strings.FieldsSeq(names) {
+		hops = append(hops, n.hop(name))
+	}
+	return hops
+}
+
+// truth returns what a faultless trace of a working path would show now.
+func (n *network) truth(p path) route.Route {
+	r := route.Route{Stop: route.Reached}
+	for _, word := range n.words(p) {
+		r.Hops = append(r.Hops, n.pick(word))
+	}
+	r.Hops = append(r.Hops, p.addr())
+	return r
+}
+
+func (n *network) pick(word string) route.Addr {
+	if !strings.Contains(word, "|") {
+		return n.hop(word)
+	}
+	names := strings.Split(word, "|")
+	return n.hop(names[n.rng.IntN(len(names))])
+}
+
+// reach returns where a probe ends, or Silent.
+func (n *network) reach(p path, ttl int) route.Addr {
+	words := n.words(p)
+	for i, word := range words[:min(ttl, len(words))] {
+		switch word {
+		case "drop":
+			return route.Silent
+		case "loop":
+			return n.hop(words[i-2+(ttl-1-i)%2])
+		}
+	}
+	if ttl > len(words) {
+		return p.addr()
+	}
+	return n.pick(words[ttl-1])
+}
+
+// answer returns the reply to a probe that ended at a hop, if there is one.
+func (n *network) answer(now time.Duration, p packet.Probe, hop route.Addr) (packet.Reply, bool) {
+	next, rationed := n.rations[hop]
+	if !hop.Answers() || now < next || n.rng.IntN(100) < n.lossPercent {
+		return packet.Reply{}, false
+	}
+	if rationed {
+		n.rations[hop] = now + time.Second
+	}
+	reply := packet.Reply{ID: p.ID, Dest: p.Dest, From: hop}
+	if hop == p.Dest {
+		reply.Kind = packet.Arrived
+	}
+	return reply, true
+}
+
+func routerAS(letter byte) route.ASN { return 64512 + route.ASN(letter) }
+
+func originTable(dests int) *asn.Table {
+	table := &asn.Table{}
+	for letter := byte('a'); letter <= 'z'; letter++ {
+		table.Add(netip.PrefixFrom(netip.AddrFrom4([4]byte{240, letter}), 16), routerAS(letter))
+	}
+	for d := 0; d < dests; d += 10 {
+		table.Add(path{dest: d}.prefix(), 70000+route.ASN(d/10))
+	}
+	return table
+}
+
+// prefix returns the addresses of the path's origin.
+func (p path) prefix() netip.Prefix { return netip.PrefixFrom(p.addr().IP(), 24).Masked() }
