@@ -47,6 +47,7 @@ type Planner struct {
 
 	inquiries inquiries
 	triage    triage
+	legacy    legacy
 	scratch   scratch
 
 	decisions      shard.Decisions
@@ -107,6 +108,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	p.refresh(now)
 	p.runTriage(now)
+	p.readLegacy(now)
 	// The inquiries take turns at going first, since the last may find the slice spent.
 	live := p.inquiries.live
 	p.sliceEnd, p.turn = p.work+slice, p.turn+1
