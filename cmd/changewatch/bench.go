@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 
 	"changewatch.dev/changewatch/internal/lab/bench"
 	"changewatch.dev/changewatch/internal/lab/scenario"
@@ -16,7 +17,7 @@ func init() { command("bench", "Lab", "Run a scenario on a real cluster, and sco
 
 type benchCmd struct {
 	File    string   `arg:"" help:"The scenario."`
-	Servers []string `xor:"servers" placeholder:"HOST:PORT" help:"Use this running, empty cluster. Faults on its servers are then up to you."`
+	Servers []string `xor:"servers,shards" placeholder:"HOST:PORT" help:"Use this running, empty cluster. Faults on its servers are then up to you."`
 	credentials
 	stageFlags
 	score.Output
@@ -26,6 +27,7 @@ type benchCmd struct {
 type stageFlags struct {
 	Seed     *scenario.Seed `placeholder:"N" help:"Use this seed instead of the scenario's."`
 	Strategy string         `xor:"servers" placeholder:"NAME" help:"changewatch (the default), zones, dtrack or sweep."`
+	Shards   int            `xor:"shards" placeholder:"N" help:"How many shards the cluster has, if not 16."`
 	Keep     string         `type:"path" placeholder:"DIR" help:"Leave every process's log and data in this new directory."`
 }
 
@@ -40,6 +42,9 @@ func (f stageFlags) with(file string, run func(stage.Config) error) (err error) 
 	}
 	if f.Strategy != "" {
 		cfg.ServerArgs = []string{"--strategy", f.Strategy}
+	}
+	if f.Shards != 0 {
+		cfg.ServerArgs = append(cfg.ServerArgs, "--shards", strconv.Itoa(f.Shards))
 	}
 	if cfg.Binary, err = os.Executable(); err != nil {
 		return err
