@@ -27,6 +27,8 @@ type file struct {
 	Novel   []route.Addr `cbor:"4,keyasint,omitempty"`
 	// First is the time of the sighting that began this round.
 	First route.Time `cbor:"7,keyasint,omitempty"`
+	// Size is the largest of its sightings' sizes.
+	Size int `cbor:"8,keyasint,omitempty"`
 	// Grew is when it last took in a change that its causes did not explain.
 	Grew   route.Time    `cbor:"5,keyasint,omitempty"`
 	Shards []shardReport `cbor:"6,keyasint,omitempty"`
@@ -151,7 +153,7 @@ func (b *Book) edit(f *file) *Event {
 
 func (b *Book) close(now route.Time, f *file, status Status) {
 	e := b.edit(f)
-	e.Status, e.Closed, e.Notes, f.Shards = status, now, nil, nil
+	e.Status, e.Closed, e.Notes, e.Rules, f.Shards = status, now, nil, nil, nil
 }
 
 type storedBook struct {

@@ -74,6 +74,8 @@ type Event struct {
 	// Stirred is when a shard last saw a path return to its old route, and Spread when one last saw a path move late.
 	Stirred route.Time `cbor:"15,keyasint,omitempty"`
 	Spread  route.Time `cbor:"16,keyasint,omitempty"`
+	// Rules are sets of hops such that, in some shard, every sampled path that crossed them all has moved.
+	Rules [][]route.Addr `cbor:"19,keyasint,omitempty"`
 	// Dark says that most of its changes are routes that broke off in silence.
 	Dark bool `cbor:"18,keyasint,omitempty"`
 	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.
@@ -96,11 +98,12 @@ type Tally struct {
 	// Paths is how many it reports as changed.
 	Paths int `cbor:"3,keyasint,omitempty"`
 	// Back and Away count the moved paths it has just probed again, by whether they have returned.
-	Back    int        `cbor:"4,keyasint,omitempty"`
-	Away    int        `cbor:"5,keyasint,omitempty"`
-	Stirred route.Time `cbor:"6,keyasint,omitempty"`
-	Spread  route.Time `cbor:"7,keyasint,omitempty"`
-	Notes   []Note     `cbor:"8,keyasint,omitempty"`
+	Back    int            `cbor:"4,keyasint,omitempty"`
+	Away    int            `cbor:"5,keyasint,omitempty"`
+	Stirred route.Time     `cbor:"6,keyasint,omitempty"`
+	Spread  route.Time     `cbor:"7,keyasint,omitempty"`
+	Notes   []Note         `cbor:"8,keyasint,omitempty"`
+	Rules   [][]route.Addr `cbor:"10,keyasint,omitempty"`
 	// Dead lists hops that every probed path has left.
 	Dead []route.Addr `cbor:"9,keyasint,omitempty"`
 }
@@ -120,6 +123,8 @@ type Sighting struct {
 	Novel []route.Addr `cbor:"8,keyasint,omitempty"`
 	// Wide says that paths to several origin ASes were seen to move alike.
 	Wide bool `cbor:"10,keyasint,omitempty"`
+	// Size estimates how many of the shard's paths have moved alike, if triage has sampled them.
+	Size int `cbor:"11,keyasint,omitempty"`
 	// Of is set when the shard knows the event.
 	Of ID `cbor:"9,keyasint,omitempty"`
 }

@@ -67,7 +67,7 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 		e := b.edit(best)
 		e.Status, e.Began, e.Opened, e.Closed, e.Stirred, e.Spread, e.Paths = Open, s.At, now, 0, 0, 0, 0
 		e.Round++
-		best.First = s.At
+		best.First, best.Size = s.At, 0
 	case best.young(now):
 		// The change is a bridge between events that began together.
 		for _, f := range young {
@@ -94,6 +94,9 @@ func (f *file) twin(o *file) bool {
 	if a.Round > 1 && b.Opened != 0 && b.Opened < a.Began || b.Round > 1 && a.Opened != 0 && a.Opened < b.Began {
 		return false // what was going on while the other was undone is no part of it
 	}
+	if f.dwarfed(o.weight(), o.First) || o.dwarfed(f.weight(), f.First) {
+		return false
+	}
 	ab, ba := a.Causes[0].Fit(b.Causes[:1]), b.Causes[0].Fit(a.Causes[:1])
 	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.First.Sub(o.First).Abs() < youth {
 		return min(ab, ba) >= Touches && len(f.Changes) > 1 && len(o.Changes) > 1
@@ -113,12 +116,22 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace
 	case !e.Status.Live():
 		return fit, false
+	case f.dwarfed(s.Size, s.At):
+		return fit, false
 	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():
 		return fit, fit > NoFit || f.borders(s, marks)
 	case f.young(now):
 		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
 	}
 	return fit, fit >= e.Demands(s.At)
+}
+
+// weight is about how many paths the event has moved, even before the shards have counted them.
+func (f *file) weight() int { return max(f.Event.Paths, f.Size) }
+
+// dwarfed reports whether something of a size, seen at a time, came too late and is too large to be part of the event.
+func (f *file) dwarfed(size int, at route.Time) bool {
+	return f.Event.Opened != 0 && f.Event.Opened < at && size > 200+3*f.weight()
 }
 
 // borders reports whether the change happened at a router that the event's changes touched too.
@@ -145,6 +158,7 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 		e.addLead(Lead{Hop: h, Only: hopMark(s.VP, h, false).Only, Among: len(s.Leads)})
 	}
 	f.Near, f.Novel = addNew(f.Near, maxNear, s.Near...), addNew(f.Novel, maxNear, s.Novel...)
+	f.Size = max(f.Size, s.Size)
 	f.sample(marks)
 	f.explain()
 }
@@ -174,7 +188,7 @@ func (f *file) explain() {
 
 // merge joins two events, and returns the one that is left: the larger, since the other's work is lost.
 func (b *Book) merge(now route.Time, from, into *file) *file {
-	if cmp.Or(cmp.Compare(from.Event.Paths, into.Event.Paths), cmp.Compare(into.Event.ID, from.Event.ID)) > 0 {
+	if cmp.Or(cmp.Compare(from.weight(), into.weight()), cmp.Compare(into.Event.ID, from.Event.ID)) > 0 {
 		from, into = into, from
 	}
 	e := b.edit(into)

@@ -17,6 +17,7 @@ const (
 	echoFor = time.Minute
 	// tallyLife is how long a shard's count of returned paths stands.
 	tallyLife = 3 * time.Second
+	maxRules  = 32
 	maxNotes  = 1 << 20
 )
 
@@ -40,6 +41,11 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 	e := b.edit(f)
 	e.Paths += t.Paths - last.Paths
 	e.Stirred, e.Spread = max(e.Stirred, t.Stirred), max(e.Spread, t.Spread)
+	for _, rule := range t.Rules {
+		if len(e.Rules) < maxRules && len(rule) > 0 && !slices.ContainsFunc(e.Rules, func(r []route.Addr) bool { return slices.Equal(r, rule) }) {
+			e.Rules = append(e.Rules, rule)
+		}
+	}
 	if len(e.Notes) < maxNotes {
 		e.Notes = append(e.Notes, t.Notes...)
 	}

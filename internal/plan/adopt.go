@@ -3,6 +3,7 @@ package plan
 import (
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -22,6 +23,8 @@ const manyLeads = 96
 
 // nearBranch is how many of a zone's first hops are always worth following.
 const nearBranch = 3
+
+const headStart = 3 * time.Second
 
 // adopt makes a measured change part of the event, and learns from it.
 func (q *inquiry) adopt(now route.Time, ch *change) {
@@ -48,8 +51,13 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		return p.affords(hop, q.panel.paths) || q.hops[hop].origins[2] != 0 && q.staleness <= 0
 	})
 	sighting.Of = q.event.ID
+	if ch.since == ch.key.At && !ch.new.Stop.Broken() && ch.since < q.event.Began.Add(-resendAfter) {
+		// Only a passing loop or black hole shows that the event began much earlier. Anything else may be a look-alike.
+		s.hush(ch.key.Dest)
+		return
+	}
 	if p.uses(learnRates) {
-		sighting.Leads = q.needed(sighting.Leads, ch, expected)
+		sighting.Leads = q.needed(now, sighting.Leads, ch, expected)
 	}
 	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
 	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
@@ -66,15 +74,20 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 
 // needed cuts a change's leads down to those that would tell something new. Each lead splits the pools,
 // and so thins out their evidence.
-func (q *inquiry) needed(leads []route.Addr, ch *change, expected bool) []route.Addr {
+func (q *inquiry) needed(now route.Time, leads []route.Addr, ch *change, expected bool) []route.Addr {
 	failed := slices.ContainsFunc(q.failed, func(h route.Addr) bool { return ch.old.Crosses(h) && !ch.new.Crosses(h) })
 	if expected || failed || len(q.leads) > manyLeads && q.leftLead(ch) {
 		return nil
 	}
 	// The cause lies near the branch, or is common to the changes. The rest of a long zone merely lies behind it.
+	// At first the few leads there are get time to prove themselves, since one failed link makes the others needless.
+	near := nearBranch
+	if now.Sub(q.opened) < headStart && len(q.leads) > 0 {
+		near = 0
+	}
 	var kept []route.Addr
 	for i, h := range leads {
-		if i < nearBranch || (event.Marks{{Hop: h}}).Fit(q.event.Causes) > event.NoFit {
+		if i < near || (event.Marks{{Hop: h}}).Fit(q.event.Causes) > event.NoFit {
 			kept = append(kept, h)
 		}
 	}
@@ -129,8 +142,8 @@ func (q *inquiry) member(now route.Time, ch *change) {
 	s.before[ch.key.Dest] = ch.old
 	ch.v.claim(ch.key.Dest, q.slot)
 	s.record(now, ch.key.Dest, ch.key.At, moved, nil)
-	if pos, ok := s.tree.Pos(ch.key.Dest); ok && (ch.new.Stop == route.Dark && !q.dark() || q.p.dim(ch)) {
-		s.hushed.Add(uint32(pos))
+	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) || ch.key.At < q.event.Began.Add(-event.Hindsight/2) {
+		s.hush(ch.key.Dest)
 	}
 }
 

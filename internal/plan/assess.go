@@ -78,7 +78,7 @@ func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	kept := roaring.New()
 	if shown := s.shown[ledger.InferredChanged]; g.pool.proven() && chance >= reportAbove {
 		kept = paths
-	} else if shown != nil && g.pool.stayed == 0 {
+	} else if shown != nil && (g.pool.stayed == 0 || chance >= keepAbove) {
 		kept = roaring.And(paths, shown)
 	}
 	a.likely.Or(kept)
@@ -166,7 +166,10 @@ func (s *search) choose(now route.Time, a *assessment) {
 			s.reach = l.draw(p, s.reach, n-len(s.reach))
 		}
 	}
-	s.verify = lot{paths: roaring.Or(a.likely, &s.hushed), chance: 0.99}.draw(p, nil, n)
+	if !s.q.dark() {
+		// A check proves no black hole, so those paths are left to the traces.
+		s.verify = lot{paths: roaring.Or(a.likely, &s.hushed), chance: 0.99}.draw(p, nil, n)
+	}
 	if p.uses(learnRates) || len(s.reach) == 0 {
 		s.chooseTraces(n/8 + 1)
 	}

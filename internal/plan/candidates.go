@@ -46,11 +46,14 @@ const (
 
 // evidence counts the moved paths that speak for the pool. A large one needs a few of its own before it borrows.
 func (pl *pool) evidence() int {
-	if pl.stayed > 0 || !pl.broad && pl.moved < min(3, pl.paths/32) {
+	if pl.stayed > 0 && !pl.ruled() || !pl.broad && pl.moved < min(3, pl.paths/32) {
 		return pl.moved
 	}
-	return max(pl.moved, pl.shared)
+	return max(pl.moved, min(pl.shared, 400))
 }
+
+// ruled reports whether the pool lies behind a failed link, and has no more stays than stale imports would cause.
+func (pl *pool) ruled() bool { return pl.broad && pl.stayed <= 1+pl.moved/16 }
 
 // rate estimates the share of the pool's paths that moved.
 func (pl *pool) rate() float64 {
@@ -64,7 +67,7 @@ func (pl *pool) proven() bool {
 	return pl.evidence() >= 8 && pl.sig != 0 || pl.moved >= 200
 }
 
-func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 }
+func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 || pl.ruled() }
 
 func (q *inquiry) suspects() *pool {
 	if q.pools[0] == nil {
@@ -117,7 +120,7 @@ func (q *inquiry) followLead(v *vantage, lead event.Lead, others []*inquiry) {
 	s := q.search(v)
 	s.widen(crossing)
 	for _, g := range s.groups {
-		if !g.paths.Intersects(crossing) {
+		if g.pool.broad || !g.paths.Intersects(crossing) {
 			continue
 		}
 		part := roaring.And(g.paths, crossing)
@@ -236,17 +239,8 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 			q.search(ch.v).putAside(ch.key.Dest)
 		}
 	}
-	if l := q.ledger(); q.p.start < q.event.Began || l != nil && l.Leads > nth {
-		return
-	}
-	// An earlier leader saw those changes, so only the history has them.
-	for _, v := range q.p.vantages {
-		if crossed, err := q.p.state.ThroughAt(v.VantagePoint, q.event.Began-1, lead.Hop); err == nil && concerned(v) {
-			crossed.AndNot(roaring.AndNot(v.Routes.Through(lead.Hop), v.Routes.Overlay()))
-			for d := range roaring.Values(crossed) {
-				q.search(v).putAside(routeset.Dest(d))
-			}
-		}
+	for _, d := range q.p.legacy.left[lead.Hop] {
+		q.mention(now, lead, d)
 	}
 }
 

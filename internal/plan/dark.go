@@ -26,7 +26,7 @@ func (p *Planner) witnessesOfDark(ch *change) int {
 
 // dim reports whether a route went dark on so little evidence that it cannot start an event, or lead one on.
 func (p *Planner) dim(ch *change) bool {
-	return ch.new.Stop == route.Dark && p.witnessesOfDark(ch) < 2
+	return ch.new.Stop == route.Dark && p.witnessesOfDark(ch) < 3
 }
 
 // dark reports whether the event is a black hole.

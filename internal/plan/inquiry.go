@@ -26,6 +26,8 @@ type inquiry struct {
 	poolList []*pool
 	// failed holds the hops that the rules rest on.
 	failed []route.Addr
+	// proved holds the hops of each rule that is sure enough to tell other shards.
+	proved [][]route.Addr
 	ruled  route.Time
 	byLead map[route.Addr][]*pool
 	hops   map[route.Addr]hopRecord
@@ -40,6 +42,7 @@ type inquiry struct {
 	// time that a reply went against one.
 	version   uint64
 	surprised route.Time
+	opened    route.Time
 	wake      route.Time
 	spread    route.Time
 
@@ -69,7 +72,7 @@ func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	blank := *e
 	blank.Leads, blank.Causes, blank.Notes = nil, nil, nil
 	return &inquiry{
-		p: p, event: &blank, live: true, surprised: now, told: shard.EventUpdate{Leads: -1},
+		p: p, event: &blank, live: true, opened: now, surprised: now, told: shard.EventUpdate{Leads: -1},
 		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, byLead: map[route.Addr][]*pool{},
 		hops: map[route.Addr]hopRecord{}, sighted: map[uint64]bool{},
 	}
@@ -124,6 +127,9 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	}
 	q.readNotes(now)
 	q.resuming = false
+	if len(e.Rules) > len(was.Rules) {
+		q.touch(now)
+	}
 	if e.Spread > was.Spread {
 		q.ages.unsettle(e.Spread)
 		q.touch(now)
@@ -255,12 +261,12 @@ func (q *inquiry) report(now route.Time) {
 	t := event.Tally{Event: q.event.ID, Round: q.event.Round, Paths: q.panel.paths, Stirred: q.panel.stirred, Spread: q.spread, Notes: q.notes.out}
 	t.Back, t.Away = q.panel.count(now)
 	last := q.tally
-	urgent := len(t.Notes) > 0 || t.Back+t.Away > 0 || t.Stirred > q.event.Stirred.Add(time.Second) || t.Spread > q.event.Spread.Add(time.Second)
+	urgent := len(t.Notes) > 0 || len(q.proved) > len(last.Rules) || t.Back+t.Away > 0 || t.Stirred > q.event.Stirred.Add(time.Second) || t.Spread > q.event.Spread.Add(time.Second)
 	grown := math.Abs(float64(t.Paths-last.Paths)) > 0.1*float64(last.Paths)
 	if since := now.Sub(q.tallied); since < 300*time.Millisecond || !urgent && !grown {
 		return
 	}
-	t.Dead = slices.Clone(q.failed)
+	t.Dead, t.Rules = slices.Clone(q.failed), q.proved
 	q.p.report.Tallies = append(q.p.report.Tallies, t)
 	q.tally, q.tallied, q.notes.out = t, now, nil
 }

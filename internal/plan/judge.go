@@ -89,13 +89,25 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		ch.placed = true
 		p.fate(c.Key, shard.NotSpreading, 0)
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
-	case fit == event.Whole || p.dim(ch):
+	case fit == event.Whole && !q.dwarfedBy(ch) || p.dim(ch):
 		q.adopt(now, ch)
 	case q == nil && p.judgeOverdue(ch):
 	default:
 		// A change that only resembles an event's must still prove steady, or one balancer would spoil the event.
 		p.try(now, ch, q)
 	}
+}
+
+// dwarfedBy reports whether a change could be the start of something far larger than the event that it resembles:
+// it is of a new origin, and left a hop with many more paths than the event has moved.
+func (q *inquiry) dwarfedBy(ch *change) bool {
+	p, d := q.p, ch.key.Dest
+	if q.event.Opened == 0 || q.search(ch.v).likely(d) || int(d) >= len(p.origins.of) || q.notes.origins[p.origins.of[d]].moved || q.notes.dests[d].moved {
+		return false
+	}
+	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		return !m.Joined && m.Hop.Answers() && p.crossing(m.Hop) > leadFloor+4*q.panel.paths
+	})
 }
 
 // passing reports whether the change led to a loop or a black hole that was gone again soon, as while routers converge.

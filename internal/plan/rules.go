@@ -9,22 +9,26 @@ import (
 // maxRules bounds the search for failed links. One event seldom has more, and what is left over is still sampled.
 const maxRules = 24
 
+// broadEvidence is how many moved paths it takes to trust a rule for pools that have no samples.
+const broadEvidence = 40
+
 // findRules looks for the links that failed, as tomography does: the fewest hops that only moved paths cross and
 // that account for them all. Every pool behind such a hop then shares the evidence of the others.
 func (q *inquiry) findRules() {
 	for _, pl := range q.poolList {
 		pl.shared, pl.broad = 0, false
 	}
-	q.failed = q.failed[:0]
+	q.failed, q.proved = q.failed[:0], nil
 	if !q.p.uses(tomography) {
 		return
 	}
 	var clean []route.Addr
 	for _, lead := range q.event.Leads {
-		if c := sum(q.byLead[lead.Hop]); c.moved > 0 && c.stayed*100 <= c.moved {
+		if c := sum(q.byLead[lead.Hop]); c.moved > 0 && c.stayed*40 <= c.moved {
 			clean = append(clean, lead.Hop)
 		}
 	}
+	defer q.borrowRules()
 	for range maxRules {
 		var best route.Addr
 		most := 1
@@ -53,13 +57,32 @@ func (q *inquiry) addRule(pools []*pool, severalOrigins bool) {
 	}
 	evidence := sum(pools).moved
 	for _, pl := range pools {
-		if !slices.ContainsFunc(common, func(h route.Addr) bool { return !slices.Contains(pl.leads, h) }) {
-			pl.shared, pl.broad = max(pl.shared, evidence), pl.broad || severalOrigins && evidence >= 40
+		if pl.crosses(common) {
+			pl.shared, pl.broad = max(pl.shared, evidence), pl.broad || severalOrigins && evidence >= broadEvidence
 		}
+	}
+	if severalOrigins && evidence >= broadEvidence && len(q.proved) < 4 {
+		q.proved = append(q.proved, common)
 	}
 	if evidence >= 3 && len(q.failed) < 8 {
 		q.failed = append(q.failed, common...)
 	}
+}
+
+// borrowRules applies the rules that other shards have proved, once a few samples here agree.
+func (q *inquiry) borrowRules() {
+	for _, rule := range q.event.Rules {
+		pools := slices.DeleteFunc(slices.Clone(q.byLead[rule[0]]), func(pl *pool) bool { return !pl.crosses(rule) })
+		if c := sum(pools); c.moved >= 3 && c.stayed*20 <= c.moved {
+			for _, pl := range pools {
+				pl.shared, pl.broad = max(pl.shared, c.moved+broadEvidence), true
+			}
+		}
+	}
+}
+
+func (pl *pool) crosses(hops []route.Addr) bool {
+	return !slices.ContainsFunc(hops, func(h route.Addr) bool { return !slices.Contains(pl.leads, h) })
 }
 
 func sum(pools []*pool) counts {

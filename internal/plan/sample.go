@@ -96,12 +96,11 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	case traced && !q.p.same(before, sm.before):
 		// The event took the path while the probe was under way, so that was held against the wrong route.
 	case !hop.Answers():
-		distinct := sm.shot.ttls[0] != sm.shot.ttls[1]
-		if sm.guess.Found && sm.guess.Route.Stop == route.Dark && q.dark() && distinct && sm.darkFrom() && sm.pick.chance > 0.2 {
-			sm.settle(now, f, moved)
-		} else if sm.hushed() {
-			sm.settle(now, f, moved)
-			s.hushed.Add(uint32(sm.pick.pos))
+		if sm.hushed() {
+			proven := s.has(sm.dest, moved) && !s.hushed.Contains(uint32(sm.pick.pos))
+			if sm.settle(now, f, moved); !proven {
+				s.hush(sm.dest)
+			}
 		} else if sm.then == nil && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
 		}
@@ -130,13 +129,6 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	}
 }
 
-// darkFrom reports whether every probe was aimed beyond the end of the predicted route, at a hop that does not ration its replies.
-func (sm *sample) darkFrom() bool {
-	return !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool {
-		return int(ttl) <= len(sm.guess.Route.Hops) || sm.s.q.p.rations(sm.before.At(int(ttl)))
-	})
-}
-
 // weak reports whether finding a hop still in place leaves too much room for a move.
 func (sm *sample) weak(hop route.Addr) bool {
 	power := sm.s.q.power(hop)
@@ -150,8 +142,8 @@ func (sm *sample) weak(hop route.Addr) bool {
 // That is no proof of a move, but good grounds for inferring one.
 func (sm *sample) hushed() bool {
 	p := sm.s.q.p
-	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.4 && sm.then == nil {
-		return !sm.s.seen[moved].Contains(uint32(sm.pick.pos))
+	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.2 {
+		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return p.rations(sm.before.At(int(ttl))) })
 	}
 	if g := sm.s.groupOf(sm.pick.pos); g == nil || g.pool.sig == 0 || g.pool.moved+g.pool.found <= g.pool.stayed || sm.guess.Route.Stop == route.Dark {
 		return false

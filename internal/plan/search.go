@@ -190,6 +190,13 @@ func (s *search) groupOf(pos routeset.Pos) *group {
 	return nil
 }
 
+// hush has a moved path reported as inferred, since its probes fall short of proof.
+func (s *search) hush(d routeset.Dest) {
+	if pos, ok := s.tree.Pos(d); ok {
+		s.hushed.Add(uint32(pos))
+	}
+}
+
 func (s *search) has(d routeset.Dest, v verdict) bool {
 	pos, ok := s.tree.Pos(d)
 	return ok && s.seen[v].Contains(uint32(pos))

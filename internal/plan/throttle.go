@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -15,7 +17,7 @@ const (
 	cutOnSilence = 0.88
 	raiseOnReply = 1.011
 	// recovery is how much of it comes back each second by itself, for hops that are seldom asked.
-	recovery     = 0.02
+	recovery     = 0.005
 	minAllowance = 2
 	// burst is how many seconds of allowance may be spent at once.
 	burst = 0.25
@@ -100,13 +102,18 @@ func (p *Planner) insist(hop route.Addr) {
 	}
 }
 
+// share returns the part of the cap that a hop is still allowed.
+func (t *throttle) share(id routeset.HopID) float32 { return t.bucket(id).allowance / t.limit }
+
 // rations reports whether the hop has lately left more probes unanswered than loss explains.
+func (t *throttle) rations(now route.Time, id routeset.HopID) bool {
+	t.free(now, id)
+	return t.share(id) < 0.72
+}
+
 func (p *Planner) rations(hop route.Addr) bool {
 	id, ok := p.table.HopID(hop)
-	if ok {
-		p.throttle.free(p.state.Now(), id)
-	}
-	return ok && p.throttle.bucket(id).allowance < 0.75*p.throttle.limit
+	return ok && p.throttle.rations(p.state.Now(), id)
 }
 
 // noteReply learns from a check which hops are alive and which ration their replies.
@@ -119,14 +126,10 @@ func (p *Planner) noteReply(v *vantage, f *shard.Finding, responder route.Addr) 
 	if r.Unanswered == 0 {
 		return
 	}
-	if stored, _ := v.Routes.Route(f.Dest, nil); !r.Hop.Answers() && stored.Crosses(responder) && !p.outdated(v, f.Dest) && !p.rations(responder) {
-		// Nothing answered at all, which may be a black hole rather than this hop's doing.
-		return
-	}
-	if !responder.Answers() && f.Verdict == shard.Confirmed && !p.outdated(v, f.Dest) {
-		responder = r.Hop
-	}
-	if id, ok := p.table.HopID(responder); ok && responder.Answers() {
+	id, _ := p.table.HopID(responder)
+	id = cmp.Or(id, *v.aimOf(r.Order))
+	// If nothing answered at all, it may be a black hole rather than this hop's doing.
+	if id != 0 && (r.Hop.Answers() || responder.Answers() && !v.crosses(f.Dest, responder) || p.throttle.share(id) < 0.9) {
 		p.throttle.learn(id, false)
 	}
 }

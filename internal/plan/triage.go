@@ -104,7 +104,7 @@ func (p *Planner) try(now route.Time, ch *change, like *inquiry) {
 	}
 	t := &trial{changes: []*change{ch}, zone: zones[0], began: now, like: like}
 	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
-	if like == nil {
+	if like == nil || like.dwarfedBy(ch) {
 		p.askSiblings(t, hop)
 		return
 	}
@@ -183,7 +183,12 @@ func (p *Planner) advance(now route.Time, t *trial) {
 		}
 	case ch.placed:
 		p.end(now, t)
-	case t.like != nil && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
+	case t.like != nil && t.rounds > 0 && t.waiting == 0 && (t.moved == 0 || t.rounds > 1) && t.size(p) <= leadFloor+4*t.like.panel.paths:
+		// It is no larger than the event after all, so it only has to prove steady.
+		t.moved, t.steady, t.rounds = t.needs(), max(t.steady, steadyReplies/2), 0
+		p.askAgain(t)
+	case t.like != nil && t.rounds > 0 && t.waiting > 0 && now.Sub(t.began) < trialLife && (t.moved == 0 || t.rounds > 1):
+	case t.like != nil && t.rounds == 0 && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
 		t.like.adopt(now, ch)
 		p.end(now, t)
 	case t.like == nil && p.otherFlow(t):
@@ -201,7 +206,7 @@ func (p *Planner) advance(now route.Time, t *trial) {
 			if p.uses(learnRates) {
 				s.Leads = s.Leads[:min(len(s.Leads), 2*nearBranch)]
 			}
-			s.Wide = len(t.origins) >= 3
+			s.Wide, s.Size = len(t.origins) >= 3, t.size(p)
 			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
 			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
 		}
@@ -313,7 +318,7 @@ func (p *Planner) end(now route.Time, t *trial) {
 			continue
 		}
 		switch q, fit := p.inquiries.match(ch, nil); {
-		case fit == event.Whole:
+		case fit == event.Whole && !q.dwarfedBy(ch):
 			q.adopt(now, ch)
 		case q == nil && t.moved < t.needs() || now.Sub(ch.key.At) > trialLife/2:
 			p.fate(ch.key, shard.NotSpreading, 0)

@@ -40,6 +40,8 @@ type vantage struct {
 	// restoring holds the routes that paths had before an undone event, until they are traced again.
 	restoring map[routeset.Dest]route.Route
 
+	// aimed remembers the hop of each recent watch order, by the low bits of its id.
+	aimed    [1 << 12]routeset.HopID
 	round    []watchPick
 	cursor   int
 	unrouted []routeset.Dest
@@ -89,7 +91,12 @@ func (p *Planner) vantage(vp *shard.VantagePoint) *vantage {
 	return p.vantages[vp.Index]
 }
 
+func (v *vantage) aimOf(id probe.OrderID) *routeset.HopID {
+	return &v.aimed[id%probe.OrderID(len(v.aimed))]
+}
+
 func (v *vantage) newID() probe.OrderID {
+	*v.aimOf(v.nextID) = 0
 	v.nextID++
 	return v.nextID - 1
 }
@@ -163,4 +170,10 @@ func (p *Planner) outdated(v *vantage, d routeset.Dest) bool {
 	}
 	q := p.owner(v, d)
 	return q != nil && !q.traced(v, d)
+}
+
+func (v *vantage) crosses(d routeset.Dest, hop route.Addr) bool {
+	var buf [route.MaxHops]route.Addr
+	r, _ := v.Routes.Route(d, buf[:0])
+	return r.Crosses(hop)
 }

@@ -67,6 +67,7 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 			continue
 		}
 		o.ID = v.newID()
+		*v.aimOf(o.ID), _ = p.table.HopID(r.At(int(o.TTLs[0])))
 		orders, room = append(orders, o), room-o.Cost()
 	}
 	return orders
@@ -99,6 +100,12 @@ func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int, o *probe.Orde
 		ttl++
 	}
 	o.TTLs = [3]uint8{uint8(ttl), uint8(ttl), uint8(n)}
+	// A hop that rations its replies is watched less, and its silence is not asked again.
+	if id, _ := p.table.HopID(r.At(ttl)); p.throttle.rations(now, id) {
+		if o.TTLs = [3]uint8{uint8(ttl)}; p.rng.Float32() > 0.03+p.throttle.share(id)/2 {
+			return false
+		}
+	}
 	return !p.state.Varies(r.At(ttl)) && p.mayAim(now, r.At(ttl))
 }
 
@@ -193,7 +200,7 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	case f.Verdict == shard.Mismatch && p.foreseen(now, v, f):
 	case f.Verdict == shard.Mismatch:
 		v.suspect(mismatch{f.Dest, r.TTL})
-	case r.Unanswered >= 2:
+	case r.Unanswered >= 2 && p.rng.Float32() < p.throttle.share(*v.aimOf(r.Order))*1.5-0.3:
 		v.suspect(mismatch{f.Dest, 0})
 	case f.Verdict == shard.Unknown && r.Hop.Answers():
 		if stored, ok := v.Routes.Route(f.Dest, nil); ok && stored.Stop == route.Dark && int(r.TTL) > len(stored.Hops) {
