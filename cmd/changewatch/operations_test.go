@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -13,24 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/config"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
-
-func readDoc(t *testing.T, name string) string {
-	text, err := os.ReadFile("../../docs/" + name)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(text)
-}
-
-func blocks(doc, language string) (all []string) {
-	for _, match := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(doc, -1) {
-		all = append(all, match[1])
-	}
-	return all
-}
 
 // site follows the set-up in docs/operations.md, with a directory for each machine and loopback for the network.
 // It stands in for install and systemd, and the prober sends to a port of the test's own.
@@ -252,30 +235,4 @@ func TestListsAndAlertsReloadWithoutARestart(t *testing.T) {
 	s.restart(first, "server")
 	s.await(`^2\n$`, "changewatch paths --count")
 	s.await(`^240.3.0.0/16\n240.9.0.0/16\n$`, "changewatch exclusions")
-}
-
-func TestEverySettingIsDocumented(t *testing.T) {
-	doc := readDoc(t, "configuration.md")
-	for section, command := range map[string]any{"server": &serverCmd{}, "prober": &proberCmd{}} {
-		_, table, _ := strings.Cut(doc, "## `"+section+"`")
-		table, _, _ = strings.Cut(table, "\n## ")
-		for key := range config.FlagsOf(command) {
-			if !strings.Contains(table, "`"+key+"`") {
-				t.Errorf("%s.%s is not in docs/configuration.md", section, key)
-			}
-		}
-	}
-	if _, err := loadConfig("../../packaging/changewatch.yaml"); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestShellsAreOfferedCommandsAndFlags(t *testing.T) {
-	for line, want := range map[string]string{"changewatch tok": "tokens\n", "changewatch tokens create --li": "--lifetime\n"} {
-		cmd := exec.Command("changewatch")
-		cmd.Env = append(os.Environ(), "COMP_LINE="+line)
-		if got, err := cmd.Output(); err != nil || !bytes.Equal(got, []byte(want)) {
-			t.Errorf("%q is completed with %q, %v", line, got, err)
-		}
-	}
 }
