@@ -23,7 +23,9 @@ type completionCmd struct {
 // Each falls back on the names of files.
 var completions = map[string]string{
 	"bash": "complete -o default -C changewatch changewatch",
-	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C changewatch changewatch",
+	"zsh": `(( $+functions[compdef] )) || { autoload -U compinit && compinit -i }
+autoload -U +X bashcompinit && bashcompinit
+complete -o default -C changewatch changewatch`,
 	"fish": "complete -c changewatch -a '(COMP_LINE=(commandline -cp) changewatch)'",
 }
 
