@@ -103,9 +103,6 @@ func (h *Holder) Now(now Mono) route.Time {
 // Epoch names new batches. It stays as it was when the lease runs out, and is zero before the first lease.
 func (h *Holder) Epoch() probe.Epoch { return h.epoch }
 
-// Term is that of the latest leader heard from.
-func (h *Holder) Term() probe.Term { return h.term }
-
 // Policy returns the policy in force. Its Version is zero until one has come.
 func (h *Holder) Policy() probe.Policy { return h.policy }
 

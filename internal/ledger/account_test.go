@@ -103,14 +103,3 @@ func TestFollowerOfALargeAccountGetsOnlyWhatMoved(t *testing.T) {
 		t.Errorf("got %+v", d)
 	}
 }
-
-func TestStateNamesRoundTrip(t *testing.T) {
-	for s := Pending; s < States; s++ {
-		if got, err := ParseState(s.String()); got != s || err != nil {
-			t.Errorf("%v reads back as %v, %v", s, got, err)
-		}
-	}
-	if _, err := ParseState("moved"); err == nil {
-		t.Error("an unknown state was accepted")
-	}
-}

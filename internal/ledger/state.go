@@ -1,10 +1,7 @@
 // Package ledger keeps the account of one event at one vantage point: the state of every path that crossed it.
 package ledger
 
-import (
-	"fmt"
-	"time"
-)
+import "time"
 
 // Deadline is how long a path may stay Pending.
 const Deadline = 30 * time.Second
@@ -50,16 +47,6 @@ var names = [States]string{
 }
 
 func (s State) String() string { return names[s] }
-
-// ParseState reverses String.
-func ParseState(name string) (State, error) {
-	for s := Pending; s < States; s++ {
-		if names[s] == name {
-			return s, nil
-		}
-	}
-	return None, fmt.Errorf("%q is not a path state; the states are %v", name, names[Pending:])
-}
 
 // Reported says whether clients are told that the path moved.
 func (s State) Reported() bool { return s == Changed || s == InferredChanged }

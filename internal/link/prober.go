@@ -87,9 +87,6 @@ func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) (named st
 	}
 }
 
-// Server returns the address that the next call goes to.
-func (p *Prober) Server() string { return p.server }
-
 // after takes the configured servers in turn, passing over the one that has just failed.
 func (p *Prober) after(failed string) string {
 	for range p.servers {
