@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"strings"
 	"testing"
 
 	"changewatch.dev/changewatch/api"
@@ -10,7 +11,8 @@ import (
 )
 
 // A link fails while one of two vantage points is away, and some destinations are excluded before it is back.
-// Where the other's probes show that a path has moved, that inference is its reason for being deferred.
+// Where the other's probes show that a path has moved, that inference is its reason for being deferred,
+// and its explanation says what keeps it from being verified.
 func TestDeferredPathsAreListedWithTheirReasonsAndTakenUp(t *testing.T) {
 	for strategy, reason := range map[string]struct{ away, excluded api.PathState }{
 		"changewatch": {api.PathState_PATH_STATE_INFERRED_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED},
@@ -31,16 +33,24 @@ func TestDeferredPathsAreListedWithTheirReasonsAndTakenUp(t *testing.T) {
 					t.Errorf("%d paths cross the link, but the ledger holds %d", crossing, all)
 				}
 			}
+			explained := func(cause string) {
+				servertest.Await(t, "the explanation to say: "+cause, func() bool {
+					why, _ := c.Client.ExplainPath(ctx, &api.ExplainPathRequest{VantagePoint: "fra", Destination: servertest.Dest(0)})
+					return strings.Contains(strings.Join(why.GetReasons(), " "), cause)
+				})
+			}
 
 			network.Away.Store(route.VP("fra"), true)
 			network.WestDown.Store(true)
 			must(c.Client.Hint(ctx, &api.HintRequest{Hops: []string{servertest.West}}))
 			await(crossing, reason.away)
+			explained("taken up when it returns")
 
 			must(c.Client.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: []string{"203.0.113.0/28"}}))
 			network.Away.Clear()
 			await(crossing-excluded, api.PathState_PATH_STATE_CHANGED)
 			await(excluded, reason.excluded)
+			explained("destination is excluded")
 
 			must(c.Client.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Remove: []string{"203.0.113.0/28"}}))
 			await(crossing, api.PathState_PATH_STATE_CHANGED)
