@@ -169,6 +169,11 @@ func TestADelayedCallMakesNothingLookFresh(t *testing.T) {
 	if c.round(stuck); c.state.VP("vp").Heard != stuck.Now {
 		t.Errorf("a call made at %d counts as heard at %d", stuck.Now, c.state.VP("vp").Heard)
 	}
+	earlier := p.request(c)
+	c.elect()
+	if c.round(earlier); c.state.VP("vp").Heard != stuck.Now {
+		t.Error("a call timed by an earlier leader's clock counts as heard")
+	}
 }
 
 func TestProbersRestoreTheTimeThatTheServersLost(t *testing.T) {

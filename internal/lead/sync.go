@@ -61,8 +61,9 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	if !p.adopted && call.Epoch == epoch && call.Now.Sub(e.Now) > lease.MaxAnchorDelay {
 		e.Now = call.Now
 	}
-	if call.Now != 0 {
-		// A call may have waited long in a socket, so it vouches only for the moment when it was made.
+	// A call may have waited long in a socket, so it vouches only for the moment when it was made,
+	// and only once the prober has set its clock by this leader's.
+	if call.Now != 0 && call.Term == l.cfg.Term {
 		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, e.Now)})
 	}
 	return epoch
