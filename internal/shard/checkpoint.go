@@ -22,8 +22,13 @@ type head struct {
 	RetainDays int              `cbor:"4,keyasint"`
 	Days       []day            `cbor:"5,keyasint,omitempty"`
 	VPs        []VantagePoint   `cbor:"6,keyasint,omitempty"`
-	Varying    []route.Addr     `cbor:"7,keyasint,omitempty"`
+	Varying    []varyingHop     `cbor:"7,keyasint,omitempty"`
 	Undecided  []*waitingChange `cbor:"8,keyasint,omitempty"`
+}
+
+type varyingHop struct {
+	Hop   route.Addr `cbor:"1,keyasint"`
+	Until route.Time `cbor:"2,keyasint"`
 }
 
 // savedState is what the previous checkpoint held.
@@ -43,7 +48,10 @@ const (
 func (s *State) Checkpoint() func(kv.Writer) error {
 	h := head{
 		Format: formatVersion, Version: s.version, Now: s.now, RetainDays: s.retainDays, Days: slices.Clone(s.days),
-		Varying: slices.SortedFunc(maps.Keys(s.varying), route.Addr.Compare), Undecided: s.undecided.live(),
+		Undecided: s.undecided.live(),
+	}
+	for _, hop := range slices.SortedFunc(maps.Keys(s.varying), route.Addr.Compare) {
+		h.Varying = append(h.Varying, varyingHop{hop, s.varying[hop]})
 	}
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
@@ -173,8 +181,8 @@ func (s *State) load(value []byte) error {
 		return err
 	}
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
-	for _, hop := range h.Varying {
-		s.varying[hop] = true
+	for _, v := range h.Varying {
+		s.varying[v.Hop] = v.Until
 	}
 	for _, w := range h.Undecided {
 		s.undecided.add(w)

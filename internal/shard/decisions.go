@@ -14,7 +14,7 @@ import (
 // Decisions are what a planner has concluded. They are applied in the order of the fields.
 type Decisions struct {
 	Fates []Fate `cbor:"1,keyasint,omitempty"`
-	// Varying lists hops found to be a per-packet balancer's alternatives.
+	// Varying lists hops found to be a per-packet balancer's alternatives. They count as such for VariesFor.
 	Varying []route.Addr  `cbor:"2,keyasint,omitempty"`
 	Events  []EventUpdate `cbor:"3,keyasint,omitempty"`
 	// Refreeze lists vantage points whose overlays are to be folded into new trees.
@@ -56,7 +56,7 @@ func (a *applier) decide(d *Decisions) {
 	}
 	for _, hop := range d.Varying {
 		if hop.Answers() {
-			a.varying[hop] = true
+			a.varying[hop] = a.now.Add(VariesFor)
 		}
 	}
 	for i := range d.Events {

@@ -119,10 +119,12 @@ func (s *State) judge(r route.Route, ttl int, hop route.Addr) Verdict {
 		return Confirmed
 	case r.Stop == route.Dark && ttl > len(r.Hops):
 		return Mismatch
-	case !expected.Answers(), s.Varies(expected), s.Varies(hop):
+	case !expected.Answers():
 		return Unknown
-	case r.Crosses(hop) && slices.ContainsFunc(r.Hops, s.Varies):
-		return Unknown // the balancer's branches may differ in length
+	case slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], s.Varies) && (s.Varies(hop) || r.Crosses(hop)):
+		// Another of the balancer's choices, or a later hop that a longer or shorter branch has shifted.
+		// A stranger in a varying hop's place is a mismatch like any other.
+		return Unknown
 	}
 	return Mismatch
 }

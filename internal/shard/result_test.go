@@ -144,6 +144,16 @@ func TestLearntBalancerMakesNoZonesButHidesNoChange(t *testing.T) {
 	f.want([]any{len(zones), zones[0].Branch == addr("C")}, "[1 true]")
 }
 
+func TestHopsWronglyLearntAsVaryingHideNoStrangerAndAreForgotten(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A P x", "A P y", "A B z")
+	f.decide(Decisions{Varying: reached("P Q").Hops})
+	f.want([]Verdict{f.check("x", 2, "E", 1), f.check("z", 2, "Q", 1), f.check("y", 2, "Q", 1)}, "[mismatch mismatch unknown]")
+	f.want(f.stalenesses("x z"), "[doubted doubted]")
+	f.restart()
+	f.want([]Verdict{f.check("y", 2, "Q", 899), f.check("y", 2, "Q", 900)}, "[unknown mismatch]")
+}
+
 func TestLoopIsStoredAndLabelled(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A B B C x")

@@ -9,6 +9,7 @@ package shard
 
 import (
 	"hash/fnv"
+	"time"
 
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/kv"
@@ -35,7 +36,7 @@ type State struct {
 	table   *routeset.Table
 	vps     []*VantagePoint
 	byName  map[route.VP]*VantagePoint
-	varying map[route.Addr]bool
+	varying map[route.Addr]route.Time // until when
 
 	undecided undecided
 	ledgers   []*EventLedger // by ID
@@ -50,7 +51,7 @@ type State struct {
 // New returns an empty shard. Questions about the past need rows, which Load provides.
 func New() *State {
 	return &State{
-		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[route.Addr]bool{},
+		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[route.Addr]route.Time{},
 		retainDays: DefaultRetainDays, saved: savedState{dropped: map[event.ID]bool{}},
 	}
 }
@@ -77,5 +78,9 @@ func (s *State) VPs() []*VantagePoint { return s.vps }
 // VP returns a vantage point, or nil if the shard never had it.
 func (s *State) VP(name route.VP) *VantagePoint { return s.byName[name] }
 
+// VariesFor is how long a hop counts as varying once it has been learnt. Changes among such hops go unseen,
+// so a lesson that was wrong, or has ceased to be true, must not last. A real balancer is simply learnt again.
+const VariesFor = 15 * time.Minute
+
 // Varies reports whether a hop is known to be one of several that a router picks from packet by packet.
-func (s *State) Varies(hop route.Addr) bool { return s.varying[hop] }
+func (s *State) Varies(hop route.Addr) bool { return s.varying[hop] > s.now }
