@@ -34,6 +34,10 @@ long after the last repair the closing came.
 The fixed rules are `Alert.hold` without its second term. The long hold sends least, but keeps every ordinary repair firing
 for half an hour. The last rule pays for one wrong all-clear, and only on a slow flap.
 
+Updates were at first spaced a minute apart without exception. On a large event that went wrong: two alerts opened, their
+events merged, and the one that went on still said 116,189 paths when its event had 2.3 million. A merge, or tenfold
+growth, now does not wait.
+
 ## Thresholds
 
 A fixed count cannot suit both 60,000 paths and 100 million, so the default rules have a floor and a share. The first

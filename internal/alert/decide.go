@@ -116,6 +116,7 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 		e := a.Description.Is.GetEvent()
 		e.Status, e.MergedInto = api.EventStatus_EVENT_STATUS_MERGED, into
 		s.close(cfg, now, a)
+		other.Told.At = min(other.Told.At, now.Add(-updateEvery)) // or the closing would be the last word on those paths for a while
 		return
 	}
 	s.Alerts = slices.DeleteFunc(slices.Clone(s.Alerts), func(other *Alert) bool { return other.Event == into })
@@ -216,7 +217,7 @@ func (c Config) webhooks() (names []string) {
 
 // grown reports whether the event has become much worse than its webhooks last heard.
 func (a *Alert) grown(now route.Time, all *api.Impact) bool {
-	return now.Sub(a.Told.At) >= updateEvery &&
+	return all.GetPaths()/10 > a.Told.Paths || now.Sub(a.Told.At) >= updateEvery &&
 		(all.GetPaths() >= 2*a.Told.Paths || all.GetUnreachable() > max(2*a.Told.Unreachable, all.GetPaths()/20))
 }
 

@@ -259,6 +259,18 @@ func TestMerges(t *testing.T) {
 	}
 }
 
+func TestMuchWorseNewsDoesNotWaitItsTurn(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.begin(100_000), w.begin(200_000)
+	w.run(DefaultWait)
+	second.MergedInto, first.Tally.Reported = first.Id, 300_000
+	w.run(time.Second)
+	w.expect("pager", "opened 1", "opened 2", "closed 2", "updated 1")
+	first.Tally.Reported = 3_100_000
+	w.run(time.Second)
+	w.expect("pager", "opened 1", "opened 2", "closed 2", "updated 1", "updated 1")
+}
+
 func (w *world) plan(window *api.Window, length time.Duration) (err error) {
 	w.edit(func(s *State) {
 		err = s.SetWindow(w.now, &api.SetWindowRequest{Window: window, Length: durationpb.New(length)})
