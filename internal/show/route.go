@@ -120,7 +120,7 @@ func cause(c *api.Change) string {
 	switch {
 	case c.GetImported():
 		return "import"
-	case c.GetFate() == api.Fate_FATE_UNDO:
+	case c.GetFate() == api.Fate_FATE_UNDO && c.GetEventId() != 0:
 		return fmt.Sprint("undo of event ", c.GetEventId())
 	case c.GetEventId() != 0:
 		return fmt.Sprint("event ", c.GetEventId())
