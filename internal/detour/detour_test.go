@@ -5,7 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/route"
-	. "changewatch.dev/changewatch/internal/route/routetest" //nolint:staticcheck // routes read better unqualified
+	. "changewatch.dev/changewatch/internal/route/routetest"
 )
 
 func learn(t *testing.T, pairs ...string) *detour.Book {
