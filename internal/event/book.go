@@ -25,8 +25,11 @@ type file struct {
 	Changes []Marks      `cbor:"2,keyasint,omitempty"`
 	Near    []route.Addr `cbor:"3,keyasint,omitempty"`
 	Novel   []route.Addr `cbor:"4,keyasint,omitempty"`
-	// First is the time of the sighting that began this round.
-	First route.Time `cbor:"7,keyasint,omitempty"`
+	// Level is the size that it has about had since Levelled. Calm is the last that it kept for long, until Rose.
+	Level    int        `cbor:"7,keyasint,omitempty"`
+	Levelled route.Time `cbor:"9,keyasint,omitempty"`
+	Calm     int        `cbor:"10,keyasint,omitempty"`
+	Rose     route.Time `cbor:"11,keyasint,omitempty"`
 	// Size is the largest of its sightings' sizes.
 	Size int `cbor:"8,keyasint,omitempty"`
 	// Grew is when it last took in a change that its causes did not explain.

@@ -76,6 +76,8 @@ type Event struct {
 	Spread  route.Time `cbor:"16,keyasint,omitempty"`
 	// Rules are sets of hops such that, in some shard, every sampled path that crossed them all has moved.
 	Rules [][]route.Addr `cbor:"19,keyasint,omitempty"`
+	// Sighted is the time of the change that started this round. Began may since have moved back.
+	Sighted route.Time `cbor:"20,keyasint,omitempty"`
 	// Dark says that most of its changes are routes that broke off in silence.
 	Dark bool `cbor:"18,keyasint,omitempty"`
 	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.

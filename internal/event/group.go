@@ -29,7 +29,7 @@ func (e *Event) Demands(at route.Time) Fit {
 	switch age := at.Sub(e.Began); {
 	case age < youth:
 		return Touches
-	case age < adolescence:
+	case age < adolescence && (at.Sub(e.Spread) < youth || len(e.Rules) == 0 || len(e.Causes) == 0 || e.Causes[0].oneOrigin()):
 		return OneSide
 	}
 	return Whole
@@ -59,7 +59,7 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 	switch {
 	case best == nil:
 		b.lastID++
-		best = &file{First: s.At, Event: &Event{ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s}}
+		best = &file{Event: &Event{Sighted: s.At, ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s}}
 		b.files, b.recent = append(b.files, best), append(b.recent, best)
 	case best.Event.Status == Undone && s.At.Sub(best.Event.Closed) < Grace:
 		return best.Event.ID
@@ -67,11 +67,11 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 		e := b.edit(best)
 		e.Status, e.Began, e.Opened, e.Closed, e.Stirred, e.Spread, e.Paths = Open, s.At, now, 0, 0, 0, 0
 		e.Round++
-		best.First, best.Size = s.At, 0
+		e.Sighted, best.Size, best.Level, best.Levelled, best.Rose = s.At, 0, 0, 0, 0
 	case best.young(now):
 		// The change is a bridge between events that began together.
 		for _, f := range young {
-			if f != best && f.Event.Status.Live() {
+			if f != best && f.Event.Status.Live() && f.mayMerge(best) {
 				best = b.merge(now, f, best)
 			}
 		}
@@ -88,17 +88,17 @@ func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
 // twin reports whether two live events that began close together have come down to the same cause.
 func (f *file) twin(o *file) bool {
 	a, b := f.Event, o.Event
-	if !a.Status.Live() || !b.Status.Live() || f.First.Sub(o.First).Abs() > adolescence || len(a.Causes) == 0 || len(b.Causes) == 0 {
+	if !a.Status.Live() || !b.Status.Live() || f.Event.Sighted.Sub(o.Event.Sighted).Abs() > adolescence || len(a.Causes) == 0 || len(b.Causes) == 0 {
 		return false
 	}
 	if a.Round > 1 && b.Opened != 0 && b.Opened < a.Began || b.Round > 1 && a.Opened != 0 && a.Opened < b.Began {
 		return false // what was going on while the other was undone is no part of it
 	}
-	if f.dwarfed(o.weight(), o.First) || o.dwarfed(f.weight(), f.First) {
+	if !f.mayMerge(o) {
 		return false
 	}
 	ab, ba := a.Causes[0].Fit(b.Causes[:1]), b.Causes[0].Fit(a.Causes[:1])
-	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.First.Sub(o.First).Abs() < youth {
+	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.Event.Sighted.Sub(o.Event.Sighted).Abs() < youth {
 		return min(ab, ba) >= Touches && len(f.Changes) > 1 && len(o.Changes) > 1
 	}
 	return max(ab, ba) == Whole || min(ab, ba) == OneSide
@@ -134,6 +134,15 @@ func (f *file) dwarfed(size int, at route.Time) bool {
 	return f.Event.Opened != 0 && f.Event.Opened < at && size > 200+3*f.weight()
 }
 
+// mayMerge reports whether neither event was on show before the other began, unless it is by far the larger.
+func (f *file) mayMerge(o *file) bool {
+	first, later := f, o
+	if later.Event.Sighted < first.Event.Sighted {
+		first, later = later, first
+	}
+	return first.Event.Opened == 0 || first.Event.Opened > later.Event.Sighted || first.weight() > surgeFloor && first.weight() > later.weight()
+}
+
 // borders reports whether the change happened at a router that the event's changes touched too.
 // That is how the two directions of a link, or the links of one router, are recognised.
 func (f *file) borders(s Sighting, marks Marks) bool {
@@ -151,7 +160,7 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	if marks.Fit(e.Causes) < OneSide && e.Status == Open || len(f.Changes) == 0 {
 		f.Grew = now
 	}
-	if s.At < e.Began && f.First.Sub(s.At) <= Hindsight && now.Sub(f.First) < adolescence {
+	if s.At < e.Began && f.Event.Sighted.Sub(s.At) <= Hindsight && now.Sub(f.Event.Sighted) < adolescence {
 		e.Began, e.FirstSeen = s.At, min(e.FirstSeen, s.At)
 	}
 	for _, h := range s.Leads {
@@ -192,7 +201,7 @@ func (b *Book) merge(now route.Time, from, into *file) *file {
 		from, into = into, from
 	}
 	e := b.edit(into)
-	if began := from.Event.Began; began < e.Began && into.First.Sub(began) <= Hindsight && e.Round == 1 {
+	if began := from.Event.Began; began < e.Began && e.Sighted.Sub(began) <= Hindsight && e.Round == 1 {
 		e.Began, e.FirstSeen = began, began
 	}
 	for _, l := range from.Event.Leads {

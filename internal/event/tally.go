@@ -52,7 +52,9 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 	if !slices.Equal(last.Dead, t.Dead) && e.Stirred.Add(tallyLife) < now {
 		e.Suspects = f.suspects()
 	}
-	if f.returned(now) {
+	if f.surged(now) {
+		b.renew(now, f)
+	} else if f.returned(now) {
 		b.close(now, f, Undone)
 		b.dismissEchoes(now, f)
 	}
@@ -78,7 +80,7 @@ func (f *file) returned(now route.Time) bool {
 // dismissEchoes merges into an undone event those that were only its way back.
 func (b *Book) dismissEchoes(now route.Time, undone *file) {
 	for _, f := range b.recent {
-		if e := f.Event; e.Status.Live() && e.Began > undone.Event.Began && now.Sub(f.First) < echoFor && len(e.Causes) > 0 && undone.echoedBy(e.Causes[0]) {
+		if e := f.Event; e.Status.Live() && e.Began > undone.Event.Began && now.Sub(f.Event.Sighted) < echoFor && len(e.Causes) > 0 && undone.echoedBy(e.Causes[0]) {
 			b.close(now, f, Merged)
 			f.Event.Into = undone.Event.ID
 		}

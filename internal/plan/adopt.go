@@ -51,7 +51,7 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		return p.affords(hop, q.panel.paths) || q.hops[hop].origins[2] != 0 && q.staleness <= 0
 	})
 	sighting.Of = q.event.ID
-	if ch.since == ch.key.At && !ch.new.Stop.Broken() && ch.since < q.event.Began.Add(-resendAfter) {
+	if ch.since == ch.key.At && ch.new.Stop != route.Loop && ch.since < q.event.Began.Add(-resendAfter) {
 		// Only a passing loop or black hole shows that the event began much earlier. Anything else may be a look-alike.
 		s.hush(ch.key.Dest)
 		return
@@ -142,7 +142,7 @@ func (q *inquiry) member(now route.Time, ch *change) {
 	s.before[ch.key.Dest] = ch.old
 	ch.v.claim(ch.key.Dest, q.slot)
 	s.record(now, ch.key.Dest, ch.key.At, moved, nil)
-	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) || ch.key.At < q.event.Began.Add(-event.Hindsight/2) {
+	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) || ch.key.At < q.event.Sighted {
 		s.hush(ch.key.Dest)
 	}
 }

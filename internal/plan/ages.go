@@ -16,6 +16,8 @@ var ageEnds = []time.Duration{1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20, 24, 28, 34, 
 // Routing may converge in a second or in minutes, and this is how the planner finds out which.
 type ages struct {
 	flips [][mute]struct{ flipped, tried float32 }
+	// lately counts the stays that turned to moves, among about the last fifty that were probed again.
+	lately float32
 	// spread is the latest sign that routing was still changing.
 	spread route.Time
 	// voidUntil is the end of the last age whose stays proved unreliable.
@@ -45,10 +47,16 @@ func (a *ages) unsettle(at route.Time) {
 
 // rechecked counts a second look at a sample.
 func (q *inquiry) rechecked(now route.Time, age int, was, is verdict, picked bool) {
+	if was == stayed {
+		q.ages.lately *= 0.98
+	}
 	switch {
 	case was == stayed && is == moved:
-		q.spread, q.surprised = now, now
-		q.ages.unsettle(now)
+		// In a large event a few samples are always wrong, so one flip means little.
+		if q.ages.lately++; q.ages.lately > 2.5 || q.panel.paths < 1000 {
+			q.spread, q.surprised = now, now
+			q.ages.unsettle(now)
+		}
 	case was == moved && is == stayed:
 		q.panel.stirred, q.surprised = now, now
 	}

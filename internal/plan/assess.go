@@ -22,6 +22,12 @@ const (
 	patience = ledger.Deadline / 2
 )
 
+// A probe is of modest use if it corrects less than modestGain errors, or less than modestShare of the event.
+const (
+	modestGain  = 0.25
+	modestShare = 2e-6
+)
+
 // Weights of a search's lanes.
 const (
 	urgentWeight    = 12
@@ -157,6 +163,10 @@ func (s *search) choose(now route.Time, a *assessment) {
 		var gain float64
 		s.reach, gain = p.drawByGain(a.lots, n)
 		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
+		if modest := max(modestGain, float64(s.q.event.Paths)*modestShare); gain < modest/4 {
+			// What is left to learn matters less than what the watch may find.
+			s.reach = s.reach[:min(len(s.reach), len(a.odd)+max(n/8, int(float64(n)*4*gain/modest))+1)]
+		}
 		if gain > 0 {
 			s.remind(now)
 		}

@@ -124,6 +124,9 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		sm.learn(ttl)
 	case sm.pick.chance >= 0.5 && q.power(was) >= 0.5 && !sm.othersInvolved():
 		sm.settle(now, f, moved)
+		if q.p.uses(learnRates) && q.p.rng.IntN(16) == 0 {
+			sm.learn(ttl)
+		}
 	default:
 		sm.trace(ttl)
 	}

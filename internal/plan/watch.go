@@ -198,6 +198,8 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	r := &f.Result
 	switch {
 	case f.Verdict == shard.Mismatch && p.foreseen(now, v, f):
+	case f.Verdict == shard.Mismatch && !p.links.wasSeen(*v.aimOf(r.Order)) && *v.aimOf(r.Order) != 0 && len(v.mismatches) > 2:
+		// A hop that has never answered is most likely a stale import's, and can wait for the chores.
 	case f.Verdict == shard.Mismatch:
 		v.suspect(mismatch{f.Dest, r.TTL})
 	case r.Unanswered >= 2 && p.rng.Float32() < p.throttle.share(*v.aimOf(r.Order))*1.5-0.3:

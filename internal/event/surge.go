@@ -1,0 +1,47 @@
+package event
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// A small event that has kept its size for calmFor, and then grows surgeFactor times and by surgeFloor paths
+// within surgeWithin, has run into another. That one began about surgeLag before the counts rose.
+const (
+	calmFor     = 4 * time.Second
+	surgeWithin = 15 * time.Second
+	surgeLag    = 4 * time.Second
+	surgeFactor = 15
+	surgeFloor  = 20_000
+)
+
+func (f *file) surged(now route.Time) bool {
+	e := f.Event
+	if e.Paths > 2*f.Level {
+		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor {
+			f.Calm, f.Rose = f.Level, now
+		}
+		f.Level, f.Levelled = e.Paths, now
+	}
+	return f.Rose != 0 && now.Sub(f.Rose) < surgeWithin && e.Paths > surgeFactor*f.Calm+surgeFloor
+}
+
+// renew gives what an event ran into an id and a beginning of its own. The few paths of the old one go with it.
+func (b *Book) renew(now route.Time, f *file) {
+	b.lastID++
+	began := max(f.Rose.Add(-surgeLag), f.Event.Began)
+	heir := &file{
+		Event: &Event{
+			ID: b.lastID, Round: 1, Status: Open, Opened: now, FirstSeen: began, Began: began, Sighted: began,
+			Example: f.Event.Example, Leads: slices.Clone(f.Event.Leads), Rules: slices.Clone(f.Event.Rules),
+		},
+		Changes: slices.Clone(f.Changes[len(f.Changes)/2:]), Near: f.Near, Novel: f.Novel, Size: f.Event.Paths,
+	}
+	b.files, b.recent = append(b.files, heir), append(b.recent, heir)
+	b.edit(heir)
+	heir.explain()
+	b.close(now, f, Merged)
+	f.Event.Into = heir.Event.ID
+}
