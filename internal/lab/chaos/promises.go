@@ -213,6 +213,10 @@ func describe(state *shard.State, vp *shard.VantagePoint, dest routeset.Dest) st
 	for _, l := range state.Events() {
 		text += fmt.Sprintf("\n\tin event %d (round %d, closed %v) it is %v", l.ID, l.Round, l.Closed, l.Account(vp).State(dest))
 	}
+	stored, _ := vp.Routes.Route(dest, nil)
+	if i := slices.IndexFunc(stored.Hops, state.Varies); i >= 0 {
+		text += fmt.Sprintf("\n\t%v is taken for a per-packet balancer's choice, and there is no such balancer", stored.Hops[i])
+	}
 	steps, err := state.History(vp, dest)
 	check(err)
 	for _, step := range steps {
