@@ -129,6 +129,8 @@ type Sighting struct {
 	Size int `cbor:"11,keyasint,omitempty"`
 	// Of is set when the shard knows the event.
 	Of ID `cbor:"9,keyasint,omitempty"`
+	// Unlike names an undone event that the change resembles, but whose own paths have not moved again.
+	Unlike ID `cbor:"12,keyasint,omitempty"`
 }
 
 // Report is what one shard tells the catalog. Applying it twice does no harm.

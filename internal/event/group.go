@@ -113,7 +113,7 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 	fit := marks.Fit(e.Causes)
 	switch {
 	case e.Status == Undone:
-		return fit, fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace
+		return fit, s.Unlike != e.ID && (fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace)
 	case !e.Status.Live():
 		return fit, false
 	case f.dwarfed(s.Size, s.At):
@@ -160,7 +160,11 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	if marks.Fit(e.Causes) < OneSide && e.Status == Open || len(f.Changes) == 0 {
 		f.Grew = now
 	}
-	if s.At < e.Began && f.Event.Sighted.Sub(s.At) <= Hindsight && now.Sub(f.Event.Sighted) < adolescence {
+	hindsight := Hindsight
+	if e.Round > 1 {
+		hindsight = Grace // any earlier, and the round before may not have ended
+	}
+	if s.At < e.Began && e.Sighted.Sub(s.At) <= hindsight && now.Sub(e.Sighted) < adolescence {
 		e.Began, e.FirstSeen = s.At, min(e.FirstSeen, s.At)
 	}
 	for _, h := range s.Leads {

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
 
@@ -98,13 +100,58 @@ func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 // judgeStraggler handles a path that is found on an event's detour just after the undo. That is no news yet,
 // and a trial of it would hold up the one that shows whether the event has happened again.
 func (p *Planner) judgeStraggler(ch *change) bool {
-	for _, q := range slices.Backward(p.inquiries.undone) {
-		if ch.key.At.Sub(q.event.Closed) < event.Grace && p.inquiries.byID[q.event.ID] == q && ch.marks.Fit(q.event.Causes) == event.Whole {
-			p.straggle(ch, q.event.ID)
-			return true
+	e := p.repeats(ch)
+	if e == nil || ch.key.At.Sub(e.Closed) >= event.Grace {
+		return false
+	}
+	p.straggle(ch, e.ID)
+	return true
+}
+
+// repeats returns the lately undone event whose cause a change shows in full, or nil.
+func (p *Planner) repeats(ch *change) *event.Event {
+	var best *event.Event
+	for _, m := range ch.marks {
+		for _, q := range p.inquiries.byMark[m] {
+			if e := q.event; !q.live && (best == nil || e.Paths > best.Paths) && ch.marks.Fit(e.Causes) == event.Whole {
+				best = e
+			}
 		}
 	}
-	return false
+	return best
+}
+
+// askVeterans checks a few of the paths that an undone event moved, to see whether it has really happened again.
+func (p *Planner) askVeterans(t *trial, e *event.Event) {
+	const most = 6
+	l := p.state.Event(e.ID)
+	if l == nil {
+		return
+	}
+	t.again = e.ID
+	causes, asked := slices.Concat(e.Causes...), 0
+	left := func(h route.Addr) bool {
+		return h.Answers() && slices.ContainsFunc(causes, func(m event.Mark) bool { return m.Hop == h && !m.Joined })
+	}
+	for vp, account := range l.Accounts() {
+		v := p.vantage(vp)
+		for _, x := range p.some(account.Paths(ledger.Changed), min(most/2, most-asked)) {
+			before, ok := v.restoring[routeset.Dest(x)]
+			if !ok {
+				before, _ = v.Routes.Route(routeset.Dest(x), nil)
+			}
+			if i := slices.IndexFunc(before.Hops, left); i >= 0 && !v.offline {
+				asked++
+				t.check(v, routeset.Dest(x), uint8(i+1), func(f *shard.Finding) {
+					if hop := f.Result.Hop; hop == before.Hops[i] {
+						t.veteransStayed++
+					} else if hop.Answers() {
+						t.veteransStayed--
+					}
+				})
+			}
+		}
+	}
 }
 
 // judgeOverdue handles the first trace of a path that an event had moved by the time that it settled.

@@ -165,6 +165,20 @@ func TestFlapReopensTheSameEvent(t *testing.T) {
 	}
 }
 
+func TestFewPathsOnAnOldDetourAreNoFlap(t *testing.T) {
+	few := func(p path) bool { return p.origin() == 0 || p.origin() == 2 }
+	play(t, setup{dests: 1000}, func(w *world) {
+		id, undo := w.westEvent()
+		w.run(5 * second)
+		undo()
+		w.awaitStatus(10*second, id, event.Undone)
+		w.run(time.Minute)
+		w.reroute(few, "w1 w2", "d1 d2 d3")
+		w.awaitReach(30*second, w.awaitEvent(30*second, 2), few)
+		w.awaitStatus(0, id, event.Undone)
+	})
+}
+
 func TestFailureOnTheDetourIsASecondEvent(t *testing.T) {
 	play(t, setup{}, func(w *world) {
 		first, _ := w.westEvent()

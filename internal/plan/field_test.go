@@ -104,6 +104,24 @@ func TestImportFromAnotherFlowIsCorrectedToRealBranchesWithoutAnEvent(t *testing
 	})
 }
 
+func TestRationedRouterIsNoEvent(t *testing.T) {
+	for _, router := range []string{"a1", "w2", "x1", "x-0"} {
+		t.Run(router, func(t *testing.T) {
+			play(t, setup{}, func(w *world) {
+				hop := w.hop(router)
+				w.rations[hop] = 0
+				w.run(2 * time.Minute)
+				if w.wantEvents(0); w.changesSince(0) > 0 {
+					w.Errorf("silence was taken for %d changes", w.changesSince(0))
+				}
+				if n, all := w.probes(time.Minute, func(p sentProbe) bool { return p.hop == hop }), 60*3*w.cfg.budget; n > all/20 {
+					w.Errorf("it can answer 60 probes a minute, and got %d of %d", n, all)
+				}
+			})
+		})
+	}
+}
+
 // More than 10,000 confirming probes are due to cross a router that answers one a second.
 func TestRationedRouterOnTheDetourIsAimedPast(t *testing.T) {
 	play(t, setup{dests: 7000, budget: 300}, func(w *world) {

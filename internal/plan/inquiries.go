@@ -195,6 +195,13 @@ func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 	return best, bestFit
 }
 
+// knows reports whether a change is like that of an event which is live, or was lately undone.
+func (all *inquiries) knows(ch *change) bool {
+	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		return slices.ContainsFunc(all.byMark[m], func(q *inquiry) bool { return ch.marks.Fit(q.event.Causes) >= event.OneSide })
+	})
+}
+
 // resolve returns the inquiry of an event, or of the one it was merged into, or nil.
 func (all *inquiries) resolve(id event.ID) *inquiry {
 	for into, ok := all.merged[id]; ok; into, ok = all.merged[id] {

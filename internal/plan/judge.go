@@ -51,7 +51,8 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	d, old := c.Key.Dest, c.Old
 	if before, ok := v.restoring[d]; ok {
 		delete(v.restoring, d)
-		if old = before; p.same(before, c.New) {
+		// The earlier route may have been a stale import, so a difference that no event explains is no news either.
+		if old = before; p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(p.newChange(v, c.Key, before, c.New)) {
 			p.fate(c.Key, shard.Undo, 0)
 			return
 		}

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -58,6 +57,13 @@ type trial struct {
 	origins           []route.ASN
 	repeats           []repeat
 	sent              route.Time
+	// again is the undone event that the change seems to repeat, and veteransStayed how many more of its paths stayed than moved.
+	again          event.ID
+	veteransStayed int
+	// silences counts the repeats that went unanswered.
+	silences int
+	resting  route.Time
+	rested   bool
 	// like is the event that the change resembles. An alone trial needs no verdict.
 	like        *inquiry
 	alone, over bool
@@ -104,7 +110,11 @@ func (p *Planner) try(now route.Time, ch *change, like *inquiry) {
 	}
 	t := &trial{changes: []*change{ch}, zone: zones[0], began: now, like: like}
 	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
-	if like == nil || like.dwarfedBy(ch) {
+	if e := p.repeats(ch); e != nil {
+		t.like = nil
+		p.askVeterans(t, e)
+	}
+	if t.like == nil || like.dwarfedBy(ch) {
 		p.askSiblings(t, hop)
 		return
 	}
@@ -188,6 +198,8 @@ func (p *Planner) advance(now route.Time, t *trial) {
 		t.moved, t.steady, t.rounds = t.needs(), max(t.steady, steadyReplies/2), 0
 		p.askAgain(t)
 	case t.like != nil && t.rounds > 0 && t.waiting > 0 && now.Sub(t.began) < trialLife && (t.moved == 0 || t.rounds > 1):
+	case t.steady >= steadyReplies && t.silences >= 3 && !t.rested && now.Sub(t.began) < trialLife:
+		p.rest(now, t)
 	case t.like != nil && t.rounds == 0 && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
 		t.like.adopt(now, ch)
 		p.end(now, t)
@@ -207,6 +219,9 @@ func (p *Planner) advance(now route.Time, t *trial) {
 				s.Leads = s.Leads[:min(len(s.Leads), 2*nearBranch)]
 			}
 			s.Wide, s.Size = len(t.origins) >= 3, t.size(p)
+			if t.veteransStayed > 0 {
+				s.Unlike = t.again
+			}
 			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
 			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
 		}
@@ -227,86 +242,6 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	default:
 		p.askAgain(t)
 	}
-}
-
-// needs returns how many other paths must have moved. One stale import in fifty is soon taken for another.
-func (t *trial) needs() int {
-	if t.changes[0].imported {
-		return 3
-	}
-	return 1
-}
-
-// size estimates how many of the shard's paths have moved.
-func (t *trial) size(p *Planner) int {
-	sure := t.drawnMoved
-	if len(t.origins) < 3 {
-		sure = max(sure-1, 0)
-	}
-	return t.moved + sure*p.load(t.zone.Left()[0])/max(t.drawn, 1)
-}
-
-// askAgain repeats the probe that tells the two routes apart.
-func (p *Planner) askAgain(t *trial) {
-	ch := t.changes[0]
-	if ch.new.Stop == route.Dark && !t.zone.Join.Answers() {
-		p.askDark(t)
-		return
-	}
-	ttl := tellingTTL(ch.old, ch.new, t.zone)
-	if ttl == 0 {
-		// With no hop to tell them by, ask the old one a few times: any reply is a return.
-		ttl = uint8(slices.Index(ch.old.Hops, t.zone.Left()[0]) + 1)
-	}
-	want, weight := ch.new.Expect(int(ttl)), 1
-	if !want.Answers() {
-		weight = 3
-	}
-	for range max((steadyReplies-t.steady+weight-1)/weight+1, 4) {
-		t.check(ch.v, ch.key.Dest, ttl, func(f *shard.Finding) {
-			hop := f.Result.Hop
-			onNew := hop == want || hop.Answers() && ch.new.Crosses(hop) && hop != ch.old.Expect(int(ttl))
-			if !onNew && !hop.Answers() {
-				return
-			}
-			t.repeats = append(t.repeats, repeat{f.Result.At, hop, onNew})
-			if t.steady += weight; !onNew {
-				t.steady = 0
-			}
-		})
-	}
-}
-
-func (t *trial) wavered() bool {
-	return slices.ContainsFunc(t.repeats, func(r repeat) bool { return !r.onNew })
-}
-
-// flaps counts how often the replies switched. Converging routers switch once or twice; a balancer keeps on.
-func (t *trial) flaps() int {
-	slices.SortStableFunc(t.repeats, func(a, b repeat) int { return cmp.Compare(a.at, b.at) })
-	n := 0
-	for i := 1; i < len(t.repeats); i++ {
-		if t.repeats[i].hop != t.repeats[i-1].hop {
-			n++
-		}
-	}
-	return n
-}
-
-func (p *Planner) balancing(t *trial) {
-	ch := t.changes[0]
-	hops := slices.Concat(t.zone.Old, t.zone.New)
-	for _, r := range t.repeats {
-		if !ch.old.Crosses(r.hop) && !ch.new.Crosses(r.hop) {
-			hops = append(hops, r.hop)
-		}
-	}
-	p.decisions.Varying = append(p.decisions.Varying, slices.DeleteFunc(hops, func(h route.Addr) bool { return !h.Answers() })...)
-	for _, c := range t.changes {
-		c.placed = true
-		p.fate(c.key, shard.Balancing, 0)
-	}
-	t.changes = t.changes[:1]
 }
 
 // end closes a trial, and judges the changes that waited for it.
