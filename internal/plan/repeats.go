@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/shard"
+)
+
+// needs returns how many other paths must have moved. One stale import in fifty is soon taken for another.
+func (t *trial) needs() int {
+	if t.changes[0].imported {
+		return 3
+	}
+	return 1
+}
+
+// size estimates how many of the shard's paths have moved.
+func (t *trial) size(p *Planner) int {
+	sure := t.drawnMoved
+	if len(t.origins) < 3 {
+		sure = max(sure-1, 0)
+	}
+	return t.moved + sure*p.load(t.zone.Left()[0])/max(t.drawn, 1)
+}
+
+// rest lets the routers' rations refill, and then asks a few more times. If the old hop had run out of replies,
+// a balancer's two ways would have looked like the new one alone.
+func (p *Planner) rest(now route.Time, t *trial) {
+	switch {
+	case t.waiting > 0:
+	case t.resting == 0:
+		t.resting = now
+	case now.Sub(t.resting) >= time.Second:
+		t.rested, t.steady = true, steadyReplies-6
+		p.askAgain(t)
+	}
+}
+
+// askAgain repeats the probe that tells the two routes apart.
+func (p *Planner) askAgain(t *trial) {
+	ch := t.changes[0]
+	if ch.new.Stop == route.Dark && !t.zone.Join.Answers() {
+		p.askDark(t)
+		return
+	}
+	ttl := tellingTTL(ch.old, ch.new, t.zone)
+	if ttl == 0 {
+		// With no hop to tell them by, ask the old one a few times: any reply is a return.
+		ttl = uint8(slices.Index(ch.old.Hops, t.zone.Left()[0]) + 1)
+	}
+	want, weight := ch.new.Expect(int(ttl)), 1
+	if !want.Answers() {
+		weight = 3
+	}
+	for range max((steadyReplies-t.steady+weight-1)/weight+1, 4) {
+		t.check(ch.v, ch.key.Dest, ttl, func(f *shard.Finding) {
+			hop := f.Result.Hop
+			t.silences += int(f.Result.Unanswered)
+			onNew := hop == want || hop.Answers() && ch.new.Crosses(hop) && hop != ch.old.Expect(int(ttl))
+			if !onNew && !hop.Answers() {
+				return
+			}
+			t.repeats = append(t.repeats, repeat{f.Result.At, hop, onNew})
+			if t.steady += weight; !onNew {
+				t.steady = 0
+			}
+		})
+	}
+}
+
+func (t *trial) wavered() bool {
+	return slices.ContainsFunc(t.repeats, func(r repeat) bool { return !r.onNew })
+}
+
+// flaps counts how often the replies switched. Converging routers switch once or twice; a balancer keeps on.
+func (t *trial) flaps() int {
+	slices.SortStableFunc(t.repeats, func(a, b repeat) int { return cmp.Compare(a.at, b.at) })
+	n := 0
+	for i := 1; i < len(t.repeats); i++ {
+		if t.repeats[i].hop != t.repeats[i-1].hop {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *Planner) balancing(t *trial) {
+	ch := t.changes[0]
+	hops := slices.Concat(t.zone.Old, t.zone.New)
+	for _, r := range t.repeats {
+		if !ch.old.Crosses(r.hop) && !ch.new.Crosses(r.hop) {
+			hops = append(hops, r.hop)
+		}
+	}
+	p.decisions.Varying = append(p.decisions.Varying, slices.DeleteFunc(hops, func(h route.Addr) bool { return !h.Answers() })...)
+	for _, c := range t.changes {
+		c.placed = true
+		p.fate(c.key, shard.Balancing, 0)
+	}
+	t.changes = t.changes[:1]
+}
