@@ -115,10 +115,19 @@ func (b *Book) Tick(now route.Time) {
 // formFor gives the shards time to report the other faces of an event before it is shown as one.
 const formFor = 1500 * time.Millisecond
 
+// One with fewPaths waits longer: a balancer that slipped through triage soon shows itself by returning.
+const (
+	fewPaths   = 24
+	formSlowly = 7 * time.Second
+)
+
 // due returns when the file next changes by time alone.
 func (f *file) due() route.Time {
 	switch e := f.Event; e.Status {
 	case Forming:
+		if e.Paths < fewPaths {
+			return max(e.Began, f.Grew).Add(formSlowly)
+		}
 		return max(e.Began, f.Grew).Add(formFor)
 	case Open:
 		return e.Began.Add(SettleAfter)
