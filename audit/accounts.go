@@ -132,13 +132,14 @@ func (g *rig) readZones(servers []endpoint) {
 		}
 	}
 	for _, i := range rand.Perm(len(zones))[:min(len(zones), 200)] {
-		z, ok := zones[i], false
+		z := zones[i]
 		key := &api.ChangeKey{VantagePoint: z.Path.VP, Destination: z.Path.Dest, At: stamp(z.Change.At)}
-		if z.Members, ok = pick(servers).list(&api.ListPathsRequest{ZonesOf: key}); !ok {
+		members, ok := pick(servers).list(&api.ListPathsRequest{ZonesOf: key})
+		if !ok {
 			g.rec.trouble("no account of the change of %v at %s", z.Path, clock(z.Change.At))
 			continue
 		}
-		g.rec.Zones = append(g.rec.Zones, z)
+		g.rec.Zones = append(g.rec.Zones, zoneRead{z.Path, z.Change, members})
 	}
 }
 

@@ -34,6 +34,9 @@ type loggedResult struct {
 		Route struct {
 			Hops [][]byte `cbor:"1,keyasint"`
 		} `cbor:"1,keyasint"`
+		Details []struct {
+			Carried bool `cbor:"3,keyasint"`
+		} `cbor:"3,keyasint"`
 		Mixed bool `cbor:"4,keyasint"`
 	} `cbor:"7,keyasint"`
 }
@@ -67,7 +70,8 @@ func (l loggedResult) result(e syncEntry) result {
 	out.Route.At = moment(l.AtMS) * time.Millisecond
 	if l.Trace != nil {
 		out.Trace, out.Route.Mixed = true, l.Trace.Mixed
-		for _, hop := range l.Trace.Route.Hops {
+		for i, hop := range l.Trace.Route.Hops {
+			out.Route.Measured = append(out.Route.Measured, len(l.Trace.Details) == 0 || !l.Trace.Details[i].Carried)
 			out.Route.Hops = append(out.Route.Hops, hopText(hop))
 		}
 	}

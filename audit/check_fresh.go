@@ -6,7 +6,10 @@ import (
 	"time"
 )
 
-const maxAge = 10 * time.Second
+const (
+	maxAge      = 10 * time.Second
+	traceMethod = "Trace"
+)
 
 var freshChecks = []check{
 	{"5a as_of is there, and within 10 s of the truth", answersDated, func(r *record) { r.Streamed[0].AsOf -= time.Minute }},
@@ -27,7 +30,14 @@ var freshChecks = []check{
 		}
 	}},
 	{"5e Trace returns a route measured for that call", tracesAreNew, func(r *record) {
-		forge(r.Routes, func(x *routeRead) bool { return x.Call.Method == "Trace" }, func(x *routeRead) { x.Current, x.Route.At = true, 1 })
+		forge(r.Routes, func(x *routeRead) bool { return x.Call.Method == traceMethod }, func(x *routeRead) { x.Current, x.Route.At = true, 1 })
+	}},
+	{"5f nor does a trace that skipped that hop make it current", carriedNotCurrent, func(r *record) {
+		forge(r.Routes, func(x *routeRead) bool { return x.Current && x.Route.hop(1) != silent }, func(x *routeRead) {
+			x.Route.At, x.Route.Measured = x.Call.Start, nil
+			r.Results = slices.DeleteFunc(r.Results, func(y result) bool { return y.Path == x.Path })
+			r.Results = append(r.Results, result{Path: x.Path, Acked: 1, Route: row{At: x.Route.At}, TTL: 1, Hop: "192.0.2.1"})
+		})
 	}},
 }
 
@@ -36,12 +46,22 @@ func (c call) isRead() bool {
 }
 
 // answersDated holds the Go client to the age on arrival. A caller without it must discard slow replies itself.
+// Servers that all come back with their clocks behind count on from the log until a prober tells them better.
+// Their as_of is then too early, which is safe as long as they call no route current.
 func answersDated(r *record, v *verdict) {
+	for _, x := range r.Routes {
+		v.expect(!x.Current || x.Call.AsOf >= x.Call.Start-maxAge, "%v is current as of %s", x.Call, clock(x.Call.AsOf))
+	}
 	for _, c := range slices.Concat(r.Calls, r.Streamed) {
 		if c.Err == "" {
 			since := c.Start
 			if c.Server == "client" && c.isRead() {
 				since = c.End
+			}
+			for _, f := range r.Faults {
+				if f.Kind == behind && c.End > f.From && c.Start < f.To {
+					since = min(since, f.From)
+				}
 			}
 			v.expect(c.AsOf >= since-maxAge && c.AsOf <= c.End+maxAge, "%v is as of %s", c, clock(c.AsOf))
 		}
@@ -93,8 +113,44 @@ func doubtedNotCurrent(r *record, v *verdict) {
 
 func tracesAreNew(r *record, v *verdict) {
 	for _, x := range r.Routes {
-		if x.Call.Method == "Trace" {
+		if x.Call.Method == traceMethod {
 			v.expect(!x.Current || x.Route.At >= x.Call.Start-unsure, "%v of %v returned as current a route from %s", x.Call, x.Path, clock(x.Route.At))
 		}
+	}
+}
+
+// heard returns who answered a result's own probe of a TTL.
+func (x result) heard(ttl int) string {
+	if x.Trace && x.Route.measured(ttl) {
+		return x.Route.hop(ttl)
+	} else if !x.Trace && x.TTL == ttl {
+		return x.Hop
+	}
+	return silent
+}
+
+// carriedNotCurrent looks at contradictions that only agreeing traces have followed, none of which asked that TTL.
+func carriedNotCurrent(r *record, v *verdict) {
+	results := groupBy(r.Results, func(x result) path { return x.Path })
+	for _, read := range r.Routes {
+		if !read.Current {
+			continue
+		}
+		unchangedSince := routeAt(r.History[read.Path], read.Route.At-1).At
+		if routeAt(r.History[read.Path], read.Route.At).At == read.Route.At && !routeAt(r.History[read.Path], unchangedSince).agrees(read.Route) {
+			continue
+		}
+		var doubt result
+		for _, x := range results[read.Path] {
+			hop := read.Route.hop(x.TTL)
+			if x.Acked < read.Call.Start && x.Route.At > unchangedSince && x.Route.At <= read.Route.At && clash(x.Hop, hop) && !read.Route.measured(x.TTL) &&
+				!slices.ContainsFunc(results[read.Path], func(y result) bool {
+					return y.Route.At >= x.Route.At && y.Route.At < read.Call.End && y.heard(x.TTL) == hop
+				}) {
+				doubt = x
+			}
+		}
+		v.expect(doubt.Acked == 0, "%v of %v serves %v from %s, but %s answered TTL %d at %s",
+			read.Call, read.Path, read.Route.Hops, clock(read.Route.At), doubt.Hop, doubt.TTL, clock(doubt.Route.At))
 	}
 }

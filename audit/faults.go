@@ -25,6 +25,7 @@ const (
 	noQuorum = "no quorum" // the target server cannot have one
 	outage   = "outage"    // nor can any other
 	unheard  = "unheard"   // no prober of the target vantage point reaches a server
+	behind   = "behind"    // all servers were down from From, and came back by To with their clocks behind
 )
 
 // hold lets a fault last, and records it.
@@ -62,8 +63,7 @@ type mishap struct {
 	do   func(victims []*process)
 }
 
-// breakServers does each fault once. Its victims come busiest leader first.
-func (g *rig) breakServers(ctx context.Context) {
+func (g *rig) serverMishaps(ctx context.Context) []mishap {
 	few := g.servers / 2
 	restart := func(kind string, n int, between ...func(*process)) func([]*process) {
 		return func(s []*process) {
@@ -79,7 +79,7 @@ func (g *rig) breakServers(ctx context.Context) {
 			g.hold(ctx, noQuorum, long, s[:few]...)
 		}
 	}
-	all := []mishap{
+	return []mishap{
 		{"kill a minority", restart("killed", few)},
 		{"kill a majority", restart(outage, few+1)},
 		{"kill all", restart(outage, g.servers)},
@@ -110,6 +110,10 @@ func (g *rig) breakServers(ctx context.Context) {
 		{"forget by rollback", func(s []*process) { s[0].keepDisk(); g.forget(ctx, s, (*process).rollBack) }},
 		{"forget by wipe", func(s []*process) { g.forget(ctx, s, (*process).wipe) }},
 	}
+}
+
+// breakServers does each mishap once. Its victims come busiest leader first.
+func (g *rig) breakServers(ctx context.Context, all []mishap) {
 	random := rand.New(rand.NewPCG(g.seed, 1))
 	for _, i := range random.Perm(len(all)) {
 		sleep(ctx, 2*time.Second)

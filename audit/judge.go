@@ -136,6 +136,8 @@ func (r row) hop(ttl int) string {
 	return r.Hops[ttl-1]
 }
 
+func (r row) measured(ttl int) bool { return ttl >= 1 && ttl <= len(r.Measured) && r.Measured[ttl-1] }
+
 func clash(a, b string) bool { return a != b && a != silent && b != silent }
 
 // agrees reports whether no TTL was answered by one hop in r and by another in o.

@@ -117,15 +117,20 @@ func (e endpoint) trace(p path) {
 }
 
 func (e endpoint) readHistory(p path) {
-	res, c := ask(e, e.GetHistory, &api.GetHistoryRequest{VantagePoint: p.VP, Destination: p.Dest, Limit: 10000})
-	if c.Err != "" && !notFound(c) {
-		return
+	if res, c := ask(e, e.GetHistory, wholeHistory(p)); c.Err == "" || notFound(c) {
+		add(e.rec, &e.rec.Histories, historyRead{c, p, timesOf(res)})
 	}
-	read := historyRead{Call: c, Path: p}
+}
+
+func wholeHistory(p path) *api.GetHistoryRequest {
+	return &api.GetHistoryRequest{VantagePoint: p.VP, Destination: p.Dest, Limit: 10000}
+}
+
+func timesOf(res *api.GetHistoryResponse) (times []moment) {
 	for _, change := range res.GetChanges() {
-		read.Times = append(read.Times, momentOf(change.GetRoute().GetMeasuredAt()))
+		times = append(times, momentOf(change.GetRoute().GetMeasuredAt()))
 	}
-	add(e.rec, &e.rec.Histories, read)
+	return times
 }
 
 func (e endpoint) readExclusions() {

@@ -20,6 +20,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "a new directory for data, logs and the record")
 	flag.IntVar(&o.servers, "servers", 3, "3 or 5")
 	flag.Uint64Var(&o.seed, "seed", 1, "fixes the network, and the order of the faults")
+	flag.BoolVar(&o.upkeep, "upkeep", false, "break the servers during upkeep, in place of the plain faults")
 	saved := flag.String("record", "", "judge this record instead of making one")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)

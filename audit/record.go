@@ -85,7 +85,9 @@ type fault struct {
 	From, To     moment
 }
 
-func (f fault) covers(c call, after time.Duration) bool { return c.Start > f.From+after && c.End < f.To }
+func (f fault) covers(c call, after time.Duration) bool {
+	return c.Start > f.From+after && c.End < f.To
+}
 
 type row struct {
 	At       moment

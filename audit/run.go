@@ -38,6 +38,7 @@ type options struct {
 	binary, dir string
 	servers     int
 	seed        uint64
+	upkeep      bool
 }
 
 type rig struct {
@@ -48,7 +49,7 @@ type rig struct {
 		VPs          []struct{ Name, IPv4 string } `json:"vantage_points"`
 		Destinations []string
 	}
-	sim              *process
+	sim, spare       *process
 	control          string
 	cluster, probers []*process
 	proberCount      atomic.Int32
@@ -96,7 +97,11 @@ func (g *rig) exercise(ctx context.Context) error {
 
 	breaking, stopBreaking := context.WithCancel(ctx)
 	faults.Go(func() { g.breakProbers(breaking) })
-	g.breakServers(ctx)
+	if g.upkeep {
+		g.breakServers(ctx, g.upkeepMishaps(ctx))
+	} else {
+		g.breakServers(ctx, g.serverMishaps(ctx))
+	}
 	sleep(ctx, lastChange-time.Since(began))
 	stopBreaking()
 	faults.Wait()
@@ -127,21 +132,31 @@ func (g *rig) startSimulator() {
 
 func (g *rig) startServers() {
 	var peers []string
-	for i := range g.servers {
-		name, addr := fmt.Sprint("server", i), freeAddress()
-		peers, g.board.servers[addr] = append(peers, addr), name
-		dir, via := filepath.Join(g.dir, name), g.board.listen(name)
-		p := g.process(name, func() []string {
-			return []string{"server", "--data", dir, "--listen", addr, "--peers", strings.Join(peers, ","),
-				"--budget", strconv.Itoa(budget), "--via", via, "--clock-offset-file", dir + ".offset"}
-		})
-		p.addr, g.cluster = addr, append(g.cluster, p)
-		g.direct[name] = api.NewChangewatchClient(&http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, "http://"+addr)
+	for range g.servers {
+		peers = append(peers, freeAddress())
 	}
-	for _, p := range g.cluster {
-		p.start()
+	for i, addr := range peers {
+		p := g.server(fmt.Sprint("server", i), addr, peers...)
+		g.cluster, g.direct[p.name] = append(g.cluster, p), dial(addr)
 	}
+	spare := freeAddress()
+	g.spare = g.server("server-spare", spare, spare, peers[0])
+	each(g.cluster, (*process).start)
 	g.client = must(client.New(peers, client.Options{}))
+}
+
+func (g *rig) server(name, addr string, peers ...string) *process {
+	dir, via := filepath.Join(g.dir, name), g.board.listen(name)
+	p := g.process(name, func() []string {
+		return []string{"server", "--data", dir, "--listen", addr, "--peers", strings.Join(peers, ","),
+			"--budget", strconv.Itoa(budget), "--via", via, "--clock-offset-file", dir + ".offset"}
+	})
+	p.addr, g.board.servers[addr] = addr, name
+	return p
+}
+
+func dial(addr string) api.ChangewatchClient {
+	return api.NewChangewatchClient(&http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, "http://"+addr)
 }
 
 // startProber gives each start its own tap and audit log. A suffix makes a second prober for the vantage point.
