@@ -15,6 +15,8 @@ const (
 	// Grace is how long after an undo a path may still be found on the detour without that being news.
 	Grace = 4 * time.Second
 
+	// Together is how close the first signs of one event come, whatever their sizes.
+	Together = 1500 * time.Millisecond
 	// Hindsight is how long before its first sighting an event may turn out to have begun.
 	Hindsight = 8 * time.Second
 
@@ -33,6 +35,16 @@ func (e *Event) Demands(at route.Time) Fit {
 		return OneSide
 	}
 	return Whole
+}
+
+// Explained reports whether, by a time, the event has settled down to being the failure of known links.
+func (e *Event) Explained(at route.Time) bool {
+	return len(e.Rules) > 0 && at.Sub(max(e.Began, e.Spread)) > youth && at.Sub(e.Began) > 2*youth
+}
+
+// Covers reports whether a route crosses a hop of one of the event's rules.
+func (e *Event) Covers(r route.Route) bool {
+	return slices.ContainsFunc(e.Rules, func(rule []route.Addr) bool { return slices.ContainsFunc(rule, r.Crosses) })
 }
 
 func (f *file) young(now route.Time) bool {
@@ -116,7 +128,7 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, s.Unlike != e.ID && (fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace)
 	case !e.Status.Live():
 		return fit, false
-	case f.dwarfed(s.Size, s.At):
+	case f.dwarfed(s.Size, s.At), s.Size > 200 && e.Explained(s.At) && !e.Covers(s.Old):
 		return fit, false
 	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():
 		return fit, fit > NoFit || f.borders(s, marks)
@@ -131,7 +143,7 @@ func (f *file) weight() int { return max(f.Event.Paths, f.Size) }
 
 // dwarfed reports whether something of a size, seen at a time, came too late and is too large to be part of the event.
 func (f *file) dwarfed(size int, at route.Time) bool {
-	return f.Event.Opened != 0 && f.Event.Opened < at && size > 200+3*f.weight()
+	return at.Sub(f.Event.Sighted) >= Together && size > 200+3*f.weight()
 }
 
 // mayMerge reports whether neither event was on show before the other began, unless it is by far the larger.

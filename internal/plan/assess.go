@@ -89,7 +89,7 @@ func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	}
 	a.likely.Or(kept)
 	rest := roaring.AndNot(paths, kept)
-	a.missing += chance * float64(rest.GetCardinality())
+	a.missing += s.q.tempered(g.pool) * chance * float64(rest.GetCardinality())
 	switch {
 	case g.pool.sig == 0:
 	case chance < clearBelow:
@@ -165,7 +165,7 @@ func (s *search) choose(now route.Time, a *assessment) {
 		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
 		if modest := max(modestGain, float64(s.q.event.Paths)*modestShare); gain < modest/4 {
 			// What is left to learn matters less than what the watch may find.
-			s.reach = s.reach[:min(len(s.reach), len(a.odd)+max(n/8, int(float64(n)*4*gain/modest))+1)]
+			s.reach = s.reach[:min(len(s.reach), len(a.odd)+max(n/16, int(float64(n)*4*gain/modest))+1)]
 		}
 		if gain > 0 {
 			s.remind(now)

@@ -34,6 +34,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 	words := q.words()
 	originOf := p.origins.of
 	shown := s.shown[ledger.InferredChanged]
+	temper := q.tempered(g.pool)
 	rate, proven := float32(g.pool.rate()), g.pool.proven()
 	const likely, unlikely, unsure = 0, 1, 2
 	for i := range sc.sorted {
@@ -67,7 +68,7 @@ func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
 		kind, wrong := unsure, chance
 		if proven && chance >= reportAbove || chance >= keepAbove && shown != nil && shown.Contains(x) {
 			kind, wrong = likely, 1-chance
-		} else if a.missing += float64(chance); chance < clearBelow {
+		} else if a.missing += temper * float64(chance); chance < clearBelow {
 			kind = unlikely
 		}
 		sc.sorted[kind] = append(sc.sorted[kind], x)

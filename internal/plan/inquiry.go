@@ -28,6 +28,8 @@ type inquiry struct {
 	failed []route.Addr
 	// proved holds the hops of each rule that is sure enough to tell other shards.
 	proved [][]route.Addr
+	// yield is the share of the other sampled pools in which anything moved.
+	yield  float64
 	ruled  route.Time
 	byLead map[route.Addr][]*pool
 	hops   map[route.Addr]hopRecord

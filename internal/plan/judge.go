@@ -63,6 +63,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		ch = p.newChange(v, c.Key, passing.old, c.New)
 		ch.since, ch.imported, ch.ownFlow = passing.since, passing.imported, passing.ownFlow
 	}
+	ch = p.mended(ch)
 	ch.stored = c.Old
 	p.triage.remember(now, ch)
 	for _, hop := range c.New.Hops {
@@ -99,11 +100,27 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	}
 }
 
+// alien reports whether the event has long been explained by failed links, and the change left none of them.
+func (q *inquiry) alien(ch *change) bool {
+	return q.event.Explained(ch.key.At) && !q.event.Covers(ch.old)
+}
+
+// room is how many of the shard's paths a change may have moved and still be part of the event.
+func (q *inquiry) room(ch *change) int {
+	if q.alien(ch) {
+		return leadFloor
+	}
+	return leadFloor + 4*q.panel.paths
+}
+
 // dwarfedBy reports whether a change could be the start of something far larger than the event that it resembles:
 // it is of a new origin, and left a hop with many more paths than the event has moved.
 func (q *inquiry) dwarfedBy(ch *change) bool {
 	p, d := q.p, ch.key.Dest
-	if q.event.Opened == 0 || q.search(ch.v).likely(d) || int(d) >= len(p.origins.of) || q.notes.origins[p.origins.of[d]].moved || q.notes.dests[d].moved {
+	if q.alien(ch) {
+		return true
+	}
+	if ch.key.At.Sub(q.event.Sighted) < event.Together || q.search(ch.v).likely(d) || int(d) >= len(p.origins.of) || q.notes.origins[p.origins.of[d]].moved || q.notes.dests[d].moved {
 		return false
 	}
 	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
@@ -138,20 +155,30 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 				return true
 			}
 		}
+		if q.movedOn(ch) {
+			q.member(now, ch)
+			p.fate(ch.key, shard.InEvent, q.event.ID)
+			return true
+		}
 		q.adopt(now, ch)
 	case p.same(earlier, ch.new) || q.reversedBy(ch):
 		q.returned(now, ch)
 	case q.converging(now) || q.turning(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
 		q.retract(earlier, ch.old)
-		if q.converging(now) {
-			q.spread = now
-		}
 		ch.placed = true
 		q.adopt(now, p.newChange(ch.v, ch.key, earlier, ch.new))
 	default:
 		return false
 	}
 	return true
+}
+
+// movedOn reports whether a later event reports the path too, so that its route is not this event's detour.
+func (q *inquiry) movedOn(ch *change) bool {
+	return slices.ContainsFunc(ch.v.Reporting(ch.key.Dest), func(id event.ID) bool {
+		later := q.p.inquiries.byID[id]
+		return later != nil && later.live && later.event.Began > q.event.Began && later.event.Explained(q.p.state.Now().Add(memory))
+	})
 }
 
 // completes reports whether a later trace of a moved path shows only what the first one missed: silent hops, or a

@@ -15,9 +15,14 @@ const broadEvidence = 40
 // findRules looks for the links that failed, as tomography does: the fewest hops that only moved paths cross and
 // that account for them all. Every pool behind such a hop then shares the evidence of the others.
 func (q *inquiry) findRules() {
+	sampled, mixed := 1.0, leadPrior
 	for _, pl := range q.poolList {
+		if pl.shared == 0 && pl.moved+pl.stayed > 0 {
+			sampled, mixed = sampled+1, mixed+float64(min(pl.moved, 1))
+		}
 		pl.shared, pl.broad = 0, false
 	}
+	q.yield = mixed / sampled
 	q.failed, q.proved = q.failed[:0], nil
 	if !q.p.uses(tomography) {
 		return
@@ -67,6 +72,15 @@ func (q *inquiry) addRule(pools []*pool, severalOrigins bool) {
 	if evidence >= 3 && len(q.failed) < 8 {
 		q.failed = append(q.failed, common...)
 	}
+}
+
+// tempered returns how far to believe a pool's rate when estimating what is missing. The rate errs on the side
+// of probing, but a pool in which nothing has moved is most often one in which nothing will.
+func (q *inquiry) tempered(pl *pool) float64 {
+	if pl.moved+pl.shared > 0 {
+		return 1
+	}
+	return q.yield / (1 + float64(pl.stayed)/8)
 }
 
 // borrowRules applies the rules that other shards have proved, once a few samples here agree.

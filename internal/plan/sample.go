@@ -45,6 +45,10 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 	}
 	s.reclaim(now, d)
 	before, sure := q.before(s.v, d, nil)
+	if o := q.p.owner(s.v, d); o != nil && o != q && !o.traced(s.v, d) {
+		// A prediction that no longer crosses a lead may have been learnt from paths that this event has moved.
+		sure = sure && slices.ContainsFunc(before.Hops, func(h route.Addr) bool { return q.leads[h] && q.power(h) > 0.5 })
+	}
 	if !sure {
 		s.record(now, d, now, mute, nil)
 		return task{}, false

@@ -156,3 +156,24 @@ func (p *Planner) crossing(hop route.Addr) int {
 func (q *inquiry) vouches(fit event.Fit) bool {
 	return q != nil && fit >= event.OneSide && q.staleness <= 2
 }
+
+// mended returns a change without the zones that only correct its import, if it has others too.
+// Triage would otherwise test the wrong zone, and the event take on marks that are none of its own.
+func (p *Planner) mended(ch *change) *change {
+	zones := route.Diff(ch.old, ch.new)
+	if !ch.imported || len(zones) < 2 || !p.uses(corrections) {
+		return ch
+	}
+	old, left := ch.old.Clone(), len(zones)
+	for _, z := range slices.Backward(zones) {
+		if z.Join.Answers() && p.stale(ch, z) {
+			old.Hops, left = slices.Replace(old.Hops, z.OldAt, z.OldAt+len(z.Old), z.New...), left-1
+		}
+	}
+	if left == 0 || left == len(zones) {
+		return ch
+	}
+	mended := p.newChange(ch.v, ch.key, old, ch.new)
+	mended.since, mended.imported, mended.ownFlow = ch.since, ch.imported, ch.ownFlow
+	return mended
+}

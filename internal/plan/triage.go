@@ -23,6 +23,8 @@ const (
 
 // triage holds the changes that no event explains yet.
 type triage struct {
+	// varied holds when two hops were first seen to take turns, by the lesser of them.
+	varied    map[route.Addr]route.Time
 	inherited []*shard.Change
 	trials    []*trial
 	byHop     map[route.Addr]*trial
@@ -136,10 +138,25 @@ func (p *Planner) tryAlone(now route.Time, ch *change) {
 // noteOthers learns of the balancers that a trace saw for itself.
 func (p *Planner) noteOthers(t *route.Trace) {
 	for i, d := range t.Details {
-		if len(d.Others) > 0 && !p.state.Varies(d.Others[0]) {
+		if len(d.Others) > 0 && !p.state.Varies(d.Others[0]) && p.triage.keepsVarying(t.At, t.Route.Hops[i], d.Others[0]) {
 			p.decisions.Varying = append(append(p.decisions.Varying, t.Route.Hops[i]), d.Others...)
 		}
 	}
+}
+
+// keepsVarying wants a second sighting, some seconds after the first: within one trace a flapping link looks the same.
+func (t *triage) keepsVarying(at route.Time, a, b route.Addr) bool {
+	if b.Compare(a) < 0 {
+		a = b
+	}
+	first, seen := t.varied[a]
+	if !seen {
+		if t.varied == nil {
+			t.varied = map[route.Addr]route.Time{}
+		}
+		t.varied[a] = at
+	}
+	return seen && at.Sub(first) >= 3*time.Second
 }
 
 func (t *trial) check(v *vantage, d routeset.Dest, ttl uint8, got func(*shard.Finding)) {
@@ -193,7 +210,7 @@ func (p *Planner) advance(now route.Time, t *trial) {
 		}
 	case ch.placed:
 		p.end(now, t)
-	case t.like != nil && t.rounds > 0 && t.waiting == 0 && (t.moved == 0 || t.rounds > 1) && t.size(p) <= leadFloor+4*t.like.panel.paths:
+	case t.like != nil && t.rounds > 0 && t.waiting == 0 && (t.moved == 0 || t.rounds > 1) && t.size(p) <= t.like.room(ch):
 		// It is no larger than the event after all, so it only has to prove steady.
 		t.moved, t.steady, t.rounds = t.needs(), max(t.steady, steadyReplies/2), 0
 		p.askAgain(t)

@@ -14,8 +14,8 @@ import (
 // How the watch's probes are divided. Covering links finds any failure soon. Favouring busy links finds
 // changes that move only some of a link's paths. The turn bounds how long any path goes unchecked.
 const (
-	coverShare = 0.40
-	busyShare  = 0.40
+	coverShare = 0.55
+	busyShare  = 0.25
 	// TurnShare of the watch goes round all paths in turn.
 	TurnShare = 0.15
 	// recentShare goes to paths that have changed lately: as DTRACK found, they are the likeliest to change again.

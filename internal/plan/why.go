@@ -54,7 +54,7 @@ func (s *search) explain(d routeset.Dest, out *Explanation) {
 	q, id := s.q, s.q.event.ID
 	rank := 1
 	for _, other := range s.groups {
-		if other.pool.rate() > g.pool.rate() && !other.paths.IsEmpty() {
+		if other.pool.rate() > g.pool.rate()+clearBelow && !other.paths.IsEmpty() {
 			rank++
 		}
 	}
