@@ -70,4 +70,5 @@ Such a trace is now kept in the history.
 Then an independent audit found routes served as current for good, although saved probes contradicted them. One trace during
 convergence had marked core hops as varying, the mark never expired, and any probe that expected such a hop was judged unknown,
 whoever answered it. Now the answer itself must be a known alternative, or a hop of the route shifted by a branch, and the mark
-lasts 15 minutes. What remains: the mark is a fact about a hop, where it should be one about a set of hops on one flow.
+lasts 15 minutes. That alone took the audit from 201 bad reads of 4,421 to 44 of 4,737: a false mark still excuses a shifted hop,
+so the planner must not make one. And the mark is a fact about a hop, where it should be one about a set of hops on one flow.
