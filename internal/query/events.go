@@ -125,17 +125,19 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	events, err := a.tallied([]*event.Event{e}, filter{})
+	sums, err := a.sums([]*event.Event{e}, filter{})
 	if err != nil {
 		return nil, err
 	}
 	first := e.Example
-	res := &api.GetEventResponse{Event: events[0], Example: &api.Change{
+	res := &api.GetEventResponse{Event: eventMessage(e, a.origins()), Example: &api.Change{
 		VantagePoint: string(first.VP), Destination: first.Dest.String(), Fate: api.Fate_FATE_IN_EVENT, EventId: uint64(e.ID), OwnFlow: true,
 		Route: wire.Route(route.Trace{Route: first.New, At: first.At}), Previous: wire.Route(route.Trace{Route: first.Old}),
 		Zones: wire.Zones(route.Diff(first.Old, first.New)),
 	}}
-	for _, lead := range e.Leads {
+	res.Event.Tally = sums[0].message()
+	// A lead that was added a moment ago is not yet one that the event accounts for.
+	for _, lead := range e.Leads[:len(e.Leads)-sums[0].Unfollowed] {
 		if lead.Only == "" {
 			res.Leads = append(res.Leads, lead.Hop.String())
 		}

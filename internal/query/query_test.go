@@ -198,3 +198,19 @@ func FuzzTokens(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEventNamesALeadOnceEveryLedgerCoversIt(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		e := w.westFails()
+		leads := func() int {
+			return len(must(s.GetEvent(t.Context(), &api.GetEventRequest{Id: uint64(e.ID)})).GetLeads())
+		}
+		cover := func(vp, leads int) { w.update(vp, shard.EventUpdate{ID: e.ID, Round: e.Round, Leads: leads}) }
+		cover(0, 1)
+		want(t, "leads while one shard covers it", leads(), 0)
+		for vp := range vps {
+			cover(vp, 1)
+		}
+		want(t, "leads once all do", leads(), 1)
+	})
+}

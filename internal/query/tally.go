@@ -24,9 +24,12 @@ type round struct {
 	ID     event.ID
 	Number int
 	Status event.Status
+	Leads  int
 }
 
-func roundOf(e *event.Event) round { return round{ID: e.ID, Number: e.Round, Status: e.Status} }
+func roundOf(e *event.Event) round {
+	return round{ID: e.ID, Number: e.Round, Status: e.Status, Leads: len(e.Leads)}
+}
 
 // tally is some part of one event's ledgers, added up.
 type tally struct {
@@ -34,11 +37,14 @@ type tally struct {
 	Counts             ledger.Counts
 	Missing, Reporting int
 	PendingSince       route.Time
+	// Unfollowed is how many of the event's latest leads some ledger does not cover yet.
+	Unfollowed int
 }
 
 func (t *tally) add(o tally) {
 	t.Counts.Add(o.Counts)
 	t.Missing, t.Reporting = t.Missing+o.Missing, t.Reporting+o.Reporting
+	t.Unfollowed = max(t.Unfollowed, o.Unfollowed)
 	if t.PendingSince == 0 || o.PendingSince != 0 && o.PendingSince < t.PendingSince {
 		t.PendingSince = o.PendingSince
 	}
@@ -63,8 +69,8 @@ type tallyQuestion struct {
 	Filter filter
 }
 
-// tallied returns the events with their counts.
-func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) {
+// sums adds up each event's ledgers.
+func (a *answer) sums(events []*event.Event, f filter) ([]tally, error) {
 	q := &tallyQuestion{Filter: f}
 	for _, e := range events {
 		q.Rounds = append(q.Rounds, roundOf(e))
@@ -73,16 +79,24 @@ func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) 
 	if err != nil {
 		return nil, err
 	}
-	out, origins := make([]*api.Event, len(events)), a.origins()
-	for i, e := range events {
-		var sum tally
-		for _, part := range parts {
-			sum.add((*part)[i])
+	sums := make([]tally, len(events))
+	for _, part := range parts {
+		for i := range sums {
+			sums[i].add((*part)[i])
 		}
-		out[i] = eventMessage(e, origins)
+	}
+	return sums, nil
+}
+
+// tallied returns the events with their counts.
+func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) {
+	sums, err := a.sums(events, f)
+	out, origins := make([]*api.Event, len(sums)), a.origins()
+	for i, sum := range sums {
+		out[i] = eventMessage(events[i], origins)
 		out[i].Tally = sum.message()
 	}
-	return out, nil
+	return out, err
 }
 
 var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
@@ -111,6 +125,9 @@ func wholeTally(s *shard.State, of round) (tally, error) {
 		return tally{}, err
 	}
 	t := tally{Counts: l.Counts, Missing: l.Missing, Reporting: l.Reporting}
+	if !l.Closed {
+		t.Unfollowed = max(0, of.Leads-l.Leads)
+	}
 	for _, account := range l.Accounts() {
 		t.add(tally{PendingSince: account.PendingSince})
 	}
