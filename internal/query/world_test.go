@@ -169,6 +169,7 @@ func (w *world) westFails() *event.Event {
 	}
 	w.move(e, 0, ledger.Changed, roaring.BitmapOf(0))
 	w.move(e, 1, ledger.Unchanged, roaring.BitmapOf(2))
+	w.cat.Do(&catalog.Entry{Now: w.now, Reports: []event.Report{{Tallies: []event.Tally{{Event: e.ID, Round: e.Round, Paths: 999}}}}})
 	w.pass(2 * time.Second)
 	return w.cat.Events().Get(e.ID)
 }
