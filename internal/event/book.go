@@ -25,6 +25,8 @@ type file struct {
 	Changes []Marks      `cbor:"2,keyasint,omitempty"`
 	Near    []route.Addr `cbor:"3,keyasint,omitempty"`
 	Novel   []route.Addr `cbor:"4,keyasint,omitempty"`
+	// Lone says that it had moved only one origin AS when it was first shown.
+	Lone bool `cbor:"12,keyasint,omitempty"`
 	// Level is the size that it has about had since Levelled. Calm is the last that it kept for long, until Rose.
 	Level    int        `cbor:"7,keyasint,omitempty"`
 	Levelled route.Time `cbor:"9,keyasint,omitempty"`
@@ -102,6 +104,7 @@ func (b *Book) Tick(now route.Time) {
 		case Forming:
 			e := b.edit(f)
 			e.Status, e.Opened = Open, now
+			f.Lone = len(e.Causes) > 0 && e.Causes[0].oneOrigin()
 			return false
 		case Open:
 			b.close(now, f, Settled)

@@ -128,7 +128,7 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, s.Unlike != e.ID && (fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace)
 	case !e.Status.Live():
 		return fit, false
-	case f.dwarfed(s.Size, s.At), s.Size > 200 && e.Explained(s.At) && !e.Covers(s.Old):
+	case f.dwarfed(s.Size, s.At), e.Explained(s.At) && !e.Covers(s.Old):
 		return fit, false
 	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():
 		return fit, fit > NoFit || f.borders(s, marks)

@@ -7,7 +7,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// A small event that has kept its size for calmFor, and then grows surgeFactor times and by surgeFloor paths
+// A small event that has kept its size for calmFor or to one origin AS, and then grows surgeFactor times and by surgeFloor paths
 // within surgeWithin, has run into another. That one began about surgeLag before the counts rose.
 const (
 	calmFor     = 4 * time.Second
@@ -20,8 +20,8 @@ const (
 func (f *file) surged(now route.Time) bool {
 	e := f.Event
 	if e.Paths > 2*f.Level {
-		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor {
-			f.Calm, f.Rose = f.Level, now
+		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor || f.Lone && len(e.Causes) > 0 && !e.Causes[0].oneOrigin() {
+			f.Calm, f.Rose, f.Lone = f.Level, now, false
 		}
 		f.Level, f.Levelled = e.Paths, now
 	}

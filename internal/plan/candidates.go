@@ -222,7 +222,8 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 	lead := q.event.Leads[nth]
 	concerned := func(v *vantage) bool { return lead.Only == "" || lead.Only == v.Name }
 	for _, ch := range q.p.triage.recent {
-		if ch.imported && (ch.placed || ch.key.At < q.event.Began) || !concerned(ch.v) || !ch.old.Crosses(lead.Hop) && !ch.stored.Crosses(lead.Hop) {
+		// The tree still has an imported route, unless it has been rebuilt since.
+		if ch.imported && ch.key.At > ch.v.frozen && (ch.placed || ch.key.At < q.event.Began) || !concerned(ch.v) || !ch.old.Crosses(lead.Hop) && !ch.stored.Crosses(lead.Hop) {
 			continue
 		}
 		q.search(ch.v).putAside(ch.key.Dest)

@@ -61,6 +61,7 @@ type inquiry struct {
 	published bool
 	// resuming is set while the samples of an earlier leader are sorted into groups.
 	resuming bool
+	firm     bool
 }
 
 // hopRecord counts the event's traced paths by what they did with a hop.
@@ -163,6 +164,9 @@ func (q *inquiry) revisit(now route.Time, v *vantage, replanted bool) {
 			s.close()
 			q.searches[v.Index] = nil
 			q.search(v).before = s.before
+			for _, d := range append(s.dests(&s.aside), s.strays...) {
+				q.search(v).putAside(d)
+			}
 		}
 		q.resuming = true
 		for _, lead := range q.event.Leads {
@@ -232,6 +236,7 @@ func (q *inquiry) step(now route.Time) {
 			}
 		}
 		q.sum(now)
+		q.firmUp(now)
 	}
 	u := q.update
 	if len(u.Moves)+len(u.Detours) > 0 || u.Leads != q.told.Leads || u.Missing != q.told.Missing {

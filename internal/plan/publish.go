@@ -80,7 +80,11 @@ func (q *inquiry) restoreRecord() {
 		for i, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
 			for _, calm := range s.calm {
 				if calm[i] != nil {
-					s.move(state, s.dests(roaring.AndNot(calm[i], reported)))
+					lost := roaring.AndNot(calm[i], reported)
+					if inferred := s.shown[ledger.InferredChanged]; state == ledger.Changed && inferred != nil {
+						lost.Or(roaring.And(calm[i], inferred)) // a probe had shown more than the undo left standing
+					}
+					s.move(state, s.dests(lost))
 					reported.Or(calm[i])
 				}
 			}

@@ -74,6 +74,21 @@ func (q *inquiry) addRule(pools []*pool, severalOrigins bool) {
 	}
 }
 
+// firmUp notes when failed links account for nearly all that the event has moved. From then on,
+// a change elsewhere is another event's, however like this one's it looks.
+func (q *inquiry) firmUp(now route.Time) {
+	if q.firm || !q.event.Explained(now) || len(q.event.Causes) == 0 {
+		return
+	}
+	behind := 0
+	for _, pl := range q.poolList {
+		if pl.broad {
+			behind += pl.paths
+		}
+	}
+	q.firm = behind+leadFloor >= q.panel.paths*9/10
+}
+
 // tempered returns how far to believe a pool's rate when estimating what is missing. The rate errs on the side
 // of probing, but a pool in which nothing has moved is most often one in which nothing will.
 func (q *inquiry) tempered(pl *pool) float64 {

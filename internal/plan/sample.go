@@ -170,7 +170,7 @@ func (sm *sample) othersInvolved() bool {
 func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
 	q := sm.s.q
 	return sm.guess.Found && sm.guess.Route.Expect(int(ttl)) == hop || sm.earlier.TTL == int(ttl) && sm.earlier.Hop == hop ||
-		q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
+		!q.firm && q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
 }
 
 func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {

@@ -45,6 +45,14 @@ func (p *Planner) Why(vp *shard.VantagePoint, d routeset.Dest) Explanation {
 
 func (e *Explanation) add(format string, args ...any) { *e = append(*e, fmt.Sprintf(format, args...)) }
 
+// hits returns the share of the pool's samples that moved, or its prior if it has none.
+func (pl *pool) hits() float64 {
+	if n := pl.moved + pl.found + pl.stayed; n > 0 {
+		return float64(pl.moved+pl.found) / float64(n)
+	}
+	return pl.prior
+}
+
 func (s *search) explain(d routeset.Dest, out *Explanation) {
 	pos, ok := s.tree.Pos(d)
 	g := s.groupOf(pos)
@@ -54,7 +62,7 @@ func (s *search) explain(d routeset.Dest, out *Explanation) {
 	q, id := s.q, s.q.event.ID
 	rank := 1
 	for _, other := range s.groups {
-		if other.pool.rate() > g.pool.rate()+clearBelow && !other.paths.IsEmpty() {
+		if other.pool.hits() > g.pool.hits() && !other.paths.IsEmpty() {
 			rank++
 		}
 	}
