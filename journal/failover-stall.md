@@ -2,8 +2,8 @@
 
 ## How we knew
 
-Every small run passed, and so did thousands of seeds of the cluster simulation. The first full-size run with a leader
-kill (400 vantage points, 250,000 destinations each) did not: from 87 s on, one vantage point had no result acknowledged
+No small run had stalled, nor had thousands of seeds of the cluster simulation. The first full-size run with a leader
+kill (400 vantage points, 250,000 destinations each) did: from 87 s on, one vantage point had no result acknowledged
 for 199 s, and at the end 180 of the 400 were offline. All three servers were up and answered `status` as ready.
 
 ## The cause
@@ -17,7 +17,7 @@ Small runs hid it, since they have a few hundred traced paths where a full-size 
 it, since it has no failover.
 
 The same code also had a hole. It kept only the paths that now differ from their imported route, and so missed those
-that had gone back to it. Two of five fault runs ended with 100 and 126 paths unaccounted for.
+that had gone back to it. Two of five fault runs ended with 100 and 126 paths unaccounted for, most likely by that.
 
 ## Options
 
@@ -28,7 +28,7 @@ that had gone back to it. Two of five fault runs ended with 100 and 126 paths un
 | Read each such path's history once, 256 paths every 100 ms, and index the hops that they left | Built (`internal/plan/legacy.go`). Such a path is mentioned late, by up to a minute at full size, but no prober waits for it. |
 
 With the same load on each shard (50 vantage points on 2 shards, a 537,000-path event, the leader killed and later
-paused), the longest pause was then 2.3 s.
+paused), the longest pause was then 2.3 s. The old code was not run at that size.
 
 ## The lesson
 
