@@ -128,6 +128,8 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, s.Unlike != e.ID && (fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace)
 	case !e.Status.Live():
 		return fit, false
+	case slices.ContainsFunc(f.Changes, func(c Marks) bool { return slices.Equal(c, marks) }):
+		return max(fit, OneSide), true // it has been told of this very change
 	case f.dwarfed(s.Size, s.At), e.Explained(s.At) && !e.Covers(s.Old):
 		return fit, false
 	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():

@@ -125,10 +125,11 @@ func (p *Planner) repeats(ch *change) *event.Event {
 func (p *Planner) askVeterans(t *trial, e *event.Event) {
 	const most = 6
 	l := p.state.Event(e.ID)
-	if l == nil {
+	t.again = e.ID
+	if l == nil || 8*p.cfg.Shards*l.Counts.Reported() < e.Paths {
+		t.veteransStayed++ // the shards that held its paths are the ones to tell
 		return
 	}
-	t.again = e.ID
 	causes, asked := slices.Concat(e.Causes...), 0
 	left := func(h route.Addr) bool {
 		return h.Answers() && slices.ContainsFunc(causes, func(m event.Mark) bool { return m.Hop == h && !m.Joined })

@@ -49,13 +49,10 @@ func (p *Planner) fate(key shard.ChangeKey, kind shard.FateKind, id event.ID) {
 // judge decides what a change is: an undo, part of a known event, a correction, or something for triage.
 func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquiry) {
 	d, old := c.Key.Dest, c.Old
-	if before, ok := v.restoring[d]; ok {
+	before, restoring := v.restoring[d]
+	if restoring {
 		delete(v.restoring, d)
-		// The earlier route may have been a stale import, so a difference that no event explains is no news either.
-		if old = before; p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(p.newChange(v, c.Key, before, c.New)) {
-			p.fate(c.Key, shard.Undo, 0)
-			return
-		}
+		old = before
 	}
 	ch := p.newChange(v, c.Key, old, c.New)
 	ch.imported, ch.ownFlow = c.OldImported, c.OldOwnFlow
@@ -73,6 +70,12 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 				q.wake = min(q.wake, now)
 			}
 		}
+	}
+	// The earlier route may have been a stale import, so a difference that no event explains is no news either.
+	if restoring && (p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(ch)) {
+		ch.placed = true
+		p.fate(c.Key, shard.Undo, 0)
+		return
 	}
 	q := p.owner(v, d)
 	if q == nil && via != nil && via.live && via.search(v).has(d, moved) {

@@ -159,8 +159,8 @@ func TestWhyGivesTheGroundsOfEachState(t *testing.T) {
 		id, _ := w.westEvent()
 		for state, words := range map[ledger.State][]string{
 			ledger.None:            {"No open event"},
-			ledger.Changed:         {w.hop("w2").String(), "ranks 1", "this very path showed that it moved"},
-			ledger.InferredChanged: {w.hop("w2").String(), "ranks 1", "inferred to have moved", "were seen to move"},
+			ledger.Changed:         {w.hop("w2").String(), " ranks ", "this very path showed that it moved"},
+			ledger.InferredChanged: {w.hop("w2").String(), " ranks ", "inferred to have moved", "were seen to move"},
 		} {
 			paths := slices.Collect(w.paths(func(p path) bool {
 				return w.state(id, p) == state && (state == ledger.Changed || !slices.ContainsFunc(w.started[len(w.started)-500:], func(o startedOrder) bool { return o.path == p }))

@@ -152,6 +152,9 @@ func (sm *sample) hushed() bool {
 	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.2 {
 		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return p.rations(sm.before.At(int(ttl))) })
 	}
+	if sm.then != nil || sm.s.has(sm.dest, stayed) {
+		return false // after an undo the old hops run out of replies in their turn
+	}
 	if g := sm.s.groupOf(sm.pick.pos); g == nil || g.pool.sig == 0 || g.pool.moved+g.pool.found <= g.pool.stayed || sm.guess.Route.Stop == route.Dark {
 		return false
 	}

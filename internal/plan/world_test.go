@@ -171,8 +171,8 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-// await runs until the condition holds, and returns how long that took.
-func (w *world) await(limit time.Duration, what string, holds func() bool) time.Duration {
+// await runs until the condition holds.
+func (w *world) await(limit time.Duration, what string, holds func() bool) {
 	w.Helper()
 	began := w.now
 	for !holds() {
@@ -181,7 +181,6 @@ func (w *world) await(limit time.Duration, what string, holds func() bool) time.
 		}
 		w.run(2 * tick)
 	}
-	return w.now - began
 }
 
 func (w *world) step() {
