@@ -69,7 +69,13 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 		if f.Verdict == shard.Confirmed {
 			t.stayed++
 		}
-		t.moved, t.steady = t.moved+hit, t.steady+hit
+		t.moved += hit
+		// Behind a balancer half the siblings seem to have moved, so they show steadiness only if all do.
+		if t.split = t.split || hit == 0 && reply.Answers(); t.split {
+			t.steady = min(t.steady, len(t.repeats))
+		} else {
+			t.steady += hit
+		}
 		if as := p.cfg.ASOf(f.Result.Dest); hit > 0 && !slices.Contains(t.origins, as) {
 			t.origins = append(t.origins, as)
 		}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// steadyReplies in a row on the new route rule out a per-packet balancer, bar one time in a million.
-	steadyReplies = 20
+	// steadyReplies in a row on the new route rule out a per-packet balancer, bar one time in ten million.
+	steadyReplies = 24
 	// A trial that cannot finish in trialLife, for instance because its vantage point is away, does not spread.
 	trialLife   = 16 * time.Second
 	resendAfter = 2 * time.Second
@@ -62,6 +62,8 @@ type trial struct {
 	// again is the undone event that the change seems to repeat, and veteransStayed how many more of its paths stayed than moved.
 	again          event.ID
 	veteransStayed int
+	// split says that some sibling stayed.
+	split bool
 	// silences counts the repeats that went unanswered.
 	silences int
 	resting  route.Time
