@@ -22,6 +22,13 @@ in the product, and wrappers can only break what has a seam.
 - **Paths in no state**, in about 8% of seeds with the first planner: paths that were traced again between an event's beginning
   and the moment their shard took up its leads.
 - Closed events kept paths as `budget` for ever.
+- **A flap taken for a balancer**, in 14 of 10,000 seeds. A link that went down, up and down within one trace was learnt as a
+  per-packet balancer, and that hop was never judged again. We first blamed the watch for aiming only at the far half of a
+  route; aiming anywhere changed nothing. The planner now wants a second sighting some seconds later.
+- A trace that ended with its destination twice, when a hop flipped between the destination and the router before it.
+- A call that waited at a new leader whose clock lagged vouched for a later time than it was made, in 2 of 10,000.
+- A change that the catalog gave to an event closed ten minutes before stayed pending for ever, in 1 of 10,000. The next edit to
+  the planner shifted the seeds and hid it, so a clean run says little about faults that rare.
 
 ## Where the simulation was wrong
 
