@@ -166,6 +166,8 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		q.adopt(now, ch)
 	case p.same(earlier, ch.new) || q.reversedBy(ch):
 		q.returned(now, ch)
+	case q.apart(earlier, ch):
+		return false
 	case q.converging(now) || q.turning(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
 		q.retract(earlier, ch.old)
 		ch.placed = true
@@ -174,6 +176,16 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		return false
 	}
 	return true
+}
+
+// apart reports whether a moved path has changed again, well after the event began and away from all that it touched.
+func (q *inquiry) apart(earlier route.Route, ch *change) bool {
+	if ch.key.At.Sub(q.event.Began) < event.Hindsight || ch.old.Stop.Broken() || ch.new.Stop.Broken() || ch.marks.Fit(q.event.Causes) > event.NoFit {
+		return false
+	}
+	return !slices.ContainsFunc(q.p.zones(ch.old, ch.new), func(z route.Zone) bool {
+		return slices.ContainsFunc(z.Old, func(h route.Addr) bool { return !h.Answers() || !earlier.Crosses(h) })
+	})
 }
 
 // movedOn reports whether a later event reports the path too, so that its route is not this event's detour.

@@ -111,6 +111,8 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	case hop == was && !traced && sm.earlier.TTL != int(ttl) && ttl != sm.shot.best && sm.weak(was):
 		// The probe went by a prediction, which may be wrong, to a hop that moved paths often keep.
 		sm.askBest(now)
+	case hop == was && s.has(sm.dest, moved) && sm.mayHaveHealed(now):
+		sm.trace(0)
 	case hop == was:
 		sm.settle(now, f, stayed)
 		if traced {
@@ -134,6 +136,13 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	default:
 		sm.trace(ttl)
 	}
+}
+
+// mayHaveHealed reports whether what showed the path to have moved may have been a passing loop or black hole.
+// The hops behind one answer again once routers have converged, on a detour too, so only a trace can show a return.
+func (sm *sample) mayHaveHealed(now route.Time) bool {
+	q, stop := sm.s.q, sm.guess.Route.Stop
+	return stop == route.Loop || q.converging(now) && (stop.Broken() || !sm.guess.Found)
 }
 
 // weak reports whether finding a hop still in place leaves too much room for a move.
