@@ -49,8 +49,7 @@ func (p *Planner) askSiblings(t *trial, hop route.Addr) {
 
 func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, sibling path, drawn bool) bool {
 	ch, v, d := t.changes[0], sibling.v, sibling.dest
-	var buf [route.MaxHops]route.Addr
-	r, ok := v.Routes.Route(d, buf[:0])
+	r, ok := v.Routes.Route(d, nil)
 	if !ok || v.offline || v.busy[d] > 0 || !r.Crosses(hop) || sibling == (path{ch.v, ch.key.Dest}) || p.outdated(v, d) || slices.Contains(t.asked, sibling) {
 		return false
 	}
@@ -70,6 +69,9 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 			t.stayed++
 		}
 		t.moved += hit
+		if hit > 0 && reply.Answers() && len(t.witnesses) < maxWitnesses {
+			t.witnesses = append(t.witnesses, witness{sibling, f.Result.TTL, r.Expect(int(f.Result.TTL))})
+		}
 		// Behind a balancer half the siblings seem to have moved, so they show steadiness only if all do.
 		if t.split = t.split || hit == 0 && reply.Answers(); t.split {
 			t.steady = min(t.steady, len(t.repeats))
@@ -84,4 +86,27 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 		}
 	})
 	return true
+}
+
+const (
+	maxWitnesses   = 3
+	witnessRepeats = 4
+)
+
+// witness is a sibling that seemed to have moved, with the TTL that showed it and the hop it had there.
+type witness struct {
+	path
+	ttl uint8
+	old route.Addr
+}
+
+// crossExamine probes the siblings that seemed to have moved again. The path on trial may be steady, and merely
+// stale, while they cross a balancer that now and then sends them its way.
+func (t *trial) crossExamine() {
+	t.examined = true
+	for _, w := range t.witnesses {
+		for range witnessRepeats {
+			t.check(w.v, w.dest, w.ttl, func(f *shard.Finding) { t.recanted = t.recanted || f.Result.Hop == w.old })
+		}
+	}
 }

@@ -62,6 +62,9 @@ type trial struct {
 	// again is the undone event that the change seems to repeat, and veteransStayed how many more of its paths stayed than moved.
 	again          event.ID
 	veteransStayed int
+	// witnesses are probed again when the siblings are split. One that is back on its old hop has recanted.
+	witnesses          []witness
+	examined, recanted bool
 	// split says that some sibling stayed.
 	split bool
 	// silences counts the repeats that went unanswered.
@@ -219,6 +222,13 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	case t.like != nil && t.rounds > 0 && t.waiting > 0 && now.Sub(t.began) < trialLife && (t.moved == 0 || t.rounds > 1):
 	case t.steady >= steadyReplies && t.silences >= 3 && !t.rested && now.Sub(t.began) < trialLife:
 		p.rest(now, t)
+	case t.recanted && t.sent == 0:
+		p.fate(ch.key, shard.NotSpreading, 0)
+		t.moved = 0
+		p.end(now, t)
+	case t.split && !t.examined && t.rounds > 1 && t.moved >= t.needs():
+		t.crossExamine()
+	case t.examined && t.waiting > 0 && t.sent == 0 && now.Sub(t.began) < trialLife:
 	case t.like != nil && t.rounds == 0 && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
 		t.like.adopt(now, ch)
 		p.end(now, t)
