@@ -143,14 +143,21 @@ func carriedNotCurrent(r *record, v *verdict) {
 		var doubt result
 		for _, x := range results[read.Path] {
 			hop := read.Route.hop(x.TTL)
-			if x.Acked < read.Call.Start && x.Route.At > unchangedSince && x.Route.At <= read.Route.At && clash(x.Hop, hop) && !read.Route.measured(x.TTL) &&
+			if x.Acked < read.Call.Start && x.Route.At > max(unchangedSince, doubt.Route.At) && x.Route.At <= read.Route.At && clash(x.Hop, hop) && !read.Route.measured(x.TTL) &&
 				!slices.ContainsFunc(results[read.Path], func(y result) bool {
 					return y.Route.At >= x.Route.At && y.Route.At < read.Call.End && y.heard(x.TTL) == hop
 				}) {
 				doubt = x
 			}
 		}
-		v.expect(doubt.Acked == 0, "%v of %v serves %v from %s, but %s answered TTL %d at %s",
-			read.Call, read.Path, read.Route.Hops, clock(read.Route.At), doubt.Hop, doubt.TTL, clock(doubt.Route.At))
+		// It is the milder case if another TTL was contradicted as well, and did agree when it was asked again.
+		partly := slices.ContainsFunc(results[read.Path], func(x result) bool {
+			return x.Route.At > unchangedSince && x.Route.At <= read.Route.At && clash(x.Hop, read.Route.hop(x.TTL)) &&
+				slices.ContainsFunc(results[read.Path], func(y result) bool {
+					return y.Route.At >= doubt.Route.At && y.Route.At < read.Call.End && y.heard(x.TTL) == read.Route.hop(x.TTL)
+				})
+		})
+		v.expect(doubt.Acked == 0, "%v of %v serves %v from %s, but %s answered TTL %d at %s (another doubt was settled since: %t)",
+			read.Call, read.Path, read.Route.Hops, clock(read.Route.At), doubt.Hop, doubt.TTL, clock(doubt.Route.At), partly)
 	}
 }
