@@ -61,7 +61,22 @@ func borrowed(steps []shard.Step, ch *change) bool {
 // reversedBy reports whether a change is the opposite of the event's.
 func (q *inquiry) reversedBy(ch *change) bool {
 	// The end of a loop or black hole rejoins every hop behind it, wherever the path goes next.
-	return !ch.old.Stop.Broken() && ch.marks.Reversed().Fit(q.event.Causes) >= event.OneSide && ch.marks.Fit(q.event.Causes) < event.OneSide
+	return !ch.old.Stop.Broken() && ch.marks.Reversed().Fit(q.event.Causes) >= event.OneSide && ch.marks.Fit(q.event.Causes) < event.OneSide &&
+		!q.keepsDetour(ch)
+}
+
+// keepsDetour reports whether a path crosses every hop that the event's main cause joins, before a change and after it.
+// A failure where the detour ends takes the path off one of its borders, as a return would.
+func (q *inquiry) keepsDetour(ch *change) bool {
+	kept := false
+	for _, m := range q.event.Causes[0] {
+		if m.Joined && m.Hop.Answers() {
+			if kept = ch.old.Crosses(m.Hop) && ch.new.Crosses(m.Hop); !kept {
+				break
+			}
+		}
+	}
+	return kept
 }
 
 // judgeReturn handles a change that undoes an earlier one.
