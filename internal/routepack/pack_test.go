@@ -14,7 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/blob"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset/routetest"
+	"changewatch.dev/changewatch/internal/route/routetest"
 )
 
 func readAll(file []byte) ([]route.Record, error) {
@@ -79,7 +79,7 @@ func sample(r route.Route) []byte {
 }
 
 func TestBadPacksAreNamed(t *testing.T) {
-	good := sample(routetest.Route("A * C x", route.Reached))
+	good := sample(routetest.Ending("A * C x", route.Reached))
 	edit := func(at int, b byte) []byte {
 		data := slices.Clone(good)
 		data[at] ^= b
@@ -91,8 +91,8 @@ func TestBadPacksAreNamed(t *testing.T) {
 		"the limit is":     edit(lengthAt, 1),
 		"damaged":          edit(headerSize+1, 1),
 		"unexpected EOF":   good[:headerSize],
-		"over 64 hops":     sample(routetest.Route(strings.Repeat("A ", 300), route.Gap)),
-		"impossible":       sample(routetest.Route("A", 99)),
+		"over 64 hops":     sample(routetest.Ending(strings.Repeat("A ", 300), route.Gap)),
+		"impossible":       sample(routetest.Ending("A", 99)),
 	} {
 		if _, err := readAll(file); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)

@@ -8,9 +8,9 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/routepack"
 	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/routeset/routetest"
 )
 
 type path struct {
@@ -186,8 +186,8 @@ func TestSetAgreesWithBruteForce(t *testing.T) {
 func TestRepeatedHopIsIndexedOnce(t *testing.T) {
 	table := routeset.NewTable()
 	set := routeset.New(table)
-	set.Put(table.AddDest(routetest.Addr("x")), routetest.Route("A B B C x", route.Reached), 1, routeset.Probed)
-	set.Put(table.AddDest(routetest.Addr("y")), routetest.Route("A B C B C B", route.Loop), 1, routeset.Probed)
+	set.Put(table.AddDest(routetest.Addr("x")), routetest.Ending("A B B C x", route.Reached), 1, routeset.Probed)
+	set.Put(table.AddDest(routetest.Addr("y")), routetest.Ending("A B C B C B", route.Loop), 1, routeset.Probed)
 	for range 2 {
 		if n := set.Count(routetest.Addr("B")); n != 2 {
 			t.Errorf("%d paths cross B, want 2", n)

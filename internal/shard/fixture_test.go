@@ -13,8 +13,8 @@ import (
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/routeset/routetest"
 )
 
 const start = route.Time(20_000 * msPerDay)
@@ -68,7 +68,7 @@ func (f *fixture) restart() {
 func second(n int) route.Time { return start.Add(time.Duration(n) * time.Second) }
 
 // reached spells a route whose last hop is its destination.
-func reached(hops string) route.Route { return routetest.Route(hops, route.Reached) }
+func reached(hops string) route.Route { return routetest.Ending(hops, route.Reached) }
 
 func record(vp route.VP, hops string, at int) route.Record {
 	r := reached(hops)

@@ -9,8 +9,8 @@ import (
 
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/routepack"
-	"changewatch.dev/changewatch/internal/routeset/routetest"
 )
 
 func packOf(records ...route.Record) []byte {
@@ -65,7 +65,7 @@ func TestImportSkipsWhatItMustAndStoresTheRest(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A x")
 	empty, undated, open := record("vp", "x", 1), record("vp", "B x", 1), record("vp", "B x", 1)
-	empty.Trace.Route, undated.Trace.At, open.Trace.Route = route.Route{}, 0, routetest.Route("B *", route.Gap)
+	empty.Trace.Route, undated.Trace.At, open.Trace.Route = route.Route{}, 0, routetest.Ending("B *", route.Gap)
 	out := f.apply(Entry{Now: second(5), Records: []route.Record{empty, undated, open, record("vp", "B x", 6), record("vp", "B y", 5)}})
 	f.want([]any{out.Stored, out.Skipped}, "[1 map[future_dated:1 malformed:1 no_hop_answered:1 no_time:1]]")
 	out = f.apply(Entry{Pack: packOf(record("vp", "C x", 6), record("vp", "C z", 5))})

@@ -18,8 +18,8 @@ import (
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/routeset/routetest"
 )
 
 var drawDest = rapid.SampledFrom(routetest.Dests[3:])

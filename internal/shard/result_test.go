@@ -7,7 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset/routetest"
+	"changewatch.dev/changewatch/internal/route/routetest"
 )
 
 func TestCheckVerdicts(t *testing.T) {
@@ -50,7 +50,7 @@ func TestDoubtLastsUntilThatTTLOrATraceSettlesIt(t *testing.T) {
 func TestAnAnswerFromBeyondABlackHoleIsAMismatch(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A B C x")
-	f.want(f.traceOf("x", route.Trace{Route: routetest.Route("A", route.Dark), At: second(1)}).Change != nil, "true")
+	f.want(f.traceOf("x", route.Trace{Route: routetest.Ending("A", route.Dark), At: second(1)}).Change != nil, "true")
 	f.want(f.check("x", 2, "B", 2), "mismatch")
 }
 
@@ -92,7 +92,7 @@ func TestSilenceIsNoChangeAndIsFilledEitherWay(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A * C x")
 	f.want(f.trace("* B C x", 1).Verdict, "confirmed")
-	f.want(f.traceOf("x", route.Trace{Route: routetest.Route("A * *", route.Gap), At: second(2)}).Verdict, "confirmed")
+	f.want(f.traceOf("x", route.Trace{Route: routetest.Ending("A * *", route.Gap), At: second(2)}).Verdict, "confirmed")
 	f.want(f.traceOf("x", route.Trace{At: second(3)}).Verdict, "no_reply")
 	f.want(f.history("x"), "0: A * C x (0); 1: A B C x (0)")
 	current, _, err := f.Current(f.VP("vp"), f.dest("x"))
@@ -157,7 +157,7 @@ func TestHopsWronglyLearntAsVaryingHideNoStrangerAndAreForgotten(t *testing.T) {
 func TestLoopIsStoredAndLabelled(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A B B C x")
-	c := f.traceOf("x", route.Trace{Route: routetest.Route("A B C B C B", route.Loop), At: second(1)}).Change
+	c := f.traceOf("x", route.Trace{Route: routetest.Ending("A B C B C B", route.Loop), At: second(1)}).Change
 	f.want([]any{c.Old.Stop, c.New.Stop, f.VP("vp").Routes.Count(addr("B"))}, "[reached loop 1]")
 }
 

@@ -1,4 +1,4 @@
-// Package routetest writes routes as letters, for tests.
+// Package routetest makes routes for tests, from letters or at random.
 package routetest
 
 import (

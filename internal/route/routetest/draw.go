@@ -1,4 +1,3 @@
-// Package routetest makes routes for tests.
 package routetest
 
 import (
@@ -10,19 +9,16 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Addr turns a letter into an address, "*" into silence, and anything longer into the address that it spells.
+// Addr reads one letter as Hop does, and anything longer as the address that it spells.
 func Addr(name string) route.Addr {
-	switch {
-	case name == "*":
-		return route.Silent
-	case len(name) == 1:
-		return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, name[0]}))
+	if len(name) == 1 {
+		return Hop(name[0])
 	}
 	return route.AddrOf(netip.MustParseAddr(name))
 }
 
-// Route reads hops such as "A * C" into a route that ends with stop.
-func Route(hops string, stop route.Stop) route.Route {
+// Ending reads hops such as "A * C" into a route that ends with stop.
+func Ending(hops string, stop route.Stop) route.Route {
 	r := route.Route{Stop: stop}
 	for _, name := range strings.Fields(hops) {
 		r.Hops = append(r.Hops, Addr(name))
@@ -32,8 +28,8 @@ func Route(hops string, stop route.Stop) route.Route {
 
 // Dests and Hops are few, so that drawn routes share and repeat them. One address is in both.
 var (
-	Dests = Route("u v w x y z 2001:db8::1", 0).Hops
-	Hops  = Route("* A B C D E 10.0.0.1 2001:db8::2 z", 0).Hops
+	Dests = Ending("u v w x y z 2001:db8::1", 0).Hops
+	Hops  = Ending("* A B C D E 10.0.0.1 2001:db8::2 z", 0).Hops
 )
 
 // Draw draws a route to dest.
