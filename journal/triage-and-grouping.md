@@ -1,0 +1,55 @@
+# Telling an event from everything that looks like one
+
+## The problem
+
+With default noise, a hundred changes are stale imports, balancers or rationed routers for each one that belongs to an event.
+Nearly every bad run traced back to this rather than to inference: a false event formed, collected leads in the core, and
+then swallowed the real one. Figures are single `eval` runs made while building.
+
+## Stale imports
+
+| Rule | What happened |
+|---|---|
+| Ask a few siblings | 11 false events in 25 s on 40 vantage points. With 2% stale, some sibling always agrees, and the event's own search then finds more |
+| A hop that has never answered us was stale | Also took real changes, whose old route has many seldom-probed hops: recall 0.78 on a small failure |
+| Other vantage points already take the new side | Missed a core link altogether: only two vantage points crossed it, and the others reached the detour from elsewhere |
+| **Kept:** this vantage point's own tree has four times the paths on the new side; or an unheard hop that like paths do not cross | Both of those runs recovered |
+
+A change that looks stale may still join an event that it fits, but it cannot bring leads or alter the cause.
+
+## Balancers that pick packet by packet
+
+Twenty replies in a row from the new route should pass a balancer once in a million times. False events kept coming, at
+about one a minute at full size, and each guess at why explained only part:
+
+1. The change had two zones, and the repeats tested the stale one. Stale zones are now taken out first.
+2. The old hop had run out of replies, so only the new one was heard. Triage now waits a second and asks again.
+3. Siblings counted towards the twenty even when half of them had stayed.
+4. The path on trial was steady because it was stale, while its siblings crossed a real balancer. They are now asked again.
+5. Once an event reported the paths, the watch skipped them, so the balancer was never learnt. A sample that flips is now tested.
+
+We also suspected the simulator's random numbers, wrongly. False events are fewer but not gone.
+
+Learning too eagerly was worse. One trace during convergence marked core hops as balancers for good, and a route through a
+dead link was then served as current. The independent check found it. It now takes two sightings, and the mark expires.
+
+## Silence
+
+A router out of replies looks like a black hole, and probing harder makes it more so. Counting three silences as a change
+gave 380 falsely verified paths in 100 s under bad conditions, and one false event of 400,000 paths. Silence now only
+supports an inference, unless a trace has lost its destination too. So black holes are reached but mostly not verified.
+
+## Which event a change belongs to
+
+An event's cause is what all its changes share. The first rule let anything that touched a young event join it. At full size
+a background change is always young somewhere, and its 400 paths leave hops all over the core, so two runs of two lost a
+3-million-path event to one. The rules that stand all lean towards splitting:
+
+- An event that has moved one origin AS takes another origin's change only if it shares a whole side of the cause.
+- Something far larger than an event, seen after it, is not part of it. A small event that suddenly grows gets a new id.
+- Events merge into the larger, and not into one that was on show before the other began.
+- Once failed links explain an event, a change elsewhere is another event.
+
+The price is duplicates: the two directions of a link, or a policy change that converges slowly, often show as several
+events. It is still not enough for a second failure next to a first, which is absorbed in some runs. Splitting an event
+after the fact, by when each of its causes appeared, is the next thing to try.
