@@ -30,6 +30,8 @@ type inquiries struct {
 	merged  map[event.ID]event.ID
 	// promised holds changes that the catalog gave to events which its local replica may not show yet.
 	promised []promise
+	// newest is the highest event learnt. One below it that has no inquiry closed too long ago to be remembered.
+	newest event.ID
 }
 
 type promise struct {
@@ -51,6 +53,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	all := &p.inquiries
 	var orphans []promise
 	for _, e := range events {
+		all.newest = max(all.newest, e.ID)
 		q := all.byID[e.ID]
 		if l := p.state.Event(e.ID); q == nil && e.Status == event.Undone && now.Sub(e.Closed) < remembered && (l == nil || l.Round < e.Round || !l.Closed) {
 			// It came and went while the shard had no leader, and must still be accounted for.
@@ -221,7 +224,7 @@ func (p *Planner) keepPromises(now route.Time) {
 			return false
 		case q != nil && q.reversedBy(pr.change):
 			q.returned(now, pr.change)
-		case q != nil:
+		case q != nil || pr.id <= all.newest:
 			p.straggle(pr.change, pr.id)
 		}
 		return true

@@ -51,14 +51,15 @@ type inquiry struct {
 	// staleness goes up with each adopted change that looks like a correction, and down with the others.
 	staleness int
 	// lessons counts the traces that hops rests on.
-	lessons   int
-	felt      int
-	sighted   map[uint64]bool
-	update    shard.EventUpdate
-	told      shard.EventUpdate
-	tally     event.Tally
-	tallied   route.Time
-	published bool
+	lessons    int
+	felt       int
+	distrusted map[route.Addr]bool
+	sighted    map[uint64]bool
+	update     shard.EventUpdate
+	told       shard.EventUpdate
+	tally      event.Tally
+	tallied    route.Time
+	published  bool
 	// resuming is set while the samples of an earlier leader are sorted into groups.
 	resuming bool
 	firm     bool
@@ -78,6 +79,7 @@ func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 		p: p, event: &blank, live: true, opened: now, surprised: now, told: shard.EventUpdate{Leads: -1},
 		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, byLead: map[route.Addr][]*pool{},
 		hops: map[route.Addr]hopRecord{}, sighted: map[uint64]bool{},
+		distrusted: map[route.Addr]bool{},
 	}
 }
 

@@ -97,8 +97,9 @@ func (p *Planner) balancing(t *trial) {
 	}
 	p.decisions.Varying = append(p.decisions.Varying, slices.DeleteFunc(hops, func(h route.Addr) bool { return !h.Answers() })...)
 	for _, c := range t.changes {
-		c.placed = true
-		p.fate(c.key, shard.Balancing, 0)
+		if c.placed = true; !t.alone {
+			p.fate(c.key, shard.Balancing, 0)
+		}
 	}
 	t.changes = t.changes[:1]
 }

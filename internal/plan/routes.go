@@ -116,7 +116,7 @@ func (s *search) traceDone(pk pick, kind probe.Kind) func(route.Time, *shard.Fin
 				s.v.chores = append(s.v.chores, t)
 			}
 		case !s.q.p.outdatedByOthers(s.v, d, s.q):
-			if stored, _ := s.v.Routes.Route(d, nil); heardAll(f.Result.Trace, stored, s.q) {
+			if stored, _ := s.v.Routes.Route(d, nil); heardAll(f.Result.Trace, stored, s.q) && !s.v.doubts(d) {
 				s.record(now, d, f.Result.At, stayed, nil)
 			}
 		}

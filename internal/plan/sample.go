@@ -185,7 +185,22 @@ func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
 		!q.firm && q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
 }
 
+// distrust has a path that changed its verdict tested for a balancer, once for each hop. The watch skips
+// the paths that an event reports, so nothing else would notice that the event is made of such flips.
+func (sm *sample) distrust(now route.Time, ttl uint8) {
+	q, hop := sm.s.q, sm.before.Expect(int(ttl))
+	if !sm.guess.Found || q.distrusted[hop] || q.turning(now) {
+		return
+	}
+	q.distrusted[hop] = true
+	key := shard.ChangeKey{VP: sm.s.v.Name, Dest: sm.dest}
+	q.p.seekBalancer(now, &change{v: sm.s.v, key: key, old: sm.before, new: sm.guess.Route})
+}
+
 func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
+	if v < mute && f.Result.Trace == nil && sm.s.has(sm.dest, moved+stayed-v) {
+		sm.distrust(now, f.Result.TTL)
+	}
 	sm.s.record(now, sm.dest, f.Result.At, v, &sm.pick)
 	if sm.then != nil {
 		sm.then(now, v)
@@ -255,7 +270,7 @@ func (sm *sample) traceTask(ttl uint8) task {
 			}
 		case !p.same(sm.before, is) && is.Stop != route.Dark:
 			sm.settle(now, f, elsewhere)
-		case !heardAll(trace, sm.before, s.q) || is.Stop == route.Dark:
+		case !heardAll(trace, sm.before, s.q) || is.Stop == route.Dark || s.v.doubts(sm.dest):
 			sm.settle(now, f, mute)
 		default:
 			sm.settle(now, f, stayed)

@@ -214,8 +214,8 @@ func (s *search) verdictOf(pos routeset.Pos) (verdict, bool) {
 // record stores what a probe showed. picked is nil for a path that was not probed as a sample.
 func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdict, picked *pick) {
 	pos, ok := s.tree.Pos(d)
-	if !ok || s.closed {
-		return
+	if !ok || s.closed || v == stayed && at < s.q.event.Began {
+		return // a stay from before the event, delivered late, says nothing about it
 	}
 	q, x := s.q, uint32(pos)
 	if !s.all.Contains(x) {

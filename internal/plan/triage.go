@@ -133,6 +133,11 @@ func (p *Planner) try(now route.Time, ch *change, like *inquiry) {
 func (p *Planner) tryAlone(now route.Time, ch *change) {
 	ch.placed = true
 	p.fate(ch.key, shard.Undo, 0)
+	p.seekBalancer(now, ch)
+}
+
+// seekBalancer repeats the probe that tells a change's two routes apart, to see whether the replies keep switching.
+func (p *Planner) seekBalancer(now route.Time, ch *change) {
 	if zones := p.zones(ch.old, ch.new); len(zones) > 0 && len(zones[0].Left()) > 0 {
 		t := &trial{changes: []*change{ch}, zone: zones[0], began: now, alone: true, steady: steadyReplies / 4}
 		p.triage.trials = append(p.triage.trials, t)

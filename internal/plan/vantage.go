@@ -177,3 +177,9 @@ func (v *vantage) crosses(d routeset.Dest, hop route.Addr) bool {
 	r, _ := v.Routes.Route(d, buf[:0])
 	return r.Crosses(hop)
 }
+
+// doubts reports whether some reply still contradicts the path's stored route.
+func (v *vantage) doubts(d routeset.Dest) bool {
+	_, ok := v.Doubt(d)
+	return ok
+}

@@ -202,6 +202,10 @@ func (t timeline) steps() []Step {
 			steps = append(steps, step)
 			continue
 		}
+		if p.kind == witnessed && p.source == routeset.Probed && len(p.Details) == 0 {
+			// Which hops that trace measured is no longer known, so none is claimed.
+			step.Trace = reprise(p.Route, route.Trace{At: p.At})
+		}
 		if step.Previous = last; last != nil {
 			step.Zones = route.Diff(known, p.Route)
 		}

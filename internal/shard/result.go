@@ -87,7 +87,14 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 	}
 	trace := *result.Trace
 	trace.At = result.At
+	doubt, doubted := vp.Doubt(d)
 	f.Verdict, f.Change = a.storeTrace(vp, d, trace)
+	if _, still := vp.Doubt(d); doubted && !still && !measured(trace, doubt.TTL) {
+		// The trace carried that hop over, so it has not settled what the earlier probe saw there.
+		if now, _ := vp.Routes.Route(d, nil); a.judge(now, doubt.TTL, doubt.Hop) == Mismatch {
+			vp.raiseDoubt(d, doubt)
+		}
+	}
 	return f
 }
 
@@ -196,6 +203,15 @@ func currentOf(vp *VantagePoint, d routeset.Dest) *sample {
 	}
 	measured, _ := vp.Routes.Times(d)
 	return &sample{Trace: route.Trace{Route: r, At: measured}, source: vp.Routes.Source(d)}
+}
+
+// measured reports whether a trace itself had a reply for a TTL, or found that the route ends before it.
+func measured(t route.Trace, ttl int) bool {
+	if ttl > len(t.Route.Hops) && t.Route.Stop.Broken() {
+		return true
+	}
+	i := min(ttl, len(t.Route.Hops)) - 1
+	return t.Route.Expect(ttl).Answers() && (len(t.Details) == 0 || !t.Details[i].Carried)
 }
 
 // heardAnything reports whether a trace is evidence: some hop answered it, or its silence was put to the test.
