@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -213,11 +214,14 @@ func (q *inquiry) converging(now route.Time) bool {
 	return now.Sub(max(q.event.Began, q.event.Spread, q.spread)) < 6*time.Second && now.Sub(q.event.Began) < 2*time.Minute
 }
 
+// starving is how long an inquiry may be passed over for lack of time.
+const starving = 2 * time.Second
+
 // step assesses the searches that are due, and passes on what changed.
 func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
 	q.settleDeviations(now)
-	if now >= q.wake && !q.p.spent() {
+	if now >= q.wake && (!q.p.spent() || now.Sub(q.wake) > starving) {
 		q.wake = math.MaxInt64
 		var due []*search
 		for _, s := range q.searches {
@@ -233,7 +237,7 @@ func (q *inquiry) step(now route.Time) {
 			q.findRules()
 		}
 		for i, s := range due {
-			if i == 0 || !q.p.spent() {
+			if i == 0 || !q.p.spent() || now.Sub(s.assessed) > patience/2 && s.shown[ledger.Pending] != nil {
 				s.assess(now)
 			}
 		}

@@ -8,6 +8,7 @@ package plan
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
@@ -56,8 +57,8 @@ type Planner struct {
 	turn           int
 }
 
-// slice bounds the work of one Decide to some ten milliseconds, since results wait for it to be acknowledged.
-const slice = 400_000
+// slice bounds the work of one Decide to some fifteen milliseconds, since results wait for it to be acknowledged.
+const slice = 700_000
 
 // New returns a planner that carries on from state.
 func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
@@ -109,11 +110,18 @@ func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	p.refresh(now)
 	p.runTriage(now)
 	p.readLegacy(now)
-	// The inquiries take turns at going first, since the last may find the slice spent.
-	live := p.inquiries.live
+	// The last inquiries may find the slice spent. So those that have waited longest go first, except that
+	// every other time the largest do.
+	live := slices.Clone(p.inquiries.live)
 	p.sliceEnd, p.turn = p.work+slice, p.turn+1
-	for i := range live {
-		live[(i+p.turn*7919)%len(live)].step(now)
+	slices.SortStableFunc(live, func(a, b *inquiry) int {
+		if p.turn%2 == 0 {
+			return cmp.Compare(b.event.Paths, a.event.Paths)
+		}
+		return cmp.Compare(a.wake, b.wake)
+	})
+	for _, q := range live {
+		q.step(now)
 	}
 	d, r := p.decisions, p.report
 	p.decisions, p.report = shard.Decisions{}, event.Report{}

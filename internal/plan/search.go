@@ -233,6 +233,9 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 	if v < mute && s.hushed.CheckedRemove(x) {
 		s.dirty, q.wake = true, min(q.wake, now)
 	}
+	if v == moved && at < q.event.Sighted {
+		s.hushed.Add(x) // it may have been delivered late, and show an earlier event
+	}
 	if v < mute {
 		s.aged(q.ageOf(at)).Add(x)
 	}
