@@ -36,6 +36,9 @@ func (p *Planner) zones(prev, next route.Route) []route.Zone {
 	steady := func(h route.Addr) bool { return h.Answers() && !p.state.Varies(h) }
 	return slices.DeleteFunc(route.Diff(prev, next), func(z route.Zone) bool {
 		varies := slices.ContainsFunc(z.Old, p.state.Varies) || slices.ContainsFunc(z.New, p.state.Varies)
+		if left, joined := z.Left(), z.Joined(); varies && len(joined) > 0 && p.state.Varies(left[0]) && p.state.Varies(joined[0]) {
+			return true // the routes part at a balancer, whose choice also decides what comes after
+		}
 		return varies && !slices.ContainsFunc(z.Old, steady) && !slices.ContainsFunc(z.New, steady)
 	})
 }
@@ -141,6 +144,9 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	d := ch.key.Dest
 	s := q.search(ch.v)
 	earlier, traced := s.before[d]
+	if traced && !ch.old.Stop.Broken() && !ch.new.Stop.Broken() {
+		q.distrust(now, path{ch.v, d}, ch.old, ch.new)
+	}
 	switch {
 	case !traced:
 		guess := q.guess(ch.old, 0, route.Silent)

@@ -103,3 +103,14 @@ func (p *Planner) balancing(t *trial) {
 	}
 	t.changes = t.changes[:1]
 }
+
+// distrust has a path that went to and fro tested for a balancer, once for each hop. The watch skips
+// the paths that an event reports, so nothing else would notice that the event is made of such flips.
+func (q *inquiry) distrust(now route.Time, pa path, prev, next route.Route) {
+	zones := q.p.zones(prev, next)
+	if len(zones) == 0 || len(zones[0].Left()) == 0 || q.distrusted[zones[0].Left()[0]] || q.turning(now) {
+		return
+	}
+	q.distrusted[zones[0].Left()[0]] = true
+	q.p.seekBalancer(now, &change{v: pa.v, key: shard.ChangeKey{VP: pa.v.Name, Dest: pa.dest}, old: prev, new: next})
+}

@@ -118,6 +118,8 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		if traced {
 			sm.learn(ttl)
 		}
+	case sm.behindBalancer(ttl) && !q.event.Covers(sm.before):
+		sm.settle(now, f, mute)
 	case q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop):
 		sm.trace(0)
 	case sm.explains(ttl, hop):
@@ -143,6 +145,11 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 func (sm *sample) mayHaveHealed(now route.Time) bool {
 	q, stop := sm.s.q, sm.guess.Route.Stop
 	return stop == route.Loop || q.converging(now) && (stop.Broken() || !sm.guess.Found)
+}
+
+// behindBalancer reports whether the path's packets go different ways before a TTL, so that any reply may come from there.
+func (sm *sample) behindBalancer(ttl uint8) bool {
+	return slices.ContainsFunc(sm.before.Hops[:min(int(ttl), len(sm.before.Hops))], sm.s.q.p.state.Varies) && sm.pick.chance < 0.9
 }
 
 // weak reports whether finding a hop still in place leaves too much room for a move.
@@ -185,21 +192,9 @@ func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
 		!q.firm && q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
 }
 
-// distrust has a path that changed its verdict tested for a balancer, once for each hop. The watch skips
-// the paths that an event reports, so nothing else would notice that the event is made of such flips.
-func (sm *sample) distrust(now route.Time, ttl uint8) {
-	q, hop := sm.s.q, sm.before.Expect(int(ttl))
-	if !sm.guess.Found || q.distrusted[hop] || q.turning(now) {
-		return
-	}
-	q.distrusted[hop] = true
-	key := shard.ChangeKey{VP: sm.s.v.Name, Dest: sm.dest}
-	q.p.seekBalancer(now, &change{v: sm.s.v, key: key, old: sm.before, new: sm.guess.Route})
-}
-
 func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
-	if v < mute && f.Result.Trace == nil && sm.s.has(sm.dest, moved+stayed-v) {
-		sm.distrust(now, f.Result.TTL)
+	if v < mute && f.Result.Trace == nil && sm.guess.Found && sm.s.has(sm.dest, moved+stayed-v) {
+		sm.s.q.distrust(now, path{sm.s.v, sm.dest}, sm.before, sm.guess.Route)
 	}
 	sm.s.record(now, sm.dest, f.Result.At, v, &sm.pick)
 	if sm.then != nil {
