@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/detour"
+	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
@@ -118,7 +119,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		if traced {
 			sm.learn(ttl)
 		}
-	case sm.behindBalancer(ttl) && !q.event.Covers(sm.before):
+	case sm.behindBalancer(ttl) && !sm.atCause():
 		sm.settle(now, f, mute)
 	case q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop):
 		sm.trace(0)
@@ -150,6 +151,12 @@ func (sm *sample) mayHaveHealed(now route.Time) bool {
 // behindBalancer reports whether the path's packets go different ways before a TTL, so that any reply may come from there.
 func (sm *sample) behindBalancer(ttl uint8) bool {
 	return slices.ContainsFunc(sm.before.Hops[:min(int(ttl), len(sm.before.Hops))], sm.s.q.p.state.Varies) && sm.pick.chance < 0.9
+}
+
+// atCause reports whether the path crossed a hop of the event's main cause.
+func (sm *sample) atCause() bool {
+	causes := sm.s.q.event.Causes
+	return len(causes) > 0 && slices.ContainsFunc(causes[0], func(m event.Mark) bool { return !m.Joined && m.Hop.Answers() && sm.before.Crosses(m.Hop) })
 }
 
 // weak reports whether finding a hop still in place leaves too much room for a move.
