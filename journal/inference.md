@@ -36,8 +36,8 @@ with a 3,000-path failure. "Eighth" is 50 vantage points on 2 shards, with sizes
   predicted route spreads the probes but hit kept hops, and 1 to 3 false stays in a pool were enough to block inference.
   A doubtful stay is now asked again at the best hop, and a lone stay among moves is traced.
 - **"A small change is cheap."** One destination moving to another provider leaves different core links at each vantage
-  point. Following all of them put tens of millions of paths in a ledger twice a second, and `eval` fell to a
-  thirtieth of real time. A hop now has to earn its place as a lead.
+  point. Following all of them made candidates of most paths, and a full-size `eval` managed 34 simulated seconds in ten
+  minutes. A hop now has to earn its place as a lead.
 
 ## What no method can do here
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With default noise, a hundred changes are stale imports, balancers or rationed routers for each one that belongs to an event.
+With default noise, most of the changes that the watch finds are stale imports, balancers or rationed routers.
 Nearly every bad run traced back to this rather than to inference: a false event formed, collected leads in the core, and
 then swallowed the real one. Figures are single `eval` runs made while building.
 
@@ -20,7 +20,7 @@ A change that looks stale may still join an event that it fits, but it cannot br
 ## Balancers that pick packet by packet
 
 Twenty replies in a row from the new route should pass a balancer once in a million times. False events kept coming, at
-about one a minute at full size, and each guess at why explained only part:
+about one in each 36-second run at full size, and each guess at why explained only part:
 
 1. The change had two zones, and the repeats tested the stale one. Stale zones are now taken out first.
 2. The old hop had run out of replies, so only the new one was heard. Triage now waits a second and asks again.
@@ -36,7 +36,7 @@ dead link was then served as current. The independent check found it. It now tak
 ## Silence
 
 A router out of replies looks like a black hole, and probing harder makes it more so. Counting three silences as a change
-gave 380 falsely verified paths in 100 s under bad conditions, and one false event of 400,000 paths. Silence now only
+gave 380 falsely verified paths in 100 s under bad conditions. Silence now only
 supports an inference, unless a trace has lost its destination too. So black holes are reached but mostly not verified.
 
 ## Which event a change belongs to
