@@ -120,12 +120,12 @@ func (w *world) awaitReach(limit time.Duration, id event.ID, rule func(path) boo
 	w.await(limit, fmt.Sprintf("event %d reports the paths that it moved, and no others", id), func() bool { return w.reports(id, rule) })
 }
 
-// awaitAll waits until all those paths have one state.
-func (w *world) awaitAll(limit time.Duration, id event.ID, rule func(path) bool, state ledger.State) {
+// awaitVerified waits until a probe has shown each of those paths changed.
+func (w *world) awaitVerified(limit time.Duration, id event.ID, rule func(path) bool) {
 	w.Helper()
-	w.await(limit, fmt.Sprintf("the paths are all %s in event %d", state, id), func() bool {
+	w.await(limit, fmt.Sprintf("the paths are all changed in event %d", id), func() bool {
 		for p := range w.paths(rule) {
-			if w.state(id, p) != state {
+			if w.state(id, p) != ledger.Changed {
 				return false
 			}
 		}

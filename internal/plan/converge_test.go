@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
 )
 
 // The detour is as long as the old route, so every hop behind it answers as it did before the loop.
@@ -41,7 +40,7 @@ func TestFailureFurtherAlongIsASecondEvent(t *testing.T) {
 		w.run(warmUp)
 		w.failWest()
 		first := w.awaitEvent(10*second, 1)
-		w.awaitAll(30*second, first, west, ledger.Changed)
+		w.awaitVerified(30*second, first, west)
 		w.awaitTrueRoutes(time.Minute)
 		w.run(event.Hindsight)
 		w.reroute(everywhere, "x1", "z1 z2")

@@ -57,7 +57,7 @@ func TestLinkFailureIsReportedWholeBeforeItCanBeVerified(t *testing.T) {
 				if suspects := w.event(id).Suspects; len(suspects) == 0 || !slices.Contains(w.hops("w1 w2 d1"), suspects[0]) {
 					w.Errorf("the suspects are %v, want one of %v first", suspects, w.hops("w1 w2 d1"))
 				}
-				w.awaitAll(40*second, id, west, ledger.Changed)
+				w.awaitVerified(40*second, id, west)
 				w.awaitReach(0, id, west)
 				w.wantEvents(1)
 			})

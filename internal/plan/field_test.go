@@ -234,7 +234,7 @@ func TestAbsentVantagePointIsDeferredAndTakenUpOnItsReturn(t *testing.T) {
 					w.Errorf("the explanation is %q", why)
 				}
 				w.agents["cpt"].away = false
-				w.awaitAll(45*second, id, west, ledger.Changed)
+				w.awaitVerified(45*second, id, west)
 				w.wantEvents(1)
 			})
 		})
@@ -277,7 +277,7 @@ func TestExclusionStopsQueuedWorkAndDefersItsPaths(t *testing.T) {
 					w.Errorf("its unverified paths are not all excluded or inferred: %v\n%s", c, w)
 				}
 				w.tell(catalog.Entry{Rules: &catalog.RuleChange{Allow: prefix}})
-				w.awaitAll(30*second, id, west, ledger.Changed)
+				w.awaitVerified(30*second, id, west)
 			})
 		})
 	}
