@@ -84,30 +84,6 @@ func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	}
 }
 
-// resume takes up what an earlier leader left in the ledger.
-func (q *inquiry) resume(now route.Time) {
-	l := q.ledger()
-	if l == nil {
-		return
-	}
-	q.published, q.resuming = true, true
-	for _, d := range l.Detours.All() {
-		q.lessons += d.Seen
-		for _, h := range d.Old {
-			q.count(h, hopRecord{left: int32(d.Seen)})
-		}
-		for _, h := range d.New {
-			q.count(h, hopRecord{joined: int32(d.Seen)})
-		}
-	}
-	for _, v := range q.p.vantages {
-		if l.Account(v.VantagePoint) != nil {
-			q.search(v)
-		}
-	}
-	q.touch(now)
-}
-
 // ledger returns the committed account of this round, or nil.
 func (q *inquiry) ledger() *shard.EventLedger {
 	if l := q.p.state.Event(q.event.ID); l != nil && l.Round == q.event.Round && !l.Closed {
