@@ -13,6 +13,9 @@ import (
 	"sync"
 )
 
+// Outgoing connections get ports from 32768 up by Linux's default, but some systems are set to start at ephemeralPorts.
+const firstPort, ephemeralPorts = 10000, 16384
+
 // Rig owns a set of processes, their ports and their directories.
 type Rig struct {
 	binary string
@@ -86,7 +89,7 @@ func (r *Rig) Admit(addresses []string) {
 // because this one holds the UDP port of the same number.
 func (r *Rig) FreeAddress() (string, error) {
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 12000+rand.IntN(20000))
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(ephemeralPorts-firstPort))
 		claim, err := net.ListenPacket("udp", address)
 		if err != nil {
 			continue
