@@ -59,6 +59,8 @@ func newSearch(q *inquiry, v *vantage) *search {
 			}
 		}
 	}
+	// The undo may begin before this search has had a calm moment of its own.
+	s.calm[0] = [2]*roaring.Bitmap{s.shown[ledger.Changed], s.shown[ledger.InferredChanged]}
 	for verdict, state := range stateOf[:mute] {
 		for d := range roaring.Values(account.Paths(state)) {
 			s.recall(routeset.Dest(d), verdict == int(moved))
