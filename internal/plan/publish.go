@@ -24,6 +24,14 @@ func (s *search) publish(now route.Time, a *assessment) {
 		want[ledger.InferredChanged] = roaring.Or(a.likely, &s.hushed)
 		want[ledger.NoAnswer].AndNot(a.likely)
 	}
+	if held := s.held(now); held != nil {
+		for _, paths := range want {
+			if paths != nil {
+				paths.AndNot(held)
+			}
+		}
+		want[ledger.Changed].Or(held)
+	}
 	placed := roaring.FastOr(slices.DeleteFunc(slices.Clone(want[:]), func(b *roaring.Bitmap) bool { return b == nil })...)
 	place := func(state ledger.State, paths *roaring.Bitmap) {
 		want[state] = roaring.AndNot(paths, placed)
@@ -63,6 +71,21 @@ func (s *search) publish(now route.Time, a *assessment) {
 		}
 		s.calm[0] = [2]*roaring.Bitmap{s.shown[ledger.Changed], s.shown[ledger.InferredChanged]}
 	}
+}
+
+// held returns the verified paths, if an undo may have just begun. They stay in the ledger until that is
+// decided, since a leader elected meanwhile could not tell that a probe had shown them moved.
+func (s *search) held(now route.Time) *roaring.Bitmap {
+	if !s.q.stirring(now) {
+		s.holdUntil = 0
+	} else if s.holdUntil == 0 {
+		s.holdUntil = now.Add(stirFor)
+	}
+	if now >= s.holdUntil {
+		return nil
+	}
+	s.remind(s.holdUntil)
+	return s.shown[ledger.Changed]
 }
 
 // restoreRecord puts back in the ledger the paths that were seen to return while the event was being undone,

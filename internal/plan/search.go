@@ -62,10 +62,11 @@ type search struct {
 	// shown is what the ledger has been told.
 	shown map[ledger.State]*roaring.Bitmap
 	// calm holds the changed and the inferred paths at the last two times that none was returning.
-	calm    [2][2]*roaring.Bitmap
-	calmAt  route.Time
-	paths   int
-	missing float64
+	calm      [2][2]*roaring.Bitmap
+	calmAt    route.Time
+	holdUntil route.Time
+	paths     int
+	missing   float64
 	// mixed is what grading cost at the last assessment, in paths.
 	mixed int
 
