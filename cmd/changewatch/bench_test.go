@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/lab/score"
@@ -70,12 +72,26 @@ func TestBenchScoresItsOwnCluster(t *testing.T) {
 func TestBenchDrivesAnEmptyClusterOfOthers(t *testing.T) {
 	cmd := lab(t, "bench", tinyScenario, "--json")
 	cmd.Args = append(cmd.Args, "--servers", servertest.Start(t, 1, server.Config{}).Addresses[0])
-	checkBench(t, cmd)
+	if r := checkBench(t, cmd); r.DiskBytes == nil || *r.DiskBytes == 0 {
+		t.Error("the server's disk was not read from its metrics")
+	}
 
 	again := exec.CommandContext(t.Context(), "changewatch", cmd.Args[1:]...)
 	if printed, err := again.CombinedOutput(); err == nil || !bytes.Contains(printed, []byte("needs an empty one")) {
 		t.Errorf("a cluster with data in it was not refused: %s", printed)
 	}
+}
+
+func TestTwoPartsShareOneRun(t *testing.T) {
+	server := servertest.Start(t, 1, server.Config{}).Addresses[0]
+	first := lab(t, "bench", strings.Replace(tinyScenario, "size: 200", "size: 600, spread: wide", 1), "--json", "--servers", server)
+	second := exec.CommandContext(t.Context(), "changewatch", slices.Concat(first.Args[1:], []string{"--part", "2/2"})...)
+	first.Args, second.Env = append(first.Args, "--part", "1/2"), first.Env
+	var parts sync.WaitGroup
+	for i, cmd := range []*exec.Cmd{first, second} {
+		parts.Go(func() { t.Run(strconv.Itoa(i+1), func(t *testing.T) { checkBench(t, cmd) }) })
+	}
+	parts.Wait()
 }
 
 func TestDemoFindsTheEventAndLeavesNothingRunning(t *testing.T) {

@@ -24,6 +24,7 @@ func init() {
 type simCmd struct {
 	Scenario string         `arg:"" help:"A scenario file."`
 	Seed     *scenario.Seed `placeholder:"N" help:"Replace the scenario's seed."`
+	Part     network.Part   `placeholder:"N/OF" help:"Serve only this share of the vantage points, such as 2/10."`
 	Listen   string         `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"The UDP tunnel that probers send to. By default a free port on loopback."`
 	Control  string         `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"The HTTP interface that starts the clock and serves the log. By default a free port on loopback."`
 	Wait     bool           `help:"Start the clock only when the control interface is told to."`
@@ -40,6 +41,9 @@ func (c *simCmd) Run(ctx context.Context) error {
 		s.Seed = uint64(*c.Seed)
 	}
 	n, err := network.Build(s)
+	if err == nil {
+		n, err = n.Part(c.Part)
+	}
 	if err != nil {
 		return err
 	}

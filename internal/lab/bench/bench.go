@@ -27,7 +27,7 @@ const (
 	// maxOvertime bounds the wait for a cluster whose faults come from outside to have been left alone that long.
 	maxOvertime = 10 * time.Minute
 	pollTimeout = 5 * time.Second
-	reportEvery = 20 * time.Second
+	reportEvery = 10 * time.Second
 )
 
 // run is one run of a scenario.
@@ -65,7 +65,7 @@ func (r *run) perform(ctx context.Context) (*score.Result, error) {
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	before := r.usage()
+	before := r.Usage()
 	span, err := r.play(ctx)
 	if err != nil {
 		return nil, err
@@ -94,6 +94,9 @@ func (r *run) perform(ctx context.Context) (*score.Result, error) {
 		return nil, err
 	}
 	result.Machines, result.ShardLoadRatio = machines, loadRatio(status.Shards)
+	if len(r.Others) > 0 {
+		dropCompleteness(result)
+	}
 	r.conclude(result, verdict, simulated)
 	return result, nil
 }
@@ -114,7 +117,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if len(r.ServerProcesses) == 0 {
 		start = wire.Time(status.AsOf).Add(-r.Clock()) // their clocks are not ours
 	}
-	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock}, r.Net, score.Over(r.Client, r.Net))
+	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock}, r.Net, score.Over(ownPaths{r.Client, r.Others}, r.Net))
 	r.canaries, r.faults = newCanaries(r.Stage), &faultLog{stage: r.Stage}
 	r.readers, err = newReaders(r.Stage, r.record)
 	return err
@@ -176,7 +179,8 @@ func (r *run) report(ctx context.Context) {
 				largest = max(largest, e.Tally.GetReported())
 			}
 		}
-		r.Sayf("the largest open event has %d paths; %d reads, %d refused", largest, r.readers.asked.Load(), r.readers.refused.Load())
+		r.Sayf("the largest open event has %d paths; %d reads, %d refused; p99 lately: reads %v, acks %v",
+			largest, r.readers.asked.Load(), r.readers.refused.Load(), r.readers.latency.lately(), r.record.ackLatency.lately())
 	}
 }
 

@@ -11,13 +11,6 @@ import (
 	"changewatch.dev/changewatch/internal/lab/score"
 )
 
-func (r *run) usage() (usage []rig.Usage) {
-	for _, p := range r.ServerProcesses {
-		usage = append(usage, p.Usage())
-	}
-	return usage
-}
-
 // machines works out how the cluster bore the run. before is the servers' usage at its start.
 func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
 	unavailable, _ := r.canaries.outages(span)
@@ -32,7 +25,7 @@ func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
 		m.RefusedShare = new(float64(r.readers.refused.Load()) / float64(asked))
 	}
 	var most rig.Usage
-	for i, u := range r.usage() {
+	for i, u := range r.Usage() {
 		most = rig.Usage{CPU: max(most.CPU, u.CPU-before[i].CPU), PeakRSS: max(most.PeakRSS, u.PeakRSS), Disk: max(most.Disk, u.Disk)}
 		m.DiskBytes, m.ServerRSSBytes, m.ServerCPUCores = &most.Disk, &most.PeakRSS, in(most.CPU, span.To.Sub(span.From))
 	}

@@ -19,6 +19,8 @@ const (
 type latencies struct {
 	mu  sync.Mutex
 	all []time.Duration
+	// told is how many of all lately has been through.
+	told int
 }
 
 func (l *latencies) add(d time.Duration) {
@@ -34,8 +36,25 @@ func (l *latencies) quantile(q float64, unit time.Duration) *float64 {
 	if len(l.all) == 0 {
 		return nil
 	}
-	slices.Sort(l.all)
-	return in(l.all[min(len(l.all)-1, int(q*float64(len(l.all))))], unit)
+	return in(quantile(l.all, q), unit)
+}
+
+// lately returns the 99th percentile of what was added since the last call.
+func (l *latencies) lately() time.Duration {
+	l.mu.Lock()
+	recent := slices.Clone(l.all[l.told:])
+	l.told = len(l.all)
+	l.mu.Unlock()
+	if len(recent) == 0 {
+		return 0
+	}
+	return quantile(recent, 0.99).Round(100 * time.Microsecond)
+}
+
+// quantile sorts some, which must not be empty.
+func quantile(some []time.Duration, q float64) time.Duration {
+	slices.Sort(some)
+	return some[min(len(some)-1, int(q*float64(len(some))))]
 }
 
 // in converts d to units, with three decimals.

@@ -20,7 +20,7 @@ type simulator struct {
 
 func (s *Stage) startSimulator() (err error) {
 	seed := strconv.FormatUint(s.cfg.Scenario.Seed, 10)
-	s.sim.process, err = s.start(rig.Spec{Name: "sim", Args: []string{"sim", "--wait", "--seed", seed, "--", s.cfg.File}})
+	s.sim.process, err = s.start(rig.Spec{Name: "sim", Args: []string{"sim", "--wait", "--seed", seed, "--part", s.cfg.Part.String(), "--", s.cfg.File}})
 	return err
 }
 

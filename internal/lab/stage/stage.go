@@ -38,6 +38,8 @@ type Config struct {
 	// File holds Scenario, all but its seed.
 	File     string
 	Scenario scenario.Scenario
+	// Part is the share of the vantage points to run here. Stages on other machines run the rest, on the same Servers.
+	Part network.Part
 	// Servers are the addresses of a running, empty cluster. If there are none, the stage starts its own, with ServerArgs.
 	Servers    []string
 	ServerArgs []string
@@ -55,6 +57,8 @@ type Stage struct {
 	Servers []string
 	// ServerProcesses is empty if the servers are not the stage's own.
 	ServerProcesses []*rig.Process
+	// Others holds the names of the vantage points that other parts run. Net has none of them.
+	Others map[string]bool
 	// ShardOf is the shard of each vantage point.
 	ShardOf []int
 	// Load is how long the cluster took to load the routes, and Zero is when the scenario's clock starts.
@@ -66,6 +70,8 @@ type Stage struct {
 	sim     simulator
 	probers []*rig.Process
 	saying  sync.Mutex
+	// meter is nil for servers of the stage's own.
+	meter *meter
 	// joinToken is empty if the servers need none.
 	joinToken string
 }
@@ -82,7 +88,7 @@ func Open(ctx context.Context, cfg Config) (*Stage, error) {
 	s := &Stage{cfg: cfg, rig: r, Servers: cfg.Servers}
 	if err := s.open(ctx); err != nil {
 		err = errors.Join(r.Err(), err)
-		r.Close()
+		s.Close()
 		return nil, err
 	}
 	return s, nil
@@ -92,26 +98,26 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	if err := s.startSimulator(); err != nil {
 		return err
 	}
-	if err := s.startServers(); err != nil {
+	if err := s.startServers(ctx); err != nil {
 		return err
 	}
 	if s.Client, err = s.Dial(s.Servers...); err != nil {
 		return err
 	}
 	s.Sayf("building the network")
-	if s.Net, err = network.Build(s.cfg.Scenario); err != nil {
+	if err := s.build(); err != nil {
 		return err
 	}
 	for _, warning := range s.Net.Warnings {
 		s.Sayf("warning: %s", warning)
 	}
 	packs := s.pack()
-	status, err := s.AwaitReady(ctx)
-	if err != nil {
+	s.Net.Stale() // it takes every core for a while, which must not be once the clock runs
+	if _, err := s.AwaitReady(ctx); err != nil {
 		return err
 	}
-	if status.VantagePoints > 0 {
-		return fmt.Errorf("the cluster has %d vantage points already: a scenario needs an empty one, since it fills it with made-up routes", status.VantagePoints)
+	if err := s.checkEmpty(ctx); err != nil {
+		return err
 	}
 	s.Sayf("loading %d vantage points with %d destinations each", len(s.Net.VPs), len(s.Net.Dests))
 	began := time.Now()
@@ -120,10 +126,12 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *Stage) startServers() error {
+func (s *Stage) startServers(ctx context.Context) (err error) {
 	if len(s.Servers) > 0 {
-		s.rig.Admit(s.Servers)
-		return nil
+		if s.rig.Admit(s.Servers); s.cfg.Part.N <= 1 {
+			s.meter, err = startMeter(ctx, s.Servers, s.cfg.Token)
+		}
+		return err
 	}
 	for range s.cfg.Scenario.Cluster.Servers {
 		address, err := s.rig.FreeAddress()
@@ -180,12 +188,13 @@ func (s *Stage) startProber(vp int, suffix string) (*rig.Process, error) {
 
 // Start starts the probers, and returns when the warm-up is over and the scenario's clock is running.
 func (s *Stage) Start(ctx context.Context) error {
-	if err := s.await(ctx, "the simulator", s.sim.listening); err != nil {
+	if err := s.await(ctx, "the simulator", patience, s.sim.listening); err != nil {
 		return err
 	}
 	s.Sayf("loaded in %.1f s; starting %d probers", s.Load.Seconds(), len(s.Net.VPs))
 	if s.cfg.Token != "" {
-		join, err := s.Client.CreateToken(ctx, &api.CreateTokenRequest{Name: "bench", Role: api.Role_ROLE_JOIN, RequestId: "bench"})
+		name := "bench" + strconv.Itoa(s.cfg.Part.N)
+		join, err := s.Client.CreateToken(ctx, &api.CreateTokenRequest{Name: name, Role: api.Role_ROLE_JOIN, RequestId: name})
 		if err != nil {
 			return fmt.Errorf("making a join token: %w", err)
 		}
@@ -198,12 +207,15 @@ func (s *Stage) Start(ctx context.Context) error {
 		}
 		s.probers = append(s.probers, p)
 	}
-	if err := s.await(ctx, "the probers", s.probersOnline); err != nil {
+	if err := s.await(ctx, "the probers", patience, s.probersOnline); err != nil {
 		return err
 	}
 	Sleep(ctx, lease.Quiet) // no prober sends sooner
 	if err := s.snapshot(); err != nil {
 		return fmt.Errorf("copying the disks for a rollback: %w", err)
+	}
+	if err := s.meetOthers(ctx); err != nil {
+		return err
 	}
 	zero, err := s.Simulator().Start(ctx)
 	if err != nil {
@@ -250,7 +262,7 @@ func (s *Stage) snapshot() error {
 
 // AwaitReady waits until some server can answer about every shard.
 func (s *Stage) AwaitReady(ctx context.Context) (status *api.GetStatusResponse, err error) {
-	err = s.await(ctx, "the servers", func(ctx context.Context) error {
+	err = s.await(ctx, "the servers", patience, func(ctx context.Context) error {
 		var err error
 		for _, address := range s.Servers {
 			if status, err = s.Status(ctx, address); status.GetReady() {
@@ -280,7 +292,7 @@ func (s *Stage) Status(ctx context.Context, address string) (*api.GetStatusRespo
 }
 
 // await tries until there is no error. It gives up early if a process has died.
-func (s *Stage) await(ctx context.Context, what string, try func(context.Context) error) error {
+func (s *Stage) await(ctx context.Context, what string, patience time.Duration, try func(context.Context) error) error {
 	for began := time.Now(); ; {
 		err := try(ctx)
 		if err == nil {
@@ -314,7 +326,12 @@ func (s *Stage) Err() error { return s.rig.Err() }
 
 // Close stops every process.
 func (s *Stage) Close() {
-	s.Client.Close()
+	if s.meter != nil {
+		s.meter.stop()
+	}
+	if s.Client != nil {
+		s.Client.Close()
+	}
 	s.rig.Close()
 }
 
