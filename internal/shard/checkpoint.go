@@ -112,7 +112,7 @@ func (v *VantagePoint) capture() func(kv.Writer) {
 	index, routes := v.Index, v.Routes.Checkpoint()
 	var n notes
 	if v.notes.unsaved {
-		n = notes{maps.Clone(v.notes.doubts), v.notes.detoured.Clone(), v.notes.outdated.Clone(), true}
+		n = notes{v.notes.doubts.clone(), v.notes.detoured.Clone(), v.notes.outdated.Clone(), true}
 		v.notes.unsaved = false
 	}
 	return func(rows kv.Writer) {
@@ -131,16 +131,21 @@ func (n *notes) encode() []byte {
 	var w blob.Writer
 	w.Bitmap(n.detoured)
 	w.Bitmap(n.outdated)
-	w.Len(len(n.doubts))
+	count := len(n.doubts.latest)
+	for _, earlier := range n.doubts.earlier {
+		count += len(earlier)
+	}
+	w.Len(count)
 	var lastDest routeset.Dest
 	var lastAt route.Time
-	for _, d := range slices.Sorted(maps.Keys(n.doubts)) {
-		x := n.doubts[d]
-		w.Uint(uint64(d - lastDest))
-		w.Int(int64(x.at - lastAt))
-		w.Uint(uint64(x.hop))
-		w.Uint(uint64(x.ttl))
-		lastDest, lastAt = d, x.at
+	for _, d := range slices.Sorted(maps.Keys(n.doubts.latest)) {
+		for _, x := range n.doubts.of(d, make([]doubt, 0, 4)) {
+			w.Uint(uint64(d - lastDest))
+			w.Int(int64(x.at - lastAt))
+			w.Uint(uint64(x.hop))
+			w.Uint(uint64(x.ttl))
+			lastDest, lastAt = d, x.at
+		}
 	}
 	return w
 }
@@ -152,7 +157,7 @@ func (n *notes) decode(value []byte, table *routeset.Table) error {
 	var at route.Time
 	for range in.Len() {
 		d, at = d+routeset.Dest(in.Uint()), at+route.Time(in.Int())
-		n.doubts[d] = doubt{at, routeset.HopID(in.Below(table.Hops())), uint8(in.Uint())}
+		n.doubts.add(d, doubt{at, routeset.HopID(in.Below(table.Hops())), uint8(in.Uint())})
 	}
 	return in.End()
 }

@@ -139,6 +139,7 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 	from, _ := slices.BinarySearch(s.days, dayOf(how.since))
 	for _, day := range s.days[from:] {
 		i := first
+		var adopted route.Route // the path's latest, which a repeat on that day comes after
 		err := s.scan(pathKey(day, vp, dests[first]), pathKey(day, vp, dests[last]+1), func(key, value []byte) error {
 			for dests[i] < destOfKey(key) {
 				i++
@@ -146,7 +147,14 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 			if dests[i] != destOfKey(key) || !wanted(dests[i]) {
 				return nil
 			}
+			if kind, at := kindAndTime(key); kind == witnessed {
+				lines[i] = append(lines[i], point{sample{Trace: route.Trace{Route: adopted, At: at}}, witnessed})
+				return nil
+			}
 			r, err := s.decodeRow(key, value, how.details)
+			if r.kind == adoptedRow {
+				adopted = r.Route
+			}
 			if lines[i] = append(slices.Grow(lines[i], 3), point{r.sample, r.kind}); r.beside != nil {
 				lines[i] = append(lines[i], point{*r.beside, witnessed})
 			}

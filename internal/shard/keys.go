@@ -17,7 +17,7 @@ const formatVersion = 1
 //	c v VP PART                  a vantage point's routes, then its notes
 //	c e EVENT                    a ledger that is in memory
 //	d DAY a EVENT ROUND          a closed ledger
-//	d DAY h VP DEST TIME [KIND]  a trace
+//	d DAY h VP DEST TIME [KIND]  a trace, or only the time of one that repeated the route
 const (
 	headKey     = "cm"
 	hopsPrefix  = "ch"

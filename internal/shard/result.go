@@ -87,14 +87,7 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 	}
 	trace := *result.Trace
 	trace.At = result.At
-	doubt, doubted := vp.Doubt(d)
 	f.Verdict, f.Change = a.storeTrace(vp, d, trace)
-	if _, still := vp.Doubt(d); doubted && !still && !measured(trace, doubt.TTL) {
-		// The trace carried that hop over, so it has not settled what the earlier probe saw there.
-		if now, _ := vp.Routes.Route(d, nil); a.judge(now, doubt.TTL, doubt.Hop) == Mismatch {
-			vp.raiseDoubt(d, doubt)
-		}
-	}
 	return f
 }
 
@@ -112,8 +105,8 @@ func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Ver
 	verdict := a.judge(current, reply.TTL, reply.Hop)
 	if verdict == Mismatch {
 		vp.raiseDoubt(d, reply)
-	} else if x, ok := vp.Doubt(d); ok && verdict == Confirmed && x.TTL == reply.TTL && x.At <= reply.At {
-		vp.dropDoubt(d)
+	} else if verdict == Confirmed {
+		vp.settleDoubts(d, func(x Doubt) bool { return x.TTL == reply.TTL && x.At <= reply.At })
 	}
 	return verdict
 }
@@ -179,7 +172,11 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trac
 // adopt makes a row's trace the current route.
 func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	vp.Routes.Put(d, r.Route, r.At, r.source)
-	vp.traced(d, r.Route, r.At)
+	vp.unmark(vp.notes.outdated, d)
+	vp.settleDoubts(d, func(x Doubt) bool {
+		// A trace that carried a hop over has not settled what an earlier probe saw there.
+		return r.Route.Expect(x.TTL) == x.Hop || x.At <= r.At && (measured(r.Trace, x.TTL) || a.judge(r.Route, x.TTL, x.Hop) != Mismatch)
+	})
 	if r.beside != nil {
 		vp.departures.note(r.beside.Route, r.Route, r.At)
 	}

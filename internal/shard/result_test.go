@@ -100,13 +100,49 @@ func TestSilenceIsNoChangeAndIsFilledEitherWay(t *testing.T) {
 	f.want([]any{current.At == second(2), current.Details[0].Carried, current.Details[1].Carried}, "[true false true]")
 }
 
-func TestRepeatedTracesTakeTwoRowsADay(t *testing.T) {
+func TestRepeatedTracesTakeTwoRowsADayAndTheirTimes(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A x")
 	for at := range 50 {
 		f.trace("A x", 1+at)
 	}
-	f.want([]any{f.history("x"), f.historyRows()}, "[0: A x (0) 2]")
+	var full, empty int
+	f.ok(f.scanPrefix("d", func(value []byte) error {
+		full, empty = full+min(len(value), 1), empty+1-min(len(value), 1)
+		return nil
+	}))
+	f.want([]any{f.history("x"), full, empty}, "[0: A x (0) 2 49]")
+}
+
+func TestLateTraceHoldsOnlyUntilTheNextRepeat(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A x")
+	for _, at := range []int{1, 3, 4} {
+		f.trace("A x", at)
+	}
+	f.trace("B x", 5)
+	f.trace("B x", 2)
+	f.want(f.history("x"), "0: A x (0); 2: B x (1); 3: A x (1); 5: B x (1)")
+}
+
+func TestEachContradictedTTLMustBeSettled(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	doubted := func() int {
+		x, _ := f.VP("vp").Doubt(f.dest("x"))
+		return x.TTL
+	}
+	f.check("x", 2, "D", 1)
+	f.check("x", 3, "E", 2)
+	f.restart()
+	f.want(doubted(), "3")
+	f.check("x", 3, "C", 3)
+	f.want(doubted(), "2")
+	f.check("x", 3, "E", 4)
+	f.trace("A * C x", 5)
+	f.want(doubted(), "2")
+	f.check("x", 2, "B", 6)
+	f.want(f.VP("vp").Staleness(f.dest("x"), second(6)), "fresh")
 }
 
 func TestDetailsAreKept(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	lateRow
 	// asideRow was Mixed, and so was never the path's route.
 	asideRow
-	// witnessed is no row of its own: it is a row's beside, or the route in memory.
+	// witnessed has no details: it is a row's beside, the route in memory, or the time of a repeatRow.
 	witnessed
 )
 
@@ -72,6 +72,9 @@ func (a *applier) writeRow(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	switch r.kind {
 	case adoptedRow:
 		stored.Key = append(stored.Key, at...)
+	case repeatRow:
+		// Its time outlasts it, in an empty row. A trace that comes late would otherwise seem to have held past this one.
+		a.write.Set(slices.Concat(stored.Key, at, []byte{byte(witnessed)}), []byte{})
 	case lateRow, asideRow:
 		// Two such traces may share a time, while one that is stored twice must not be kept twice.
 		sum := order.AppendUint32(nil, crc32.ChecksumIEEE([]byte(r.Route.String())))
@@ -139,16 +142,27 @@ func overlap(a, b []route.Addr) (head, tail int) {
 	return head, tail
 }
 
+// kindAndTime reads what a row's key says. That of a repeatRow has no time.
+func kindAndTime(key []byte) (rowKind, route.Time) {
+	rest := key[pathKeySize:]
+	if len(rest) == 0 {
+		return repeatRow, 0
+	}
+	at := route.Time(order.Uint16(rest))<<32 | route.Time(order.Uint32(rest[2:]))
+	if len(rest) == timeSize {
+		return adoptedRow, at
+	}
+	return rowKind(rest[timeSize]), at
+}
+
 // decodeRow reads a row, with or without its details.
 func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	in, dest := blob.NewReader(value), s.table.Addr(destOfKey(key))
 	fate, flags := in.Uint(), in.Uint()
 	r := row{sample: sample{fate: FateKind(fate & 7), event: event.ID(fate >> 3), source: routeset.Source(flags >> sourceShift & 3)}}
 	r.Mixed = flags&isMixed != 0
-	if rest := key[pathKeySize:]; len(rest) == 0 {
-		r.kind, r.At = repeatRow, route.Time(in.Uint())
-	} else if r.At = route.Time(order.Uint16(rest))<<32 | route.Time(order.Uint32(rest[2:])); len(rest) > timeSize {
-		r.kind = rowKind(rest[timeSize])
+	if r.kind, r.At = kindAndTime(key); r.kind == repeatRow {
+		r.At = route.Time(in.Uint())
 	}
 	ending := routeset.Ending(in.Uint())
 	hops := readHops(&in, s.table, nil, 1)

@@ -37,7 +37,7 @@ func (s Staleness) String() string {
 // Staleness returns the first reason why a path's route is not current at now, or Fresh.
 func (v *VantagePoint) Staleness(d routeset.Dest, now route.Time) Staleness {
 	measured, _ := v.Routes.Times(d)
-	_, doubted := v.notes.doubts[d]
+	_, doubted := v.Doubt(d)
 	suspects := func(l *EventLedger) bool {
 		state := l.Account(v).State(d)
 		return state == ledger.InferredChanged || slices.Contains(waiting, state)

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"iter"
-	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -35,39 +33,12 @@ type VantagePoint struct {
 
 // notes say which routes are not to be trusted, and why.
 type notes struct {
-	doubts map[routeset.Dest]doubt
+	doubts doubts
 	// detoured paths are on a route that an open event put them on.
 	detoured *roaring.Bitmap
 	outdated *roaring.Bitmap
 	unsaved  bool
 }
-
-// Doubt is a probe that was answered by another hop than the route has.
-type Doubt struct {
-	At  route.Time
-	TTL int
-	Hop route.Addr
-}
-
-type doubt struct {
-	at  route.Time
-	hop routeset.HopID
-	ttl uint8
-}
-
-// Doubt returns the path's latest mismatch, unless a later trace or a later probe of the same TTL has settled it.
-func (v *VantagePoint) Doubt(d routeset.Dest) (Doubt, bool) {
-	x, ok := v.notes.doubts[d]
-	return Doubt{At: x.at, TTL: int(x.ttl), Hop: v.table.Hop(x.hop)}, ok
-}
-
-// Doubted visits the paths that have a Doubt, in order.
-func (v *VantagePoint) Doubted() iter.Seq[routeset.Dest] {
-	return slices.Values(slices.Sorted(maps.Keys(v.notes.doubts)))
-}
-
-// Doubts returns how many paths have a Doubt.
-func (v *VantagePoint) Doubts() int { return len(v.notes.doubts) }
 
 // Outdated returns the paths that a closed event left with a route that is probably wrong: the detour of an
 // event that was undone, or the route before one that settled while the path was only inferred or offline.
@@ -76,30 +47,6 @@ func (v *VantagePoint) Outdated() *roaring.Bitmap { return v.notes.outdated }
 
 // Ledgers returns the open ledgers that have an account here, by ID. It is read-only.
 func (v *VantagePoint) Ledgers() []*EventLedger { return v.ledgers }
-
-func (v *VantagePoint) raiseDoubt(d routeset.Dest, x Doubt) {
-	if x.At >= v.notes.doubts[d].at {
-		v.notes.doubts[d], v.notes.unsaved = doubt{x.At, v.table.AddHop(x.Hop), uint8(x.TTL)}, true
-	}
-}
-
-func (v *VantagePoint) dropDoubt(d routeset.Dest) {
-	if _, ok := v.notes.doubts[d]; !ok {
-		return
-	}
-	delete(v.notes.doubts, d)
-	if v.notes.unsaved = true; len(v.notes.doubts) == 0 {
-		v.notes.doubts = map[routeset.Dest]doubt{} // a map never shrinks, and an event may have made it huge
-	}
-}
-
-// traced clears what a trace that found r has put to rest.
-func (v *VantagePoint) traced(d routeset.Dest, r route.Route, at route.Time) {
-	if x, ok := v.Doubt(d); ok && (x.At <= at || r.Expect(x.TTL) == x.Hop) {
-		v.dropDoubt(d)
-	}
-	v.unmark(v.notes.outdated, d)
-}
 
 func (v *VantagePoint) mark(paths *roaring.Bitmap, d routeset.Dest) {
 	v.notes.unsaved = paths.CheckedAdd(uint32(d)) || v.notes.unsaved
@@ -114,7 +61,7 @@ func (s *State) addVP(name route.VP) *VantagePoint {
 	vp := s.VP(name)
 	if vp == nil {
 		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table}
-		vp.notes = notes{doubts: map[routeset.Dest]doubt{}, detoured: roaring.New(), outdated: roaring.New()}
+		vp.notes = notes{doubts: newDoubts(), detoured: roaring.New(), outdated: roaring.New()}
 		s.vps, s.byName[name] = append(s.vps, vp), vp
 	}
 	vp.Removed = false
@@ -171,7 +118,9 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	}
 	vp.Routes.Untrack(paths)
 	vp.departures.floor = max(a.now, vp.LastResult)
-	maps.DeleteFunc(vp.notes.doubts, func(d routeset.Dest, _ doubt) bool { return paths.Contains(uint32(d)) })
+	for d := range vp.Doubted() {
+		vp.settleDoubts(d, func(Doubt) bool { return paths.Contains(uint32(d)) })
+	}
 	vp.notes.detoured.AndNot(paths)
 	vp.notes.outdated.AndNot(paths)
 	vp.notes.unsaved = true
