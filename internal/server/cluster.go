@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -56,8 +57,14 @@ func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ 
 
 // Backup sends everything that was acknowledged before the call.
 func (s *Server) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.ServerStream[api.BackupChunk]) error {
-	if err := s.Ready(ctx); err != nil {
-		return err
+	for began := time.Now(); ; time.Sleep(leaderPoll) {
+		err := s.Ready(ctx)
+		if err == nil {
+			break
+		}
+		if ctx.Err() != nil || time.Since(began) > backupWait {
+			return err
+		}
 	}
 	w := bufio.NewWriterSize(chunks{out}, backupChunk)
 	if err := s.Node().Backup(ctx, w); err != nil {
@@ -66,7 +73,11 @@ func (s *Server) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.
 	return w.Flush()
 }
 
-const backupChunk = 1 << 20
+const (
+	backupChunk = 1 << 20
+	// backupWait is how long a backup waits for every shard to answer. It outlasts an election, and a quick restart.
+	backupWait = 15 * time.Second
+)
 
 type chunks struct {
 	out *connect.ServerStream[api.BackupChunk]

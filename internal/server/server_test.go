@@ -99,6 +99,28 @@ func TestAServerWithoutAQuorumRefuses(t *testing.T) {
 	must(c.Dial(c.Addresses[2]).GetRoute(t.Context(), routeOf("vp")))
 }
 
+// With one replica of each shard, those of a stopped server have no leader until it is back.
+func TestBackupWaitsForALeader(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Replicas: 1})
+	c.Stop(2)
+	done, cl := make(chan error), c.Dial(c.Addresses[0])
+	go func() {
+		stream, err := cl.Backup(t.Context(), &api.BackupRequest{})
+		for err == nil && stream.Receive() {
+		}
+		if err == nil {
+			err = cmp.Or(stream.Err(), stream.Close())
+		}
+		done <- err
+	}()
+	time.Sleep(2 * time.Second)
+	c.Run(2)
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnEventIsFollowedThroughTheLossOfItsServer(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, 3, server.Config{})
