@@ -42,6 +42,9 @@ func (e *Event) Explained(at route.Time) bool {
 	return len(e.Rules) > 0 && at.Sub(max(e.Began, e.Spread)) > youth && at.Sub(e.Began) > 2*youth
 }
 
+// OneOrigin reports whether all that the event is known to have moved lies in one origin AS.
+func (e *Event) OneOrigin() bool { return len(e.Causes) == 1 && e.Causes[0].oneOrigin() }
+
 // Covers reports whether a route crosses a hop of one of the event's rules.
 func (e *Event) Covers(r route.Route) bool {
 	return slices.ContainsFunc(e.Rules, func(rule []route.Addr) bool { return slices.ContainsFunc(rule, r.Crosses) })

@@ -82,12 +82,13 @@ func (q *inquiry) needed(now route.Time, leads []route.Addr, ch *change, expecte
 	// The cause lies near the branch, or is common to the changes. The rest of a long zone merely lies behind it.
 	// At first the few leads there are get time to prove themselves, since one failed link makes the others needless.
 	near := nearBranch
-	if now.Sub(q.opened) < headStart && len(q.leads) > 0 {
+	// While only one origin has moved, each vantage point leaves other hops on the way to it, and none is the cause.
+	if now.Sub(q.opened) < headStart && len(q.leads) > 0 || q.event.OneOrigin() && len(q.leads) >= nearBranch {
 		near = 0
 	}
 	var kept []route.Addr
 	for i, h := range leads {
-		if i < near || (event.Marks{{Hop: h}}).Fit(q.event.Causes) > event.NoFit {
+		if i < near || q.event.OneOrigin() && q.p.cfg.ASOf(h) == q.p.cfg.ASOf(q.p.table.Addr(ch.key.Dest)) || (event.Marks{{Hop: h}}).Fit(q.event.Causes) > event.NoFit {
 			kept = append(kept, h)
 		}
 	}
@@ -130,6 +131,12 @@ func (s *search) suspectNeighbours(d routeset.Dest, z route.Zone) {
 		}
 	}
 	s.widen(near)
+}
+
+// enrol makes a measured change part of the event, and learns nothing from it.
+func (q *inquiry) enrol(now route.Time, ch *change) {
+	q.member(now, ch)
+	q.p.fate(ch.key, shard.InEvent, q.event.ID)
 }
 
 // member records that a trace showed the path moved.

@@ -84,6 +84,9 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, ch
 			for k := range sh.ttls {
 				sh.ttls[k] = targets[(i+k)%len(targets)].ttl
 			}
+			if q.dark() && !q.p.rations(before.At(int(sh.ttls[0]))) && !q.p.rations(before.At(int(sh.ttls[1]))) {
+				sh.ttls[2] = 0 // silence is the expected answer, so each further try costs a probe
+			}
 			return sh, true
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
 )
 
 const (
@@ -55,21 +54,24 @@ func (s *search) assess(now route.Time) {
 	p.scratch.graded, s.mixed = p.scratch.graded[:0], 0
 	p.work += uint64(1000 + 200*len(s.groups))
 
+	if p.uses(learnRates) {
+		s.reviewSome(now, &a)
+	}
 	// A path that gave no usable reply is inferred like any other.
 	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.seen[stayed], &s.seen[elsewhere]))
 	for _, g := range s.groups {
-		s.vetStays(&a, g)
 		switch paths := roaring.And(g.paths, open); {
 		case paths.IsEmpty():
 		case !p.uses(learnRates):
 			a.unsure.Or(paths)
 			a.lots = append(a.lots, lot{paths: paths, chance: 0.5, gain: g.pool.share})
-		case g.pool.pure():
+		case g.pool.pure() && (g.pool.ruled() || g.pool.evidence()+g.pool.stayed >= wellSampled || !q.graded()):
 			s.assessWhole(&a, g, paths)
 		default:
 			s.assessEach(&a, g, paths)
 		}
 	}
+	a.likely.Or(&s.review.presumed)
 	if !p.uses(infer) {
 		a.unsure.Or(a.likely)
 	}
@@ -77,6 +79,12 @@ func (s *search) assess(now route.Time) {
 	s.publish(now, &a)
 	s.choose(now, &a)
 }
+
+// wellSampled pools that have shown only one verdict are taken whole even in an event of mixed ones.
+const wellSampled = 40
+
+// graded reports whether the event has shown so many mixed pools that a small pure one is likely pure by chance.
+func (q *inquiry) graded() bool { return q.belief != nil && q.belief.tried >= 8*wellSampled }
 
 // assessWhole treats alike all the paths of a group whose pool has shown only one verdict.
 func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
@@ -103,21 +111,9 @@ func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
 	}
 	tried := float64(g.pool.evidence() + g.pool.stayed)
 	mass := max(float64(g.pool.paths), n)
-	a.lots = append(a.lots, lot{paths: paths, chance: float32(chance), stake: (mass + tried) * wrong * (tried + 1), tried: tried, part: n / max(mass-float64(g.pool.moved+g.pool.stayed+g.pool.found), n)})
+	a.lots = append(a.lots, lot{paths: roaring.AndNot(paths, &s.seen[mute]), chance: float32(chance), stake: (mass + tried) * wrong * (tried + 1), tried: tried, part: n / max(mass-float64(g.pool.moved+g.pool.stayed+g.pool.found), n)})
 	if wrong > 0.1 && n <= 8 {
 		a.lots[len(a.lots)-1].stake, a.lots[len(a.lots)-1].gain = 0, wrong
-	}
-}
-
-// vetStays asks for a second opinion on the few paths that stayed in a pool where most moved.
-// They may have been probed at the wrong hop, and even one casts doubt on all the rest.
-func (s *search) vetStays(a *assessment, g *group) {
-	pl := g.pool
-	if g.counted.stayed == 0 || pl.stayed > 24 || pl.moved+pl.found < 2*pl.stayed || pl.sig == 0 || !s.q.p.uses(learnRates) {
-		return
-	}
-	for x := range roaring.Values(roaring.AndNot(roaring.And(g.paths, &s.seen[stayed]), &s.vetted)) {
-		a.odd = append(a.odd, pick{pos: routeset.Pos(x), chance: 0.5, vet: true})
 	}
 }
 
@@ -159,6 +155,7 @@ func (s *search) choose(now route.Time, a *assessment) {
 	}
 	n := int(float64(s.v.budget)*(s.interval(now)+200*time.Millisecond).Seconds()) + 1
 	s.reachWeight = urgentWeight
+	checks := n
 	if p.uses(learnRates) {
 		var gain float64
 		s.reach, gain = p.drawByGain(a.lots, n)
@@ -166,6 +163,9 @@ func (s *search) choose(now route.Time, a *assessment) {
 		if modest := max(modestGain, float64(s.q.event.Paths)*modestShare); gain < modest/4 {
 			// What is left to learn matters less than what the watch may find.
 			s.reach = s.reach[:min(len(s.reach), len(a.odd)+max(n/16, int(float64(n)*4*gain/modest))+1)]
+		}
+		if gain >= 4*modestGain {
+			checks = n/16 + 1 // finding paths comes before verifying them
 		}
 		if gain > 0 {
 			s.remind(now)
@@ -178,7 +178,7 @@ func (s *search) choose(now route.Time, a *assessment) {
 	}
 	if !s.q.dark() {
 		// A check proves no black hole, so those paths are left to the traces.
-		s.verify = lot{paths: roaring.Or(a.likely, &s.hushed), chance: 0.99}.draw(p, nil, n)
+		s.verify = lot{paths: roaring.Or(a.likely, &s.hushed), chance: 0.99}.draw(p, nil, checks)
 	}
 	if p.uses(learnRates) || len(s.reach) == 0 {
 		s.chooseTraces(n/8 + 1)

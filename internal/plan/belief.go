@@ -13,6 +13,7 @@ import (
 type belief struct {
 	tree   [levels * surroundings]cell
 	origin [levels * kinships]cell
+	tried  int
 }
 
 // levelEnds divides chances into levels.
@@ -23,11 +24,13 @@ const (
 	// A surrounding is the samples under the nearest node that has any: none, mixed in three proportions,
 	// or all of one verdict in three numbers and three densities.
 	surroundings = 4 + 2*3*3
-	// A kinship is this vantage point's own samples of the origin (none, stayed, moved, both) with the hearsay.
-	kinships = 4 * int(hearsays)
+	// A kinship is this vantage point's own samples of the origin, or failing those the hearsay.
+	kinships = int(hearsays) + len(ownFactor)
 	// cellMemory bounds a cell's count, so that it follows an event that is still changing.
 	cellMemory = 400
 	cellPrior  = 4
+	// cellProof is how many samples a cell needs before it alone can have paths reported.
+	cellProof = 12
 )
 
 type cell struct{ moved, tried float32 }
@@ -73,16 +76,44 @@ func surrounding(movedN, stayedN, paths int) (int, float32) {
 	return 13 + 3*many + dense, factor
 }
 
-// Own samples of an origin, as bits.
-const (
-	ownStayed = 1 << iota
-	ownMoved
-)
+// own counts a vantage point's samples of one origin.
+type own struct{ moved, stayed uint8 }
+
+func (o *own) add(hasMoved bool) {
+	if o.moved == math.MaxUint8 || o.stayed == math.MaxUint8 {
+		o.moved, o.stayed = o.moved/2, o.stayed/2
+	}
+	if hasMoved {
+		o.moved++
+	} else {
+		o.stayed++
+	}
+}
 
 var (
-	ownFactor     = [4]float32{1, 1.0 / 12, 12, 1}
-	hearsayFactor = [hearsays]float32{1, 0.25, 4, 1, 0.2, 5}
+	// ownFactor is for one stay, several, mostly stays, an even split, mostly moves, several moves and one.
+	ownFactor     = [...]float32{1.0 / 12, 1.0 / 60, 1.0 / 6, 1, 6, 60, 12}
+	hearsayFactor = [hearsays]float32{1, 0.25, 4, 1, 0.2, 5, 3}
 )
+
+// kinship classifies what is known of a path's origin, and guesses its factor.
+func kinship(o own, word hearsay) (int, float32) {
+	m, s := int(o.moved), int(o.stayed)
+	class := 3
+	switch {
+	case m+s == 0 || word == destMoved && m == 0 || word == destStayed && s == 0:
+		return int(word), hearsayFactor[word]
+	case m == 0:
+		class = min(s-1, 1)
+	case s == 0:
+		class = 6 - min(m-1, 1)
+	case s >= 3*m:
+		class = 2
+	case m >= 3*s:
+		class = 4
+	}
+	return int(hearsays) + class, ownFactor[class]
+}
 
 // scored tells the tables how a pick turned out.
 func (q *inquiry) scored(now route.Time, pk *pick, v verdict) {
@@ -95,5 +126,6 @@ func (q *inquiry) scored(now route.Time, pk *pick, v verdict) {
 	if pk.graded {
 		q.belief.tree[pk.treeCell].add(v)
 		q.belief.origin[pk.originCell].add(v)
+		q.belief.tried++
 	}
 }

@@ -15,76 +15,99 @@ type scratch struct {
 	positions, samples, movedBefore []uint32
 	sorted                          [3][]uint32
 	weights                         []float32
+	runs                            []run
 	// graded holds the paths of mixed groups that are worth a probe.
 	graded []graded
-	own    []uint8
-	words  []hearsay
+	// own and kin are by origin, and are left zero.
+	own   []own
+	kin   []unit
+	words []hearsay
 	// wordsOf and wordsAt say whose hearsay words holds, and how current it is.
 	wordsOf *inquiry
 	wordsAt uint64
 }
 
-// assessEach grades the unprobed paths of a mixed group one by one.
+// run is neighbouring paths of which the same is known: scratch.positions[from:to].
+type run struct {
+	from, to             int32
+	origin               origin
+	chance               float32
+	treeCell, originCell uint8
+	// block numbers the unsampled subtree that holds it.
+	block int32
+	// stake is the errors that it is expected to hold.
+	stake float32
+}
+
+// assessEach grades the unprobed paths of a mixed group by what is known around them.
 func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
-	q, p, sc := s.q, s.q.p, &s.q.p.scratch
+	q, sc := s.q, &s.q.p.scratch
 	if q.belief == nil {
 		q.belief = &belief{}
 	}
 	near := s.sampled(g)
+	sc.positions = values(sc.positions, paths)
+	s.grade(near, float32(g.pool.rate()))
+	cost := len(sc.positions)/8 + 2*len(sc.runs) + 8*len(near.positions)
+	s.mixed, q.p.work = s.mixed+cost, q.p.work+uint64(cost)
+	s.sortRuns(a, g)
+	s.nominate(g)
+	for _, x := range near.positions {
+		sc.own[q.p.origins.of[s.tree.Dest(routeset.Pos(x))]] = own{}
+	}
+}
+
+// grade cuts the scratch's positions into runs, and gives each its chance of having moved.
+func (s *search) grade(near samples, rate float32) {
+	q, p, sc := s.q, s.q.p, &s.q.p.scratch
 	words := q.words()
-	originOf := p.origins.of
-	shown := s.shown[ledger.InferredChanged]
-	temper := q.tempered(g.pool)
-	rate, proven := float32(g.pool.rate()), g.pool.proven()
+	var r run
+	var byTree float32
+	var blockEnd routeset.Pos
+	sc.runs = sc.runs[:0]
+	for i, x := range sc.positions {
+		pos := routeset.Pos(x)
+		d := s.tree.Dest(pos)
+		o := p.origins.of[d]
+		if pos < blockEnd && o == r.origin && words[o]&hasDests == 0 {
+			sc.runs[len(sc.runs)-1].to++
+			continue
+		}
+		if pos >= blockEnd {
+			around, factor, end := near.around(pos, p.uses(neighbours))
+			r.block, r.treeCell, blockEnd = r.block+1, uint8(level(rate)*surroundings+around), end
+			byTree = q.belief.tree[r.treeCell].chance(rate, factor)
+		}
+		word := words[o]
+		if word&hasDests != 0 {
+			word = q.destWord(d, word&^hasDests)
+		}
+		kin, factor := kinship(sc.own[o], word)
+		r.from, r.to, r.origin, r.originCell = int32(i), int32(i+1), o, uint8(level(byTree)*kinships+kin)
+		r.chance = q.belief.origin[r.originCell].chance(byTree, factor)
+		sc.runs = append(sc.runs, r)
+	}
+}
+
+// sortRuns decides which runs are reported, and so what each has at stake.
+func (s *search) sortRuns(a *assessment, g *group) {
+	q, sc := s.q, &s.q.p.scratch
 	const likely, unlikely, unsure = 0, 1, 2
 	for i := range sc.sorted {
 		sc.sorted[i] = sc.sorted[i][:0]
 	}
-
-	var byTree, block float32
-	var treeCell, treeLevel int
-	var blockEnd routeset.Pos
-	sc.positions = values(sc.positions, paths)
-	s.mixed += len(sc.positions) + 8*len(near.positions)
-	p.work += uint64(len(sc.positions) + 8*len(near.positions))
-	for _, x := range sc.positions {
-		pos := routeset.Pos(x)
-		if pos >= blockEnd {
-			var around int
-			var factor float32
-			around, factor, blockEnd = near.around(pos, p.uses(neighbours))
-			treeCell = level(rate)*surroundings + around
-			byTree = q.belief.tree[treeCell].chance(rate, factor)
-			treeLevel, block = level(byTree), float32(min(int(blockEnd-pos), len(sc.positions)/8+1, 1024))
-		}
-		d := s.tree.Dest(pos)
-		own, word := sc.own[originOf[d]], words[originOf[d]]
-		if word&hasDests != 0 {
-			word = q.destWord(d, word&^hasDests)
-		}
-		originCell := treeLevel*kinships + int(own)*int(hearsays) + int(word)
-		chance := q.belief.origin[originCell].chance(byTree, ownFactor[own]*hearsayFactor[word])
-
-		kind, wrong := unsure, chance
-		if proven && chance >= reportAbove || chance >= keepAbove && shown != nil && shown.Contains(x) {
-			kind, wrong = likely, 1-chance
-		} else if a.missing += temper * float64(chance); chance < clearBelow {
+	shown, temper := s.shown[ledger.InferredChanged], q.tempered(g.pool)
+	for i := range sc.runs {
+		r := &sc.runs[i]
+		paths := sc.positions[r.from:r.to]
+		proven := q.belief.origin[r.originCell].tried >= cellProof || g.pool.proven() && g.pool.rate() >= reportAbove
+		kind, wrong := unsure, r.chance
+		if proven && r.chance >= reportAbove || r.chance >= keepAbove && shown != nil && shown.Contains(paths[0]) {
+			kind, wrong = likely, 1-r.chance
+		} else if a.missing += temper * float64(r.chance) * float64(len(paths)); r.chance < clearBelow {
 			kind = unlikely
 		}
-		sc.sorted[kind] = append(sc.sorted[kind], x)
-		kin := float32(1)
-		if own == 0 {
-			kin = float32(min(len(p.origins.dests[originOf[d]]), 1024))
-		}
-		// A probe settles the path's unit, and sharpens a cell that many paths rest on.
-		unit := float32(math.Sqrt(float64(block * kin)))
-		teaches := 1 + min(float32(len(sc.positions))/(q.belief.origin[originCell].tried+cellPrior), 4)
-		if rank := rankOf(wrong * unit * teaches); rank > 0 {
-			sc.graded = append(sc.graded, graded{pick{pos, chance, uint8(treeCell), uint8(originCell), true, false}, rank, 1 / unit})
-		}
-	}
-	for _, x := range near.positions {
-		sc.own[originOf[s.tree.Dest(routeset.Pos(x))]] = 0
+		sc.sorted[kind], r.stake = append(sc.sorted[kind], paths...), wrong*float32(len(paths))
 	}
 	a.likely.Or(roaring.BitmapOf(sc.sorted[likely]...))
 	if g.pool.sig != 0 {
@@ -109,17 +132,17 @@ func (s *search) sampled(g *group) samples {
 	probed.And(g.paths)
 	sc.samples, sc.movedBefore = values(sc.samples, probed), append(sc.movedBefore[:0], 0)
 	if grow := len(p.origins.as) - len(sc.own); grow > 0 {
-		sc.own = append(sc.own, make([]uint8, grow)...)
+		sc.own, sc.kin = append(sc.own, make([]own, grow)...), append(sc.kin, make([]unit, grow)...)
 	}
 	var count uint32
 	for _, x := range sc.samples {
-		mark := uint8(ownStayed)
-		if s.seen[moved].Contains(x) {
-			count, mark = count+1, ownMoved
+		hasMoved := s.seen[moved].Contains(x)
+		if hasMoved {
+			count++
 		}
 		sc.movedBefore = append(sc.movedBefore, count)
 		if p.uses(origins) {
-			sc.own[p.origins.of[s.tree.Dest(routeset.Pos(x))]] |= mark
+			sc.own[p.origins.of[s.tree.Dest(routeset.Pos(x))]].add(hasMoved)
 		}
 	}
 	return samples{tree: s.tree, positions: sc.samples, movedBefore: sc.movedBefore}

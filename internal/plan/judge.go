@@ -165,8 +165,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			}
 		}
 		if q.movedOn(ch) {
-			q.member(now, ch)
-			p.fate(ch.key, shard.InEvent, q.event.ID)
+			q.enrol(now, ch)
 			return true
 		}
 		q.adopt(now, ch)

@@ -38,6 +38,8 @@ const (
 	originSplit
 	destStayed
 	destMoved
+	// originNear origins lie behind an AS that moved paths have joined.
+	originNear
 	hearsays
 )
 

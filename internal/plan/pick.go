@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -16,7 +18,7 @@ type pick struct {
 	// If it was graded, the cells of the belief tables that its outcome goes to.
 	treeCell, originCell uint8
 	graded               bool
-	// vet asks for a trace of a path that stayed while its like moved.
+	// vet asks for a full trace of a path whose first verdict is hard to believe.
 	vet bool
 }
 
@@ -40,11 +42,10 @@ func (l lot) wanted(least float64) float64 {
 	return min(size, l.part*max(0, min(math.Sqrt(l.stake/least)-l.tried-1, 2*l.tried+48)))
 }
 
-// graded is a path of a mixed group. One probe in a unit, such as an unsampled subtree, settles the others too.
+// graded is a path of a mixed group, with the rank of its gain.
 type graded struct {
 	pick
 	rank uint8
-	unit float32
 }
 
 // Gains are ranked in steps of a factor √2, from leastGain: below that the watch makes better use of a probe.
@@ -86,41 +87,38 @@ func (p *Planner) some(b *roaring.Bitmap, n int) []uint32 {
 }
 
 // drawByGain picks the n paths that gain most, or as many as gain enough, and returns the least gain among them.
-// Stepping through them in tree order spreads the picks over the units.
 func (p *Planner) drawByGain(lots []lot, n int) ([]pick, float64) {
 	sc := &p.scratch
-	var units [ranks]float64
+	var ranked [ranks]float64
 	for _, g := range sc.graded {
-		units[g.rank] += float64(g.unit)
+		ranked[g.rank]++
 	}
 	gainAt := func(rank int) float64 { return leastGain * math.Exp2(float64(rank-1)/2) }
-	rank, above, total := ranks, 0.0, 0.0
-	for rank > 1 && total < float64(n) {
+	rank, above, inLots := ranks, 0.0, 0.0
+	for rank > 1 && above+inLots < float64(n) {
 		rank--
-		above += units[rank]
-		total = above
+		above, inLots = above+ranked[rank], 0
 		for _, l := range lots {
-			total += l.wanted(gainAt(rank))
+			inLots += l.wanted(gainAt(rank))
 		}
 	}
+	if above+inLots == 0 {
+		return nil, 0
+	}
 	var picks []pick
-	scale, credit := min(1, float64(n)/total), p.rng.Float64()
+	scale, credit := min(1, float64(n)/(above+inLots)), p.rng.Float64()
 	for _, l := range lots {
 		credit += l.wanted(gainAt(rank)) * scale
 		picks = l.draw(p, picks, int(credit))
 		credit -= math.Floor(credit)
 	}
-	for _, g := range sc.graded {
-		if int(g.rank) < rank {
-			continue
-		}
-		if credit += float64(g.unit) * scale; credit >= 1 {
-			picks, credit = append(picks, g.pick), credit-1
-		}
-	}
 	p.rng.Shuffle(len(picks), func(i, j int) { picks[i], picks[j] = picks[j], picks[i] })
-	if total == 0 {
-		return nil, 0
+	// The best go first, since the next assessment may come before all have had their turn.
+	best := slices.DeleteFunc(sc.graded, func(g graded) bool { return int(g.rank) < rank })
+	p.rng.Shuffle(len(best), func(i, j int) { best[i], best[j] = best[j], best[i] })
+	slices.SortStableFunc(best, func(a, b graded) int { return cmp.Compare(b.rank, a.rank) })
+	for _, g := range best[:min(len(best), max(n-len(picks), 0))] {
+		picks = append(picks, g.pick)
 	}
 	return picks, gainAt(rank)
 }

@@ -57,7 +57,7 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 	sm := &sample{s: s, pick: pk, dest: d, before: before, then: then}
 	if pk.vet {
 		// If it has moved after all, that is no sign of late convergence.
-		s.vetted.Add(uint32(pk.pos))
+		s.review.traces++
 		for _, b := range s.byAge {
 			if b != nil {
 				b.Remove(uint32(pk.pos))
@@ -109,6 +109,10 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		} else if sm.then == nil && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
 		}
+	case traced && f.Verdict == shard.Confirmed:
+		if hop != was {
+			sm.settle(now, f, moved)
+		}
 	case hop == was && !traced && sm.earlier.TTL != int(ttl) && ttl != sm.shot.best && sm.weak(was):
 		// The probe went by a prediction, which may be wrong, to a hop that moved paths often keep.
 		sm.askBest(now)
@@ -119,7 +123,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		if traced {
 			sm.learn(ttl)
 		}
-	case sm.behindBalancer(ttl) && !sm.atCause():
+	case sm.behindBalancer(ttl) && !sm.atCause() && !sm.explains(ttl, hop):
 		sm.settle(now, f, mute)
 	case q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop):
 		sm.trace(0)
@@ -131,7 +135,10 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	case traced || sm.earlier.TTL != 0:
 		// It has moved on, perhaps for another reason, which says nothing about an undo.
 		sm.learn(ttl)
-	case sm.pick.chance >= 0.5 && q.power(was) >= 0.5 && !sm.othersInvolved():
+	case sm.pick.chance < 0.9 && ttl != sm.shot.best && sm.shot.most >= 0.9 && !sm.othersInvolved():
+		// Far from the cause, a stale import would answer so too.
+		sm.askBest(now)
+	case sm.pick.chance >= 0.3 && q.power(was) >= 0.5 && !sm.othersInvolved():
 		sm.settle(now, f, moved)
 		if q.p.uses(learnRates) && q.p.rng.IntN(16) == 0 {
 			sm.learn(ttl)
@@ -173,7 +180,7 @@ func (sm *sample) weak(hop route.Addr) bool {
 func (sm *sample) hushed() bool {
 	p := sm.s.q.p
 	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.2 {
-		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return p.rations(sm.before.At(int(ttl))) })
+		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return ttl != 0 && p.rations(sm.before.At(int(ttl))) })
 	}
 	if sm.then != nil || sm.s.has(sm.dest, stayed) {
 		return false // after an undo the old hops run out of replies in their turn
@@ -202,6 +209,9 @@ func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
 func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
 	if v < mute && f.Result.Trace == nil && sm.guess.Found && sm.s.has(sm.dest, moved+stayed-v) {
 		sm.s.q.distrust(now, path{sm.s.v, sm.dest}, sm.before, sm.guess.Route)
+	}
+	if sm.pick.vet {
+		sm.s.vetted(sm.pick.pos, v)
 	}
 	sm.s.record(now, sm.dest, f.Result.At, v, &sm.pick)
 	if sm.then != nil {

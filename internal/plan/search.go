@@ -50,8 +50,7 @@ type search struct {
 	found, hushed roaring.Bitmap
 	// steered holds the moved paths that were picked for their evidence, and so mislead once their group is split.
 	steered roaring.Bitmap
-	// vetted holds the stays that have had a second opinion.
-	vetted roaring.Bitmap
+	review  review
 	// mended holds the traced paths whose silent hops have been asked often enough.
 	mended roaring.Bitmap
 	// byAge holds the moved and stayed paths by when they were probed.

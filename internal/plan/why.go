@@ -89,6 +89,7 @@ func (s *search) explain(d routeset.Dest, out *Explanation) {
 		out.add("Event %d: from any vantage point, %s.", id, [hearsays]string{
 			"", "paths to its origin AS stayed", "paths to its origin AS moved", "some paths to its origin AS moved and some stayed",
 			"paths to its destination stayed", "paths to its destination moved",
+			"paths to its origin AS cross an AS that moved paths have joined",
 		}[word])
 	}
 }

@@ -1,0 +1,122 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
+)
+
+// One probe can mislead: it may hit a hop that the detour keeps, a router out of replies, or a passing route.
+// So no verdict but a move is final. The others are reviewed, ever less often, against what like paths did.
+
+const (
+	// A review looks at reviewStep paths in one assessment, and traces tracesPerStep of them at most.
+	reviewStep    = 128
+	tracesPerStep = 8
+	// A search traces freeTraces paths, and tracesPerFind more for each that turns out to have moved.
+	freeTraces    = 24
+	tracesPerFind = 8
+)
+
+// review is a search's second look at the paths that were not found to have moved.
+type review struct {
+	// done holds those looked at in this pass, and upheld the stays that a full trace has confirmed.
+	done, upheld roaring.Bitmap
+	// presumed holds the paths that give no usable reply, and whose like have nearly all moved.
+	presumed roaring.Bitmap
+	next     route.Time
+	traces   int
+}
+
+// suspicion estimates the chance that a path moved from its pool alone, or from its destination at other vantage points.
+func (s *search) suspicion(pos routeset.Pos) float64 {
+	d, movedN, all := s.tree.Dest(pos), 0, 0
+	for _, o := range s.q.searches {
+		switch {
+		case o == nil || o == s:
+		case o.has(d, moved):
+			movedN, all = movedN+1, all+1
+		case o.has(d, stayed):
+			all++
+		}
+	}
+	chance := float64(movedN) / float64(all+1)
+	if all == 0 && s.q.notes.dests[d].moved {
+		chance = 0.5
+	}
+	if g := s.groupOf(pos); g != nil && g.pool.sig != 0 {
+		hits := g.pool.evidence() + g.pool.found
+		chance = max(chance, float64(hits)/float64(hits+g.pool.stayed+1))
+	}
+	return chance
+}
+
+// reviewSome goes on with the current pass, or starts the next.
+func (s *search) reviewSome(now route.Time, a *assessment) {
+	r := &s.review
+	if now >= r.next {
+		r.next = now.Add(max(time.Second, now.Sub(max(s.q.event.Began, s.q.ages.spread))/3))
+		r.done.Clear()
+	}
+	if s.q.converging(now) {
+		r.upheld.Clear()
+	}
+	r.presumed.And(&s.seen[mute])
+	open := roaring.FastOr(roaring.AndNot(&s.seen[stayed], &r.upheld), &s.seen[mute], &s.seen[elsewhere])
+	if !open.IsEmpty() && now.Sub(s.q.event.Began) < 3*memory {
+		s.remind(r.next)
+	}
+	for _, x := range s.q.p.some(roaring.AndNot(open, &r.done), reviewStep) {
+		pos := routeset.Pos(x)
+		chance := s.suspicion(pos)
+		verdict, _ := s.verdictOf(pos)
+		if verdict == mute && chance >= 0.9 {
+			r.presumed.Add(x)
+		} else {
+			r.presumed.Remove(x)
+		}
+		switch {
+		case verdict == elsewhere:
+			s.takeIn(now, s.tree.Dest(pos), chance)
+		case chance < [...]float64{stayed: 0.6, mute: 0.1}[verdict] || r.traces >= freeTraces:
+		case verdict == stayed && s.q.converging(now) && s.groupOf(pos).pool.stayed > tracesPerStep:
+		case len(a.odd) == tracesPerStep:
+			s.remind(now)
+			continue
+		default:
+			a.odd = append(a.odd, pick{pos: pos, chance: 0.5, vet: true})
+		}
+		r.done.Add(x)
+	}
+	s.q.p.work += uint64(min(open.GetCardinality(), reviewStep)) * uint64(len(s.q.searches))
+}
+
+// vetted takes the verdict of a review's trace.
+func (s *search) vetted(pos routeset.Pos, v verdict) {
+	switch x := uint32(pos); v {
+	case moved:
+		s.review.traces -= tracesPerFind
+	case stayed:
+		s.review.upheld.Add(x)
+	default:
+		s.forget(roaring.BitmapOf(x))
+	}
+}
+
+// takeIn makes a member of a suspect path whose change looks like none of the event's, if no other cause is known.
+// An unrelated change at just that time is far less likely. The event learns nothing from it, so it cannot be led astray.
+func (s *search) takeIn(now route.Time, d routeset.Dest, chance float64) {
+	q, p := s.q, s.q.p
+	ch := p.triage.latest[path{s.v, d}]
+	if chance < 0.4 || ch == nil || ch.placed || ch.key.At < q.event.Began || p.owner(s.v, d) != nil {
+		return
+	}
+	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q || !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) == event.NoFit && p.corrects(ch) {
+		return
+	}
+	q.enrol(now, ch)
+}
