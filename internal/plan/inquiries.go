@@ -62,7 +62,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		if q != nil && q.live && (!e.Status.Live() || e.Round != q.event.Round) {
 			if e.Status == event.Undone && e.Round == q.event.Round {
 				q.learn(now, e)
-				q.restoreRecord()
+				q.restoreRecord(now)
 			}
 			orphans = append(orphans, p.retire(now, q, e)...)
 		}

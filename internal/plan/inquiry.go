@@ -8,7 +8,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -38,6 +37,8 @@ type inquiry struct {
 	ages   ages
 	notes  notes
 	panel  panel
+
+	following following
 
 	deviations []deviation
 
@@ -99,16 +100,8 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		lead := e.Leads[i]
 		q.leads[lead.Hop] = true
 		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
-		others := q.overlapping(lead.Hop)
-		for _, v := range q.p.vantages {
-			q.followLead(v, lead, others)
-		}
-		q.setAside(now, i)
-		q.surprised = now
-		q.touch(now)
 	}
 	q.readNotes(now)
-	q.resuming = false
 	if len(e.Rules) > len(was.Rules) {
 		q.touch(now)
 	}
@@ -147,11 +140,7 @@ func (q *inquiry) revisit(now route.Time, v *vantage, replanted bool) {
 				q.search(v).putAside(d)
 			}
 		}
-		q.resuming = true
-		for _, lead := range q.event.Leads {
-			q.followLead(v, lead, q.overlapping(lead.Hop))
-		}
-		q.resuming = false
+		q.refollow(v)
 	}
 	if s := q.existing(v); s != nil {
 		s.dirty, q.wake = true, min(q.wake, now)
@@ -197,7 +186,8 @@ const starving = 2 * time.Second
 func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
 	q.settleDeviations(now)
-	if now >= q.wake && (!q.p.spent() || now.Sub(q.wake) > starving) {
+	q.deferOverdue(now)
+	if now >= q.wake && !q.resuming && (!q.p.spent() || now.Sub(q.wake) > starving) {
 		q.wake = math.MaxInt64
 		var due []*search
 		for _, s := range q.searches {
@@ -213,7 +203,7 @@ func (q *inquiry) step(now route.Time) {
 			q.findRules()
 		}
 		for i, s := range due {
-			if i == 0 || !q.p.spent() || now.Sub(s.assessed) > patience/2 && s.shown[ledger.Pending] != nil {
+			if i == 0 || !q.p.spent() {
 				s.assess(now)
 			}
 		}
@@ -240,7 +230,7 @@ func (q *inquiry) sum(now route.Time) {
 		}
 	}
 	if covered {
-		q.update.Leads = len(q.event.Leads)
+		q.update.Leads = max(q.update.Leads, q.following.covered)
 	}
 	q.update.Missing, q.panel.paths = int(math.Round(missing)), paths
 }

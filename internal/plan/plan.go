@@ -110,10 +110,12 @@ func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	p.refresh(now)
 	p.runTriage(now)
 	p.readLegacy(now)
+	p.followLeads(now)
 	// The last inquiries may find the slice spent. So those that have waited longest go first, except that
 	// every other time the largest do.
 	live := slices.Clone(p.inquiries.live)
-	p.sliceEnd, p.turn = p.work+slice, p.turn+1
+	// The two together take a slice and a half at most.
+	p.sliceEnd, p.turn = min(p.work, p.sliceEnd-slice/2)+slice, p.turn+1
 	slices.SortStableFunc(live, func(a, b *inquiry) int {
 		if p.turn%2 == 0 {
 			return cmp.Compare(b.event.Paths, a.event.Paths)

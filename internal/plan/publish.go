@@ -19,9 +19,10 @@ func (s *search) publish(now route.Time, a *assessment) {
 	for v, state := range stateOf {
 		want[state] = s.seen[v].Clone()
 	}
-	if s.q.p.uses(infer) {
-		want[ledger.Changed].AndNot(&s.hushed)
-		want[ledger.InferredChanged] = roaring.Or(a.likely, &s.hushed)
+	// Whatever the strategy, a move that no probe has proved to be this event's is not shown as measured.
+	want[ledger.Changed].AndNot(&s.hushed)
+	if want[ledger.InferredChanged] = s.hushed.Clone(); s.q.p.uses(infer) {
+		want[ledger.InferredChanged].Or(a.likely)
 		want[ledger.NoAnswer].AndNot(a.likely)
 	}
 	if held := s.held(now); held != nil {
@@ -90,7 +91,8 @@ func (s *search) held(now route.Time) *roaring.Bitmap {
 
 // restoreRecord puts back in the ledger the paths that were seen to return while the event was being undone,
 // since a closed event's ledger is the record of what it moved. Paths that it never got round to are deferred.
-func (q *inquiry) restoreRecord() {
+func (q *inquiry) restoreRecord(now route.Time) {
+	q.follow(now, true)
 	for _, s := range q.searches {
 		if s == nil {
 			continue
@@ -154,6 +156,21 @@ func (s *search) waiting(now route.Time, a *assessment) ledger.State {
 	return ledger.Pending
 }
 
+// deferOverdue keeps the deadline of pending paths, however long their next assessment has to wait.
+func (q *inquiry) deferOverdue(now route.Time) {
+	for _, s := range q.searches {
+		if s == nil || now.Sub(s.began) < patience || s.shown[ledger.Pending] == nil {
+			continue
+		}
+		overdue := s.shown[ledger.Pending]
+		if waiting := s.shown[ledger.Budget]; waiting != nil {
+			overdue = roaring.Or(overdue, waiting)
+		}
+		s.show(ledger.Pending, nil)
+		s.show(ledger.Budget, overdue)
+	}
+}
+
 func (s *search) excluded() *roaring.Bitmap {
 	out := roaring.New()
 	for _, d := range s.q.p.origins.barred {
@@ -190,18 +207,23 @@ func (s *search) move(to ledger.State, dests []routeset.Dest) {
 		return
 	}
 	s.q.p.work += uint64(len(dests))
-	set := roaring.New()
-	if len(dests) < 512 {
+	set := bitmapOf(len(dests), s.q.p.table.Dests(), func(add func(uint32)) {
 		for _, d := range dests {
-			set.Add(uint32(d))
+			add(uint32(d))
 		}
-	} else {
-		// Destinations come in no order, and a bitmap is far quicker to build from words than one by one.
-		words := make([]uint64, s.q.p.table.Dests()/64+1)
-		for _, d := range dests {
-			words[d/64] |= 1 << (d % 64)
-		}
-		set = roaring.FromDense(words, true)
-	}
+	})
 	s.q.update.Moves = append(s.q.update.Moves, shard.Move{VP: s.v.Name, To: to, Paths: set})
+}
+
+// bitmapOf collects about n numbers below a limit. They come in no order, and then a large bitmap is
+// far quicker to build from words than one by one.
+func bitmapOf(n, limit int, fill func(add func(uint32))) *roaring.Bitmap {
+	if n < 512 {
+		set := roaring.New()
+		fill(set.Add)
+		return set
+	}
+	words := make([]uint64, limit/64+1)
+	fill(func(x uint32) { words[x/64] |= 1 << (x % 64) })
+	return roaring.FromDense(words, true)
 }

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/ledger"
@@ -17,6 +15,7 @@ func (q *inquiry) resume(now route.Time) {
 		return
 	}
 	q.published, q.resuming = true, true
+	q.update.Leads, q.update.Missing, q.panel.paths = l.Leads, l.Missing, l.Counts.Reported()
 	for _, d := range l.Detours.All() {
 		q.lessons += d.Seen
 		for _, h := range d.Old {
@@ -42,16 +41,10 @@ func newSearch(q *inquiry, v *vantage) *search {
 		return s
 	}
 	account := l.Account(v.VantagePoint)
+	s.began, s.paths = account.PendingSince, account.Counts().Reported()
 	for state := ledger.Pending; state <= ledger.Undone; state++ {
-		var positions []uint32
-		for d := range roaring.Values(account.Paths(state)) {
-			if pos, ok := s.tree.Pos(routeset.Dest(d)); ok {
-				positions = append(positions, uint32(pos))
-			}
-		}
-		if len(positions) > 0 {
-			slices.Sort(positions)
-			s.shown[state] = roaring.BitmapOf(positions...)
+		if paths := positionsOf(s.tree, account.Paths(state)); !paths.IsEmpty() {
+			s.shown[state] = paths
 			if state == ledger.Superseded {
 				s.aside.Or(s.shown[state])
 			} else {
@@ -70,6 +63,18 @@ func newSearch(q *inquiry, v *vantage) *search {
 		v.claim(s.tree.Dest(routeset.Pos(pos)), q.slot)
 	}
 	return s
+}
+
+// positionsOf returns the places in a tree of those of the destinations that it has.
+func positionsOf(t *routeset.Tree, dests *roaring.Bitmap) *roaring.Bitmap {
+	return bitmapOf(int(dests.GetCardinality()), t.Paths(), func(add func(uint32)) {
+		dests.Iterate(func(d uint32) bool {
+			if pos, ok := t.Pos(routeset.Dest(d)); ok {
+				add(uint32(pos))
+			}
+			return true
+		})
+	})
 }
 
 // recall restores one sample from the shard's record of the path.

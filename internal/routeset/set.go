@@ -38,6 +38,9 @@ func (s *Set) Tree() *Tree { return s.tree }
 // Overlay returns the paths whose current route is not the tree's. It is read-only.
 func (s *Set) Overlay() *roaring.Bitmap { return s.overlaid }
 
+// Hidden returns the positions in the tree of the paths that are in the overlay. It is read-only.
+func (s *Set) Hidden() *roaring.Bitmap { return s.hidden }
+
 // Tracked returns all paths, with or without a route. It is read-only.
 func (s *Set) Tracked() *roaring.Bitmap { return s.tracked }
 
