@@ -149,7 +149,7 @@ func (q *inquiry) member(now route.Time, ch *change) {
 	s.before[ch.key.Dest] = ch.old
 	ch.v.claim(ch.key.Dest, q.slot)
 	s.record(now, ch.key.Dest, ch.key.At, moved, nil)
-	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) || ch.key.At < q.event.Sighted {
+	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) {
 		s.hush(ch.key.Dest)
 	}
 }

@@ -112,17 +112,6 @@ func (q *inquiry) setAside(now route.Time, nth int) {
 			q.adopt(now, ch)
 		}
 	}
-	for _, ch := range slices.Backward(q.p.triage.earlier) {
-		if ch.key.At < q.event.Began {
-			break
-		}
-		if concerned(ch.v) && ch.stored.Crosses(lead.Hop) {
-			q.search(ch.v).putAside(ch.key.Dest)
-		}
-	}
-	for _, d := range q.p.legacy.left[lead.Hop] {
-		q.mention(now, lead, d)
-	}
 }
 
 // putAside has the ledger mention a path that intersects a zone on paper, if nothing else does.

@@ -195,16 +195,24 @@ func TestFailureOnTheDetourIsASecondEvent(t *testing.T) {
 		w.awaitReach(0, first, west)
 		w.wantEvents(2)
 		// A trace of new ground that straddles the failure cannot tell that it does.
+		var straddlers []path
 		for _, o := range w.started {
-			if o.Kind != probe.Check && o.at <= failed && o.at > failed-second/2 {
+			if o.Kind != probe.Check && o.at <= failed && o.at > failed-second/2 && west(o.path) {
+				straddlers = append(straddlers, o.path)
 				delete(onDetour, o.path)
 			}
+		}
+		if most := w.count(first, west).Total() / 100; len(straddlers) > most {
+			w.Fatalf("%d traces straddle the failure, want at most %d", len(straddlers), most)
 		}
 		for p := range onDetour {
 			if got := w.served(next, p); !got.Old.Route.Equal(onDetour[p]) || !got.New.Route.Equal(w.truth(p)) {
 				w.Fatalf("%v went from %s to %s, want from %s to %s", p, got.Old.Route, got.New.Route, onDetour[p], w.truth(p))
 			}
 		}
+		w.await(3*time.Minute, "those paths too are served with their true routes", func() bool {
+			return !slices.ContainsFunc(straddlers, func(p path) bool { return !w.served(next, p).New.Route.Equal(w.truth(p)) })
+		})
 	})
 }
 

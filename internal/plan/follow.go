@@ -85,7 +85,8 @@ func (q *inquiry) follow(now route.Time, over bool) {
 	// This comes last, so that it sees the paths that left a lead while the scans were under way.
 	for ; f.covered < reached && (over || !q.p.spent()); f.covered++ {
 		q.setAside(now, f.covered)
-		q.p.work += uint64(4*len(q.p.triage.recent) + len(q.p.triage.earlier))
+		q.mentionDeparted(now, leads[f.covered])
+		q.p.work += 4 * uint64(len(q.p.triage.recent))
 		q.touch(now)
 	}
 	q.resuming = q.resuming && reached == 0 && len(leads) > 0

@@ -66,14 +66,6 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	ch = p.mended(ch)
 	ch.stored = c.Old
 	p.triage.remember(now, ch)
-	for _, hop := range c.New.Hops {
-		for _, q := range p.inquiries.byLead[hop] {
-			if !c.Old.Crosses(hop) && q.live {
-				q.search(v).putAside(d)
-				q.wake = min(q.wake, now)
-			}
-		}
-	}
 	// The earlier route may have been a stale import, so a difference that no event explains is no news either.
 	if restoring && (p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(ch)) {
 		ch.placed = true

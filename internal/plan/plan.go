@@ -46,10 +46,10 @@ type Planner struct {
 	origins  originIndex
 	excluded func(route.Addr) bool
 
-	inquiries inquiries
-	triage    triage
-	legacy    legacy
-	scratch   scratch
+	inquiries  inquiries
+	triage     triage
+	departures departures
+	scratch    scratch
 
 	decisions      shard.Decisions
 	report         event.Report
@@ -72,10 +72,11 @@ func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
 	}
 	p := &Planner{
 		cfg: cfg, ideas: set, state: state, table: state.Table(), start: now,
-		rng:       rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
-		excluded:  func(route.Addr) bool { return false },
-		inquiries: newInquiries(),
-		triage:    triage{inherited: state.Undecided(), byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
+		rng:        rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
+		excluded:   func(route.Addr) bool { return false },
+		inquiries:  newInquiries(),
+		departures: departures{byHop: map[route.Addr][]departure{}},
+		triage:     triage{inherited: state.Undecided(), byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
 	}
 	p.throttle = throttle{limit: float32(cmp.Or(cfg.HopCap, DefaultHopCap)) / float32(cfg.Shards), start: now, adapt: p.uses(backOff)}
 	return p, nil
@@ -91,6 +92,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 			p.noteReply(v, f, j.responder)
 		} else {
 			p.noteOthers(f.Result.Trace)
+			p.account(now, v, f)
 		}
 		if c := p.changeOf(v, f); c != nil {
 			p.judge(now, v, c, j.via)
@@ -109,7 +111,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	p.refresh(now)
 	p.runTriage(now)
-	p.readLegacy(now)
+	p.tendDepartures(now)
 	p.followLeads(now)
 	// The last inquiries may find the slice spent. So those that have waited longest go first, except that
 	// every other time the largest do.

@@ -157,6 +157,7 @@ func (w *world) why(p path) string {
 func TestWhyGivesTheGroundsOfEachState(t *testing.T) {
 	play(t, setup{}, func(w *world) {
 		id, _ := w.westEvent()
+		w.await(5*second, "a path is verified", func() bool { return w.count(id, west)[ledger.Changed] > 0 })
 		for state, words := range map[ledger.State][]string{
 			ledger.None:            {"No open event"},
 			ledger.Changed:         {w.hop("w2").String(), " ranks ", "this very path showed that it moved"},
@@ -196,11 +197,18 @@ func TestZonesStrategyRanksByShareOfTheZoneAndNeverInfers(t *testing.T) {
 		east := func(p path) bool { return !west(p) }
 		w.run(warmUp)
 		w.failWest()
+		probed, seen := map[path]bool{}, len(w.sent)
 		id := w.awaitEvent(5*second, 1)
 		w.await(90*second, "every path is verified", func() bool {
 			whole, half := w.count(id, west), w.count(id, east)
-			if whole[ledger.InferredChanged]+whole[ledger.InferredUnchanged]+half[ledger.InferredChanged]+half[ledger.InferredUnchanged] > 0 {
-				w.Fatalf("paths are inferred\n%s", w)
+			for _, sent := range w.sent[seen:] {
+				probed[sent.path] = true
+			}
+			seen = len(w.sent)
+			for p := range w.paths(everywhere) {
+				if state := w.state(id, p); !probed[p] && (state == ledger.InferredChanged || state == ledger.InferredUnchanged) {
+					w.Fatalf("%v is %s, and was never probed\n%s", p, state, w)
+				}
 			}
 			if whole[ledger.Changed] < whole.Total()*9/10 && half[ledger.Unchanged] > half.Total()/10 {
 				w.Fatalf("paths that cross half of the zone did not wait for those that cross it all\n%s", w)

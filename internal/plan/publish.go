@@ -19,9 +19,13 @@ func (s *search) publish(now route.Time, a *assessment) {
 	for v, state := range stateOf {
 		want[state] = s.seen[v].Clone()
 	}
-	// Whatever the strategy, a move that no probe has proved to be this event's is not shown as measured.
-	want[ledger.Changed].AndNot(&s.hushed)
-	if want[ledger.InferredChanged] = s.hushed.Clone(); s.q.p.uses(infer) {
+	// Whatever the strategy, a verdict that no probe has proved to be about this event is not shown as measured.
+	s.redoEarly(now)
+	want[ledger.InferredChanged] = roaring.Or(&s.hushed, roaring.And(&s.early, &s.seen[moved]))
+	want[ledger.Changed].AndNot(want[ledger.InferredChanged])
+	want[ledger.Unchanged].AndNot(&s.early)
+	a.unlikely.Or(roaring.And(&s.early, &s.seen[stayed]))
+	if s.q.p.uses(infer) {
 		want[ledger.InferredChanged].Or(a.likely)
 		want[ledger.NoAnswer].AndNot(a.likely)
 	}
@@ -69,8 +73,14 @@ func (s *search) publish(now route.Time, a *assessment) {
 	if !s.q.stirring(now) {
 		if now.Sub(s.calmAt) > stirFor {
 			s.calm[1], s.calmAt = s.calm[0], now
+			s.calm[0] = [2]*roaring.Bitmap{roaring.New(), roaring.New()}
 		}
-		s.calm[0] = [2]*roaring.Bitmap{s.shown[ledger.Changed], s.shown[ledger.InferredChanged]}
+		// The first paths to return do so before anything stirs.
+		for i, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
+			if shown := s.shown[state]; shown != nil {
+				s.calm[0][i].Or(shown)
+			}
+		}
 	}
 }
 

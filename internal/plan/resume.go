@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/ledger"
@@ -54,11 +56,7 @@ func newSearch(q *inquiry, v *vantage) *search {
 	}
 	// The undo may begin before this search has had a calm moment of its own.
 	s.calm[0] = [2]*roaring.Bitmap{s.shown[ledger.Changed], s.shown[ledger.InferredChanged]}
-	for verdict, state := range stateOf[:mute] {
-		for d := range roaring.Values(account.Paths(state)) {
-			s.recall(routeset.Dest(d), verdict == int(moved))
-		}
-	}
+	s.recall()
 	for pos := range roaring.Values(s.reported()) {
 		v.claim(s.tree.Dest(routeset.Pos(pos)), q.slot)
 	}
@@ -77,30 +75,79 @@ func positionsOf(t *routeset.Tree, dests *roaring.Bitmap) *roaring.Bitmap {
 	})
 }
 
-// recall restores one sample from the shard's record of the path.
-func (s *search) recall(d routeset.Dest, hasMoved bool) {
+// recall restores the samples from the shard's record of their paths.
+func (s *search) recall() {
+	q, traced := s.q, roaring.New()
+	for _, state := range []ledger.State{ledger.Changed, ledger.Unchanged, ledger.InferredChanged} {
+		if s.shown[state] == nil {
+			continue
+		}
+		for pos := range roaring.Values(s.shown[state]) {
+			d := s.tree.Dest(routeset.Pos(pos))
+			if state != ledger.InferredChanged {
+				s.recallSample(pos, state == ledger.Changed)
+			}
+			measured, _ := s.v.Routes.Times(d)
+			if imported, _ := s.v.Routes.Imported(d); !imported && measured >= q.event.Began.Add(-memory) && (state != ledger.Unchanged || s.leftByEvent(d)) {
+				traced.Add(uint32(d))
+			}
+		}
+	}
+	var since []routeset.Dest
+	for d := range routeset.Dests(traced) {
+		if measured, _ := s.v.Routes.Times(d); measured >= q.event.Began {
+			since = append(since, d)
+		} else if !s.inferred(d) {
+			s.recallRoutes([]routeset.Dest{d}, measured-1)
+		}
+	}
+	s.recallRoutes(since, q.event.Began-1)
+}
+
+func (s *search) inferred(d routeset.Dest) bool {
 	pos, ok := s.tree.Pos(d)
-	if !ok {
-		return
-	}
-	measured, checked := s.v.Routes.Times(d)
+	return ok && s.shows(ledger.InferredChanged, pos)
+}
+
+func (s *search) recallSample(pos uint32, hasMoved bool) {
+	d := s.tree.Dest(routeset.Pos(pos))
+	_, checked := s.v.Routes.Times(d)
 	doubt, _ := s.v.Doubt(d)
-	s.aged(s.q.ageOf(max(checked, doubt.At))).Add(uint32(pos))
-	if hasMoved {
-		s.seen[moved].Add(uint32(pos))
-		s.q.panel.offer(s.q.p, s.v, d)
-	} else if s.seen[stayed].Add(uint32(pos)); !s.leftByEvent(d) {
+	s.aged(s.q.ageOf(max(checked, doubt.At))).Add(pos)
+	if !hasMoved {
+		s.seen[stayed].Add(pos)
 		return
 	}
-	if imported, _ := s.v.Routes.Imported(d); imported || measured < s.q.event.Began.Add(-memory) {
-		return
-	}
-	stored, _ := s.v.Routes.Route(d, nil)
-	earlier, ok, err := s.q.p.state.RouteAt(s.v.VantagePoint, d, min(measured, s.q.event.Began)-1)
-	if err == nil && ok && !s.q.p.same(earlier.Route, stored) {
+	s.seen[moved].Add(pos)
+	s.q.panel.offer(s.q.p, s.v, d)
+}
+
+// recallRoutes restores the routes that traced paths had at a time. If they cannot be read, reclaim tries again.
+// A probe that was held against the stored route instead would find that such a path had stayed.
+func (s *search) recallRoutes(dests []routeset.Dest, at route.Time) {
+	q, v := s.q, s.v
+	_ = q.p.state.RoutesAt(v.VantagePoint, dests, at, func(d routeset.Dest, earlier route.Trace) {
+		before := earlier.Route
+		if o := q.p.owner(v, d); o != nil && o.event.Began < q.event.Began && earlier.At < o.event.Began {
+			if guess := o.guess(before, 0, route.Silent); guess.Found {
+				before = guess.Route
+			}
+		}
+		stored, _ := v.Routes.Route(d, nil)
+		if q.p.same(before, stored) {
+			return
+		}
+		if s.inferred(d) {
+			if !slices.ContainsFunc(before.Hops, func(h route.Addr) bool { return q.hops[h].left > 0 && !stored.Crosses(h) }) {
+				return // something else has changed it
+			}
+			pos, _ := s.tree.Pos(d)
+			s.recallSample(uint32(pos), true)
+			s.hush(d)
+		}
 		if s.before == nil {
 			s.before = routes{}
 		}
-		s.before[d] = earlier.Route
-	}
+		s.before[d] = before
+	})
 }

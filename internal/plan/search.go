@@ -48,6 +48,8 @@ type search struct {
 	seen [verdicts]roaring.Bitmap
 	// found holds the moved paths that were run into rather than picked, and hushed those known only by silence.
 	found, hushed roaring.Bitmap
+	// early holds the paths whose verdict dates from before the event had taken shape.
+	early roaring.Bitmap
 	// steered holds the moved paths that were picked for their evidence, and so mislead once their group is split.
 	steered roaring.Bitmap
 	review  review
@@ -60,7 +62,7 @@ type search struct {
 
 	// shown is what the ledger has been told.
 	shown map[ledger.State]*roaring.Bitmap
-	// calm holds the changed and the inferred paths at the last two times that none was returning.
+	// calm holds the changed and the inferred paths of the last two spells in which none was returning.
 	calm      [2][2]*roaring.Bitmap
 	calmAt    route.Time
 	holdUntil route.Time
@@ -169,11 +171,9 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 	if v < mute && s.hushed.CheckedRemove(x) {
 		s.dirty, q.wake = true, min(q.wake, now)
 	}
-	if v == moved && at < q.event.Sighted {
-		s.hushed.Add(x) // it may have been delivered late, and show an earlier event
-	}
 	if v < mute {
 		s.aged(q.ageOf(at)).Add(x)
+		s.date(now, x, at)
 	}
 	if picked != nil {
 		q.scored(now, picked, v)

@@ -30,10 +30,8 @@ type triage struct {
 	byHop     map[route.Addr]*trial
 	// recent holds all the changes of the last minute, and latest the newest of each path.
 	recent []*change
-	// earlier holds the older changes that left a route which no tree may have.
-	earlier []*change
-	swept   route.Time
-	latest  map[path]*change
+	swept  route.Time
+	latest map[path]*change
 }
 
 type path struct {
@@ -89,12 +87,6 @@ func (t *triage) remember(now route.Time, ch *change) {
 		if t.latest[path{old.v, old.key.Dest}] == old {
 			delete(t.latest, path{old.v, old.key.Dest})
 		}
-		if !old.imported {
-			t.earlier = append(t.earlier, &change{v: old.v, key: old.key, stored: old.stored})
-		}
-	}
-	for len(t.earlier) > 0 && now.Sub(t.earlier[0].key.At) > event.SettleAfter/3 {
-		pop(&t.earlier)
 	}
 	t.recent, t.latest[path{ch.v, ch.key.Dest}] = append(t.recent, ch), ch
 }

@@ -77,7 +77,9 @@ func (s *search) explain(d routeset.Dest, out *Explanation) {
 			"a probe of this very path showed that it moved", "a probe of this very path was answered by its old hop",
 			"no probe of this path gave a usable reply", "a trace showed a change that this event does not explain",
 		}[v])
-		if v != mute {
+		if s.early.Contains(uint32(pos)) || s.hushed.Contains(uint32(pos)) {
+			out.add("Event %d: that falls short of proof, since it came while the event was forming, or rests on silence.", id)
+		} else if v != mute {
 			return
 		}
 	}

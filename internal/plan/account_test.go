@@ -1,0 +1,86 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/plan"
+)
+
+// Until it is shown, an event may swallow one that began later, of which its first probes say nothing.
+func TestOnlyAProbeSentOnceAnEventIsShownVerifiesAPath(t *testing.T) {
+	for _, strategy := range plan.Strategies {
+		t.Run(strategy, func(t *testing.T) {
+			play(t, setup{layout: forkWith("e2", "w2"), dests: 600, plan: plan.Config{Strategy: strategy}}, func(w *world) {
+				w.run(warmUp)
+				w.failWest()
+				id := w.awaitEvent(20*second, 1)
+				probed, seen := map[path]bool{}, len(w.sent)
+				w.await(2*time.Minute, "a hundred paths are verified", func() bool {
+					for _, sent := range w.sent[seen:] {
+						probed[sent.path] = true
+					}
+					seen = len(w.sent)
+					for p := range w.paths(everywhere) {
+						if state := w.state(id, p); !probed[p] && (state == ledger.Changed || state == ledger.Unchanged) {
+							w.Fatalf("%v is %s, but has had no probe since the event was shown\n%s", p, state, w)
+						}
+					}
+					return w.count(id, west)[ledger.Changed] >= 100
+				})
+			})
+		})
+	}
+}
+
+func TestAPathFoundLaterToCrossALeadEntersTheLedger(t *testing.T) {
+	// The import of one eastern path did not hear w2, which the east crosses too.
+	quiet := path{"bos", 15}
+	layout := forkWith("e2", "w2")
+	imported := func(p path) string {
+		if p == quiet {
+			return forkWith("e2", "*")(p)
+		}
+		return layout(p)
+	}
+	play(t, setup{layout: layout, imported: imported}, func(w *world) {
+		w.run(warmUp)
+		w.failWest()
+		id := w.awaitEvent(5*second, 1)
+		w.await(20*second, "the east is in the ledger", func() bool { return w.state(id, path{"bos", 16}) != ledger.None })
+		_, vp, d := w.locate(quiet)
+		w.agents[quiet.vp].leader.Planner().Request(w.moment().Time, vp, d)
+		w.await(5*second, "a trace hears the hop", func() bool { return w.stored(quiet).Crosses(w.hop("w2")) })
+		w.await(5*second, "the path is in the ledger", func() bool { return w.state(id, quiet) != ledger.None })
+	})
+}
+
+// Probers wait while the planner works. Following a lead on a detour means predicting each moved path's route.
+func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
+	const mostWork = 1_600_000
+	play(t, setup{dests: 30_000}, func(w *world) {
+		first, _ := w.westEvent()
+		w.run(20 * second)
+		w.reroute(everywhere, "d2", "f1 f2")
+		next := w.awaitEvent(20*second, 2)
+		w.await(30*second, "both events are reported", func() bool { w.run(second); return w.reports(next, west) })
+		w.elect()
+		planner := w.members[0].leader.Planner()
+		for range 5 * second / tick {
+			before := planner.Work()
+			if w.step(); planner.Work()-before > mostWork {
+				w.Fatalf("one round did %d units of work", planner.Work()-before)
+			}
+			for _, id := range []event.ID{first, next} {
+				if n := w.members[0].state.Event(id).Counts.Reported(); n != 45_000 {
+					w.Fatalf("event %d reports %d paths\n%s", id, n, w)
+				}
+			}
+		}
+		if planner.Work() < 2*mostWork {
+			w.Fatalf("all rounds together did only %d units of work", planner.Work())
+		}
+	})
+}
