@@ -76,7 +76,7 @@ func (r *run) perform(ctx context.Context) (*score.Result, error) {
 		return nil, fmt.Errorf("asking the simulator how it did: %w", err)
 	}
 
-	r.Sayf("checking")
+	r.Sayf("checking the events")
 	status, err := r.AwaitReady(ctx)
 	if err = errors.Join(err, r.record.close()); err != nil {
 		return nil, err
@@ -89,6 +89,7 @@ func (r *run) perform(ctx context.Context) (*score.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Sayf("checking the record of results and reads")
 	verdict, err := r.record.judge(ctx, r.Stage, log)
 	if err != nil {
 		return nil, err
@@ -117,10 +118,13 @@ func (r *run) prepare(ctx context.Context) error {
 	if len(r.ServerProcesses) == 0 {
 		start = wire.Time(status.AsOf).Add(-r.Clock()) // their clocks are not ours
 	}
-	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock}, r.Net, score.Over(ownPaths{r.Client, r.Others}, r.Net))
+	if r.readers, err = newReaders(r.Stage, r.record); err != nil {
+		return err
+	}
+	product := overlapped{score.Over(view{r.Client, r.Others, r.readers.clients}, r.Net)}
+	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock}, r.Net, product)
 	r.canaries, r.faults = newCanaries(r.Stage), &faultLog{stage: r.Stage}
-	r.readers, err = newReaders(r.Stage, r.record)
-	return err
+	return nil
 }
 
 // play runs the faults and the readers, and polls for the scorer, until the run is over.

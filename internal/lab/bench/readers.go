@@ -43,7 +43,7 @@ type readers struct {
 func newReaders(s *stage.Stage, rec *record) (*readers, error) {
 	r := &readers{stage: s, record: rec, popular: rec.popular}
 	for i := range s.Servers {
-		c, err := s.Dial(slices.Concat(s.Servers[i:], s.Servers[:i])...)
+		c, err := s.DialFrom(i)
 		if err != nil {
 			return nil, err
 		}

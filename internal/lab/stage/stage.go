@@ -101,7 +101,8 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	if err := s.startServers(ctx); err != nil {
 		return err
 	}
-	if s.Client, err = s.Dial(s.Servers...); err != nil {
+	// Each part prefers another server.
+	if s.Client, err = s.DialFrom(max(s.cfg.Part.N-1, 0) % len(s.Servers)); err != nil {
 		return err
 	}
 	s.Sayf("building the network")
@@ -279,6 +280,11 @@ func (s *Stage) AwaitReady(ctx context.Context) (status *api.GetStatusResponse, 
 // Dial returns a client of some of the servers.
 func (s *Stage) Dial(servers ...string) (*client.Client, error) {
 	return client.New(servers, client.Options{Token: s.cfg.Token})
+}
+
+// DialFrom returns a client of all the servers, which asks the one with this number first.
+func (s *Stage) DialFrom(first int) (*client.Client, error) {
+	return s.Dial(slices.Concat(s.Servers[first:], s.Servers[:first])...)
 }
 
 // Status asks one server, and no other, how it is.
