@@ -63,7 +63,7 @@ func (c *simCmd) serve(ctx context.Context, n *network.Network) error {
 		}
 		ports = append(ports, device)
 	}
-	sockets, tunnel, err := sim.Listen(ctx, c.Listen)
+	sockets, tunnel, err := sim.Listen(ctx, c.Listen, len(n.VPs)*n.Scenario.Budget)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Outside Linux there is one socket, arrival times are read from the clock, and overflows go unseen.
-const sockets = 1
+const maxSockets = 1
 
 func sharePort(_, _ string, _ syscall.RawConn) error { return nil }
 

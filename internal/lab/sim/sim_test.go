@@ -55,7 +55,7 @@ func dial(t testing.TB, address string) net.Conn {
 }
 
 func tunnelTo(t testing.TB, n *network.Network) (*Sim, string) {
-	ports, bound, err := Listen(t.Context(), "127.0.0.1:0")
+	ports, bound, err := Listen(t.Context(), "127.0.0.1:0", 240_000)
 	must(t, err)
 	return serve(t, n, ports...), bound
 }
@@ -143,7 +143,7 @@ func TestOtherPacketsAreCountedAndIgnored(t *testing.T) {
 
 func TestTheTunnelsAddressIsNotShared(t *testing.T) {
 	_, address := tunnelTo(t, clean(t))
-	if _, _, err := Listen(t.Context(), address); err == nil {
+	if _, _, err := Listen(t.Context(), address, 0); err == nil {
 		t.Error("a second simulator took half of the first one's probes")
 	}
 }

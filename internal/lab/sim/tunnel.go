@@ -13,6 +13,8 @@ import (
 const (
 	batchSize = 128
 	maxPacket = 2048
+	// probesPerSocket a second fill a buffer of 4 MB in about MaxLateness. Each further socket costs thousands of wake-ups.
+	probesPerSocket = 32_000
 )
 
 // socket is one end of the UDP tunnel, in which each datagram is a whole IP packet.
@@ -21,10 +23,11 @@ type socket struct {
 	overflow atomic.Int64
 }
 
-// Listen opens the UDP tunnel, and returns its address. Several sockets may share it, to spread the work over cores.
-func Listen(ctx context.Context, address string) (ports []Port, bound string, err error) {
+// Listen opens the UDP tunnel, and returns its address. Several sockets may share it, to spread
+// the probes that are expected each second over cores.
+func Listen(ctx context.Context, address string, perSecond int) (ports []Port, bound string, err error) {
 	// The first socket is bound alone, so that an address in use is an error rather than shared with a stranger.
-	for i := range sockets {
+	for i := range min(1+perSecond/probesPerSocket, maxSockets) {
 		config := net.ListenConfig{Control: sharePort}
 		if i == 0 {
 			config.Control = nil

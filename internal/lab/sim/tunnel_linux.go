@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	sockets = 8
+	maxSockets = 8
 	// bufferBytes is cut to net.core.rmem_max by the kernel.
 	bufferBytes = 32 << 20
 )
