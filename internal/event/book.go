@@ -32,6 +32,8 @@ type file struct {
 	Levelled route.Time `cbor:"9,keyasint,omitempty"`
 	Calm     int        `cbor:"10,keyasint,omitempty"`
 	Rose     route.Time `cbor:"11,keyasint,omitempty"`
+	// Ebbed is since when most of its paths have been back.
+	Ebbed route.Time `cbor:"13,keyasint,omitempty"`
 	// Size is the largest of its sightings' sizes.
 	Size int `cbor:"8,keyasint,omitempty"`
 	// Grew is when it last took in a change that its causes did not explain.
@@ -168,7 +170,7 @@ func (b *Book) edit(f *file) *Event {
 
 func (b *Book) close(now route.Time, f *file, status Status) {
 	e := b.edit(f)
-	e.Status, e.Closed, e.Notes, e.Rules, f.Shards = status, now, nil, nil, nil
+	e.Status, e.Closed, e.Notes, e.Rules, f.Shards, f.Ebbed = status, now, nil, nil, nil, 0
 }
 
 type storedBook struct {

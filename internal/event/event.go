@@ -44,6 +44,8 @@ type Lead struct {
 	Only route.VP `cbor:"2,keyasint,omitempty"`
 	// Among is the number of leads in the zone that brought it, so that crossing it is 1/Among of that zone.
 	Among int `cbor:"3,keyasint,omitempty"`
+	// Branch says that moved paths did not leave the hop, but turned off at it.
+	Branch bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Event is a snapshot of one routing event. It is never modified once a Book has handed it out.
@@ -119,6 +121,8 @@ type Sighting struct {
 	New  route.Route `cbor:"5,keyasint"`
 	// Leads are the hops that the shard wants followed everywhere.
 	Leads []route.Addr `cbor:"6,keyasint,omitempty"`
+	// Branch, if set, is a hop that they kept, below which more may have moved.
+	Branch route.Addr `cbor:"13,keyasint"`
 	// Near are other addresses of the routers at which the route changed.
 	Near []route.Addr `cbor:"7,keyasint,omitempty"`
 	// Novel are the new hops that no stored route crossed.

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 const (
 	// undoneShare of the moved paths that were probed again must have returned.
 	undoneShare = 0.94
-	// If no more have returned for a lull, lullShare will do: the rest moved for other reasons.
-	lull      = 3 * time.Second
+	// If it has been lullShare for a lull, that will do: the rest moved for other reasons.
+	lull      = 6 * time.Second
 	lullShare = 0.7
 	// echoFor is how long before and after an undo its paths may be seen on their way back.
 	echoFor = time.Minute
@@ -70,11 +71,12 @@ func (f *file) returned(now route.Time) bool {
 			back += float64(s.Peak) * float64(s.Back) / float64(s.Back+s.Away)
 		}
 	}
-	need := undoneShare
-	if now.Sub(f.Event.Stirred) > lull {
-		need = lullShare
+	if heard <= all/2 || back < lullShare*heard {
+		f.Ebbed = 0
+		return false
 	}
-	return heard > all/2 && back >= need*heard
+	f.Ebbed = cmp.Or(f.Ebbed, now)
+	return back >= undoneShare*heard || now.Sub(f.Ebbed) >= lull
 }
 
 // dismissEchoes merges into an undone event those that were only its way back.

@@ -19,7 +19,7 @@ import (
 const firstSightings = 6
 
 // Beyond manyLeads, a change that crosses one brings no more.
-const manyLeads = 96
+const manyLeads = 24
 
 // nearBranch is how many of a zone's first hops are always worth following.
 const nearBranch = 3
@@ -44,6 +44,7 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 	q.weigh(ch.old, ch.new, 1)
 	if !expected && p.uses(neighbours) {
 		s.suspectNeighbours(ch.key.Dest, z)
+		s.suspectBehind(ch, z)
 	}
 
 	q.countOrigin(ch.key.Dest, z)
@@ -57,11 +58,16 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		return
 	}
 	if p.uses(learnRates) {
-		sighting.Leads = q.needed(now, sighting.Leads, ch, expected)
+		if sighting.Leads = q.needed(now, sighting.Leads, ch, expected); !expected {
+			sighting.Branch = q.branchOf(now, ch, z)
+		}
 	}
 	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
 	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
 	key := fingerprint(z) + uint64(len(sighting.Leads))
+	if sighting.Branch.Answers() {
+		fresh, key = true, ^key
+	}
 	if len(q.sighted) < firstSightings {
 		// Like zones of other origins show that the cause is not that one origin's.
 		key += uint64(p.cfg.ASOf(sighting.Dest)) << 8
@@ -75,13 +81,15 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 // needed cuts a change's leads down to those that would tell something new. Each lead splits the pools,
 // and so thins out their evidence.
 func (q *inquiry) needed(now route.Time, leads []route.Addr, ch *change, expected bool) []route.Addr {
-	failed := slices.ContainsFunc(q.failed, func(h route.Addr) bool { return ch.old.Crosses(h) && !ch.new.Crosses(h) })
-	if expected || failed || len(q.leads) > manyLeads && q.leftLead(ch) {
+	if expected || q.explains(ch) || len(q.leads) > manyLeads && q.leftLead(ch) {
 		return nil
 	}
 	// The cause lies near the branch, or is common to the changes. The rest of a long zone merely lies behind it.
 	// At first the few leads there are get time to prove themselves, since one failed link makes the others needless.
 	near := nearBranch
+	if len(q.leads) > manyLeads {
+		near = 1
+	}
 	// While only one origin has moved, each vantage point leaves other hops on the way to it, and none is the cause.
 	if now.Sub(q.opened) < headStart && len(q.leads) > 0 || q.event.OneOrigin() && len(q.leads) >= nearBranch {
 		near = 0
@@ -147,6 +155,15 @@ func (q *inquiry) member(now route.Time, ch *change) {
 		s.before = routes{}
 	}
 	s.before[ch.key.Dest] = ch.old
+	for _, key := range ch.passed {
+		q.p.fate(key, shard.InEvent, q.event.ID)
+	}
+	if s.tracedAt == nil {
+		s.tracedAt = map[routeset.Dest]route.Time{}
+	}
+	if delete(s.tracedAt, ch.key.Dest); ch.key.At.Sub(q.event.Began) < memory {
+		s.tracedAt[ch.key.Dest] = ch.key.At
+	}
 	ch.v.claim(ch.key.Dest, q.slot)
 	s.record(now, ch.key.Dest, ch.key.At, moved, nil)
 	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) {
@@ -156,21 +173,44 @@ func (q *inquiry) member(now route.Time, ch *change) {
 
 // returned records that a trace showed the path back on its old route.
 func (q *inquiry) returned(now route.Time, ch *change) {
+	if q.live {
+		q.letGo(now, ch)
+	}
+	q.p.cameBack(now, ch, q.event.ID)
+}
+
+// cameBack rules that a change is a return, also for any other event whose detour the path has wholly left.
+func (p *Planner) cameBack(now route.Time, ch *change, id event.ID) {
 	ch.placed = true
-	q.p.fate(ch.key, shard.Undo, q.event.ID)
-	if !q.live {
-		return
+	p.fate(ch.key, shard.Undo, id)
+	for _, other := range ch.v.Reporting(ch.key.Dest) {
+		q := p.inquiries.byID[other]
+		if q == nil || !q.live || !q.traced(ch.v, ch.key.Dest) {
+			continue
+		}
+		before := q.existing(ch.v).before[ch.key.Dest]
+		if !slices.ContainsFunc(ch.new.Hops, func(h route.Addr) bool {
+			return h.Answers() && ch.stored.Crosses(h) && !before.Crosses(h) && q.hops[h].joined > 0
+		}) {
+			q.letGo(now, ch)
+		}
 	}
-	s := q.search(ch.v)
-	if before, ok := s.before[ch.key.Dest]; ok {
+}
+
+func (q *inquiry) letGo(now route.Time, ch *change) {
+	s, d := q.search(ch.v), ch.key.Dest
+	if before, ok := s.before[d]; ok {
 		q.retract(before, ch.old)
-		delete(s.before, ch.key.Dest)
+		delete(s.before, d)
+		if towards(before, ch.old, ch.new) && !q.p.same(before, ch.new) {
+			ch.v.restoring[d] = before
+		}
 	}
-	if pos, ok := s.tree.Pos(ch.key.Dest); !ok || !s.shows(ledger.Changed, pos) && !s.shows(ledger.InferredChanged, pos) {
+	if pos, ok := s.tree.Pos(d); !ok || !s.shows(ledger.Changed, pos) && !s.shows(ledger.InferredChanged, pos) {
 		// The ledger has nothing to take back, which is when a path is otherwise let go.
-		ch.v.release(ch.key.Dest, q.slot)
+		ch.v.release(d, q.slot)
 	}
-	s.record(now, ch.key.Dest, ch.key.At, stayed, nil)
+	s.record(now, d, ch.key.At, stayed, nil)
 }
 
 // retract takes back the lesson of a trace whose route did not last.

@@ -45,6 +45,14 @@ func (a *ages) unsettle(at route.Time) {
 	a.spread = max(a.spread, at)
 }
 
+// settled counts a pool's stays that were seen after the last sign of routing still changing.
+func (q *inquiry) settled(pl *pool) int {
+	if pl.since != q.ages.spread {
+		return 0
+	}
+	return min(pl.settled, pl.stayed)
+}
+
 // rechecked counts a second look at a sample.
 func (q *inquiry) rechecked(now route.Time, age int, was, is verdict, picked bool) {
 	if was == stayed {

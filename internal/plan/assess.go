@@ -21,14 +21,22 @@ const (
 	patience = ledger.Deadline / 2
 )
 
-// A probe is of modest use if it corrects less than modestGain errors, or less than modestShare of the event.
-const (
-	modestGain  = 0.25
-	modestShare = 2e-6
-)
+// worth returns the gain below which a probe is of more use to the watch. What matters is the share of an event
+// that is missed, so small ones are searched further. One that is explained, or is a single origin's, is not.
+func (q *inquiry) worth() float64 {
+	least := 1.0 / 256
+	if q.firm || len(q.movedOrigins) < manyOrigins {
+		least = 1.0 / 16
+	}
+	return max(least, float64(q.event.Paths)*5e-7)
+}
+
+// urgentFor is how long a search may have a vantage point almost to itself.
+const urgentFor = 3 * time.Minute
 
 // Weights of a search's lanes.
 const (
+	pressedWeight   = 64
 	urgentWeight    = 12
 	verifyWeight    = 8
 	idleWeight      = 0.5
@@ -39,6 +47,8 @@ const (
 // assessment sorts a search's unprobed paths by what is believed of them.
 type assessment struct {
 	likely, unlikely, unsure *roaring.Bitmap
+	// usable holds the paths that a check may yet tell something about.
+	usable *roaring.Bitmap
 	// lots are the paths worth probing for what they would teach, and odd those whose stay is hard to believe.
 	lots    []lot
 	odd     []pick
@@ -59,19 +69,25 @@ func (s *search) assess(now route.Time) {
 	}
 	// A path that gave no usable reply is inferred like any other.
 	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.seen[stayed], &s.seen[elsewhere]))
+	a.usable = roaring.AndNot(open, &s.seen[mute])
+	var mixed []*group
 	for _, g := range s.groups {
-		switch paths := roaring.And(g.paths, open); {
-		case paths.IsEmpty():
+		switch pl := g.pool; {
+		case g.open() <= 0:
 		case !p.uses(learnRates):
-			a.unsure.Or(paths)
-			a.lots = append(a.lots, lot{paths: paths, chance: 0.5, gain: g.pool.share})
-		case g.pool.pure() && (g.pool.ruled() || g.pool.evidence()+g.pool.stayed >= wellSampled || !q.graded()):
-			s.assessWhole(&a, g, paths)
+			a.unsure.Or(g.paths)
+			a.lots = append(a.lots, lot{paths: g.paths, among: open, size: g.open(), chance: 0.5, gain: pl.share})
+		case pl.pure() && (pl.ruled() || pl.evidence()+pl.stayed >= wellSampled && !s.rumoured(g) || !q.graded()):
+			s.assessWhole(&a, g)
 		default:
-			s.assessEach(&a, g, paths)
+			mixed = append(mixed, g)
 		}
 	}
-	a.likely.Or(&s.review.presumed)
+	for _, b := range []*roaring.Bitmap{a.likely, a.unlikely, a.unsure} {
+		b.And(open)
+	}
+	s.assessMixed(&a, mixed, open)
+	a.likely.Or(roaring.And(&s.review.presumed, open))
 	if !p.uses(infer) {
 		a.unsure.Or(a.likely)
 	}
@@ -86,34 +102,59 @@ const wellSampled = 40
 // graded reports whether the event has shown so many mixed pools that a small pure one is likely pure by chance.
 func (q *inquiry) graded() bool { return q.belief != nil && q.belief.tried >= 8*wellSampled }
 
+// rumoured reports whether a group in which nothing has moved holds origins that may well have.
+func (s *search) rumoured(g *group) bool {
+	return g.pool.moved+g.pool.found == 0 && g.paths.Intersects(&s.near)
+}
+
+// open counts the group's paths that have no verdict either way.
+func (g *group) open() float64 {
+	return float64(g.counted.paths - g.counted.moved - g.counted.stayed - g.counted.found)
+}
+
 // assessWhole treats alike all the paths of a group whose pool has shown only one verdict.
-func (s *search) assessWhole(a *assessment, g *group, paths *roaring.Bitmap) {
-	chance, n := g.pool.rate(), float64(paths.GetCardinality())
-	kept := roaring.New()
-	if shown := s.shown[ledger.InferredChanged]; g.pool.proven() && chance >= reportAbove {
-		kept = paths
-	} else if shown != nil && (g.pool.stayed == 0 || chance >= keepAbove) {
-		kept = roaring.And(paths, shown)
+func (s *search) assessWhole(a *assessment, g *group) {
+	pl := g.pool
+	chance, n := pl.rate(), g.open()
+	wrong, tried := chance, float64(pl.evidence()+pl.stayed)
+	if pl.proven() && chance >= reportAbove {
+		a.likely.Or(g.paths)
+		wrong = 1 - chance
+	} else {
+		s.leaveOut(a, g, chance)
 	}
-	a.likely.Or(kept)
-	rest := roaring.AndNot(paths, kept)
-	a.missing += s.q.tempered(g.pool) * chance * float64(rest.GetCardinality())
+	if settled := s.q.settled(pl); pl.evidence() == 0 && settled < pl.stayed {
+		// Its routers may have switched after it was sampled.
+		tried = float64(settled)
+		wrong = max(wrong, lateChance/(tried+1))
+	}
+	mass := max(float64(pl.paths), n)
+	l := lot{paths: g.paths, among: a.usable, size: n, chance: float32(chance), gain: wrong}
+	if wrong <= 0.1 || n > 8 {
+		l.gain, l.stake, l.tried = 0, (mass+tried)*wrong*(tried+1), tried
+		l.part = n / max(mass-float64(pl.moved+pl.stayed+pl.found), n)
+	}
+	a.lots = append(a.lots, l)
+}
+
+// lateChance is the chance that a pool which stayed at first moves while routing converges.
+const lateChance = 0.03
+
+// leaveOut accounts for a group that is not reported, except for what was reported before and is not disproved.
+func (s *search) leaveOut(a *assessment, g *group, chance float64) {
+	rest, n := g.paths, g.open()
+	if shown := s.shown[ledger.InferredChanged]; shown != nil && (g.pool.stayed == 0 || chance >= keepAbove) && g.paths.Intersects(shown) {
+		kept := roaring.And(g.paths, shown)
+		a.likely.Or(kept)
+		rest, n = roaring.AndNot(g.paths, kept), max(n-float64(kept.GetCardinality()), 0)
+	}
+	a.missing += s.q.tempered(g.pool) * chance * n
 	switch {
 	case g.pool.sig == 0:
 	case chance < clearBelow:
 		a.unlikely.Or(rest)
 	default:
 		a.unsure.Or(rest)
-	}
-	wrong := chance
-	if kept == paths {
-		wrong = 1 - chance
-	}
-	tried := float64(g.pool.evidence() + g.pool.stayed)
-	mass := max(float64(g.pool.paths), n)
-	a.lots = append(a.lots, lot{paths: roaring.AndNot(paths, &s.seen[mute]), chance: float32(chance), stake: (mass + tried) * wrong * (tried + 1), tried: tried, part: n / max(mass-float64(g.pool.moved+g.pool.stayed+g.pool.found), n)})
-	if wrong > 0.1 && n <= 8 {
-		a.lots[len(a.lots)-1].stake, a.lots[len(a.lots)-1].gain = 0, wrong
 	}
 }
 
@@ -135,7 +176,7 @@ func (s *search) planRechecks(now route.Time, a *assessment) {
 			paths := roaring.And(b, &s.seen[v])
 			// A sample speaks for other paths too, so it is worth more than its own chance of being wrong.
 			gain := doubt * math.Sqrt(float64(s.all.GetCardinality())/float64(1+s.seen[moved].GetCardinality()+s.seen[stayed].GetCardinality()))
-			a.lots = append(a.lots, lot{paths: paths, chance: [mute]float32{1 - float32(doubt), float32(doubt)}[v], gain: gain})
+			a.lots = append(a.lots, lot{paths: paths, size: float64(paths.GetCardinality()), chance: [mute]float32{1 - float32(doubt), float32(doubt)}[v], gain: gain})
 		}
 	}
 }
@@ -158,14 +199,11 @@ func (s *search) choose(now route.Time, a *assessment) {
 	checks := n
 	if p.uses(learnRates) {
 		var gain float64
-		s.reach, gain = p.drawByGain(a.lots, n)
+		s.reach, gain = p.drawByGain(a.lots, n, s.q.worth())
 		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
-		if modest := max(modestGain, float64(s.q.event.Paths)*modestShare); gain < modest/4 {
-			// What is left to learn matters less than what the watch may find.
-			s.reach = s.reach[:min(len(s.reach), len(a.odd)+max(n/16, int(float64(n)*4*gain/modest))+1)]
-		}
-		if gain >= 4*modestGain {
-			checks = n/16 + 1 // finding paths comes before verifying them
+		if len(s.reach) >= n && !s.q.event.OneOrigin() && a.missing > float64(s.q.event.Paths)/1000 && now.Sub(s.began) < urgentFor {
+			// Finding paths comes before all else that this vantage point could do.
+			checks, s.reachWeight, s.v.pressed = n/32+1, pressedWeight, now.Add(2*s.interval(now))
 		}
 		if gain > 0 {
 			s.remind(now)

@@ -18,12 +18,26 @@ func (p *Planner) goesBack(steps []shard.Step, ch *change) (event.ID, bool) {
 		case step.Trace.At >= ch.key.At || len(step.Zones) == 0:
 		case step.Fate == shard.Undo || step.Fate == shard.Correction || step.Fate == shard.NoFate || ch.key.At.Sub(step.Trace.At) > event.SettleAfter:
 			return 0, false
-		case p.same(step.Previous.Route, ch.new):
+		case p.same(step.Previous.Route, ch.new) || towards(step.Previous.Route, ch.old, ch.new):
 			// The routes of a settled event are the normal ones, so leaving them is news.
 			return step.Event, step.Event == 0 || p.endOf(step.Event) != event.Settled
 		}
 	}
 	return 0, false
+}
+
+// towards reports whether a change from prev to next joins only hops that an earlier route had, and leaves none.
+// A trace that measures one zone of two shows no more of a return than that.
+func towards(earlier, prev, next route.Route) bool {
+	joined := false
+	for _, z := range route.Diff(prev, next) {
+		strange := func(h route.Addr) bool { return !earlier.Crosses(h) }
+		if slices.ContainsFunc(z.Joined(), strange) || slices.ContainsFunc(z.Old, func(h route.Addr) bool { return h.Answers() && !strange(h) }) {
+			return false
+		}
+		joined = joined || len(z.Joined()) > 0
+	}
+	return joined && !prev.Stop.Broken() && !next.Stop.Broken()
 }
 
 // changeOf returns the change that a result shows. A path that was last traced on the detour of an undone event
@@ -106,8 +120,7 @@ func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 	if q := p.inquiries.resolve(id); q != nil {
 		q.returned(now, ch)
 	} else {
-		ch.placed = true
-		p.fate(ch.key, shard.Undo, id)
+		p.cameBack(now, ch, id)
 	}
 	return true
 }

@@ -20,6 +20,7 @@ type group struct {
 	paths *roaring.Bitmap
 	// counted is what the group last added to its pool.
 	counted counts
+	current bool
 }
 
 // counts sums up samples. Found paths were not picked but ran into, so they say nothing about rates.
@@ -37,6 +38,9 @@ type pool struct {
 	shared int
 	// broad says that those were many, and of several origins.
 	broad bool
+	// settled counts the stays seen since routing last changed, which was at since.
+	settled int
+	since   route.Time
 }
 
 const (
@@ -46,7 +50,11 @@ const (
 
 // evidence counts the moved paths that speak for the pool. A large one needs a few of its own before it borrows.
 func (pl *pool) evidence() int {
-	if pl.stayed > 0 && !pl.ruled() || !pl.broad && pl.moved < min(3, pl.paths/32) {
+	own := min(3, pl.paths/32)
+	if pl.broad {
+		own = min(3, pl.paths/1024)
+	}
+	if pl.stayed > 0 && !pl.ruled() || pl.moved < own {
 		return pl.moved
 	}
 	return max(pl.moved, min(pl.shared, 400))

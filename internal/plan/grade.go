@@ -39,21 +39,45 @@ type run struct {
 	stake float32
 }
 
-// assessEach grades the unprobed paths of a mixed group by what is known around them.
-func (s *search) assessEach(a *assessment, g *group, paths *roaring.Bitmap) {
-	q, sc := s.q, &s.q.p.scratch
+// assessMixed grades the unprobed paths of mixed groups by what is known around them.
+func (s *search) assessMixed(a *assessment, groups []*group, open *roaring.Bitmap) {
+	q, p, sc := s.q, s.q.p, &s.q.p.scratch
+	if len(groups) == 0 {
+		return
+	}
 	if q.belief == nil {
 		q.belief = &belief{}
 	}
-	near := s.sampled(g)
-	sc.positions = values(sc.positions, paths)
-	s.grade(near, float32(g.pool.rate()))
-	cost := len(sc.positions)/8 + 2*len(sc.runs) + 8*len(near.positions)
-	s.mixed, q.p.work = s.mixed+cost, q.p.work+uint64(cost)
-	s.sortRuns(a, g)
-	s.nominate(g)
-	for _, x := range near.positions {
-		sc.own[q.p.origins.of[s.tree.Dest(routeset.Pos(x))]] = own{}
+	// An origin's paths may lie in several groups, so its samples count in all of them.
+	probed, all := roaring.Or(&s.seen[moved], &s.seen[stayed]), roaring.New()
+	for _, g := range groups {
+		all.Or(g.paths)
+	}
+	all.And(probed)
+	s.eachOwn(all, func(o *own, x uint32) { o.add(s.seen[moved].Contains(x)) })
+	for _, g := range groups {
+		near := s.sampled(roaring.And(probed, g.paths))
+		sc.positions = values(sc.positions, roaring.And(g.paths, open))
+		s.grade(near, float32(g.pool.rate()))
+		cost := len(sc.positions)/8 + 4*len(sc.runs) + 4*len(near.positions)
+		s.mixed, p.work = s.mixed+cost, p.work+uint64(cost)
+		s.sortRuns(a, g)
+		s.nominate(g)
+	}
+	s.eachOwn(all, func(o *own, _ uint32) { *o = own{} })
+}
+
+// eachOwn visits the scratch's count for the origin of each path.
+func (s *search) eachOwn(paths *roaring.Bitmap, visit func(*own, uint32)) {
+	p, sc := s.q.p, &s.q.p.scratch
+	if grow := len(p.origins.as) - len(sc.own); grow > 0 {
+		sc.own, sc.kin = append(sc.own, make([]own, grow)...), append(sc.kin, make([]unit, grow)...)
+	}
+	if !p.uses(origins) {
+		return
+	}
+	for x := range roaring.Values(paths) {
+		visit(&sc.own[p.origins.of[s.tree.Dest(routeset.Pos(x))]], x)
 	}
 }
 
@@ -96,11 +120,12 @@ func (s *search) sortRuns(a *assessment, g *group) {
 	for i := range sc.sorted {
 		sc.sorted[i] = sc.sorted[i][:0]
 	}
+	patterned := len(q.movedOrigins) == maxMovedOrigins || g.pool.moved >= 200
 	shown, temper := s.shown[ledger.InferredChanged], q.tempered(g.pool)
 	for i := range sc.runs {
 		r := &sc.runs[i]
 		paths := sc.positions[r.from:r.to]
-		proven := q.belief.origin[r.originCell].tried >= cellProof || g.pool.proven() && g.pool.rate() >= reportAbove
+		proven := patterned && (q.belief.origin[r.originCell].tried >= cellProof || g.pool.proven() && g.pool.rate() >= reportAbove)
 		kind, wrong := unsure, r.chance
 		if proven && r.chance >= reportAbove || r.chance >= keepAbove && shown != nil && shown.Contains(paths[0]) {
 			kind, wrong = likely, 1-r.chance
@@ -125,25 +150,15 @@ type samples struct {
 	next        int
 }
 
-// sampled lists a group's samples, and marks their origins in the scratch.
-func (s *search) sampled(g *group) samples {
-	p, sc := s.q.p, &s.q.p.scratch
-	probed := roaring.Or(&s.seen[moved], &s.seen[stayed])
-	probed.And(g.paths)
+func (s *search) sampled(probed *roaring.Bitmap) samples {
+	sc := &s.q.p.scratch
 	sc.samples, sc.movedBefore = values(sc.samples, probed), append(sc.movedBefore[:0], 0)
-	if grow := len(p.origins.as) - len(sc.own); grow > 0 {
-		sc.own, sc.kin = append(sc.own, make([]own, grow)...), append(sc.kin, make([]unit, grow)...)
-	}
 	var count uint32
 	for _, x := range sc.samples {
-		hasMoved := s.seen[moved].Contains(x)
-		if hasMoved {
+		if s.seen[moved].Contains(x) {
 			count++
 		}
 		sc.movedBefore = append(sc.movedBefore, count)
-		if p.uses(origins) {
-			sc.own[p.origins.of[s.tree.Dest(routeset.Pos(x))]].add(hasMoved)
-		}
 	}
 	return samples{tree: s.tree, positions: sc.samples, movedBefore: sc.movedBefore}
 }

@@ -21,7 +21,9 @@ type inquiry struct {
 	slot  slot
 
 	searches []*search // by vantage point; nil where no path is in question
+	// leads holds true for the hops that moved paths have left, and false for the branches, at which they turned off.
 	leads    map[route.Addr]bool
+	branches []route.Addr
 	pools    map[signature]*pool
 	poolList []*pool
 	// failed holds the hops that the rules rest on.
@@ -53,18 +55,23 @@ type inquiry struct {
 	// staleness goes up with each adopted change that looks like a correction, and down with the others.
 	staleness int
 	// lessons counts the traces that hops rests on.
-	lessons    int
-	felt       int
-	distrusted map[route.Addr]bool
-	sighted    map[uint64]bool
-	update     shard.EventUpdate
-	told       shard.EventUpdate
-	tally      event.Tally
-	tallied    route.Time
-	published  bool
+	lessons int
+	// movedOrigins holds the first few origins of which a path moved, and behind the ASes whose origins are suspect.
+	movedOrigins []origin
+	behind       map[route.ASN][]origin
+	felt         int
+	distrusted   map[route.Addr]bool
+	sighted      map[uint64]bool
+	update       shard.EventUpdate
+	told         shard.EventUpdate
+	tally        event.Tally
+	tallied      route.Time
+	published    bool
 	// resuming is set while the samples of an earlier leader are sorted into groups.
 	resuming bool
-	firm     bool
+	// heard holds the hops that have answered on its paths since they moved.
+	heard map[route.Addr]bool
+	firm  bool
 }
 
 // hopRecord counts the event's traced paths by what they did with a hop.
@@ -98,7 +105,10 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	q.event = e
 	for i := len(was.Leads); i < len(e.Leads); i++ {
 		lead := e.Leads[i]
-		q.leads[lead.Hop] = true
+		q.leads[lead.Hop] = !lead.Branch
+		if lead.Branch {
+			q.branches = append(q.branches, lead.Hop)
+		}
 		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
 	}
 	q.readNotes(now)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
@@ -21,10 +22,12 @@ type change struct {
 	marks  event.Marks
 	// since is when the path was first seen off its old route, which may have been on a passing one.
 	since route.Time
+	// passed holds the changes that led to those.
+	passed []shard.ChangeKey
 	// imported and ownFlow say where the old route came from.
 	imported, ownFlow bool
-	// placed is set once an event has taken it.
-	placed bool
+	// placed is set once an event has taken it, or it has been dismissed as dim.
+	placed, dim bool
 }
 
 func (p *Planner) newChange(v *vantage, key shard.ChangeKey, prev, next route.Route) *change {
@@ -59,17 +62,23 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	}
 	ch := p.newChange(v, c.Key, old, c.New)
 	ch.imported, ch.ownFlow = c.OldImported, c.OldOwnFlow
+	var passed []shard.ChangeKey
 	if passing := p.triage.latest[path{v, d}]; passing != nil && passing.passing(ch) {
 		ch = p.newChange(v, c.Key, passing.old, c.New)
 		ch.since, ch.imported, ch.ownFlow = passing.since, passing.imported, passing.ownFlow
+		passed = append(passing.passed, passing.key)
 	}
 	ch = p.mended(ch)
-	ch.stored = c.Old
+	ch.stored, ch.passed = c.Old, passed
 	p.triage.remember(now, ch)
 	// The earlier route may have been a stale import, so a difference that no event explains is no news either.
 	if restoring && (p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(ch)) {
-		ch.placed = true
-		p.fate(c.Key, shard.Undo, 0)
+		p.cameBack(now, ch, 0)
+		return
+	}
+	if restoring && towards(before, c.Old, c.New) {
+		v.restoring[d] = before // the trace carried the rest of the detour over
+		p.cameBack(now, ch, 0)
 		return
 	}
 	q := p.owner(v, d)
@@ -86,7 +95,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	case !q.vouches(fit) && p.corrects(ch):
 		p.fate(c.Key, shard.Correction, 0)
 	case p.dim(ch) && (q == nil || !q.dark()):
-		ch.placed = true
+		ch.placed, ch.dim = true, true
 		p.fate(c.Key, shard.NotSpreading, 0)
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
 	case fit == event.Whole && !q.dwarfedBy(ch) || p.dim(ch):
@@ -142,8 +151,11 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	switch {
 	case !traced:
 		guess := q.guess(ch.old, 0, route.Silent)
-		if !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) < event.OneSide || p.dim(ch) && !q.dark() {
+		if p.dim(ch) && !q.dark() {
 			return false
+		}
+		if !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) < event.OneSide {
+			return guess.Found && s.has(d, moved) && q.takesSideEffect(now, ch, ch.old, guess.Route)
 		}
 		if guess.Found && !p.same(guess.Route, ch.new) {
 			dv := deviation{ch, p.newChange(ch.v, ch.key, guess.Route, ch.new)}
@@ -163,12 +175,18 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		q.adopt(now, ch)
 	case p.same(earlier, ch.new) || q.reversedBy(ch):
 		q.returned(now, ch)
+	case towards(earlier, ch.old, ch.new), ch.new.Stop == route.Loop:
+		q.p.fate(ch.key, shard.InEvent, q.event.ID)
+		ch.placed, q.panel.stirred = true, now
+		ch.v.chores = append(ch.v.chores, p.traceTask(d, 0, probe.Routes))
 	case q.apart(earlier, ch):
-		return false
+		return !q.heardSince(ch) && q.takesSideEffect(now, ch, earlier, ch.old)
 	case q.converging(now) || q.turning(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):
 		q.retract(earlier, ch.old)
 		ch.placed = true
 		q.adopt(now, p.newChange(ch.v, ch.key, earlier, ch.new))
+	case s.tracedAt[d] != 0 && s.tracedAt[d] <= q.ages.spread.Add(time.Second):
+		return q.takesSideEffect(now, ch, earlier, ch.old)
 	default:
 		return false
 	}

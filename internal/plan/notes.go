@@ -26,6 +26,8 @@ type rumour struct {
 	stayed uint8
 	// dests counts an origin's destinations with a note of their own, up to a few.
 	dests uint8
+	// near says that it lies behind an AS that moved paths have joined by a new link.
+	near bool
 }
 
 // hearsay is a rumour as the belief tables take it.
@@ -101,15 +103,14 @@ func (q *inquiry) readNotes(now route.Time) {
 
 // hear takes in a note, and adds the destinations that it makes suspect.
 func (q *inquiry) hear(n event.Note, suspects *[]routeset.Dest) {
-	if q.notes.origins == nil {
-		q.notes.origins, q.notes.dests = map[origin]rumour{}, map[routeset.Dest]rumour{}
-	}
+	q.notes.prepare()
 	after := func(r rumour) rumour {
 		age := uint8(q.ageOf(q.event.Began.Add(time.Duration(n.Age)*time.Second))) + 1
 		if !n.Moved {
-			return rumour{r.moved, max(r.stayed, age), r.dests}
+			r.stayed = max(r.stayed, age)
 		}
-		return rumour{true, r.stayed, r.dests}
+		r.moved = r.moved || n.Moved
+		return r
 	}
 	var dests []routeset.Dest
 	if o, ok := q.p.origins.byAS[n.AS]; ok {
@@ -127,10 +128,28 @@ func (q *inquiry) hear(n event.Note, suspects *[]routeset.Dest) {
 	}
 }
 
+func (n *notes) prepare() {
+	if n.origins == nil {
+		n.origins, n.dests = map[origin]rumour{}, map[routeset.Dest]rumour{}
+	}
+}
+
+// An event of manyOrigins is no single origin's doing. Only one of maxMovedOrigins gives a pattern to infer from.
+const (
+	manyOrigins     = 3
+	maxMovedOrigins = 8
+)
+
+func (q *inquiry) noteOrigin(d routeset.Dest) {
+	if of := q.p.origins.of; len(q.movedOrigins) < maxMovedOrigins && int(d) < len(of) && !slices.Contains(q.movedOrigins, of[d]) {
+		q.movedOrigins = append(q.movedOrigins, of[d])
+	}
+}
+
 // origins returns how many origins there is word of.
 func (q *inquiry) origins() int { return len(q.notes.origins) }
 
-func (q *inquiry) forgetNotes() { q.notes = notes{} }
+func (q *inquiry) forgetNotes() { q.notes, q.movedOrigins, q.behind = notes{}, nil, nil }
 
 // word reads a rumour, leaving out a stay that was seen while routing had not settled.
 func (q *inquiry) word(r rumour) hearsay {
@@ -142,6 +161,8 @@ func (q *inquiry) word(r rumour) hearsay {
 		return originMoved
 	case stay:
 		return originStayed
+	case r.near:
+		return originNear
 	}
 	return noWord
 }

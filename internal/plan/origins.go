@@ -16,6 +16,8 @@ type originIndex struct {
 	as    []route.ASN
 	dests [][]routeset.Dest
 	byAS  map[route.ASN]origin
+	// hopAS holds the owner of each hop, once that has been needed.
+	hopAS []route.ASN
 	// barred lists the excluded ones among the first vetted destinations.
 	barred  []routeset.Dest
 	vetted  int

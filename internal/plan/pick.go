@@ -20,12 +20,16 @@ type pick struct {
 	graded               bool
 	// vet asks for a full trace of a path whose first verdict is hard to believe.
 	vet bool
+	// poll says that it is probed to notice an undo.
+	poll bool
 }
 
 // lot is paths that are equally worth probing.
 type lot struct {
-	paths  *roaring.Bitmap
-	chance float32
+	// Of paths, about size are among the ones to choose from. A nil among is all.
+	paths, among *roaring.Bitmap
+	size         float64
+	chance       float32
 	// gain is the errors that probing one is expected to put right.
 	gain float64
 	// For a pool, stake/(tried+1)² is what one more sample adds, and part is this vantage point's share of the sampling.
@@ -34,12 +38,11 @@ type lot struct {
 
 // wanted returns how many of the lot's paths gain at least so much.
 func (l lot) wanted(least float64) float64 {
-	size := float64(l.paths.GetCardinality())
 	if l.gain >= least && l.stake == 0 {
-		return size
+		return l.size
 	}
 	// A pool is sampled in steps, since the first replies may make the rest needless.
-	return min(size, l.part*max(0, min(math.Sqrt(l.stake/least)-l.tried-1, 2*l.tried+48)))
+	return min(l.size, l.part*max(0, min(math.Sqrt(l.stake/least)-l.tried-1, 2*l.tried+48)))
 }
 
 // graded is a path of a mixed group, with the rank of its gain.
@@ -50,16 +53,19 @@ type graded struct {
 
 // Gains are ranked in steps of a factor √2, from leastGain: below that the watch makes better use of a probe.
 const (
-	leastGain = 1.0 / 64
-	ranks     = 48
+	leastGain = 1.0 / 512
+	ranks     = 56
 )
 
 func rankOf(gain float32) uint8 {
 	x := gain * (1 / leastGain)
-	return uint8(min(bits.Len64(uint64(min(x*x, 1<<60))), ranks-1))
+	return uint8(min(bits.Len64(uint64(int64(min(x*x, 1<<60)))), ranks-1))
 }
 
 func (l lot) draw(p *Planner, picks []pick, n int) []pick {
+	if n > 0 && l.among != nil {
+		l.paths = roaring.And(l.paths, l.among)
+	}
 	for _, x := range p.some(l.paths, n) {
 		picks = append(picks, pick{pos: routeset.Pos(x), chance: l.chance})
 	}
@@ -86,24 +92,29 @@ func (p *Planner) some(b *roaring.Bitmap, n int) []uint32 {
 	return out
 }
 
-// drawByGain picks the n paths that gain most, or as many as gain enough, and returns the least gain among them.
-func (p *Planner) drawByGain(lots []lot, n int) ([]pick, float64) {
+// drawByGain picks the n paths that gain most, or as many as gain what a probe is worth, and returns their median gain.
+func (p *Planner) drawByGain(lots []lot, n int, worth float64) ([]pick, float64) {
 	sc := &p.scratch
-	var ranked [ranks]float64
+	var ranked, reached [ranks + 1]float64
 	for _, g := range sc.graded {
 		ranked[g.rank]++
 	}
 	gainAt := func(rank int) float64 { return leastGain * math.Exp2(float64(rank-1)/2) }
 	rank, above, inLots := ranks, 0.0, 0.0
-	for rank > 1 && above+inLots < float64(n) {
+	for gainAt(rank-1) >= worth && above+inLots < float64(n) {
 		rank--
 		above, inLots = above+ranked[rank], 0
 		for _, l := range lots {
 			inLots += l.wanted(gainAt(rank))
 		}
+		reached[rank] = above + inLots
 	}
 	if above+inLots == 0 {
 		return nil, 0
+	}
+	median := rank
+	for reached[median+1] >= reached[rank]/2 {
+		median++
 	}
 	var picks []pick
 	scale, credit := min(1, float64(n)/(above+inLots)), p.rng.Float64()
@@ -120,5 +131,5 @@ func (p *Planner) drawByGain(lots []lot, n int) ([]pick, float64) {
 	for _, g := range best[:min(len(best), max(n-len(picks), 0))] {
 		picks = append(picks, g.pick)
 	}
-	return picks, gainAt(rank)
+	return picks, gainAt(median)
 }

@@ -97,6 +97,9 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		if c := p.changeOf(v, f); c != nil {
 			p.judge(now, v, c, j.via)
 		}
+		if q := p.owner(v, f.Dest); q != nil && (f.Verdict == shard.Confirmed || f.Change != nil) && q.traced(v, f.Dest) {
+			q.noteHeard(f)
+		}
 		switch {
 		case j.done != nil:
 			j.done(now, f)

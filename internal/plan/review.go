@@ -66,22 +66,24 @@ func (s *search) reviewSome(now route.Time, a *assessment) {
 		r.upheld.Clear()
 	}
 	r.presumed.And(&s.seen[mute])
-	open := roaring.FastOr(roaring.AndNot(&s.seen[stayed], &r.upheld), &s.seen[mute], &s.seen[elsewhere])
+	open := roaring.FastOr(roaring.AndNot(&s.seen[stayed], &r.upheld), &s.seen[mute], &s.seen[elsewhere], roaring.AndNot(&s.aside, &s.seen[moved]))
 	if !open.IsEmpty() && now.Sub(s.q.event.Began) < 3*memory {
 		s.remind(r.next)
 	}
 	for _, x := range s.q.p.some(roaring.AndNot(open, &r.done), reviewStep) {
 		pos := routeset.Pos(x)
+		verdict, probed := s.verdictOf(pos)
+		if s.takeIn(now, pos) || !probed || verdict == elsewhere {
+			r.done.Add(x)
+			continue
+		}
 		chance := s.suspicion(pos)
-		verdict, _ := s.verdictOf(pos)
 		if verdict == mute && chance >= 0.9 {
 			r.presumed.Add(x)
 		} else {
 			r.presumed.Remove(x)
 		}
 		switch {
-		case verdict == elsewhere:
-			s.takeIn(now, s.tree.Dest(pos), chance)
 		case chance < [...]float64{stayed: 0.6, mute: 0.1}[verdict] || r.traces >= freeTraces:
 		case verdict == stayed && s.q.converging(now) && s.groupOf(pos).pool.stayed > tracesPerStep:
 		case len(a.odd) == tracesPerStep:
@@ -107,16 +109,23 @@ func (s *search) vetted(pos routeset.Pos, v verdict) {
 	}
 }
 
-// takeIn makes a member of a suspect path whose change looks like none of the event's, if no other cause is known.
-// An unrelated change at just that time is far less likely. The event learns nothing from it, so it cannot be led astray.
-func (s *search) takeIn(now route.Time, d routeset.Dest, chance float64) {
-	q, p := s.q, s.q.p
+// takeIn makes a member of a suspect path whose change no event has taken, because it came early or looks like none of
+// this one's. An unrelated change at just that time is far less likely. The event learns nothing from it, so it cannot
+// be led astray. It reports whether the path is now a member.
+func (s *search) takeIn(now route.Time, pos routeset.Pos) bool {
+	q, p, d := s.q, s.q.p, s.tree.Dest(pos)
 	ch := p.triage.latest[path{s.v, d}]
-	if chance < 0.4 || ch == nil || ch.placed || ch.key.At < q.event.Began || p.owner(s.v, d) != nil {
-		return
+	if ch == nil || ch.placed && !ch.dim || p.owner(s.v, d) != nil || !p.uses(learnRates) {
+		return false
 	}
-	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q || !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) == event.NoFit && p.corrects(ch) {
-		return
+	alike := q.leftLead(ch) || ch.marks.Fit(q.event.Causes) >= event.OneSide
+	if !alike && (ch.key.At < q.event.Began || p.corrects(ch)) || s.suspicion(pos) < 0.4 {
+		return false
 	}
+	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q {
+		return false
+	}
+	ch.dim = false
 	q.enrol(now, ch)
+	return true
 }

@@ -21,8 +21,6 @@ type sample struct {
 	shot   shot
 	// earlier is the reply that last showed it moved, if there was one.
 	earlier shard.Doubt
-	// then, if set, is told the verdict.
-	then func(now route.Time, v verdict)
 }
 
 // maxMisses in a row end a lane's turn, since the hops it needs have had their share.
@@ -31,7 +29,7 @@ const maxMisses = 8
 func (s *search) nextCheck(now route.Time, picks *[]pick, purpose probe.Purpose) (task, bool) {
 	for misses := 0; len(*picks) > 0 && misses < maxMisses; misses++ {
 		pk := pop(picks)
-		if t, ok := s.check(now, pk, purpose, nil); ok {
+		if t, ok := s.check(now, pk, purpose); ok {
 			return t, true
 		}
 	}
@@ -39,12 +37,13 @@ func (s *search) nextCheck(now route.Time, picks *[]pick, purpose probe.Purpose)
 }
 
 // check prepares a sample, unless the path cannot be probed now.
-func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func(route.Time, verdict)) (task, bool) {
+func (s *search) check(now route.Time, pk pick, purpose probe.Purpose) (task, bool) {
 	q, d := s.q, s.tree.Dest(pk.pos)
 	if s.v.busy[d] > 0 || q.p.excluded(q.p.table.Addr(d)) {
 		return task{}, false
 	}
 	s.reclaim(now, d)
+	s.takeIn(now, pk.pos)
 	before, sure := q.before(s.v, d, nil)
 	if o := q.p.owner(s.v, d); o != nil && o != q && !o.traced(s.v, d) {
 		// A prediction that no longer crosses a lead may have been learnt from paths that this event has moved.
@@ -54,7 +53,10 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 		s.record(now, d, now, mute, nil)
 		return task{}, false
 	}
-	sm := &sample{s: s, pick: pk, dest: d, before: before, then: then}
+	sm := &sample{s: s, pick: pk, dest: d, before: before}
+	if pk.vet && pk.poll {
+		return sm.traceTask(0), true
+	}
 	if pk.vet {
 		// If it has moved after all, that is no sign of late convergence.
 		s.review.traces++
@@ -77,7 +79,7 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose, then func
 	var ok bool
 	if ttl := uint8(sm.earlier.TTL); ttl != 0 && before.Expect(int(ttl)).Answers() && before.Expect(int(ttl)) != sm.earlier.Hop {
 		sm.shot = shot{ttls: [3]uint8{ttl, ttl, ttl}, responder: sm.earlier.Hop, best: ttl}
-		if ok = q.p.mayAim(now, sm.earlier.Hop); !ok && then != nil {
+		if ok = q.p.mayAim(now, sm.earlier.Hop); !ok && pk.poll {
 			q.p.insist(sm.earlier.Hop)
 			ok = true
 		}
@@ -106,7 +108,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 			if sm.settle(now, f, moved); !proven {
 				s.hush(sm.dest)
 			}
-		} else if sm.then == nil && !q.p.rations(sm.shot.responder) {
+		} else if !sm.pick.poll && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
 		}
 	case traced && f.Verdict == shard.Confirmed:
@@ -182,7 +184,7 @@ func (sm *sample) hushed() bool {
 	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.2 {
 		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return ttl != 0 && p.rations(sm.before.At(int(ttl))) })
 	}
-	if sm.then != nil || sm.s.has(sm.dest, stayed) {
+	if sm.pick.poll || sm.s.has(sm.dest, stayed) {
 		return false // after an undo the old hops run out of replies in their turn
 	}
 	if g := sm.s.groupOf(sm.pick.pos); g == nil || g.pool.sig == 0 || g.pool.moved+g.pool.found <= g.pool.stayed || sm.guess.Route.Stop == route.Dark {
@@ -210,13 +212,10 @@ func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
 	if v < mute && f.Result.Trace == nil && sm.guess.Found && sm.s.has(sm.dest, moved+stayed-v) {
 		sm.s.q.distrust(now, path{sm.s.v, sm.dest}, sm.before, sm.guess.Route)
 	}
-	if sm.pick.vet {
+	if sm.pick.vet && !sm.pick.poll {
 		sm.s.vetted(sm.pick.pos, v)
 	}
 	sm.s.record(now, sm.dest, f.Result.At, v, &sm.pick)
-	if sm.then != nil {
-		sm.then(now, v)
-	}
 }
 
 // heardAll reports whether a trace that found no change heard from every hop that the event makes paths leave.

@@ -40,6 +40,9 @@ type search struct {
 	all    roaring.Bitmap
 	// aside holds paths whose stored route crosses a lead, though another event or change has taken them off it.
 	aside roaring.Bitmap
+	// near holds the paths that a new link may have drawn to it.
+	near    roaring.Bitmap
+	entered []route.ASN
 	// reclaimed holds those of them whose last change has been looked at.
 	reclaimed roaring.Bitmap
 	// strays cross a lead but are not in the tree yet.
@@ -59,6 +62,8 @@ type search struct {
 	byAge []*roaring.Bitmap
 	// before holds the earlier routes of the paths that were traced after they moved.
 	before routes
+	// tracedAt holds when that was, for those traced while routing may still have been changing.
+	tracedAt map[routeset.Dest]route.Time
 
 	// shown is what the ledger has been told.
 	shown map[ledger.State]*roaring.Bitmap
@@ -87,7 +92,7 @@ func (s *search) widen(paths *roaring.Bitmap) {
 	}
 	s.groups[0].paths.Or(roaring.AndNot(paths, &s.all))
 	s.all.Or(paths)
-	s.dirty, s.widened = true, true
+	s.dirty, s.widened, s.groups[0].current = true, true, false
 }
 
 // reported returns the paths that the ledger shows as moved.
@@ -159,6 +164,11 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 	if !s.all.Contains(x) {
 		s.widen(roaring.BitmapOf(x))
 	}
+	g := s.groupOf(pos)
+	g.current = false
+	if v < mute {
+		q.panel.saw(s.v, d, v, at)
+	}
 	was, had := s.verdictOf(pos)
 	if had && was < mute && v >= mute {
 		return
@@ -193,7 +203,13 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 			s.steered.Add(x)
 		}
 	}
-	if g := s.groupOf(pos); v == moved && q.worthTelling(g.pool) || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {
+	if v == moved {
+		q.noteOrigin(d)
+	} else if v == stayed && at > q.ages.spread {
+		g.pool.settled = q.settled(g.pool) + 1
+		g.pool.since = q.ages.spread
+	}
+	if v == moved && q.worthTelling(g.pool) || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {
 		q.note(d, at, v)
 	}
 	s.dirty = true
@@ -212,6 +228,12 @@ func (s *search) aged(age int) *roaring.Bitmap {
 
 // forget drops samples that can no longer be trusted.
 func (s *search) forget(paths *roaring.Bitmap) {
+	if paths.IsEmpty() {
+		return
+	}
+	for _, g := range s.groups {
+		g.current = g.current && !g.paths.Intersects(paths)
+	}
 	for v := range verdicts {
 		s.seen[v].AndNot(paths)
 	}
@@ -228,6 +250,10 @@ func (s *search) count() {
 	s.found.And(&s.seen[moved])
 	s.hushed.And(&s.seen[moved])
 	for _, g := range s.groups {
+		if g.current {
+			continue
+		}
+		g.current, s.q.p.work = true, s.q.p.work+400
 		found := int(g.paths.AndCardinality(&s.found))
 		g.set(counts{int(g.paths.AndCardinality(&s.seen[moved])) - found, int(g.paths.AndCardinality(&s.seen[stayed])), found, int(g.paths.GetCardinality())})
 	}
@@ -244,9 +270,14 @@ func (g *group) set(c counts) {
 	g.counted = c
 }
 
-// interval is the time between assessments: longer for a large search, and much longer when nothing surprises.
+// interval is the time between assessments. It grows with the search's cost and the event's age, since each
+// new sample then changes less, and is longer still when nothing surprises.
 func (s *search) interval(now route.Time) time.Duration {
-	every := max(200*time.Millisecond, time.Duration(s.mixed)*8*time.Microsecond+time.Duration(len(s.groups))*2*time.Millisecond)
+	every := max(200*time.Millisecond, time.Duration(s.mixed)*10*time.Microsecond+time.Duration(len(s.groups))*2*time.Millisecond)
+	age := now.Sub(max(s.began, s.q.ages.spread))
+	if s.began != 0 && s.all.GetCardinality() > uint64(s.v.budget) {
+		every = max(every, min(age/16, 2*time.Second))
+	}
 	if calm := now.Sub(s.q.surprised); calm > 2*time.Second {
 		every = max(every, min(calm/4, 6*every, 3*time.Second))
 	}

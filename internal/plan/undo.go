@@ -22,8 +22,9 @@ type panel struct {
 	members []*member
 	offered int
 	paths   int
-	next    route.Time
-	stirred route.Time
+	// polled is when all were last polled.
+	polled, next route.Time
+	stirred      route.Time
 }
 
 type member struct {
@@ -31,6 +32,23 @@ type member struct {
 	dest    routeset.Dest
 	verdict verdict
 	at      route.Time
+	// misses counts the polls since the last that told anything.
+	misses int
+}
+
+// A member is traced after checksPerTrace polls that told nothing, and no longer counts after maxPollMisses.
+const (
+	checksPerTrace = 2
+	maxPollMisses  = 6
+)
+
+// saw takes in a verdict on a path, whatever it was probed for.
+func (pn *panel) saw(v *vantage, d routeset.Dest, is verdict, at route.Time) {
+	for _, m := range pn.members {
+		if m.dest == d && m.v == v && at >= m.at {
+			m.verdict, m.at, m.misses = is, at, 0
+		}
+	}
 }
 
 // offer gives a newly moved path a chance to join. Late ones get more than their share, because the first may be passing states.
@@ -45,22 +63,19 @@ func (pn *panel) offer(p *Planner, v *vantage, d routeset.Dest) {
 	}
 }
 
-// count returns how many members were just seen back and away, if any is back.
+// count returns how many members are back and away, while the whole panel is being polled.
+// One that has not been heard of yet counts as away.
 func (pn *panel) count(now route.Time) (back, away int) {
-	polled := 0
+	if now.Sub(pn.polled) > 3*pollEvery {
+		return 0, 0
+	}
 	for _, m := range pn.members {
 		switch {
-		case now.Sub(m.at) > 3*pollEvery:
-			continue
 		case m.verdict == stayed:
 			back++
-		default:
+		case m.misses < maxPollMisses && !m.v.offline:
 			away++
 		}
-		polled++
-	}
-	if 3*polled <= len(pn.members) {
-		return 0, 0
 	}
 	return back, away
 }
@@ -83,16 +98,21 @@ func (q *inquiry) ebbing(now route.Time) bool {
 
 func (q *inquiry) watchForUndo(now route.Time) {
 	pn := &q.panel
-	if q.stirring(now) {
+	back, away := pn.count(now)
+	// Once many are back it is watched to the end, however long the last routers take.
+	stirring := q.stirring(now) || back > away/2 && now.Sub(max(pn.stirred, q.event.Stirred)) < 4*stirFor
+	if stirring {
 		pn.next = min(pn.next, now.Add(pollEvery))
 	}
 	if now < pn.next || len(pn.members) == 0 {
 		return
 	}
-	if q.stirring(now) {
-		pn.next = now.Add(pollEvery)
+	if stirring {
+		pn.polled, pn.next = now, now.Add(pollEvery)
 		for _, m := range pn.members {
-			q.poll(now, m)
+			if m.verdict != stayed || now.Sub(m.at) >= 2*pollEvery {
+				q.poll(now, m)
+			}
 		}
 		return
 	}
@@ -126,11 +146,10 @@ func (q *inquiry) poll(now route.Time, m *member) {
 	if !ok || len(m.v.urgent) > m.v.budget {
 		return
 	}
-	t, ok := s.check(now, pick{pos: pos, chance: 0.85}, probe.Reach, func(now route.Time, v verdict) {
-		if v < mute {
-			m.verdict, m.at = v, now
-		}
-	})
+	if m.v.busy[m.dest] == 0 {
+		m.misses++
+	}
+	t, ok := s.check(now, pick{pos: pos, chance: 0.85, poll: true, vet: m.misses%(checksPerTrace+1) == 0}, probe.Reach)
 	if ok {
 		m.v.urgent = append(m.v.urgent, t)
 	}

@@ -34,6 +34,8 @@ type vantage struct {
 	nextTrace  route.Time
 	chores     []task
 	searches   []*search // those with something to probe
+	// pressed is the time until which a search needs nearly all of the budget.
+	pressed route.Time
 
 	// owners holds, for each destination, the slot of the first inquiry that reports its path.
 	owners []slot
