@@ -155,9 +155,6 @@ func (q *inquiry) member(now route.Time, ch *change) {
 		s.before = routes{}
 	}
 	s.before[ch.key.Dest] = ch.old
-	for _, key := range ch.passed {
-		q.p.fate(key, shard.InEvent, q.event.ID)
-	}
 	if s.tracedAt == nil {
 		s.tracedAt = map[routeset.Dest]route.Time{}
 	}

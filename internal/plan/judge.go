@@ -22,8 +22,6 @@ type change struct {
 	marks  event.Marks
 	// since is when the path was first seen off its old route, which may have been on a passing one.
 	since route.Time
-	// passed holds the changes that led to those.
-	passed []shard.ChangeKey
 	// imported and ownFlow say where the old route came from.
 	imported, ownFlow bool
 	// placed is set once an event has taken it, or it has been dismissed as dim.
@@ -62,14 +60,12 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	}
 	ch := p.newChange(v, c.Key, old, c.New)
 	ch.imported, ch.ownFlow = c.OldImported, c.OldOwnFlow
-	var passed []shard.ChangeKey
 	if passing := p.triage.latest[path{v, d}]; passing != nil && passing.passing(ch) {
 		ch = p.newChange(v, c.Key, passing.old, c.New)
 		ch.since, ch.imported, ch.ownFlow = passing.since, passing.imported, passing.ownFlow
-		passed = append(passing.passed, passing.key)
 	}
 	ch = p.mended(ch)
-	ch.stored, ch.passed = c.Old, passed
+	ch.stored = c.Old
 	p.triage.remember(now, ch)
 	// The earlier route may have been a stale import, so a difference that no event explains is no news either.
 	if restoring && (p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(ch)) {

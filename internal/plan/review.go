@@ -8,6 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
+	"changewatch.dev/changewatch/internal/shard"
 )
 
 // One probe can mislead: it may hit a hop that the detour keeps, a router out of replies, or a passing route.
@@ -119,7 +120,8 @@ func (s *search) takeIn(now route.Time, pos routeset.Pos) bool {
 		return false
 	}
 	alike := q.leftLead(ch) || ch.marks.Fit(q.event.Causes) >= event.OneSide
-	if !alike && (ch.key.At < q.event.Began || p.corrects(ch)) || s.suspicion(pos) < 0.4 {
+	early := ch.since < q.event.Began && (!q.leftLead(ch) || q.event.FirstSeen.Sub(ch.since) > shard.EarlySighting)
+	if early || !alike && p.corrects(ch) || s.suspicion(pos) < 0.4 {
 		return false
 	}
 	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q {

@@ -11,8 +11,8 @@ import (
 	"changewatch.dev/changewatch/internal/routeset"
 )
 
-// earlySighting is how long before an event's first reported sign a shard may have traced one of its changes.
-const earlySighting = 30 * time.Second
+// EarlySighting is how long before an event's first reported sign a shard may have traced one of its changes.
+const EarlySighting = 30 * time.Second
 
 // Evidence says how a route is known.
 type Evidence uint8
@@ -59,11 +59,11 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 		return c.event.ID == e.ID || !asked.Intersects(c.account.Paths(ledger.Changed)) && !asked.Intersects(c.account.Paths(ledger.InferredChanged))
 	}), own)
 	slices.SortStableFunc(all, byBeginning)
-	how := readFrom(e.FirstSeen.Add(-earlySighting), view.Details)
+	how := readFrom(e.FirstSeen.Add(-EarlySighting), view.Details)
 	var reporting []cause
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: own.account.State(d)}
-		if old, later := line.split(e); old != nil {
+		if old, later := line.split(e, p.State.Reported()); old != nil {
 			reporting = reporting[:0]
 			for _, c := range all {
 				if c == own || c.account.State(d).Reported() {
@@ -122,7 +122,7 @@ func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Ser
 			continue
 		}
 		probed := doubt
-		if doubt.At < c.event.Began.Add(-earlySighting) || c.event.Closed != 0 && doubt.At >= c.event.Closed ||
+		if doubt.At < c.event.Began.Add(-EarlySighting) || c.event.Closed != 0 && doubt.At >= c.event.Closed ||
 			i+1 < len(reporting) && doubt.At >= reporting[i+1].event.Began {
 			probed = Doubt{}
 		}
@@ -142,14 +142,16 @@ func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Ser
 }
 
 // split returns the route before an event, or nil, and the points after it.
-func (t timeline) split(e *event.Event) (*point, timeline) {
+func (t timeline) split(e *event.Event, reported bool) (*point, timeline) {
 	n := 0
 	for n < len(t) && t[n].At < e.Began {
 		n++
 	}
 	// The event's own changes may have been traced just before it began, or in an earlier round with no trace since.
-	for i := n - 1; i > 0 && e.FirstSeen.Sub(t[i].At) <= earlySighting; i-- {
-		if t[i].fate == InEvent && t[i].event == e.ID {
+	for i := n - 1; i > 0 && e.FirstSeen.Sub(t[i].At) <= EarlySighting; i-- {
+		// Triage may have ruled on one before there was an event to give it to.
+		left := func(l event.Lead) bool { return t[i-1].Route.Crosses(l.Hop) && !t[i].Route.Crosses(l.Hop) }
+		if t[i].fate == InEvent && t[i].event == e.ID || t[i].fate == NotSpreading && reported && slices.ContainsFunc(e.Leads, left) {
 			n = i
 		} else if t[i].fate != NoFate {
 			break
