@@ -53,7 +53,9 @@ func (c Client) Start(ctx context.Context) (time.Time, error) {
 			return zero, err
 		}
 		if took := time.Since(sent); i == 0 || took < quickest {
-			zero, quickest = sent.Add(took/2-status.Now), took
+			// On one machine the simulator's own figure is exact, and an estimate would date probes before their orders.
+			earliest := sent.Add(-status.Now)
+			zero, quickest = earliest.Add(min(max(status.Zero.Sub(earliest), 0), took)), took
 		}
 	}
 	return zero, nil

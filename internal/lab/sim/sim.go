@@ -59,6 +59,8 @@ type Status struct {
 	// Now is the scenario's clock.
 	Now    time.Duration `json:"now_ns"`
 	Probes int64         `json:"probes"`
+	// Zero is when the scenario's clock reads 0, by the wall clock that stamps the probes.
+	Zero time.Time `json:"zero,omitzero"`
 	// Ignored counts packets that were no probe from a vantage point to a destination.
 	Ignored int64 `json:"ignored"`
 	// Dropped counts probes and replies that the simulator lost by its own fault.
@@ -125,7 +127,7 @@ func (s *Sim) Status() Status {
 	defer s.mu.Unlock()
 	st := Status{Started: s.started, Probes: s.probes.Load(), Ignored: s.ignored.Load(), Dropped: s.dropped.Load(), Lateness: time.Duration(s.lateness.Load())}
 	if st.Now = -s.net.Scenario.Start.Warmup; s.started {
-		st.Now = time.Since(s.zero)
+		st.Now, st.Zero = time.Since(s.zero), s.zero
 	}
 	for _, p := range s.ports {
 		st.Dropped += p.overflowed()
