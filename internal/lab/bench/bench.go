@@ -121,7 +121,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.readers, err = newReaders(r.Stage, r.record); err != nil {
 		return err
 	}
-	product := overlapped{score.Over(view{r.Client, r.Others, r.readers.clients}, r.Net)}
+	product := auditor{score.Over(view{r.Client, r.Others, r.readers.clients}, r.Net), len(r.Net.VPs) + len(r.Others)}
 	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock}, r.Net, product)
 	r.canaries, r.faults = newCanaries(r.Stage), &faultLog{stage: r.Stage}
 	return nil

@@ -149,16 +149,21 @@ func (r *record) judge(ctx context.Context, s *stage.Stage, log *network.Log) (p
 func readFinals(ctx context.Context, s *stage.Stage, vp int, w *promise.Witness) (map[route.Addr]*promise.Final, error) {
 	name, finals, byName := string(s.Net.VPs[vp].Name), map[route.Addr]*promise.Final{}, map[string]*promise.Final{}
 	var keys []*api.PathKey
+	var histories errgroup.Group
+	histories.SetLimit(readsAtOnce)
 	for _, dest := range w.Dests() {
 		f := &promise.Final{}
 		key := &api.PathKey{VantagePoint: name, Destination: dest.String()}
 		finals[dest], byName[key.Destination], keys = f, f, append(keys, key)
 		if w.NeedsHistory(dest) {
-			var err error
-			if f.History, err = readHistory(ctx, s, key); err != nil {
-				return nil, err
-			}
+			histories.Go(func() (err error) {
+				f.History, err = readHistory(ctx, s, key)
+				return err
+			})
 		}
+	}
+	if err := histories.Wait(); err != nil {
+		return nil, err
 	}
 	for only := range slices.Chunk(keys, maxKeys) {
 		for page, err := range s.Client.Paths(ctx, &api.ListPathsRequest{Only: only, PageSize: maxKeys}) {

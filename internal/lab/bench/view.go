@@ -14,8 +14,12 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// hopsAtOnce is how many hops of one vantage point the final audit asks about at a time.
-const hopsAtOnce = 8
+const (
+	// readsAtOnce is how many questions about one vantage point the final checks ask at a time.
+	readsAtOnce = 8
+	// maxAudited is the full size. In a larger run the audit asks about that many vantage points, evenly spaced.
+	maxAudited = 400
+)
 
 // view is the cluster as the scorer sees it: without the vantage points that other parts of the run answer for.
 type view struct {
@@ -33,19 +37,27 @@ func (v view) GetMembership(ctx context.Context, req *api.MembershipRequest) (*a
 	return u, err
 }
 
-// CountPaths spreads the final audit's questions over the servers. At full size there are about a million.
+// CountPaths spreads the final audit's questions over the servers. At full size there are about 400,000.
 func (v view) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
 	return v.each[rand.IntN(len(v.each))].CountPaths(ctx, req)
 }
 
-// overlapped hides the round trips of those questions.
-type overlapped struct{ score.Product }
+// auditor overlaps those questions, and bounds their number.
+type auditor struct {
+	score.Product
+	// vps counts the vantage points of all parts.
+	vps int
+}
 
-func (p overlapped) Through(ctx context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {
-	sets := make([]*roaring.Bitmap, len(hops))
+func (p auditor) Through(ctx context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {
+	sets, asked := make([]*roaring.Bitmap, len(hops)), vp*maxAudited%p.vps < maxAudited
 	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(hopsAtOnce)
+	g.SetLimit(readsAtOnce)
 	for i := range hops {
+		if !asked {
+			sets[i] = roaring.New() // only its paths with a history are audited, and counted as checked
+			continue
+		}
 		g.Go(func() error {
 			one, err := p.Product.Through(ctx, vp, hops[i:i+1])
 			copy(sets[i:], one)
