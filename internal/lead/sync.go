@@ -1,6 +1,9 @@
 package lead
 
 import (
+	"slices"
+	"time"
+
 	"changewatch.dev/changewatch/internal/lease"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -20,14 +23,85 @@ type Prober struct {
 	adopted bool
 	// call is the holder's latest. It takes orders only from the reply to that one.
 	call uint64
+	// want and inHand wait for the planner, and orders for a reply.
+	want    *want
+	inHand  []route.Addr
+	orders  []probe.Order
+	ordered lease.Mono
 }
 
-// Prober returns what is known of a vantage point's prober, if one has called in this term.
-func (l *Leader) Prober(vp route.VP) (Prober, bool) {
-	if p := l.probers[vp]; p != nil {
-		return *p, true
+// ordersKeep is how long orders wait for their prober to call.
+const ordersKeep = time.Second
+
+// Probers returns what is known of the probers that have called in this term. Anyone may call it.
+func (l *Leader) Probers() map[route.VP]Prober {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	all := map[route.VP]Prober{}
+	for vp, p := range l.tray.probers {
+		all[vp] = Prober{Budget: p.Budget, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival}
 	}
-	return Prober{}, false
+	return all
+}
+
+// Open starts a round. Each call must have passed Check.
+func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
+	t := &l.tray
+	t.Lock()
+	defer t.Unlock()
+	e := &shard.Entry{Now: now.Time, Decisions: t.decisions}
+	t.decisions = nil
+	r := &Round{calls: calls, epochs: make([]probe.Epoch, len(calls))}
+	for i, call := range calls {
+		r.epochs[i] = l.admit(now, call, e)
+	}
+	// Even a call that changes nothing waits for an entry: its commit shows that this leader still leads.
+	if len(calls) > 0 || e.Decisions != nil {
+		r.Entry = e
+	}
+	return r
+}
+
+// Stored passes on what came of a round's entry. The planner's loop must not see the entry applied before this.
+func (l *Leader) Stored(r *Round, out shard.Outcome) {
+	t := &l.tray
+	t.Lock()
+	defer t.Unlock()
+	if len(out.Findings) > 0 {
+		t.findings = append(t.findings, out.Findings)
+	}
+	t.uncommitted = t.uncommitted && r.Entry.Decisions == nil
+}
+
+// Acknowledge returns a reply for each call of a round that has been Stored, and asks the planner for their orders.
+func (l *Leader) Acknowledge(now Now, r *Round) []probe.SyncReply {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	replies := make([]probe.SyncReply, len(r.calls))
+	for i, call := range r.calls {
+		var takes bool
+		if replies[i], takes = l.reply(now, call, r.epochs[i]); takes {
+			r.takers = append(r.takers, i)
+		}
+	}
+	return replies
+}
+
+// Planned reports whether the planner has made the orders that a round asked for.
+func (l *Leader) Planned(r *Round) bool {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	return !slices.ContainsFunc(r.takers, func(i int) bool { return l.tray.probers[r.calls[i].VP].want != nil })
+}
+
+// Deliver adds to a round's replies the orders that are ready.
+func (l *Leader) Deliver(r *Round, replies []probe.SyncReply) {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	for _, i := range r.takers {
+		p := l.tray.probers[r.calls[i].VP]
+		replies[i].Orders, p.orders = p.orders, nil
+	}
 }
 
 // admit adds a call's effects to e, and returns the epoch that the caller will hold once e commits.
@@ -36,10 +110,10 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	if vp := l.state.VP(call.VP); vp != nil {
 		record = &vp.Lease
 	}
-	p := l.probers[call.VP]
+	p := l.tray.probers[call.VP]
 	if p == nil {
 		p = &Prober{warden: lease.NewWarden(call.VP, record, l.since)}
-		l.probers[call.VP] = p
+		l.tray.probers[call.VP] = p
 	}
 	epoch, grant := p.warden.Ask(now.Mono, now.Time, call.Process)
 	if grant != nil {
@@ -69,8 +143,9 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	return epoch
 }
 
-func (l *Leader) reply(now route.Time, call *probe.SyncRequest, epoch probe.Epoch) probe.SyncReply {
-	r := probe.SyncReply{Nonce: call.Process.Nonce, Call: call.Call, Term: l.cfg.Term, Now: now}
+// reply also reports whether the caller may be given orders.
+func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (probe.SyncReply, bool) {
+	r := probe.SyncReply{Nonce: call.Process.Nonce, Call: call.Call, Term: l.cfg.Term, Now: now.Time}
 	vp := l.state.VP(call.VP)
 	for _, b := range call.Batches {
 		if vp.Lease.Has(b.ID()) {
@@ -79,28 +154,46 @@ func (l *Leader) reply(now route.Time, call *probe.SyncRequest, epoch probe.Epoc
 	}
 	// A later call of the same round may have taken the lease over.
 	if epoch == 0 || epoch != vp.Lease.Epoch {
-		return r
+		return r, false
 	}
 	r.Epoch = epoch
-	policy := l.rules.Policy(call.VP, l.cfg.Budget)
+	policy := l.tray.news.rules.Policy(call.VP, l.cfg.Budget)
 	if call.Epoch != epoch || call.PolicyVersion < policy.Version {
 		r.Policy = &policy
 	}
-	p := l.probers[call.VP]
+	p := l.tray.probers[call.VP]
 	if call.Call < p.call {
-		return r
+		return r, false
 	}
 	p.Budget, p.Sent, p.Problem = policy.Allowance(call.Limit), call.Sent, call.Problem
 
 	// Plan only on everything that the prober has measured, and knowing everything that it is about to.
 	// Having seen this term, it takes no more orders from an earlier leader.
 	if !p.adopted && call.Term == l.cfg.Term && call.InHand != nil && !call.More {
-		l.planner.Adopt(now, vp, call.InHand.Dests)
-		p.adopted = true
+		p.adopted, p.inHand = true, call.InHand.Dests
 	}
 	r.WantInHand = !p.adopted
-	if p.adopted && call.Epoch == epoch && !policy.Paused && call.Problem == "" && !call.More {
-		r.Orders = l.planner.Orders(now, vp, p.Budget, call.Backlog)
+	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
+		return r, false
 	}
-	return r
+	l.ask(now, p, want{vp, p.Budget, call.Backlog})
+	return r, true
+}
+
+// ask has the planner top up a prober's work, counting the orders that it is about to be given.
+func (l *Leader) ask(now Now, p *Prober, w want) {
+	if now.Mono-p.ordered > ordersKeep {
+		p.orders = nil
+	}
+	for _, o := range p.orders {
+		if o.Purpose == probe.Watch {
+			w.backlog.Watch += o.Cost()
+		} else {
+			w.backlog.Other += o.Cost()
+		}
+	}
+	if p.want == nil {
+		l.tray.hungry = append(l.tray.hungry, p)
+	}
+	p.want = &w
 }

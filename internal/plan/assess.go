@@ -86,13 +86,16 @@ func (s *search) assess(now route.Time) {
 	for _, b := range []*roaring.Bitmap{a.likely, a.unlikely, a.unsure} {
 		b.And(open)
 	}
+	p.pause()
 	s.assessMixed(&a, mixed, open)
 	a.likely.Or(roaring.And(&s.review.presumed, open))
 	if !p.uses(infer) {
 		a.unsure.Or(a.likely)
 	}
 	s.planRechecks(now, &a)
+	p.pause()
 	s.publish(now, &a)
+	p.pause()
 	s.choose(now, &a)
 }
 

@@ -131,6 +131,7 @@ func (p *Planner) listUnread() {
 			imported, _ := v.Routes.Imported(d)
 			return imported
 		})
+		p.pause()
 		for part := range slices.Chunk(dests, legacySlice) {
 			ds.unread = append(ds.unread, unread{v, part})
 		}

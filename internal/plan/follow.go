@@ -50,7 +50,7 @@ type crossers struct {
 func (p *Planner) followLeads(now route.Time) {
 	behind := slices.DeleteFunc(slices.Clone(p.inquiries.live), (*inquiry).caughtUp)
 	slices.SortStableFunc(behind, func(a, b *inquiry) int { return cmp.Compare(a.following.served, b.following.served) })
-	p.sliceEnd = p.work + slice
+	p.beginSlice(p.work + slice)
 	for _, q := range behind {
 		began := p.work
 		q.follow(now, false)
@@ -84,6 +84,7 @@ func (q *inquiry) follow(now route.Time, over bool) {
 	}
 	// This comes last, so that it sees the paths that left a lead while the scans were under way.
 	for ; f.covered < reached && (over || !q.p.spent()); f.covered++ {
+		q.p.pause()
 		q.setAside(now, f.covered)
 		q.mentionDeparted(now, leads[f.covered])
 		q.p.work += 4 * uint64(len(q.p.triage.recent))
@@ -96,6 +97,7 @@ func (q *inquiry) follow(now route.Time, over bool) {
 func (q *inquiry) followAt(now route.Time, v *vantage, over bool) bool {
 	f := &q.following
 	for f.scan == nil || len(f.scan.left) > 0 {
+		q.p.pause()
 		switch {
 		case !over && q.p.spent():
 			return false
@@ -106,6 +108,7 @@ func (q *inquiry) followAt(now route.Time, v *vantage, over bool) bool {
 		}
 	}
 	for _, c := range f.scan.leads {
+		q.p.pause()
 		q.split(v, c)
 	}
 	f.followed[v.Index], f.scan, q.surprised = f.scan.upTo, nil, now
@@ -131,6 +134,7 @@ func (q *inquiry) newScan(v *vantage, over bool) *scan {
 		if lead.Only != "" && lead.Only != v.Name {
 			continue
 		}
+		q.p.pause()
 		c := q.onPaper(v, lead)
 		q.allowForOthers(v, c, over)
 		if q.p.work += 200; !c.stored.IsEmpty() || !c.odd.IsEmpty() {

@@ -56,6 +56,7 @@ func (s *search) assessMixed(a *assessment, groups []*group, open *roaring.Bitma
 	all.And(probed)
 	s.eachOwn(all, func(o *own, x uint32) { o.add(s.seen[moved].Contains(x)) })
 	for _, g := range groups {
+		p.pause()
 		near := s.sampled(roaring.And(probed, g.paths))
 		sc.positions = values(sc.positions, roaring.And(g.paths, open))
 		s.grade(near, float32(g.pool.rate()))

@@ -53,6 +53,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	all := &p.inquiries
 	var orphans []promise
 	for _, e := range events {
+		p.pause()
 		all.newest = max(all.newest, e.ID)
 		q := all.byID[e.ID]
 		if l := p.state.Event(e.ID); q == nil && e.Status == event.Undone && now.Sub(e.Closed) < remembered && (l == nil || l.Round < e.Round || !l.Closed) {
@@ -139,6 +140,7 @@ func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 			}
 		}
 		s.close()
+		p.pause()
 	}
 	all.live = slices.DeleteFunc(all.live, func(o *inquiry) bool { return o == q })
 	all.slots[q.slot] = nil

@@ -197,13 +197,14 @@ func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
 	q.settleDeviations(now)
 	q.deferOverdue(now)
-	if now >= q.wake && !q.resuming && (!q.p.spent() || now.Sub(q.wake) > starving) {
+	if now >= q.wake && !q.resuming && (!q.p.spent() || now.Sub(q.wake) > starving && !q.p.late()) {
 		q.wake = math.MaxInt64
 		var due []*search
 		for _, s := range q.searches {
 			if s != nil && s.due(now) <= now {
 				s.reclaimAside(now)
 				s.count()
+				q.p.pause()
 				due = append(due, s)
 			}
 		}
@@ -215,6 +216,7 @@ func (q *inquiry) step(now route.Time) {
 		for i, s := range due {
 			if i == 0 || !q.p.spent() {
 				s.assess(now)
+				q.p.pause()
 			}
 		}
 		q.sum(now)

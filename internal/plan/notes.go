@@ -88,6 +88,7 @@ func (q *inquiry) readNotes(now route.Time) {
 	q.touch(now)
 	positions := q.p.scratch.positions
 	for _, v := range q.p.vantages {
+		q.p.pause()
 		positions = positions[:0]
 		for _, d := range suspects {
 			if pos, ok := v.tree.Pos(d); ok {

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
@@ -27,11 +28,14 @@ type Config struct {
 	// HopCap is the most probes a second that all vantage points together aim at one hop. Zero means DefaultHopCap.
 	HopCap int
 	ASOf   func(route.Addr) route.ASN
+	// Pause, if set, is called every few milliseconds of work, at points where the shard may apply more results. Their
+	// findings come with the next Observe. It returns a monotonic time, or never if the planner is to be thrown away.
+	Pause func() time.Duration
 	// Off names Ideas to do without, to measure what they add.
 	Off []string
 }
 
-// Planner plans for one shard. The shard's state must not change during a call.
+// Planner plans for one shard. The shard's state must not change during a call, except in Config.Pause.
 type Planner struct {
 	cfg   Config
 	ideas ideas
@@ -55,10 +59,16 @@ type Planner struct {
 	report         event.Report
 	work, sliceEnd uint64
 	turn           int
+	// paused is the time of the last pause, and sliceBegan that of the first in this slice.
+	paused, sliceBegan time.Duration
 }
 
-// slice bounds the work of one Decide to some fifteen milliseconds, since results wait for it to be acknowledged.
-const slice = 700_000
+// slice bounds the work of one Decide to some fifteen milliseconds, since orders wait for it.
+// Where there is a clock, following leads and assessing each end after sliceTime too, however little they have counted.
+const (
+	slice     = 700_000
+	sliceTime = 30 * time.Millisecond
+)
 
 // New returns a planner that carries on from state.
 func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
@@ -120,7 +130,8 @@ func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	// every other time the largest do.
 	live := slices.Clone(p.inquiries.live)
 	// The two together take a slice and a half at most.
-	p.sliceEnd, p.turn = min(p.work, p.sliceEnd-slice/2)+slice, p.turn+1
+	p.beginSlice(min(p.work, p.sliceEnd-slice/2) + slice)
+	p.turn++
 	slices.SortStableFunc(live, func(a, b *inquiry) int {
 		if p.turn%2 == 0 {
 			return cmp.Compare(b.event.Paths, a.event.Paths)
@@ -129,6 +140,7 @@ func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	})
 	for _, q := range live {
 		q.step(now)
+		p.pause()
 	}
 	d, r := p.decisions, p.report
 	p.decisions, p.report = shard.Decisions{}, event.Report{}
@@ -145,7 +157,20 @@ func (p *Planner) Exclude(now route.Time, excluded func(route.Addr) bool) {
 	}
 }
 
-func (p *Planner) spent() bool { return p.work >= p.sliceEnd }
+func (p *Planner) pause() {
+	if p.cfg.Pause != nil {
+		p.paused = p.cfg.Pause()
+	}
+}
+
+func (p *Planner) beginSlice(end uint64) {
+	p.pause()
+	p.sliceEnd, p.sliceBegan = end, p.paused
+}
+
+func (p *Planner) late() bool { return p.paused-p.sliceBegan >= sliceTime }
+
+func (p *Planner) spent() bool { return p.work >= p.sliceEnd || p.late() }
 
 // Work counts the index and planning work done so far, in paths and nodes visited.
 func (p *Planner) Work() uint64 { return p.work }
@@ -168,6 +193,7 @@ func (p *Planner) refresh(now route.Time) {
 			}
 		}
 		p.tidy(now, v)
+		p.pause()
 	}
 	p.links.update(now, p)
 }

@@ -125,6 +125,7 @@ func (q *inquiry) restoreRecord(now route.Time) {
 			}
 		}
 		s.inferRecord(reported)
+		q.p.pause()
 	}
 	q.update.ID, q.update.Round, q.update.Leads, q.published = q.event.ID, q.event.Round, len(q.event.Leads), true
 	q.p.decisions.Events = append(q.p.decisions.Events, q.update)

@@ -30,6 +30,7 @@ func (q *inquiry) resume(now route.Time) {
 	for _, v := range q.p.vantages {
 		if l.Account(v.VantagePoint) != nil {
 			q.search(v)
+			q.p.pause()
 		}
 	}
 	q.touch(now)

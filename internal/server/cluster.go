@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 

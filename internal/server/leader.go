@@ -3,10 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/probe"
@@ -18,8 +19,8 @@ import (
 const (
 	// roundEvery spaces a shard's log entries. An entry costs far more than the results in it do.
 	roundEvery = 20 * time.Millisecond
-	// reportsWaiting bounds the reports that wait for the catalog. The planner sends again what is dropped.
-	reportsWaiting = 32
+	// ordersWait is how long acknowledgements wait for the planner to add orders. Later ones go with the next reply.
+	ordersWait = 8 * time.Millisecond
 )
 
 // leader runs a lead.Leader for each term in which this server leads one shard.
@@ -28,14 +29,10 @@ type leader struct {
 	shard  *shardReplica
 	calls  chan *syncCall
 	tasks  chan task
+	// current is the latest term's.
+	current atomic.Pointer[lead.Leader]
 	// turn is held while an operator's entry commits.
 	turn chan struct{}
-}
-
-// task is something to do with the leader between two rounds.
-type task struct {
-	run  func(*lead.Leader)
-	done chan error
 }
 
 // syncCall is a prober's call on its way through a round. Its channel is closed without a reply if the round fails.
@@ -94,18 +91,6 @@ func hand[T any](ctx context.Context, l *leader, t *term, to chan<- T, v T) erro
 	}
 }
 
-// do runs f between two rounds, with the shard held still.
-func (l *leader) do(ctx context.Context, f func(*lead.Leader)) error {
-	term, done := l.shard.term.Load(), make(chan error, 1)
-	if !term.live() {
-		return l.shard.notLeader()
-	}
-	if err := hand(ctx, l, term, l.tasks, task{f, done}); err != nil {
-		return err
-	}
-	return <-done
-}
-
 func (l *leader) run(ctx context.Context) {
 	for {
 		select {
@@ -121,78 +106,127 @@ func (l *leader) run(ctx context.Context) {
 	}
 }
 
-// serve leads until the term ends.
-func (l *leader) serve(t *term) error {
-	ld, err := l.takeOver(t)
-	if err != nil {
+// office is one term's work: rounds that save results, and beside them the planner.
+type office struct {
+	*leader
+	term *term
+	lead *lead.Leader
+	// stored wakes the planner. It signals planned when it has made orders, and decided when it may have decisions.
+	stored, planned, decided signal
+}
+
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// serve leads until the term ends, or an entry fails.
+func (l *leader) serve(t *term) (err error) {
+	o := &office{leader: l, term: &term{number: t.number}, stored: make(signal, 1), planned: make(signal, 1), decided: make(signal, 1)}
+	o.term.ctx, o.term.end = context.WithCancel(t.ctx)
+	var planner sync.WaitGroup
+	defer planner.Wait()
+	defer o.term.end()
+	if err := o.takeOver(); err != nil {
 		return err
 	}
-	reports := make(chan event.Report, reportsWaiting)
-	defer close(reports)
-	go l.report(t, ld, reports)
-	for last := time.Now(); ; {
-		calls := l.gather(t, ld, last)
+	l.current.Store(o.lead)
+	defer l.current.Store(nil)
+	planner.Go(o.plan)
+	for last := time.Now(); err == nil; {
+		calls := o.gather(last)
 		last = time.Now()
-		err := l.round(t, ld, calls, reports)
+		err = o.round(calls)
 		for _, c := range calls {
 			close(c.reply)
 		}
-		if err != nil {
-			return err
-		}
 	}
+	return err
 }
 
-func (l *leader) takeOver(t *term) (ld *lead.Leader, err error) {
-	r, cfg := l.server.replicas, l.server.cfg
+func (o *office) takeOver() (err error) {
+	r, cfg, t := o.server.replicas, o.server.cfg, o.term
 	for r.catalog.group.Read(t.ctx) != nil { // a server that has just joined may lead a shard before it holds the catalog
 		if !t.live() {
-			return nil, t.ctx.Err()
+			return t.ctx.Err()
 		}
 		time.Sleep(leaderPoll)
 	}
-	// Building a planner takes a while, and holding the catalog for that long would stop every query.
-	// So it starts from the origins alone, and the first round briefs it on the rest.
+	// The shard may not be taken while the catalog is held. So the leader starts from the origins alone, and is then briefed.
 	bare := catalog.New()
 	r.Catalog(func(c *catalog.State) { bare.Do(&catalog.Entry{Origins: c.Origins()}) })
-	ended := l.during(t, func() {
-		ld, err = lead.New(lead.Config{
-			Plan: plan.Config{Strategy: cfg.Strategy, Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: l.shard.index, Shards: len(r.shards)},
+	ended := o.during(func() {
+		o.lead, err = lead.New(lead.Config{
+			Plan: plan.Config{Strategy: cfg.Strategy, Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
 			Term: probe.Term(t.number), Budget: cfg.Budget,
-		}, l.shard.state, bare, r.now())
+		}, o.shard.state, bare, r.now())
 	})
-	return ld, cmp.Or(ended, err)
+	if err = cmp.Or(ended, err); err == nil {
+		r.Catalog(o.lead.Brief)
+	}
+	return err
 }
 
-// gather runs tasks and collects calls until the next round is due.
-func (l *leader) gather(t *term, ld *lead.Leader, last time.Time) (calls []*syncCall) {
+// gather collects calls until the next round is due.
+func (o *office) gather(last time.Time) (calls []*syncCall) {
 	due := time.NewTimer(time.Until(last.Add(lead.DecideEvery)))
 	defer due.Stop()
 	for {
 		select {
-		case c := <-l.calls:
-			if calls = append(calls, c); len(calls) == 1 {
-				due.Reset(time.Until(last.Add(roundEvery)))
-			}
-		case task := <-l.tasks:
-			task.done <- l.during(t, func() { task.run(ld) })
-		case <-t.ctx.Done():
+		case c := <-o.calls:
+			calls = append(calls, c)
+		case <-o.decided:
+		case <-o.term.ctx.Done():
 			return calls
 		case <-due.C:
-			for {
-				select {
-				case c := <-l.calls:
-					calls = append(calls, c)
-				default:
-					return calls
-				}
-			}
+			return calls
+		}
+		due.Reset(time.Until(last.Add(roundEvery)))
+		if time.Since(last) >= roundEvery {
+			return o.waiting(calls)
 		}
 	}
 }
 
-func (l *leader) round(t *term, ld *lead.Leader, calls []*syncCall, reports chan<- event.Report) error {
-	r := l.server.replicas
+func (o *office) waiting(calls []*syncCall) []*syncCall {
+	for {
+		select {
+		case c := <-o.calls:
+			calls = append(calls, c)
+		default:
+			return calls
+		}
+	}
+}
+
+func (o *office) round(calls []*syncCall) error {
+	round, err := o.open(calls)
+	if err != nil || round.Entry == nil {
+		return err
+	}
+	stored := onApply(func(outcome any) { o.lead.Stored(round, outcome.(shard.Outcome)) })
+	if _, err := propose[shard.Outcome](o.term.ctx, &o.shard.member, o.term, round.Entry, stored); err != nil {
+		return err
+	}
+	var replies []probe.SyncReply
+	if err := o.during(func() { replies = o.lead.Acknowledge(o.server.replicas.now(), round) }); err != nil {
+		return err
+	}
+	o.stored.raise()
+	o.awaitOrders(round)
+	o.lead.Deliver(round, replies)
+	for i, reply := range replies {
+		calls[i].reply <- reply
+	}
+	return nil
+}
+
+func (o *office) open(calls []*syncCall) (round *lead.Round, err error) {
+	r := o.server.replicas
 	requests := make([]*probe.SyncRequest, len(calls))
 	for i, c := range calls {
 		requests[i] = c.request
@@ -200,77 +234,45 @@ func (l *leader) round(t *term, ld *lead.Leader, calls []*syncCall, reports chan
 	var days int
 	var common []byte
 	r.Catalog(func(c *catalog.State) {
-		ld.Brief(c)
+		o.lead.Brief(c)
 		days, common = retainDays(c), c.Setting(commonKey)
 	})
-	var round *lead.Round
-	err := l.during(t, func() {
-		if round = ld.Begin(r.now(), requests); round.Entry == nil {
+	err = o.during(func() {
+		if round = o.lead.Open(r.now(), requests); round.Entry == nil {
 			return
 		}
-		if days != l.shard.state.RetainDays() {
+		if days != o.shard.state.RetainDays() {
 			round.Entry.RetainDays = days
 		}
 		var granted []route.VP
 		for _, g := range round.Entry.Grants {
 			granted = append(granted, g.VP)
 		}
-		round.Entry.Tracking = welcome(l.shard.state, granted, common)
+		round.Entry.Tracking = welcome(o.shard.state, granted, common)
 	})
-	if err != nil {
-		return err
-	}
-	if !round.Report.Empty() {
+	return round, err
+}
+
+func (o *office) awaitOrders(round *lead.Round) {
+	for limit := time.After(ordersWait); !o.lead.Planned(round); {
 		select {
-		case reports <- round.Report:
-		default:
+		case <-o.planned:
+		case <-limit:
+			return
 		}
 	}
-	if round.Entry == nil {
-		return nil
-	}
-	outcome, err := propose[shard.Outcome](t.ctx, &l.shard.member, t, round.Entry)
-	if err != nil {
-		return err
-	}
-	return l.during(t, func() {
-		for i, reply := range ld.Finish(r.now(), round, outcome) {
-			calls[i].reply <- reply
-		}
-	})
 }
 
 // during runs f with the shard held still, unless the term is over: the state may since have been replaced.
-func (l *leader) during(t *term, f func()) error {
+func (o *office) during(f func()) error {
 	var live bool
-	l.shard.read(func() {
-		if live = t.live(); live {
+	o.shard.read(func() {
+		if live = o.term.live(); live {
 			f()
 		}
 	})
 	if !live {
-		return l.shard.notLeader()
+		return o.shard.notLeader()
 	}
 	return nil
-}
-
-// report takes reports to the catalog in order, and its answers back to the planner.
-func (l *leader) report(t *term, ld *lead.Leader, reports <-chan event.Report) {
-	for first := range reports {
-		entry := &catalog.Entry{Reports: []event.Report{first}}
-		for range len(reports) {
-			entry.Reports = append(entry.Reports, <-reports)
-		}
-		outcome, err := l.server.Commit(t.ctx, entry)
-		if err != nil {
-			continue
-		}
-		_ = l.do(t.ctx, func(current *lead.Leader) { // fails only once ld is gone
-			for i, ids := range outcome.Events {
-				if current == ld {
-					ld.Assigned(l.server.replicas.now(), entry.Reports[i], ids)
-				}
-			}
-		})
-	}
 }

@@ -116,8 +116,11 @@ func callLeader[Req, Res any](ctx context.Context, s *Server, m *member, method 
 	})
 }
 
+// onApply, if not nil, is given an entry's outcome before anyone can read what it changed.
+type onApply func(outcome any)
+
 // propose commits an entry in a term of this server's, and returns its outcome.
-func propose[Outcome any](ctx context.Context, m *member, t *term, entry any) (out Outcome, err error) {
+func propose[Outcome any](ctx context.Context, m *member, t *term, entry any, then onApply) (out Outcome, err error) {
 	if !t.live() {
 		return out, m.notLeader()
 	}
@@ -125,7 +128,7 @@ func propose[Outcome any](ctx context.Context, m *member, t *term, entry any) (o
 	if err != nil {
 		return out, err
 	}
-	p, err := m.group.Propose(t.number, data, nil)
+	p, err := m.group.Propose(t.number, data, then)
 	if err != nil {
 		return out, unavailable("%w", err)
 	}
@@ -146,7 +149,7 @@ func (s *Server) commitCatalogHere(ctx context.Context, e *catalog.Entry) (*cata
 	m := &s.replicas.catalog.member
 	t, stamped := m.term.Load(), *e
 	stamped.Now = s.replicas.Now()
-	out, err := propose[catalog.Outcome](ctx, m, t, &stamped)
+	out, err := propose[catalog.Outcome](ctx, m, t, &stamped, nil)
 	return &out, err
 }
 
@@ -187,7 +190,7 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 		l.shard.read(func() { stamped.Tracking = welcome(l.shard.state, stamped.AddVPs, common) })
 	}
 	stamped.Now = s.replicas.Now()
-	out, err := propose[shard.Outcome](ctx, &l.shard.member, t, &stamped)
+	out, err := propose[shard.Outcome](ctx, &l.shard.member, t, &stamped, nil)
 	if out.Refused != nil {
 		return nil, refused("%w", out.Refused)
 	}

@@ -137,7 +137,10 @@ func (m *member) join(all *replicas, g *replica.Group, witness func()) {
 
 func (m *member) Applied(_, _ any) { m.witness() }
 
-func (s *shardReplica) Applied(_, _ any) {
+func (s *shardReplica) Applied(outcome, tag any) {
+	if then, _ := tag.(onApply); then != nil {
+		then(outcome)
+	}
 	s.witness()
 	s.reached = max(s.reached, s.state.Version())
 }

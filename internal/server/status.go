@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,27 +41,14 @@ type leadership struct {
 	Probers map[route.VP]lead.Prober `cbor:"4,keyasint,omitempty"`
 }
 
-func (s *Server) leadershipHere(ctx context.Context, _ *struct{}) (*leadership, error) {
+func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	res := &leadership{Version: Version(), Ready: s.Node().Status().Ready, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
-	ctx, cancel := context.WithTimeout(ctx, statusWait/2)
-	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
 	for _, l := range s.leaders {
-		asking.Go(func() {
-			_ = l.do(ctx, func(ld *lead.Leader) { // a shard that is led elsewhere is left out
-				mu.Lock()
-				defer mu.Unlock()
-				res.Work[l.shard.index] = ld.Planner().Work()
-				for _, vp := range l.shard.state.VPs() {
-					if p, ok := ld.Prober(vp.Name); ok {
-						res.Probers[vp.Name] = p
-					}
-				}
-			})
-		})
+		if ld := l.current.Load(); ld != nil {
+			res.Work[l.shard.index] = ld.Work()
+			maps.Copy(res.Probers, ld.Probers())
+		}
 	}
-	asking.Wait()
 	return res, nil
 }
 

@@ -36,6 +36,8 @@ type office struct {
 	leader *lead.Leader // nil until the catalog has been read
 	calls  []call
 	busy   bool
+	// stalled is until when the planner is busy, and takes no part in the rounds.
+	stalled time.Duration
 }
 
 type call struct {
@@ -159,6 +161,7 @@ func (p *product) takeOver(o *office) {
 	var turn func()
 	turn = func() {
 		if p.offices[o.replica] == o {
+			p.plan(o)
 			p.round(o)
 			p.after(&o.process, lead.DecideEvery/2, turn)
 		}
@@ -176,6 +179,21 @@ func (p *product) sync(r *replica, c call) bool {
 	return true
 }
 
+// plan gives the planner its turn. Now and then it falls behind by up to a second, while results go on being saved.
+func (p *product) plan(o *office) {
+	if o.mono() < o.stalled {
+		return
+	}
+	o.leader.Brief(o.catalog())
+	o.leader.Plan(o.clocks())
+	if report := o.leader.Decide(o.clocks()); !report.Empty() {
+		p.report(o, report)
+	}
+	if p.rand.IntN(40) == 0 {
+		o.stalled = o.mono() + time.Duration(p.rand.IntN(1000))*time.Millisecond
+	}
+}
+
 func (p *product) round(o *office) {
 	if o.busy {
 		return
@@ -186,10 +204,7 @@ func (p *product) round(o *office) {
 	}
 	o.calls = nil
 	o.leader.Brief(o.catalog())
-	round := o.leader.Begin(o.clocks(), requests)
-	if !round.Report.Empty() {
-		p.report(o, round.Report)
-	}
+	round := o.leader.Open(o.clocks(), requests)
 	if round.Entry == nil {
 		return
 	}
@@ -197,7 +212,13 @@ func (p *product) round(o *office) {
 	o.propose(o.term, encode(round.Entry), func(outcome any, known bool) {
 		if out, _ := outcome.(shard.Outcome); known {
 			o.busy = false
-			for i, reply := range o.leader.Finish(o.clocks(), round, out) {
+			o.leader.Stored(round, out)
+			replies := o.leader.Acknowledge(o.clocks(), round)
+			if o.mono() >= o.stalled {
+				o.leader.Plan(o.clocks())
+			}
+			o.leader.Deliver(round, replies)
+			for i, reply := range replies {
 				calls[i].reply(&reply)
 			}
 		}
