@@ -104,6 +104,7 @@ func (g *group) startRaft() (err error) {
 }
 
 func (g *group) tick() {
+	g.log.fetched = nil
 	if g.recovered {
 		if g.raft.BasicStatus().RaftState == raft.StateLeader {
 			g.tickLeader()

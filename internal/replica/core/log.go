@@ -30,6 +30,9 @@ type raftLog struct {
 	cache      []*pb.Entry // the last entries
 	cacheBytes int
 	proposed   []Proposed
+	// fetched is what was last read from the disk, until the next tick. While Raft probes a follower it asks for the same
+	// entries at each of its answers, and one that was paused gives thousands at once.
+	fetched []*pb.Entry
 }
 
 func openLog(disk kv.Reader, group roster.Group, base store.Position) (*raftLog, error) {
@@ -73,6 +76,9 @@ func (l *raftLog) proposedAfter(index uint64) []Proposed {
 // append adds entries, in place of any at or after the first one's index.
 func (l *raftLog) append(entries []*pb.Entry) {
 	first := entries[0].GetIndex()
+	if first <= l.last().Index {
+		l.fetched = nil
+	}
 	for len(l.cache) > 0 && l.cache[len(l.cache)-1].GetIndex() >= first {
 		l.cacheBytes -= cost(l.cache[len(l.cache)-1])
 		l.cache = l.cache[:len(l.cache)-1]
@@ -141,7 +147,16 @@ func (l *raftLog) Entries(lo, hi, limit uint64) ([]*pb.Entry, error) {
 	}
 	cached := l.firstCached()
 	if end := min(hi, cached); lo < end {
-		must(store.ScanEntries(l.disk, l.group, lo, end, take))
+		for i := 0; fits && i < len(l.fetched) && l.fetched[0].GetIndex() == lo && lo+uint64(i) < end; i++ {
+			take(l.fetched[i])
+		}
+		if from := lo + uint64(len(entries)); fits && from < end {
+			l.fetched = slices.Clone(entries)
+			must(store.ScanEntries(l.disk, l.group, from, end, func(e *pb.Entry) bool {
+				l.fetched = append(l.fetched, e)
+				return take(e)
+			}))
+		}
 		if next := lo + uint64(len(entries)); fits && next < end {
 			must(fmt.Errorf("%v: log entry %d is missing", l.group, next))
 		}
