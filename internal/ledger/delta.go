@@ -55,9 +55,13 @@ type step struct {
 	start   int // in dests
 }
 
+// longestTrail is some ten seconds of a vantage point's probes. A reader that is further behind, or a larger move,
+// costs about as much as the whole account, which has a bit for each path where the trail has four bytes.
+const longestTrail = 4096
+
 // record keeps no more than the account's size, past which sending it whole is as cheap.
-func (t *trail) record(moved *roaring.Bitmap, version uint64, limit int) {
-	n := int(moved.GetCardinality())
+func (t *trail) record(moved *roaring.Bitmap, version uint64, size int) {
+	n, limit := int(moved.GetCardinality()), min(size, longestTrail)
 	if n > limit {
 		*t = trail{floor: version}
 		return

@@ -82,7 +82,7 @@ func (s *Server) ReadCatalog(ctx context.Context, read func(*catalog.State)) (ro
 	return asOf, err
 }
 
-// TuneCollector keeps the heap within a third, or 192 MiB, above what is live, until ctx ends. Go's own rule would
+// TuneCollector keeps the heap within a fifth, or 192 MiB, above what is live, until ctx ends. Go's own rule would
 // double 5 GiB of routes, which hold no pointers and so cost little to collect more often. A fixed limit would
 // have to guess the size of the cluster.
 func TuneCollector(ctx context.Context) {
@@ -90,7 +90,7 @@ func TuneCollector(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for {
 		metrics.Read(live)
-		debug.SetGCPercent(int(min(400, max(33, 100*leastRoom/max(live[0].Value.Uint64(), 1)))))
+		debug.SetGCPercent(int(min(400, max(20, 100*leastRoom/max(live[0].Value.Uint64(), 1)))))
 		select {
 		case <-ctx.Done():
 			return
