@@ -58,6 +58,30 @@ func (s *Set) Route(d Dest, buf []route.Addr) (route.Route, bool) {
 	return route.Route{}, false
 }
 
+// Has reports whether the route to d has an answering hop at a TTL. It reads less memory than Route.
+func (s *Set) Has(d Dest, ttl int, hop route.Addr) bool {
+	if s.overlaid.Contains(uint32(d)) {
+		var buf [route.MaxHops + 1]route.Addr
+		p, _ := s.overlay.get(d)
+		r := s.overlay.route(p, s.table, buf[:0])
+		return r.At(ttl) == hop
+	}
+	p, ok := s.tree.Pos(d)
+	if !ok {
+		return false
+	}
+	t := s.tree
+	n := t.leaf[p]
+	above := t.Depth(n) - ttl
+	for range above {
+		n = t.parent[n]
+	}
+	if above == -1 && t.ending[p].AtDest() {
+		return s.table.Addr(d) == hop
+	}
+	return above >= 0 && t.Hop(n) == hop
+}
+
 // Times returns when the path was last traced, and when any probe on it was last answered.
 // Both are zero if it has no route.
 func (s *Set) Times(d Dest) (measured, checked route.Time) {

@@ -138,6 +138,13 @@ func (m *model) checkPath(t *rapid.T, d routeset.Dest) {
 	if routed != (want.measured != 0) || !r.Equal(want.route) || measured != want.measured || checked != want.checked || m.set.Source(d) != want.source {
 		t.Fatalf("path %d: %v, want %v", d, path{r, measured, checked, m.set.Source(d)}, want)
 	}
+	for ttl := range len(r.Hops) + 3 {
+		for _, hop := range append(slices.Clone(routetest.Hops[1:]), m.table.Addr(d)) {
+			if m.set.Has(d, ttl, hop) != (r.At(ttl) == hop) {
+				t.Fatalf("path %d is %v, but Has(%d, %v) is %v", d, r, ttl, hop, m.set.Has(d, ttl, hop))
+			}
+		}
+	}
 	if m.set.Tracked().Contains(uint32(d)) != tracked || m.set.Unrouted().Contains(uint32(d)) != (tracked && !routed) {
 		t.Fatalf("path %d is wrongly listed in tracked %v or unrouted %v", d, m.set.Tracked(), m.set.Unrouted())
 	}

@@ -99,10 +99,13 @@ func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Ver
 	if reply.At < measured {
 		return Late
 	}
-	var buf [route.MaxHops + 1]route.Addr
-	current, _ := vp.Routes.Route(d, buf[:0])
 	vp.Routes.Check(d, reply.At)
-	verdict := a.judge(current, reply.TTL, reply.Hop)
+	verdict := Confirmed
+	if !vp.Routes.Has(d, reply.TTL, reply.Hop) {
+		var buf [route.MaxHops + 1]route.Addr
+		current, _ := vp.Routes.Route(d, buf[:0])
+		verdict = a.judge(current, reply.TTL, reply.Hop)
+	}
 	if verdict == Mismatch {
 		vp.raiseDoubt(d, reply)
 	} else if verdict == Confirmed {
