@@ -122,6 +122,31 @@ func TestANewLeaderPlansOnlyOnceItKnowsWhatIsInHand(t *testing.T) {
 	}
 }
 
+func TestResultsAreAcknowledgedWhileThePlannerIsBusy(t *testing.T) {
+	c, p := newCluster(t), newCaller(1, "a")
+	order := p.orders(c)[0]
+	unplanned := func(req *probe.SyncRequest) probe.SyncReply {
+		c.mono += probe.SyncEvery
+		r := c.leader.Open(c.now(), []*probe.SyncRequest{req})
+		c.leader.Stored(r, c.state.Do(r.Entry, c.rows))
+		replies := c.leader.Acknowledge(c.now(), r)
+		c.leader.Deliver(r, replies)
+		return p.accept(c, replies[0])
+	}
+	req := p.request(c)
+	req.Batches = []probe.Batch{{Epoch: p.Epoch(), Seq: 1, Results: []probe.Result{{Order: order.ID, Dest: order.Dest, At: c.now().Time, TTL: 1, Hop: host(0, 1)}}}}
+	if r := unplanned(req); len(r.Acked) != 1 || len(r.Orders) > 0 {
+		t.Fatalf("before the planner's turn, the reply was %+v", r)
+	}
+	c.leader.Plan(c.now())
+	late := unplanned(p.request(c)).Orders
+	c.leader.Plan(c.now())
+	// The second call was made without the first one's orders, and must not be topped up as if it had none.
+	if again := unplanned(p.request(c)).Orders; len(late) == 0 || len(again) > len(late)/4 {
+		t.Fatalf("the next replies had %d orders and %d", len(late), len(again))
+	}
+}
+
 func TestRulesReachTheProberInOneSync(t *testing.T) {
 	c, p := newCluster(t), newCaller(1, "a")
 	p.orders(c)

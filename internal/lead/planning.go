@@ -82,11 +82,17 @@ func (l *Leader) Plan(now Now) {
 	}
 }
 
-// Decide has the planner decide, if that is due, and returns what the catalog's leader must hear.
+// Due reports whether it is time to Decide.
+func (l *Leader) Due(now Now) bool {
+	var uncommitted bool
+	l.tray.with(func() { uncommitted = l.tray.uncommitted })
+	return !uncommitted && now.Mono-l.planning.decided >= DecideEvery
+}
+
+// Decide has the planner decide, if that is Due, and returns what the catalog's leader must hear.
 // The decisions go into the next round.
 func (l *Leader) Decide(now Now) event.Report {
-	var uncommitted bool
-	if l.tray.with(func() { uncommitted = l.tray.uncommitted }); uncommitted || now.Mono-l.planning.decided < DecideEvery {
+	if !l.Due(now) {
 		return event.Report{}
 	}
 	l.planning.decided = now.Mono
@@ -101,8 +107,8 @@ func (l *Leader) Decide(now Now) event.Report {
 	return report
 }
 
-// Deciding reports whether decisions wait for a round.
-func (l *Leader) Deciding() (waiting bool) {
+// Decided reports whether decisions wait for a round.
+func (l *Leader) Decided() (waiting bool) {
 	l.tray.with(func() { waiting = l.tray.decisions != nil })
 	return waiting
 }

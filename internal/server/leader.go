@@ -113,6 +113,8 @@ type office struct {
 	lead *lead.Leader
 	// stored wakes the planner. It signals planned when it has made orders, and decided when it may have decisions.
 	stored, planned, decided signal
+	// deciding is set while the planner is too busy to make orders.
+	deciding atomic.Bool
 }
 
 type signal chan struct{}
@@ -254,7 +256,7 @@ func (o *office) open(calls []*syncCall) (round *lead.Round, err error) {
 }
 
 func (o *office) awaitOrders(round *lead.Round) {
-	for limit := time.After(ordersWait); !o.lead.Planned(round); {
+	for limit := time.After(ordersWait); !o.lead.Planned(round) && !o.deciding.Load(); {
 		select {
 		case <-o.planned:
 		case <-limit:

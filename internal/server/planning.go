@@ -39,28 +39,39 @@ func (o *office) plan() {
 	r, ticks := o.server.replicas, time.NewTicker(lead.DecideEvery/4)
 	defer ticks.Stop()
 	for {
+		var seat chan<- struct{}
+		if o.lead.Due(r.now()) {
+			seat = o.server.deciders
+		}
 		select {
 		case <-o.term.ctx.Done():
 			return
+		case seat <- struct{}{}:
+			o.decide(reports)
 		case task := <-o.tasks:
 			o.perform(task)
 		case <-o.stored:
 		case <-ticks.C:
 		}
-		var report event.Report
-		_ = o.during(func() { // if the term is over, so is the loop
-			o.lead.Plan(r.now())
-			o.planned.raise()
-			report = o.lead.Decide(r.now())
-		})
-		if o.lead.Deciding() {
-			o.decided.raise()
-		}
-		if !report.Empty() {
-			select {
-			case reports <- report:
-			default:
-			}
+		_ = o.during(func() { o.lead.Plan(r.now()) }) // if the term is over, so is the loop
+		o.planned.raise()
+	}
+}
+
+// decide holds one of the server's seats for deciding.
+func (o *office) decide(reports chan<- event.Report) {
+	defer func() { <-o.server.deciders }()
+	o.deciding.Store(true)
+	defer o.deciding.Store(false)
+	var report event.Report
+	_ = o.during(func() { report = o.lead.Decide(o.server.replicas.now()) })
+	if o.lead.Decided() {
+		o.decided.raise()
+	}
+	if !report.Empty() {
+		select {
+		case reports <- report:
+		default:
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type Server struct {
 	peers    *link.Net
 	replicas *replicas
 	leaders  []*leader
+	// deciders bounds the planners that decide at once to a quarter of the cores. The rest are for results and reads.
+	deciders chan struct{}
 	limits   limits
 	gate     *gate.Gate
 	metrics  *metrics.Metrics
@@ -48,6 +51,7 @@ func Open(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits()}
+	s.deciders = make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4)
 	s.Desk = oncall.New(s, func(read func(*catalog.State)) { s.replicas.Catalog(read) }, cfg.Log)
 	if err := s.SetAlerts(cfg.Alerts); err != nil {
 		return nil, err
