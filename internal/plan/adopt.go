@@ -186,9 +186,11 @@ func (p *Planner) cameBack(now route.Time, ch *change, id event.ID) {
 			continue
 		}
 		before := q.existing(ch.v).before[ch.key.Dest]
-		if !slices.ContainsFunc(ch.new.Hops, func(h route.Addr) bool {
+		brought := func(h route.Addr) bool {
 			return h.Answers() && ch.stored.Crosses(h) && !before.Crosses(h) && q.hops[h].joined > 0
-		}) {
+		}
+		unheard := slices.ContainsFunc(route.Diff(ch.stored, ch.new), func(z route.Zone) bool { return slices.Contains(z.New, route.Silent) })
+		if slices.ContainsFunc(ch.stored.Hops, brought) && !slices.ContainsFunc(ch.new.Hops, brought) && (!unheard || !q.firm) {
 			q.letGo(now, ch)
 		}
 	}
@@ -238,8 +240,12 @@ func (q *inquiry) weigh(before, after route.Route, n int32) {
 }
 
 func (q *inquiry) count(hop route.Addr, add hopRecord) {
+	if as := q.p.cfg.ASOf(hop); as != 0 && hop.Answers() && add.joined == 0 {
+		r := q.networks[as]
+		q.networks[as] = hopRecord{left: r.left + add.left, kept: r.kept + add.kept}
+	}
 	r, known := q.hops[hop]
-	if hop.Answers() && (known || add.kept == 0 || q.leads[hop]) {
+	if hop.Answers() && (known || add.kept == 0 || q.leads[hop] || q.networks[q.p.cfg.ASOf(hop)].left > 0) {
 		q.hops[hop] = hopRecord{r.left + add.left, r.kept + add.kept, r.joined + add.joined, r.origins}
 	}
 }

@@ -24,12 +24,16 @@ type target struct {
 }
 
 // power estimates the chance that a path which crossed the hop and moved no longer crosses it.
+// A hop that few traces have met is taken to be like the others of its AS.
 func (q *inquiry) power(hop route.Addr) float32 {
-	r := q.hops[hop]
-	if q.leads[hop] {
-		return (float32(r.left) + 0.7) / (float32(r.left+r.kept) + 1)
+	r, prior := q.hops[hop], float32(0)
+	if as := q.networks[q.p.cfg.ASOf(hop)]; as.left > 0 {
+		prior = float32(as.left) / float32(as.left+max(as.kept, 0)+2)
 	}
-	return float32(r.left) / (float32(r.left+r.kept) + 1)
+	if q.leads[hop] {
+		prior = max(prior, 0.7)
+	}
+	return (float32(r.left) + prior) / (float32(r.left+r.kept) + 1)
 }
 
 // aim chooses where to probe a path. It goes for a hop that moved paths leave, or a TTL at which the predicted
@@ -60,7 +64,7 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, ch
 				power *= 0.3
 			case !next.Answers() && q.p.rations(h):
 				power *= 0.3
-			case guess.Close || chance > 0.9:
+			case chance > 0.9 || guess.Close && chance > 0.6:
 				power = max(power, 0.9)
 			default:
 				power = max(power, 0.5)

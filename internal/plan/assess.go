@@ -69,7 +69,7 @@ func (s *search) assess(now route.Time) {
 	}
 	// A path that gave no usable reply is inferred like any other.
 	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.seen[stayed], &s.seen[elsewhere]))
-	a.usable = roaring.AndNot(open, &s.seen[mute])
+	a.usable = roaring.AndNot(open, &s.review.resting)
 	var mixed []*group
 	for _, g := range s.groups {
 		switch pl := g.pool; {

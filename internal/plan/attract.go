@@ -42,8 +42,7 @@ func (s *search) suspectBehind(ch *change, z route.Zone) {
 	var positions []uint32
 	for _, hop := range z.New[novel:] {
 		as := p.cfg.ASOf(hop)
-		onOld := slices.ContainsFunc(ch.old.Hops, func(h route.Addr) bool { return p.cfg.ASOf(h) == as })
-		if as == 0 || onOld || as == p.cfg.ASOf(p.table.Addr(ch.key.Dest)) || slices.Contains(s.entered, as) {
+		if as == 0 || p.enters(ch.old.Hops, as) || as == p.cfg.ASOf(p.table.Addr(ch.key.Dest)) || slices.Contains(s.entered, as) {
 			continue
 		}
 		s.entered = append(s.entered, as)

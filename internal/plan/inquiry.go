@@ -31,14 +31,15 @@ type inquiry struct {
 	// proved holds the hops of each rule that is sure enough to tell other shards.
 	proved [][]route.Addr
 	// yield is the share of the other sampled pools in which anything moved.
-	yield  float64
-	ruled  route.Time
-	byLead map[route.Addr][]*pool
-	hops   map[route.Addr]hopRecord
-	belief *belief
-	ages   ages
-	notes  notes
-	panel  panel
+	yield    float64
+	ruled    route.Time
+	byLead   map[route.Addr][]*pool
+	hops     map[route.Addr]hopRecord
+	networks map[route.ASN]hopRecord
+	belief   *belief
+	ages     ages
+	notes    notes
+	panel    panel
 
 	following following
 
@@ -87,7 +88,7 @@ func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	return &inquiry{
 		p: p, event: &blank, live: true, opened: now, surprised: now, told: shard.EventUpdate{Leads: -1},
 		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, byLead: map[route.Addr][]*pool{},
-		hops: map[route.Addr]hopRecord{}, sighted: map[uint64]bool{},
+		hops: map[route.Addr]hopRecord{}, networks: map[route.ASN]hopRecord{}, sighted: map[uint64]bool{},
 		distrusted: map[route.Addr]bool{},
 	}
 }

@@ -37,11 +37,23 @@ func (p *Planner) zones(prev, next route.Route) []route.Zone {
 	steady := func(h route.Addr) bool { return h.Answers() && !p.state.Varies(h) }
 	return slices.DeleteFunc(route.Diff(prev, next), func(z route.Zone) bool {
 		varies := slices.ContainsFunc(z.Old, p.state.Varies) || slices.ContainsFunc(z.New, p.state.Varies)
-		if left, joined := z.Left(), z.Joined(); varies && len(joined) > 0 && p.state.Varies(left[0]) && p.state.Varies(joined[0]) {
+		if left, joined := z.Left(), z.Joined(); varies && len(joined) > 0 && p.state.Varies(left[0]) && p.state.Varies(joined[0]) && p.sameNetworks(left, joined) {
 			return true // the routes part at a balancer, whose choice also decides what comes after
 		}
 		return varies && !slices.ContainsFunc(z.Old, steady) && !slices.ContainsFunc(z.New, steady)
 	})
+}
+
+// sameNetworks reports whether neither list of hops enters an AS that the other does not.
+func (p *Planner) sameNetworks(a, b []route.Addr) bool {
+	within := func(hops, others []route.Addr) bool {
+		return !slices.ContainsFunc(hops, func(h route.Addr) bool { return !p.enters(others, p.cfg.ASOf(h)) })
+	}
+	return within(a, b) && within(b, a)
+}
+
+func (p *Planner) enters(hops []route.Addr, as route.ASN) bool {
+	return slices.ContainsFunc(hops, func(h route.Addr) bool { return h.Answers() && p.cfg.ASOf(h) == as })
 }
 
 func (p *Planner) same(a, b route.Route) bool { return len(p.zones(a, b)) == 0 }

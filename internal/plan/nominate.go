@@ -71,7 +71,7 @@ func (s *search) nominate(g *group) {
 		}
 		for k, first := int32(0), p.rng.Int32N(r.to-r.from); k < count; k, gain = k+1, 0 {
 			pos := routeset.Pos(sc.positions[r.from+(first+k)%(r.to-r.from)])
-			if rank := rankOf(max(gain, r.stake/n)); rank > 0 && !s.seen[mute].Contains(uint32(pos)) {
+			if rank := rankOf(max(gain, r.stake/n)); rank > 0 && !s.review.resting.Contains(uint32(pos)) {
 				sc.graded = append(sc.graded, graded{pick{pos: pos, chance: r.chance, treeCell: r.treeCell, originCell: r.originCell, graded: true}, rank})
 			}
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -29,8 +30,10 @@ type review struct {
 	done, upheld roaring.Bitmap
 	// presumed holds the paths that give no usable reply, and whose like have nearly all moved.
 	presumed roaring.Bitmap
-	next     route.Time
-	traces   int
+	// resting holds those that gave none in this pass, and are not checked again until the next.
+	resting roaring.Bitmap
+	next    route.Time
+	traces  int
 }
 
 // suspicion estimates the chance that a path moved from its pool alone, or from its destination at other vantage points.
@@ -62,6 +65,7 @@ func (s *search) reviewSome(now route.Time, a *assessment) {
 	if now >= r.next {
 		r.next = now.Add(max(time.Second, now.Sub(max(s.q.event.Began, s.q.ages.spread))/3))
 		r.done.Clear()
+		r.resting.Clear()
 	}
 	if s.q.converging(now) {
 		r.upheld.Clear()
@@ -119,12 +123,17 @@ func (s *search) takeIn(now route.Time, pos routeset.Pos) bool {
 	if ch == nil || ch.placed && !ch.dim || p.owner(s.v, d) != nil || !p.uses(learnRates) {
 		return false
 	}
-	alike := q.leftLead(ch) || ch.marks.Fit(q.event.Causes) >= event.OneSide
-	early := ch.since < q.event.Began && (!q.leftLead(ch) || q.event.FirstSeen.Sub(ch.since) > shard.EarlySighting)
-	if early || !alike && p.corrects(ch) || s.suspicion(pos) < 0.4 {
+	if q.event.FirstSeen.Sub(ch.since) > shard.EarlySighting || ch.dim && !q.dark() && len(ch.new.Hops) > 1 {
 		return false
 	}
-	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q {
+	left := func(m event.Mark) bool {
+		return !m.Joined && m.Hop.Answers() && (q.leads[m.Hop] || q.power(m.Hop) > 0.5)
+	}
+	fit := ch.marks.Fit(q.event.Causes)
+	if fit == event.NoFit && !ch.new.Stop.Broken() && !slices.ContainsFunc(ch.marks, left) || fit < event.OneSide && p.corrects(ch) || s.suspicion(pos) < 0.4 {
+		return false
+	}
+	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q && !ch.dim {
 		return false
 	}
 	ch.dim = false

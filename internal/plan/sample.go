@@ -110,6 +110,8 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 			}
 		} else if !sm.pick.poll && !q.p.rations(sm.shot.responder) {
 			sm.trace(0)
+		} else if sm.pick.chance < 0.9 && !sm.pick.poll {
+			sm.settle(now, f, mute)
 		}
 	case traced && f.Verdict == shard.Confirmed:
 		if hop != was {
@@ -174,13 +176,16 @@ func (sm *sample) weak(hop route.Addr) bool {
 	if sm.pick.chance > 0.3 {
 		return power+0.05 < sm.shot.most
 	}
-	return !sm.guess.Close && power+0.1 < 0.8*sm.shot.most
+	return power+0.15 < sm.shot.most
 }
 
 // hushed reports whether hops that answer freely were all silent, just where the predicted route has hops that do not.
 // That is no proof of a move, but good grounds for inferring one.
 func (sm *sample) hushed() bool {
 	p := sm.s.q.p
+	if sm.s.q.dark() && sm.s.has(sm.dest, mute) && sm.s.suspicion(sm.pick.pos) > 0.7 {
+		return true
+	}
 	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.2 {
 		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return ttl != 0 && p.rations(sm.before.At(int(ttl))) })
 	}

@@ -169,6 +169,9 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 	if v < mute {
 		q.panel.saw(s.v, d, v, at)
 	}
+	if v == mute {
+		s.review.resting.Add(x)
+	}
 	was, had := s.verdictOf(pos)
 	if had && was < mute && v >= mute {
 		return

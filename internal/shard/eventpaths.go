@@ -150,8 +150,7 @@ func (t timeline) split(e *event.Event, reported bool) (*point, timeline) {
 	// The event's own changes may have been traced just before it began, or in an earlier round with no trace since.
 	for i := n - 1; i > 0 && e.FirstSeen.Sub(t[i].At) <= EarlySighting; i-- {
 		// Triage may have ruled on one before there was an event to give it to.
-		left := func(l event.Lead) bool { return t[i-1].Route.Crosses(l.Hop) && !t[i].Route.Crosses(l.Hop) }
-		if t[i].fate == InEvent && t[i].event == e.ID || t[i].fate == NotSpreading && reported && slices.ContainsFunc(e.Leads, left) {
+		if t[i].fate == InEvent && t[i].event == e.ID || t[i].fate == NotSpreading && reported {
 			n = i
 		} else if t[i].fate != NoFate {
 			break
