@@ -44,8 +44,15 @@ type Lead struct {
 	Only route.VP `cbor:"2,keyasint,omitempty"`
 	// Among is the number of leads in the zone that brought it, so that crossing it is 1/Among of that zone.
 	Among int `cbor:"3,keyasint,omitempty"`
-	// Branch says that moved paths did not leave the hop, but turned off at it.
-	Branch bool `cbor:"4,keyasint,omitempty"`
+	// Kept says that moved paths did not leave the hop, but turned off at it or, with Join, rejoined their routes there.
+	Kept bool `cbor:"4,keyasint,omitempty"`
+	Join bool `cbor:"5,keyasint,omitempty"`
+}
+
+// End is a hop at which a change left its old route, or rejoined it.
+type End struct {
+	Hop  route.Addr `cbor:"1,keyasint"`
+	Join bool       `cbor:"2,keyasint,omitempty"`
 }
 
 // Event is a snapshot of one routing event. It is never modified once a Book has handed it out.
@@ -101,6 +108,8 @@ type Tally struct {
 	Round int `cbor:"2,keyasint"`
 	// Paths is how many it reports as changed.
 	Paths int `cbor:"3,keyasint,omitempty"`
+	// Expected is how many its samples lead it to expect, reported or not.
+	Expected int `cbor:"11,keyasint,omitempty"`
 	// Back and Away count the moved paths it has just probed again, by whether they have returned.
 	Back    int            `cbor:"4,keyasint,omitempty"`
 	Away    int            `cbor:"5,keyasint,omitempty"`
@@ -121,8 +130,8 @@ type Sighting struct {
 	New  route.Route `cbor:"5,keyasint"`
 	// Leads are the hops that the shard wants followed everywhere.
 	Leads []route.Addr `cbor:"6,keyasint,omitempty"`
-	// Branch, if set, is a hop that they kept, below which more may have moved.
-	Branch route.Addr `cbor:"13,keyasint"`
+	// Ends are to be followed too.
+	Ends []End `cbor:"13,keyasint,omitempty"`
 	// Near are other addresses of the routers at which the route changed.
 	Near []route.Addr `cbor:"7,keyasint,omitempty"`
 	// Novel are the new hops that no stored route crossed.

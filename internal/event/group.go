@@ -187,8 +187,8 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	for _, h := range s.Leads {
 		e.addLead(Lead{Hop: h, Only: hopMark(s.VP, h, false).Only, Among: len(s.Leads)})
 	}
-	if s.Branch.Answers() {
-		e.addLead(Lead{Hop: s.Branch, Only: hopMark(s.VP, s.Branch, false).Only, Branch: true})
+	for _, end := range s.Ends {
+		e.addLead(Lead{Hop: end.Hop, Only: hopMark(s.VP, end.Hop, false).Only, Kept: true, Join: end.Join})
 	}
 	f.Near, f.Novel = addNew(f.Near, maxNear, s.Near...), addNew(f.Novel, maxNear, s.Novel...)
 	f.Size = max(f.Size, s.Size)

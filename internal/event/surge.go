@@ -18,14 +18,17 @@ const (
 )
 
 func (f *file) surged(now route.Time) bool {
-	e := f.Event
-	if e.Paths > 2*f.Level {
+	e, size := f.Event, 0
+	for _, s := range f.Shards {
+		size += s.Expected
+	}
+	if size > 2*f.Level {
 		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor || f.Lone && len(e.Causes) > 0 && !e.Causes[0].oneOrigin() {
 			f.Calm, f.Rose, f.Lone = f.Level, now, false
 		}
-		f.Level, f.Levelled = e.Paths, now
+		f.Level, f.Levelled = size, now
 	}
-	return f.Rose != 0 && now.Sub(f.Rose) < surgeWithin && e.Paths > surgeFactor*f.Calm+surgeFloor
+	return f.Rose != 0 && now.Sub(f.Rose) < surgeWithin && size > surgeFactor*f.Calm+surgeFloor
 }
 
 // renew gives what an event ran into an id and a beginning of its own. The few paths of the old one go with it.
@@ -38,6 +41,7 @@ func (b *Book) renew(now route.Time, f *file) {
 			Example: f.Event.Example, Leads: slices.Clone(f.Event.Leads), Rules: slices.Clone(f.Event.Rules),
 		},
 		Changes: slices.Clone(f.Changes[len(f.Changes)/2:]), Near: f.Near, Novel: f.Novel, Size: f.Event.Paths,
+		Level: f.Level, Levelled: now,
 	}
 	b.files, b.recent = append(b.files, heir), append(b.recent, heir)
 	b.edit(heir)

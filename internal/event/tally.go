@@ -26,11 +26,12 @@ const (
 type shardReport struct {
 	At route.Time `cbor:"1,keyasint,omitempty"`
 	// Peak is the most paths it has reported: its weight in deciding whether the event is undone.
-	Peak  int          `cbor:"2,keyasint,omitempty"`
-	Paths int          `cbor:"3,keyasint,omitempty"`
-	Back  int          `cbor:"4,keyasint,omitempty"`
-	Away  int          `cbor:"5,keyasint,omitempty"`
-	Dead  []route.Addr `cbor:"6,keyasint,omitempty"`
+	Peak     int          `cbor:"2,keyasint,omitempty"`
+	Paths    int          `cbor:"3,keyasint,omitempty"`
+	Expected int          `cbor:"7,keyasint,omitempty"`
+	Back     int          `cbor:"4,keyasint,omitempty"`
+	Away     int          `cbor:"5,keyasint,omitempty"`
+	Dead     []route.Addr `cbor:"6,keyasint,omitempty"`
 }
 
 func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
@@ -38,7 +39,7 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 		f.Shards = append(f.Shards, make([]shardReport, grow)...)
 	}
 	last := f.Shards[shard]
-	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Back: t.Back, Away: t.Away, Dead: t.Dead}
+	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Expected: max(t.Expected, t.Paths), Back: t.Back, Away: t.Away, Dead: t.Dead}
 	e := b.edit(f)
 	e.Paths += t.Paths - last.Paths
 	e.Stirred, e.Spread = max(e.Stirred, t.Stirred), max(e.Spread, t.Spread)

@@ -58,14 +58,12 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		return
 	}
 	if p.uses(learnRates) {
-		if sighting.Leads = q.needed(now, sighting.Leads, ch, expected); !expected {
-			sighting.Branch = q.branchOf(now, ch, z)
-		}
+		sighting.Leads, sighting.Ends = q.needed(now, sighting.Leads, ch, expected), q.endsOf(now, ch, z)
 	}
 	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
 	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
 	key := fingerprint(z) + uint64(len(sighting.Leads))
-	if sighting.Branch.Answers() {
+	if len(sighting.Ends) > 0 {
 		fresh, key = true, ^key
 	}
 	if len(q.sighted) < firstSightings {
@@ -272,6 +270,11 @@ func (q *inquiry) zoneOf(ch *change) (route.Zone, bool) {
 // leftLead reports whether the change left one of the event's leads.
 func (q *inquiry) leftLead(ch *change) bool {
 	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool { return !m.Joined && q.leads[m.Hop] })
+}
+
+// joinsDetour reports whether the change joined a hop that the event's other paths have joined.
+func (q *inquiry) joinsDetour(ch *change) bool {
+	return slices.ContainsFunc(ch.new.Hops, func(h route.Addr) bool { return q.hops[h].joined > 0 && !ch.old.Crosses(h) })
 }
 
 // fingerprint tells zones apart by how they begin.

@@ -22,13 +22,13 @@ const (
 )
 
 // worth returns the gain below which a probe is of more use to the watch. What matters is the share of an event
-// that is missed, so small ones are searched further. One that is explained, or is a single origin's, is not.
-func (q *inquiry) worth() float64 {
+// that is missed, so small ones are searched further, but only as far as what has moved here gives reason to.
+func (s *search) worth() float64 {
 	least := 1.0 / 256
-	if q.firm || len(q.movedOrigins) < manyOrigins {
-		least = 1.0 / 16
+	if int(s.seen[stayed].GetCardinality()) > 24+s.paths*min(8+s.paths/2, 100) {
+		least = 1.0 / 4
 	}
-	return max(least, float64(q.event.Paths)*5e-7)
+	return max(least, float64(s.q.event.Paths)*5e-7)
 }
 
 // urgentFor is how long a search may have a vantage point almost to itself.
@@ -202,7 +202,7 @@ func (s *search) choose(now route.Time, a *assessment) {
 	checks := n
 	if p.uses(learnRates) {
 		var gain float64
-		s.reach, gain = p.drawByGain(a.lots, n, s.q.worth())
+		s.reach, gain = p.drawByGain(a.lots, n, s.worth())
 		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
 		if len(s.reach) >= n && !s.q.event.OneOrigin() && a.missing > float64(s.q.event.Paths)/1000 && now.Sub(s.began) < urgentFor {
 			// Finding paths comes before all else that this vantage point could do.

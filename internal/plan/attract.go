@@ -5,26 +5,38 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 )
 
 // A failure moves the paths that crossed it, but a new link or policy draws paths off hops that have nothing in
-// common. Those are looked for below the hop at which others turned off, and among the origins behind the new link.
+// common. Those are looked for at the hops where others left or rejoined their routes, and among the origins behind the new link.
 
 const (
-	maxBranches = 12
+	maxEnds = 16
 	// An AS with more than smallAS known hops has too much behind it to narrow anything down.
 	smallAS = 800
 )
 
-// branchOf returns the hop at which a change turned off, if the paths below it are worth searching.
-func (q *inquiry) branchOf(now route.Time, ch *change, z route.Zone) route.Addr {
-	_, known := q.leads[z.Branch]
-	if known || !q.p.uses(neighbours) || len(q.movedOrigins) < manyOrigins || len(q.branches) >= maxBranches || now.Sub(q.opened) < headStart || q.explains(ch) {
-		return route.Silent
+// endsOf returns the hops at which a change left and rejoined its route, if the other paths through them are worth searching.
+func (q *inquiry) endsOf(now route.Time, ch *change, z route.Zone) (ends []event.End) {
+	p := q.p
+	if !p.uses(neighbours) || len(q.ends) >= maxEnds || now.Sub(q.opened) < headStart {
+		return nil
 	}
-	return z.Branch
+	wide := len(q.movedOrigins) >= manyOrigins
+	novel := slices.ContainsFunc(z.New, func(h route.Addr) bool { return h.Answers() && p.crossing(h) == 0 })
+	for _, hop := range []route.Addr{z.Branch, z.Join} {
+		_, known := q.leads[hop]
+		small := p.load(hop) <= leadFloor*leadRatio+4*q.panel.paths
+		switch {
+		case known || !hop.Answers() || hop == p.table.Addr(ch.key.Dest):
+		case q.dark() && (wide || small), wide && hop == z.Branch && !q.explains(ch), wide && novel && small:
+			ends = append(ends, event.End{Hop: hop, Join: hop == z.Join})
+		}
+	}
+	return ends
 }
 
 // explains reports whether a change left a hop that no path has kept.
@@ -111,15 +123,15 @@ func (x *originIndex) hopsOf(p *Planner, as route.ASN) []routeset.HopID {
 	return hops
 }
 
-// belowBranch returns the TTL at which a path would first show a turn at one of the event's branches, or zero.
-func (q *inquiry) belowBranch(r route.Route) int {
-	for i, h := range slices.Backward(r.Hops) {
-		if !slices.Contains(q.branches, h) {
-			continue
-		}
-		if next := slices.IndexFunc(r.Hops[i+1:], route.Addr.Answers); next >= 0 {
-			return i + next + 2
-		}
+// besideEnd reports whether the hop at index i is the first after a hop where moved paths turned off, or the last
+// before one where they rejoined. A like change of this route would show there.
+func (q *inquiry) besideEnd(r route.Route, i int) bool {
+	if len(q.ends) == 0 {
+		return false
 	}
-	return 0
+	if before := route.Trim(r.Hops[:i]); len(before) > 0 && slices.Contains(q.ends, event.End{Hop: before[len(before)-1]}) {
+		return true
+	}
+	next := slices.IndexFunc(r.Hops[i+1:], route.Addr.Answers)
+	return next >= 0 && slices.Contains(q.ends, event.End{Hop: r.Hops[i+1+next], Join: true})
 }

@@ -21,9 +21,9 @@ type inquiry struct {
 	slot  slot
 
 	searches []*search // by vantage point; nil where no path is in question
-	// leads holds true for the hops that moved paths have left, and false for the branches, at which they turned off.
+	// leads holds true for the hops that moved paths have left, and false for the ends of their zones.
 	leads    map[route.Addr]bool
-	branches []route.Addr
+	ends     []event.End
 	pools    map[signature]*pool
 	poolList []*pool
 	// failed holds the hops that the rules rest on.
@@ -31,7 +31,9 @@ type inquiry struct {
 	// proved holds the hops of each rule that is sure enough to tell other shards.
 	proved [][]route.Addr
 	// yield is the share of the other sampled pools in which anything moved.
-	yield    float64
+	yield float64
+	// expected is the paths that the pools with enough moved samples are thought to have moved.
+	expected int
 	ruled    route.Time
 	byLead   map[route.Addr][]*pool
 	hops     map[route.Addr]hopRecord
@@ -106,9 +108,8 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	q.event = e
 	for i := len(was.Leads); i < len(e.Leads); i++ {
 		lead := e.Leads[i]
-		q.leads[lead.Hop] = !lead.Branch
-		if lead.Branch {
-			q.branches = append(q.branches, lead.Hop)
+		if q.leads[lead.Hop] = !lead.Kept; lead.Kept {
+			q.ends = append(q.ends, event.End{Hop: lead.Hop, Join: lead.Join})
 		}
 		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
 	}
@@ -250,11 +251,11 @@ func (q *inquiry) sum(now route.Time) {
 
 // report sends the catalog a tally when there is news.
 func (q *inquiry) report(now route.Time) {
-	t := event.Tally{Event: q.event.ID, Round: q.event.Round, Paths: q.panel.paths, Stirred: q.panel.stirred, Spread: q.spread, Notes: q.notes.out}
+	t := event.Tally{Event: q.event.ID, Round: q.event.Round, Paths: q.panel.paths, Expected: q.expected, Stirred: q.panel.stirred, Spread: q.spread, Notes: q.notes.out}
 	t.Back, t.Away = q.panel.count(now)
 	last := q.tally
 	urgent := len(t.Notes) > 0 || len(q.proved) > len(last.Rules) || t.Back+t.Away > 0 || t.Stirred > q.event.Stirred.Add(time.Second) || t.Spread > q.event.Spread.Add(time.Second)
-	grown := math.Abs(float64(t.Paths-last.Paths)) > 0.1*float64(last.Paths)
+	grown := math.Abs(float64(t.Paths-last.Paths)) > 0.1*float64(last.Paths) || t.Expected > 2*last.Expected
 	if since := now.Sub(q.tallied); since < 300*time.Millisecond || !urgent && !grown {
 		return
 	}

@@ -159,7 +159,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 	switch {
 	case !traced:
 		guess := q.guess(ch.old, 0, route.Silent)
-		if p.dim(ch) && !q.dark() {
+		if p.dim(ch) && !q.dark() && !q.joinsDetour(ch) {
 			return false
 		}
 		if !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) < event.OneSide {
@@ -181,6 +181,10 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			return true
 		}
 		q.adopt(now, ch)
+	case ch.old.Stop == route.Dark && ch.new.Stop == route.Gap && len(ch.new.Hops) < len(earlier.Hops) && p.same(earlier, ch.new):
+		// The trace heard one more hop before the same silence.
+		ch.placed = true
+		p.fate(ch.key, shard.InEvent, q.event.ID)
 	case p.same(earlier, ch.new) || q.reversedBy(ch):
 		q.returned(now, ch)
 	case towards(earlier, ch.old, ch.new), ch.new.Stop == route.Loop:

@@ -66,6 +66,7 @@ func (s *search) reviewSome(now route.Time, a *assessment) {
 		r.next = now.Add(max(time.Second, now.Sub(max(s.q.event.Began, s.q.ages.spread))/3))
 		r.done.Clear()
 		r.resting.Clear()
+		s.doubtEarlyStays(now)
 	}
 	if s.q.converging(now) {
 		r.upheld.Clear()
@@ -102,6 +103,31 @@ func (s *search) reviewSome(now route.Time, a *assessment) {
 	s.q.p.work += uint64(min(open.GetCardinality(), reviewStep)) * uint64(len(s.q.searches))
 }
 
+// slowest is how long routers may take to switch without any sample having shown it.
+const slowest = 24 * time.Second
+
+// doubtEarlyStays drops the stays of origins that have moved elsewhere, if this path's routers may just have been slower.
+func (s *search) doubtEarlyStays(now route.Time) {
+	q := s.q
+	if !q.p.uses(recheck) || now.Sub(q.event.Began) > 3*slowest || q.firm {
+		return
+	}
+	words, doubted := q.words(), roaring.New()
+	for age, b := range s.byAge {
+		if end := q.ageEnd(age); b == nil || end > now.Add(-end.Sub(q.event.Began)) || end.Sub(q.event.Began) > slowest {
+			continue
+		}
+		for x := range roaring.Values(roaring.And(b, &s.seen[stayed])) {
+			d := s.tree.Dest(routeset.Pos(x))
+			if word := words[q.p.origins.of[d]] &^ hasDests; len(q.movedOrigins) >= manyOrigins && (word == originMoved || word == originSplit) || q.notes.dests[d].moved {
+				doubted.Add(x)
+			}
+		}
+		q.p.work += b.GetCardinality()
+	}
+	s.forget(doubted)
+}
+
 // vetted takes the verdict of a review's trace.
 func (s *search) vetted(pos routeset.Pos, v verdict) {
 	switch x := uint32(pos); v {
@@ -123,7 +149,7 @@ func (s *search) takeIn(now route.Time, pos routeset.Pos) bool {
 	if ch == nil || ch.placed && !ch.dim || p.owner(s.v, d) != nil || !p.uses(learnRates) {
 		return false
 	}
-	if q.event.FirstSeen.Sub(ch.since) > shard.EarlySighting || ch.dim && !q.dark() && len(ch.new.Hops) > 1 {
+	if q.event.FirstSeen.Sub(ch.since) > shard.EarlySighting || ch.dim && !q.dark() && len(ch.new.Hops) > 1 && !q.joinsDetour(ch) {
 		return false
 	}
 	left := func(m event.Mark) bool {

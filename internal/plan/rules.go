@@ -16,7 +16,11 @@ const broadEvidence = 40
 // that account for them all. Every pool behind such a hop then shares the evidence of the others.
 func (q *inquiry) findRules() {
 	sampled, mixed := 1.0, leadPrior
+	q.expected = 0
 	for _, pl := range q.poolList {
+		if pl.moved >= 4 {
+			q.expected += int(float64(pl.paths) * pl.rate())
+		}
 		if pl.shared == 0 && pl.moved+pl.stayed > 0 {
 			sampled, mixed = sampled+1, mixed+float64(min(pl.moved, 1))
 		}
