@@ -34,7 +34,7 @@ func (e *Event) Demands(at route.Time) Fit {
 	case age < adolescence && (at.Sub(e.Spread) < youth || len(e.Rules) == 0 || len(e.Causes) == 0 || e.Causes[0].oneOrigin()):
 		return OneSide
 	}
-	return Whole
+	return AllBorders
 }
 
 // Explained reports whether, by a time, the event has settled down to being the failure of known links.
@@ -44,6 +44,12 @@ func (e *Event) Explained(at route.Time) bool {
 
 // OneOrigin reports whether all that the event is known to have moved lies in one origin AS.
 func (e *Event) OneOrigin() bool { return len(e.Causes) == 1 && e.Causes[0].oneOrigin() }
+
+// SharesBorders reports whether the event's main cause lies at AS borders, and a change shows them all.
+// Two ASes meet at many links, so that may be the same cause however well failed links explain the rest.
+func (e *Event) SharesBorders(marks Marks) bool {
+	return len(e.Causes) > 0 && slices.ContainsFunc(e.Causes[0], func(m Mark) bool { return m.Border[0] != 0 }) && marks.Fit(e.Causes[:1]) >= AllBorders
+}
 
 // Covers reports whether a route crosses a hop of one of the event's rules.
 func (e *Event) Covers(r route.Route) bool {
@@ -116,7 +122,7 @@ func (f *file) twin(o *file) bool {
 	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.Event.Sighted.Sub(o.Event.Sighted).Abs() < youth {
 		return min(ab, ba) >= Touches && len(f.Changes) > 1 && len(o.Changes) > 1
 	}
-	return max(ab, ba) == Whole || min(ab, ba) == OneSide
+	return max(ab, ba) == Whole || min(ab, ba) >= OneSide
 }
 
 // takes reports whether a sighting belongs to the file's event, and how well it fits.
@@ -128,12 +134,12 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 	fit := marks.Fit(e.Causes)
 	switch {
 	case e.Status == Undone:
-		return fit, s.Unlike != e.ID && (fit == Whole || fit == OneSide && s.At.Sub(e.Closed) < Grace)
+		return fit, s.Unlike != e.ID && (fit == Whole || fit >= OneSide && s.At.Sub(e.Closed) < Grace)
 	case !e.Status.Live():
 		return fit, false
 	case slices.ContainsFunc(f.Changes, func(c Marks) bool { return slices.Equal(c, marks) }):
 		return max(fit, OneSide), true // it has been told of this very change
-	case f.dwarfed(s.Size, s.At), e.Explained(s.At) && !e.Covers(s.Old):
+	case f.dwarfed(s.Size, s.At), e.Explained(s.At) && !e.Covers(s.Old) && !e.SharesBorders(marks):
 		return fit, false
 	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():
 		return fit, fit > NoFit || f.borders(s, marks)

@@ -139,7 +139,9 @@ const (
 	Touches
 	// OneSide means that the change left all that the cause leaves, or joined all that it joins, or did the same at one of its borders.
 	OneSide
-	// Whole means both.
+	// AllBorders means that it left and joined every AS border that the cause does, if by other links.
+	AllBorders
+	// Whole means both sides in full.
 	Whole
 )
 
@@ -148,7 +150,7 @@ func (ms Marks) Fit(causes []Marks) Fit {
 	best := NoFit
 	for _, cause := range causes {
 		var shown, all [2]int
-		border, foreign := false, false
+		border, foreign, missesBorder, narrow := false, false, false, cause.oneOrigin()
 		for _, m := range cause {
 			if m.Origin != 0 {
 				foreign = !slices.Contains(ms, m)
@@ -165,6 +167,8 @@ func (ms Marks) Fit(causes []Marks) Fit {
 			if slices.Contains(ms, m) {
 				shown[side]++
 				border = border || m.Border[1] != 0
+			} else if m.Border[1] != 0 {
+				missesBorder = true
 			}
 		}
 		switch {
@@ -178,6 +182,8 @@ func (ms Marks) Fit(causes []Marks) Fit {
 			}
 		case shown == all:
 			return Whole
+		case border && !missesBorder && !narrow:
+			best = max(best, AllBorders)
 		case border, shown[0] > 0 && shown[0] == all[0], shown[1] > 0 && shown[1] == all[1]:
 			best = max(best, OneSide)
 		default:

@@ -185,7 +185,7 @@ func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 	var bestFit event.Fit
 	for _, m := range ch.marks {
 		for _, q := range all.byMark[m] {
-			if !q.live || q.firm && !q.event.Covers(ch.old) && ch.marks.Fit(q.event.Causes[:1]) < event.Whole {
+			if !q.live || q.firm && !q.event.Covers(ch.old) && ch.marks.Fit(q.event.Causes[:1]) < event.AllBorders {
 				continue
 			}
 			fit, need := ch.marks.Fit(q.event.Causes), q.event.Demands(ch.key.At)

@@ -108,7 +108,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
 	case fit == event.Whole && !q.dwarfedBy(ch) || p.dim(ch):
 		q.adopt(now, ch)
-	case q == nil && p.judgeOverdue(ch):
+	case q == nil && (p.judgeOverdue(ch) || p.judgeSuspect(now, ch)):
 	default:
 		// A change that only resembles an event's must still prove steady, or one balancer would spoil the event.
 		p.try(now, ch, q)
@@ -117,7 +117,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 
 // alien reports whether the event has long been explained by failed links, and the change left none of them.
 func (q *inquiry) alien(ch *change) bool {
-	return q.event.Explained(ch.key.At) && !q.event.Covers(ch.old)
+	return q.event.Explained(ch.key.At) && !q.event.Covers(ch.old) && !q.event.SharesBorders(ch.marks)
 }
 
 // room is how many of the shard's paths a change may have moved and still be part of the event.

@@ -140,6 +140,17 @@ func (s *search) vetted(pos routeset.Pos, v verdict) {
 	}
 }
 
+// judgeSuspect offers a change to the events that were about to probe its path.
+func (p *Planner) judgeSuspect(now route.Time, ch *change) bool {
+	pos, planted := ch.v.tree.Pos(ch.key.Dest)
+	return planted && slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		return !m.Joined && slices.ContainsFunc(p.inquiries.byLead[m.Hop], func(q *inquiry) bool {
+			s := q.existing(ch.v)
+			return s != nil && !q.firm && s.takeIn(now, pos)
+		})
+	})
+}
+
 // takeIn makes a member of a suspect path whose change no event has taken, because it came early or looks like none of
 // this one's. An unrelated change at just that time is far less likely. The event learns nothing from it, so it cannot
 // be led astray. It reports whether the path is now a member.
