@@ -21,6 +21,7 @@ const (
 	Hindsight = 8 * time.Second
 
 	maxChanges = 96
+	manyLeads  = 32
 	maxLeads   = 4096
 	maxNear    = 1024
 )
@@ -189,6 +190,10 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	}
 	if s.At < e.Began && e.Sighted.Sub(s.At) <= hindsight && now.Sub(e.Sighted) < adolescence {
 		e.Began, e.FirstSeen = s.At, min(e.FirstSeen, s.At)
+	}
+	if len(e.Leads) >= manyLeads && slices.ContainsFunc(e.Leads, func(l Lead) bool { return l.Only == "" && s.Old.Crosses(l.Hop) }) {
+		// Its like are being searched already, and each further lead would thin out the evidence.
+		s.Leads = slices.DeleteFunc(slices.Clone(s.Leads), func(h route.Addr) bool { return (Marks{{Hop: h}}).Fit(e.Causes) == NoFit })
 	}
 	for _, h := range s.Leads {
 		e.addLead(Lead{Hop: h, Only: hopMark(s.VP, h, false).Only, Among: len(s.Leads)})

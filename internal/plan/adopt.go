@@ -79,7 +79,7 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 // needed cuts a change's leads down to those that would tell something new. Each lead splits the pools,
 // and so thins out their evidence.
 func (q *inquiry) needed(now route.Time, leads []route.Addr, ch *change, expected bool) []route.Addr {
-	if expected || q.explains(ch) || len(q.leads) > manyLeads && q.leftLead(ch) {
+	if expected || q.explains(ch) || len(q.leads) > manyLeads && q.leftLead(ch) || q.dark() && len(q.ends) > 0 && slices.ContainsFunc(ch.old.Hops, q.isEnd) {
 		return nil
 	}
 	// The cause lies near the branch, or is common to the changes. The rest of a long zone merely lies behind it.

@@ -43,13 +43,17 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, ch
 	var buf [route.MaxHops]target
 	targets := buf[:0]
 	var sh shot
+	hole := -1
+	if q.dark() {
+		hole = slices.IndexFunc(before.Hops, q.endsAt)
+	}
 	for i, h := range before.Hops {
 		if !h.Answers() || q.p.state.Varies(h) {
 			continue
 		}
 		// With nothing better to go by, the far end shows any change of length.
 		power := max(q.power(h), 0.05) + 0.002*float32(i)
-		if q.hops[h].kept == 0 && q.besideEnd(before, i) {
+		if q.hops[h].kept == 0 && (q.besideEnd(before, i) || hole >= 0 && i > hole) {
 			power = max(power, 0.6)
 		}
 		if power > sh.most {

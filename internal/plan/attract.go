@@ -22,7 +22,7 @@ const (
 // endsOf returns the hops at which a change left and rejoined its route, if the other paths through them are worth searching.
 func (q *inquiry) endsOf(now route.Time, ch *change, z route.Zone) (ends []event.End) {
 	p := q.p
-	if !p.uses(neighbours) || len(q.ends) >= maxEnds || now.Sub(q.opened) < headStart {
+	if !p.uses(neighbours) || len(q.ends) >= maxEnds || now.Sub(q.opened) < headStart && !q.dark() {
 		return nil
 	}
 	wide := len(q.movedOrigins) >= manyOrigins
@@ -121,6 +121,11 @@ func (x *originIndex) hopsOf(p *Planner, as route.ASN) []routeset.HopID {
 		return nil
 	}
 	return hops
+}
+
+func (q *inquiry) isEnd(hop route.Addr) bool {
+	left, known := q.leads[hop]
+	return known && !left
 }
 
 // besideEnd reports whether the hop at index i is the first after a hop where moved paths turned off, or the last

@@ -233,7 +233,6 @@ func (q *inquiry) split(v *vantage, c *crossers) {
 		part := roaring.And(g.paths, crossing)
 		g.paths.AndNot(part)
 		g.current = false
-		s.found.Or(roaring.And(part, &s.steered))
 		if g.pool.sig == 0 && !q.resuming {
 			// Those were probed for being suspect, and without knowing where to look.
 			s.found.Or(roaring.And(part, &s.seen[moved]))

@@ -37,7 +37,7 @@ func (p *Planner) zones(prev, next route.Route) []route.Zone {
 	steady := func(h route.Addr) bool { return h.Answers() && !p.state.Varies(h) }
 	return slices.DeleteFunc(route.Diff(prev, next), func(z route.Zone) bool {
 		varies := slices.ContainsFunc(z.Old, p.state.Varies) || slices.ContainsFunc(z.New, p.state.Varies)
-		if left, joined := z.Left(), z.Joined(); varies && len(joined) > 0 && p.state.Varies(left[0]) && p.state.Varies(joined[0]) && p.sameNetworks(left, joined) {
+		if left, joined := z.Left(), z.Joined(); varies && len(left) > 0 && len(joined) > 0 && p.state.Varies(left[0]) && p.state.Varies(joined[0]) && p.sameNetworks(left, joined) {
 			return true // the routes part at a balancer, whose choice also decides what comes after
 		}
 		return varies && !slices.ContainsFunc(z.Old, steady) && !slices.ContainsFunc(z.New, steady)

@@ -24,6 +24,9 @@ type pick struct {
 	poll bool
 }
 
+// steered reports whether the path was picked for evidence of its own, and so says nothing of its pool's rate.
+func (pk *pick) steered(pl *pool) bool { return pk.vet || float64(pk.chance) > pl.rate()+0.15 }
+
 // lot is paths that are equally worth probing.
 type lot struct {
 	// Of paths, about size are among the ones to choose from. A nil among is all.

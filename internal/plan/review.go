@@ -167,7 +167,8 @@ func (s *search) takeIn(now route.Time, pos routeset.Pos) bool {
 		return !m.Joined && m.Hop.Answers() && (q.leads[m.Hop] || q.power(m.Hop) > 0.5)
 	}
 	fit := ch.marks.Fit(q.event.Causes)
-	if fit == event.NoFit && !ch.new.Stop.Broken() && !slices.ContainsFunc(ch.marks, left) || fit < event.OneSide && p.corrects(ch) || s.suspicion(pos) < 0.4 {
+	sameHole := q.dark() && ch.new.Stop == route.Dark && len(ch.new.Hops) > 0 && q.endsAt(ch.new.Hops[len(ch.new.Hops)-1])
+	if fit == event.NoFit && !ch.new.Stop.Broken() && !slices.ContainsFunc(ch.marks, left) || fit < event.OneSide && p.corrects(ch) || !sameHole && s.suspicion(pos) < 0.4 {
 		return false
 	}
 	if other, _ := p.inquiries.match(ch, nil); other != nil && other != q && !ch.dim {

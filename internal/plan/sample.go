@@ -186,7 +186,7 @@ func (sm *sample) hushed() bool {
 	if sm.s.q.dark() && sm.s.has(sm.dest, mute) && sm.s.suspicion(sm.pick.pos) > 0.7 {
 		return true
 	}
-	if sm.s.q.dark() && sm.guess.Route.Stop == route.Dark && sm.pick.chance > 0.2 {
+	if sm.s.q.dark() && (sm.guess.Route.Stop == route.Dark || sm.s.q.behindHole(sm.before, sm.shot)) && sm.pick.chance > 0.02 {
 		return sm.pick.chance > 0.6 || !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool { return ttl != 0 && p.rations(sm.before.At(int(ttl))) })
 	}
 	if sm.pick.poll || sm.s.has(sm.dest, stayed) {
@@ -199,6 +199,17 @@ func (sm *sample) hushed() bool {
 		next := sm.guess.Route.Expect(int(ttl))
 		return ttl != 0 && (p.rations(sm.before.At(int(ttl))) || next.Answers() && !p.rations(next))
 	})
+}
+
+// behindHole reports whether a shot is aimed at two hops or more, all beyond one at which the event's routes break off.
+func (q *inquiry) behindHole(r route.Route, sh shot) bool {
+	last := slices.IndexFunc(r.Hops, q.endsAt)
+	return last >= 0 && sh.ttls[0] != sh.ttls[1] && !slices.ContainsFunc(sh.ttls[:], func(ttl uint8) bool { return ttl != 0 && int(ttl) <= last+1 })
+}
+
+// endsAt reports whether a hop is the last that is heard on some of a black hole's routes.
+func (q *inquiry) endsAt(hop route.Addr) bool {
+	return hop.Answers() && (slices.Contains(q.ends, event.End{Hop: hop}) || (event.Marks{{Hop: hop, Joined: true}}).Fit(q.event.Causes) > event.NoFit)
 }
 
 func (sm *sample) othersInvolved() bool {
@@ -276,7 +287,7 @@ func (sm *sample) traceTask(ttl uint8) task {
 		_, traced := s.before[sm.dest]
 		switch trace := f.Result.Trace; {
 		case traced:
-			if unknown && !sm.pick.graded {
+			if g := s.groupOf(sm.pick.pos); unknown && g != nil && !sm.pick.steered(g.pool) {
 				// The event took the trace for a path that it ran into, but it was picked, and so counts as a sample.
 				s.found.Remove(uint32(sm.pick.pos))
 			}

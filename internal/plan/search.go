@@ -52,10 +52,8 @@ type search struct {
 	// found holds the moved paths that were run into rather than picked, and hushed those known only by silence.
 	found, hushed roaring.Bitmap
 	// early holds the paths whose verdict dates from before the event had taken shape.
-	early roaring.Bitmap
-	// steered holds the moved paths that were picked for their evidence, and so mislead once their group is split.
-	steered roaring.Bitmap
-	review  review
+	early  roaring.Bitmap
+	review review
 	// mended holds the traced paths whose silent hops have been asked often enough.
 	mended roaring.Bitmap
 	// byAge holds the moved and stayed paths by when they were probed.
@@ -200,10 +198,8 @@ func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdic
 	s.seen[v].Add(x)
 	if v == moved {
 		q.panel.offer(q.p, s.v, d)
-		if picked == nil {
+		if picked == nil || picked.steered(g.pool) {
 			s.found.Add(x)
-		} else if picked.graded {
-			s.steered.Add(x)
 		}
 	}
 	if v == moved {
