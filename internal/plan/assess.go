@@ -206,7 +206,7 @@ func (s *search) choose(now route.Time, a *assessment) {
 		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
 		if len(s.reach) >= n && !s.q.event.OneOrigin() && a.missing > float64(s.q.event.Paths)/1000 && now.Sub(s.began) < urgentFor {
 			// Finding paths comes before all else that this vantage point could do.
-			checks, s.reachWeight, s.v.pressed = n/32+1, pressedWeight, now.Add(2*s.interval(now))
+			checks, s.reachWeight = n/32+1, pressedWeight
 		}
 		if gain > 0 {
 			s.remind(now)

@@ -100,7 +100,7 @@ func (s *search) reviewSome(now route.Time, a *assessment) {
 		}
 		r.done.Add(x)
 	}
-	s.q.p.work += uint64(min(open.GetCardinality(), reviewStep)) * uint64(len(s.q.searches))
+	s.q.p.work += min(open.GetCardinality(), reviewStep) * uint64(len(s.q.searches))
 }
 
 // slowest is how long routers may take to switch without any sample having shown it.

@@ -34,8 +34,6 @@ type vantage struct {
 	nextTrace  route.Time
 	chores     []task
 	searches   []*search // those with something to probe
-	// pressed is the time until which a search needs nearly all of the budget.
-	pressed, watchedUpTo route.Time
 
 	// owners holds, for each destination, the slot of the first inquiry that reports its path.
 	owners []slot
@@ -184,19 +182,4 @@ func (v *vantage) crosses(d routeset.Dest, hop route.Addr) bool {
 func (v *vantage) doubts(d routeset.Dest) bool {
 	_, ok := v.Doubt(d)
 	return ok
-}
-
-// pressedWatch is the share of the budget that the watch keeps while a search needs the rest.
-const pressedWatch = 0.04
-
-// watchRoom cuts down the room for watch orders while the vantage point is pressed.
-func (v *vantage) watchRoom(now route.Time, room int) int {
-	if now >= v.pressed {
-		v.watchedUpTo = now
-		return room
-	}
-	every := time.Duration(float64(time.Second) / (pressedWatch * float64(max(v.budget, 1))))
-	due := int(now.Sub(v.watchedUpTo) / every)
-	v.watchedUpTo = v.watchedUpTo.Add(time.Duration(due) * every)
-	return min(room, due)
 }

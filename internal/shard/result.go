@@ -106,9 +106,10 @@ func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Ver
 		current, _ := vp.Routes.Route(d, buf[:0])
 		verdict = a.judge(current, reply.TTL, reply.Hop)
 	}
-	if verdict == Mismatch {
+	switch verdict {
+	case Mismatch:
 		vp.raiseDoubt(d, reply)
-	} else if verdict == Confirmed {
+	case Confirmed:
 		vp.settleDoubts(d, func(x Doubt) bool { return x.TTL == reply.TTL && x.At <= reply.At })
 	}
 	return verdict
