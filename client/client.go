@@ -57,10 +57,13 @@ func New(servers []string, opts Options) (*Client, error) {
 		}
 		opts.TLS = pin.TLS()
 	}
-	p := &pool{net: link.New(opts.TLS, opts.Dial), servers: servers, token: opts.Token}
+	return over(&pool{net: link.New(opts.TLS, opts.Dial), servers: servers, token: opts.Token}), nil
+}
+
+func over(p *pool) *Client {
 	// Compression would cost a server more than the answer does.
-	url, options := p.net.URL(servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
-	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options), p}, nil
+	url, options := p.net.URL(p.servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
+	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options), p}
 }
 
 // Close closes idle connections.

@@ -27,6 +27,7 @@ type fake struct {
 	name       string
 	delay      time.Duration
 	refuse     bool
+	unready    bool
 	breakAfter int // pages
 	stallAfter int
 	writes     atomic.Int32
@@ -49,6 +50,10 @@ func (f *fake) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (f *fake) GetRoute(context.Context, *api.GetRouteRequest) (*api.GetRouteResponse, error) {
 	return &api.GetRouteResponse{VantagePoint: f.name}, nil
+}
+
+func (f *fake) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	return &api.GetStatusResponse{Server: f.name, Ready: !f.unready}, nil
 }
 
 func (f *fake) SetPaused(context.Context, *api.SetPausedRequest) (*api.Ack, error) {
@@ -134,6 +139,17 @@ func TestAPausedServerCostsOneShortWait(t *testing.T) {
 			t.Errorf("ten reads took %v of virtual time", took)
 		}
 	})
+}
+
+func TestOneServerThatIsNotReadyDoesNotSpeakForTheCluster(t *testing.T) {
+	for lastIsReady, want := range map[bool]string{true: "last", false: "restarting"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := cluster(t, &fake{name: "restarting", unready: true}, &fake{name: "paused", delay: time.Hour}, &fake{name: "last", unready: !lastIsReady})
+			if status, err := c.Status(t.Context()); err != nil || status.GetServer() != want || status.GetReady() != lastIsReady {
+				t.Errorf("got %v and %v, want the status of %s", status, err, want)
+			}
+		})
+	}
 }
 
 func TestABusyClusterIsNotMadeBusier(t *testing.T) {

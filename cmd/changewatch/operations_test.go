@@ -51,7 +51,7 @@ func newSite(t *testing.T) *site {
 		s.check(held[i].Close())
 		s.run(address, s.shell[1])
 	}
-	s.await(`(?s)( up .*){3}`, "changewatch status")
+	s.await(`(?s)(:\d+ +up .*){3}`, "changewatch status")
 	return s
 }
 
@@ -193,7 +193,8 @@ func TestARollingRestartBreaksNoPromise(t *testing.T) {
 		case <-time.After(2 * time.Second):
 		}
 		s.restart(s.servers[restarts%len(s.servers)], "server")
-		s.await(`(?s)( up .*){3}`, "changewatch servers")
+		// This is harder than the manual allows: the next server goes while this one may still be catching up.
+		s.await(`(?s)(:\d+ +(catching )?up .*){3}`, "changewatch servers")
 	}
 }
 

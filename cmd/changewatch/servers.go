@@ -18,7 +18,11 @@ type serversCmd struct {
 type listServersCmd struct{ remote }
 
 func (c *listServersCmd) Run(ctx context.Context) error {
-	return answer(ctx, &c.remote, c.api.GetStatus, &api.GetStatusRequest{}, show.Servers)
+	status, err := c.api.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return report(&c.remote, status, show.Servers)
 }
 
 type addServerCmd struct {

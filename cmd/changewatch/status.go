@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/show"
 )
 
 func init() {
-	command("status", "Ask", "Show the state of the cluster. Exit 1 if it is not ready.", &statusCmd{})
+	command("status", "Ask", "Show the state of the cluster. Exit 1 if no server is ready.", &statusCmd{})
 }
 
 type statusCmd struct{ remote }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	status, err := c.api.GetStatus(ctx, &api.GetStatusRequest{})
+	status, err := c.api.Status(ctx)
 	if err != nil {
 		return err
 	}
