@@ -20,6 +20,10 @@ We added three things, for campaigns unlike these, and so far only synthetic tes
 - **Counting over all vantage points too.** In a campaign of many probes and one target, no probe has 5 paths.
 - **A hop inside a zone is not lost if it may only be silent**, or if the trace gave up before it.
 
+One more part came from dropping a fifth of the Middle East traces at random. Two early events were then missed: every path
+had lost the hop, but under half had shown it three times yet. So a third of steady paths is now enough when nine in ten of
+all have left. That finds both again, and changes no count on the whole series.
+
 ## What each part is worth
 
 Events found with one part changed. Each row was a one-line edit of `internal/analyze`.
@@ -66,7 +70,7 @@ We had no other days, so the same program makes two checks that do not use the l
 
 | Check | France IPv4 | France IPv6 | Middle East |
 |---|---|---|---|
-| Events after shuffling each path's traces in time, mean (most) of 10 seeds | 0.4 (3) | 0 (0) | 1.3 (4) |
+| Events after shuffling each path's traces in time, mean (most) of 10 seeds | 0.4 (3) | 0 (0) | 1.4 (4) |
 | A steady hop of 8 paths or more renamed from a random moment: found, of 40 | 40 | 40 | 40 |
 | and dated within 10 minutes of that moment | 38 | 34 | 34 |
 

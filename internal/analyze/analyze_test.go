@@ -103,7 +103,7 @@ func moves(n, from, until int, before, during string) func(int, int) string {
 
 func TestEvents(t *testing.T) {
 	const never = 99
-	flows := rand.New(rand.NewPCG(1, 2))
+	flows, eightWays := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(1, 2))
 	for name, c := range map[string]struct {
 		campaign
 		want string
@@ -125,6 +125,15 @@ func TestEvents(t *testing.T) {
 		"a round per minute": {campaign{period: time.Minute, stagger: time.Second, route: moves(10, 4, 8, "ABC.", "AXC.")}, "B>X 10/0 4m0s-8m8s"},
 		"balancing": {campaign{paths: 40, rounds: 200, route: func(int, int) string {
 			return []string{"ABD.", "ACD."}[flows.IntN(2)]
+		}}, ""},
+		"gaps at the start": {campaign{paths: 15, route: func(p, round int) string {
+			if p >= 6 && round == 1 {
+				return ""
+			}
+			return moves(15, 3, never, "ABC.", "AXC.")(p, round)
+		}}, "B>X 15/0 3h0m0s"},
+		"balancing eight ways": {campaign{paths: 2000, rounds: 50, route: func(int, int) string {
+			return "A" + string(rune('B'+eightWays.IntN(8))) + "Z."
 		}}, ""},
 		"a stray loss the round before": {campaign{route: func(p, round int) string {
 			return moves(10, 5-p/9, never, "ABC.", "AXC.")(p, round)

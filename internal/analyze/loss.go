@@ -117,7 +117,11 @@ func (l *loss) proven() bool {
 			steady++
 		}
 	}
-	return steady >= minPaths && 2*steady >= len(l.lost)+len(l.kept)
+	all := len(l.lost) + len(l.kept)
+	// Early in a recording with gaps, many paths are not steady yet. A balancer does not pass for that: a branch
+	// that a third of the paths have held for three traces is not one that nine in ten leave.
+	deserted := 3*steady >= all && 10*len(l.lost) >= 9*all
+	return steady >= minPaths && (2*steady >= all || deserted)
 }
 
 // census holds the sorted times at which a hop's spells begin and end. It rules most moments out without
@@ -149,5 +153,5 @@ func (c census) mayProve(at route.Time, window time.Duration) bool {
 	}
 	gone := before(c.losts, at)
 	lost := before(c.lasts, at) - gone + before(c.losts, at.Add(window)+1) - gone
-	return lost >= minPaths && 2*lost >= before(c.firsts, at)-before(c.ends, at)
+	return lost >= minPaths && 3*lost >= before(c.firsts, at)-before(c.ends, at)
 }
