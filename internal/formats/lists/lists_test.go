@@ -127,7 +127,8 @@ func TestOrigins(t *testing.T) {
 			t.Errorf("%s: AS %d, %v", name, table.Of(addr("192.0.2.1")), err)
 		}
 	}
-	for _, text := range []string{"", "192.0.2.0/24\t4294967296", "192.0.2.0/24", "network,geoname_id\n192.0.2.0/24,7", maxmindMarker} {
+	for _, text := range []string{"", "192.0.2.0/24\t4294967296", "192.0.2.0/24", "network,geoname_id\n192.0.2.0/24,7", maxmindMarker,
+		"network,asn\n192.0.2.0/24,\"64,500\"", "192.0.2.0\t33\t64500"} {
 		if _, err := parseOrigins([]byte(text)); err == nil {
 			t.Errorf("%q was accepted", text)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -39,22 +40,31 @@ func parseOrigins(data []byte) (*asn.Table, error) {
 
 func addOrigin(table *asn.Table, r row) error {
 	text, next := r.cell(r.key), r.key+1
-	if !strings.Contains(text, "/") {
-		text, next = text+"/"+r.cell(next), next+1
-	}
 	prefix, err := parsePrefix(text)
 	if err != nil {
 		return err
+	}
+	if !strings.Contains(text, "/") {
+		if prefix, err = parsePrefix(text + "/" + r.cell(next)); err != nil {
+			return fmt.Errorf("%q is not a prefix length for %s", r.cell(next), text)
+		}
+		next++
 	}
 	if named := r.column("autonomous_system_number", "asn", "as", "origin"); named >= 0 {
 		next = named
 	} else if r.header != nil && strings.Contains(r.header[min(next, len(r.header)-1)], "geoname") {
 		return errors.New("this table holds places, not AS numbers")
 	}
+	// CAIDA writes a set of origins so too, but its tables have no header.
+	if r.header != nil && groupedDigits.MatchString(r.cell(next)) {
+		return fmt.Errorf("%q may be one AS number or several: write it with no thousands mark, or put a set in braces", r.cell(next))
+	}
 	origin, err := parseASN(r.cell(next))
 	table.Add(prefix, origin)
 	return err
 }
+
+var groupedDigits = regexp.MustCompile(`^\d{1,3}(,\d{3})+$`)
 
 // parseASN reads "64500", "AS64500", and the first of "64500_64501" or "{64500,64501}".
 func parseASN(cell string) (route.ASN, error) {

@@ -151,6 +151,9 @@ func isPrefix(cell string) bool {
 
 // parsePrefix takes an address as a prefix of full length. It keeps host bits.
 func parsePrefix(cell string) (netip.Prefix, error) {
+	if cell == "" {
+		return netip.Prefix{}, errors.New("the row has no IP address or prefix")
+	}
 	if !strings.Contains(cell, "/") {
 		if ip, err := netip.ParseAddr(cell); err == nil {
 			return netip.PrefixFrom(ip, ip.BitLen()), nil
