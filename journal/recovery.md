@@ -67,6 +67,10 @@ servers that were told only of each other founded a second cluster. A joining se
 One in a later 10,000 lost data through `status`. A server on a disk from before it had joined a group reported that group
 as living elsewhere, before it had asked anyone. The simulated operator took it to have caught up, and replaced a second disk.
 
+One in a still later 10,000 stalled for good. A server that has dropped a group ignores messages from before it left. It also
+ignored the *answers* of empty servers, which know only the first configuration. So if it came back and led that group, no new
+or emptied server could be filled. Answers now pass (`TestAServerThatOnceDroppedAGroupCanRefillAnother`).
+
 ## Does the simulation have teeth?
 
 We broke each rule in turn and ran up to 400 seeds.

@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
 )
 
 // script walks five servers through one history. With five, a server that restarts need not ask
@@ -114,6 +115,35 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 	s.await("b has won", func() bool { return catalogAt(b).Leader == b.name })
 	if catalogAt(b).Term == term {
 		s.breach(Agreement, "a and b both won term %d", term)
+	}
+	s.end()
+}
+
+func TestAServerThatOnceDroppedAGroupCanRefillAnother(t *testing.T) {
+	s := newScript(t)
+	emptied, x := s.servers[0], s.servers[1]
+	x.removed = true
+	s.await("x has dropped the catalog", func() bool {
+		record, err := store.ReadReplica(x.disk, roster.Catalog)
+		check(err)
+		return s.enrol() && record.DroppedAt > 0
+	})
+	x.removed = false
+	s.await("x votes again", func() bool {
+		return s.enrol() && catalogAt(x).Phase == core.Following && len(catalogAt(x).Voters) == len(s.servers)
+	})
+	s.runFor(time.Second)
+
+	// The emptied server answers x under the first configuration, which is older than the one that x left under.
+	emptied.crash()
+	emptied.disk = newDisk()
+	s.elect(x, s.servers...)
+	s.await("x has won", func() bool { return catalogAt(x).Leader == x.name })
+	s.net.censor = nil
+	emptied.start()
+	s.await("it is refilled", func() bool { return catalogAt(emptied).Applied > store.Origin.Index })
+	if leader := catalogAt(emptied).Leader; leader != x.name {
+		t.Errorf("it was not refilled until %s led", leader)
 	}
 	s.end()
 }

@@ -171,7 +171,7 @@ func first(ids []roster.ID, is func(roster.ID) bool) (roster.ID, bool) {
 
 // dropIfGone frees the memory and disk of a group that has moved away. No leader can be counting on
 // this copy: none has written to it under a configuration as new as the one that lacks this server,
-// and from now on messages sent under older ones are ignored.
+// and from now on what leaders and candidates send under older ones is ignored.
 func (g *group) dropIfGone() {
 	n, known := g.node, g.record.Known
 	gone := !known.Has(n.id) && g.neededAt < known.Index && !slices.Contains(g.places(), n.id) && n.now-g.knownSince >= dropTicks

@@ -173,9 +173,15 @@ func (n *Node) addressee(packet *Packet, m Message) *group {
 		return nil
 	}
 	g := n.groups[m.Group]
-	if !g.recovered || m.Members < g.record.DroppedAt {
+	if !g.recovered || m.Members < g.record.DroppedAt && !followerReply(m.Raft.GetType()) {
 		return nil
 	}
 	g.neededAt = max(g.neededAt, m.Members)
 	return g
+}
+
+// followerReply reports whether a message only answers a leader or a candidate. Such a one counts on nothing that the
+// receiver dropped, and a server that is being filled sends it under the first configuration.
+func followerReply(kind pb.MessageType) bool {
+	return kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp || kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp
 }
