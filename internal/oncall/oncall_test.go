@@ -150,6 +150,7 @@ func (r rig) awaitDelivery() {
 }
 
 func TestOneOpeningAndOneClosingAcrossFailover(t *testing.T) {
+	t.Parallel()
 	for _, flaps := range []uint32{1, 10} {
 		t.Run(fmt.Sprint(flaps, " flaps"), func(t *testing.T) {
 			t.Parallel()
@@ -211,6 +212,7 @@ func TestRulesCountOnlyTheirOwnPaths(t *testing.T) {
 }
 
 func TestMaintenanceWakesNoOneAndListsWhatIsNotBack(t *testing.T) {
+	t.Parallel()
 	for _, left := range []int{0, moved} {
 		t.Run(fmt.Sprint(left, " left"), func(t *testing.T) {
 			t.Parallel()
