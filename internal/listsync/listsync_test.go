@@ -1,0 +1,73 @@
+package listsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// cluster notes the changes that it is asked for.
+type cluster struct {
+	Cluster
+	down  bool
+	asked string
+}
+
+func (c *cluster) UpdateExclusions(_ context.Context, req *api.UpdateExclusionsRequest) (*api.Ack, error) {
+	if c.down {
+		return nil, errors.New("no quorum")
+	}
+	c.asked += fmt.Sprintf("+%v -%v", req.GetAdd(), req.GetRemove())
+	return &api.Ack{}, nil
+}
+
+func (c *cluster) UpdateDestinations(_ context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
+	c.asked += fmt.Sprintf("%v +%d -%d; ", req.GetVantagePoints(), len(req.GetAdd()), len(req.GetRemove()))
+	return &api.Ack{}, nil
+}
+
+func write(t *testing.T, path, text string) {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	files := Files{Exclusions: filepath.Join(dir, "exclusions.txt")}
+	for _, step := range []struct {
+		story, text, want string
+		down, damaged     bool
+	}{
+		{story: "first", text: "10.1.0.0/16\n10.2.0.0/16", want: "+[10.1.0.0/16 10.2.0.0/16] -[]"},
+		{story: "only a comment is new", text: "# ours\n10.1.0.0/16\n10.2.0.0/16"},
+		{story: "the cluster is down", text: "10.2.0.0/16", down: true},
+		{story: "the removal is still owed", text: "10.2.0.0/16", want: "+[10.2.0.0/16] -[10.1.0.0/16]"},
+		{story: "the memory is damaged", text: "10.3.0.0/16", damaged: true, want: "+[10.3.0.0/16] -[]"},
+	} {
+		if write(t, files.Exclusions, step.text); step.damaged {
+			write(t, filepath.Join(dir, "lists", "exclusions.1"), "torn")
+		}
+		lists, err := files.Read()
+		if err != nil {
+			t.Fatal(err)
+		}
+		to := &cluster{down: step.down}
+		if _, err := lists[0].Send(t.Context(), to, dir); to.asked != step.want || (err != nil) != step.down {
+			t.Errorf("%s: asked for %q, want %q; error %v", step.story, to.asked, step.want, err)
+		}
+	}
+}
+
+func TestALongListGoesInParts(t *testing.T) {
+	to := &cluster{}
+	req := &api.UpdateDestinationsRequest{VantagePoints: []string{"ams"}, Add: make([]*api.Destination, 20_001), Remove: make([]string, 3)}
+	if _, err := SendDestinations(t.Context(), to, req); err != nil || to.asked != "[ams] +20000 -0; [ams] +1 -0; [ams] +0 -3; " {
+		t.Errorf("asked for %q; error %v", to.asked, err)
+	}
+}
