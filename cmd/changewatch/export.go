@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -27,14 +28,23 @@ type exportCmd struct {
 type exportFlags struct {
 	remote
 	Output string `short:"o" default:"-" help:"The file to write; standard output by default." placeholder:"FILE"`
-	Format string `help:"jsonl, csv, parquet, or for routes, bulk. By default, what the file's name ends in, or else jsonl."`
+	Format string `help:"jsonl, csv, parquet, or for routes, bulk. By default, what the file's name ends in."`
+}
+
+var formatByEnding = map[string]export.Format{
+	"": export.JSONLines, ".jsonl": export.JSONLines, ".ndjson": export.JSONLines, ".json": export.JSONLines,
+	".csv": export.CSV, ".parquet": export.Parquet, ".bulk": export.Bulk,
 }
 
 // exportRows writes whatever fill puts into a writer of the chosen format.
 func exportRows[T any](f exportFlags, open func(io.Writer, export.Format) (export.Writer[T], error), fill func(export.Writer[T]) error) error {
-	byName := map[string]export.Format{".csv": export.CSV, ".parquet": export.Parquet, ".bulk": export.Bulk}[strings.ToLower(filepath.Ext(f.Output))]
+	ending := filepath.Ext(f.Output)
+	format := cmp.Or(export.Format(strings.ToLower(f.Format)), formatByEnding[strings.ToLower(ending)])
+	if format == "" {
+		return fmt.Errorf("no format is written as %s: end the name in .jsonl, .csv or .parquet, or give --format", ending)
+	}
 	return writeFile(f.Output, func(w io.Writer) error {
-		rows, err := open(w, cmp.Or(export.Format(strings.ToLower(f.Format)), byName, export.JSONLines))
+		rows, err := open(w, format)
 		if err != nil {
 			return err
 		}

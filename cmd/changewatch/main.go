@@ -3,10 +3,13 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
+	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
 )
 
@@ -21,11 +24,18 @@ func command(name, group, help string, cmd any) {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	cli := kong.Parse(&struct{}{}, append(commands,
 		kong.Name("changewatch"),
-		kong.Description("Changewatch finds every network path that a routing event moved."),
+		kong.Description("Changewatch finds every network path that a routing event moved. To see it at work, run: changewatch demo"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
-	cli.FatalIfErrorf(cli.Run())
+	err := cli.Run()
+	if errors.Is(err, syscall.ECONNREFUSED) && connect.CodeOf(err) == connect.CodeUnavailable {
+		err = fmt.Errorf("%w; start a server there, or name yours in --servers or CHANGEWATCH_SERVERS", err)
+	}
+	cli.FatalIfErrorf(err)
 }

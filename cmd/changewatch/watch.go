@@ -18,7 +18,7 @@ type watchCmd struct {
 }
 
 func (c *watchCmd) Run(ctx context.Context) error {
-	for cursor, shown := "", map[uint64]bool{}; ; {
+	for cursor, shown := "", map[uint64]string{}; ; {
 		for update, err := range c.api.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor}) {
 			if ctx.Err() != nil {
 				return nil
@@ -39,18 +39,22 @@ func (c *watchCmd) Run(ctx context.Context) error {
 	}
 }
 
-func (c *watchCmd) print(update *api.WatchEventsResponse, shown map[uint64]bool) error {
+// print passes over an event whose line would read as its last did. shown holds those lines, for the open events.
+func (c *watchCmd) print(update *api.WatchEventsResponse, shown map[uint64]string) error {
 	for _, e := range update.GetEvents() {
-		if e.GetTally().GetReported() < c.MinPaths && !shown[e.GetId()] {
+		last, line := shown[e.GetId()], show.Standing(e)
+		if e.GetTally().GetReported() < c.MinPaths && last == "" {
 			continue
 		}
-		if shown[e.GetId()] = true; e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN {
+		if shown[e.GetId()] = line; e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN {
 			delete(shown, e.GetId())
 		}
-		if !c.JSON {
-			show.EventLine(os.Stdout, update, e)
-		} else if err := show.Line(os.Stdout, update.GetAsOf(), e); err != nil {
-			return err
+		if c.JSON {
+			if err := show.Line(os.Stdout, update.GetAsOf(), e); err != nil {
+				return err
+			}
+		} else if line != last {
+			fmt.Printf("%s  %s\n", show.When(update.GetAsOf()), line)
 		}
 	}
 	return nil

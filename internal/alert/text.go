@@ -40,16 +40,16 @@ func (a *Alert) summary() string {
 func harm(d *api.Description) string {
 	all := d.GetAll()
 	if all.GetUnreachable() == 0 {
-		return count(all.GetPaths(), "path") + " rerouted"
+		return show.Count(all.GetPaths(), "path") + " rerouted"
 	}
 	if all.GetUnreachable() == all.GetPaths() {
-		return count(all.GetPaths(), "path") + " unreachable"
+		return show.Count(all.GetPaths(), "path") + " unreachable"
 	}
 	about := ""
 	if d.GetSampled() < all.GetPaths() {
 		about = "about "
 	}
-	return fmt.Sprintf("%s moved, %s%s of them unreachable", count(all.GetPaths(), "path"), about, show.Number(all.GetUnreachable()))
+	return fmt.Sprintf("%s moved, %s%s of them unreachable", show.Count(all.GetPaths(), "path"), about, show.Number(all.GetUnreachable()))
 }
 
 func place(e *api.Event) string {
@@ -66,12 +66,12 @@ func (a *Alert) details() string {
 		"Began: " + show.When(e.GetBeganAt()),
 		"Suspects: " + show.Suspects(e, len(e.GetSuspects())),
 		fmt.Sprintf("Evidence: %s of %s verified by a probe, %s inferred; an estimated %s more not found yet",
-			show.Number(tally.GetStates()["changed"]), count(tally.GetReported(), "path"),
+			show.Number(tally.GetStates()["changed"]), show.Count(tally.GetReported(), "path"),
 			show.Number(tally.GetStates()["inferred_changed"]), show.Number(tally.GetMissing())),
 	}
 	if all := d.GetAll(); all.GetTimed() > 0 {
 		lines = append(lines, fmt.Sprintf("Round trip: %.1f ms before, %.1f ms after (medians of %s)",
-			all.GetRttBeforeMs(), all.GetRttAfterMs(), count(all.GetTimed(), "path")))
+			all.GetRttBeforeMs(), all.GetRttAfterMs(), show.Count(all.GetTimed(), "path")))
 	}
 	lines = appendTop(lines, "Origins", d.GetOrigins())
 	lines = appendTop(lines, "Labels", d.GetLabels())
@@ -90,19 +90,12 @@ func appendTop(lines []string, heading string, impacts []*api.Impact) []string {
 	return append(lines, heading+": "+strings.Join(parts, ", "))
 }
 
-func count(n uint32, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return show.Number(n) + " " + noun
-}
-
 // Summary says in a line how a window ended.
 func (w *Window) Summary() string {
 	plan := w.Plan.Is
-	head := fmt.Sprintf("Maintenance %q has ended after %s: ", plan.GetName(), count(uint32(len(plan.GetEventIds())), "event"))
+	head := fmt.Sprintf("Maintenance %q has ended after %s: ", plan.GetName(), show.Count(len(plan.GetEventIds()), "event"))
 	if n := plan.GetAftermath().GetPaths(); n > 0 {
-		return head + count(n, "path") + " did not come back"
+		return head + show.Count(n, "path") + " did not come back"
 	}
 	return head + "every path is back"
 }

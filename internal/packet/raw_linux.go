@@ -78,7 +78,7 @@ func (r *raw) open(source *Source) error {
 		}
 	}
 	if len(r.listeners) == 0 {
-		return errors.New("this host has no default route, so a source address must be given")
+		return errors.New("this host has no default route, so name a source address with --source")
 	}
 	return nil
 }

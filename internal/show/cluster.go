@@ -20,10 +20,11 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 	t.row("Vantage points", fmt.Sprintf("%d of %d online", s.GetVantagePointsOnline(), s.GetVantagePoints()))
 	t.row("Paths", Number(s.GetPaths()))
 	if s.GetUnroutedPaths() > 0 {
-		t.row("Discovery", fmt.Sprintf("%s paths to go, about %s", Number(s.GetUnroutedPaths()), seconds(s.GetDiscoveryLeftS())))
+		t.row("Discovery", fmt.Sprintf("%s to go, about %s", Count(s.GetUnroutedPaths(), "path"), seconds(s.GetDiscoveryLeftS())))
 	}
 	if s.GetRecheckBoundS() > 0 {
-		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS()))
+		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS())+
+			either(s.GetPaused() || s.GetVantagePointsOnline() < s.GetVantagePoints(), ", but only while its vantage point probes", ""))
 	}
 	t.row("Open events", s.GetOpenEvents())
 	t.row("Shards", fmt.Sprintf("%d, each on %s", len(s.GetShards()), either(s.GetReplicas() == 0, "every server",

@@ -78,11 +78,14 @@ func Suspects(e *api.Event, most int) string {
 	return dash(strings.Join(names, ", "))
 }
 
-// EventLine writes where an event stands, in one line.
-func EventLine(w io.Writer, update *api.WatchEventsResponse, e *api.Event) {
-	t := e.GetTally()
-	fmt.Fprintf(w, "%s  event %d %s: %s paths at %d vantage points, %s verified, near %s\n",
-		When(update.GetAsOf()), e.GetId(), status(e), Number(t.GetReported()), t.GetVantagePoints(), verified(t), Suspects(e, 1))
+// Extent says how many paths an event moved, and at how many vantage points.
+func Extent(t *api.Tally) string {
+	return Count(t.GetReported(), "path") + " at " + Count(t.GetVantagePoints(), "vantage point")
+}
+
+// Standing says where an event stands, in one line.
+func Standing(e *api.Event) string {
+	return fmt.Sprintf("event %d %s: %s, %s verified, near %s", e.GetId(), status(e), Extent(e.GetTally()), verified(e.GetTally()), Suspects(e, 1))
 }
 
 // Event writes all that is known of one event.
@@ -95,10 +98,8 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 		t.row("Closed", When(e.GetClosedAt()))
 	}
 	t.row("Suspects", Suspects(e, len(e.GetSuspects())))
-	t.row("Moved", fmt.Sprintf("%s paths at %d vantage points, %s of them verified",
-		Number(tally.GetReported()), tally.GetVantagePoints(), verified(tally)))
-	t.row("Complete", fmt.Sprintf("about %s: an estimated %s paths are not found yet",
-		percent(tally.GetCompleteness()), Number(tally.GetMissing())))
+	t.row("Moved", fmt.Sprintf("%s, %s of them verified", Extent(tally), verified(tally)))
+	t.row("Complete", fmt.Sprintf("about %s, with an estimated %s not found yet", percent(tally.GetCompleteness()), Count(tally.GetMissing(), "path")))
 	if c := r.GetExample(); c != nil {
 		t.row("First seen", c.GetVantagePoint()+" to "+c.GetDestination()+", "+difference(c))
 	}

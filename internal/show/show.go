@@ -121,6 +121,14 @@ func Number[N ~int | ~uint32 | ~uint64](n N) string {
 	return s
 }
 
+// Count writes "1 path" or "1,200 paths".
+func Count[N ~int | ~uint32 | ~uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return Number(n) + " " + noun
+}
+
 // Counts writes "a 1, b 2", by name.
 func Counts[K ~string, N ~int | ~uint32 | ~uint64](counts map[K]N) string {
 	var parts []string

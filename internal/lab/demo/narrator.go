@@ -52,8 +52,8 @@ func (n *narrator) tell(e *api.Event) {
 	}
 	if now.worthSaying(last) {
 		n.told[e.Id] = now
-		n.Sayf("cluster: event %d moved %s paths at %d vantage points; %s verified by a probe, the rest inferred",
-			e.Id, show.Number(now.reported), e.Tally.GetVantagePoints(), show.Number(now.verified))
+		n.Sayf("cluster: event %d moved %s; %s verified by a probe, %s inferred",
+			e.Id, show.Extent(e.Tally), show.Number(now.verified), show.Number(e.Tally.GetStates()["inferred_changed"]))
 	}
 }
 

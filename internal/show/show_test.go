@@ -1,0 +1,74 @@
+package show
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+)
+
+func TestCountsAreGroupedAndAgreeWithTheirNoun(t *testing.T) {
+	for n, want := range map[int]string{0: "0 paths", 1: "1 path", 999: "999 paths", 1000: "1,000 paths", 3141592: "3,141,592 paths"} {
+		if got := Count(n, "path"); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestOnlyAllIsAHundredPercent(t *testing.T) {
+	e := &api.Event{Id: 7, Status: api.EventStatus_EVENT_STATUS_OPEN, Tally: &api.Tally{Reported: 1000, VantagePoints: 1, States: map[string]uint32{"changed": 999}}}
+	if got, want := Standing(e), "event 7 open: 1,000 paths at 1 vantage point, 99% verified, near -"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestANameCannotDriveTheTerminal(t *testing.T) {
+	const name = "core\x1b[2J\nforged row"
+	var out strings.Builder
+	Inventory(&out, &api.ListInventoryResponse{Interfaces: []*api.Interface{{Address: "192.0.2.1", Router: name}}})
+	out.WriteString(Standing(&api.Event{Maintenance: name, Suspects: []*api.Suspect{{Address: "192.0.2.1", Name: name}}}))
+	if text := out.String(); strings.Contains(text, "\x1b") || strings.Contains(text, "\nforged") || strings.Count(text, "forged row") != 3 {
+		t.Errorf("wrote %q", text)
+	}
+}
+
+// listing yields pages of ten numbered paths, and then failure if that is set.
+func listing(pages int, failure error) iter.Seq2[*api.ListPathsResponse, error] {
+	return func(yield func(*api.ListPathsResponse, error) bool) {
+		for i := range pages {
+			page := &api.ListPathsResponse{}
+			for j := range 10 {
+				page.Paths = append(page.Paths, &api.Path{VantagePoint: "ams", Destination: fmt.Sprint(10*i + j)})
+			}
+			if !yield(page, nil) {
+				return
+			}
+		}
+		if failure != nil {
+			yield(nil, failure)
+		}
+	}
+}
+
+func TestPathsStayInOrderUpToALimitOrAFailure(t *testing.T) {
+	broken := errors.New("the stream broke")
+	for _, c := range []struct {
+		limit, want      int
+		failure, wantErr error
+	}{{0, 500, nil, nil}, {25, 25, broken, nil}, {0, 500, broken, broken}} {
+		var out strings.Builder
+		err := Paths(&out, listing(50, c.failure), c.limit, false)
+		rows := strings.Split(strings.TrimSpace(out.String()), "\n")[1:]
+		if !errors.Is(err, c.wantErr) || len(rows) != c.want {
+			t.Fatalf("%+v: %d rows, and %v", c, len(rows), err)
+		}
+		for i, row := range rows {
+			if strings.Fields(row)[1] != fmt.Sprint(i) {
+				t.Fatalf("row %d is %q", i, row)
+			}
+		}
+	}
+}
