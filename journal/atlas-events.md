@@ -11,7 +11,7 @@ We wanted all five, the one undo, and at most 10, 0 and 20 events in all.
 ## The rule
 
 A hop is lost when at least 5 paths that had shown it in 3 traces, and half of all that crossed it, avoid it in their next trace.
-The three numbers came with the task, as a rule known to work with a window of half an hour; we did not tune them.
+The three numbers are those of a rule already known to work with a window of half an hour; we did not tune them.
 We added three things, for campaigns unlike these, and so far only synthetic tests show that they are needed:
 
 - **The next trace, not a fixed window.** A campaign that spreads its traces over a day never has 5 losses in half an hour.

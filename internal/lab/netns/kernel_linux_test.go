@@ -87,7 +87,7 @@ func TestKernelAnswersOurProbesAsItDoesScampers(t *testing.T) {
 	refusals := map[string]string{"198.19.9.1": "prohibit", "198.19.9.2": "unreachable", "2001:db8:9::1": "prohibit", "2001:db8:9::2": "unreachable"}
 	codes := map[string]uint8{"198.19.9.1": 13, "198.19.9.2": 1, "2001:db8:9::1": 1, "2001:db8:9::2": 0}
 	for dest, kind := range refusals {
-		check(t, n.Host("edge").IP(ctx, "route add "+kind+" "+dest))
+		check(t, n.hosts["edge"].IP(ctx, "route add "+kind+" "+dest))
 	}
 	for _, vp := range n.VPs {
 		p, branches := openRaw(t, vp), map[string]bool{}
@@ -125,7 +125,7 @@ func TestKernelAnswersOurProbesAsItDoesScampers(t *testing.T) {
 }
 
 func flowLabelPicksTheBranch(t *testing.T, n *Network) {
-	check(t, n.Host("edge").Sysctl("ipv6/fib_multipath_hash_fields=0x8"))
+	check(t, n.hosts["edge"].Sysctl("ipv6/fib_multipath_hash_fields=0x8"))
 	p, branches := openRaw(t, n.VPs[0]), map[route.Addr]bool{}
 	for label := range uint32(40) {
 		p.source.Flow.Label = label

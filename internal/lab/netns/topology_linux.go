@@ -238,9 +238,6 @@ func (n node) birdConfig() string {
 	return b.String()
 }
 
-// Host returns a router or host by its name in the diagram.
-func (n *Network) Host(name string) *Host { return n.hosts[name] }
-
 // LinkDown fails the link from north to border, which leaves OSPF one way across the provider.
 func (n *Network) LinkDown(ctx context.Context) error {
 	return n.hosts["north"].IP(ctx, "link set to-border down")

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// onePath holds the arguments that name a path.
+type onePath struct {
+	VP   string `arg:"" name:"vp" help:"The vantage point."`
+	Dest string `arg:"" help:"The destination's address."`
+}
+
+// pathFilter holds the flags that pick paths by their ends.
+type pathFilter struct {
+	VP     string            `name:"vp" help:"Only paths from this vantage point."`
+	Prefix string            `help:"Only paths to this address or prefix."`
+	AS     asNumber          `name:"as" help:"Only paths to this origin AS."`
+	Label  map[string]string `help:"Only paths to destinations with this label." placeholder:"KEY=VALUE"`
+}
+
+func (f pathFilter) message() *api.PathFilter {
+	return &api.PathFilter{VantagePoint: f.VP, Prefix: f.Prefix, Asn: uint32(f.AS), Labels: f.Label}
+}
+
+// period holds the flags that bound a span of time.
+type period struct {
+	Since moment `help:"From this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
+	Until moment `help:"Up to this time." placeholder:"TIME"`
+}
+
+// moment is a time on the command line. One without a zone is in UTC, as all output is.
+type moment struct{ stamp *timestamppb.Timestamp }
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if d, err := time.ParseDuration(string(text)); err == nil {
+		m.stamp = timestamppb.New(time.Now().Add(-d.Abs()))
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if t, err := time.Parse(layout, strings.Replace(strings.ToUpper(string(text)), " ", "T", 1)); err == nil {
+			m.stamp = timestamppb.New(t)
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is neither a time such as 2027-01-04T15:04:05Z nor a span before now such as 10m", text)
+}
+
+// asNumber is written 64500 or AS64500.
+type asNumber uint32
+
+func (a *asNumber) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(string(text)), "AS"), 10, 32)
+	if err != nil || n == 0 {
+		return fmt.Errorf("%q is not an AS number", text)
+	}
+	*a = asNumber(n)
+	return nil
+}
+
+// enums reverses api.Name.
+func enums[E interface {
+	~int32
+	protoreflect.Enum
+}](flag string, names []string) ([]E, error) {
+	var known []string
+	values := map[string]E{}
+	for e := E(1); api.Name(e) != ""; e++ {
+		known, values[api.Name(e)] = append(known, api.Name(e)), e
+	}
+	var out []E
+	for _, name := range names {
+		e, ok := values[strings.ToLower(name)]
+		if !ok {
+			return nil, fmt.Errorf("%s: %q is none of %s", flag, name, strings.Join(known, ", "))
+		}
+		out = append(out, e)
+	}
+	return out, nil
+}

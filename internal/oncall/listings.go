@@ -1,0 +1,40 @@
+package oncall
+
+import (
+	"context"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// allEvents joins the pages of a listing.
+func (d *Desk) allEvents(ctx context.Context, req *api.ListEventsRequest) (events []*api.Event, err error) {
+	for req.PageSize = 1000; ; {
+		page, err := d.host.ListEvents(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, page.GetEvents()...)
+		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
+			return events, nil
+		}
+	}
+}
+
+// eachPath visits every path of a listing.
+func (d *Desk) eachPath(ctx context.Context, req *api.ListPathsRequest, visit func(*api.Path)) error {
+	for req.PageSize = 5000; ; {
+		page, err := d.host.ListPaths(ctx, req)
+		if err != nil {
+			return err
+		}
+		for _, p := range page.GetPaths() {
+			visit(p)
+		}
+		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
+			return nil
+		}
+	}
+}
+
+// reported are the states of the paths that an event is said to have moved.
+var reported = []api.PathState{api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED}
