@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,27 +20,11 @@ import (
 	"changewatch.dev/changewatch/internal/wire"
 )
 
-// Call is a question to one shard, on its way to a server that holds it.
-type Call struct {
-	Op    string `cbor:"1,keyasint"`
-	Shard int    `cbor:"2,keyasint"`
-	Body  []byte `cbor:"3,keyasint"`
-}
-
-// Reply answers a Call.
-type Reply struct {
-	AsOf route.Time `cbor:"1,keyasint"`
-	Body []byte     `cbor:"2,keyasint"`
-}
-
 // op is a question that one shard can answer alone.
 type op[Req, Res any] struct {
 	name string
 	run  func(*read, *Req) (*Res, error)
 }
-
-// forwarded holds every op by name, with its messages encoded.
-var forwarded = map[string]func(*read, []byte) ([]byte, error){}
 
 func newOp[Req, Res any](name string, run func(*read, *Req) (*Res, error)) op[Req, Res] {
 	forwarded[name] = func(r *read, body []byte) ([]byte, error) {
@@ -56,20 +41,6 @@ func newOp[Req, Res any](name string, run func(*read, *Req) (*Res, error)) op[Re
 	return op[Req, Res]{name, run}
 }
 
-// Answer answers a call that another server forwarded.
-func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
-	run := forwarded[call.Op]
-	if run == nil || call.Shard < 0 || call.Shard >= s.store.Shards() {
-		return nil, invalid("this server knows no question %q for shard %d", call.Op, call.Shard)
-	}
-	asOf, err := s.store.FreshShard(ctx, call.Shard)
-	if err != nil {
-		return nil, err
-	}
-	body, err := run(&read{s, ctx, call.Shard}, call.Body)
-	return &Reply{AsOf: asOf, Body: body}, err
-}
-
 // ask puts the question to one shard, wherever it is.
 func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
 	asOf, err := a.freshShard(index)
@@ -80,26 +51,34 @@ func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
 	if !errors.Is(err, ErrElsewhere) {
 		return nil, err
 	}
-	body, err := encode(req)
+	parts, err := o.forward(a, []int{index}, func(int) *Req { return req })
 	if err != nil {
 		return nil, err
 	}
-	reply, err := a.store.Forward(a.ctx, &Call{Op: o.name, Shard: index, Body: body})
-	if err != nil {
-		return nil, err
-	}
-	a.drawsOn(reply.AsOf)
-	res := new(Res)
-	return res, decode(reply.Body, res)
+	return parts[0], nil
 }
 
 // askEach puts a question to several shards at once, and returns their answers in the same order.
+// The shards that one other server leads share one call.
 func (o op[Req, Res]) askEach(a *answer, shards []int, req func(index int) *Req) ([]*Res, error) {
-	parts := make([]*Res, len(shards))
+	parts, byServer := make([]*Res, len(shards)), map[string][]int{}
 	var group errgroup.Group
 	for i, index := range shards {
+		if server := a.store.Remote(index); server != "" {
+			byServer[server] = append(byServer[server], index)
+			continue
+		}
 		group.Go(func() (err error) {
 			parts[i], err = o.ask(a, index, req(index))
+			return err
+		})
+	}
+	for _, theirs := range byServer {
+		group.Go(func() error {
+			answers, err := o.forward(a, theirs, req)
+			for i, res := range answers {
+				parts[slices.Index(shards, theirs[i])] = res
+			}
 			return err
 		})
 	}

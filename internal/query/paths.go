@@ -28,10 +28,10 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	q := pathsQuestion{Choice: c, Routes: req.GetRoutes() || req.GetDetails(), Details: req.GetDetails()}
-	res.NextPageToken, err = a.turnPage(req, s.shardsOf(c.Filter.VP), func(page pageQuestion) (int, string, error) {
-		q.Page = page
-		part, err := pathsOp.ask(a, page.From.Shard, &q)
+	shards := s.shardsOf(c.Filter.VP)
+	scout := &scout{answer: a, shards: shards, q: pathsQuestion{Choice: c, Routes: req.GetRoutes() || req.GetDetails(), Details: req.GetDetails()}}
+	res.NextPageToken, err = a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
+		part, err := scout.ask(page)
 		appendPage(res, part)
 		return len(part.GetPaths()), part.GetNextPageToken(), err
 	})

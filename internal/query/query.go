@@ -36,7 +36,9 @@ type Store interface {
 	// Catalog and Shard call read with the replica held still.
 	Catalog(read func(*catalog.State))
 	Shard(index int, read func(*shard.State) error) error
-	// Forward has a call answered by the Service of a store that holds its shard.
+	// Remote names a server that should hold a shard. It returns "" if this one does, or knows of none.
+	Remote(index int) string
+	// Forward has a call answered by the Service of a store that holds its first shard.
 	Forward(ctx context.Context, call *Call) (*Reply, error)
 }
 
@@ -79,6 +81,9 @@ func (s Still) Catalog(read func(*catalog.State)) { read(s.Cat) }
 
 // Shard implements Store.
 func (s Still) Shard(index int, read func(*shard.State) error) error { return read(s.States[index]) }
+
+// Remote implements Store.
+func (s Still) Remote(int) string { return "" }
 
 // Forward implements Store. It is never called, since every shard is here.
 func (s Still) Forward(context.Context, *Call) (*Reply, error) { return nil, ErrElsewhere }

@@ -97,6 +97,8 @@ type elsewhere struct{ query.Still }
 
 func (elsewhere) FreshShard(context.Context, int) (route.Time, error) { return 0, query.ErrElsewhere }
 
+func (elsewhere) Remote(int) string { return "another" }
+
 func (e elsewhere) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
 	return query.New(e.Still).Answer(ctx, call)
 }

@@ -251,8 +251,16 @@ func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
 	return err
 }
 
+func (r *replicas) Remote(index int) string {
+	if r.shards[index].group.Hosted() {
+		return ""
+	}
+	name, _ := r.shards[index].group.Leader()
+	return name
+}
+
 func (r *replicas) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
-	return atLeader(ctx, &r.shards[call.Shard].member, func(ctx context.Context, leader string) (*query.Reply, error) {
+	return atLeader(ctx, &r.shards[call.Parts[0].Shard].member, func(ctx context.Context, leader string) (*query.Reply, error) {
 		return forwardRead.Call(ctx, r.peers, leader, call)
 	})
 }

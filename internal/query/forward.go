@@ -1,0 +1,90 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Call is a question to some shards, on its way to a server that holds the first, and probably the rest.
+type Call struct {
+	Op    string `cbor:"1,keyasint"`
+	Parts []Part `cbor:"2,keyasint"`
+}
+
+// Part is one shard's question, or its answer.
+type Part struct {
+	Shard int    `cbor:"1,keyasint"`
+	Body  []byte `cbor:"2,keyasint"`
+	// AsOf is set in an answer, unless the server does not hold that shard.
+	AsOf route.Time `cbor:"3,keyasint,omitempty"`
+}
+
+// Reply answers a Call's parts, in order.
+type Reply struct {
+	Parts []Part `cbor:"1,keyasint"`
+}
+
+// forwarded holds every op by name, with its messages encoded.
+var forwarded = map[string]func(*read, []byte) ([]byte, error){}
+
+// Answer answers a call that another server forwarded.
+func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
+	run, reply := forwarded[call.Op], &Reply{Parts: make([]Part, len(call.Parts))}
+	var group errgroup.Group
+	for i, part := range call.Parts {
+		group.Go(func() error {
+			if run == nil || part.Shard < 0 || part.Shard >= s.store.Shards() {
+				return invalid("this server knows no question %q for shard %d", call.Op, part.Shard)
+			}
+			asOf, err := s.store.FreshShard(ctx, part.Shard)
+			if err == nil {
+				part.Body, err = run(&read{s, ctx, part.Shard}, part.Body)
+			}
+			if err == nil {
+				reply.Parts[i] = Part{Shard: part.Shard, Body: part.Body, AsOf: asOf}
+			} else if i > 0 && errors.Is(err, ErrElsewhere) {
+				return nil
+			}
+			return err
+		})
+	}
+	return reply, group.Wait()
+}
+
+// forward asks shards that this server does not hold. Those that the first one's server lacks go in a further call.
+func (o op[Req, Res]) forward(a *answer, shards []int, req func(index int) *Req) ([]*Res, error) {
+	call, place := &Call{Op: o.name}, map[int]int{}
+	for i, index := range shards {
+		body, err := encode(req(index))
+		if err != nil {
+			return nil, err
+		}
+		call.Parts, place[index] = append(call.Parts, Part{Shard: index, Body: body}), i
+	}
+	answers := make([]*Res, len(shards))
+	for len(call.Parts) > 0 {
+		reply, err := a.store.Forward(a.ctx, call)
+		if err != nil {
+			return nil, err
+		}
+		left := &Call{Op: o.name}
+		for i, part := range reply.Parts {
+			if i > 0 && part.AsOf == 0 {
+				left.Parts = append(left.Parts, call.Parts[i])
+				continue
+			}
+			res := new(Res)
+			if err := decode(part.Body, res); err != nil {
+				return nil, err
+			}
+			a.drawsOn(part.AsOf)
+			answers[place[part.Shard]] = res
+		}
+		call = left
+	}
+	return answers, nil
+}
