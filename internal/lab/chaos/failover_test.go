@@ -114,3 +114,23 @@ func TestARestartDisturbsOnlyTheGroupsThatTheServerShouldLead(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerLeadsNothingUntilItHasCaughtUpInEveryGroup(t *testing.T) {
+	s := newSteady(1, 3, time.Millisecond)
+	victim, last := s.servers[1], roster.Group(len(s.written)-1)
+	leads := func() bool {
+		return slices.ContainsFunc(victim.life.replicas, func(r *replica) bool { return r.term != 0 })
+	}
+	victim.crash()
+	s.runFor(3 * time.Second)
+	victim.disk = newDisk()
+	s.net.censor = func(_, to *server, p *core.Packet) bool { return to != victim || p.Lane != 1+int(last) }
+	victim.start()
+	if s.runFor(8 * time.Second); leads() {
+		t.Error("it leads while it lacks one group's log")
+	}
+	s.net.censor = nil
+	if s.runFor(8 * time.Second); !leads() || s.imbalance() > 1 {
+		t.Errorf("leaders ended %d apart", s.imbalance())
+	}
+}

@@ -133,7 +133,9 @@ func (g *group) yield() {
 
 // heir returns the first fit server in the order of succession, or zero if that is this one.
 // A server must have caught up in the catalog too, since it cannot lead a shard without that.
+// Unless this one has to go, it must have caught up in every group, or it would be slow to acknowledge.
 func (g *group) heir(passOverSelf bool) roster.ID {
+	mayStay := !passOverSelf && slices.Contains(g.places(), g.node.id)
 	for _, id := range g.places() {
 		switch {
 		case id == g.node.id:
@@ -141,6 +143,7 @@ func (g *group) heir(passOverSelf bool) roster.ID {
 				return 0
 			}
 		case id == g.shunned && g.node.now < g.shunnedUntil:
+		case mayStay && g.node.up(g.node.peer(id)) && g.node.peer(id).report.Busy:
 		case slices.Contains(g.members.Voters, id) && g.keepingUp(id) && g.node.groupReport(id, roster.Catalog).Able:
 			return id
 		}

@@ -18,6 +18,8 @@ type Report struct {
 	Groups  []GroupReport   `cbor:"2,keyasint"`
 	// Era is set in an answer. It identifies the incarnations that were known when the answer was made.
 	Era uint64 `cbor:"3,keyasint,omitempty"`
+	// Busy means that the server is catching up in some group, which takes all its cores.
+	Busy bool `cbor:"4,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -52,6 +54,7 @@ func (n *Node) report() *Report {
 			Proposed: g.log.proposedAfter(g.record.Known.Index),
 			Whole:    g.whole(), Leading: g.leading != 0, Able: g.whole() && g.loading == 0 && n.able(),
 		}
+		r.Busy = r.Busy || g.phase() == CatchingUp
 	}
 	return r
 }

@@ -94,27 +94,31 @@ func WaitingGroups(shards int) []GroupStatus {
 
 func (g *group) status() GroupStatus {
 	n, known := g.node, g.record.Known
-	s := GroupStatus{
-		ID: g.id, Phase: Following, Leader: n.Name(n.Leader(g.id)),
+	return GroupStatus{
+		ID: g.id, Phase: g.phase(), Leader: n.Name(n.Leader(g.id)),
 		Voters: n.names(slices.Concat(known.Voters, known.Outgoing)), Learners: n.names(known.Learners),
 		Term: g.ballot.Term, Commit: g.ballot.Commit, Applied: g.applied,
 		Checkpoint: g.checkpoints.latest.At.Index, Kept: uint64(len(g.log.terms)),
 	}
+}
+
+func (g *group) phase() Phase {
+	n := g.node
 	var leaderApplied uint64
 	if r := n.groupReport(n.Leader(g.id), g.id); r != nil {
 		leaderApplied = r.Applied
 	}
 	switch {
 	case !g.recovered: // an old disk may be wrong even about where the group lives
-		s.Phase = Waiting
-	case !known.Has(n.id) && g.whole():
-		s.Phase = Elsewhere
+		return Waiting
+	case !g.record.Known.Has(n.id) && g.whole():
+		return Elsewhere
 	case g.leading != 0:
-		s.Phase = Leading
+		return Leading
 	case !g.whole() || g.loading > 0 || !g.members.Votes(n.id) || max(g.ballot.Commit, leaderApplied) > g.applied+backlogLimit:
-		s.Phase = CatchingUp
+		return CatchingUp
 	}
-	return s
+	return Following
 }
 
 func (n *Node) serverStatus(server roster.Server, groups []GroupStatus) ServerStatus {
