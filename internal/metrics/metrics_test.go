@@ -72,7 +72,7 @@ func TestAProberThatIsHeardButDeliversNothingIsNoticed(t *testing.T) {
 	if age := path.GetAsOf().AsTime().Sub(path.GetCheckedAt().AsTime()); age.Seconds() < 30 {
 		t.Errorf("its route claims to have been checked %v ago", age)
 	}
-	promtool(t, text, "check", "metrics")
+	t.Run("promtool", func(t *testing.T) { promtool(t, text, "check", "metrics") })
 }
 
 func TestAServerWithoutAQuorumReportsOnlyOnItself(t *testing.T) {

@@ -151,7 +151,7 @@ func (r rig) awaitDelivery() {
 
 func TestOneOpeningAndOneClosingAcrossFailover(t *testing.T) {
 	t.Parallel()
-	for _, flaps := range []uint32{1, 10} {
+	for _, flaps := range []uint32{10, 1} {
 		t.Run(fmt.Sprint(flaps, " flaps"), func(t *testing.T) {
 			t.Parallel()
 			hook, receiver := newWebhook(t, "pager")
