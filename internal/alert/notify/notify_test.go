@@ -116,6 +116,7 @@ func TestRealAlertmanagerTellsOfOneFiringAndOneResolution(t *testing.T) {
 	}
 	state, e := &alert.State{}, &api.Event{Id: 7, Round: 1, Status: api.EventStatus_EVENT_STATUS_OPEN}
 	post := func(paths uint32) {
+		time.Sleep(2 * time.Millisecond) // a look in the same millisecond as the last is taken for a repeat
 		// The cluster's clock is an hour ahead, which must not keep the alert from firing or from resolving.
 		now := route.TimeOf(time.Now().Add(time.Hour))
 		d := &api.Description{AsOf: wire.Stamp(now.Add(-time.Minute)), Event: e, All: &api.Impact{Paths: paths}}
