@@ -90,6 +90,17 @@ func (a *Account) In(states ...State) *roaring.Bitmap {
 	return paths
 }
 
+// ReportsAny reports whether any of the paths is in a Reported state.
+func (a *Account) ReportsAny(paths *roaring.Bitmap) bool {
+	switch {
+	case a == nil:
+		return false
+	case a.books != nil:
+		return a.books.paths[Changed].Intersects(paths) || a.books.paths[InferredChanged].Intersects(paths)
+	}
+	return slices.ContainsFunc(a.listed, func(l line) bool { return l.state().Reported() && paths.Contains(uint32(l.dest())) })
+}
+
 // Count returns the number of paths in one state.
 func (a *Account) Count(s State) int { return a.Counts()[s] }
 

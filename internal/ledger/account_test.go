@@ -84,6 +84,9 @@ func checkAccount(t *rapid.T, a *Account, want states) {
 		if a.State(d) != s || s != None && !a.Paths(s).Contains(uint32(d)) {
 			t.Fatalf("path %d is %v, want %v", d, a.State(d), s)
 		}
+		if a.ReportsAny(roaring.BitmapOf(uint32(d), testPaths)) != s.Reported() {
+			t.Fatalf("path %d is %v, and ReportsAny disagrees", d, s)
+		}
 		counts[s]++
 	}
 	if counts[None] = 0; a.Counts() != counts || int(a.In().GetCardinality()) != counts.Total() {

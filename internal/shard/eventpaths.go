@@ -55,9 +55,13 @@ type EventView struct {
 func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.Dest, visit func(EventPath)) error {
 	e, own := view.Event, cause{view.Event, view.Ledger, view.Ledger.Account(vp)}
 	asked := routeset.Bitmap(dests)
-	all := append(slices.DeleteFunc(causes(vp, vp.ledgers, view.Lookup), func(c cause) bool {
-		return c.event.ID == e.ID || !asked.Intersects(c.account.Paths(ledger.Changed)) && !asked.Intersects(c.account.Paths(ledger.InferredChanged))
-	}), own)
+	var others []*EventLedger
+	for _, l := range vp.ledgers {
+		if l.ID != e.ID && l.Account(vp).ReportsAny(asked) {
+			others = append(others, l)
+		}
+	}
+	all := append(causes(vp, others, view.Lookup), own)
 	slices.SortStableFunc(all, byBeginning)
 	how := readFrom(e.FirstSeen.Add(-EarlySighting), view.Details)
 	var reporting []cause
