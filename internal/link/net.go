@@ -27,18 +27,16 @@ func New(config *tls.Config, dial DialFunc) *Net {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: 3 * time.Second}).DialContext
 	}
-	n := &Net{scheme: "http://", Client: &http.Client{Transport: &http.Transport{
-		DialContext:         dial,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: 5 * time.Second,
-		MaxIdleConnsPerHost: 512,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
-	}}}
-	if config != nil {
-		n.scheme = "https://"
+	t := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true}
+	if config == nil {
+		return &Net{scheme: "http://", Client: &http.Client{Transport: t}}
 	}
-	return n
+	// In HTTP/1 each call under way needs a connection, and one that is given up loses it. With TLS, a busy client
+	// then spends its time on handshakes, gives up more calls, and never recovers.
+	t.ForceAttemptHTTP2, t.MaxConnsPerHost = true, 32
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 3 * time.Second} // ends one that a partition left hanging
+	t.TLSClientConfig, t.TLSHandshakeTimeout = config.Clone(), 5*time.Second
+	return &Net{scheme: "https://", Client: &http.Client{Transport: t}}
 }
 
 // Do makes a request. It names the mistake of speaking plain HTTP to a server that has a key.
