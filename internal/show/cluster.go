@@ -13,10 +13,27 @@ import (
 
 // Status writes the state of the cluster.
 func Status(w io.Writer, s *api.GetStatusResponse) {
-	seconds := func(n float64) string { return span(time.Duration(n * float64(time.Second))) }
 	t := newTable(w)
 	t.row("Cluster", either(s.GetReady(), "ready", "NOT READY")+", as seen by "+s.GetServer())
 	t.row("Probing", either(s.GetPaused(), "PAUSED", "on")+", strategy "+s.GetStrategy())
+	// The totals leave out the shards that did not answer, and would read as lost data.
+	if slices.ContainsFunc(s.GetShards(), func(shard *api.Shard) bool { return !shard.GetAvailable() }) {
+		t.row("Paths", "not known until every shard answers")
+	} else {
+		totals(t, s)
+	}
+	t.row("Shards", fmt.Sprintf("%d, each on %s", len(s.GetShards()), either(s.GetReplicas() == 0, "every server",
+		fmt.Sprintf("%d servers; saved data survives the loss of a minority of those", s.GetReplicas()))))
+	for _, p := range s.GetProblems() {
+		t.row("Problem", p)
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+	Servers(w, s)
+}
+
+func totals(t table, s *api.GetStatusResponse) {
+	seconds := func(n float64) string { return span(time.Duration(n * float64(time.Second))) }
 	t.row("Vantage points", fmt.Sprintf("%d of %d online", s.GetVantagePointsOnline(), s.GetVantagePoints()))
 	t.row("Paths", Number(s.GetPaths()))
 	if s.GetUnroutedPaths() > 0 {
@@ -27,14 +44,6 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 			either(s.GetPaused() || s.GetVantagePointsOnline() < s.GetVantagePoints(), ", but only while its vantage point probes", ""))
 	}
 	t.row("Open events", s.GetOpenEvents())
-	t.row("Shards", fmt.Sprintf("%d, each on %s", len(s.GetShards()), either(s.GetReplicas() == 0, "every server",
-		fmt.Sprintf("%d servers; saved data survives the loss of a minority of those", s.GetReplicas()))))
-	for _, p := range s.GetProblems() {
-		t.row("Problem", p)
-	}
-	t.Flush()
-	fmt.Fprintln(w)
-	Servers(w, s)
 }
 
 // Servers writes the servers, with the shards that each holds and leads.

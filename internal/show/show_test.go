@@ -35,6 +35,16 @@ func TestANameCannotDriveTheTerminal(t *testing.T) {
 	}
 }
 
+func TestStatusGivesNoTotalsThatLackAShard(t *testing.T) {
+	for _, available := range []bool{true, false} {
+		var out strings.Builder
+		Status(&out, &api.GetStatusResponse{Paths: 1234, Shards: []*api.Shard{{Available: true}, {Available: available}}})
+		if text := out.String(); strings.Contains(text, "1,234") != available || strings.Contains(text, "not known") == available {
+			t.Errorf("wrote:\n%s", text)
+		}
+	}
+}
+
 // listing yields pages of ten numbered paths, and then failure if that is set.
 func listing(pages int, failure error) iter.Seq2[*api.ListPathsResponse, error] {
 	return func(yield func(*api.ListPathsResponse, error) bool) {

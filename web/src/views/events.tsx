@@ -101,23 +101,25 @@ export function Overview({ status: s }: { status: GetStatusResponse }) {
   const reachable = s.servers.filter((server) => server.reachable).length;
   const discovering =
     s.unroutedPaths > 0 && `${short(s.unroutedPaths)} still to discover, in about ${span(1000 * s.discoveryLeftS)}`;
+  // The totals leave out the shards that did not answer, and would read as lost data.
+  const total = (text: string) => (s.shards.every((shard) => shard.available) ? text : "–");
   return (
     <dl class="stats">
       <Stat label="Open events" hint="of any size">
-        {number(s.openEvents)}
+        {total(number(s.openEvents))}
       </Stat>
       <Stat
         label="Paths watched"
         hint={discovering || (s.recheckBoundS > 0 && `each checked within ${span(1000 * s.recheckBoundS)}`)}
       >
-        {number(s.paths)}
+        {total(number(s.paths))}
       </Stat>
       <Stat
         label="Vantage points online"
         tone={s.vantagePointsOnline < s.vantagePoints || s.paused ? "warn" : undefined}
         hint={s.paused && "probing is paused"}
       >
-        {s.vantagePointsOnline} of {s.vantagePoints}
+        {total(`${s.vantagePointsOnline} of ${s.vantagePoints}`)}
       </Stat>
       <Stat label="Servers reachable" tone={reachable < s.servers.length ? "warn" : undefined} hint={`asking ${s.server}`}>
         {reachable} of {s.servers.length}
