@@ -3,6 +3,8 @@ package detour
 
 import (
 	"cmp"
+	"encoding/binary"
+	"iter"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -50,8 +52,26 @@ func (d *Detour) key() int { return len(route.Trim(d.Old)) - 1 }
 
 // Book holds one event's detours. The zero value and nil are empty.
 type Book struct {
-	all   []Detour
-	byKey map[route.Addr][]int32
+	all []Detour
+	// byOld finds detours by a hash of their old hops, from the last answering one backwards.
+	byOld map[uint64][]int32
+	// reach has a bit for the length of each such stretch that ends at a hop.
+	reach map[route.Addr]uint64
+	// steps counts the traces on which one new hop followed another.
+	steps steps
+}
+
+func extend(hash uint64, hop route.Addr) uint64 {
+	hash = (hash ^ binary.LittleEndian.Uint64(hop[:8])) * 0x9e3779b97f4a7c15
+	hash = (hash ^ hash>>29 ^ binary.LittleEndian.Uint64(hop[8:])) * 0xbf58476d1ce4e5b9
+	return hash ^ hash>>32
+}
+
+func hashOf(old []route.Addr) (hash uint64) {
+	for _, hop := range slices.Backward(route.Trim(old)) {
+		hash = extend(hash, hop)
+	}
+	return hash
 }
 
 // Add records a detour, or adds its count to an equal one. A hop that either missed is filled in from the other,
@@ -60,8 +80,9 @@ func (b *Book) Add(d Detour) {
 	if d.key() < 0 {
 		return
 	}
-	key := d.Old[d.key()]
-	for _, i := range b.byKey[key] {
+	b.steps.add(d)
+	hash := hashOf(d.Old)
+	for _, i := range b.byOld[hash] {
 		if o := &b.all[i]; o.Join == d.Join && o.Stop == d.Stop && slices.Equal(o.Old, d.Old) && slices.EqualFunc(o.New, d.New, agree) {
 			o.New = slices.Clone(o.New)
 			for k, h := range d.New {
@@ -71,10 +92,11 @@ func (b *Book) Add(d Detour) {
 			return
 		}
 	}
-	if b.byKey == nil {
-		b.byKey = map[route.Addr][]int32{}
+	if b.byOld == nil {
+		b.byOld, b.reach = map[uint64][]int32{}, map[route.Addr]uint64{}
 	}
-	b.byKey[key] = append(b.byKey[key], int32(len(b.all)))
+	b.byOld[hash] = append(b.byOld[hash], int32(len(b.all)))
+	b.reach[d.Old[d.key()]] |= 1 << d.key()
 	b.all = append(b.all, d)
 }
 
@@ -116,41 +138,55 @@ type Guess struct {
 
 // Guess is Predict with more detail.
 func (b *Book) Guess(old route.Route, ttl int, hop route.Addr) Guess {
-	var best Guess
-	if b == nil {
-		return best
-	}
+	var best *Detour
+	var bestFrom int
 	var bestRank [3]int
-	for at, h := range old.Hops {
-		for _, i := range b.byKey[h] {
-			d := &b.all[i]
-			from := at - d.key()
-			to := from + len(d.Old)
-			if d.Seen <= 0 || from < 0 || to > len(old.Hops) || !slices.Equal(old.Hops[from:to], d.Old) {
-				continue
-			}
-			rank := [3]int{0, len(d.Old), d.Seen}
-			if d.rejoins(old, to) {
-				rank[0] = 1
-			}
-			if b.missedBranch(d) {
-				continue
-			}
-			if slices.Compare(rank[:], bestRank[:]) < 0 {
-				continue
-			}
-			if r := d.splice(old, from, to); len(r.Hops) <= route.MaxHops && (ttl == 0 || r.Expect(ttl) == hop) {
-				best, bestRank = Guess{Route: r, Found: true, Close: rank[0] == 1}, rank
+	for from, d := range b.matching(old) {
+		to := from + len(d.Old)
+		rank := [3]int{0, len(d.Old), d.Seen}
+		if d.rejoins(old, to) {
+			rank[0] = 1
+		}
+		if d.Stop == route.Dark {
+			rank[1] = from + len(d.New) // the others ended early because the last router was out of replies
+		}
+		if slices.Compare(rank[:], bestRank[:]) < 0 || b.missedBranch(d) || len(old.Hops)-len(d.Old)+len(d.New) > route.MaxHops {
+			continue
+		}
+		if ttl == 0 || d.splice(old, from).Expect(ttl) == hop {
+			best, bestFrom, bestRank = d, from, rank
+		}
+	}
+	if best == nil {
+		return Guess{}
+	}
+	return Guess{Route: b.Mend(best.splice(old, bestFrom), bestFrom, bestFrom+len(best.New)), Found: true, Close: bestRank[0] == 1}
+}
+
+// matching visits the detours whose old hops a route crosses, with the index of the first.
+func (b *Book) matching(old route.Route) iter.Seq2[int, *Detour] {
+	return func(yield func(int, *Detour) bool) {
+		for at := 0; b != nil && at < len(old.Hops); at++ {
+			var hash uint64
+			for from, reach := at, b.reach[old.Hops[at]]; from >= 0 && reach != 0; from, reach = from-1, reach>>1 {
+				if hash = extend(hash, old.Hops[from]); reach&1 == 0 {
+					continue
+				}
+				for _, i := range b.byOld[hash] {
+					d := &b.all[i]
+					if d.Seen > 0 && slices.Equal(old.Hops[from:min(from+len(d.Old), len(old.Hops))], d.Old) && !yield(from, d) {
+						return
+					}
+				}
 			}
 		}
 	}
-	return best
 }
 
 // missedBranch reports whether d is just another detour whose trace got no reply from the hops before it.
 func (b *Book) missedBranch(d *Detour) bool {
 	for n := 1; n <= d.key() && n <= len(d.New) && !d.New[n-1].Answers(); n++ {
-		for _, i := range b.byKey[d.Old[d.key()]] {
+		for _, i := range b.byOld[hashOf(d.Old[n:])] {
 			if o := &b.all[i]; o.Seen > 0 && slices.Equal(o.Old, d.Old[n:]) && slices.EqualFunc(o.New, d.New[n:], agree) {
 				return true
 			}
@@ -171,9 +207,9 @@ func (d *Detour) rejoins(old route.Route, to int) bool {
 	return d.Stop.Broken() || d.Join.Answers() && old.Hops[to] == d.Join
 }
 
-func (d *Detour) splice(old route.Route, from, to int) route.Route {
+func (d *Detour) splice(old route.Route, from int) route.Route {
 	if d.Stop.Broken() {
 		return route.Route{Hops: route.Trim(slices.Concat(old.Hops[:from], d.New)), Stop: d.Stop, Code: d.Code}
 	}
-	return route.Route{Hops: route.Trim(slices.Concat(old.Hops[:from], d.New, old.Hops[to:])), Stop: old.Stop, Code: old.Code}
+	return route.Route{Hops: route.Trim(slices.Concat(old.Hops[:from], d.New, old.Hops[from+len(d.Old):])), Stop: old.Stop, Code: old.Code}
 }

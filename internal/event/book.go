@@ -25,15 +25,18 @@ type file struct {
 	Changes []Marks      `cbor:"2,keyasint,omitempty"`
 	Near    []route.Addr `cbor:"3,keyasint,omitempty"`
 	Novel   []route.Addr `cbor:"4,keyasint,omitempty"`
-	// Lone says that it had moved only one origin AS when it was first shown.
-	Lone bool `cbor:"12,keyasint,omitempty"`
+	// Ends gathers those of the tallies.
+	Ends []route.Addr `cbor:"12,keyasint,omitempty"`
+	// Upon is that of its first sighting, and Votes how many more sightings have named it than not.
+	Upon  ID  `cbor:"13,keyasint,omitempty"`
+	Votes int `cbor:"14,keyasint,omitempty"`
 	// Level is the size that it has about had since Levelled. Calm is the last that it kept for long, until Rose.
 	Level    int        `cbor:"7,keyasint,omitempty"`
 	Levelled route.Time `cbor:"9,keyasint,omitempty"`
 	Calm     int        `cbor:"10,keyasint,omitempty"`
 	Rose     route.Time `cbor:"11,keyasint,omitempty"`
 	// Ebbed is since when most of its paths have been back.
-	Ebbed route.Time `cbor:"13,keyasint,omitempty"`
+	Ebbed route.Time `cbor:"15,keyasint,omitempty"`
 	// Size is the largest of its sightings' sizes.
 	Size int `cbor:"8,keyasint,omitempty"`
 	// Grew is when it last took in a change that its causes did not explain.
@@ -82,7 +85,7 @@ func (b *Book) Prune(before route.Time) {
 func (b *Book) Absorb(now route.Time, r Report, asOf func(route.Addr) route.ASN) []ID {
 	ids := make([]ID, len(r.Sightings))
 	for i, s := range r.Sightings {
-		ids[i] = b.place(now, s, MarksOf(s, asOf))
+		ids[i] = b.place(now, s, MarksOf(s, asOf), asOf(s.Dest))
 	}
 	for _, t := range r.Tallies {
 		if f := b.file(t.Event); f != nil && f.Event.Status.Live() && f.Event.Round == t.Round {
@@ -106,7 +109,6 @@ func (b *Book) Tick(now route.Time) {
 		case Forming:
 			e := b.edit(f)
 			e.Status, e.Opened = Open, now
-			f.Lone = len(e.Causes) > 0 && e.Causes[0].oneOrigin()
 			return false
 		case Open:
 			b.close(now, f, Settled)
@@ -170,7 +172,7 @@ func (b *Book) edit(f *file) *Event {
 
 func (b *Book) close(now route.Time, f *file, status Status) {
 	e := b.edit(f)
-	e.Status, e.Closed, e.Notes, e.Rules, f.Shards, f.Ebbed = status, now, nil, nil, nil, 0
+	e.Status, e.Closed, e.Notes, f.Shards, f.Ebbed = status, now, nil, nil, 0
 }
 
 type storedBook struct {

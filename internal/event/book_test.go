@@ -50,7 +50,7 @@ func routeOf(text string) route.Route {
 // sighting reads a change written as "old route > new route". Its leads are the hops that the path left.
 func sighting(vp route.VP, at route.Time, change string) event.Sighting {
 	was, is, _ := strings.Cut(change, ">")
-	s := event.Sighting{VP: vp, At: at, Old: routeOf(strings.TrimSpace(was)), New: routeOf(is)}
+	s := event.Sighting{VP: vp, At: at, Old: routeOf(strings.TrimSpace(was)), New: routeOf(is), Wide: true}
 	s.Dest = s.Old.Hops[len(s.Old.Hops)-1]
 	for _, z := range route.Diff(s.Old, s.New) {
 		s.Leads = append(s.Leads, z.Left()...)
@@ -142,7 +142,6 @@ func TestGrouping(t *testing.T) {
 		"the same link, much later":        {linkDown, 10 * time.Minute, "a4 b1 b2 b7 W1 > a4 b1 b3 b4 b7 W1", 1},
 		"another detour, at once":          {linkDown, second, "a4 b1 b2 b7 W1 > a4 b1 b8 b7 W1", 1},
 		"one AS border at another place":   {[]string{"a1 b1 X1 > a1 c1 b2 X1"}, second, "a2 b5 Y1 > a2 d1 b6 Y1", 1},
-		"one origin from another side":     {[]string{"a1 b1 X1 > a1 b2 X1"}, second, "m1 n1 X2 > m1 n2 X2", 1},
 		"nothing in common":                {linkDown, 0, elsewhere, 2},
 		"a shared detour hop, much later":  {linkDown, 10 * time.Minute, "m1 b9 b5 W1 > m1 b4 b5 W1", 2},
 		"a failure on the detour":          {linkDown, 30 * second, "a1 b1 b3 b4 b5 X1 > a1 b1 b3 b8 b5 X1", 2},
@@ -156,6 +155,41 @@ func TestGrouping(t *testing.T) {
 				t.Errorf("there are %d events, want %d", d.live(), c.events)
 			}
 		})
+	}
+}
+
+// seeAlone reports a change that triage found in no other origin AS.
+func (d *desk) seeAlone(change string) event.ID {
+	s := sighting("ams", d.now, change)
+	s.Wide = false
+	return d.tell(s)
+}
+
+func TestOneOriginSeenFromTwoSidesIsOneEvent(t *testing.T) {
+	d := newDesk(t)
+	first := d.seeAlone("a1 b1 X1 > a1 b2 X1")
+	if d.wait(second); d.seeAlone("m1 n1 X2 > m1 n2 X2") != first || d.Get(first).Origin != asOf(hop("X1")) {
+		t.Errorf("the events are %+v", d.All())
+	}
+}
+
+// Had the failure joined the earlier event, it would have seemed to begin before it did.
+func TestEventOfOneOriginNeverSwallowsAWideOne(t *testing.T) {
+	d := newDesk(t)
+	lone := d.seeAlone("a1 b1 b2 b9 W1 > a1 b1 b3 b8 W1")
+	d.wait(20 * second)
+	began := d.now
+	if id := d.see(linkDown[0]); id == lone || d.Get(id).Began != began || d.Get(id).Origin != 0 {
+		t.Errorf("the failure is %+v", d.Get(id))
+	}
+}
+
+func TestLikeChangesOfTwoOriginsBecomeOneWideEvent(t *testing.T) {
+	d := newDesk(t)
+	first := d.seeAlone(linkDown[0])
+	wide := d.seeAlone(linkDown[1])
+	if d.want(first, event.Merged, 1); d.live() != 1 || d.Get(wide).Origin != 0 {
+		t.Errorf("the events are %+v", d.All())
 	}
 }
 
@@ -183,7 +217,7 @@ func TestCauseAndSuspectsNarrowToWhatTheChangesShare(t *testing.T) {
 	id := d.see("a1 b1 b2 b5 b9 X1 > a1 b3 b9 X1")
 	for _, change := range []string{"a2 b6 b2 b7 b9 Y1 > a2 b4 b9 Y1", "a3 b8 b2 b9 Z1 > a3 b0 b9 Z1"} {
 		s := sighting("ams", d.now, change)
-		s.Of = id
+		s.Of, s.Typical = id, true
 		d.tell(s)
 	}
 	e := d.Get(id)

@@ -44,15 +44,8 @@ type Lead struct {
 	Only route.VP `cbor:"2,keyasint,omitempty"`
 	// Among is the number of leads in the zone that brought it, so that crossing it is 1/Among of that zone.
 	Among int `cbor:"3,keyasint,omitempty"`
-	// Kept says that moved paths did not leave the hop, but turned off at it or, with Join, rejoined their routes there.
-	Kept bool `cbor:"4,keyasint,omitempty"`
-	Join bool `cbor:"5,keyasint,omitempty"`
-}
-
-// End is a hop at which a change left its old route, or rejoined it.
-type End struct {
-	Hop  route.Addr `cbor:"1,keyasint"`
-	Join bool       `cbor:"2,keyasint,omitempty"`
+	// Hole says that paths do not leave the hop, but break off after it.
+	Hole bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Event is a snapshot of one routing event. It is never modified once a Book has handed it out.
@@ -83,8 +76,10 @@ type Event struct {
 	// Stirred is when a shard last saw a path return to its old route, and Spread when one last saw a path move late.
 	Stirred route.Time `cbor:"15,keyasint,omitempty"`
 	Spread  route.Time `cbor:"16,keyasint,omitempty"`
-	// Rules are sets of hops such that, in some shard, every sampled path that crossed them all has moved.
-	Rules [][]route.Addr `cbor:"19,keyasint,omitempty"`
+	// Unsettled is the latest time at which a path was seen in place that then moved after all.
+	Unsettled route.Time `cbor:"21,keyasint,omitempty"`
+	// Origin is set if the event concerns only the destinations of one AS. That never changes.
+	Origin route.ASN `cbor:"19,keyasint,omitempty"`
 	// Sighted is the time of the change that started this round. Began may since have moved back.
 	Sighted route.Time `cbor:"20,keyasint,omitempty"`
 	// Dark says that most of its changes are routes that broke off in silence.
@@ -93,9 +88,8 @@ type Event struct {
 	Paths int `cbor:"17,keyasint,omitempty"`
 }
 
-// Note says that a path to an origin AS, or to one destination, was seen to move or to stay.
+// Note says that a path to a destination was seen to move or to stay.
 type Note struct {
-	AS    route.ASN  `cbor:"1,keyasint,omitempty"`
 	Dest  route.Addr `cbor:"2,keyasint"`
 	Moved bool       `cbor:"3,keyasint,omitempty"`
 	// Age is the whole seconds from the event's beginning to the probe.
@@ -108,15 +102,17 @@ type Tally struct {
 	Round int `cbor:"2,keyasint"`
 	// Paths is how many it reports as changed.
 	Paths int `cbor:"3,keyasint,omitempty"`
-	// Expected is how many its samples lead it to expect, reported or not.
-	Expected int `cbor:"11,keyasint,omitempty"`
 	// Back and Away count the moved paths it has just probed again, by whether they have returned.
-	Back    int            `cbor:"4,keyasint,omitempty"`
-	Away    int            `cbor:"5,keyasint,omitempty"`
-	Stirred route.Time     `cbor:"6,keyasint,omitempty"`
-	Spread  route.Time     `cbor:"7,keyasint,omitempty"`
-	Notes   []Note         `cbor:"8,keyasint,omitempty"`
-	Rules   [][]route.Addr `cbor:"10,keyasint,omitempty"`
+	Back      int        `cbor:"4,keyasint,omitempty"`
+	Away      int        `cbor:"5,keyasint,omitempty"`
+	Stirred   route.Time `cbor:"6,keyasint,omitempty"`
+	Spread    route.Time `cbor:"7,keyasint,omitempty"`
+	Notes     []Note     `cbor:"8,keyasint,omitempty"`
+	Unsettled route.Time `cbor:"10,keyasint,omitempty"`
+	// Within names a larger event that accounts for most of its paths there.
+	Within ID `cbor:"11,keyasint,omitempty"`
+	// Ends are addresses of the routers at both ends of the links that its cause points to.
+	Ends []route.Addr `cbor:"12,keyasint,omitempty"`
 	// Dead lists hops that every probed path has left.
 	Dead []route.Addr `cbor:"9,keyasint,omitempty"`
 }
@@ -130,8 +126,8 @@ type Sighting struct {
 	New  route.Route `cbor:"5,keyasint"`
 	// Leads are the hops that the shard wants followed everywhere.
 	Leads []route.Addr `cbor:"6,keyasint,omitempty"`
-	// Ends are to be followed too.
-	Ends []End `cbor:"13,keyasint,omitempty"`
+	// Hole is the last hop of a route that has gone dark, if that is to be followed too.
+	Hole route.Addr `cbor:"13,keyasint"`
 	// Near are other addresses of the routers at which the route changed.
 	Near []route.Addr `cbor:"7,keyasint,omitempty"`
 	// Novel are the new hops that no stored route crossed.
@@ -142,6 +138,10 @@ type Sighting struct {
 	Size int `cbor:"11,keyasint,omitempty"`
 	// Of is set when the shard knows the event.
 	Of ID `cbor:"9,keyasint,omitempty"`
+	// Typical says that it was not chosen for what it shows, so that it may stand for the event's other changes.
+	Typical bool `cbor:"14,keyasint,omitempty"`
+	// Upon names the event on whose detour the change happened.
+	Upon ID `cbor:"15,keyasint,omitempty"`
 	// Unlike names an undone event that the change resembles, but whose own paths have not moved again.
 	Unlike ID `cbor:"12,keyasint,omitempty"`
 }

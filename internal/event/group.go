@@ -8,53 +8,40 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
+// An event is either of one origin AS or wide, and never turns from one into the other. Background change opens one of
+// the first kind every few seconds, and its paths leave hops all over the core. If such an event could grow, it would
+// sooner or later swallow a real failure, under a beginning and a cause that are not the failure's.
+
 const (
 	// An event is young for youth after it began or last grew, but not beyond adolescence.
 	youth       = 6 * time.Second
 	adolescence = 45 * time.Second
 	// Grace is how long after an undo a path may still be found on the detour without that being news.
 	Grace = 4 * time.Second
-
-	// Together is how close the first signs of one event come, whatever their sizes.
-	Together = 1500 * time.Millisecond
 	// Hindsight is how long before its first sighting an event may turn out to have begun.
 	Hindsight = 8 * time.Second
 
-	maxChanges = 96
-	manyLeads  = 32
-	maxLeads   = 4096
+	// SharpCause is the most hops and borders that a cause may have left and still point to one place.
+	SharpCause = 3
+
+	maxChanges = 64
+	maxLeads   = 1024
 	maxNear    = 1024
 )
+
+// Admits reports whether the event can concern the destinations of an origin AS.
+func (e *Event) Admits(origin route.ASN) bool { return e.Origin == 0 || e.Origin == origin }
 
 // Demands returns how well a change seen at a time must fit the event's causes to be part of it.
 // The older the event, the likelier that a resemblance is chance, and joining two events is worse than splitting one.
 func (e *Event) Demands(at route.Time) Fit {
 	switch age := at.Sub(e.Began); {
-	case age < youth:
+	case age < youth || e.Origin != 0 && age < adolescence:
 		return Touches
-	case age < adolescence && (at.Sub(e.Spread) < youth || len(e.Rules) == 0 || len(e.Causes) == 0 || e.Causes[0].oneOrigin()):
+	case age < adolescence && at.Sub(e.Spread) < youth || age < 2*youth || e.Origin != 0:
 		return OneSide
 	}
-	return AllBorders
-}
-
-// Explained reports whether, by a time, the event has settled down to being the failure of known links.
-func (e *Event) Explained(at route.Time) bool {
-	return len(e.Rules) > 0 && at.Sub(max(e.Began, e.Spread)) > youth && at.Sub(e.Began) > 2*youth
-}
-
-// OneOrigin reports whether all that the event is known to have moved lies in one origin AS.
-func (e *Event) OneOrigin() bool { return len(e.Causes) == 1 && e.Causes[0].oneOrigin() }
-
-// SharesBorders reports whether the event's main cause lies at AS borders, and a change shows them all.
-// Two ASes meet at many links, so that may be the same cause however well failed links explain the rest.
-func (e *Event) SharesBorders(marks Marks) bool {
-	return len(e.Causes) > 0 && slices.ContainsFunc(e.Causes[0], func(m Mark) bool { return m.Border[0] != 0 }) && marks.Fit(e.Causes[:1]) >= AllBorders
-}
-
-// Covers reports whether a route crosses a hop of one of the event's rules.
-func (e *Event) Covers(r route.Route) bool {
-	return slices.ContainsFunc(e.Rules, func(rule []route.Addr) bool { return slices.ContainsFunc(rule, r.Crosses) })
+	return Alike
 }
 
 func (f *file) young(now route.Time) bool {
@@ -62,72 +49,107 @@ func (f *file) young(now route.Time) bool {
 }
 
 // place finds or makes the event of a sighting.
-func (b *Book) place(now route.Time, s Sighting, marks Marks) ID {
+func (b *Book) place(now route.Time, s Sighting, marks Marks, origin route.ASN) ID {
+	if s.Wide || s.Of == 0 && b.spansOrigins(s, marks, origin) {
+		origin = 0
+	}
 	var best *file
 	var bestFit Fit
 	var young []*file
 	for _, f := range b.recent {
-		if e := f.Event; e.Status == Undone && s.Of == 0 && now.Sub(e.Closed) < echoFor && f.echoedBy(marks) {
+		e := f.Event
+		if s.Of != e.ID && !e.Admits(origin) {
+			continue
+		}
+		if e.Status == Undone && s.Of == 0 && now.Sub(e.Closed) < echoFor && f.echoedBy(marks) {
 			return e.ID
 		}
-		fit, ok := f.takes(now, s, marks)
+		fit, ok := f.takes(now, s, marks, origin)
 		if ok && f.young(now) {
 			young = append(young, f)
 		}
-		if ok && (best == nil || cmp.Or(cmp.Compare(fit, bestFit), -cmp.Compare(f.Event.Status/Undone, best.Event.Status/Undone)) > 0) {
+		if ok && (best == nil || cmp.Or(cmp.Compare(fit, bestFit), -cmp.Compare(e.Status/Undone, best.Event.Status/Undone)) > 0) {
 			best, bestFit = f, fit
 		}
 	}
 	switch {
 	case best == nil:
 		b.lastID++
-		best = &file{Event: &Event{Sighted: s.At, ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s}}
+		best = &file{Event: &Event{Sighted: s.At, ID: b.lastID, Round: 1, FirstSeen: s.At, Began: s.At, Example: s, Origin: origin}, Upon: s.Upon}
 		b.files, b.recent = append(b.files, best), append(b.recent, best)
 	case best.Event.Status == Undone && s.At.Sub(best.Event.Closed) < Grace:
 		return best.Event.ID
 	case best.Event.Status == Undone:
 		e := b.edit(best)
-		e.Status, e.Began, e.Opened, e.Closed, e.Stirred, e.Spread, e.Paths = Open, s.At, now, 0, 0, 0, 0
-		e.Round++
-		e.Sighted, best.Size, best.Level, best.Levelled, best.Rose = s.At, 0, 0, 0, 0
+		e.Status, e.Began, e.Sighted, e.Opened = Open, s.At, s.At, now
+		e.Closed, e.Stirred, e.Spread, e.Unsettled, e.Paths, best.Size = 0, 0, 0, 0, 0, 0
+		e.Round, best.Level, best.Levelled, best.Rose = e.Round+1, 0, 0, 0
 	case best.young(now):
 		// The change is a bridge between events that began together.
 		for _, f := range young {
-			if f != best && f.Event.Status.Live() && f.mayMerge(best) {
+			if f != best && f.Event.Status.Live() && f.Event.Origin == best.Event.Origin && f.mayMerge(best) {
 				best = b.merge(now, f, best)
 			}
 		}
 	}
 	b.take(now, best, s, marks)
-	for _, f := range b.recent {
-		if f != best && f.twin(best) {
-			best = b.merge(now, f, best)
+	return b.mergeTwins(now, best).Event.ID
+}
+
+// mergeTwins returns the event that is left when one has been joined with its twins.
+func (b *Book) mergeTwins(now route.Time, f *file) *file {
+	for _, o := range b.recent {
+		if o != f && o.twin(f) {
+			f = b.merge(now, o, f)
 		}
 	}
-	return best.Event.ID
+	return f
+}
+
+// spansOrigins reports whether a change shows the whole cause of a recent event of another origin.
+func (b *Book) spansOrigins(s Sighting, marks Marks, origin route.ASN) bool {
+	return slices.ContainsFunc(b.recent, func(f *file) bool {
+		e := f.Event
+		return e.Status.Live() && !e.Admits(origin) && s.At.Sub(e.Sighted) < adolescence && marks.Fit(e.Causes[:min(len(e.Causes), 1)]) == Whole
+	})
 }
 
 // twin reports whether two live events that began close together have come down to the same cause.
 func (f *file) twin(o *file) bool {
 	a, b := f.Event, o.Event
-	if !a.Status.Live() || !b.Status.Live() || f.Event.Sighted.Sub(o.Event.Sighted).Abs() > adolescence || len(a.Causes) == 0 || len(b.Causes) == 0 {
+	if !a.Admits(b.Origin) && !b.Admits(a.Origin) || !a.Status.Live() || !b.Status.Live() ||
+		a.Sighted.Sub(b.Sighted).Abs() > adolescence || len(a.Causes) == 0 || len(b.Causes) == 0 {
 		return false
 	}
 	if a.Round > 1 && b.Opened != 0 && b.Opened < a.Began || b.Round > 1 && a.Opened != 0 && a.Opened < b.Began {
 		return false // what was going on while the other was undone is no part of it
 	}
-	if !f.mayMerge(o) {
-		return false
+	if a.Origin != b.Origin {
+		return f.partOf(o) || o.partOf(f)
 	}
 	ab, ba := a.Causes[0].Fit(b.Causes[:1]), b.Causes[0].Fit(a.Causes[:1])
-	if a.Causes[0].oneOrigin() && b.Causes[0].oneOrigin() && f.Event.Sighted.Sub(o.Event.Sighted).Abs() < youth {
-		return min(ab, ba) >= Touches && len(f.Changes) > 1 && len(o.Changes) > 1
+	return f.mayMerge(o) && (max(ab, ba) == Whole || min(ab, ba) >= OneSide || a.Began.Sub(b.Began).Abs() < 2*youth && (f.endsAt(o) || o.endsAt(f)))
+}
+
+// endsAt reports whether another event's cause lies at one of the routers of this one's, as the way back over a link does.
+func (f *file) endsAt(o *file) bool {
+	left := slices.DeleteFunc(slices.Clone(o.Event.Causes[0]), func(m Mark) bool { return m.Joined != o.Event.Dark || !m.Hop.Answers() })
+	return len(left) <= SharpCause && slices.ContainsFunc(left, func(m Mark) bool { return slices.Contains(f.Ends, m.Hop) })
+}
+
+// partOf reports whether an event of one origin shows, in most of its changes, the cause of a wide one.
+func (f *file) partOf(wide *file) bool {
+	showing := 0
+	for _, c := range f.Changes {
+		if c.Fit(wide.Event.Causes) >= Alike {
+			showing++
+		}
 	}
-	return max(ab, ba) == Whole || min(ab, ba) >= OneSide
+	return wide.Event.Origin == 0 && 3*showing > 2*len(f.Changes)
 }
 
 // takes reports whether a sighting belongs to the file's event, and how well it fits.
-func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
+func (f *file) takes(now route.Time, s Sighting, marks Marks, origin route.ASN) (Fit, bool) {
 	e := f.Event
 	if s.Of == e.ID && (e.Status.Live() || e.Status == Undone) {
 		return Whole + 1, true
@@ -140,31 +162,40 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks) (Fit, bool) {
 		return fit, false
 	case slices.ContainsFunc(f.Changes, func(c Marks) bool { return slices.Equal(c, marks) }):
 		return max(fit, OneSide), true // it has been told of this very change
-	case f.dwarfed(s.Size, s.At), e.Explained(s.At) && !e.Covers(s.Old) && !e.SharesBorders(marks):
+	case e.Origin == 0 && s.At.Sub(e.Began) < 2*adolescence && f.weight() >= fewPaths && slices.ContainsFunc(s.Novel, f.joinedOften):
+		return max(fit, OneSide), true
+	case e.Origin != origin:
+		return fit, fit >= max(OneSide, e.Demands(s.At))
+	case e.Origin != 0 && now.Sub(e.Began) < adolescence:
+		return fit, f.young(now) || marks.Fit(f.Changes) > NoFit
+	case f.dwarfed(s):
 		return fit, false
-	case f.young(now) && len(e.Causes) > 0 && e.Causes[0].oneOrigin():
-		return fit, fit > NoFit || f.borders(s, marks)
 	case f.young(now):
-		return fit, fit > NoFit || marks.Fit(f.Changes) > NoFit || f.borders(s, marks)
+		return fit, fit > NoFit || f.borders(s, marks)
 	}
-	return fit, fit >= e.Demands(s.At)
+	return fit, fit >= e.Demands(s.At) || s.At.Sub(e.Began) < 3*youth && f.borders(s, marks)
 }
 
-// weight is about how many paths the event has moved, even before the shards have counted them.
-func (f *file) weight() int { return max(f.Event.Paths, f.Size) }
-
-// dwarfed reports whether something of a size, seen at a time, came too late and is too large to be part of the event.
-func (f *file) dwarfed(size int, at route.Time) bool {
-	return at.Sub(f.Event.Sighted) >= Together && size > 200+3*f.weight()
+// joinedOften reports whether a third of the event's changes joined a hop.
+func (f *file) joinedOften(hop route.Addr) bool {
+	return 3*countMarks(f.Changes)[Mark{Hop: hop, Joined: true}] >= len(f.Changes)
 }
 
-// mayMerge reports whether neither event was on show before the other began, unless it is by far the larger.
+// weight is about how many paths the event has moved. Triage's estimate only orders those that no shard has counted yet.
+func (f *file) weight() int { return cmp.Or(f.Event.Paths, min(f.Size, fewPaths)) }
+
+// dwarfed reports whether a sighting is of something far larger than an event that is on show already.
+func (f *file) dwarfed(s Sighting) bool {
+	return f.Event.Opened != 0 && f.Event.Opened < s.At && s.Size > 200+3*f.weight()
+}
+
+// mayMerge reports whether neither event was on show before the other began, unless it is the larger.
 func (f *file) mayMerge(o *file) bool {
 	first, later := f, o
 	if later.Event.Sighted < first.Event.Sighted {
 		first, later = later, first
 	}
-	return first.Event.Opened == 0 || first.Event.Opened > later.Event.Sighted || first.weight() > surgeFloor && first.weight() > later.weight()
+	return first.Event.Opened == 0 || first.Event.Opened > later.Event.Sighted || first.weight() > later.weight()
 }
 
 // borders reports whether the change happened at a router that the event's changes touched too.
@@ -191,30 +222,28 @@ func (b *Book) take(now route.Time, f *file, s Sighting, marks Marks) {
 	if s.At < e.Began && e.Sighted.Sub(s.At) <= hindsight && now.Sub(e.Sighted) < adolescence {
 		e.Began, e.FirstSeen = s.At, min(e.FirstSeen, s.At)
 	}
-	if len(e.Leads) >= manyLeads && slices.ContainsFunc(e.Leads, func(l Lead) bool { return l.Only == "" && s.Old.Crosses(l.Hop) }) {
-		// Its like are being searched already, and each further lead would thin out the evidence.
-		s.Leads = slices.DeleteFunc(slices.Clone(s.Leads), func(h route.Addr) bool { return (Marks{{Hop: h}}).Fit(e.Causes) == NoFit })
-	}
 	for _, h := range s.Leads {
 		e.addLead(Lead{Hop: h, Only: hopMark(s.VP, h, false).Only, Among: len(s.Leads)})
 	}
-	for _, end := range s.Ends {
-		e.addLead(Lead{Hop: end.Hop, Only: hopMark(s.VP, end.Hop, false).Only, Kept: true, Join: end.Join})
+	if s.Hole.Answers() {
+		e.addLead(Lead{Hop: s.Hole, Only: hopMark(s.VP, s.Hole, false).Only, Hole: true})
 	}
 	f.Near, f.Novel = addNew(f.Near, maxNear, s.Near...), addNew(f.Novel, maxNear, s.Novel...)
-	f.Size = max(f.Size, s.Size)
-	f.sample(marks)
-	f.explain()
+	if f.Size, f.Votes = max(f.Size, s.Size), f.Votes-1; s.Upon == f.Upon {
+		f.Votes += 2
+	}
+	if (s.Typical || s.Of != e.ID) && f.sample(marks) {
+		f.explain()
+	}
 }
 
-// sample keeps a change if there is room, and always one that the causes do not explain.
-func (f *file) sample(marks Marks) {
+// sample keeps a change if it is new. The oldest make room, since the first may be routers still converging.
+func (f *file) sample(marks Marks) bool {
 	if slices.ContainsFunc(f.Changes, func(c Marks) bool { return slices.Equal(c, marks) }) {
-		return
+		return false
 	}
-	if len(f.Changes) < maxChanges || len(f.Changes) < 2*maxChanges && marks.Fit(f.Event.Causes) < Whole {
-		f.Changes = append(f.Changes, marks)
-	}
+	f.Changes = append(f.Changes[max(len(f.Changes)+1-maxChanges, 0):], marks)
+	return true
 }
 
 // explain works out the causes and suspects again. The event must have been edited.
@@ -230,9 +259,9 @@ func (f *file) explain() {
 	f.Event.Dark = 2*dark > len(f.Changes)
 }
 
-// merge joins two events, and returns the one that is left: the larger, since the other's work is lost.
+// merge joins two events, and returns the one that is left: the wide one or else the larger, since the other's work is lost.
 func (b *Book) merge(now route.Time, from, into *file) *file {
-	if cmp.Or(cmp.Compare(from.weight(), into.weight()), cmp.Compare(into.Event.ID, from.Event.ID)) > 0 {
+	if cmp.Or(cmp.Compare(into.Event.Origin, from.Event.Origin), cmp.Compare(from.weight(), into.weight()), cmp.Compare(into.Event.ID, from.Event.ID)) > 0 {
 		from, into = into, from
 	}
 	e := b.edit(into)
@@ -243,8 +272,11 @@ func (b *Book) merge(now route.Time, from, into *file) *file {
 		e.addLead(l)
 	}
 	into.Near, into.Novel = addNew(into.Near, maxNear, from.Near...), addNew(into.Novel, maxNear, from.Novel...)
+	into.Ends = addNew(into.Ends, maxNear, from.Ends...)
 	for _, c := range from.Changes {
-		into.sample(c)
+		if from.Event.Origin == e.Origin || c.Fit(e.Causes) >= Alike {
+			into.sample(c)
+		}
 	}
 	b.close(now, from, Merged)
 	from.Event.Into = e.ID
@@ -259,7 +291,7 @@ func (e *Event) addLead(l Lead) {
 }
 
 // addNew appends the items that list lacks, while it is under limit.
-func addNew[T comparable](list []T, limit int, items ...T) []T {
+func addNew[S ~[]T, T comparable](list S, limit int, items ...T) S {
 	for _, item := range items {
 		if len(list) < limit && !slices.Contains(list, item) {
 			list = append(list, item)

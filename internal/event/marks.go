@@ -15,8 +15,6 @@ type Mark struct {
 	Only route.VP `cbor:"3,keyasint,omitempty"`
 	// Border holds the lower AS number first. A zero there marks a route that breaks off inside the other AS.
 	Border [2]route.ASN `cbor:"4,keyasint"`
-	// Origin is the destination's AS. It stays in a cause as long as the event has moved no other.
-	Origin route.ASN `cbor:"5,keyasint,omitempty"`
 }
 
 // Dark reports whether the mark is that of a route which breaks off.
@@ -29,7 +27,7 @@ func (m Mark) compare(o Mark) int {
 		}
 		return -1
 	}
-	return cmp.Or(m.Hop.Compare(o.Hop), cmp.Compare(m.Only, o.Only), slices.Compare(m.Border[:], o.Border[:]), cmp.Compare(m.Origin, o.Origin))
+	return cmp.Or(m.Hop.Compare(o.Hop), cmp.Compare(m.Only, o.Only), slices.Compare(m.Border[:], o.Border[:]))
 }
 
 // Marks is a set of marks, in the order in which a path met them.
@@ -69,16 +67,14 @@ func MarksOf(s Sighting, asOf func(route.Addr) route.ASN) Marks {
 			add(Mark{Border: b, Joined: true})
 		}
 	}
-	if origin := asOf(s.Dest); origin != 0 && !s.Wide {
-		add(Mark{Origin: origin})
-	}
 	return marks
 }
 
 // upToBreak cuts a route after the first hop that a loop or black hole has cost it. The rest merely lay behind.
+// A refusal says less: once a route is withdrawn, the very first router may refuse, and may do so in silence.
 func upToBreak(prev, next route.Route) route.Route {
 	zones := route.Diff(prev, next)
-	if !next.Stop.Broken() || len(zones) == 0 || zones[len(zones)-1].Join.Answers() {
+	if next.Stop != route.Loop && (next.Stop != route.Dark || len(next.Hops) <= 1) || len(zones) == 0 || zones[len(zones)-1].Join.Answers() {
 		return prev
 	}
 	z := zones[len(zones)-1]
@@ -119,14 +115,9 @@ func borders(r route.Route, asOf func(route.Addr) route.ASN) [][2]route.ASN {
 func (ms Marks) Reversed() Marks {
 	out := slices.Clone(ms)
 	for i := range out {
-		out[i].Joined = !out[i].Joined && out[i].Origin == 0
+		out[i].Joined = !out[i].Joined
 	}
 	return out
-}
-
-// oneOrigin reports whether all that a cause explains lies in one origin AS.
-func (ms Marks) oneOrigin() bool {
-	return slices.ContainsFunc(ms, func(m Mark) bool { return m.Origin != 0 })
 }
 
 // Fit says how much of a cause a change shows.
@@ -137,10 +128,10 @@ const (
 	NoFit Fit = iota
 	// Touches means that they have something in common.
 	Touches
-	// OneSide means that the change left all that the cause leaves, or joined all that it joins, or did the same at one of its borders.
+	// OneSide means that the change joined all that the cause joins, or did the same at one of its two borders.
 	OneSide
-	// AllBorders means that it left and joined every AS border that the cause does, if by other links.
-	AllBorders
+	// Alike means that it left all that the cause leaves, or changed at all the same AS borders, if by other links.
+	Alike
 	// Whole means both sides in full.
 	Whole
 )
@@ -150,41 +141,28 @@ func (ms Marks) Fit(causes []Marks) Fit {
 	best := NoFit
 	for _, cause := range causes {
 		var shown, all [2]int
-		border, foreign, missesBorder, narrow := false, false, false, cause.oneOrigin()
+		borders, shownBorders := 0, 0
 		for _, m := range cause {
-			if m.Origin != 0 {
-				foreign = !slices.Contains(ms, m)
-				if !foreign {
-					best = max(best, Touches)
-				}
-				continue
-			}
-			side := 0
+			side, has := 0, slices.Contains(ms, m)
 			if m.Joined {
 				side = 1
 			}
-			all[side]++
-			if slices.Contains(ms, m) {
+			if all[side]++; has {
 				shown[side]++
-				border = border || m.Border[1] != 0
-			} else if m.Border[1] != 0 {
-				missesBorder = true
+			}
+			if m.Border[1] != 0 {
+				if borders++; has {
+					shownBorders++
+				}
 			}
 		}
 		switch {
-		case all == [2]int{} && !foreign:
-			best = max(best, OneSide)
 		case shown == [2]int{}:
-		case foreign:
-			// An event of one origin leaves hops all over the network, so touching one of those means nothing.
-			if border || shown[0] > 0 && shown[0] == all[0] || shown[1] > 0 && shown[1] == all[1] {
-				best = max(best, Touches)
-			}
 		case shown == all:
 			return Whole
-		case border && !missesBorder && !narrow:
-			best = max(best, AllBorders)
-		case border, shown[0] > 0 && shown[0] == all[0], shown[1] > 0 && shown[1] == all[1]:
+		case borders > 0 && shownBorders == borders, shown[0] > 0 && shown[0] == all[0]:
+			best = max(best, Alike)
+		case borders == 2 && shownBorders == 1, shown[1] > 0 && shown[1] == all[1]:
 			best = max(best, OneSide)
 		default:
 			best = max(best, Touches)
@@ -194,31 +172,26 @@ func (ms Marks) Fit(causes []Marks) Fit {
 }
 
 // causesOf explains the changes with as few common marks as it can find: it takes the commonest mark,
-// keeps what all the changes with that mark share, and goes on with the rest.
+// keeps what nearly all the changes with that mark share, and goes on with the rest.
 func causesOf(changes []Marks) []Marks {
 	var causes []Marks
-	rest := slices.Clone(changes)
-	for len(rest) > 0 {
+	for rest := slices.Clone(changes); len(rest) > 0; {
 		top, ok := commonest(rest)
 		if !ok {
 			break
 		}
-		var cause Marks
-		unexplained := len(rest)
-		rest = slices.DeleteFunc(rest, func(c Marks) bool {
-			if !slices.Contains(c, top) {
-				return false
-			}
-			if cause == nil {
-				cause = slices.Clone(c)
-			}
-			cause = slices.DeleteFunc(cause, func(m Mark) bool { return !slices.Contains(c, m) })
-			return true
-		})
-		if len(causes) > 0 && unexplained-len(rest) < 2 {
-			break // a change that is like no other may be a stray
+		shows := func(c Marks) bool { return slices.Contains(c, top) }
+		alike := slices.DeleteFunc(slices.Clone(rest), func(c Marks) bool { return !shows(c) })
+		if len(causes) > 0 && len(alike) < 2+len(changes)/6 {
+			break // a few changes always have something in common
 		}
-		causes = append(causes, cause)
+		// A stray or a silent hop must not cost the cause a mark that all the others have.
+		counts, enough := countMarks(alike), len(alike)-len(alike)/7
+		var cause Marks
+		for _, c := range alike[:len(alike)-enough+1] {
+			cause = addNew(cause, route.MaxHops, slices.DeleteFunc(slices.Clone(c), func(m Mark) bool { return counts[m] < enough })...)
+		}
+		causes, rest = append(causes, cause), slices.DeleteFunc(rest, shows)
 	}
 	return causes
 }
@@ -236,7 +209,7 @@ func countMarks(changes []Marks) map[Mark]int {
 func commonest(changes []Marks) (top Mark, ok bool) {
 	most := 0
 	for m, n := range countMarks(changes) {
-		if n = 2*n - min(int(m.Origin), 1); n > most || n == most && m.compare(top) < 0 {
+		if n > most || n == most && m.compare(top) < 0 {
 			top, most = m, n
 		}
 	}

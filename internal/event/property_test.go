@@ -34,7 +34,7 @@ func drawCalls(t *rapid.T) []call {
 			c.report.Tallies = []event.Tally{{
 				Event: id, Round: rapid.IntRange(1, 2).Draw(t, "round"), Paths: rapid.IntRange(1, 100).Draw(t, "paths"),
 				Back: rapid.IntRange(0, 3).Draw(t, "back"), Away: rapid.IntRange(0, 1).Draw(t, "away"), Stirred: now,
-				Notes: []event.Note{{AS: route.ASN(i + 1), Moved: true}}, Dead: hops(stretch.Draw(t, "dead")),
+				Notes: []event.Note{{Dest: hop("X1"), Age: uint16(i), Moved: true}}, Dead: hops(stretch.Draw(t, "dead")),
 			}}
 			continue
 		}

@@ -7,28 +7,25 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// A small event that has kept its size for calmFor or to one origin AS, and then grows surgeFactor times and by surgeFloor paths
+// An event that has kept its size for calmFor, and then grows surgeFactor times and by surgeFloor paths
 // within surgeWithin, has run into another. That one began about surgeLag before the counts rose.
 const (
-	calmFor     = 4 * time.Second
+	calmFor     = 6 * time.Second
 	surgeWithin = 15 * time.Second
 	surgeLag    = 4 * time.Second
 	surgeFactor = 15
-	surgeFloor  = 20_000
+	surgeFloor  = 3000
 )
 
 func (f *file) surged(now route.Time) bool {
-	e, size := f.Event, 0
-	for _, s := range f.Shards {
-		size += s.Expected
-	}
+	size := f.Event.Paths
 	if size > 2*f.Level {
-		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor || f.Lone && len(e.Causes) > 0 && !e.Causes[0].oneOrigin() {
-			f.Calm, f.Rose, f.Lone = f.Level, now, false
+		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor {
+			f.Calm, f.Rose = f.Level, now
 		}
 		f.Level, f.Levelled = size, now
 	}
-	return f.Rose != 0 && now.Sub(f.Rose) < surgeWithin && size > surgeFactor*f.Calm+surgeFloor
+	return f.Rose != 0 && f.Event.Opened != 0 && f.Event.Opened < f.Rose && now.Sub(f.Rose) < surgeWithin && size > surgeFactor*f.Calm+surgeFloor
 }
 
 // renew gives what an event ran into an id and a beginning of its own. The few paths of the old one go with it.
@@ -38,7 +35,7 @@ func (b *Book) renew(now route.Time, f *file) {
 	heir := &file{
 		Event: &Event{
 			ID: b.lastID, Round: 1, Status: Open, Opened: now, FirstSeen: began, Began: began, Sighted: began,
-			Example: f.Event.Example, Leads: slices.Clone(f.Event.Leads), Rules: slices.Clone(f.Event.Rules),
+			Example: f.Event.Example, Leads: slices.Clone(f.Event.Leads), Origin: f.Event.Origin,
 		},
 		Changes: slices.Clone(f.Changes[len(f.Changes)/2:]), Near: f.Near, Novel: f.Novel, Size: f.Event.Paths,
 		Level: f.Level, Levelled: now,

@@ -18,20 +18,19 @@ const (
 	echoFor = time.Minute
 	// tallyLife is how long a shard's count of returned paths stands.
 	tallyLife = 3 * time.Second
-	maxRules  = 32
-	maxNotes  = 1 << 20
+	maxNotes  = 1 << 18
 )
 
 // shardReport is the latest word from one shard.
 type shardReport struct {
 	At route.Time `cbor:"1,keyasint,omitempty"`
 	// Peak is the most paths it has reported: its weight in deciding whether the event is undone.
-	Peak     int          `cbor:"2,keyasint,omitempty"`
-	Paths    int          `cbor:"3,keyasint,omitempty"`
-	Expected int          `cbor:"7,keyasint,omitempty"`
-	Back     int          `cbor:"4,keyasint,omitempty"`
-	Away     int          `cbor:"5,keyasint,omitempty"`
-	Dead     []route.Addr `cbor:"6,keyasint,omitempty"`
+	Peak   int          `cbor:"2,keyasint,omitempty"`
+	Paths  int          `cbor:"3,keyasint,omitempty"`
+	Within ID           `cbor:"7,keyasint,omitempty"`
+	Back   int          `cbor:"4,keyasint,omitempty"`
+	Away   int          `cbor:"5,keyasint,omitempty"`
+	Dead   []route.Addr `cbor:"6,keyasint,omitempty"`
 }
 
 func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
@@ -39,27 +38,38 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 		f.Shards = append(f.Shards, make([]shardReport, grow)...)
 	}
 	last := f.Shards[shard]
-	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Expected: max(t.Expected, t.Paths), Back: t.Back, Away: t.Away, Dead: t.Dead}
+	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Within: t.Within, Back: t.Back, Away: t.Away, Dead: t.Dead}
 	e := b.edit(f)
 	e.Paths += t.Paths - last.Paths
-	e.Stirred, e.Spread = max(e.Stirred, t.Stirred), max(e.Spread, t.Spread)
-	for _, rule := range t.Rules {
-		if len(e.Rules) < maxRules && len(rule) > 0 && !slices.ContainsFunc(e.Rules, func(r []route.Addr) bool { return slices.Equal(r, rule) }) {
-			e.Rules = append(e.Rules, rule)
-		}
-	}
+	e.Stirred, e.Spread, e.Unsettled = max(e.Stirred, t.Stirred), max(e.Spread, t.Spread), max(e.Unsettled, t.Unsettled)
 	if len(e.Notes) < maxNotes {
 		e.Notes = append(e.Notes, t.Notes...)
 	}
 	if !slices.Equal(last.Dead, t.Dead) && e.Stirred.Add(tallyLife) < now {
 		e.Suspects = f.suspects()
 	}
-	if f.surged(now) {
+	if f.Ends = addNew(f.Ends, maxNear, t.Ends...); len(t.Ends) > 0 && b.mergeTwins(now, f) != f {
+		return
+	}
+	if whole := b.file(t.Within); whole != nil && whole != f && whole.Event.Status.Live() && f.within(t.Within) {
+		b.merge(now, f, whole)
+	} else if f.surged(now) {
 		b.renew(now, f)
 	} else if f.returned(now) {
 		b.close(now, f, Undone)
 		b.dismissEchoes(now, f)
 	}
+}
+
+// within reports whether shards that hold most of the event's paths find that another accounts for them.
+func (f *file) within(id ID) bool {
+	paths := 0
+	for _, s := range f.Shards {
+		if s.Within == id {
+			paths += s.Paths
+		}
+	}
+	return 2*paths > f.Event.Paths
 }
 
 // returned reports whether shards that hold most of the event's paths have just seen nearly all of them return.
@@ -80,10 +90,14 @@ func (f *file) returned(now route.Time) bool {
 	return back >= undoneShare*heard || now.Sub(f.Ebbed) >= lull
 }
 
-// dismissEchoes merges into an undone event those that were only its way back.
+// dismissEchoes merges into an undone event those that were only its way back, or changes of a detour that is now gone.
 func (b *Book) dismissEchoes(now route.Time, undone *file) {
 	for _, f := range b.recent {
-		if e := f.Event; e.Status.Live() && e.Began > undone.Event.Began && now.Sub(f.Event.Sighted) < echoFor && len(e.Causes) > 0 && undone.echoedBy(e.Causes[0]) {
+		e := f.Event
+		if !e.Status.Live() || e.Began <= undone.Event.Began || len(e.Causes) == 0 {
+			continue
+		}
+		if f.Upon == undone.Event.ID && f.Votes > 0 || now.Sub(e.Sighted) < echoFor && undone.Event.Admits(e.Origin) && undone.echoedBy(e.Causes[0]) {
 			b.close(now, f, Merged)
 			f.Event.Into = undone.Event.ID
 		}

@@ -60,7 +60,7 @@ func TestAPathFoundLaterToCrossALeadEntersTheLedger(t *testing.T) {
 // Probers wait while the planner works. Following a lead on a detour means predicting each moved path's route.
 func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
 	const mostWork = 1_600_000
-	play(t, setup{dests: 30_000}, func(w *world) {
+	play(t, setup{dests: 60_000}, func(w *world) {
 		first, _ := w.westEvent()
 		w.run(20 * second)
 		w.reroute(everywhere, "d2", "f1 f2")
@@ -74,7 +74,7 @@ func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
 				w.Fatalf("one round did %d units of work", planner.Work()-before)
 			}
 			for _, id := range []event.ID{first, next} {
-				if n := w.members[0].state.Event(id).Counts.Reported(); n != 45_000 {
+				if n := w.members[0].state.Event(id).Counts.Reported(); n != 90_000 {
 					w.Fatalf("event %d reports %d paths\n%s", id, n, w)
 				}
 			}

@@ -3,35 +3,21 @@ package plan
 import (
 	"hash/fnv"
 	"slices"
-	"time"
-
-	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
 
 // firstSightings of an event go to the catalog even if they bring no lead, since they narrow down its cause.
 const firstSightings = 6
 
-// Beyond manyLeads, a change that crosses one brings no more.
-const manyLeads = 24
-
-// nearBranch is how many of a zone's first hops are always worth following.
-const nearBranch = 3
-
-const headStart = 3 * time.Second
-
 // adopt makes a measured change part of the event, and learns from it.
 func (q *inquiry) adopt(now route.Time, ch *change) {
 	p, s := q.p, q.search(ch.v)
-	expected := s.expected(ch.key.Dest)
-	q.member(now, ch)
-	p.fate(ch.key, shard.InEvent, q.event.ID)
+	expected := s.likelihood(ch.key.Dest) > 0.9
+	q.enrol(now, ch)
 	if q.staleness = max(q.staleness-1, -3); !expected && p.corrects(ch) {
 		// It may be part of the event, but must not lead it astray.
 		q.staleness += 2
@@ -42,101 +28,28 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		return
 	}
 	q.weigh(ch.old, ch.new, 1)
-	if !expected && p.uses(neighbours) {
-		s.suspectNeighbours(ch.key.Dest, z)
-		s.suspectBehind(ch, z)
-	}
-
-	q.countOrigin(ch.key.Dest, z)
-	sighting := p.sighting(ch, z, func(hop route.Addr) bool {
-		return p.affords(hop, q.panel.paths) || q.hops[hop].origins[2] != 0 && q.staleness <= 0
-	})
-	sighting.Of = q.event.ID
 	if ch.since == ch.key.At && ch.new.Stop != route.Loop && ch.since < q.event.Began.Add(-resendAfter) {
 		// Only a passing loop or black hole shows that the event began much earlier. Anything else may be a look-alike.
 		s.hush(ch.key.Dest)
 		return
 	}
-	if p.uses(learnRates) {
-		sighting.Leads, sighting.Ends = q.needed(now, sighting.Leads, ch, expected), q.endsOf(now, ch, z)
+	q.suspectBehind(ch, z)
+
+	sighting := p.sighting(ch, z)
+	sighting.Of, sighting.Leads = q.event.ID, q.newLeads(ch, z)
+	if hole := p.holeOf(ch, z, causeBonus*q.size()); q.dark() && !slices.ContainsFunc(ch.old.Hops, q.isHole) {
+		sighting.Hole = hole
 	}
-	news := ch.marks.Fit(q.event.Causes) < event.Whole || len(q.sighted) < firstSightings || ch.since < q.event.Began
-	fresh := slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
-	key := fingerprint(z) + uint64(len(sighting.Leads))
-	if len(sighting.Ends) > 0 {
-		fresh, key = true, ^key
+	if ch.new.Stop != route.Loop || len(q.event.Causes) == 0 {
+		// Ever fewer are sent, so that each span of the event has its say in the cause.
+		q.typical++
+		sighting.Typical = q.typical <= firstSightings || q.typical&(q.typical-1) == 0
 	}
-	if len(q.sighted) < firstSightings {
-		// Like zones of other origins show that the cause is not that one origin's.
-		key += uint64(p.cfg.ASOf(sighting.Dest)) << 8
-	}
-	if (fresh || news) && (!q.sighted[key] || ch.since < q.event.Began) {
+	fresh := sighting.Hole.Answers() || slices.ContainsFunc(sighting.Leads, func(h route.Addr) bool { return !q.leads[h] })
+	if key := fingerprint(z, sighting.Leads); sighting.Typical || fresh && !q.sighted[key] || ch.since < q.event.Began {
 		q.sighted[key] = true
 		p.report.Sightings = append(p.report.Sightings, sighting)
 	}
-}
-
-// needed cuts a change's leads down to those that would tell something new. Each lead splits the pools,
-// and so thins out their evidence.
-func (q *inquiry) needed(now route.Time, leads []route.Addr, ch *change, expected bool) []route.Addr {
-	if expected || q.explains(ch) || len(q.leads) > manyLeads && q.leftLead(ch) || q.dark() && len(q.ends) > 0 && slices.ContainsFunc(ch.old.Hops, q.isEnd) {
-		return nil
-	}
-	// The cause lies near the branch, or is common to the changes. The rest of a long zone merely lies behind it.
-	// At first the few leads there are get time to prove themselves, since one failed link makes the others needless.
-	near := nearBranch
-	if len(q.leads) > manyLeads {
-		near = 1
-	}
-	// While only one origin has moved, each vantage point leaves other hops on the way to it, and none is the cause.
-	if now.Sub(q.opened) < headStart && len(q.leads) > 0 || q.event.OneOrigin() && len(q.leads) >= nearBranch {
-		near = 0
-	}
-	var kept []route.Addr
-	for i, h := range leads {
-		if i < near || q.event.OneOrigin() && q.p.cfg.ASOf(h) == q.p.cfg.ASOf(q.p.table.Addr(ch.key.Dest)) || (event.Marks{{Hop: h}}).Fit(q.event.Causes) > event.NoFit {
-			kept = append(kept, h)
-		}
-	}
-	return kept
-}
-
-// countOrigin notes the origin of a path that left a zone. A hop that several origins have left is worth following, however busy.
-func (q *inquiry) countOrigin(d routeset.Dest, z route.Zone) {
-	if int(d) >= len(q.p.origins.of) {
-		return
-	}
-	for _, hop := range z.Left() {
-		r, o := q.hops[hop], q.p.origins.of[d]+1
-		if free := slices.Index(r.origins[:], 0); free >= 0 && !slices.Contains(r.origins[:], o) {
-			r.origins[free] = o
-			q.hops[hop] = r
-		}
-	}
-}
-
-// suspectNeighbours makes suspects of a few paths at doubling distances in the tree, behind the hop that a path left.
-// That is how an event that has no leads yet is felt out.
-func (s *search) suspectNeighbours(d routeset.Dest, z route.Zone) {
-	pos, ok := s.tree.Pos(d)
-	if s.q.felt++; !ok || s.q.felt > 16+s.q.origins()*4 {
-		return
-	}
-	n := s.tree.Leaf(pos)
-	for s.tree.Depth(n) > z.OldAt+1 {
-		n = s.tree.Parent(n)
-	}
-	lo, hi := s.tree.Span(n)
-	near := roaring.New()
-	for step := routeset.Pos(1); step < 1<<10; step *= 2 {
-		if pos-lo >= step {
-			near.Add(uint32(pos - step))
-		}
-		if pos+step < hi {
-			near.Add(uint32(pos + step))
-		}
-	}
-	s.widen(near)
 }
 
 // enrol makes a measured change part of the event, and learns nothing from it.
@@ -149,19 +62,17 @@ func (q *inquiry) enrol(now route.Time, ch *change) {
 func (q *inquiry) member(now route.Time, ch *change) {
 	ch.placed = true
 	s := q.search(ch.v)
-	if s.before == nil {
-		s.before = routes{}
-	}
 	s.before[ch.key.Dest] = ch.old
-	if s.tracedAt == nil {
-		s.tracedAt = map[routeset.Dest]route.Time{}
+	if pos, ok := s.tree.Pos(ch.key.Dest); ok {
+		s.mended.Remove(uint32(pos))
 	}
 	if delete(s.tracedAt, ch.key.Dest); ch.key.At.Sub(q.event.Began) < memory {
 		s.tracedAt[ch.key.Dest] = ch.key.At
 	}
 	ch.v.claim(ch.key.Dest, q.slot)
-	s.record(now, ch.key.Dest, ch.key.At, moved, nil)
-	if ch.new.Stop == route.Dark && (!q.dark() || ch.old.Stop != route.Reached) {
+	s.record(now, ch.key.Dest, moved, look{at: ch.key.At, vague: ch.marks.Fit(q.event.Causes) < event.OneSide})
+	if ch.new.Stop == route.Dark {
+		// A router that refuses packets and has run out of replies is just as silent.
 		s.hush(ch.key.Dest)
 	}
 }
@@ -176,7 +87,7 @@ func (q *inquiry) returned(now route.Time, ch *change) {
 
 // cameBack rules that a change is a return, also for any other event whose detour the path has wholly left.
 func (p *Planner) cameBack(now route.Time, ch *change, id event.ID) {
-	ch.placed = true
+	ch.placed, ch.back = true, true
 	p.fate(ch.key, shard.Undo, id)
 	for _, other := range ch.v.Reporting(ch.key.Dest) {
 		q := p.inquiries.byID[other]
@@ -188,7 +99,7 @@ func (p *Planner) cameBack(now route.Time, ch *change, id event.ID) {
 			return h.Answers() && ch.stored.Crosses(h) && !before.Crosses(h) && q.hops[h].joined > 0
 		}
 		unheard := slices.ContainsFunc(route.Diff(ch.stored, ch.new), func(z route.Zone) bool { return slices.Contains(z.New, route.Silent) })
-		if slices.ContainsFunc(ch.stored.Hops, brought) && !slices.ContainsFunc(ch.new.Hops, brought) && (!unheard || !q.firm) {
+		if slices.ContainsFunc(ch.stored.Hops, brought) && !slices.ContainsFunc(ch.new.Hops, brought) && (!unheard || q.stirring(now)) {
 			q.letGo(now, ch)
 		}
 	}
@@ -203,11 +114,11 @@ func (q *inquiry) letGo(now route.Time, ch *change) {
 			ch.v.restoring[d] = before
 		}
 	}
-	if pos, ok := s.tree.Pos(d); !ok || !s.shows(ledger.Changed, pos) && !s.shows(ledger.InferredChanged, pos) {
+	if pos, ok := s.tree.Pos(d); !ok || !s.reports(pos) {
 		// The ledger has nothing to take back, which is when a path is otherwise let go.
 		ch.v.release(d, q.slot)
 	}
-	s.record(now, d, ch.key.At, stayed, nil)
+	s.record(now, d, stayed, look{at: ch.key.At})
 }
 
 // retract takes back the lesson of a trace whose route did not last.
@@ -218,7 +129,9 @@ func (q *inquiry) weigh(before, after route.Route, n int32) {
 		// The other zones may have other causes, and must not be expected of other paths.
 		after = route.Route{Hops: slices.Concat(before.Hops[:z.OldAt], z.New, before.Hops[z.OldAt+len(z.Old):]), Stop: before.Stop}
 	}
-	q.lessons += int(n)
+	if q.lessons += int(n); len(before.Hops) != len(after.Hops) {
+		q.reshaped += int(n)
+	}
 	for _, h := range before.Hops {
 		if after.Crosses(h) {
 			q.count(h, hopRecord{kept: n})
@@ -238,13 +151,13 @@ func (q *inquiry) weigh(before, after route.Route, n int32) {
 }
 
 func (q *inquiry) count(hop route.Addr, add hopRecord) {
-	if as := q.p.cfg.ASOf(hop); as != 0 && hop.Answers() && add.joined == 0 {
+	if as := q.p.asOf(hop); as != 0 && hop.Answers() && add.joined == 0 {
 		r := q.networks[as]
 		q.networks[as] = hopRecord{left: r.left + add.left, kept: r.kept + add.kept}
 	}
 	r, known := q.hops[hop]
-	if hop.Answers() && (known || add.kept == 0 || q.leads[hop] || q.networks[q.p.cfg.ASOf(hop)].left > 0) {
-		q.hops[hop] = hopRecord{r.left + add.left, r.kept + add.kept, r.joined + add.joined, r.origins}
+	if hop.Answers() && (known || add.kept == 0 || q.leads[hop] || q.networks[q.p.asOf(hop)].left > 0) {
+		q.hops[hop] = hopRecord{r.left + add.left, r.kept + add.kept, r.joined + add.joined}
 	}
 }
 
@@ -272,15 +185,40 @@ func (q *inquiry) leftLead(ch *change) bool {
 	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool { return !m.Joined && q.leads[m.Hop] })
 }
 
+// shownBy reports whether a change of a likely path is like the event's others.
+func (q *inquiry) shownBy(ch *change) bool {
+	fit := ch.marks.Fit(q.event.Causes)
+	passing := q.converging(ch.key.At) && ch.key.At < q.horizon() || q.turning(ch.key.At)
+	return fit >= event.OneSide || ch.new.Stop == route.Loop || passing && (fit > event.NoFit || ch.new.Stop.Broken() || q.leftLead(ch)) ||
+		slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+			if r := q.hops[m.Hop]; !m.Joined {
+				return r.left >= 2+8*r.kept || q.failed(m.Hop)
+			}
+			return q.drewOnto(m.Hop) || q.isHole(m.Hop)
+		})
+}
+
+// nearby reports whether a change lies in an AS where most of the event's changes do.
+func (q *inquiry) nearby(ch *change) bool {
+	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		return m.Hop.Answers() && !m.Joined && 2*int(q.networks[q.p.asOf(m.Hop)].left) > q.lessons
+	})
+}
+
+// drewOnto reports whether the event has put paths on a hop that no stored route crossed.
+func (q *inquiry) drewOnto(hop route.Addr) bool {
+	return q.hops[hop].joined > 0 && q.p.crossing(hop) == 0
+}
+
 // joinsDetour reports whether the change joined a hop that the event's other paths have joined.
 func (q *inquiry) joinsDetour(ch *change) bool {
 	return slices.ContainsFunc(ch.new.Hops, func(h route.Addr) bool { return q.hops[h].joined > 0 && !ch.old.Crosses(h) })
 }
 
 // fingerprint tells zones apart by how they begin.
-func fingerprint(z route.Zone) uint64 {
+func fingerprint(z route.Zone, leads []route.Addr) uint64 {
 	h := fnv.New64a()
-	for _, a := range slices.Concat(z.Old[:min(len(z.Old), 4)], z.New[:min(len(z.New), 2)]) {
+	for _, a := range slices.Concat(z.Old[:min(len(z.Old), 4)], z.New[:min(len(z.New), 2)], leads) {
 		h.Write(a[:])
 	}
 	return h.Sum64()

@@ -12,22 +12,26 @@ import (
 type shot struct {
 	ttls      [3]uint8
 	responder route.Addr
-	// best is the TTL at which a move is surest to show.
+	// powers holds the chance that a move shows at each TTL, should the prediction be wrong.
+	powers [3]float32
+	// best is the TTL at which a move is surest to show, and most the power of its hop.
 	best uint8
-	// most is the power of that TTL's hop.
 	most float32
+	// behindHole says that silence is what a moved path would give.
+	behindHole bool
 }
 
 type target struct {
-	ttl   uint8
-	power float32
+	ttl uint8
+	// worth is its power if the prediction is right.
+	power, worth float32
 }
 
 // power estimates the chance that a path which crossed the hop and moved no longer crosses it.
 // A hop that few traces have met is taken to be like the others of its AS.
 func (q *inquiry) power(hop route.Addr) float32 {
 	r, prior := q.hops[hop], float32(0)
-	if as := q.networks[q.p.cfg.ASOf(hop)]; as.left > 0 {
+	if as := q.networks[q.p.asOf(hop)]; as.left > 0 {
 		prior = float32(as.left) / float32(as.left+max(as.kept, 0)+2)
 	}
 	if q.leads[hop] {
@@ -39,67 +43,74 @@ func (q *inquiry) power(hop route.Addr) float32 {
 // aim chooses where to probe a path. It goes for a hop that moved paths leave, or a TTL at which the predicted
 // route differs: a detour of another length shows all the way to the destination, which spares the few routers on
 // the detour itself. It returns false if every good target has had its share of probes for now.
-func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, chance float32) (shot, bool) {
+func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, pk pick) (shot, bool) {
+	if q.dark() {
+		return q.aimDark(now, before, pk)
+	}
 	var buf [route.MaxHops]target
 	targets := buf[:0]
 	var sh shot
-	hole := -1
-	if q.dark() {
-		hole = slices.IndexFunc(before.Hops, q.endsAt)
-	}
+	reshaped := float32(max(q.reshaped, 0)) / float32(max(q.lessons, 0)+1)
 	for i, h := range before.Hops {
 		if !h.Answers() || q.p.state.Varies(h) {
 			continue
 		}
 		// With nothing better to go by, the far end shows any change of length.
-		power := max(q.power(h), 0.05) + 0.002*float32(i)
-		if q.hops[h].kept == 0 && (q.besideEnd(before, i) || hole >= 0 && i > hole) {
-			power = max(power, 0.6)
+		power := max(q.power(h), 0.05)
+		if power += (1-power)*reshaped*sh.most + 0.0005*float32(i); power > sh.most {
+			sh.most, sh.best = min(power, 1), uint8(i+1)
 		}
-		if power > sh.most {
-			sh.most, sh.best = power, uint8(i+1)
-		}
+		worth := power
 		if next := guess.Route.Expect(i + 1); guess.Found {
 			switch {
 			case next == h:
-				power *= 0.5
-			case !next.Answers() && !guess.Route.Stop.Broken():
-				power *= 0.3
-			case !next.Answers() && q.p.rations(h):
-				power *= 0.3
-			case chance > 0.9 || guess.Close && chance > 0.6:
-				power = max(power, 0.9)
+				worth *= 0.5
+			case !next.Answers() && (!guess.Route.Stop.Broken() || q.p.rations(h)):
+				worth *= 0.3
+			case pk.chance > 0.9 || guess.Close && pk.chance > 0.6:
+				worth = max(worth, 0.9)
 			default:
-				power = max(power, 0.5)
+				worth = max(worth, 0.5)
 			}
 		}
-		targets = append(targets, target{uint8(i + 1), power * (1 + 0.1*q.p.rng.Float32())})
+		targets = append(targets, target{uint8(i + 1), power, worth * (1 + 0.1*q.p.rng.Float32())})
 	}
-	if len(targets) == 0 {
-		return sh, true
-	}
-	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(b.power, a.power) })
-	for i, t := range targets {
-		if t.power < 0.75*targets[0].power {
-			targets = targets[:i]
-			break
-		}
+	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(b.worth, a.worth) })
+	if weak := slices.IndexFunc(targets, func(t target) bool { return t.worth < 0.8*targets[0].worth }); weak >= 0 {
+		targets = targets[:weak]
 	}
 	for i, t := range targets {
-		sh.responder = before.At(int(t.ttl))
-		if guess.Found && chance >= 0.5 {
-			sh.responder = guess.Route.Expect(int(t.ttl))
+		if sh.responder = before.At(int(t.ttl)); guess.Found && pk.chance >= 0.5 {
+			sh.responder = cmp.Or(guess.Route.Expect(int(t.ttl)), sh.responder)
 		}
-		// A black hole that is not one after all would leave the old hop to answer.
-		if q.p.mayAim(now, cmp.Or(sh.responder, before.At(int(t.ttl)))) {
+		if q.p.mayAimFor(now, urgencyOf(pk.wrong), sh.responder) {
 			for k := range sh.ttls {
-				sh.ttls[k] = targets[(i+k)%len(targets)].ttl
-			}
-			if q.dark() && !q.p.rations(before.At(int(sh.ttls[0]))) && !q.p.rations(before.At(int(sh.ttls[1]))) {
-				sh.ttls[2] = 0 // silence is the expected answer, so each further try costs a probe
+				next := targets[(i+k)%len(targets)]
+				sh.ttls[k], sh.powers[k] = next.ttl, next.power
 			}
 			return sh, true
 		}
 	}
 	return sh, false
+}
+
+// aimDark aims at the last hops of a route, which are the least busy and lie behind any black hole on it.
+func (q *inquiry) aimDark(now route.Time, before route.Route, pk pick) (shot, bool) {
+	hole := slices.IndexFunc(before.Hops, q.isHole)
+	sh, n := shot{behindHole: hole >= 0}, 0
+	for i := len(before.Hops) - 1; i > hole && n < 2; i-- {
+		if h := before.Hops[i]; h.Answers() && !q.p.rations(h) && (n == 0 || hole >= 0) {
+			sh.ttls[n], n = uint8(i+1), n+1
+		}
+	}
+	if n == 0 {
+		// Nothing behind the hole answers, so nothing can show a change.
+		return sh, false
+	}
+	// Silence is the expected answer of a likely path, so each further try costs a probe.
+	if sh.best, sh.ttls[1] = sh.ttls[0], cmp.Or(sh.ttls[1], sh.ttls[0]); pk.chance < 0.3 || n == 1 {
+		sh.ttls[2] = sh.ttls[0]
+	}
+	sh.responder = before.At(int(sh.best))
+	return sh, q.p.mayAimFor(now, urgencyOf(pk.wrong), sh.responder)
 }

@@ -2,232 +2,223 @@ package plan
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
 )
 
 const (
-	// A path is inferred to have moved from reportAbove, and stays so down to keepAbove.
-	reportAbove = 0.96
-	keepAbove   = 0.85
-	clearBelow  = 0.1
-	// patience is how long unprobed paths are pending before they are deferred for lack of budget.
-	patience = ledger.Deadline / 2
+	// clearBelow is the chance under which a path is inferred not to have moved.
+	clearBelow = 0.1
+	// Within one origin, nothing is inferred of a destination from others until so many have moved.
+	patterned = 32
+	// Paths are set aside as cold if they are less likely than coldBelow, and many.
+	coldBelow, manyCold = 0.004, 500
 )
 
-// worth returns the gain below which a probe is of more use to the watch. What matters is the share of an event
-// that is missed, so small ones are searched further, but only as far as what has moved here gives reason to.
-func (s *search) worth() float64 {
-	least := 1.0 / 256
-	if int(s.seen[stayed].GetCardinality()) > 24+s.paths*min(8+s.paths/2, 100) {
-		least = 1.0 / 4
-	}
-	return max(least, float64(s.q.event.Paths)*5e-7)
+// scratch is working memory that assessments share.
+type scratch struct {
+	// positions lists the paths being graded, with the cell and the twins of each.
+	positions []uint32
+	cells     []cell
+	keys      []twinKey
+	twins     twins
+	// lots is by cell.
+	lots    [cells]lot
+	weights []float32
 }
 
-// urgentFor is how long a search may have a vantage point almost to itself.
-const urgentFor = 3 * time.Minute
+// lot is a search's paths in one cell.
+type lot struct {
+	odds
+	paths int32
+	// reported says that they are inferred to have moved, and kept that those already reported stay so.
+	reported, kept bool
+	// draw is the chance of each to be picked.
+	draw float32
+}
 
-// Weights of a search's lanes.
-const (
-	pressedWeight   = 64
-	urgentWeight    = 12
-	verifyWeight    = 8
-	idleWeight      = 0.5
-	unguessedWeight = 2
-	guessedWeight   = 0.1
-)
+// wrong is the chance that what is said of one of its paths is untrue.
+func (l *lot) wrong() float32 {
+	if l.reported {
+		return 1 - l.chance
+	}
+	return l.chance
+}
 
-// assessment sorts a search's unprobed paths by what is believed of them.
+// assessment sorts a search's paths that have not been seen to move by what is believed of them.
 type assessment struct {
-	likely, unlikely, unsure *roaring.Bitmap
-	// usable holds the paths that a check may yet tell something about.
-	usable *roaring.Bitmap
-	// lots are the paths worth probing for what they would teach, and odd those whose stay is hard to believe.
-	lots    []lot
-	odd     []pick
-	missing float64
+	likely, unsure *roaring.Bitmap
+	missing        float64
 }
 
 // assess works out what is believed now, tells the ledger, and picks the next paths to probe.
 func (s *search) assess(now route.Time) {
 	q, p := s.q, s.q.p
 	s.began = cmp.Or(s.began, now)
+	s.prepare(now)
+	idle := now.Sub(max(s.assessed, s.began))
 	s.assessed, s.version, s.dirty, s.widened, s.again = now, q.version, false, false, 0
-	a := assessment{likely: roaring.New(), unlikely: roaring.New(), unsure: roaring.New()}
-	p.scratch.graded, s.mixed = p.scratch.graded[:0], 0
-	p.work += uint64(1000 + 200*len(s.groups))
+	s.grade(now)
+	p.pause()
+	a := s.sort(now)
+	s.publish(now, a)
+	p.pause()
+	s.choose(now, idle)
+}
 
-	if p.uses(learnRates) {
-		s.reviewSome(now, &a)
+// grader finds the cells of a search's paths. They must come in tree order.
+type grader struct {
+	s       *search
+	readers [2]*reader
+	// diverted and hidden go through the paths that are not on the tree's route.
+	diverted, hidden cursor
+	buf              [route.MaxHops]route.Addr
+}
+
+// cursor answers questions about a bitmap's members in rising order.
+type cursor struct{ roaring.IntPeekable }
+
+func (c cursor) has(x uint32) bool {
+	if c.HasNext() && c.PeekNext() < x {
+		c.AdvanceIfNeeded(x)
 	}
-	// A path that gave no usable reply is inferred like any other.
-	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.seen[stayed], &s.seen[elsewhere]))
-	a.usable = roaring.AndNot(open, &s.review.resting)
-	var mixed []*group
-	for _, g := range s.groups {
-		switch pl := g.pool; {
-		case g.open() <= 0:
-		case !p.uses(learnRates):
-			a.unsure.Or(g.paths)
-			a.lots = append(a.lots, lot{paths: g.paths, among: open, size: g.open(), chance: 0.5, gain: pl.share})
-		case pl.pure() && (pl.ruled() || pl.evidence()+pl.stayed >= wellSampled && !s.rumoured(g) || !q.graded()):
-			s.assessWhole(&a, g)
+	return c.HasNext() && c.PeekNext() == x
+}
+
+func (s *search) grader() *grader {
+	return &grader{s: s, diverted: cursor{s.diverted.Iterator()}, hidden: cursor{s.v.Routes.Hidden().Iterator()}}
+}
+
+func (g *grader) score(x uint32) (score, twinKey) {
+	s, pos, l := g.s, routeset.Pos(x), onRoute
+	var other []route.Addr
+	if g.hidden.has(x) {
+		other, l = s.offTree(pos, g.buf[:0]), s.layerOf(pos)
+		s.q.p.work += 16
+	} else if g.diverted.has(x) {
+		l = diverted
+	}
+	r := &g.readers[l/diverted]
+	if *r == nil {
+		*r = s.reader(l, false)
+	}
+	sc := (*r).path(pos, other)
+	if s.q.event.Origin != 0 {
+		return sc, twinKey(mix(x)) // such an event is all about telling one origin's destinations apart
+	}
+	return sc, twinKey(mix(mix(uint32(s.origin(pos))) + sc.leads + uint32(l/diverted)))
+}
+
+// noteTwins fills the scratch's table from the search's samples.
+func (s *search) noteTwins(spare int) {
+	sc, unsettled := &s.q.p.scratch, s.q.settling.unsettled
+	sc.positions = values(sc.positions, roaring.Or(&s.seen[moved], &s.seen[stayed]))
+	if sc.twins.reset(len(sc.positions) + spare); !s.q.p.uses(origins) {
+		return
+	}
+	g, moves := s.grader(), cursor{s.seen[moved].Iterator()}
+	for _, x := range sc.positions {
+		if _, key := g.score(x); moves.has(x) {
+			sc.twins.add(key).shown |= twinMoved
+		} else if s.stays[routeset.Pos(x)].at > unsettled {
+			sc.twins.add(key).shown |= twinStayed
+		} else {
+			sc.twins.add(key).shown |= twinStayedEarly
+		}
+	}
+	s.q.p.work += 4 * uint64(len(sc.positions))
+}
+
+// grade puts each path that has not been seen to move in its cell.
+func (s *search) grade(now route.Time) {
+	q, p, sc := s.q, s.q.p, &s.q.p.scratch
+	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.cold, &s.overtaken))
+	sc.positions, s.census, s.cost = sc.positions[:0], s.census[:0], int(open.GetCardinality())
+	if s.cost == 0 {
+		return
+	}
+	s.noteTwins(min(mostDrawn*s.batch(now), s.cost))
+	sc.positions = values(sc.positions, open)
+	n := len(sc.positions)
+	sc.cells, sc.keys = slices.Grow(sc.cells[:0], n)[:n], slices.Grow(sc.keys[:0], n)[:n]
+	_, early, _ := q.epoch(now)
+	early = max(min(early, q.horizon()), q.settling.unsettled+1)
+	g, stays := s.grader(), cursor{s.seen[stayed].Iterator()}
+	for i, x := range sc.positions {
+		pos := routeset.Pos(x)
+		score, key := g.score(x)
+		k := sc.twins.find(key).kin()
+		if stays.has(x) {
+			k = s.kinOfStay(pos, k, early)
+		}
+		c := cellOf(levelOf(score), k, q.word(s.tree.Dest(pos)), score.leads != 0)
+		if !p.uses(learnRates) {
+			c = cellOf(int(min(score.share, 1)*(levels-1)+0.5), k, noWord, false)
+		}
+		if sc.lots[c].paths++; sc.lots[c].paths == 1 {
+			s.census = append(s.census, census{cell: c})
+		}
+		sc.cells[i], sc.keys[i] = c, key
+	}
+	p.work += uint64(500 + 2*n + 20*len(s.census))
+}
+
+func (s *search) kinOfStay(pos routeset.Pos, twin kin, early route.Time) kin {
+	switch look := s.stays[pos]; {
+	case look.at < early && s.q.p.uses(recheck):
+		return stayedEarly
+	case twin&twinMoved != 0:
+		return stayedAlone
+	}
+	return stayedLate
+}
+
+// sort decides which of the graded paths are reported.
+func (s *search) sort(now route.Time) assessment {
+	q, p, sc := s.q, s.q.p, &s.q.p.scratch
+	epoch, _, _ := q.epoch(now)
+	var a assessment
+	for i, c := range s.census {
+		l := &sc.lots[c.cell]
+		s.census[i].paths, l.odds = l.paths, q.belief.odds(c.cell, epoch)
+		if !p.uses(learnRates) {
+			l.odds = ranked(c.cell)
+		}
+		l.reported = p.uses(infer) && l.flaw <= q.belief.bar && max(float32(l.paths), q.belief.cells[c.cell].paths) <= l.room &&
+			(q.event.Origin == 0 || c.word() == destMoved || q.notes.movedDests >= patterned)
+		l.kept = p.uses(infer) && l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance)
+	}
+	var likely, unsure, cold []uint32
+	shown := cursor{s.shows(ledger.InferredChanged).Iterator()}
+	for i, x := range sc.positions {
+		switch l := &sc.lots[sc.cells[i]]; {
+		case (l.reported || l.kept && shown.has(x)) && q.admits(s.tree.Dest(routeset.Pos(x))):
+			likely = append(likely, x)
+		case l.chance >= clearBelow || !p.uses(infer):
+			unsure, a.missing = append(unsure, x), a.missing+float64(l.missing)
+		case l.chance < coldBelow && l.paths > manyCold:
+			cold, s.coldMissing = append(cold, x), s.coldMissing+float64(l.missing)
 		default:
-			mixed = append(mixed, g)
+			a.missing += float64(l.missing)
 		}
 	}
-	for _, b := range []*roaring.Bitmap{a.likely, a.unlikely, a.unsure} {
-		b.And(open)
-	}
-	p.pause()
-	s.assessMixed(&a, mixed, open)
-	a.likely.Or(roaring.And(&s.review.presumed, open))
-	if !p.uses(infer) {
-		a.unsure.Or(a.likely)
-	}
-	s.planRechecks(now, &a)
-	p.pause()
-	s.publish(now, &a)
-	p.pause()
-	s.choose(now, &a)
+	a.likely, a.unsure = bitmapOf(likely, s.tree.Paths()), bitmapOf(unsure, s.tree.Paths())
+	a.likely.Or(roaring.And(&s.overtaken, s.shows(ledger.InferredChanged)))
+	s.cold.Or(bitmapOf(cold, s.tree.Paths()))
+	a.missing += s.coldMissing
+	return a
 }
 
-// wellSampled pools that have shown only one verdict are taken whole even in an event of mixed ones.
-const wellSampled = 40
-
-// graded reports whether the event has shown so many mixed pools that a small pure one is likely pure by chance.
-func (q *inquiry) graded() bool { return q.belief != nil && q.belief.tried >= 8*wellSampled }
-
-// rumoured reports whether a group in which nothing has moved holds origins that may well have.
-func (s *search) rumoured(g *group) bool {
-	return g.pool.moved+g.pool.found == 0 && g.paths.Intersects(&s.near)
-}
-
-// open counts the group's paths that have no verdict either way.
-func (g *group) open() float64 {
-	return float64(g.counted.paths - g.counted.moved - g.counted.stayed - g.counted.found)
-}
-
-// assessWhole treats alike all the paths of a group whose pool has shown only one verdict.
-func (s *search) assessWhole(a *assessment, g *group) {
-	pl := g.pool
-	chance, n := pl.rate(), g.open()
-	wrong, tried := chance, float64(pl.evidence()+pl.stayed)
-	if pl.proven() && chance >= reportAbove {
-		a.likely.Or(g.paths)
-		wrong = 1 - chance
-	} else {
-		s.leaveOut(a, g, chance)
+// ranked gives the odds of a strategy that learns none. Its levels are shares of a zone.
+func ranked(c cell) odds {
+	if c.kin() >= stayedEarly {
+		return odds{flaw: 1}
 	}
-	if settled := s.q.settled(pl); pl.evidence() == 0 && settled < pl.stayed {
-		// Its routers may have switched after it was sampled.
-		tried = float64(settled)
-		wrong = max(wrong, lateChance/(tried+1))
-	}
-	mass := max(float64(pl.paths), n)
-	l := lot{paths: g.paths, among: a.usable, size: n, chance: float32(chance), gain: wrong}
-	if wrong <= 0.1 || n > 8 {
-		l.gain, l.stake, l.tried = 0, (mass+tried)*wrong*(tried+1), tried
-		l.part = n / max(mass-float64(pl.moved+pl.stayed+pl.found), n)
-	}
-	a.lots = append(a.lots, l)
-}
-
-// lateChance is the chance that a pool which stayed at first moves while routing converges.
-const lateChance = 0.03
-
-// leaveOut accounts for a group that is not reported, except for what was reported before and is not disproved.
-func (s *search) leaveOut(a *assessment, g *group, chance float64) {
-	rest, n := g.paths, g.open()
-	if shown := s.shown[ledger.InferredChanged]; shown != nil && (g.pool.stayed == 0 || chance >= keepAbove) && g.paths.Intersects(shown) {
-		kept := roaring.And(g.paths, shown)
-		a.likely.Or(kept)
-		rest, n = roaring.AndNot(g.paths, kept), max(n-float64(kept.GetCardinality()), 0)
-	}
-	a.missing += s.q.tempered(g.pool) * chance * n
-	switch {
-	case g.pool.sig == 0:
-	case chance < clearBelow:
-		a.unlikely.Or(rest)
-	default:
-		a.unsure.Or(rest)
-	}
-}
-
-// planRechecks adds the samples that may have been taken before routing settled.
-func (s *search) planRechecks(now route.Time, a *assessment) {
-	if !s.q.p.uses(recheck) {
-		return
-	}
-	for age, b := range s.byAge {
-		for v := range mute {
-			doubt := s.q.doubt(age, v)
-			if b == nil || doubt < 0.004 || !b.Intersects(&s.seen[v]) {
-				continue
-			}
-			if ripe := s.q.ripe(age); ripe > now {
-				s.remind(ripe)
-				continue
-			}
-			paths := roaring.And(b, &s.seen[v])
-			// A sample speaks for other paths too, so it is worth more than its own chance of being wrong.
-			gain := doubt * math.Sqrt(float64(s.all.GetCardinality())/float64(1+s.seen[moved].GetCardinality()+s.seen[stayed].GetCardinality()))
-			a.lots = append(a.lots, lot{paths: paths, size: float64(paths.GetCardinality()), chance: [mute]float32{1 - float32(doubt), float32(doubt)}[v], gain: gain})
-		}
-	}
-}
-
-func (s *search) remind(at route.Time) {
-	if s.again == 0 || at < s.again {
-		s.again = at
-	}
-}
-
-// choose fills the search's lanes with enough picks to last until the next assessment.
-func (s *search) choose(now route.Time, a *assessment) {
-	p := s.q.p
-	s.reach, s.verify, s.routes = nil, nil, nil
-	if s.v.offline {
-		return
-	}
-	n := int(float64(s.v.budget)*(s.interval(now)+200*time.Millisecond).Seconds()) + 1
-	s.reachWeight = urgentWeight
-	checks := n
-	if p.uses(learnRates) {
-		var gain float64
-		s.reach, gain = p.drawByGain(a.lots, n, s.worth())
-		s.reach, s.reachWeight = append(a.odd, s.reach...), min(max(gain*urgentWeight, idleWeight), urgentWeight)
-		if len(s.reach) >= n && !s.q.event.OneOrigin() && a.missing > float64(s.q.event.Paths)/1000 && now.Sub(s.began) < urgentFor {
-			// Finding paths comes before all else that this vantage point could do.
-			checks, s.reachWeight = n/32+1, pressedWeight
-		}
-		if gain > 0 {
-			s.remind(now)
-		}
-	} else {
-		slices.SortStableFunc(a.lots, func(x, y lot) int { return cmp.Compare(y.gain, x.gain) })
-		for _, l := range a.lots {
-			s.reach = l.draw(p, s.reach, n-len(s.reach))
-		}
-	}
-	if !s.q.dark() {
-		// A check proves no black hole, so those paths are left to the traces.
-		s.verify = lot{paths: roaring.Or(a.likely, &s.hushed), chance: 0.99}.draw(p, nil, checks)
-	}
-	if p.uses(learnRates) || len(s.reach) == 0 {
-		s.chooseTraces(n/8 + 1)
-	}
-	if len(s.reach)+len(s.verify)+len(s.routes) > 0 {
-		s.remind(now)
-		if !s.queued {
-			s.queued, s.v.searches = true, append(s.v.searches, s)
-		}
-	}
+	chance := float32(c.level()+1) / (levels + 1)
+	return odds{chance: chance, flaw: 1, missing: chance}
 }

@@ -93,6 +93,17 @@ func (q *inquiry) keepsDetour(ch *change) bool {
 	return kept
 }
 
+// backOnTree reports whether a path that changed lately has come back to the route that it had for long, by whatever steps.
+func (p *Planner) backOnTree(ch *change, steps []shard.Step) bool {
+	pos, planted := ch.v.tree.Pos(ch.key.Dest)
+	left, lately := lastChange(slices.DeleteFunc(slices.Clone(steps), func(s shard.Step) bool { return s.Trace.At >= ch.key.At }))
+	if !planted || !lately || left.Fate == shard.Correction || ch.key.At.Sub(left.Trace.At) > event.SettleAfter/2 || ch.v.frozen > left.Trace.At || ch.new.Stop.Broken() {
+		return false
+	}
+	long := ch.v.tree.Route(pos, nil)
+	return p.same(long, ch.new) || towards(long, ch.old, ch.new)
+}
+
 // judgeReturn handles a change that undoes an earlier one.
 func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 	if ch.imported {
@@ -106,6 +117,9 @@ func (p *Planner) judgeReturn(now route.Time, ch *change) bool {
 				id, ok = q.event.ID, true
 			}
 		}
+	}
+	if !ok && p.backOnTree(ch, steps) {
+		ok = true
 	}
 	if ok && id == 0 && !ch.old.Stop.Broken() && !ch.new.Stop.Broken() {
 		// A path that goes to and fro by itself may be crossing a balancer.

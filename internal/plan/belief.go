@@ -1,131 +1,208 @@
 package plan
 
 import (
+	"cmp"
 	"math"
-	"math/bits"
-
-	"changewatch.dev/changewatch/internal/route"
+	"slices"
 )
 
-// belief turns the evidence around an unprobed path into the chance that it moved, in two steps: the rate of its
-// pool is corrected by its neighbours in the tree, and that by its origin AS. Which of the two matters depends
-// on the kind of event, so each step is a table of hit rates that the event's own samples fill in.
+// belief is the second stage of inference. It sorts paths into cells by their score, by what their twins did, and by the
+// word on their destination, and learns from the event's own samples how often each cell moves. Every sample is sorted
+// before its outcome is known, so the rates are an honest test of the first stage.
 type belief struct {
-	tree   [levels * surroundings]cell
-	origin [levels * kinships]cell
-	tried  int
+	weights weights
+	traits  traits
+	cells   map[cell]record
+	tried   int
+	// bar is the highest rate of error at which a cell is reported.
+	bar float32
 }
 
-// levelEnds divides chances into levels.
-var levelEnds = [...]float32{0.003, 0.03, 0.2, 0.5, 0.8, 0.97, 0.997}
+// cell is a level, a kin and a hearsay, and perhaps atCause.
+type cell uint16
 
 const (
-	levels = len(levelEnds) + 1
-	// A surrounding is the samples under the nearest node that has any: none, mixed in three proportions,
-	// or all of one verdict in three numbers and three densities.
-	surroundings = 4 + 2*3*3
-	// A kinship is this vantage point's own samples of the origin, or failing those the hearsay.
-	kinships = int(hearsays) + len(ownFactor)
-	// cellMemory bounds a cell's count, so that it follows an event that is still changing.
-	cellMemory = 400
-	cellPrior  = 4
-	// cellProof is how many samples a cell needs before it alone can have paths reported.
-	cellProof = 12
+	// atCause marks paths that cross a decisive lead.
+	atCause cell = cell(levels * int(kins) * int(hearsays))
+	cells        = 2 * atCause
 )
 
-type cell struct{ moved, tried float32 }
-
-func level(chance float32) int {
-	l := 0
-	for l < len(levelEnds) && chance > levelEnds[l] {
-		l++
+func cellOf(level int, k kin, word hearsay, decisive bool) cell {
+	c := cell((level*int(kins)+int(k))*int(hearsays) + int(word))
+	if decisive {
+		c += atCause
 	}
-	return l
+	return c
 }
 
-// chance starts from a guess, that the evidence multiplies the odds by a factor, and yields to the cell's count.
-func (c cell) chance(base, factor float32) float32 {
-	guess := base * factor / (base*factor + 1 - base)
-	return (c.moved + guess*cellPrior) / (c.tried + cellPrior)
-}
+func (c cell) level() int    { return int(c%atCause) / int(hearsays) / int(kins) }
+func (c cell) kin() kin      { return kin(int(c) / int(hearsays) % int(kins)) }
+func (c cell) word() hearsay { return hearsay(int(c) % int(hearsays)) }
 
-func (c *cell) add(v verdict) {
-	if c.tried >= cellMemory {
-		c.moved, c.tried = c.moved/2, c.tried/2
-	}
-	if c.tried++; v == moved {
-		c.moved++
-	}
-}
+// Scores are cut into levels of levelStep standard deviations, centred on even odds.
+const (
+	levels    = 12
+	levelStep = 0.65
+)
 
-// surrounding classifies the samples among a number of paths, and guesses their factor.
-func surrounding(movedN, stayedN, paths int) (int, float32) {
-	n := movedN + stayedN
-	switch {
-	case n == 0:
-		return 0, 1
-	case movedN > 0 && stayedN > 0:
-		third := min(3*movedN/n, 2)
-		return 1 + third, [...]float32{0.4, 1, 2.5}[third]
-	}
-	many, dense := min(bits.Len(uint(n))/2, 2), 2-min(bits.Len(uint(paths/n))/4, 2)
-	factor := float32(math.Exp(0.8 + 0.9*float64(many) + 0.6*float64(dense)))
-	if movedN == 0 {
-		return 4 + 3*many + dense, 1 / factor
-	}
-	return 13 + 3*many + dense, factor
-}
+func levelOf(x score) int { return int(min(max(x.z()/levelStep+levels/2, 0), levels-1)) }
 
-// own counts a vantage point's samples of one origin.
-type own struct{ moved, stayed uint8 }
+// kin is what has been seen of a path's twins or, better, of the path itself. Twins go from one vantage point to
+// one origin AS across the same decisive leads, and routers seldom have a reason to tell them apart.
+type kin uint8
 
-func (o *own) add(hasMoved bool) {
-	if o.moved == math.MaxUint8 || o.stayed == math.MaxUint8 {
-		o.moved, o.stayed = o.moved/2, o.stayed/2
-	}
-	if hasMoved {
-		o.moved++
-	} else {
-		o.stayed++
-	}
-}
+const (
+	noKin kin = iota
+	twinMoved
+	twinStayed
+	twinsSplit
+	twinStayedEarly
+	// The path stayed: while routing may not have settled, or afterwards, or though a twin moved.
+	stayedEarly
+	stayedLate
+	stayedAlone
+	kins
+)
 
+// Where each starts from, before the event's samples have their say.
 var (
-	// ownFactor is for one stay, several, mostly stays, an even split, mostly moves, several moves and one.
-	ownFactor     = [...]float32{1.0 / 12, 1.0 / 60, 1.0 / 6, 1, 6, 60, 12}
-	hearsayFactor = [hearsays]float32{1, 0.25, 4, 1, 0.2, 5, 3}
+	kinLean  = [kins]float32{twinMoved: 4, twinStayed: -4, twinStayedEarly: -1, stayedEarly: -1.5, stayedLate: -4.5, stayedAlone: -2}
+	wordLean = [hearsays]float32{originMoved: 1.5, originStayed: -1.5, originQuiet: -0.7, originNear: 1, destMoved: 2.5, destStayed: -1.5}
 )
 
-// kinship classifies what is known of a path's origin, and guesses its factor.
-func kinship(o own, word hearsay) (int, float32) {
-	m, s := int(o.moved), int(o.stayed)
-	class := 3
-	switch {
-	case m+s == 0 || word == destMoved && m == 0 || word == destStayed && s == 0:
-		return int(word), hearsayFactor[word]
-	case m == 0:
-		class = min(s-1, 1)
-	case s == 0:
-		class = 6 - min(m-1, 1)
-	case s >= 3*m:
-		class = 2
-	case m >= 3*s:
-		class = 4
-	}
-	return int(hearsays) + class, ownFactor[class]
+// record counts a cell's recent samples.
+type record struct {
+	stayed, tried float32
+	// paths is how many it holds, and covered the most that it held while being sampled.
+	paths, covered float32
 }
 
-// scored tells the tables how a pick turned out.
-func (q *inquiry) scored(now route.Time, pk *pick, v verdict) {
-	if v >= mute {
-		return
+func newBelief() belief { return belief{traits: traits{}, cells: map[cell]record{}, bar: leastBar} }
+
+// sum adds up the weights of a cell. What became of early stays is learnt afresh in each epoch.
+func (b *belief) sum(c cell, epoch int, used []int32) (gauss, []int32) {
+	sum, z, k := gauss{0, 1}, (float32(c.level())+0.5-levels/2)*levelStep, uint64(c.kin())
+	if c.kin() != stayedEarly && c.kin() != twinStayedEarly {
+		epoch = 0
 	}
-	if (v == moved) != (pk.chance > 0.5) {
-		q.surprised = now
+	for i, t := range [...]struct {
+		key   uint64
+		prior gauss
+	}{
+		{uint64(c.level()), gauss{2 * z, 0.4}},
+		{uint64(c.level()/(levels/2)) | uint64(c/atCause)<<1 | k<<8 | uint64(epoch)<<16, gauss{0, 1}},
+		{k | uint64(epoch)<<16, gauss{kinLean[k], 0.6}},
+		{uint64(c.word()) | min(k, 1)<<8, gauss{wordLean[c.word()], 0.6}},
+		{uint64(c) | uint64(epoch)<<16, gauss{0, 0.4}},
+	} {
+		used = append(used, b.weights.of(b.traits, t.key|uint64(i)<<32, t.prior))
+		sum.add(b.weights[used[i]].gauss)
 	}
-	if pk.graded {
-		q.belief.tree[pk.treeCell].add(v)
-		q.belief.origin[pk.originCell].add(v)
-		q.belief.tried++
+	return sum, used
+}
+
+// learn takes the outcome of a path that was picked from a cell.
+func (b *belief) learn(c cell, epoch int, v verdict) {
+	sum, used := b.sum(c, epoch, make([]int32, 0, 8))
+	b.weights.learn(used, sum, v)
+	r := b.cells[c]
+	// The first stage keeps improving, so a cell forgets as much as it has just learnt.
+	if b.tried++; r.tried >= float32(min(50+b.tried/4, 2000)) {
+		r.stayed, r.tried = r.stayed/2, r.tried/2
+	}
+	// A cell that has just swollen holds other paths than the ones that its samples speak for.
+	if r.paths > swelling*r.covered+few {
+		r.stayed, r.tried = 0, 0
+	}
+	r.covered = max(r.covered, r.paths)
+	if r.tried++; v == stayed {
+		r.stayed++
+	}
+	b.cells[c] = r
+}
+
+// odds is what is believed of a cell.
+type odds struct {
+	chance float32
+	// flaw is the share of its paths that reporting it is expected to get wrong, as long as they are no more than room.
+	flaw, room float32
+	// missing is the share to count as not found. Where no sample has moved, the chance is mostly caution.
+	missing float32
+}
+
+const (
+	// Nothing is inferred from fewer samples than enough, or of a cell that is less likely than leastChance.
+	enough      = 8
+	leastChance = 0.7
+	// Cells are reported, the surest first, while the errors stay within tolerance of all that is reported.
+	tolerance = 0.005
+	// A cell with a flaw under leastBar is reported whatever the others are, and stays so up to keepFactor times the bar.
+	leastBar   = 0.007
+	keepFactor = 2.2
+	// Samples speak for swelling times the paths that their cell held, and a few more.
+	swelling, few = 3, 20
+)
+
+func (b *belief) odds(c cell, epoch int) odds {
+	sum, _ := b.sum(c, epoch, make([]int32, 0, 8))
+	r, chance := b.cells[c], sum.chance()
+	o := odds{chance: chance, flaw: 1, missing: chance}
+	if r.stayed == r.tried && chance < leastChance {
+		o.missing /= 4 + r.tried/4
+	}
+	// What holds of lower scores holds of this one all the more.
+	for level := c.level() - 1; r.tried < enough && level >= levels/2-1; level-- {
+		if lower := b.cells[cellOf(level, c.kin(), c.word(), c >= atCause)]; lower.stayed == 0 {
+			r.tried, r.covered = r.tried+lower.tried, r.covered+lower.covered
+		}
+	}
+	if b.tried >= enough && chance >= leastChance {
+		o.flaw, o.room = 1-chance, few
+	}
+	if r.tried >= enough && chance >= leastChance {
+		// Failures are common, so a cell in which nothing has stayed is far more often pure than nearly so.
+		o.flaw, o.room = min(o.flaw, (r.stayed+0.06)/(r.tried+1)), swelling*r.covered+few
+		// The more paths are at stake, the more samples it takes.
+		o.room = min(o.room, few*float32(math.Exp2(float64(r.tried-enough/2)/3)))
+	}
+	return o
+}
+
+// census is how many of a search's unsettled paths a cell holds.
+type census struct {
+	cell
+	paths int32
+}
+
+// setBar spends the tolerance for errors on the cells that the event's searches last counted.
+func (q *inquiry) setBar(epoch int) {
+	b, sure := &q.belief, 0.0
+	paths := map[cell]float64{}
+	for _, s := range q.searches {
+		if s != nil {
+			for _, c := range s.census {
+				paths[c.cell] += float64(c.paths)
+			}
+			sure += float64(s.seen[moved].GetCardinality())
+		}
+	}
+	type candidate struct{ flaw, paths float64 }
+	var all []candidate
+	for c, n := range paths {
+		r := b.cells[c]
+		r.paths = float32(n)
+		b.cells[c] = r
+		if o := b.odds(c, epoch); o.flaw < 1 && r.paths <= o.room {
+			all = append(all, candidate{float64(o.flaw), n})
+		}
+	}
+	slices.SortFunc(all, func(x, y candidate) int { return cmp.Or(cmp.Compare(x.flaw, y.flaw), cmp.Compare(x.paths, y.paths)) })
+	errors := 0.0
+	b.bar = leastBar
+	for _, c := range all {
+		if errors, sure = errors+c.flaw*c.paths, sure+c.paths; errors > tolerance*sure {
+			break
+		}
+		b.bar = max(b.bar, float32(c.flaw))
 	}
 }

@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"hash/fnv"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -11,125 +11,106 @@ import (
 	"changewatch.dev/changewatch/internal/routeset"
 )
 
-// signature names a set of leads. Zero is the empty set: paths that are suspect only by their destination.
-type signature uint64
-
-// group is the paths of one vantage point that cross exactly the same leads.
-type group struct {
-	pool  *pool
-	paths *roaring.Bitmap
-	// counted is what the group last added to its pool.
-	counted counts
-	current bool
-}
-
-// counts sums up samples. Found paths were not picked but ran into, so they say nothing about rates.
-type counts struct{ moved, stayed, found, paths int }
-
-// pool is what all the shard's groups with one signature have shown.
-type pool struct {
-	counts
-	sig   signature
-	leads []route.Addr
-	// share is how much of a zone its paths cross.
-	share float64
-	prior float64
-	// shared counts the moved paths, of any pool, behind a hop that this one crosses and that no path has kept.
-	shared int
-	// broad says that those were many, and of several origins.
-	broad bool
-	// settled counts the stays seen since routing last changed, which was at since.
-	settled int
-	since   route.Time
-}
-
-const (
-	leadPrior    = 0.3
-	suspectPrior = 0.05
-)
-
-// evidence counts the moved paths that speak for the pool. A large one needs a few of its own before it borrows.
-func (pl *pool) evidence() int {
-	own := min(3, pl.paths/32)
-	if pl.broad {
-		own = min(3, pl.paths/1024)
-	}
-	if pl.stayed > 0 && !pl.ruled() || pl.moved < own {
-		return pl.moved
-	}
-	return max(pl.moved, min(pl.shared, 400))
-}
-
-// ruled reports whether the pool lies behind a failed link, and has no more stays than stale imports would cause.
-func (pl *pool) ruled() bool { return pl.broad && pl.stayed <= 1+pl.moved/16 }
-
-// rate estimates the share of the pool's paths that moved.
-func (pl *pool) rate() float64 {
-	const strength = 1.5
-	movedN := pl.evidence()
-	return (float64(movedN) + pl.prior*strength) / (float64(movedN+pl.stayed) + strength)
-}
-
-// proven reports whether enough of the pool's paths have moved to infer anything of the rest.
-func (pl *pool) proven() bool {
-	return pl.evidence() >= 8 && pl.sig != 0 || pl.moved >= 200
-}
-
-func (pl *pool) pure() bool { return pl.stayed == 0 || pl.moved+pl.found == 0 || pl.ruled() }
-
-func (q *inquiry) suspects() *pool {
-	if q.pools[0] == nil {
-		q.pools[0] = &pool{prior: suspectPrior}
-	}
-	return q.pools[0]
-}
-
-// narrower returns the pool of the paths in from that also cross the lead.
-func (q *inquiry) narrower(from *pool, lead event.Lead) *pool {
-	h := fnv.New64a()
-	h.Write(lead.Hop[:])
-	sig := from.sig + signature(h.Sum64())
-	if q.pools[sig] == nil {
-		q.pools[sig] = &pool{
-			sig: sig, leads: append(slices.Clone(from.leads), lead.Hop),
-			share: min(1, from.share+1/float64(max(lead.Among, 1))), prior: min(max(from.rate(), leadPrior), 0.8), shared: from.shared, broad: from.broad,
-		}
-		q.poolList = append(q.poolList, q.pools[sig])
-		if from.sig == 0 {
-			q.pools[sig].prior = leadPrior
-		}
-		for _, hop := range q.pools[sig].leads {
-			q.byLead[hop] = append(q.byLead[hop], q.pools[sig])
-		}
-	}
-	return q.pools[sig]
-}
-
-// setAside accounts for the paths that crossed a lead when the event began, and have changed since.
-func (q *inquiry) setAside(now route.Time, nth int) {
-	lead := q.event.Leads[nth]
-	concerned := func(v *vantage) bool { return lead.Only == "" || lead.Only == v.Name }
-	for _, ch := range q.p.triage.recent {
-		// The tree still has an imported route, unless it has been rebuilt since.
-		if ch.imported && ch.key.At > ch.v.frozen && (ch.placed || ch.key.At < q.event.Began) || !concerned(ch.v) || !ch.old.Crosses(lead.Hop) && !ch.stored.Crosses(lead.Hop) {
-			continue
-		}
-		q.search(ch.v).putAside(ch.key.Dest)
-		left := ch.old.Crosses(lead.Hop) && !ch.new.Crosses(lead.Hop) && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch
-		if !ch.placed && left && ch.key.At >= q.event.Began && ch.marks.Fit(q.event.Causes) == event.Whole && !q.p.corrects(ch) {
-			q.adopt(now, ch)
-		}
+// widen makes candidates of paths.
+func (s *search) widen(paths *roaring.Bitmap) {
+	was := s.all.GetCardinality()
+	s.all.Or(paths)
+	if s.all.GetCardinality() > was {
+		s.dirty, s.surprised = true, s.q.p.state.Now()
 	}
 }
 
-// putAside has the ledger mention a path that intersects a zone on paper, if nothing else does.
-func (s *search) putAside(d routeset.Dest) {
+// list has the ledger account for a path that has crossed a lead, though perhaps not in the tree.
+func (s *search) list(d routeset.Dest) {
 	if pos, ok := s.tree.Pos(d); ok {
-		s.aside.Add(uint32(pos))
+		s.all.Add(uint32(pos))
+		s.listed.Add(uint32(pos))
+		s.departed.Add(uint32(pos))
 	} else {
 		s.strays = append(s.strays, d)
 	}
 	s.dirty, s.widened = true, true
+}
+
+// prepare brings the candidates up to date for an assessment.
+func (s *search) prepare(now route.Time) {
+	q := s.q
+	if now >= s.thawAt || len(s.roaming.finds) > 0 && now.Sub(q.event.Began) < slowest {
+		s.cold.Clear()
+		s.coldMissing, s.thawAt = 0, now.Add(min(max(now.Sub(q.event.Began)/4, time.Second), 15*time.Second))
+	}
+	s.allowForOthers(now)
+	s.relearn()
+	s.claimDeparted(now)
+	s.roam(now)
+	if now >= s.restUntil {
+		s.resting.Clear()
+		s.restUntil = now.Add(max(2*time.Second, now.Sub(q.event.Began)/3))
+	}
+	if !q.p.uses(infer) && q.proves(now) {
+		// With nothing to infer from them, stays that prove nothing are of no use.
+		for x := range roaring.Values(roaring.And(&s.unproven, &s.seen[stayed])) {
+			s.forget(routeset.Pos(x))
+		}
+	} else if !q.p.uses(infer) {
+		s.remind(now)
+	}
+}
+
+// allowForOthers follows the earlier events that have moved this vantage point's paths.
+func (s *search) allowForOthers(now route.Time) {
+	q := s.q
+	for _, o := range q.earlier() {
+		if other := o.existing(s.v); other != nil && other.paths > 0 && !o.turning(now) {
+			if s.divertedBy == nil {
+				s.divertedBy = map[event.ID]*roaring.Bitmap{}
+			}
+			s.divertedBy[o.event.ID] = other.reported()
+		}
+	}
+	s.diverted.Clear()
+	for id, paths := range s.divertedBy {
+		switch o := q.p.inquiries.byID[id]; {
+		case o == nil:
+			delete(s.divertedBy, id)
+		case !o.live && o.event.Closed.Sub(q.event.Began) > slowest:
+			s.overtaken.Or(roaring.And(paths, &s.all))
+			fallthrough
+		default:
+			s.diverted.Or(paths)
+		}
+	}
+}
+
+// earlier returns the large events that were under way when this one began. The paths of small ones are soon traced.
+func (q *inquiry) earlier() []*inquiry {
+	return slices.DeleteFunc(slices.Clone(q.p.inquiries.large), func(o *inquiry) bool { return !o.live || o.event.Began >= q.event.Began })
+}
+
+func (s *search) layerOf(pos routeset.Pos) layer {
+	if s.diverted.Contains(uint32(pos)) && !s.v.Routes.Hidden().Contains(uint32(pos)) {
+		return diverted
+	}
+	return onRoute
+}
+
+// offTree returns the hops that a path had before the event, or nil if those are the tree's.
+func (s *search) offTree(pos routeset.Pos, buf []route.Addr) []route.Addr {
+	if !s.v.Routes.Hidden().Contains(uint32(pos)) {
+		return nil
+	}
+	d := s.tree.Dest(pos)
+	r, _ := s.q.before(s.v, d, buf)
+	if o := s.q.p.owner(s.v, d); o == nil || o.event.Origin != 0 || o.event.Began >= s.q.event.Began {
+		for ch := s.q.p.triage.latest[path{s.v, d}]; ch != nil && ch.key.At >= s.q.earliest() && !ch.back; ch = ch.earlier {
+			r = ch.old // the event may yet claim that change
+		}
+	}
+	var planted [route.MaxHops]route.Addr
+	if slices.Equal(r.Hops, s.tree.Route(pos, planted[:0]).Hops) {
+		return nil
+	}
+	return r.Hops
 }
 
 // before returns the route that a path would have without this event, and whether a probe can be held against it.
@@ -143,10 +124,6 @@ func (q *inquiry) before(v *vantage, d routeset.Dest, buf []route.Addr) (route.R
 		return r, true
 	}
 	r, ok := v.Routes.Route(d, buf)
-	if ch := q.p.triage.latest[path{v, d}]; ch != nil && !ch.placed && q.leftLead(ch) && ch.key.At >= q.event.Began.Add(-event.Hindsight) {
-		// It has changed, whatever triage makes of that, so finding it on its new route would prove nothing.
-		return r, false
-	}
 	switch o := q.p.owner(v, d); {
 	case o == nil || o == q:
 		return r, ok

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	maxMismatches = 48
+	maxMismatches   = 48
+	maxLessonTraces = 8
 	// tracesPerProbe of the budget is the most that mismatches may start.
 	tracesPerProbe = 0.015
 	tidyEvery      = 2 * time.Second
@@ -77,9 +78,9 @@ func (p *Planner) tidy(now route.Time, v *vantage) {
 	p.refreeze(now, v)
 }
 
-func (p *Planner) nextChore(now route.Time, v *vantage) (task, bool) {
-	for len(v.chores) > 0 {
-		t := pop(&v.chores)
+func (p *Planner) nextChore(now route.Time, v *vantage, queue *[]task) (task, bool) {
+	for len(*queue) > 0 {
+		t := pop(queue)
 		if v.busy[t.dest] == 0 && p.mayAim(now, t.responder) {
 			return t, true
 		}

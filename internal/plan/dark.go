@@ -10,13 +10,13 @@ import (
 // when we ask it harder. This file keeps the two apart.
 
 // witnessesOfDark counts the hops that a route gone dark has lost and that would surely have answered.
-// A destination counts twice, since hosts are not shared by other paths.
+// A destination is enough, since hosts are not shared by other paths.
 func (p *Planner) witnessesOfDark(ch *change) int {
 	n := 0
 	for i := len(ch.new.Hops); i < len(ch.old.Hops); i++ {
 		switch h := ch.old.Hops[i]; {
 		case i == len(ch.old.Hops)-1 && ch.old.Stop == route.Reached:
-			n += 2
+			n += 3
 		case h.Answers() && !p.rations(h) && !p.state.Varies(h):
 			n++
 		}

@@ -69,7 +69,7 @@ func (p *Planner) mention(now route.Time, hop route.Addr, d departure) {
 // mention has the ledger account for a path that was on a lead after the event began.
 func (q *inquiry) mention(now route.Time, d departure) {
 	if d.at >= q.event.Began && q.ledger().Account(d.v.VantagePoint).State(d.dest) == ledger.None {
-		q.search(d.v).putAside(d.dest)
+		q.search(d.v).list(d.dest)
 		q.wake = min(q.wake, now)
 	}
 }

@@ -19,6 +19,27 @@ type deviation struct {
 	onward *change
 }
 
+// deviate puts a deviation by, and checks a few paths that were traced across the hop that it lacks.
+// If they have left it too, there is a second event.
+func (q *inquiry) deviate(now route.Time, dv deviation) {
+	const witnesses = 3
+	p, zones := q.p, q.p.zones(dv.onward.old, dv.onward.new)
+	q.deviations = append(q.deviations, dv)
+	if len(zones) == 0 || len(zones[0].Left()) == 0 || now.Sub(q.questioned[zones[0].Left()[0]]) < deviationWait {
+		return
+	}
+	hop, asked := zones[0].Left()[0], 0
+	q.questioned[hop] = now
+	for i, first := 0, p.rng.IntN(len(p.vantages)); i < len(p.vantages) && asked < witnesses; i++ {
+		v := p.vantages[(first+i)%len(p.vantages)]
+		crossing := v.Routes.ThroughOverlay(hop)
+		for _, d := range crossing[:min(len(crossing), witnesses-asked)] {
+			p.checkHinted(now, v, d, func(h route.Addr) bool { return h == hop })
+			asked++
+		}
+	}
+}
+
 // passOn gives a deviation to the later event that explains it, if there is one.
 func (q *inquiry) passOn(now route.Time, dv deviation) bool {
 	later, _ := q.p.inquiries.match(dv.onward, nil)

@@ -18,7 +18,9 @@ type slot uint16
 
 // inquiries holds the shard's work on events.
 type inquiries struct {
-	live  []*inquiry
+	live []*inquiry
+	// large holds those that had moved many paths at the last decision.
+	large []*inquiry
 	byID  map[event.ID]*inquiry
 	slots []*inquiry
 	// byMark and byLead find the inquiries whose causes have a mark, lately undone ones too, or that follow a hop.
@@ -63,7 +65,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		if q != nil && q.live && (!e.Status.Live() || e.Round != q.event.Round) {
 			if e.Status == event.Undone && e.Round == q.event.Round {
 				q.learn(now, e)
-				q.restoreRecord(now)
+				q.closeRecord(now)
 			}
 			orphans = append(orphans, p.retire(now, q, e)...)
 		}
@@ -179,25 +181,70 @@ func unlist[K comparable](index map[K][]*inquiry, key K, q *inquiry) {
 	}
 }
 
-// match returns the live inquiry whose event best explains a change, or nil.
+// match returns the live inquiry whose event best explains a change, or nil. The one that had the path traced has an advantage.
 func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
+	var viaFit event.Fit
+	if via != nil && via.live && via.admits(ch.key.Dest) {
+		if viaFit = ch.marks.Fit(via.event.Causes); viaFit >= max(via.event.Demands(ch.key.At), event.OneSide) {
+			return via, viaFit
+		}
+	} else {
+		via = nil
+	}
 	var best *inquiry
 	var bestFit event.Fit
+	var tried []*inquiry
 	for _, m := range ch.marks {
 		for _, q := range all.byMark[m] {
-			if !q.live || q.firm && !q.event.Covers(ch.old) && ch.marks.Fit(q.event.Causes[:1]) < event.AllBorders {
+			if !q.live || !q.admits(ch.key.Dest) || slices.Contains(tried, q) {
 				continue
 			}
-			fit, need := ch.marks.Fit(q.event.Causes), q.event.Demands(ch.key.At)
-			if q == via && q.search(ch.v).likely(ch.key.Dest) {
-				need = event.Touches
-			}
-			if fit >= need && (fit > bestFit || fit == bestFit && q.event.Paths > best.event.Paths) {
+			// A change that only touches an event must prove steady first, or one balancer would spoil the event.
+			fit, need := ch.marks.Fit(q.event.Causes), max(q.event.Demands(ch.key.At), event.OneSide)
+			if tried = append(tried, q); fit >= need && (best == nil || cmp.Or(cmp.Compare(fit, bestFit), cmp.Compare(q.event.Origin, best.event.Origin), q.event.Paths-best.event.Paths) > 0) {
 				best, bestFit = q, fit
 			}
 		}
 	}
-	return best, bestFit
+	if best != nil {
+		return best, bestFit
+	}
+	for _, m := range ch.marks {
+		for _, q := range all.byLead[m.Hop] {
+			// The cause leaves out what only a few of the changes show, such as the small links of a failed router.
+			if s := q.existing(ch.v); s != nil && m.Joined == q.isHole(m.Hop) && q.admits(ch.key.Dest) && q.failed(m.Hop) && s.likelihood(ch.key.Dest) > 0.5 {
+				return q, event.Touches
+			}
+		}
+	}
+	if via != nil && via.expects(ch, viaFit) {
+		return via, viaFit
+	}
+	for _, q := range all.large {
+		// While routers converge, a path may pass through routes that look like nothing else.
+		if s := q.existing(ch.v); s != nil && q.live && q.event.Origin == 0 && q.event.Began <= ch.key.At && ch.key.At < q.horizon() && s.likelihood(ch.key.Dest) > 0.5 && q.shownBy(ch) {
+			return q, event.NoFit
+		}
+	}
+	return nil, event.NoFit
+}
+
+// expects reports whether a change is the event's, given that its own search had the path traced.
+// The likelier the path, the less the change need look like the others.
+func (q *inquiry) expects(ch *change, fit event.Fit) bool {
+	young, d := ch.key.At < q.horizon(), ch.key.Dest
+	switch {
+	case q.event.Origin != 0 && q.notes.dests[d].moved && q.nearby(ch) && (young || !q.p.corrects(ch)):
+		return true
+	case q.p.corrects(ch):
+		return false
+	case q.shownBy(ch) && (q.search(ch.v).likelihood(d) > 0.3 || young && fit > event.NoFit):
+		return true
+	}
+	// It joined the same new link, or left another link of a router that has failed.
+	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		return m.Joined && q.drewOnto(m.Hop) && 4*int(q.hops[m.Hop].joined) >= q.lessons || !m.Joined && young && slices.Contains(q.beside, m.Hop)
+	})
 }
 
 // knows reports whether a change is like that of an event which is live, or was lately undone.

@@ -13,6 +13,8 @@ import (
 	"changewatch.dev/changewatch/internal/shard"
 )
 
+const never route.Time = math.MaxInt64
+
 // inquiry is one shard's work on one round of an event.
 type inquiry struct {
 	p     *Planner
@@ -21,77 +23,67 @@ type inquiry struct {
 	slot  slot
 
 	searches []*search // by vantage point; nil where no path is in question
-	// leads holds true for the hops that moved paths have left, and false for the ends of their zones.
+	// leads holds true for the hops that moved paths have left, and false for holes. The searches cover the first followed.
 	leads    map[route.Addr]bool
-	ends     []event.End
-	pools    map[signature]*pool
-	poolList []*pool
-	// failed holds the hops that the rules rest on.
-	failed []route.Addr
-	// proved holds the hops of each rule that is sure enough to tell other shards.
-	proved [][]route.Addr
-	// yield is the share of the other sampled pools in which anything moved.
-	yield float64
-	// expected is the paths that the pools with enough moved samples are thought to have moved.
-	expected int
-	ruled    route.Time
-	byLead   map[route.Addr][]*pool
-	hops     map[route.Addr]hopRecord
-	networks map[route.ASN]hopRecord
-	belief   *belief
-	ages     ages
+	followed int
+	led      route.Time
+	// pursued holds the marks of its causes that have been followed, and beside the other addresses of their routers.
+	pursued map[event.Mark]bool
+	beside  []route.Addr
+	// near holds addresses of the routers at both ends of those links, until the catalog has been told.
+	near []route.Addr
+	// crossed holds the borders among them.
+	crossed event.Marks
+	// entered holds the ASes whose origins are suspect, and thinned how sparsely the event's own origin is scouted.
+	entered []route.ASN
+	thinned int
+
+	model    model
+	belief   belief
+	settling settling
 	notes    notes
 	panel    panel
 
-	following following
-
+	// lessons counts the traces that hops and networks rest on, and reshaped those of them whose length changed.
+	lessons, reshaped int
+	hops              map[route.Addr]hopRecord
+	networks          map[route.ASN]hopRecord
+	// heard holds the hops that have answered on its paths since they moved.
+	heard map[route.Addr]bool
+	// questioned holds when a deviation last put each hop of a detour in question.
 	deviations []deviation
-
-	// version goes up with everything that could change a search's assessment, and surprised is the last
-	// time that a reply went against one.
-	version   uint64
-	surprised route.Time
-	opened    route.Time
-	wake      route.Time
-	spread    route.Time
-
+	questioned map[route.Addr]route.Time
 	// staleness goes up with each adopted change that looks like a correction, and down with the others.
 	staleness int
-	// lessons counts the traces that hops rests on.
-	lessons int
-	// movedOrigins holds the first few origins of which a path moved, and behind the ASes whose origins are suspect.
-	movedOrigins []origin
-	behind       map[route.ASN][]origin
-	felt         int
-	distrusted   map[route.Addr]bool
-	sighted      map[uint64]bool
-	update       shard.EventUpdate
-	told         shard.EventUpdate
+	// letDown is the recent share of the paths that it reported whose trace then showed some other change.
+	letDown    float32
+	distrusted map[route.Addr]bool
+	// sighted holds the zones that the catalog has been told of, and typical counts the changes that could have been.
+	sighted map[uint64]bool
+	typical int
+
+	// version goes up with everything that could change a search's assessment, and surprised is the last time that
+	// something unexpected was found. Pending paths must be deferred by deadline.
+	version                           uint64
+	opened, surprised, wake, deadline route.Time
+
+	update, told shard.EventUpdate
 	tally        event.Tally
 	tallied      route.Time
 	published    bool
-	// resuming is set while the samples of an earlier leader are sorted into groups.
-	resuming bool
-	// heard holds the hops that have answered on its paths since they moved.
-	heard map[route.Addr]bool
-	firm  bool
 }
 
 // hopRecord counts the event's traced paths by what they did with a hop.
-type hopRecord struct {
-	left, kept, joined int32
-	// origins holds the first few origins, plus one, whose paths left it.
-	origins [3]origin
-}
+type hopRecord struct{ left, kept, joined int32 }
 
 func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	blank := *e
 	blank.Leads, blank.Causes, blank.Notes = nil, nil, nil
 	return &inquiry{
 		p: p, event: &blank, live: true, opened: now, surprised: now, told: shard.EventUpdate{Leads: -1},
-		leads: map[route.Addr]bool{}, pools: map[signature]*pool{}, byLead: map[route.Addr][]*pool{},
+		model: newModel(), belief: newBelief(), leads: map[route.Addr]bool{}, pursued: map[event.Mark]bool{},
 		hops: map[route.Addr]hopRecord{}, networks: map[route.ASN]hopRecord{}, sighted: map[uint64]bool{},
-		distrusted: map[route.Addr]bool{},
+		distrusted: map[route.Addr]bool{}, questioned: map[route.Addr]route.Time{},
 	}
 }
 
@@ -103,30 +95,27 @@ func (q *inquiry) ledger() *shard.EventLedger {
 	return nil
 }
 
+// admits reports whether the event can concern a destination.
+func (q *inquiry) admits(d routeset.Dest) bool {
+	return q.event.Origin == 0 || q.event.Admits(q.p.origins.asOf(d))
+}
+
 func (q *inquiry) learn(now route.Time, e *event.Event) {
 	was := q.event
 	q.event = e
-	for i := len(was.Leads); i < len(e.Leads); i++ {
-		lead := e.Leads[i]
-		if q.leads[lead.Hop] = !lead.Kept; lead.Kept {
-			q.ends = append(q.ends, event.End{Hop: lead.Hop, Join: lead.Join})
-		}
+	for _, lead := range e.Leads[len(was.Leads):] {
+		q.leads[lead.Hop] = !lead.Hole
 		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
 	}
 	q.readNotes(now)
-	if len(e.Rules) > len(was.Rules) {
-		q.touch(now)
-	}
-	if e.Spread > was.Spread {
-		q.ages.unsettle(e.Spread)
-		q.touch(now)
-	}
+	q.unsettle(now, e.Spread, e.Unsettled)
 	if slices.EqualFunc(was.Causes, e.Causes, slices.Equal) {
 		return
 	}
 	q.p.inquiries.index(q, was.Causes, e.Causes)
+	q.touch(now)
 	for _, ch := range q.p.triage.recent {
-		if ch.placed || ch.key.At < e.Began.Add(-event.Hindsight) {
+		if ch.placed || ch.key.At < e.Began.Add(-event.Hindsight) || !q.admits(ch.key.Dest) {
 			continue
 		}
 		if fit := ch.marks.Fit(e.Causes); fit == event.Whole && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(fit) && ch.key.At >= e.Began.Add(-resendAfter) || !q.p.corrects(ch)) {
@@ -148,11 +137,13 @@ func (q *inquiry) revisit(now route.Time, v *vantage, replanted bool) {
 			s.close()
 			q.searches[v.Index] = nil
 			q.search(v).before = s.before
-			for _, d := range append(s.dests(&s.aside), s.strays...) {
-				q.search(v).putAside(d)
+			for _, d := range slices.AppendSeq(s.strays, routeset.Dests(s.dests(s.unlisted()))) {
+				q.search(v).list(d)
 			}
 		}
-		q.refollow(v)
+		for _, lead := range q.event.Leads[:q.followed] {
+			q.followAt(v, lead)
+		}
 	}
 	if s := q.existing(v); s != nil {
 		s.dirty, q.wake = true, min(q.wake, now)
@@ -172,6 +163,7 @@ func (q *inquiry) search(v *vantage) *search {
 	}
 	if q.searches[v.Index] == nil {
 		q.searches[v.Index] = newSearch(q, v)
+		q.searches[v.Index].resume()
 	}
 	return q.searches[v.Index]
 }
@@ -186,11 +178,6 @@ func (q *inquiry) traced(v *vantage, d routeset.Dest) bool {
 	return ok
 }
 
-// converging reports whether routers may still be switching.
-func (q *inquiry) converging(now route.Time) bool {
-	return now.Sub(max(q.event.Began, q.event.Spread, q.spread)) < 6*time.Second && now.Sub(q.event.Began) < 2*time.Minute
-}
-
 // starving is how long an inquiry may be passed over for lack of time.
 const starving = 2 * time.Second
 
@@ -199,30 +186,8 @@ func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
 	q.settleDeviations(now)
 	q.deferOverdue(now)
-	if now >= q.wake && !q.resuming && (!q.p.spent() || now.Sub(q.wake) > starving && !q.p.late()) {
-		q.wake = math.MaxInt64
-		var due []*search
-		for _, s := range q.searches {
-			if s != nil && s.due(now) <= now {
-				s.reclaimAside(now)
-				s.count()
-				q.p.pause()
-				due = append(due, s)
-			}
-		}
-		slices.SortStableFunc(due, func(a, b *search) int { return cmp.Compare(a.assessed, b.assessed) })
-		if len(due) > 0 && now.Sub(q.ruled) >= time.Duration(len(q.poolList))*50*time.Microsecond {
-			q.ruled = now
-			q.findRules()
-		}
-		for i, s := range due {
-			if i == 0 || !q.p.spent() {
-				s.assess(now)
-				q.p.pause()
-			}
-		}
-		q.sum(now)
-		q.firmUp(now)
+	if now >= q.wake && (!q.p.spent() || now.Sub(q.wake) > starving && !q.p.late()) {
+		q.assessDue(now)
 	}
 	u := q.update
 	if len(u.Moves)+len(u.Detours) > 0 || u.Leads != q.told.Leads || u.Missing != q.told.Missing {
@@ -234,9 +199,29 @@ func (q *inquiry) step(now route.Time) {
 	q.report(now)
 }
 
-// sum totals the searches.
-func (q *inquiry) sum(now route.Time) {
+func (q *inquiry) assessDue(now route.Time) {
+	q.followCause(now)
+	q.refit(now)
+	var due []*search
+	for _, s := range q.searches {
+		if s != nil && s.due(now) <= now {
+			due = append(due, s)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *search) int { return cmp.Compare(a.assessed, b.assessed) })
+	if len(due) > 0 {
+		epoch, _, _ := q.epoch(now)
+		q.setBar(epoch)
+		q.markDecisive()
+	}
+	for i, s := range due {
+		if i == 0 || !q.p.spent() {
+			s.assess(now)
+			q.p.pause()
+		}
+	}
 	paths, missing, covered := 0, 0.0, true
+	q.wake = never
 	for _, s := range q.searches {
 		if s != nil {
 			paths, missing, covered = paths+s.paths, missing+s.missing, covered && !s.widened
@@ -244,24 +229,50 @@ func (q *inquiry) sum(now route.Time) {
 		}
 	}
 	if covered {
-		q.update.Leads = max(q.update.Leads, q.following.covered)
+		q.update.Leads = max(q.update.Leads, q.followed)
 	}
 	q.update.Missing, q.panel.paths = int(math.Round(missing)), paths
 }
 
 // report sends the catalog a tally when there is news.
 func (q *inquiry) report(now route.Time) {
-	t := event.Tally{Event: q.event.ID, Round: q.event.Round, Paths: q.panel.paths, Expected: q.expected, Stirred: q.panel.stirred, Spread: q.spread, Notes: q.notes.out}
-	t.Back, t.Away = q.panel.count(now)
-	last := q.tally
-	urgent := len(t.Notes) > 0 || len(q.proved) > len(last.Rules) || t.Back+t.Away > 0 || t.Stirred > q.event.Stirred.Add(time.Second) || t.Spread > q.event.Spread.Add(time.Second)
-	grown := math.Abs(float64(t.Paths-last.Paths)) > 0.1*float64(last.Paths) || t.Expected > 2*last.Expected
-	if since := now.Sub(q.tallied); since < 300*time.Millisecond || !urgent && !grown {
+	if now.Sub(q.tallied) < 250*time.Millisecond {
 		return
 	}
-	t.Dead, t.Rules = slices.Clone(q.failed), q.proved
-	q.p.report.Tallies = append(q.p.report.Tallies, t)
-	q.tally, q.tallied, q.notes.out = t, now, nil
+	e := q.event
+	t := event.Tally{Event: e.ID, Round: e.Round, Paths: q.panel.paths, Stirred: q.panel.stirred, Spread: q.settling.spread, Unsettled: q.settling.unsettled, Notes: q.notes.out}
+	t.Back, t.Away = q.panel.count(now)
+	urgent := len(t.Notes)+len(q.near) > 0 || t.Back+t.Away > 0 || t.Stirred > e.Stirred.Add(time.Second) || t.Unsettled > e.Unsettled ||
+		now.Sub(e.Began) < memory && now.Sub(q.tallied) > 2*time.Second && t.Paths > 0
+	if grown := math.Abs(float64(t.Paths-q.tally.Paths)) > 0.1*float64(q.tally.Paths); urgent || grown {
+		t.Dead, t.Within, t.Ends, q.near = q.dead(), q.within(), q.near, nil
+		q.p.report.Tallies = append(q.p.report.Tallies, t)
+		q.tally, q.tallied, q.notes.out = t, now, nil
+	}
+}
+
+// within returns a larger event, begun at about the same time, that expects most of the paths which this one has seen move.
+func (q *inquiry) within() event.ID {
+	const asked = 8
+	if len(q.panel.members) < 3 || q.p.state.Now().Sub(q.event.Began) > memory {
+		return 0
+	}
+	for _, o := range q.p.inquiries.large {
+		together := q.event.Began < max(o.event.Began, o.settling.unsettled).Add(event.Hindsight) && o.event.Began < max(q.event.Began, q.settling.unsettled).Add(event.Hindsight)
+		if !o.live || o.event.Origin != 0 || o.event.Paths <= q.event.Paths || !together {
+			continue
+		}
+		expected, members := 0, q.panel.members[:min(len(q.panel.members), asked)]
+		for _, m := range members {
+			if s := o.existing(m.v); s != nil && s.likelihood(m.dest) > 0.5 {
+				expected++
+			}
+		}
+		if 4*expected >= 3*len(members) {
+			return o.event.ID
+		}
+	}
+	return 0
 }
 
 // guess predicts a path's route from the event's detours.

@@ -7,7 +7,6 @@ import (
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
 
@@ -26,10 +25,13 @@ type change struct {
 	imported, ownFlow bool
 	// placed is set once an event has taken it, or it has been dismissed as dim.
 	placed, dim bool
+	// back says that it was ruled a return. earlier is the path's change before, while that is remembered.
+	back    bool
+	earlier *change
 }
 
 func (p *Planner) newChange(v *vantage, key shard.ChangeKey, prev, next route.Route) *change {
-	return &change{v: v, key: key, since: key.At, old: prev, new: next, marks: event.MarksOf(event.Sighting{VP: v.Name, Dest: p.table.Addr(key.Dest), Old: prev, New: next}, p.cfg.ASOf)}
+	return &change{v: v, key: key, since: key.At, old: prev, new: next, marks: event.MarksOf(event.Sighting{VP: v.Name, Dest: p.table.Addr(key.Dest), Old: prev, New: next}, p.asOf)}
 }
 
 // zones returns the change's zones, less those that are only load balancing.
@@ -47,13 +49,13 @@ func (p *Planner) zones(prev, next route.Route) []route.Zone {
 // sameNetworks reports whether neither list of hops enters an AS that the other does not.
 func (p *Planner) sameNetworks(a, b []route.Addr) bool {
 	within := func(hops, others []route.Addr) bool {
-		return !slices.ContainsFunc(hops, func(h route.Addr) bool { return !p.enters(others, p.cfg.ASOf(h)) })
+		return !slices.ContainsFunc(hops, func(h route.Addr) bool { return !p.enters(others, p.asOf(h)) })
 	}
 	return within(a, b) && within(b, a)
 }
 
 func (p *Planner) enters(hops []route.Addr, as route.ASN) bool {
-	return slices.ContainsFunc(hops, func(h route.Addr) bool { return h.Answers() && p.cfg.ASOf(h) == as })
+	return slices.ContainsFunc(hops, func(h route.Addr) bool { return h.Answers() && p.asOf(h) == as })
 }
 
 func (p *Planner) same(a, b route.Route) bool { return len(p.zones(a, b)) == 0 }
@@ -79,6 +81,7 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	ch = p.mended(ch)
 	ch.stored = c.Old
 	p.triage.remember(now, ch)
+	defer p.offer(now, ch)
 	// The earlier route may have been a stale import, so a difference that no event explains is no news either.
 	if restoring && (p.same(before, c.New) || !c.New.Stop.Broken() && !p.inquiries.knows(ch)) {
 		p.cameBack(now, ch, 0)
@@ -106,41 +109,11 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		ch.placed, ch.dim = true, true
 		p.fate(c.Key, shard.NotSpreading, 0)
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
-	case fit == event.Whole && !q.dwarfedBy(ch) || p.dim(ch):
+	case q != nil:
 		q.adopt(now, ch)
-	case q == nil && (p.judgeOverdue(ch) || p.judgeSuspect(now, ch)):
-	default:
-		// A change that only resembles an event's must still prove steady, or one balancer would spoil the event.
-		p.try(now, ch, q)
+	case !p.judgeOverdue(ch):
+		p.try(now, ch)
 	}
-}
-
-// alien reports whether the event has long been explained by failed links, and the change left none of them.
-func (q *inquiry) alien(ch *change) bool {
-	return q.event.Explained(ch.key.At) && !q.event.Covers(ch.old) && !q.event.SharesBorders(ch.marks)
-}
-
-// room is how many of the shard's paths a change may have moved and still be part of the event.
-func (q *inquiry) room(ch *change) int {
-	if q.alien(ch) {
-		return leadFloor
-	}
-	return leadFloor + 4*q.panel.paths
-}
-
-// dwarfedBy reports whether a change could be the start of something far larger than the event that it resembles:
-// it is of a new origin, and left a hop with many more paths than the event has moved.
-func (q *inquiry) dwarfedBy(ch *change) bool {
-	p, d := q.p, ch.key.Dest
-	if q.alien(ch) {
-		return true
-	}
-	if ch.key.At.Sub(q.event.Sighted) < event.Together || q.search(ch.v).likely(d) || int(d) >= len(p.origins.of) || q.notes.origins[p.origins.of[d]].moved || q.notes.dests[d].moved {
-		return false
-	}
-	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
-		return !m.Joined && m.Hop.Answers() && p.crossing(m.Hop) > leadFloor+4*q.panel.paths
-	})
 }
 
 // passing reports whether the change led to a loop or a black hole that was gone again soon, as while routers converge.
@@ -162,8 +135,13 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		if p.dim(ch) && !q.dark() && !q.joinsDetour(ch) {
 			return false
 		}
-		if !q.leftLead(ch) && ch.marks.Fit(q.event.Causes) < event.OneSide {
-			return guess.Found && s.has(d, moved) && q.takesSideEffect(now, ch, ch.old, guess.Route)
+		if q.letDown *= 0.9; !q.shownBy(ch) {
+			if guess.Found && s.has(d, moved) && q.takesSideEffect(now, ch, ch.old, guess.Route) {
+				return true
+			}
+			q.letDown += 0.1
+			s.disown(now, ch)
+			return false
 		}
 		if guess.Found && !p.same(guess.Route, ch.new) {
 			dv := deviation{ch, p.newChange(ch.v, ch.key, guess.Route, ch.new)}
@@ -172,7 +150,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			}
 			if guess.Close && !q.converging(now) {
 				q.member(now, ch)
-				q.deviations = append(q.deviations, dv)
+				q.deviate(now, dv)
 				return true
 			}
 		}
@@ -181,8 +159,8 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			return true
 		}
 		q.adopt(now, ch)
-	case ch.old.Stop == route.Dark && ch.new.Stop == route.Gap && len(ch.new.Hops) < len(earlier.Hops) && p.same(earlier, ch.new):
-		// The trace heard one more hop before the same silence.
+	case ch.old.Stop.Broken() && ch.new.Stop == route.Gap && len(ch.new.Hops) < len(earlier.Hops) && p.same(earlier, ch.new):
+		// The trace heard one more hop before the same silence, or the router that refuses it was out of replies.
 		ch.placed = true
 		p.fate(ch.key, shard.InEvent, q.event.ID)
 	case p.same(earlier, ch.new) || q.reversedBy(ch):
@@ -197,7 +175,7 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		q.retract(earlier, ch.old)
 		ch.placed = true
 		q.adopt(now, p.newChange(ch.v, ch.key, earlier, ch.new))
-	case s.tracedAt[d] != 0 && s.tracedAt[d] <= q.ages.spread.Add(time.Second):
+	case s.tracedAt[d] != 0 && s.tracedAt[d] <= max(q.settling.spread, q.event.Began).Add(time.Second):
 		return q.takesSideEffect(now, ch, earlier, ch.old)
 	default:
 		return false
@@ -219,7 +197,7 @@ func (q *inquiry) apart(earlier route.Route, ch *change) bool {
 func (q *inquiry) movedOn(ch *change) bool {
 	return slices.ContainsFunc(ch.v.Reporting(ch.key.Dest), func(id event.ID) bool {
 		later := q.p.inquiries.byID[id]
-		return later != nil && later.live && later.event.Began > q.event.Began && later.event.Explained(q.p.state.Now().Add(memory))
+		return later != nil && later.live && later.event.Began > q.event.Began
 	})
 }
 
@@ -236,68 +214,11 @@ func (q *inquiry) completes(ch *change) bool {
 }
 
 // sighting describes a change for the catalog.
-func (p *Planner) sighting(ch *change, z route.Zone, worth func(route.Addr) bool) event.Sighting {
+func (p *Planner) sighting(ch *change, z route.Zone) event.Sighting {
 	s := event.Sighting{VP: ch.v.Name, Dest: p.table.Addr(ch.key.Dest), At: ch.since, Old: ch.old, New: ch.new}
-	for _, h := range z.Left() {
-		if p.uses(fanOut) && worth(h) {
-			s.Leads = append(s.Leads, h)
-		}
-	}
-	for _, h := range z.Joined() {
-		if p.crossing(h) == 0 {
-			s.Novel = append(s.Novel, h)
-		}
+	s.Novel = slices.DeleteFunc(z.Joined(), func(h route.Addr) bool { return p.crossing(h) > 0 })
+	if q := p.owner(ch.v, ch.key.Dest); q != nil && slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return q.hops[h].joined > 0 }) {
+		s.Upon = q.event.ID
 	}
 	return s
-}
-
-// affords reports whether a hop is worth following for an event that has moved so many of the shard's paths.
-// When one destination moves, it may leave a core link whose million other paths have no part in that.
-func (p *Planner) affords(hop route.Addr, size int) bool {
-	return p.load(hop) <= leadFloor+leadRatio*size
-}
-
-// load estimates how many of the shard's paths cross a hop, those that events have moved onto it included.
-func (p *Planner) load(hop route.Addr) int {
-	n := p.crossing(hop)
-	for _, q := range p.inquiries.live {
-		if q.panel.paths > leadFloor {
-			n += q.panel.paths * int(max(q.hops[hop].joined, 0)) / max(q.lessons, 1)
-		}
-	}
-	return n
-}
-
-// A hop becomes a lead if at most leadRatio paths cross it for each that has moved, and leadFloor more.
-const (
-	leadRatio = 40
-	leadFloor = 200
-)
-
-// aliases returns other addresses of the routers behind hops: those that lead on to the same next hops.
-func (p *Planner) aliases(hops []route.Addr) []route.Addr {
-	const most = 48
-	var next, found []route.Addr
-	add := func(list []route.Addr, h route.Addr) []route.Addr {
-		if len(list) < most && h.Answers() && !h.Local() && !slices.Contains(list, h) {
-			return append(list, h)
-		}
-		return list
-	}
-	visit := func(hops []route.Addr, do func(*routeset.Tree, routeset.Node)) {
-		for _, h := range hops {
-			for _, v := range p.vantages {
-				for _, n := range v.tree.Find(h) {
-					do(v.tree, n)
-				}
-			}
-		}
-	}
-	visit(hops, func(t *routeset.Tree, n routeset.Node) {
-		for c := n + 1; c < t.End(n) && len(next) < most; c = t.End(c) {
-			next = add(next, t.Hop(c))
-		}
-	})
-	visit(next, func(t *routeset.Tree, n routeset.Node) { found = add(found, t.Hop(t.Parent(n))) })
-	return found
 }

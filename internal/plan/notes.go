@@ -1,10 +1,7 @@
 package plan
 
 import (
-	"slices"
 	"time"
-
-	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
@@ -14,23 +11,28 @@ import (
 // notes holds what all vantage points have seen of origins and destinations.
 // Policy moves destinations rather than subtrees, so one vantage point's verdict is the best guess for the others.
 type notes struct {
-	origins map[origin]rumour
+	// origins is nil for an event of one origin.
+	origins []rumour
 	dests   map[routeset.Dest]rumour
-	read    int
-	out     []event.Note
+	// suspects lists the origins that have moved or are near, in the order of the news.
+	suspects   []origin
+	movedDests int
+	scouted    int
+	read       int
+	out        []event.Note
 }
 
-// rumour says whether any path was seen to move, and in which age, plus one, a path was last seen to stay after that.
+// rumour says whether any path was seen to move, and at what age of the event, plus one, the last was seen to stay.
 type rumour struct {
+	stayed uint16
 	moved  bool
-	stayed uint8
-	// dests counts an origin's destinations with a note of their own, up to a few.
-	dests uint8
+	// quiet says that an unlikely path stayed, which only this shard knows.
+	quiet bool
 	// near says that it lies behind an AS that moved paths have joined by a new link.
-	near bool
+	near, suspect bool
 }
 
-// hearsay is a rumour as the belief tables take it.
+// hearsay is a rumour as the second stage takes it.
 type hearsay uint8
 
 const (
@@ -40,130 +42,146 @@ const (
 	originSplit
 	destStayed
 	destMoved
-	// originNear origins lie behind an AS that moved paths have joined.
+	originQuiet
 	originNear
 	hearsays
 )
 
-// worthTelling reports whether a move in a pool is likely to help find others. Where a failed link explains
-// a pool, its origins are only passed on until it is clear that nothing else moved with them.
-func (q *inquiry) worthTelling(pl *pool) bool {
-	suspects := q.suspects()
-	return pl.stayed > 0 || pl.evidence() < 12 || suspects.rate()*float64(suspects.stayed+suspects.moved) > 2 && suspects.rate() > 0.004
+// notesPerTally bounds what a shard adds to the catalog's log.
+const notesPerTally = 400
+
+// note passes on a verdict if it is news, given the chance that the path had by its route.
+func (q *inquiry) note(s *search, d routeset.Dest, at route.Time, v verdict, chance float32) {
+	if !q.p.uses(follow) || !q.admits(d) || q.private() {
+		return
+	}
+	if v == stayed && chance < 0.15 {
+		if q.event.Origin == 0 && s.roaming.active {
+			q.rumour(q.p.origins.of[d]).quiet = true
+		}
+		return
+	}
+	word := q.word(d)
+	known := v == moved && (word == originMoved || word == destMoved) || v == stayed && (word == originStayed || word == destStayed)
+	if r := q.notes.dests[d]; known || r.moved && q.stands(r) || v.against(chance) < 0.02 && q.notes.movedDests >= scouts && q.event.Origin == 0 {
+		return
+	}
+	n := event.Note{Dest: q.p.table.Addr(d), Moved: v == moved, Age: uint16(max(0, at.Sub(q.event.Began)/time.Second))}
+	if len(q.notes.out) < notesPerTally {
+		q.notes.out = append(q.notes.out, n)
+	}
+	q.hear(d, n)
 }
 
-// note passes on a verdict, if it is news.
-func (q *inquiry) note(d routeset.Dest, at route.Time, v verdict) {
-	if !q.p.uses(follow) || int(d) >= len(q.p.origins.of) {
-		return
+// private reports whether the event lies in one vantage point's own network, and so says nothing of the others' paths.
+func (q *inquiry) private() bool {
+	for _, l := range q.event.Leads {
+		if l.Only == "" {
+			return false
+		}
 	}
-	if len(q.event.Leads) > 0 && !slices.ContainsFunc(q.event.Leads, func(l event.Lead) bool { return l.Only == "" }) {
-		return // what happens on one vantage point's own network says nothing of the others' paths
-	}
-	o := q.p.origins.of[d]
-	n := event.Note{AS: q.p.origins.as[o], Moved: v == moved, Age: uint16(max(0, at.Sub(q.event.Began)/time.Second))}
-	r := q.notes.origins[o]
-	// One destination can move by itself, so it takes a second, or a wide event, to implicate a large origin.
-	alone := !r.moved && q.origins() < 8 && len(q.p.origins.dests[o]) > 4 && (r.dests < 2 || !n.Moved)
-	if n.AS == 0 || alone || q.word(r) == originSplit {
-		n.AS, n.Dest, r = 0, q.p.table.Addr(d), q.notes.dests[d]
-	}
-	if word := q.word(r); word == originSplit || n.Moved && word == originMoved || !n.Moved && word == originStayed {
-		return
-	}
-	q.notes.out = append(q.notes.out, n)
-	q.hear(n, nil)
+	return len(q.event.Leads) > 0
 }
 
 func (q *inquiry) readNotes(now route.Time) {
 	all := q.event.Notes
-	if q.notes.read >= len(all) {
-		return
-	}
-	var suspects []routeset.Dest
-	for _, n := range all[q.notes.read:] {
-		q.hear(n, &suspects)
+	for _, n := range all[min(q.notes.read, len(all)):] {
+		if d, ok := q.p.table.DestOf(n.Dest); ok && int(d) < len(q.p.origins.of) {
+			q.hear(d, n)
+			q.touch(now)
+		}
 	}
 	q.notes.read = len(all)
-	q.touch(now)
-	positions := q.p.scratch.positions
-	for _, v := range q.p.vantages {
-		q.p.pause()
-		positions = positions[:0]
-		for _, d := range suspects {
-			if pos, ok := v.tree.Pos(d); ok {
-				positions = append(positions, uint32(pos))
-			}
-		}
-		if len(positions) > 0 {
-			q.search(v).widen(roaring.BitmapOf(positions...))
-		}
-	}
-	q.p.scratch.positions = positions
 }
 
-// hear takes in a note, and adds the destinations that it makes suspect.
-func (q *inquiry) hear(n event.Note, suspects *[]routeset.Dest) {
-	q.notes.prepare()
-	after := func(r rumour) rumour {
-		age := uint8(q.ageOf(q.event.Began.Add(time.Duration(n.Age)*time.Second))) + 1
-		if !n.Moved {
-			r.stayed = max(r.stayed, age)
+func (q *inquiry) hear(d routeset.Dest, n event.Note) {
+	ns, o := &q.notes, q.p.origins.of[d]
+	tell := func(r *rumour) {
+		if r.moved = r.moved || n.Moved; !n.Moved {
+			r.stayed = max(r.stayed, n.Age+1)
 		}
-		r.moved = r.moved || n.Moved
-		return r
 	}
-	var dests []routeset.Dest
-	if o, ok := q.p.origins.byAS[n.AS]; ok {
-		q.notes.origins[o], dests = after(q.notes.origins[o]), q.p.origins.dests[o]
-	} else if d, ok := q.p.table.DestOf(n.Dest); ok && int(d) < len(q.p.origins.of) {
-		o := q.p.origins.of[d]
-		if r := q.notes.origins[o]; r.dests == 0 || r.dests < 4 && n.Moved && !q.notes.dests[d].moved {
-			r.dests++
-			q.notes.origins[o] = r
+	r := ns.dests[d]
+	news := n.Moved && !r.moved
+	if tell(&r); ns.dests == nil {
+		ns.dests = map[routeset.Dest]rumour{}
+	}
+	ns.dests[d] = r
+	if q.event.Origin == 0 {
+		tell(q.rumour(o))
+	}
+	if !news {
+		return
+	}
+	if ns.movedDests++; q.event.Origin != 0 {
+		q.scout([]routeset.Dest{d}, 1)
+		q.scoutOrigin()
+		return
+	}
+	// Scouts go to different origins, once there are some to choose from.
+	if ns.scouted < scouts/4 || ns.scouted < scouts && !q.rumour(o).suspect {
+		ns.scouted++
+		q.scout([]routeset.Dest{d}, 1)
+	}
+	q.suspect(o)
+}
+
+func (q *inquiry) rumour(o origin) *rumour {
+	if grow := len(q.p.origins.as) - len(q.notes.origins); grow > 0 {
+		q.notes.origins = append(q.notes.origins, make([]rumour, grow)...)
+	}
+	return &q.notes.origins[o]
+}
+
+// suspect has an origin searched wherever the event roams.
+func (q *inquiry) suspect(o origin) *rumour {
+	r := q.rumour(o)
+	if !r.suspect {
+		r.suspect, q.notes.suspects = true, append(q.notes.suspects, o)
+	}
+	return r
+}
+
+// forgetNotes is for when the origins are numbered afresh.
+func (q *inquiry) forgetNotes() {
+	q.notes, q.entered = notes{}, nil
+	clear(q.model.origins)
+	for _, s := range q.searches {
+		if s != nil {
+			s.roaming.suspects = 0
 		}
-		q.notes.dests[d], dests = after(q.notes.dests[d]), []routeset.Dest{d}
-	}
-	if n.Moved && suspects != nil {
-		*suspects = append(*suspects, dests...)
 	}
 }
 
-func (n *notes) prepare() {
-	if n.origins == nil {
-		n.origins, n.dests = map[origin]rumour{}, map[routeset.Dest]rumour{}
-	}
+// stands reports whether a rumour has a stay that was seen after routing had settled.
+func (q *inquiry) stands(r rumour) bool {
+	return r.stayed > 0 && q.event.Began+route.Time(r.stayed-1)*1000 >= q.settling.unsettled
 }
 
-// An event of manyOrigins is no single origin's doing. Only one of maxMovedOrigins gives a pattern to infer from.
-const (
-	manyOrigins     = 3
-	maxMovedOrigins = 8
-)
-
-func (q *inquiry) noteOrigin(d routeset.Dest) {
-	if of := q.p.origins.of; len(q.movedOrigins) < maxMovedOrigins && int(d) < len(of) && !slices.Contains(q.movedOrigins, of[d]) {
-		q.movedOrigins = append(q.movedOrigins, of[d])
+// word returns the hearsay on a destination. That on its origin will do, unless it is of two minds.
+func (q *inquiry) word(d routeset.Dest) hearsay {
+	otherwise := noWord
+	if o := q.p.origins.of[d]; int(o) < len(q.notes.origins) {
+		switch r := q.notes.origins[o]; {
+		case r.moved && q.stands(r):
+			otherwise = originSplit
+		case r.moved:
+			return originMoved
+		case q.stands(r):
+			return originStayed
+		case r.quiet || r.stayed > 0:
+			return originQuiet
+		case r.near:
+			return originNear
+		default:
+			return noWord
+		}
 	}
-}
-
-// origins returns how many origins there is word of.
-func (q *inquiry) origins() int { return len(q.notes.origins) }
-
-func (q *inquiry) forgetNotes() { q.notes, q.movedOrigins, q.behind = notes{}, nil, nil }
-
-// word reads a rumour, leaving out a stay that was seen while routing had not settled.
-func (q *inquiry) word(r rumour) hearsay {
-	stay := r.stayed > 0 && q.ageEnd(int(r.stayed)-1) > q.ages.voidUntil
-	switch {
-	case r.moved && stay:
-		return originSplit
+	switch r := q.notes.dests[d]; {
 	case r.moved:
-		return originMoved
-	case stay:
-		return originStayed
-	case r.near:
-		return originNear
+		return destMoved
+	case q.stands(r):
+		return destStayed
 	}
-	return noWord
+	return otherwise
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -19,6 +20,7 @@ const (
 const (
 	mismatchWeight = 4
 	choreWeight    = 1.5
+	lessonWeight   = 6
 	discoverWeight = 2
 )
 
@@ -70,13 +72,18 @@ func (p *Planner) lanes(now route.Time, v *vantage) []lane {
 		add(mismatchWeight, traceCost, func() (task, bool) { return p.nextMismatch(now, v) })
 	}
 	if len(v.chores) > 0 {
-		add(choreWeight, traceCost, func() (task, bool) { return p.nextChore(now, v) })
+		add(choreWeight, traceCost, func() (task, bool) {
+			return v.paced(now, func() (task, bool) { return p.nextChore(now, v, &v.chores) })
+		})
+	}
+	if len(v.lessons) > 0 {
+		add(lessonWeight, traceCost, func() (task, bool) { return p.nextChore(now, v, &v.lessons) })
 	}
 	if !v.Routes.Unrouted().IsEmpty() {
 		add(discoverWeight, traceCost, func() (task, bool) { return p.nextDiscovery(v) })
 	}
 	v.searches = slices.DeleteFunc(v.searches, func(s *search) bool {
-		s.queued = len(s.reach)+len(s.verify)+len(s.routes) > 0
+		s.queued = len(s.reach)+len(s.explore)+len(s.verify)+len(s.routes) > 0
 		return !s.queued
 	})
 	for _, s := range v.searches {
@@ -86,14 +93,35 @@ func (p *Planner) lanes(now route.Time, v *vantage) []lane {
 		if len(s.reach) > 0 {
 			add(s.reachWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.reach, probe.Reach) })
 		}
+		if len(s.explore) > 0 {
+			add(idleWeight, 1, func() (task, bool) {
+				return v.paced(now, func() (task, bool) { return s.nextCheck(now, &s.explore, probe.Reach) })
+			})
+		}
 		if len(s.verify) > 0 {
 			add(verifyWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.verify, probe.Verify) })
 		}
 		if len(s.routes) > 0 {
-			add(s.routesWeight, traceCost, func() (task, bool) { return s.nextTrace(now) })
+			add(s.routesWeight, traceCost, func() (task, bool) { return v.paced(now, func() (task, bool) { return s.nextTrace(now) }) })
 		}
 	}
 	return lanes
+}
+
+// tidyShare is the most of the budget that goes on routes, and on paths whose state is all but known. The watch makes better use of the rest.
+const tidyShare = 0.3
+
+// paced keeps such tasks to their share.
+func (v *vantage) paced(now route.Time, next func() (task, bool)) (task, bool) {
+	if v.tidyPaid > now {
+		return task{}, false
+	}
+	t, ok := next()
+	if ok {
+		cost := float64(probe.Order{Kind: t.kind}.Cost())
+		v.tidyPaid = max(v.tidyPaid, now.Add(-time.Second/2)).Add(time.Duration(cost / (tidyShare * float64(max(v.budget, 1))) * float64(time.Second)))
+	}
+	return t, ok
 }
 
 func neediest(lanes []lane) int {

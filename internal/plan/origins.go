@@ -16,8 +16,6 @@ type originIndex struct {
 	as    []route.ASN
 	dests [][]routeset.Dest
 	byAS  map[route.ASN]origin
-	// hopAS holds the owner of each hop, once that has been needed.
-	hopAS []route.ASN
 	// barred lists the excluded ones among the first vetted destinations.
 	barred  []routeset.Dest
 	vetted  int
@@ -26,7 +24,7 @@ type originIndex struct {
 
 func (x *originIndex) update(now route.Time, p *Planner) {
 	if now.Sub(x.checked) > time.Second && x.outOfDate(p) {
-		*x = originIndex{}
+		*x, p.owners = originIndex{}, nil
 		for _, q := range p.inquiries.live {
 			q.forgetNotes()
 		}
@@ -65,4 +63,49 @@ func (x *originIndex) outOfDate(p *Planner) bool {
 		}
 	}
 	return false
+}
+
+// asOf returns the AS of a destination, or zero.
+func (x *originIndex) asOf(d routeset.Dest) route.ASN {
+	if int(d) >= len(x.of) {
+		return 0
+	}
+	return x.as[x.of[d]]
+}
+
+// hopOwners holds the AS of each of the shard's hops, since looking them up is slow.
+type hopOwners []route.ASN
+
+func (o *hopOwners) of(p *Planner, id routeset.HopID) route.ASN {
+	if int(id) >= len(*o) {
+		o.extend(p)
+	}
+	return (*o)[id]
+}
+
+func (o *hopOwners) extend(p *Planner) {
+	for id := len(*o); id < p.table.Hops(); id++ {
+		if *o = append(*o, 0); id > 0 {
+			(*o)[id] = p.cfg.ASOf(p.table.Hop(routeset.HopID(id)))
+		}
+	}
+}
+
+// hops returns the known hops of an AS.
+func (o *hopOwners) hops(p *Planner, as route.ASN) (hops []routeset.HopID) {
+	o.extend(p)
+	for id, owner := range *o {
+		if owner == as {
+			hops = append(hops, routeset.HopID(id))
+		}
+	}
+	p.work += uint64(len(*o) / 16)
+	return hops
+}
+
+func (p *Planner) asOf(a route.Addr) route.ASN {
+	if id, ok := p.table.HopID(a); ok {
+		return p.owners.of(p, id)
+	}
+	return p.cfg.ASOf(a)
 }

@@ -48,6 +48,7 @@ type Planner struct {
 	links    links
 	throttle throttle
 	origins  originIndex
+	owners   hopOwners
 	excluded func(route.Addr) bool
 
 	inquiries  inquiries
@@ -123,6 +124,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 // Decide returns what the shard must commit and what the catalog must hear.
 func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
 	p.refresh(now)
+	p.inquiries.large = slices.DeleteFunc(slices.Clone(p.inquiries.live), func(q *inquiry) bool { return q.panel.paths <= leadFloor })
 	p.runTriage(now)
 	p.tendDepartures(now)
 	p.followLeads(now)

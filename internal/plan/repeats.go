@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
 
@@ -17,10 +18,33 @@ func (t *trial) needs() int {
 	return 1
 }
 
+// spreads reports whether enough other paths have moved. Stale imports that share a detour are neighbours in the tree,
+// so a few among many that stayed do not count.
+func (t *trial) spreads() bool {
+	if t.wide() {
+		return t.moved >= t.needs()
+	}
+	return t.moved-t.foreignMoved >= t.needs()
+}
+
+// count notes what became of a sibling, if it goes to another origin AS.
+func (t *trial) count(p *Planner, d routeset.Dest, hasMoved bool) {
+	switch {
+	case p.origins.asOf(d) == p.origins.asOf(t.changes[0].key.Dest):
+	case hasMoved:
+		t.foreignMoved++
+	default:
+		t.foreignStayed++
+	}
+}
+
+// wide reports whether paths to other origin ASes have moved alike.
+func (t *trial) wide() bool { return t.foreignMoved > min(t.foreignStayed, 2) }
+
 // size estimates how many of the shard's paths have moved.
 func (t *trial) size(p *Planner) int {
 	sure := t.drawnMoved
-	if len(t.origins) < 3 {
+	if !t.wide() {
 		sure = max(sure-1, 0)
 	}
 	return t.moved + sure*p.load(t.zone.Left()[0])/max(t.drawn, 1)

@@ -16,10 +16,12 @@ func (q *inquiry) resume(now route.Time) {
 	if l == nil {
 		return
 	}
-	q.published, q.resuming = true, true
+	q.published = true
 	q.update.Leads, q.update.Missing, q.panel.paths = l.Leads, l.Missing, l.Counts.Reported()
 	for _, d := range l.Detours.All() {
-		q.lessons += d.Seen
+		if q.lessons += d.Seen; len(d.Old) != len(d.New) {
+			q.reshaped += d.Seen
+		}
 		for _, h := range d.Old {
 			q.count(h, hopRecord{left: int32(d.Seen)})
 		}
@@ -36,54 +38,65 @@ func (q *inquiry) resume(now route.Time) {
 	q.touch(now)
 }
 
-// newSearch starts from what the ledger holds, if anything.
 func newSearch(q *inquiry, v *vantage) *search {
-	s := &search{q: q, v: v, tree: v.tree, shown: map[ledger.State]*roaring.Bitmap{}, dirty: true}
-	l := q.ledger()
-	if l == nil || l.Account(v.VantagePoint) == nil {
-		return s
+	return &search{
+		q: q, v: v, tree: v.tree, dirty: true,
+		stays: map[routeset.Pos]look{}, branches: traits{}, before: routes{}, tracedAt: map[routeset.Dest]route.Time{},
 	}
-	account := l.Account(v.VantagePoint)
-	s.began, s.paths = account.PendingSince, account.Counts().Reported()
-	for state := ledger.Pending; state <= ledger.Undone; state++ {
-		if paths := positionsOf(s.tree, account.Paths(state)); !paths.IsEmpty() {
-			s.shown[state] = paths
-			if state == ledger.Superseded {
-				s.aside.Or(s.shown[state])
-			} else {
-				s.widen(s.shown[state])
-			}
-		}
-	}
-	// The undo may begin before this search has had a calm moment of its own.
-	s.calm[0] = [2]*roaring.Bitmap{s.shown[ledger.Changed], s.shown[ledger.InferredChanged]}
-	s.recall()
-	for pos := range roaring.Values(s.reported()) {
-		v.claim(s.tree.Dest(routeset.Pos(pos)), q.slot)
-	}
-	return s
 }
 
-// positionsOf returns the places in a tree of those of the destinations that it has.
-func positionsOf(t *routeset.Tree, dests *roaring.Bitmap) *roaring.Bitmap {
-	return bitmapOf(int(dests.GetCardinality()), t.Paths(), func(add func(uint32)) {
-		dests.Iterate(func(d uint32) bool {
-			if pos, ok := t.Pos(routeset.Dest(d)); ok {
-				add(uint32(pos))
-			}
-			return true
-		})
-	})
+// resume starts a search from what the ledger holds, if anything.
+func (s *search) resume() {
+	account := s.q.ledger().Account(s.v.VantagePoint)
+	if account == nil {
+		return
+	}
+	s.began, s.paths = account.PendingSince, account.Counts().Reported()
+	for state := ledger.Pending; state < ledger.States; state++ {
+		if paths := positionsOf(s.tree, account.Paths(state).ToArray()); !paths.IsEmpty() {
+			s.shown[state] = paths
+			s.listed.Or(paths)
+		}
+	}
+	s.all.Or(&s.listed)
+	if s.shown[ledger.Pending] != nil {
+		s.q.deadline = 0
+	}
+	s.recall()
+	for pos := range roaring.Values(s.reported()) {
+		s.v.claim(s.tree.Dest(routeset.Pos(pos)), s.q.slot)
+	}
+	// The model learns from them at the first assessment, when the leads have been followed.
+	for _, x := range s.q.p.some(roaring.Or(&s.seen[moved], &s.seen[stayed]), recalled) {
+		s.recalled = append(s.recalled, routeset.Pos(x))
+	}
+}
+
+// recalled is how many of a search's samples a new leader learns from.
+const recalled = 400
+
+// relearn goes through the recalled samples as if they were new.
+func (s *search) relearn() {
+	for _, pos := range s.recalled {
+		if v, probed := s.verdictOf(pos); probed && v < mute {
+			x, _ := s.score(pos, false)
+			s.q.belief.learn(cellOf(levelOf(x), noKin, noWord, x.leads != 0), 0, v)
+			s.teach(pos, v, s.stays[pos].at)
+		}
+	}
+	s.recalled = nil
+}
+
+func (s *search) inferred(d routeset.Dest) bool {
+	pos, ok := s.tree.Pos(d)
+	return ok && s.shows(ledger.InferredChanged).Contains(uint32(pos))
 }
 
 // recall restores the samples from the shard's record of their paths.
 func (s *search) recall() {
 	q, traced := s.q, roaring.New()
 	for _, state := range []ledger.State{ledger.Changed, ledger.Unchanged, ledger.InferredChanged} {
-		if s.shown[state] == nil {
-			continue
-		}
-		for pos := range roaring.Values(s.shown[state]) {
+		for pos := range roaring.Values(s.shows(state)) {
 			d := s.tree.Dest(routeset.Pos(pos))
 			if state != ledger.InferredChanged {
 				s.recallSample(pos, state == ledger.Changed)
@@ -105,17 +118,11 @@ func (s *search) recall() {
 	s.recallRoutes(since, q.event.Began-1)
 }
 
-func (s *search) inferred(d routeset.Dest) bool {
-	pos, ok := s.tree.Pos(d)
-	return ok && s.shows(ledger.InferredChanged, pos)
-}
-
 func (s *search) recallSample(pos uint32, hasMoved bool) {
 	d := s.tree.Dest(routeset.Pos(pos))
-	_, checked := s.v.Routes.Times(d)
-	doubt, _ := s.v.Doubt(d)
-	s.aged(s.q.ageOf(max(checked, doubt.At))).Add(pos)
 	if !hasMoved {
+		_, checked := s.v.Routes.Times(d)
+		s.stays[routeset.Pos(pos)] = look{at: checked, ttl: route.MaxHops} // the TTL is not on record
 		s.seen[stayed].Add(pos)
 		return
 	}
@@ -145,9 +152,6 @@ func (s *search) recallRoutes(dests []routeset.Dest, at route.Time) {
 			pos, _ := s.tree.Pos(d)
 			s.recallSample(uint32(pos), true)
 			s.hush(d)
-		}
-		if s.before == nil {
-			s.before = routes{}
 		}
 		s.before[d] = before
 	})

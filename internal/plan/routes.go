@@ -9,20 +9,26 @@ import (
 	"changewatch.dev/changewatch/internal/shard"
 )
 
+// An event's first fewLessons traces are wanted even if they only bear out a prediction, as witnesses of a second event.
+const fewLessons = 48
+
 // chooseTraces picks up to n moved paths to trace. Those that no detour predicts go first, and since they
 // are drawn at random, the detours that most paths take are learnt soonest.
 func (s *search) chooseTraces(n int) {
 	var guessed []pick
 	var buf [route.MaxHops]route.Addr
 	looked := 0
-	for _, x := range s.q.p.some(s.reported(), 8*n) {
+	untold := roaring.AndNot(s.reported(), &s.mended)
+	for _, x := range s.q.p.some(untold, 4*n) {
 		pk, d := pick{pos: routeset.Pos(x)}, s.tree.Dest(routeset.Pos(x))
 		if len(s.routes) == n {
 			break
 		}
 		if _, traced := s.before[d]; traced {
-			if ttl, _ := s.hole(d); ttl > 0 && !s.mended.Contains(x) {
+			if ttl, _ := s.hole(d); ttl > 0 {
 				guessed = append(guessed, pk)
+			} else {
+				s.mended.Add(x)
 			}
 			continue
 		}
@@ -35,15 +41,12 @@ func (s *search) chooseTraces(n int) {
 		}
 	}
 	s.routesWeight = guessedWeight + unguessedWeight*min(1, 4*float64(len(s.routes))/float64(max(looked, 1)))
-	s.routes = append(s.routes, guessed[:min(len(guessed), n-len(s.routes))]...)
-	if looked > 0 {
-		return
+	if s.q.lessons < fewLessons {
+		s.routesWeight += unguessedWeight
 	}
-	// A draw misses the last few.
-	for x := range roaring.Values(s.reported()) {
-		if len(s.routes) < n && !s.q.traced(s.v, s.tree.Dest(routeset.Pos(x))) {
-			s.routes = append(s.routes, pick{pos: routeset.Pos(x)})
-		}
+	s.routes = append(s.routes, guessed[:min(len(guessed), n-len(s.routes))]...)
+	if len(s.routes) == 0 && int(untold.GetCardinality()) > 4*n {
+		s.remind(s.assessed)
 	}
 }
 
@@ -106,8 +109,10 @@ func (s *search) traceDone(pk pick, kind probe.Kind) func(route.Time, *shard.Fin
 		}
 		switch {
 		case f.Change != nil:
-			s.forget(roaring.BitmapOf(uint32(pk.pos)))
-			s.record(now, d, f.Result.At, elsewhere, nil)
+			if !s.claim(now, d, 1) {
+				s.forget(pk.pos)
+				s.record(now, d, elsewhere, look{at: f.Result.At})
+			}
 		case kind == probe.Remap:
 			// It may have looked in the wrong place.
 			t := s.q.p.traceTask(d, 0, probe.Routes)
@@ -117,7 +122,7 @@ func (s *search) traceDone(pk pick, kind probe.Kind) func(route.Time, *shard.Fin
 			}
 		case !s.q.p.outdatedByOthers(s.v, d, s.q):
 			if stored, _ := s.v.Routes.Route(d, nil); heardAll(f.Result.Trace, stored, s.q) && !s.v.doubts(d) {
-				s.record(now, d, f.Result.At, stayed, nil)
+				s.record(now, d, stayed, look{at: f.Result.At})
 			}
 		}
 	}

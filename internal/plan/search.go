@@ -8,6 +8,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
@@ -25,7 +26,21 @@ const (
 	verdicts
 )
 
-var stateOf = [verdicts]ledger.State{ledger.Changed, ledger.Unchanged, ledger.NoAnswer, ledger.Superseded}
+// against returns the chance of the other outcome, given that of a move.
+func (v verdict) against(chance float32) float32 {
+	if v == moved {
+		return 1 - chance
+	}
+	return chance
+}
+
+// look is a probe of a path: when, and at which TTL, or zero for a trace.
+type look struct {
+	at  route.Time
+	ttl uint8
+	// vague says that it showed a move, but not the event's cause.
+	vague bool
+}
 
 type routes map[routeset.Dest]route.Route
 
@@ -36,106 +51,94 @@ type search struct {
 	v    *vantage
 	tree *routeset.Tree
 
-	groups []*group
-	all    roaring.Bitmap
-	// aside holds paths whose stored route crosses a lead, though another event or change has taken them off it.
-	aside roaring.Bitmap
-	// near holds the paths that a new link may have drawn to it.
-	near    roaring.Bitmap
-	entered []route.ASN
-	// reclaimed holds those of them whose last change has been looked at.
-	reclaimed roaring.Bitmap
+	// all holds the candidates. The listed ones cross a lead, so the ledger must account for them.
+	all, listed roaring.Bitmap
 	// strays cross a lead but are not in the tree yet.
 	strays []routeset.Dest
+	// diverted holds the paths that an earlier event is believed to have taken off their stored route.
+	diverted roaring.Bitmap
+	// divertedBy has those of each such event. When it ends they are overtaken: where they go then is its doing.
+	divertedBy map[event.ID]*roaring.Bitmap
+	overtaken  roaring.Bitmap
+	// cold holds the paths that are too unlikely to grade again before thawAt.
+	cold        roaring.Bitmap
+	coldMissing float64
+	thawAt      route.Time
+	// departed holds the candidates that have been traced lately, and may have moved before the event took them.
+	departed roaring.Bitmap
+	roaming  roaming
 
-	seen [verdicts]roaring.Bitmap
-	// found holds the moved paths that were run into rather than picked, and hushed those known only by silence.
-	found, hushed roaring.Bitmap
-	// early holds the paths whose verdict dates from before the event had taken shape.
-	early  roaring.Bitmap
-	review review
-	// mended holds the traced paths whose silent hops have been asked often enough.
+	seen  [verdicts]roaring.Bitmap
+	stays map[routeset.Pos]look
+	// unproven holds the verdicts that rest on silence, or date from before the event was shown.
+	unproven roaring.Bitmap
+	// passing holds the moves seen while routers may have been converging, until they have been seen again.
+	passing roaring.Bitmap
+	// resting holds the paths that gave no usable reply, until they are worth another try.
+	resting   roaring.Bitmap
+	restUntil route.Time
+	branches  traits
+	recalled  []routeset.Pos
+	// mended holds the traced paths that have no silent hop worth asking again.
 	mended roaring.Bitmap
-	// byAge holds the moved and stayed paths by when they were probed.
-	byAge []*roaring.Bitmap
 	// before holds the earlier routes of the paths that were traced after they moved.
 	before routes
 	// tracedAt holds when that was, for those traced while routing may still have been changing.
 	tracedAt map[routeset.Dest]route.Time
 
-	// shown is what the ledger has been told.
-	shown map[ledger.State]*roaring.Bitmap
-	// calm holds the changed and the inferred paths of the last two spells in which none was returning.
-	calm      [2][2]*roaring.Bitmap
-	calmAt    route.Time
-	holdUntil route.Time
+	// shown is what the ledger has been told. Of that, leaving has been about to be taken back since leavingAt.
+	shown     [ledger.States]*roaring.Bitmap
+	leaving   roaring.Bitmap
+	leavingAt route.Time
 	paths     int
 	missing   float64
-	// mixed is what grading cost at the last assessment, in paths.
-	mixed int
+	census    []census
+	// cost is how many paths were last graded.
+	cost int
 
-	reach, verify, routes     []pick
-	reachWeight, routesWeight float64
-	queued                    bool
+	// The picks of each lane. Those to explore are unlikely to bring news.
+	reach, explore, verify, routes []pick
+	reachWeight, routesWeight      float64
+	queued                         bool
 
-	began, assessed, again route.Time
-	version                uint64
-	dirty, widened, closed bool
+	began, assessed, surprised, again route.Time
+	version                           uint64
+	dirty, widened, closed            bool
 }
 
-// widen makes candidates of paths. The new ones start as mere suspects.
-func (s *search) widen(paths *roaring.Bitmap) {
-	if len(s.groups) == 0 {
-		s.groups = []*group{{pool: s.q.suspects(), paths: roaring.New()}}
+// none is the empty set. It is never modified.
+var none = roaring.New()
+
+// shows returns the paths that the ledger has in a state. The result is read-only.
+func (s *search) shows(state ledger.State) *roaring.Bitmap {
+	if s.shown[state] == nil {
+		return none
 	}
-	s.groups[0].paths.Or(roaring.AndNot(paths, &s.all))
-	s.all.Or(paths)
-	s.dirty, s.widened, s.groups[0].current = true, true, false
+	return s.shown[state]
 }
 
 // reported returns the paths that the ledger shows as moved.
 func (s *search) reported() *roaring.Bitmap {
-	out := roaring.New()
-	for _, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
-		if b := s.shown[state]; b != nil {
-			out.Or(b)
-		}
-	}
-	return out
+	return roaring.Or(s.shows(ledger.Changed), s.shows(ledger.InferredChanged))
 }
 
-func (s *search) shows(state ledger.State, pos routeset.Pos) bool {
-	return s.shown[state] != nil && s.shown[state].Contains(uint32(pos))
+func (s *search) reports(pos routeset.Pos) bool {
+	return s.shows(ledger.Changed).Contains(uint32(pos)) || s.shows(ledger.InferredChanged).Contains(uint32(pos))
 }
 
-// expected reports whether the path was already thought to have moved, on the strength of its group.
-func (s *search) expected(d routeset.Dest) bool {
+func (s *search) origin(pos routeset.Pos) origin { return s.q.p.origins.of[s.tree.Dest(pos)] }
+
+// likelihood returns the first stage's chance that a candidate has moved, and zero for any other path.
+func (s *search) likelihood(d routeset.Dest) float32 {
 	pos, ok := s.tree.Pos(d)
-	g := s.groupOf(pos)
-	return ok && g != nil && g.pool.rate() > 0.9
-}
-
-// likely reports whether most probed paths of the path's group have moved.
-func (s *search) likely(d routeset.Dest) bool {
-	pos, ok := s.tree.Pos(d)
-	g := s.groupOf(pos)
-	return ok && g != nil && g.pool.sig != 0 && g.pool.evidence()+g.pool.found > g.pool.stayed+1
-}
-
-func (s *search) groupOf(pos routeset.Pos) *group {
-	for _, g := range s.groups {
-		if g.paths.Contains(uint32(pos)) {
-			return g
-		}
+	if !ok || !s.all.Contains(uint32(pos)) {
+		return 0
 	}
-	return nil
-}
-
-// hush has a moved path reported as inferred, since its probes fall short of proof.
-func (s *search) hush(d routeset.Dest) {
-	if pos, ok := s.tree.Pos(d); ok {
-		s.hushed.Add(uint32(pos))
+	if s.reports(pos) {
+		return 1
 	}
+	x, _ := s.score(pos, false)
+	return x.chance()
 }
 
 func (s *search) has(d routeset.Dest, v verdict) bool {
@@ -152,142 +155,128 @@ func (s *search) verdictOf(pos routeset.Pos) (verdict, bool) {
 	return 0, false
 }
 
-// record stores what a probe showed. picked is nil for a path that was not probed as a sample.
-func (s *search) record(now route.Time, d routeset.Dest, at route.Time, v verdict, picked *pick) {
+// hush has a moved path reported as inferred, since its probes fall short of proof.
+func (s *search) hush(d routeset.Dest) {
+	if pos, ok := s.tree.Pos(d); ok {
+		s.unproven.Add(uint32(pos))
+		s.resting.Add(uint32(pos))
+	}
+}
+
+// record stores what a probe showed.
+func (s *search) record(now route.Time, d routeset.Dest, v verdict, l look) {
 	pos, ok := s.tree.Pos(d)
-	if !ok || s.closed || v == stayed && at < s.q.event.Began {
+	if !ok || s.closed || s.overtaken.Contains(uint32(pos)) && !s.reports(pos) || v == stayed && l.at < s.q.event.Began {
 		return // a stay from before the event, delivered late, says nothing about it
 	}
 	q, x := s.q, uint32(pos)
-	if !s.all.Contains(x) {
-		s.widen(roaring.BitmapOf(x))
-	}
-	g := s.groupOf(pos)
-	g.current = false
-	if v < mute {
-		q.panel.saw(s.v, d, v, at)
-	}
-	if v == mute {
-		s.review.resting.Add(x)
-	}
+	s.all.Add(x)
+	s.dirty, q.wake = true, min(q.wake, now)
 	was, had := s.verdictOf(pos)
+	if v >= mute {
+		s.resting.Add(x)
+	} else {
+		q.panel.saw(s.v, d, v, l.at)
+		s.unproven.Remove(x)
+	}
 	if had && was < mute && v >= mute {
-		return
-	}
-	for age, b := range s.byAge {
-		if b != nil && b.CheckedRemove(x) && v < mute {
-			q.rechecked(now, age, was, v, picked != nil)
-		}
-	}
-	if v < mute && s.hushed.CheckedRemove(x) {
-		s.dirty, q.wake = true, min(q.wake, now)
-	}
-	if v < mute {
-		s.aged(q.ageOf(at)).Add(x)
-		s.date(now, x, at)
-	}
-	if picked != nil {
-		q.scored(now, picked, v)
-	}
-	if had && was == v {
 		return
 	}
 	if had {
 		s.seen[was].Remove(x)
 	}
-	s.seen[v].Add(x)
-	if v == moved {
-		q.panel.offer(q.p, s.v, d)
-		if picked == nil || picked.steered(g.pool) {
-			s.found.Add(x)
-		}
-	}
-	if v == moved {
-		q.noteOrigin(d)
-	} else if v == stayed && at > q.ages.spread {
-		g.pool.settled = q.settled(g.pool) + 1
-		g.pool.since = q.ages.spread
-	}
-	if v == moved && q.worthTelling(g.pool) || v == stayed && g.pool.sig != 0 && g.pool.moved >= 8 {
-		q.note(d, at, v)
-	}
-	s.dirty = true
-	q.touch(now)
-}
-
-func (s *search) aged(age int) *roaring.Bitmap {
-	if grow := age + 1 - len(s.byAge); grow > 0 {
-		s.byAge = append(s.byAge, make([]*roaring.Bitmap, grow)...)
-	}
-	if s.byAge[age] == nil {
-		s.byAge[age] = roaring.New()
-	}
-	return s.byAge[age]
-}
-
-// forget drops samples that can no longer be trusted.
-func (s *search) forget(paths *roaring.Bitmap) {
-	if paths.IsEmpty() {
+	if s.seen[v].Add(x); v >= mute {
 		return
 	}
-	for _, g := range s.groups {
-		g.current = g.current && !g.paths.Intersects(paths)
+	if !q.proves(l.at) {
+		s.unproven.Add(x)
 	}
+	if s.passing.Remove(x); v == moved && l.at < q.horizon() {
+		s.passing.Add(x)
+	}
+	earlier := s.stays[pos]
+	if delete(s.stays, pos); v == stayed {
+		s.stays[pos] = l
+	}
+	switch {
+	case had && was == stayed:
+		q.lookedAgain(now, earlier.at, v == moved && s.contradicts(d, earlier, l))
+	case had && was == moved && v == stayed:
+		q.panel.stirred = now
+	}
+	if had && was == v && (v == moved || earlier.at > q.settling.unsettled) {
+		return
+	}
+	if v == moved {
+		q.panel.offer(q.p, s.v, d)
+	}
+	s.learn(now, pos, v, l.at)
+}
+
+// contradicts reports whether a path has been heard to leave the very hop at which it had been seen to stay.
+// If not, that probe may just have been badly aimed.
+func (s *search) contradicts(d routeset.Dest, stay, move look) bool {
+	before, traced := s.before[d]
+	stored, _ := s.v.Routes.Route(d, nil)
+	switch ttl := int(stay.ttl); {
+	case move.vague || slices.ContainsFunc(stored.Hops, s.q.p.state.Varies):
+		return false
+	case traced:
+		return ttl == 0 || stored.Expect(ttl).Answers() && before.Expect(ttl) != stored.Expect(ttl)
+	}
+	return (stay.ttl == 0 || stay.ttl == move.ttl) && s.v.doubts(d)
+}
+
+// learn draws the conclusions from a new verdict.
+func (s *search) learn(now route.Time, pos routeset.Pos, v verdict, at route.Time) {
+	q := s.q
+	if !q.p.uses(learnRates) {
+		return
+	}
+	x, _ := s.score(pos, false)
+	if s.teach(pos, v, at) {
+		q.touch(now)
+	}
+	if v.against(x.chance()) > 0.1 {
+		s.surprised = now
+	}
+	if v == moved && x.chance() < 0.9 {
+		s.roaming.finds, q.surprised = append(s.roaming.finds, pos), now
+	}
+	q.note(s, s.tree.Dest(pos), at, v, x.chance())
+}
+
+// disown takes back the verdict on a path whose trace shows a change that is not the event's.
+func (s *search) disown(now route.Time, ch *change) {
+	if pos, ok := s.tree.Pos(ch.key.Dest); ok {
+		s.forget(pos)
+		s.record(now, ch.key.Dest, elsewhere, look{at: ch.key.At})
+	}
+}
+
+// forget drops a verdict that can no longer be trusted.
+func (s *search) forget(pos routeset.Pos) {
 	for v := range verdicts {
-		s.seen[v].AndNot(paths)
+		s.seen[v].Remove(uint32(pos))
 	}
-	for _, b := range s.byAge {
-		if b != nil {
-			b.AndNot(paths)
-		}
-	}
+	delete(s.stays, pos)
+	s.unproven.Remove(uint32(pos))
+	s.passing.Remove(uint32(pos))
 }
 
-// count brings the pools up to date with this vantage point's samples.
-func (s *search) count() {
-	s.dropUnsettled()
-	s.found.And(&s.seen[moved])
-	s.hushed.And(&s.seen[moved])
-	for _, g := range s.groups {
-		if g.current {
-			continue
-		}
-		g.current, s.q.p.work = true, s.q.p.work+400
-		found := int(g.paths.AndCardinality(&s.found))
-		g.set(counts{int(g.paths.AndCardinality(&s.seen[moved])) - found, int(g.paths.AndCardinality(&s.seen[stayed])), found, int(g.paths.GetCardinality())})
-	}
-	if len(s.groups) > 1 {
-		s.groups = append(s.groups[:1], slices.DeleteFunc(s.groups[1:], func(g *group) bool { return g.paths.IsEmpty() })...)
-	}
-}
-
-func (g *group) set(c counts) {
-	g.pool.moved += c.moved - g.counted.moved
-	g.pool.stayed += c.stayed - g.counted.stayed
-	g.pool.found += c.found - g.counted.found
-	g.pool.paths += c.paths - g.counted.paths
-	g.counted = c
-}
-
-// interval is the time between assessments. It grows with the search's cost and the event's age, since each
-// new sample then changes less, and is longer still when nothing surprises.
+// interval is the time between assessments. It grows with the search's cost, and with the time since anything
+// surprised it, since each new sample then changes less.
 func (s *search) interval(now route.Time) time.Duration {
-	every := max(200*time.Millisecond, time.Duration(s.mixed)*10*time.Microsecond+time.Duration(len(s.groups))*2*time.Millisecond)
-	age := now.Sub(max(s.began, s.q.ages.spread))
-	if s.began != 0 && s.all.GetCardinality() > uint64(s.v.budget) {
-		every = max(every, min(age/16, 2*time.Second))
-	}
-	if calm := now.Sub(s.q.surprised); calm > 2*time.Second {
-		every = max(every, min(calm/4, 6*every, 3*time.Second))
-	}
-	return every
+	calm := now.Sub(max(s.began, s.surprised))
+	perPath := 3*time.Microsecond + min(now.Sub(s.began), 10*time.Second)/1e6 + calm/2e5
+	return max(200*time.Millisecond, min(calm/4, 2*time.Second), min(time.Duration(s.cost)*perPath, 6*time.Second))
 }
 
 // due returns when the search should next be assessed.
 func (s *search) due(now route.Time) route.Time {
 	next := s.assessed.Add(s.interval(now))
-	switch unsampled := s.all.GetCardinality() - s.seen[moved].GetCardinality() - s.seen[stayed].GetCardinality() + s.hushed.GetCardinality(); {
-	case s.dirty, s.version != s.q.version && (unsampled > 0 || s.q.converging(now)):
+	switch {
+	case s.dirty, s.version != s.q.version && (len(s.census) > 0 || s.roaming.active || !s.cold.IsEmpty()):
 		return next
 	case s.again != 0:
 		return max(next, s.again)
@@ -295,9 +284,15 @@ func (s *search) due(now route.Time) route.Time {
 	return math.MaxInt64
 }
 
+func (s *search) remind(at route.Time) {
+	if s.again == 0 || at < s.again {
+		s.again = at
+	}
+}
+
 func (s *search) tracedPaths() []routeset.Dest { return slices.Sorted(maps.Keys(s.before)) }
 
-// close lets go of the search's paths and samples.
+// close lets go of the search's paths.
 func (s *search) close() {
 	for pos := range roaring.Values(s.reported()) {
 		s.v.release(s.tree.Dest(routeset.Pos(pos)), s.q.slot)
@@ -305,8 +300,5 @@ func (s *search) close() {
 	for d := range s.before {
 		s.v.release(d, s.q.slot)
 	}
-	for _, g := range s.groups {
-		g.set(counts{})
-	}
-	s.closed, s.reach, s.verify, s.routes = true, nil, nil, nil
+	s.closed, s.reach, s.explore, s.verify, s.routes = true, nil, nil, nil, nil
 }

@@ -37,10 +37,10 @@ func (q *inquiry) takesSideEffect(now route.Time, ch *change, before, after rout
 	var touched []route.ASN
 	for _, z := range route.Diff(before, after) {
 		for _, h := range slices.Concat(z.Old, z.New, []route.Addr{z.Branch}) {
-			touched = append(touched, p.cfg.ASOf(h))
+			touched = append(touched, p.asOf(h))
 		}
 	}
-	near := func(h route.Addr) bool { return p.cfg.ASOf(h) != 0 && slices.Contains(touched, p.cfg.ASOf(h)) }
+	near := func(h route.Addr) bool { return p.asOf(h) != 0 && slices.Contains(touched, p.asOf(h)) }
 	for _, z := range p.zones(ch.old, ch.new) {
 		if !near(z.Branch) && !slices.ContainsFunc(z.Left(), near) {
 			return false

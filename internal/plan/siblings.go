@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/route"
@@ -31,6 +32,9 @@ func (p *Planner) askSiblings(t *trial, hop route.Addr) {
 	if pos, ok := tree.Pos(ch.key.Dest); ok {
 		askSome(each, min(int(pos), 4*each), false, func(i int) path { return path{ch.v, tree.Dest(pos - routeset.Pos(i) - 1)} })
 		askSome(each, min(tree.Paths()-int(pos)-1, 4*each), false, func(i int) path { return path{ch.v, tree.Dest(pos + routeset.Pos(i) + 1)} })
+		if foreign := p.foreignNeighbours(tree, pos); t.rounds > 1 || len(t.asked) == 0 {
+			askSome(2*each, len(foreign), false, func(i int) path { return path{ch.v, foreign[i]} })
+		}
 	}
 	overlay := ch.v.Routes.ThroughOverlay(hop)
 	askSome(each, min(len(overlay), 8*each), len(overlay) > 8*each, func(i int) path {
@@ -47,10 +51,26 @@ func (p *Planner) askSiblings(t *trial, hop route.Addr) {
 	}
 }
 
+// foreignNeighbours returns paths to other origin ASes, at growing distances in the tree.
+func (p *Planner) foreignNeighbours(t *routeset.Tree, pos routeset.Pos) (dests []routeset.Dest) {
+	seen := []route.ASN{p.origins.asOf(t.Dest(pos))}
+	for step := 1; step < t.Paths() && len(dests) < 12; step += 1 + step/2 {
+		for _, at := range []int{int(pos) - step, int(pos) + step} {
+			if at < 0 || at >= t.Paths() {
+				continue
+			}
+			if d := t.Dest(routeset.Pos(at)); !slices.Contains(seen, p.origins.asOf(d)) {
+				dests, seen = append(dests, d), append(seen, p.origins.asOf(d))
+			}
+		}
+	}
+	return dests
+}
+
 func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, sibling path, drawn bool) bool {
 	ch, v, d := t.changes[0], sibling.v, sibling.dest
 	r, ok := v.Routes.Route(d, nil)
-	if !ok || v.offline || v.busy[d] > 0 || !r.Crosses(hop) || sibling == (path{ch.v, ch.key.Dest}) || p.outdated(v, d) || slices.Contains(t.asked, sibling) {
+	if !ok || p.state.Now().Sub(v.asked) > time.Second || v.busy[d] > 0 || !r.Crosses(hop) || sibling == (path{ch.v, ch.key.Dest}) || p.outdated(v, d) || slices.Contains(t.asked, sibling) {
 		return false
 	}
 	t.asked = append(t.asked, sibling)
@@ -78,8 +98,8 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 		} else {
 			t.steady += hit
 		}
-		if as := p.cfg.ASOf(f.Result.Dest); hit > 0 && !slices.Contains(t.origins, as) {
-			t.origins = append(t.origins, as)
+		if hit > 0 || reply.Answers() {
+			t.count(p, d, hit > 0)
 		}
 		if drawn && (hit > 0 || reply.Answers()) {
 			t.drawn, t.drawnMoved = t.drawn+1, t.drawnMoved+hit

@@ -20,7 +20,7 @@ const (
 	recovery     = 0.005
 	minAllowance = 2
 	// burst is how many seconds of allowance may be spent at once.
-	burst = 0.25
+	burst = 0.5
 )
 
 // throttle rations the probes that this shard aims at each hop.
@@ -50,21 +50,33 @@ func (t *throttle) bucket(id routeset.HopID) *bucket {
 	return b
 }
 
+// urgency is how much of a hop's burst a probe may use. So when a hop is in demand, the probes that teach most get it.
+type urgency float32
+
+const (
+	routine  urgency = 0.3
+	useful   urgency = 0.65
+	pressing urgency = 1
+)
+
+// urgencyOf returns the urgency of probing a path, given the chance that what is said of it is wrong.
+func urgencyOf(wrong float32) urgency {
+	switch {
+	case wrong >= 0.08:
+		return pressing
+	case wrong >= 0.005:
+		return useful
+	}
+	return routine
+}
+
 // free reports whether another probe may be aimed at the hop.
-func (t *throttle) free(now route.Time, id routeset.HopID) bool {
+func (t *throttle) free(now route.Time, id routeset.HopID, u urgency) bool {
 	b := t.bucket(id)
 	at := max(uint32(max(now-t.start, 0)), b.at)
 	b.allowance = min(t.limit, b.allowance*(1+recovery*float32(at-b.at)/1000))
 	b.debt, b.at = max(0, b.debt-b.allowance*float32(at-b.at)/1000), at
-	return b.debt <= b.allowance*burst
-}
-
-func (t *throttle) take(now route.Time, id routeset.HopID) bool {
-	if !t.free(now, id) {
-		return false
-	}
-	t.buckets[id].debt++
-	return true
+	return b.debt <= b.allowance*burst*float32(u)
 }
 
 func (t *throttle) learn(id routeset.HopID, answered bool) {
@@ -79,18 +91,22 @@ func (t *throttle) learn(id routeset.HopID, answered bool) {
 
 // mayAim spends one probe of the allowance of each hop, or of none.
 func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
+	return p.mayAimFor(now, routine, hops...)
+}
+
+func (p *Planner) mayAimFor(now route.Time, u urgency, hops ...route.Addr) bool {
 	var buf [route.MaxHops]routeset.HopID
 	ids := buf[:0]
 	for _, h := range hops {
 		if id, ok := p.table.HopID(h); ok && h.Answers() {
-			if !p.throttle.free(now, id) {
+			if !p.throttle.free(now, id, u) {
 				return false
 			}
 			ids = append(ids, id)
 		}
 	}
 	for _, id := range ids {
-		p.throttle.take(now, id)
+		p.throttle.bucket(id).debt++
 	}
 	return true
 }
@@ -107,7 +123,7 @@ func (t *throttle) share(id routeset.HopID) float32 { return t.bucket(id).allowa
 
 // rations reports whether the hop has lately left more probes unanswered than loss explains.
 func (t *throttle) rations(now route.Time, id routeset.HopID) bool {
-	t.free(now, id)
+	t.free(now, id, routine)
 	return t.share(id) < 0.72
 }
 

@@ -17,6 +17,8 @@ const (
 	// A trial that cannot finish in trialLife, for instance because its vantage point is away, does not spread.
 	trialLife   = 16 * time.Second
 	resendAfter = 2 * time.Second
+	// firstLeads is the most that an event starts with.
+	firstLeads = 6
 	// memory is how long a change that did not spread may still be claimed by an event.
 	memory = time.Minute
 )
@@ -54,9 +56,10 @@ type trial struct {
 	asked  []path
 	// Of the paths through the hop that were drawn at random, so many moved.
 	drawn, drawnMoved int
-	origins           []route.ASN
-	repeats           []repeat
-	sent              route.Time
+	// Of the paths to other origin ASes, so many moved and stayed.
+	foreignMoved, foreignStayed int
+	repeats                     []repeat
+	sent                        route.Time
 	// again is the undone event that the change seems to repeat, and veteransStayed how many more of its paths stayed than moved.
 	again          event.ID
 	veteransStayed int
@@ -69,8 +72,7 @@ type trial struct {
 	silences int
 	resting  route.Time
 	rested   bool
-	// like is the event that the change resembles. An alone trial needs no verdict.
-	like        *inquiry
+	// An alone trial needs no verdict.
 	alone, over bool
 }
 
@@ -84,16 +86,17 @@ type repeat struct {
 func (t *triage) remember(now route.Time, ch *change) {
 	for len(t.recent) > 0 && now.Sub(t.recent[0].key.At) > memory {
 		old := pop(&t.recent)
+		old.earlier = nil
 		if t.latest[path{old.v, old.key.Dest}] == old {
 			delete(t.latest, path{old.v, old.key.Dest})
 		}
 	}
+	ch.earlier = t.latest[path{ch.v, ch.key.Dest}]
 	t.recent, t.latest[path{ch.v, ch.key.Dest}] = append(t.recent, ch), ch
 }
 
 // try puts a change on trial, or has it wait for the trial of its zone.
-// If it resembles an event, that is spread enough.
-func (p *Planner) try(now route.Time, ch *change, like *inquiry) {
+func (p *Planner) try(now route.Time, ch *change) {
 	zones := p.zones(ch.old, ch.new)
 	if len(zones) == 0 || len(zones[0].Left()) == 0 {
 		p.fate(ch.key, shard.Balancing, 0)
@@ -102,28 +105,23 @@ func (p *Planner) try(now route.Time, ch *change, like *inquiry) {
 	hop := zones[0].Left()[0]
 	if t := p.triage.byHop[hop]; t != nil && !hop.Local() {
 		t.changes = append(t.changes, ch)
-		if ch.marks.Fit([]event.Marks{t.changes[0].marks}) >= event.OneSide && (ch.v != t.changes[0].v || ch.key.Dest != t.changes[0].key.Dest) {
+		if fit := ch.marks.Fit([]event.Marks{t.changes[0].marks}); (fit == event.Whole || fit >= event.OneSide && ch.key.Dest == t.changes[0].key.Dest) && (ch.v != t.changes[0].v || ch.key.Dest != t.changes[0].key.Dest) {
 			t.moved++
+			t.count(p, ch.key.Dest, true)
 		}
 		return
 	}
-	t := &trial{changes: []*change{ch}, zone: zones[0], began: now, like: like}
+	t := &trial{changes: []*change{ch}, zone: zones[0], began: now}
 	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
 	if e := p.repeats(ch); e != nil {
-		t.like = nil
 		p.askVeterans(t, e)
 	}
-	if t.like == nil || like.dwarfedBy(ch) {
-		p.askSiblings(t, hop)
-		return
-	}
-	t.moved, t.steady = t.needs(), steadyReplies/2
-	p.askAgain(t)
+	p.askSiblings(t, hop)
 }
 
 // tryAlone rules that a change is a return, and repeats its probe only to learn of a balancer.
 func (p *Planner) tryAlone(now route.Time, ch *change) {
-	ch.placed = true
+	ch.placed, ch.back = true, true
 	p.fate(ch.key, shard.Undo, 0)
 	p.seekBalancer(now, ch)
 }
@@ -212,24 +210,16 @@ func (p *Planner) advance(now route.Time, t *trial) {
 		}
 	case ch.placed:
 		p.end(now, t)
-	case t.like != nil && t.rounds > 0 && t.waiting == 0 && (t.moved == 0 || t.rounds > 1) && t.size(p) <= t.like.room(ch):
-		// It is no larger than the event after all, so it only has to prove steady.
-		t.moved, t.steady, t.rounds = t.needs(), max(t.steady, steadyReplies/2), 0
-		p.askAgain(t)
-	case t.like != nil && t.rounds > 0 && t.waiting > 0 && now.Sub(t.began) < trialLife && (t.moved == 0 || t.rounds > 1):
 	case t.steady >= steadyReplies && t.silences >= 3 && !t.rested && now.Sub(t.began) < trialLife:
 		p.rest(now, t)
 	case t.recanted && t.sent == 0:
 		p.fate(ch.key, shard.NotSpreading, 0)
 		t.moved = 0
 		p.end(now, t)
-	case t.split && !t.examined && t.rounds > 1 && t.moved >= t.needs():
+	case t.split && !t.examined && t.rounds > 1 && t.spreads():
 		t.crossExamine()
 	case t.examined && t.waiting > 0 && t.sent == 0 && now.Sub(t.began) < trialLife:
-	case t.like != nil && t.rounds == 0 && t.like.live && t.steady >= steadyReplies && t.moved > 0 && !t.wavered():
-		t.like.adopt(now, ch)
-		p.end(now, t)
-	case t.like == nil && p.otherFlow(t):
+	case p.otherFlow(t):
 		for _, c := range t.changes {
 			if c.imported && !c.ownFlow {
 				c.placed = true
@@ -237,14 +227,12 @@ func (p *Planner) advance(now route.Time, t *trial) {
 			}
 		}
 		p.end(now, t)
-	case t.steady >= steadyReplies && t.moved >= t.needs() && !t.wavered():
+	case t.steady >= steadyReplies && t.spreads() && !t.wavered() && (t.wide() || t.waiting == 0 || t.sent != 0):
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
 		if now.Sub(t.sent) > resendAfter {
-			s := p.sighting(ch, t.zone, func(hop route.Addr) bool { return p.affords(hop, t.size(p)) })
-			if p.uses(learnRates) {
-				s.Leads = s.Leads[:min(len(s.Leads), 2*nearBranch)]
-			}
-			s.Wide, s.Size = len(t.origins) >= 3, t.size(p)
+			s := p.sighting(ch, t.zone)
+			s.Wide, s.Size = t.wide(), t.size(p)
+			s.Leads, s.Hole = p.leadsOf(t.zone, s.Size, firstLeads), p.holeOf(ch, t.zone, s.Size)
 			if t.veteransStayed > 0 {
 				s.Unlike = t.again
 			}
@@ -262,7 +250,7 @@ func (p *Planner) advance(now route.Time, t *trial) {
 		p.end(now, t)
 	case t.wavered() && t.flaps() > 0 && len(t.repeats) < 2*steadyReplies && now.Sub(t.began) < trialLife:
 		p.askAgain(t)
-	case t.moved < t.needs() || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
+	case !t.spreads() || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
 		p.fate(ch.key, shard.NotSpreading, 0)
 		p.end(now, t)
 	default:
@@ -278,13 +266,13 @@ func (p *Planner) end(now route.Time, t *trial) {
 		if ch.placed {
 			continue
 		}
-		switch q, fit := p.inquiries.match(ch, nil); {
-		case fit == event.Whole && !q.dwarfedBy(ch):
+		switch q, _ := p.inquiries.match(ch, nil); {
+		case q != nil:
 			q.adopt(now, ch)
-		case q == nil && t.moved < t.needs() || now.Sub(ch.key.At) > trialLife/2:
+		case !t.spreads() || now.Sub(ch.key.At) > trialLife/2:
 			p.fate(ch.key, shard.NotSpreading, 0)
 		default:
-			p.try(now, ch, q)
+			p.try(now, ch)
 		}
 	}
 }

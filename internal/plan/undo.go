@@ -24,7 +24,8 @@ type panel struct {
 	paths   int
 	// polled is when all were last polled.
 	polled, next route.Time
-	stirred      route.Time
+	// stirred is when a moved path was last seen back, and away when one was last seen not to be.
+	stirred, away route.Time
 }
 
 type member struct {
@@ -44,6 +45,9 @@ const (
 
 // saw takes in a verdict on a path, whatever it was probed for.
 func (pn *panel) saw(v *vantage, d routeset.Dest, is verdict, at route.Time) {
+	if is == moved {
+		pn.away = max(pn.away, at)
+	}
 	for _, m := range pn.members {
 		if m.dest == d && m.v == v && at >= m.at {
 			m.verdict, m.at, m.misses = is, at, 0
@@ -58,7 +62,7 @@ func (pn *panel) offer(p *Planner, v *vantage, d routeset.Dest) {
 	case slices.ContainsFunc(pn.members, func(m *member) bool { return m.v == v && m.dest == d }):
 	case len(pn.members) < panelSize:
 		pn.members = append(pn.members, &member{v: v, dest: d})
-	case i < panelSize:
+	case i < panelSize && p.state.Now().Sub(pn.polled) > stirFor:
 		pn.members[i] = &member{v: v, dest: d}
 	}
 }
@@ -94,6 +98,17 @@ func (q *inquiry) turning(now route.Time) bool {
 func (q *inquiry) ebbing(now route.Time) bool {
 	back, away := q.panel.count(now)
 	return q.stirring(now) && !q.converging(now) && back >= 3 && back > away/2
+}
+
+// outlasted reports whether the event has been seen to go on after a time, so that what stayed then was no sign of its undo.
+func (q *inquiry) outlasted(now, at route.Time) bool {
+	switch since := now.Sub(at); {
+	case since > 6*stirFor:
+		return true
+	case q.turning(now) && !q.converging(now), q.stirring(now) && since < stirFor:
+		return false
+	}
+	return q.panel.away.Sub(at) > pollEvery
 }
 
 func (q *inquiry) watchForUndo(now route.Time) {
@@ -149,7 +164,7 @@ func (q *inquiry) poll(now route.Time, m *member) {
 	if m.v.busy[m.dest] == 0 {
 		m.misses++
 	}
-	t, ok := s.check(now, pick{pos: pos, chance: 0.85, poll: true, vet: m.misses%(checksPerTrace+1) == 0}, probe.Reach)
+	t, ok := s.check(now, pick{pos: pos, chance: 0.85, wrong: 0.15, poll: true, vet: m.misses%(checksPerTrace+1) == 0}, probe.Reach)
 	if ok {
 		m.v.urgent = append(m.v.urgent, t)
 	}

@@ -33,7 +33,9 @@ type vantage struct {
 	mismatches []mismatch
 	nextTrace  route.Time
 	chores     []task
-	searches   []*search // those with something to probe
+	// lessons are traces of paths that moved unexpectedly.
+	lessons  []task
+	searches []*search // those with something to probe
 
 	// owners holds, for each destination, the slot of the first inquiry that reports its path.
 	owners []slot
@@ -41,12 +43,12 @@ type vantage struct {
 	restoring map[routeset.Dest]route.Route
 
 	// aimed remembers the hop of each recent watch order, by the low bits of its id.
-	aimed    [1 << 12]routeset.HopID
-	round    []watchPick
-	cursor   int
-	unrouted []routeset.Dest
-	tidied   route.Time
-	frozen   route.Time
+	aimed            [1 << 12]routeset.HopID
+	round            []watchPick
+	cursor           int
+	unrouted         []routeset.Dest
+	tidied, tidyPaid route.Time
+	frozen           route.Time
 }
 
 // job is an order in flight.

@@ -14,10 +14,10 @@ import (
 // How the watch's probes are divided. Covering links finds any failure soon. Favouring busy links finds
 // changes that move only some of a link's paths. The turn bounds how long any path goes unchecked.
 const (
-	coverShare = 0.55
-	busyShare  = 0.25
+	coverShare = 0.52
+	busyShare  = 0.2
 	// TurnShare of the watch goes round all paths in turn.
-	TurnShare = 0.15
+	TurnShare = 0.23
 	// recentShare goes to paths that have changed lately: as DTRACK found, they are the likeliest to change again.
 	recentShare = 0.05
 	// roundSeconds of picks are drawn at a time, since drawing visits every node.
@@ -94,7 +94,10 @@ func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int, o *probe.Orde
 		return true
 	}
 	if ttl == 0 || ttl > n {
-		ttl = n - p.rng.IntN((n+1)/2)
+		// The last hop shows any change of length, and is the only sign of a black hole just before it.
+		if ttl = n; r.Stop != route.Reached || p.rng.IntN(3) == 0 {
+			ttl -= p.rng.IntN((n + 1) / 2)
+		}
 	}
 	for !r.At(ttl).Answers() {
 		ttl++
@@ -106,7 +109,11 @@ func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int, o *probe.Orde
 			return false
 		}
 	}
-	return !p.state.Varies(r.At(ttl)) && p.mayAim(now, r.At(ttl))
+	// A link that is known to have failed needs no watching.
+	failed := func(q *inquiry) bool {
+		return q.event.Origin == 0 && !r.At(ttl).Local() && q.leads[r.At(ttl)] && q.failed(r.At(ttl))
+	}
+	return !p.state.Varies(r.At(ttl)) && !slices.ContainsFunc(p.inquiries.byLead[r.At(ttl)], failed) && p.mayAim(now, r.At(ttl))
 }
 
 // drawRound picks the next few seconds of the watch.
@@ -216,11 +223,11 @@ func (p *Planner) foreseen(now route.Time, v *vantage, f *shard.Finding) bool {
 	pos, planted := v.tree.Pos(f.Dest)
 	stored, _ := v.Routes.Route(f.Dest, nil)
 	for _, s := range v.searches {
-		if !planted || !s.all.Contains(uint32(pos)) || s.q.traced(v, f.Dest) || p.owner(v, f.Dest) != nil {
+		if s.closed || !planted || !s.all.Contains(uint32(pos)) || s.q.traced(v, f.Dest) || p.owner(v, f.Dest) != nil {
 			continue
 		}
-		if g := s.groupOf(pos); g.pool.sig != 0 && g.pool.moved > g.pool.stayed && s.q.guess(stored, int(f.Result.TTL), f.Result.Hop).Found {
-			s.record(now, f.Dest, f.Result.At, moved, nil)
+		if s.likelihood(f.Dest) > 0.5 && s.q.admits(f.Dest) && s.q.guess(stored, int(f.Result.TTL), f.Result.Hop).Found {
+			s.record(now, f.Dest, moved, look{at: f.Result.At, ttl: f.Result.TTL})
 			return true
 		}
 	}

@@ -2,11 +2,12 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
@@ -45,53 +46,46 @@ func (p *Planner) Why(vp *shard.VantagePoint, d routeset.Dest) Explanation {
 
 func (e *Explanation) add(format string, args ...any) { *e = append(*e, fmt.Sprintf(format, args...)) }
 
-// hits returns the share of the pool's samples that moved, or its prior if it has none.
-func (pl *pool) hits() float64 {
-	if n := pl.moved + pl.found + pl.stayed; n > 0 {
-		return float64(pl.moved+pl.found) / float64(n)
-	}
-	return pl.prior
-}
-
 func (s *search) explain(d routeset.Dest, out *Explanation) {
 	pos, ok := s.tree.Pos(d)
-	g := s.groupOf(pos)
-	if !ok || g == nil {
+	if !ok || !s.all.Contains(uint32(pos)) {
 		return
 	}
 	q, id := s.q, s.q.event.ID
-	rank := 1
-	for _, other := range s.groups {
-		if other.pool.hits() > g.pool.hits() && !other.paths.IsEmpty() {
-			rank++
+	before, _ := q.before(s.v, d, nil)
+	why := "crosses none of its zones, but is like paths that moved"
+	if leads := slices.DeleteFunc(slices.Clone(before.Hops), func(h route.Addr) bool { _, lead := q.leads[h]; return !lead }); len(leads) > 0 {
+		why = "crossed " + strings.Trim(fmt.Sprint(leads), "[]")
+	}
+	x, _ := s.score(pos, false)
+	ahead := 0
+	for _, c := range s.census {
+		if c.level() > levelOf(x) {
+			ahead += int(c.paths)
 		}
 	}
-	why := "crosses none of its zones, but other paths to its destination or origin AS moved"
-	if g.pool.sig != 0 {
-		why = "crossed " + strings.Trim(fmt.Sprint(g.pool.leads), "[]")
-	}
-	out.add("Event %d: the path %s. Its group of %d paths ranks %d of %d here; of such paths probed in this shard, %d moved and %d stayed.",
-		id, why, g.paths.GetCardinality(), rank, len(s.groups), g.pool.moved+g.pool.found, g.pool.stayed)
+	out.add("Event %d: the path %s. By its route it had a chance of %.1f%% to move, and ranks behind %d unverified paths here.", id, why, 100*x.chance(), ahead)
 	if v, probed := s.verdictOf(pos); probed {
 		out.add("Event %d: %s.", id, [verdicts]string{
 			"a probe of this very path showed that it moved", "a probe of this very path was answered by its old hop",
 			"no probe of this path gave a usable reply", "a trace showed a change that this event does not explain",
 		}[v])
-		if s.early.Contains(uint32(pos)) || s.hushed.Contains(uint32(pos)) {
+		if s.unproven.Contains(uint32(pos)) {
 			out.add("Event %d: that falls short of proof, since it came while the event was forming, or rests on silence.", id)
-		} else if v != mute {
+		} else if v < mute {
 			return
 		}
 	}
-	if shown := s.shown[ledger.InferredChanged]; shown != nil && shown.Contains(uint32(pos)) {
+	if s.inferred(d) {
 		out.add("Event %d: it is inferred to have moved, and waits its turn to be verified.", id)
 	}
 	s.explainNeighbours(pos, out)
-	if word := q.destWord(d, q.word(q.notes.origins[q.p.origins.of[d]])); word != noWord {
-		out.add("Event %d: from any vantage point, %s.", id, [hearsays]string{
-			"", "paths to its origin AS stayed", "paths to its origin AS moved", "some paths to its origin AS moved and some stayed",
-			"paths to its destination stayed", "paths to its destination moved",
-			"paths to its origin AS cross an AS that moved paths have joined",
+	if word := q.word(d); word != noWord {
+		out.add("Event %d: %s.", id, [hearsays]string{
+			originStayed: "likely paths to its origin AS stayed", originMoved: "paths to its origin AS moved",
+			originSplit: "some paths to its origin AS moved and some stayed",
+			destStayed:  "a path to its destination stayed", destMoved: "a path to its destination moved",
+			originQuiet: "a path to its origin AS stayed", originNear: "paths to its origin AS cross an AS that moved paths have joined",
 		}[word])
 	}
 }

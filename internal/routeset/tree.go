@@ -55,6 +55,9 @@ func (t *Tree) End(n Node) Node { return t.end[n] }
 // Span returns the paths that cross n, as lo <= p < hi.
 func (t *Tree) Span(n Node) (lo, hi Pos) { return t.first[n], t.first[t.end[n]] }
 
+// Size returns how many paths cross n.
+func (t *Tree) Size(n Node) int { return int(t.first[t.end[n]] - t.first[n]) }
+
 // Dest returns a path's destination.
 func (t *Tree) Dest(p Pos) Dest { return t.dest[p] }
 

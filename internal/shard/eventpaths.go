@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/detour"
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
@@ -82,11 +83,30 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 			if p.State.Reported() {
 				if p.New = later.movedTo(e, old.Route, p.Old.Route); p.New.Evidence == NotKnown {
 					p.New = predict(reporting[i:], 1, route.Trace{Route: p.Old.Route}, doubt)
+				} else {
+					p.New = mended(p.New, p.Old.Route, view.Ledger.Detours)
 				}
 			}
 		}
 		visit(p)
 	})
+}
+
+// mended returns a measured route or, if it lacks hops that other paths' traces heard, a prediction that has them.
+func mended(measured Served, old route.Route, detours *detour.Book) Served {
+	r := measured.Route
+	if r.Stop == route.Dark {
+		if guess, ok := detours.Predict(old, 0, route.Silent); ok && guess.Stop == route.Dark && len(guess.Hops) > len(r.Hops) {
+			r = guess
+		}
+	}
+	if r.Crosses(route.Silent) {
+		r = detours.Mend(r.Clone(), 0, len(r.Hops))
+	}
+	if r.Equal(measured.Route) {
+		return measured
+	}
+	return Served{Trace: route.Trace{Route: r}, Evidence: Predicted}
 }
 
 // Prediction returns the route that open events put a path on, if they report it and it has not been traced since.
