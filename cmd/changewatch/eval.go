@@ -39,7 +39,7 @@ func (c *evalCmd) Run(ctx context.Context) error {
 		return err
 	}
 	// Most of the heap is tables without pointers, so collecting often costs little and saves gigabytes.
-	debug.SetGCPercent(30)
+	debug.SetGCPercent(50)
 	began := time.Now()
 	net, err := network.Build(s)
 	if err != nil {

@@ -21,7 +21,7 @@ const (
 	// Hindsight is how long before its first sighting an event may turn out to have begun.
 	Hindsight = 8 * time.Second
 
-	// SharpCause is the most hops and borders that a cause may have left and still point to one place.
+	// SharpCause is the most hops, or borders, that a cause may have left and still point to one place.
 	SharpCause = 3
 
 	maxChanges = 64

@@ -37,7 +37,7 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 
 	sighting := p.sighting(ch, z)
 	sighting.Of, sighting.Leads = q.event.ID, q.newLeads(ch, z)
-	if hole := p.holeOf(ch, z, causeBonus*q.size()); q.dark() && !slices.ContainsFunc(ch.old.Hops, q.isHole) {
+	if hole := p.holeOf(ch, z, 2*q.size()); q.dark() && len(q.leads) < 2*manyLeads && !slices.ContainsFunc(ch.old.Hops, q.isHole) {
 		sighting.Hole = hole
 	}
 	if ch.new.Stop != route.Loop || len(q.event.Causes) == 0 {

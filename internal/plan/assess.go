@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -75,8 +74,8 @@ func (s *search) assess(now route.Time) {
 type grader struct {
 	s       *search
 	readers [2]*reader
-	// diverted and hidden go through the paths that are not on the tree's route.
-	diverted, hidden cursor
+	// diverted and astray go through the paths that are not on the tree's route.
+	diverted, astray cursor
 	buf              [route.MaxHops]route.Addr
 }
 
@@ -91,13 +90,13 @@ func (c cursor) has(x uint32) bool {
 }
 
 func (s *search) grader() *grader {
-	return &grader{s: s, diverted: cursor{s.diverted.Iterator()}, hidden: cursor{s.v.Routes.Hidden().Iterator()}}
+	return &grader{s: s, diverted: cursor{s.diverted.Iterator()}, astray: cursor{s.astray.Iterator()}}
 }
 
 func (g *grader) score(x uint32) (score, twinKey) {
 	s, pos, l := g.s, routeset.Pos(x), onRoute
 	var other []route.Addr
-	if g.hidden.has(x) {
+	if g.astray.has(x) {
 		other, l = s.offTree(pos, g.buf[:0]), s.layerOf(pos)
 		s.q.p.work += 16
 	} else if g.diverted.has(x) {
@@ -114,26 +113,6 @@ func (g *grader) score(x uint32) (score, twinKey) {
 	return sc, twinKey(mix(mix(uint32(s.origin(pos))) + sc.leads + uint32(l/diverted)))
 }
 
-// noteTwins fills the scratch's table from the search's samples.
-func (s *search) noteTwins(spare int) {
-	sc, unsettled := &s.q.p.scratch, s.q.settling.unsettled
-	sc.positions = values(sc.positions, roaring.Or(&s.seen[moved], &s.seen[stayed]))
-	if sc.twins.reset(len(sc.positions) + spare); !s.q.p.uses(origins) {
-		return
-	}
-	g, moves := s.grader(), cursor{s.seen[moved].Iterator()}
-	for _, x := range sc.positions {
-		if _, key := g.score(x); moves.has(x) {
-			sc.twins.add(key).shown |= twinMoved
-		} else if s.stays[routeset.Pos(x)].at > unsettled {
-			sc.twins.add(key).shown |= twinStayed
-		} else {
-			sc.twins.add(key).shown |= twinStayedEarly
-		}
-	}
-	s.q.p.work += 4 * uint64(len(sc.positions))
-}
-
 // grade puts each path that has not been seen to move in its cell.
 func (s *search) grade(now route.Time) {
 	q, p, sc := s.q, s.q.p, &s.q.p.scratch
@@ -142,30 +121,60 @@ func (s *search) grade(now route.Time) {
 	if s.cost == 0 {
 		return
 	}
-	s.noteTwins(min(mostDrawn*s.batch(now), s.cost))
-	sc.positions = values(sc.positions, open)
-	n := len(sc.positions)
-	sc.cells, sc.keys = slices.Grow(sc.cells[:0], n)[:n], slices.Grow(sc.keys[:0], n)[:n]
+	s.scoreAll(open, min(mostDrawn*s.batch(now), s.cost))
 	_, early, _ := q.epoch(now)
 	early = max(min(early, q.horizon()), q.settling.unsettled+1)
-	g, stays := s.grader(), cursor{s.seen[stayed].Iterator()}
+	stays := cursor{s.seen[stayed].Iterator()}
 	for i, x := range sc.positions {
-		pos := routeset.Pos(x)
-		score, key := g.score(x)
-		k := sc.twins.find(key).kin()
+		pos, word := routeset.Pos(x), noWord
+		k := sc.twins.find(sc.keys[i]).kin()
 		if stays.has(x) {
 			k = s.kinOfStay(pos, k, early)
 		}
-		c := cellOf(levelOf(score), k, q.word(s.tree.Dest(pos)), score.leads != 0)
-		if !p.uses(learnRates) {
-			c = cellOf(int(min(score.share, 1)*(levels-1)+0.5), k, noWord, false)
+		if p.uses(learnRates) {
+			word = q.word(s.tree.Dest(pos))
 		}
+		c := sc.cells[i] + cellOf(0, k, word, offSite)
 		if sc.lots[c].paths++; sc.lots[c].paths == 1 {
 			s.census = append(s.census, census{cell: c})
 		}
-		sc.cells[i], sc.keys[i] = c, key
+		sc.cells[i] = c
 	}
-	p.work += uint64(500 + 2*n + 20*len(s.census))
+	p.work += uint64(500 + 20*len(s.census))
+}
+
+// scoreAll lists the open paths in the scratch with what their routes say, and fills the table of twins from the samples.
+// It leaves room there for spare sets more.
+func (s *search) scoreAll(open *roaring.Bitmap, spare int) {
+	p, sc, unsettled := s.q.p, &s.q.p.scratch, s.q.settling.unsettled
+	sampled := roaring.Or(&s.seen[moved], &s.seen[stayed])
+	sc.twins.reset(int(sampled.GetCardinality()) + spare)
+	all := values(sc.positions, roaring.Or(open, sampled))
+	sc.positions, sc.cells, sc.keys = all[:0], sc.cells[:0], sc.keys[:0]
+	g, samples, moves, wanted := s.grader(), cursor{sampled.Iterator()}, cursor{s.seen[moved].Iterator()}, cursor{open.Iterator()}
+	for _, x := range all {
+		score, key := g.score(x)
+		if samples.has(x) {
+			switch {
+			case !p.uses(origins):
+			case moves.has(x):
+				sc.twins.add(key).shown |= twinMoved
+			case s.stays[routeset.Pos(x)].at > unsettled:
+				sc.twins.add(key).shown |= twinStayed
+			default:
+				sc.twins.add(key).shown |= twinStayedEarly
+			}
+			if !wanted.has(x) {
+				continue
+			}
+		}
+		c := cellOf(levelOf(score), noKin, noWord, score.site)
+		if !p.uses(learnRates) {
+			c = cellOf(int(min(score.share, 1)*(levels-1)+0.5), noKin, noWord, offSite)
+		}
+		sc.positions, sc.cells, sc.keys = append(sc.positions, x), append(sc.cells, c), append(sc.keys, key)
+	}
+	p.work += 2 * uint64(len(all))
 }
 
 func (s *search) kinOfStay(pos routeset.Pos, twin kin, early route.Time) kin {
@@ -190,7 +199,10 @@ func (s *search) sort(now route.Time) assessment {
 			l.odds = ranked(c.cell)
 		}
 		l.reported = p.uses(infer) && l.flaw <= q.belief.bar && max(float32(l.paths), q.belief.cells[c.cell].paths) <= l.room &&
-			(q.event.Origin == 0 || c.word() == destMoved || q.notes.movedDests >= patterned)
+			q.warrants(now, c.cell)
+		if !l.reported && l.chance > 0.95 && int(l.paths) > s.paths/200 && p.uses(infer) {
+			s.surprised = now // a few more samples will do, so the next assessment must come soon
+		}
 		l.kept = p.uses(infer) && l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance)
 	}
 	var likely, unsure, cold []uint32
@@ -212,6 +224,12 @@ func (s *search) sort(now route.Time) assessment {
 	s.cold.Or(bitmapOf(cold, s.tree.Paths()))
 	a.missing += s.coldMissing
 	return a
+}
+
+// warrants reports whether an event has shown enough of a pattern to infer anything of a cell. Most events of one origin
+// are background change to a few destinations, which is verified in seconds and has none.
+func (q *inquiry) warrants(now route.Time, c cell) bool {
+	return q.event.Origin == 0 || c.site() == atFailure || now.Sub(q.opened) > patience/2 && (c.word() == destMoved || q.notes.movedDests >= patterned)
 }
 
 // ranked gives the odds of a strategy that learns none. Its levels are shares of a zone.

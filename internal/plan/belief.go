@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
@@ -18,26 +19,29 @@ type belief struct {
 	bar float32
 }
 
-// cell is a level, a kin and a hearsay, and perhaps atCause.
+// cell is a site, a level, a kin and a hearsay.
 type cell uint16
 
-const (
-	// atCause marks paths that cross a decisive lead.
-	atCause cell = cell(levels * int(kins) * int(hearsays))
-	cells        = 2 * atCause
-)
+const cells = int(sites) * levels * int(kins) * int(hearsays)
 
-func cellOf(level int, k kin, word hearsay, decisive bool) cell {
-	c := cell((level*int(kins)+int(k))*int(hearsays) + int(word))
-	if decisive {
-		c += atCause
-	}
-	return c
+func cellOf(level int, k kin, word hearsay, at site) cell {
+	return cell(((int(at)*levels+level)*int(kins)+int(k))*int(hearsays) + int(word))
 }
 
-func (c cell) level() int    { return int(c%atCause) / int(hearsays) / int(kins) }
+func (c cell) site() site    { return site(int(c) / int(hearsays) / int(kins) / levels) }
+func (c cell) level() int    { return int(c) / int(hearsays) / int(kins) % levels }
 func (c cell) kin() kin      { return kin(int(c) / int(hearsays) % int(kins)) }
 func (c cell) word() hearsay { return hearsay(int(c) % int(hearsays)) }
+
+// site says whether a path crosses a lead that the event's cause points to, or even one that has plainly failed.
+type site uint8
+
+const (
+	offSite site = iota
+	atCause
+	atFailure
+	sites
+)
 
 // Scores are cut into levels of levelStep standard deviations, centred on even odds.
 const (
@@ -90,7 +94,7 @@ func (b *belief) sum(c cell, epoch int, used []int32) (gauss, []int32) {
 		prior gauss
 	}{
 		{uint64(c.level()), gauss{2 * z, 0.4}},
-		{uint64(c.level()/(levels/2)) | uint64(c/atCause)<<1 | k<<8 | uint64(epoch)<<16, gauss{0, 1}},
+		{uint64(c.level()/(levels/2)) | uint64(c.site())<<1 | k<<8 | uint64(epoch)<<16, gauss{0, 1}},
 		{k | uint64(epoch)<<16, gauss{kinLean[k], 0.6}},
 		{uint64(c.word()) | min(k, 1)<<8, gauss{wordLean[c.word()], 0.6}},
 		{uint64(c) | uint64(epoch)<<16, gauss{0, 0.4}},
@@ -150,10 +154,12 @@ func (b *belief) odds(c cell, epoch int) odds {
 	if r.stayed == r.tried && chance < leastChance {
 		o.missing /= 4 + r.tried/4
 	}
-	// What holds of lower scores holds of this one all the more.
-	for level := c.level() - 1; r.tried < enough && level >= levels/2-1; level-- {
-		if lower := b.cells[cellOf(level, c.kin(), c.word(), c >= atCause)]; lower.stayed == 0 {
-			r.tried, r.covered = r.tried+lower.tried, r.covered+lower.covered
+	if chance < leastChance && c.site() != atFailure {
+		return o
+	}
+	for weaker := range c.weaker() {
+		if w := b.cells[weaker]; w.stayed == 0 && r.stayed == 0 {
+			r.tried, r.covered = r.tried+w.tried, r.covered+w.covered
 		}
 	}
 	if b.tried >= enough && chance >= leastChance {
@@ -162,11 +168,33 @@ func (b *belief) odds(c cell, epoch int) odds {
 	if r.tried >= enough && chance >= leastChance {
 		// Failures are common, so a cell in which nothing has stayed is far more often pure than nearly so.
 		o.flaw, o.room = min(o.flaw, (r.stayed+0.06)/(r.tried+1)), swelling*r.covered+few
-		// The more paths are at stake, the more samples it takes.
-		o.room = min(o.room, few*float32(math.Exp2(float64(r.tried-enough/2)/3)))
+		o.room = min(o.room, speaksFor(r.tried))
+	}
+	if c.site() == atFailure && c.kin() <= twinMoved && r.stayed*200 <= r.tried {
+		// The lead's own samples are proof enough, in whatever cells they were.
+		o.chance, o.flaw, o.room = max(chance, 0.98), 0, math.MaxFloat32
 	}
 	return o
 }
+
+// weaker visits the cells that differ from this one only in having less reason to move. What holds of them holds of it all the more.
+func (c cell) weaker() iter.Seq[cell] {
+	return func(yield func(cell) bool) {
+		for level := c.level(); level >= levels/2-1; level-- {
+			for _, k := range [...]kin{noKin, twinMoved} {
+				for _, word := range [...]hearsay{noWord, originMoved} {
+					w := cellOf(level, k, word, c.site())
+					if w != c && k <= c.kin() && c.kin() <= twinMoved && (word == c.word() || c.word() == destMoved || c.word() == originMoved) && !yield(w) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// speaksFor returns how many paths some samples that all moved are proof for. The more are at stake, the more it takes.
+func speaksFor(samples float32) float32 { return few * float32(math.Exp2(float64(samples-enough/2)/3)) }
 
 // census is how many of a search's unsettled paths a cell holds.
 type census struct {

@@ -26,6 +26,7 @@ func (s *search) list(d routeset.Dest) {
 		s.all.Add(uint32(pos))
 		s.listed.Add(uint32(pos))
 		s.departed.Add(uint32(pos))
+		s.astray.Add(uint32(pos))
 	} else {
 		s.strays = append(s.strays, d)
 	}
@@ -37,12 +38,16 @@ func (s *search) prepare(now route.Time) {
 	q := s.q
 	if now >= s.thawAt || len(s.roaming.finds) > 0 && now.Sub(q.event.Began) < slowest {
 		s.cold.Clear()
-		s.coldMissing, s.thawAt = 0, now.Add(min(max(now.Sub(q.event.Began)/4, time.Second), 15*time.Second))
+		s.coldMissing, s.thawAt = 0, now.Add(min(max(now.Sub(q.event.Began)/2, time.Second), 30*time.Second))
 	}
 	s.allowForOthers(now)
 	s.relearn()
 	s.claimDeparted(now)
 	s.roam(now)
+	if s.widened && s.all.GetCardinality() > manyCold {
+		// Runs are quick to add, but slow to take single paths out of.
+		s.all, s.listed = *roaring.FromDense(s.all.ToDense(), true), *roaring.FromDense(s.listed.ToDense(), true)
+	}
 	if now >= s.restUntil {
 		s.resting.Clear()
 		s.restUntil = now.Add(max(2*time.Second, now.Sub(q.event.Began)/3))
@@ -88,7 +93,7 @@ func (q *inquiry) earlier() []*inquiry {
 }
 
 func (s *search) layerOf(pos routeset.Pos) layer {
-	if s.diverted.Contains(uint32(pos)) && !s.v.Routes.Hidden().Contains(uint32(pos)) {
+	if s.diverted.Contains(uint32(pos)) && !s.astray.Contains(uint32(pos)) {
 		return diverted
 	}
 	return onRoute
@@ -96,7 +101,7 @@ func (s *search) layerOf(pos routeset.Pos) layer {
 
 // offTree returns the hops that a path had before the event, or nil if those are the tree's.
 func (s *search) offTree(pos routeset.Pos, buf []route.Addr) []route.Addr {
-	if !s.v.Routes.Hidden().Contains(uint32(pos)) {
+	if !s.astray.Contains(uint32(pos)) {
 		return nil
 	}
 	d := s.tree.Dest(pos)

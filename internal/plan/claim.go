@@ -29,7 +29,7 @@ func (s *search) claim(now route.Time, d routeset.Dest, chance float32) bool {
 			}
 		}
 	}
-	for ch := latest; ch != nil && !ch.back && ch.key.At >= q.earliest(); ch = ch.earlier {
+	for ch := latest; ch != nil && !ch.back && !ch.unsteady && ch.key.At >= q.earliest(); ch = ch.earlier {
 		whole := ch
 		if ch != latest {
 			whole = p.newChange(s.v, latest.key, ch.old, latest.new)

@@ -14,10 +14,10 @@ import (
 const (
 	// A hop is followed if at most leadRatio paths cross it for each that has moved, and leadFloor more.
 	// When one destination moves, it may leave a core link whose million other paths have no part in that.
-	leadRatio = 40
+	leadRatio = 20
 	leadFloor = 200
 	// causeBonus multiplies the ratio for what all of a wide event's changes have in common.
-	causeBonus = 50
+	causeBonus = 20
 	// Beyond its cause, an event takes up to manyLeads, and one from each shard in leadEvery. Each makes twins scarcer.
 	manyLeads = 96
 	leadEvery = 400 * time.Millisecond
@@ -86,7 +86,8 @@ func (q *inquiry) isHole(hop route.Addr) bool {
 func (q *inquiry) sharp() (marks event.Marks) {
 	for _, cause := range q.event.Causes {
 		pointed := slices.DeleteFunc(slices.Clone(cause), func(m event.Mark) bool { return m.Joined != q.dark() })
-		if q.event.Origin == 0 && len(pointed) <= event.SharpCause {
+		borders := slices.DeleteFunc(slices.Clone(pointed), func(m event.Mark) bool { return m.Hop.Answers() })
+		if q.event.Origin == 0 && len(borders) <= event.SharpCause && len(pointed)-len(borders) <= event.SharpCause {
 			marks = append(marks, pointed...)
 		}
 	}
@@ -132,13 +133,16 @@ func (q *inquiry) followAt(v *vantage, lead event.Lead) {
 	if d, ok := q.p.table.DestOf(lead.Hop); ok && v.Routes.Tracked().Contains(uint32(d)) {
 		others = append(others, d)
 	}
-	paths.Or(positionsOf(v.tree, others))
+	traced := positionsOf(v.tree, others)
+	differing := roaring.Xor(roaring.And(paths, v.Routes.Hidden()), traced)
+	paths.Or(traced)
 	paths.Or(q.detouredOnto(v, lead.Hop))
 	if q.p.work += 100 + 4*uint64(len(others)); paths.IsEmpty() && len(others) == 0 {
 		return
 	}
 	s := q.search(v)
 	s.listed.Or(paths)
+	s.astray.Or(differing)
 	s.widen(paths)
 	s.widened = true
 	s.strays = append(s.strays, slices.DeleteFunc(slices.Clone(others), func(d routeset.Dest) bool { _, planted := v.tree.Pos(d); return planted })...)

@@ -77,6 +77,7 @@ type score struct {
 	share float32
 	leads uint32
 	as    route.ASN
+	site  site
 	// untrodden says that no sample has come this way down the tree.
 	untrodden bool
 }
@@ -118,8 +119,8 @@ func (r *reader) take(x *score, kind traits, key uint64, prior gauss) bool {
 	}
 	w := &r.m.weights[i]
 	x.add(w.gauss)
-	if x.share += w.share; w.decisive {
-		x.leads += mix(uint32(i))
+	if x.share += w.share; w.site != offSite {
+		x.leads, x.site = x.leads+mix(uint32(i)), max(x.site, w.site)
 	}
 	return true
 }
@@ -176,7 +177,9 @@ func (r *reader) path(pos routeset.Pos, other []route.Addr) score {
 		id, _ := p.table.HopID(hop)
 		r.cross(&x, id)
 	}
-	r.take(&x, s.branches, uint64(r.layer), vantagePrior)
+	if r.take(&x, s.branches, uint64(r.layer), vantagePrior); r.layer == diverted {
+		x.site = min(x.site, atCause) // it may no longer cross the failed link
+	}
 	if p.uses(origins) {
 		r.take(&x, r.m.origins, uint64(s.origin(pos)), originPrior)
 	}
@@ -191,13 +194,15 @@ func (s *search) score(pos routeset.Pos, learning bool) (score, []int32) {
 	return x, r.used
 }
 
-// teach has the model learn from a verdict, and reports whether that was news to it.
-func (s *search) teach(pos routeset.Pos, v verdict, at route.Time) bool {
-	x, _ := s.score(pos, false)
-	if v.against(x.chance()) < foregone {
+// teach has the model learn from a verdict on a path that it gave a chance, and reports whether that was news to it.
+func (s *search) teach(pos routeset.Pos, v verdict, at route.Time, chance float32) bool {
+	m, l := &s.q.model, lesson{s, pos, v, at}
+	if s.layerOf(pos) == onRoute {
+		s.countAtLeads(pos, v)
+	}
+	if v.against(chance) < foregone {
 		return false
 	}
-	m, l := &s.q.model, lesson{s, pos, v, at}
 	l.apply()
 	if len(m.lessons) < maxLessons {
 		m.lessons = append(m.lessons, l)
@@ -205,6 +210,32 @@ func (s *search) teach(pos routeset.Pos, v verdict, at route.Time) bool {
 		m.lessons[s.q.p.rng.IntN(maxLessons)] = l
 	}
 	return true
+}
+
+func (s *search) countAtLeads(pos routeset.Pos, v verdict) {
+	var buf [route.MaxHops]route.Addr
+	hops := s.offTree(pos, buf[:0])
+	if hops == nil {
+		hops = s.tree.Route(pos, buf[:0]).Hops
+	}
+	for _, hop := range hops {
+		if w := s.q.leadWeight(hop); w != nil && v == moved {
+			w.moved++
+		} else if w != nil {
+			w.stayed++
+		}
+	}
+}
+
+// leadWeight returns the weight of a hop, or nil if it is no lead.
+func (q *inquiry) leadWeight(hop route.Addr) *weight {
+	if _, lead := q.leads[hop]; lead {
+		id, _ := q.p.table.HopID(hop)
+		if i, ok := q.model.hops[uint64(id)]; ok {
+			return &q.model.weights[i]
+		}
+	}
+	return nil
 }
 
 func (l lesson) apply() {
@@ -224,7 +255,7 @@ func (q *inquiry) refit(now route.Time) {
 		return l.s.closed || !l.s.seen[l.verdict].Contains(uint32(l.pos))
 	})
 	for i, w := range m.weights {
-		m.weights[i] = weight{gauss: w.prior, prior: w.prior, share: w.share}
+		m.weights[i].gauss, m.weights[i].stayed = w.prior, w.stayed/2
 	}
 	q.p.rng.Shuffle(len(m.lessons), func(i, j int) { m.lessons[i], m.lessons[j] = m.lessons[j], m.lessons[i] })
 	replay := func(early bool) {
@@ -240,7 +271,7 @@ func (q *inquiry) refit(now route.Time) {
 	// Most of the early stays still hold, so they give a first guess, which the rest can easily overturn.
 	replay(true)
 	for i, w := range m.weights {
-		m.weights[i] = weight{gauss: gauss{(w.mean + w.prior.mean) / 2, w.prior.variance}, prior: w.prior, share: w.share}
+		m.weights[i].gauss = gauss{(w.mean + w.prior.mean) / 2, w.prior.variance}
 	}
 	replay(false)
 	q.touch(now)
@@ -250,25 +281,25 @@ func (q *inquiry) refit(now route.Time) {
 func (q *inquiry) markDecisive() {
 	m, sharp := &q.model, q.sharp()
 	for _, lead := range q.event.Leads[:q.followed] {
-		id, _ := q.p.table.HopID(lead.Hop)
-		if i, ok := m.hops[uint64(id)]; ok {
-			m.weights[i].decisive = lead.Hole || q.failed(lead.Hop) || slices.ContainsFunc(sharp, func(m event.Mark) bool { return m.Hop == lead.Hop })
+		if w := q.leadWeight(lead.Hop); w != nil {
+			pointed := slices.ContainsFunc(sharp, func(m event.Mark) bool { return m.Hop == lead.Hop })
+			switch w.site = offSite; {
+			case pointed && w.moved >= 2*enough && w.stayed*100 <= w.moved && float32(q.p.load(lead.Hop)) <= speaksFor(float32(w.moved)):
+				w.site = atFailure
+			case pointed || lead.Hole || q.failed(lead.Hop):
+				w.site = atCause
+			}
 		}
 	}
 	for _, mark := range q.crossed {
-		m.weights[m.borders[borderKey(mark.Border[0], mark.Border[1])]].decisive = true
+		m.weights[m.borders[borderKey(mark.Border[0], mark.Border[1])]].site = atCause
 	}
 }
 
 // failed reports whether a hop is a lead that hardly any sampled path has kept.
 func (q *inquiry) failed(hop route.Addr) bool {
-	id, _ := q.p.table.HopID(hop)
-	i, known := q.model.hops[uint64(id)]
-	if !known {
-		return false
-	}
-	w := q.model.weights[i]
-	return w.share > 0 && w.moved >= 3 && w.stayed*20 <= w.moved
+	w := q.leadWeight(hop)
+	return w != nil && w.moved >= 3 && w.stayed*20 <= w.moved
 }
 
 // dead returns the first few failed leads.

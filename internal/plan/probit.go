@@ -25,8 +25,9 @@ type weight struct {
 	prior gauss
 	// share is above zero for a lead: how much of a zone it is.
 	share float32
-	// decisive says that paths which differ in this trait are no twins.
-	decisive      bool
+	// site is set for a decisive lead. Paths that differ in one are no twins.
+	site site
+	// moved and stayed count a lead's samples. Stays fade while routing settles.
 	moved, stayed int32
 }
 
@@ -61,10 +62,5 @@ func (ws weights) learn(used []int32, sum gauss, v verdict) {
 		w := &ws[i]
 		w.mean += w.variance * shift
 		w.variance = max(w.variance*(1-w.variance*shrink), w.prior.variance*openMind)
-		if v == moved {
-			w.moved++
-		} else {
-			w.stayed++
-		}
 	}
 }

@@ -121,7 +121,7 @@ func (p *Planner) balancing(t *trial) {
 	}
 	p.decisions.Varying = append(p.decisions.Varying, slices.DeleteFunc(hops, func(h route.Addr) bool { return !h.Answers() })...)
 	for _, c := range t.changes {
-		if c.placed = true; !t.alone {
+		if c.placed, c.unsteady = true, true; !t.alone {
 			p.fate(c.key, shard.Balancing, 0)
 		}
 	}

@@ -80,8 +80,8 @@ func (s *search) relearn() {
 	for _, pos := range s.recalled {
 		if v, probed := s.verdictOf(pos); probed && v < mute {
 			x, _ := s.score(pos, false)
-			s.q.belief.learn(cellOf(levelOf(x), noKin, noWord, x.leads != 0), 0, v)
-			s.teach(pos, v, s.stays[pos].at)
+			s.q.belief.learn(cellOf(levelOf(x), noKin, noWord, x.site), 0, v)
+			s.teach(pos, v, s.stays[pos].at, x.chance())
 		}
 	}
 	s.recalled = nil

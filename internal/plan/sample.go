@@ -123,7 +123,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		}
 	case sm.behindBalancer(ttl) && !sm.explains(ttl, hop) || q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop) || !q.admits(sm.dest):
 		sm.trace(0)
-	case sm.explains(ttl, hop) && chance >= 0.02:
+	case sm.explains(ttl, hop) && chance >= 0.02 && (q.size() > leadFloor || chance >= 0.3 || traced):
 		if sm.settle(now, f, moved); f.Verdict == shard.Mismatch && traced || chance < 0.3 && q.p.uses(learnRates) && q.p.rng.IntN(4) == 0 {
 			sm.learn(ttl)
 		}
@@ -292,6 +292,8 @@ func (sm *sample) traceTask(ttl uint8) task {
 			if sm.score(moved); is.Stop.Broken() {
 				q.panel.saw(s.v, sm.dest, moved, f.Result.At)
 			}
+		case p.triage.latest[path{s.v, sm.dest}] != nil && p.triage.latest[path{s.v, sm.dest}].unsteady:
+			sm.settle(now, f, mute)
 		case !p.same(sm.before, is) && is.Stop != route.Dark:
 			sm.settle(now, f, elsewhere)
 		case !heardAll(f.Result.Trace, sm.before, q) || is.Stop == route.Dark || s.v.doubts(sm.dest):

@@ -57,6 +57,8 @@ type search struct {
 	strays []routeset.Dest
 	// diverted holds the paths that an earlier event is believed to have taken off their stored route.
 	diverted roaring.Bitmap
+	// astray holds the paths of which the tree wrongly says that they cross a lead, or that they do not.
+	astray roaring.Bitmap
 	// divertedBy has those of each such event. When it ends they are overtaken: where they go then is its doing.
 	divertedBy map[event.ID]*roaring.Bitmap
 	overtaken  roaring.Bitmap
@@ -234,7 +236,7 @@ func (s *search) learn(now route.Time, pos routeset.Pos, v verdict, at route.Tim
 		return
 	}
 	x, _ := s.score(pos, false)
-	if s.teach(pos, v, at) {
+	if s.teach(pos, v, at, x.chance()) {
 		q.touch(now)
 	}
 	if v.against(x.chance()) > 0.1 {
@@ -268,8 +270,9 @@ func (s *search) forget(pos routeset.Pos) {
 // surprised it, since each new sample then changes less.
 func (s *search) interval(now route.Time) time.Duration {
 	calm := now.Sub(max(s.began, s.surprised))
-	perPath := 3*time.Microsecond + min(now.Sub(s.began), 10*time.Second)/1e6 + calm/2e5
-	return max(200*time.Millisecond, min(calm/4, 2*time.Second), min(time.Duration(s.cost)*perPath, 6*time.Second))
+	age := now.Sub(s.began)
+	perPath := 3*time.Microsecond + min(age, 20*time.Second)/4e5 + calm/1e5
+	return max(200*time.Millisecond, min(age/20+calm/4, 3*time.Second), min(time.Duration(s.cost)*perPath, 4*time.Second+min(calm, 4*time.Second)))
 }
 
 // due returns when the search should next be assessed.

@@ -72,7 +72,8 @@ type trial struct {
 	silences int
 	resting  route.Time
 	rested   bool
-	// An alone trial needs no verdict.
+	// An alone trial asks no siblings. It needs no verdict, unless the change is to join like if it is steady.
+	like        *inquiry
 	alone, over bool
 }
 
@@ -126,12 +127,41 @@ func (p *Planner) tryAlone(now route.Time, ch *change) {
 	p.seekBalancer(now, ch)
 }
 
+// tryFor gives a change to an event if its probe keeps drawing the new hop.
+func (p *Planner) tryFor(now route.Time, ch *change, q *inquiry) {
+	if t := p.seekBalancer(now, ch); t != nil {
+		t.like, ch.unsteady = q, true
+	} else {
+		q.adopt(now, ch)
+	}
+}
+
 // seekBalancer repeats the probe that tells a change's two routes apart, to see whether the replies keep switching.
-func (p *Planner) seekBalancer(now route.Time, ch *change) {
-	if zones := p.zones(ch.old, ch.new); len(zones) > 0 && len(zones[0].Left()) > 0 {
-		t := &trial{changes: []*change{ch}, zone: zones[0], began: now, alone: true, steady: steadyReplies / 4}
-		p.triage.trials = append(p.triage.trials, t)
-		p.askAgain(t)
+func (p *Planner) seekBalancer(now route.Time, ch *change) *trial {
+	zones := p.zones(ch.old, ch.new)
+	if len(zones) == 0 || len(zones[0].Left()) == 0 {
+		return nil
+	}
+	t := &trial{changes: []*change{ch}, zone: zones[0], began: now, alone: true, steady: steadyReplies / 2}
+	p.triage.trials = append(p.triage.trials, t)
+	p.askAgain(t)
+	return t
+}
+
+// conclude ends an alone trial.
+func (p *Planner) conclude(now route.Time, t *trial) {
+	ch := t.changes[0]
+	if t.flaps() >= 3 {
+		p.balancing(t)
+	}
+	switch ch.unsteady = t.wavered(); {
+	case t.like == nil:
+	case ch.unsteady:
+		p.fate(ch.key, shard.Balancing, 0)
+	case t.like.live && !ch.placed:
+		t.like.adopt(now, ch)
+	case !ch.placed:
+		p.try(now, ch)
 	}
 }
 
@@ -205,8 +235,8 @@ func (p *Planner) advance(now route.Time, t *trial) {
 	switch {
 	case t.over:
 	case t.alone:
-		if t.over = t.waiting == 0; t.over && t.flaps() >= 3 {
-			p.balancing(t)
+		if t.over = t.waiting == 0; t.over {
+			p.conclude(now, t)
 		}
 	case ch.placed:
 		p.end(now, t)
