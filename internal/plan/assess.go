@@ -121,7 +121,7 @@ func (s *search) grade(now route.Time) {
 	if s.cost == 0 {
 		return
 	}
-	s.scoreAll(open, min(mostDrawn*s.batch(now), s.cost))
+	s.scoreAll(open, min(mostDrawn*s.batch(), s.cost))
 	_, early, _ := q.epoch(now)
 	early = max(min(early, q.horizon()), q.settling.unsettled+1)
 	stays := cursor{s.seen[stayed].Iterator()}
@@ -203,7 +203,8 @@ func (s *search) sort(now route.Time) assessment {
 		if !l.reported && l.chance > 0.95 && int(l.paths) > s.paths/200 && p.uses(infer) {
 			s.surprised = now // a few more samples will do, so the next assessment must come soon
 		}
-		l.kept = p.uses(infer) && l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance)
+		// What has been reported is taken back only for a reason.
+		l.kept = p.uses(infer) && (l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance) || l.chance > 0.3 && q.belief.cells[c.cell].stayed == 0)
 	}
 	var likely, unsure, cold []uint32
 	shown := cursor{s.shows(ledger.InferredChanged).Iterator()}

@@ -35,8 +35,8 @@ const (
 const mostDrawn = 4
 
 // batch is how many probes the vantage point can send until the next assessment.
-func (s *search) batch(now route.Time) int {
-	return int(float64(s.v.budget)*(s.interval(now)+200*time.Millisecond).Seconds()) + 1
+func (s *search) batch() int {
+	return int(float64(s.v.budget)*(s.interval()+200*time.Millisecond).Seconds()) + 1
 }
 
 // gain ranks the probes of a lot. Its power is above one since a large lot with few errors holds many in all,
@@ -73,9 +73,9 @@ func magnitude(x float32) int {
 func (s *search) choose(now route.Time, idle time.Duration) {
 	p, sc := s.q.p, &s.q.p.scratch
 	s.reach, s.explore, s.verify, s.routes = nil, nil, nil, nil
-	if n := s.batch(now); !s.v.offline {
+	if n := s.batch(); !s.v.offline {
 		if p.uses(learnRates) {
-			s.allot(now, max(idle, s.interval(now)), 2*n)
+			s.allot(now, max(idle, s.interval()), 2*n)
 		} else {
 			s.allotByRank(2 * n)
 		}

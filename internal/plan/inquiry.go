@@ -204,7 +204,7 @@ func (q *inquiry) assessDue(now route.Time) {
 	q.refit(now)
 	var due []*search
 	for _, s := range q.searches {
-		if s != nil && s.due(now) <= now {
+		if s != nil && s.due() <= now {
 			due = append(due, s)
 		}
 	}
@@ -225,7 +225,7 @@ func (q *inquiry) assessDue(now route.Time) {
 	for _, s := range q.searches {
 		if s != nil {
 			paths, missing, covered = paths+s.paths, missing+s.missing, covered && !s.widened
-			q.wake = min(q.wake, s.due(now))
+			q.wake = min(q.wake, s.due())
 		}
 	}
 	if covered {

@@ -266,18 +266,18 @@ func (s *search) forget(pos routeset.Pos) {
 	s.passing.Remove(uint32(pos))
 }
 
-// interval is the time between assessments. It grows with the search's cost, and with the time since anything
-// surprised it, since each new sample then changes less.
-func (s *search) interval(now route.Time) time.Duration {
-	calm := now.Sub(max(s.began, s.surprised))
-	age := now.Sub(s.began)
-	perPath := 3*time.Microsecond + min(age, 20*time.Second)/4e5 + calm/1e5
+// interval is the time from one assessment to the next. It grows with the search's cost and age, and with the time
+// since anything surprised it, since each new sample then changes less.
+func (s *search) interval() time.Duration {
+	age := s.assessed.Sub(s.began)
+	calm := min(age, max(s.assessed.Sub(s.surprised), 0))
+	perPath := 3*time.Microsecond + min(age, 20*time.Second)/3e5 + calm/1e5
 	return max(200*time.Millisecond, min(age/20+calm/4, 3*time.Second), min(time.Duration(s.cost)*perPath, 4*time.Second+min(calm, 4*time.Second)))
 }
 
 // due returns when the search should next be assessed.
-func (s *search) due(now route.Time) route.Time {
-	next := s.assessed.Add(s.interval(now))
+func (s *search) due() route.Time {
+	next := s.assessed.Add(s.interval())
 	switch {
 	case s.dirty, s.version != s.q.version && (len(s.census) > 0 || s.roaming.active || !s.cold.IsEmpty()):
 		return next
