@@ -52,6 +52,8 @@ func Run(ctx context.Context, cfg stage.Config, out score.Output) (*score.Result
 	r.record = newRecord(r.Net)
 	result, err := r.perform(ctx)
 	if err == nil {
+		// Only the explanation names those paths, and a run on a real cluster cannot be replayed.
+		out.Explain = out.Explain || result.UnaccountedPaths+result.FalseVerified > 0
 		err = out.Save(ctx, r.scorer, cfg.Progress, nil)
 	}
 	if err != nil {
