@@ -5,7 +5,7 @@ promises, the manual and the API alone, without reading `internal/lab/promise`, 
 the prober's audit log, for the lab's flags, and to find the cause of a breach once the record had shown it.
 
 **At `676c0d4`, one of four runs passed every check.** The budget held in every run, no reader saw a route go back, no path was missing
-from an account, and no server answered without a quorum. [Three faults remain](#what-remains). Later commits were not checked.
+from an account, and no server answered without a quorum. [Three faults remained](#what-remained), and are now fixed. The audit has not been run on those fixes.
 
 ## What is promised
 
@@ -43,7 +43,7 @@ Each check must have cases to look at, and must notice a breach planted in a cop
 | | 3, 3, upkeep | **1f: 1; 5f: 23 of 39,882** |
 | | 5, 4, upkeep | **1b: 1 of 8,452; 2d: 1 of 87,124; 5f: 3 of 47,813** |
 
-## What remains
+## What remained
 
 - **A late trace can make the history contradict a saved one** (1b, 2d; promises 1 and 2). Two traces agreed with a path's detour, so neither
   made a row. Three minutes later an earlier trace, with the old route, arrived from a spool. The history then gave the old route until the
@@ -53,6 +53,9 @@ Each check must have cases to look at, and must notice a breach planted in a cop
   TTLs agreed. The link had probably come back; the audit does not know the true routes.
 - **`backup` refuses during an election** (1f). It gave up 1.1 s after a server was killed, where the manual says that a server waits 4 s.
   It happened in two of six judged upkeep runs. No answer is wrong.
+
+`dc45c5d` fixed the first two (`TestLateTraceHoldsOnlyUntilTheNextRepeat`, `TestEachContradictedTTLMustBeSettled`), and `1cf8d56` the third
+(`TestBackupWaitsForALeader`).
 
 ## What it found that did not recur at `676c0d4`
 
