@@ -172,7 +172,7 @@ func (b *Book) edit(f *file) *Event {
 
 func (b *Book) close(now route.Time, f *file, status Status) {
 	e := b.edit(f)
-	e.Status, e.Closed, e.Notes, f.Shards, f.Ebbed = status, now, nil, nil, 0
+	e.Status, e.Closed, e.Notes, e.Loads, f.Shards, f.Ebbed = status, now, nil, nil, nil, 0
 }
 
 type storedBook struct {

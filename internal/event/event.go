@@ -82,6 +82,8 @@ type Event struct {
 	Origin route.ASN `cbor:"19,keyasint,omitempty"`
 	// Sighted is the time of the change that started this round. Began may since have moved back.
 	Sighted route.Time `cbor:"20,keyasint,omitempty"`
+	// Loads holds, for each shard, the paths that it reports or expects to find.
+	Loads []int `cbor:"22,keyasint,omitempty"`
 	// Dark says that most of its changes are routes that broke off in silence.
 	Dark bool `cbor:"18,keyasint,omitempty"`
 	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.
@@ -102,6 +104,8 @@ type Tally struct {
 	Round int `cbor:"2,keyasint"`
 	// Paths is how many it reports as changed.
 	Paths int `cbor:"3,keyasint,omitempty"`
+	// Missing is how many more it expects to find.
+	Missing int `cbor:"13,keyasint,omitempty"`
 	// Back and Away count the moved paths it has just probed again, by whether they have returned.
 	Back      int        `cbor:"4,keyasint,omitempty"`
 	Away      int        `cbor:"5,keyasint,omitempty"`

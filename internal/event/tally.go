@@ -41,6 +41,9 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Within: t.Within, Back: t.Back, Away: t.Away, Dead: t.Dead}
 	e := b.edit(f)
 	e.Paths += t.Paths - last.Paths
+	loads := make([]int, len(f.Shards))
+	copy(loads, e.Loads)
+	loads[shard], e.Loads = t.Paths+t.Missing, loads
 	e.Stirred, e.Spread, e.Unsettled = max(e.Stirred, t.Stirred), max(e.Spread, t.Spread), max(e.Unsettled, t.Unsettled)
 	if len(e.Notes) < maxNotes {
 		e.Notes = append(e.Notes, t.Notes...)

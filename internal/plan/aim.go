@@ -83,7 +83,7 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, pk
 		if sh.responder = before.At(int(t.ttl)); guess.Found && pk.chance >= 0.5 {
 			sh.responder = cmp.Or(guess.Route.Expect(int(t.ttl)), sh.responder)
 		}
-		if q.p.mayAimFor(now, urgencyOf(pk.wrong), sh.responder) {
+		if q.mayAim(now, urgencyOf(pk.wrong), sh.responder) {
 			for k := range sh.ttls {
 				next := targets[(i+k)%len(targets)]
 				sh.ttls[k], sh.powers[k] = next.ttl, next.power
@@ -112,5 +112,5 @@ func (q *inquiry) aimDark(now route.Time, before route.Route, pk pick) (shot, bo
 		sh.ttls[2] = sh.ttls[0]
 	}
 	sh.responder = before.At(int(sh.best))
-	return sh, q.p.mayAimFor(now, urgencyOf(pk.wrong), sh.responder)
+	return sh, q.mayAim(now, urgencyOf(pk.wrong), sh.responder)
 }

@@ -38,6 +38,9 @@ type inquiry struct {
 	entered []route.ASN
 	thinned int
 
+	// fare is what each of its probes costs of a hop's allowance.
+	fare float32
+
 	model    model
 	belief   belief
 	settling settling
@@ -107,6 +110,7 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		q.leads[lead.Hop] = !lead.Hole
 		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
 	}
+	q.fare = q.p.fare(e.Loads)
 	q.readNotes(now)
 	q.unsettle(now, e.Spread, e.Unsettled)
 	if slices.EqualFunc(was.Causes, e.Causes, slices.Equal) {
@@ -240,11 +244,12 @@ func (q *inquiry) report(now route.Time) {
 		return
 	}
 	e := q.event
-	t := event.Tally{Event: e.ID, Round: e.Round, Paths: q.panel.paths, Stirred: q.panel.stirred, Spread: q.settling.spread, Unsettled: q.settling.unsettled, Notes: q.notes.out}
+	t := event.Tally{Event: e.ID, Round: e.Round, Paths: q.panel.paths, Missing: q.update.Missing, Stirred: q.panel.stirred, Spread: q.settling.spread, Unsettled: q.settling.unsettled, Notes: q.notes.out}
 	t.Back, t.Away = q.panel.count(now)
 	urgent := len(t.Notes)+len(q.near) > 0 || t.Back+t.Away > 0 || t.Stirred > e.Stirred.Add(time.Second) || t.Unsettled > e.Unsettled ||
 		now.Sub(e.Began) < memory && now.Sub(q.tallied) > 2*time.Second && t.Paths > 0
-	if grown := math.Abs(float64(t.Paths-q.tally.Paths)) > 0.1*float64(q.tally.Paths); urgent || grown {
+	grown := math.Abs(float64(t.Paths-q.tally.Paths)) > 0.1*float64(q.tally.Paths) || t.Missing > 2*q.tally.Missing+t.Paths+leadFloor
+	if urgent || grown {
 		t.Dead, t.Within, t.Ends, q.near = q.dead(), q.within(), q.near, nil
 		q.p.report.Tallies = append(q.p.report.Tallies, t)
 		q.tally, q.tallied, q.notes.out = t, now, nil

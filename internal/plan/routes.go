@@ -59,7 +59,7 @@ func (s *search) nextTrace(now route.Time) (task, bool) {
 			continue
 		}
 		if _, traced := s.before[d]; traced {
-			if ttl, hop := s.hole(d); ttl > 0 && p.mayAim(now, hop) {
+			if ttl, hop := s.hole(d); ttl > 0 && q.mayAim(now, routine, hop) {
 				if p.rng.IntN(4) == 0 {
 					s.mended.Add(uint32(pk.pos))
 				}
@@ -74,7 +74,7 @@ func (s *search) nextTrace(now route.Time) (task, bool) {
 		if zones := route.Diff(stored, guess.Route); guess.Found && len(zones) > 0 {
 			ttl, hops = tellingTTL(stored, guess.Route, zones[0]), zones[0].New
 		}
-		if !p.mayAim(now, hops...) {
+		if !q.mayAim(now, routine, hops...) {
 			continue
 		}
 		t := p.traceTask(d, ttl, probe.Routes)

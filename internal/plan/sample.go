@@ -88,7 +88,7 @@ func (sm *sample) aim(now route.Time) (ok bool) {
 		return ok
 	}
 	sm.shot = shot{ttls: [3]uint8{ttl, ttl, ttl}, responder: responder, best: ttl}
-	if ok = q.p.mayAimFor(now, urgencyOf(pk.wrong), responder); !ok && pk.poll {
+	if ok = q.mayAim(now, urgencyOf(pk.wrong), responder); !ok && pk.poll {
 		q.p.insist(responder)
 	}
 	return ok || pk.poll
@@ -255,7 +255,7 @@ func heardAll(t *route.Trace, before route.Route, q *inquiry) bool {
 func (sm *sample) askBest(now route.Time) {
 	v, best := sm.s.v, sm.shot.best
 	sm.shot = shot{ttls: [3]uint8{best, best}, responder: sm.before.At(int(best)), best: best}
-	if len(v.urgent) < maxMismatches && sm.s.q.p.mayAimFor(now, pressing, sm.shot.responder) {
+	if len(v.urgent) < maxMismatches && sm.s.q.mayAim(now, pressing, sm.shot.responder) {
 		v.urgent = append(v.urgent, task{kind: probe.Check, purpose: probe.Reach, ttls: sm.shot.ttls, job: job{dest: sm.dest, done: sm.checked}})
 	}
 }

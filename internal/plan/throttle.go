@@ -91,10 +91,31 @@ func (t *throttle) learn(id routeset.HopID, answered bool) {
 
 // mayAim spends one probe of the allowance of each hop, or of none.
 func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
-	return p.mayAimFor(now, routine, hops...)
+	return p.spend(now, routine, 1, hops...)
 }
 
-func (p *Planner) mayAimFor(now route.Time, u urgency, hops ...route.Addr) bool {
+// mayAim is for an event's probes.
+func (q *inquiry) mayAim(now route.Time, u urgency, hops ...route.Addr) bool {
+	return q.p.spend(now, u, q.fare, hops...)
+}
+
+// evenPart of the cap is shared evenly between the shards. For an event's probes, the rest follows its paths.
+const evenPart = 0.4
+
+// fare returns what a probe costs of this shard's even share of the cap, given each shard's part in an event.
+// Often one vantage point holds nearly all of it, and an even share would leave most of its budget unused.
+func (p *Planner) fare(loads []int) float32 {
+	// Until all have been heard from, each is taken to hold some.
+	own, all := leadFloor, leadFloor*p.cfg.Shards
+	for shard, load := range loads {
+		if all += load; shard == p.cfg.Shard {
+			own += load
+		}
+	}
+	return 1 / (evenPart + (1-evenPart)*float32(p.cfg.Shards)*float32(own)/float32(all))
+}
+
+func (p *Planner) spend(now route.Time, u urgency, fare float32, hops ...route.Addr) bool {
 	var buf [route.MaxHops]routeset.HopID
 	ids := buf[:0]
 	for _, h := range hops {
@@ -106,7 +127,7 @@ func (p *Planner) mayAimFor(now route.Time, u urgency, hops ...route.Addr) bool 
 		}
 	}
 	for _, id := range ids {
-		p.throttle.bucket(id).debt++
+		p.throttle.bucket(id).debt += fare
 	}
 	return true
 }
