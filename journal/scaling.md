@@ -52,7 +52,7 @@ probers for 4.3 s, where it had been 7.4, but the p99 did not improve. A third t
 
 **64.5 and 79 bytes a change for 64.** The round-trip times: see [the route store](route-store.md).
 
-**17 paths unaccounted for in the hour.** No fault was inflicted. Every change had its fate at the end. The run did not say which paths they were; `bench` now does.
+**17 paths unaccounted for in the hour.** No fault was inflicted. Every change had its fate at the end, and `eval` on the same file gave 0 (`2409c7f`). The run did not say which paths they were; `bench` now does.
 
 ## Twelve servers
 
