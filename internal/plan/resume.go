@@ -127,7 +127,7 @@ func (s *search) recallSample(pos uint32, hasMoved bool) {
 		return
 	}
 	s.seen[moved].Add(pos)
-	s.q.panel.offer(s.q.p, s.v, d)
+	s.q.panel.offer(s.v, d)
 }
 
 // recallRoutes restores the routes that traced paths had at a time. If they cannot be read, reclaim tries again.

@@ -210,7 +210,7 @@ func (s *search) record(now route.Time, d routeset.Dest, v verdict, l look) {
 		return
 	}
 	if v == moved {
-		q.panel.offer(q.p, s.v, d)
+		q.panel.offer(s.v, d)
 	}
 	s.learn(now, pos, v, l.at)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
@@ -11,6 +12,7 @@ import (
 
 const (
 	panelSize = 24
+	recruits  = 3
 	// After a path returns anywhere, every shard polls its whole panel each pollEvery, for stirFor.
 	pollEvery = time.Second
 	stirFor   = 5 * time.Second
@@ -20,8 +22,9 @@ const (
 // It keeps the members that have returned, so its count is the share of the event that is undone.
 type panel struct {
 	members []*member
-	offered int
-	paths   int
+	// drawn holds the reported paths that were last picked at random, to join if they have moved.
+	drawn []path
+	paths int
 	// polled is when all were last polled.
 	polled, next route.Time
 	// stirred is when a moved path was last seen back, and away when one was last seen not to be.
@@ -55,15 +58,15 @@ func (pn *panel) saw(v *vantage, d routeset.Dest, is verdict, at route.Time) {
 	}
 }
 
-// offer gives a newly moved path a chance to join. Late ones get more than their share, because the first may be passing states.
-func (pn *panel) offer(p *Planner, v *vantage, d routeset.Dest) {
-	pn.offered++
-	switch i := p.rng.IntN(min(pn.offered, 20*panelSize)); {
+// offer takes a path that has been seen to move. The search dwells on odd paths, some of which have moved for other
+// reasons and will not return with the rest. So such a one only fills a gap, and one that was drawn fairly replaces the oldest.
+func (pn *panel) offer(v *vantage, d routeset.Dest) {
+	switch {
 	case slices.ContainsFunc(pn.members, func(m *member) bool { return m.v == v && m.dest == d }):
 	case len(pn.members) < panelSize:
 		pn.members = append(pn.members, &member{v: v, dest: d})
-	case i < panelSize && p.state.Now().Sub(pn.polled) > stirFor:
-		pn.members[i] = &member{v: v, dest: d}
+	case slices.Contains(pn.drawn, path{v, d}):
+		pn.members = append(pn.members[1:], &member{v: v, dest: d})
 	}
 }
 
@@ -123,7 +126,7 @@ func (q *inquiry) watchForUndo(now route.Time) {
 		return
 	}
 	if stirring {
-		pn.polled, pn.next = now, now.Add(pollEvery)
+		pn.polled, pn.next, pn.drawn = now, now.Add(pollEvery), nil
 		for _, m := range pn.members {
 			if m.verdict != stayed || now.Sub(m.at) >= 2*pollEvery {
 				q.poll(now, m)
@@ -141,18 +144,45 @@ func (q *inquiry) watchForUndo(now route.Time) {
 	if len(pn.members) > 0 {
 		q.poll(now, pn.members[q.p.rng.IntN(len(pn.members))])
 	}
-	q.recruit()
+	q.recruit(now)
 }
 
-// recruit refills the panel from a random vantage point's moved paths.
-func (q *inquiry) recruit() {
-	s := q.searches[q.p.rng.IntN(len(q.searches))]
-	if s == nil || s.v.offline || len(q.panel.members) == panelSize {
-		return
+// recruit draws a few of all the reported paths for the panel, and probes those that are only inferred.
+func (q *inquiry) recruit(now route.Time) {
+	pn := &q.panel
+	pn.drawn = pn.drawn[max(len(pn.drawn)-panelSize, 0):]
+	for range recruits {
+		s, pos, ok := q.anyReported()
+		if !ok || s.v.offline {
+			continue
+		}
+		d := s.tree.Dest(pos)
+		if pn.drawn = append(pn.drawn, path{s.v, d}); s.seen[moved].Contains(uint32(pos)) {
+			pn.offer(s.v, d)
+		} else {
+			q.poll(now, &member{v: s.v, dest: d})
+		}
 	}
-	for _, x := range q.p.some(&s.seen[moved], 4) {
-		q.panel.offer(q.p, s.v, s.tree.Dest(routeset.Pos(x)))
+}
+
+// anyReported picks one of the paths that this shard reports, each as likely as any other.
+func (q *inquiry) anyReported() (*search, routeset.Pos, bool) {
+	nth := uint64(q.p.rng.IntN(max(q.panel.paths, 1)))
+	for _, s := range q.searches {
+		if s == nil {
+			continue
+		}
+		for _, state := range [...]ledger.State{ledger.Changed, ledger.InferredChanged} {
+			shown := s.shows(state)
+			if n := shown.GetCardinality(); nth >= n {
+				nth -= n
+				continue
+			}
+			x, _ := shown.Select(uint32(nth))
+			return s, routeset.Pos(x), true
+		}
 	}
+	return nil, 0, false
 }
 
 func (q *inquiry) poll(now route.Time, m *member) {
