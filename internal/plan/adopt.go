@@ -114,7 +114,12 @@ func (q *inquiry) letGo(now route.Time, ch *change) {
 			ch.v.restoring[d] = before
 		}
 	}
-	if pos, ok := s.tree.Pos(d); !ok || !s.reports(pos) {
+	pos, planted := s.tree.Pos(d)
+	if planted {
+		// The watch skips a path for as long as it is reported, so the search must be willing to trace it again.
+		s.mended.Remove(uint32(pos))
+	}
+	if !planted || !s.reports(pos) {
 		// The ledger has nothing to take back, which is when a path is otherwise let go.
 		ch.v.release(d, q.slot)
 	}

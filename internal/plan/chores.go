@@ -62,9 +62,10 @@ func (p *Planner) tidy(now route.Time, v *vantage) {
 	for d := range v.restoring {
 		wrong.Add(uint32(d))
 	}
-	for _, d := range p.some(wrong, limit/4+1) {
-		if p.owner(v, routeset.Dest(d)) == nil {
-			v.chores = append(v.chores, p.restoreTask(v, routeset.Dest(d)))
+	for _, x := range p.some(wrong, limit/4+1) {
+		// An event traces the paths that it reports, but not one that it took over as traced from its round before.
+		if d := routeset.Dest(x); p.owner(v, d) == nil || !p.outdated(v, d) {
+			v.chores = append(v.chores, p.restoreTask(v, d))
 		}
 	}
 	for d := range v.Doubted() {

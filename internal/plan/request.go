@@ -69,7 +69,7 @@ func (p *Planner) checkHinted(now route.Time, v *vantage, d routeset.Dest, conce
 		ttl--
 	}
 	var o probe.Order
-	if p.aimWatch(now, r, ttl, &o) {
+	if p.aimWatch(now, path{v, d}, r, ttl, &o) {
 		v.urgent = append(v.urgent, task{kind: probe.Check, purpose: probe.Request, ttls: o.TTLs, job: job{dest: d, done: func(now route.Time, f *shard.Finding) {
 			if f != nil {
 				p.watched(now, v, f)

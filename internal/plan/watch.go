@@ -63,7 +63,7 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 		} else if ttl := p.unheardTTL(r, pick); ttl != 0 && !p.outdated(v, pick.dest) {
 			known := r.Clone()
 			o.Kind, o.Known, o.TTLs = probe.Remap, &known, [3]uint8{ttl}
-		} else if p.outdated(v, pick.dest) || !p.aimWatch(now, r, int(pick.ttl), &o) {
+		} else if p.outdated(v, pick.dest) || !p.aimWatch(now, path{v, pick.dest}, r, int(pick.ttl), &o) {
 			continue
 		}
 		o.ID = v.newID()
@@ -83,7 +83,7 @@ func (p *Planner) unheardTTL(r route.Route, pick watchPick) uint8 {
 
 // aimWatch aims at ttl, or anywhere in the far half of the route if it is zero. Silence is asked again,
 // then at the last hop, which tells a lost reply from a black hole.
-func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int, o *probe.Order) bool {
+func (p *Planner) aimWatch(now route.Time, pa path, r route.Route, ttl int, o *probe.Order) bool {
 	n := len(r.Hops)
 	if n == 0 {
 		return false
@@ -109,9 +109,12 @@ func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int, o *probe.Orde
 			return false
 		}
 	}
-	// A link that is known to have failed needs no watching.
+	// A link that is known to have failed needs no watching, unless the path has been traced since and seems to cross it
+	// still. That trace may have carried the hop over or straddled the failure, and no other hop would show it.
 	failed := func(q *inquiry) bool {
-		return q.event.Origin == 0 && !r.At(ttl).Local() && q.leads[r.At(ttl)] && q.failed(r.At(ttl))
+		measured, _ := pa.v.Routes.Times(pa.dest)
+		return q.event.Origin == 0 && !r.At(ttl).Local() && q.leads[r.At(ttl)] && q.failed(r.At(ttl)) &&
+			measured < q.event.Began && !q.traced(pa.v, pa.dest)
 	}
 	return !p.state.Varies(r.At(ttl)) && !slices.ContainsFunc(p.inquiries.byLead[r.At(ttl)], failed) && p.mayAim(now, r.At(ttl))
 }

@@ -1,0 +1,64 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+)
+
+// These paths were once left with a wrong route that was served as current, and that nothing probed again.
+
+// A trace that straddles a failure may keep one hop of the failed link, and be right about all the others.
+func TestATracedPathThatStillShowsAFailedHopIsWatchedThere(t *testing.T) {
+	odd := path{"bos", 4}
+	play(t, setup{dests: 40, budget: 30}, func(w *world) {
+		w.run(warmUp)
+		undo := w.reroute(func(p path) bool { return p == odd }, "w1 w2", "d1 w2 d3")
+		w.failWest()
+		id := w.awaitEvent(20*second, 1)
+		w.awaitTrueRoutes(2 * time.Minute)
+		w.run(time.Minute)
+		if w.state(id, odd) != ledger.Changed {
+			w.Fatalf("%v is %s\n%s", odd, w.state(id, odd), w)
+		}
+		undo()
+		w.awaitTrueRoutes(5 * time.Minute)
+	})
+}
+
+func TestAPathThatWasTracedBackAndLeavesAgainIsTracedAgain(t *testing.T) {
+	for lull := second; lull <= 6*second; lull += second {
+		t.Run(lull.String(), func(t *testing.T) {
+			play(t, setup{dests: 60, budget: 30}, func(w *world) {
+				w.run(warmUp)
+				undo := w.failWest()
+				w.awaitEvent(20*second, 1)
+				w.awaitTrueRoutes(2 * time.Minute)
+				for range 10 {
+					w.run(10 * second)
+					undo()
+					w.run(lull)
+					undo = w.failWest()
+					w.awaitTrueRoutes(3 * time.Minute)
+				}
+			})
+		})
+	}
+}
+
+// The undo leaves its routes suspected, and the next round takes them over without a trace.
+func TestRoutesThatARoundTakesOverBecomeCurrent(t *testing.T) {
+	play(t, setup{dests: 60, budget: 30}, func(w *world) {
+		w.run(warmUp)
+		undo := w.failWest()
+		id := w.awaitEvent(20*second, 1)
+		for range 10 {
+			w.awaitTrueRoutes(3 * time.Minute)
+			undo()
+			w.awaitStatus(30*second, id, event.Undone)
+			undo = w.failWest()
+		}
+	})
+}
