@@ -341,3 +341,30 @@ func TestWayBackIsNoEvent(t *testing.T) {
 		t.Errorf("the undo left %d live events", d.live())
 	}
 }
+
+func TestAResentReportFollowsItsEventThroughAMerge(t *testing.T) {
+	d := newDesk(t)
+	lone := d.seeAlone("a1 b1 X1 > a1 b2 X1")
+	d.poll(lone, 0, 1, 1, 0)
+	d.see("a1 b1 X1 > a1 b2 X1")
+	d.wait(5 * second)
+	s := sighting("ams", d.now, "a1 b2 X1 > a1 b1 X1")
+	s.Wide, s.Of = false, lone
+	if first, again := d.tell(s), d.tell(s); first != again {
+		t.Errorf("the report went to event %d, and then to %d", first, again)
+	}
+}
+
+func TestAnEventThatRunsIntoAFarLargerOneIsRenewed(t *testing.T) {
+	d := newDesk(t)
+	id := d.see(linkDown...)
+	for range 10 {
+		d.poll(id, 0, 50, 0, 0)
+		d.wait(2 * second)
+	}
+	d.poll(id, 0, 100_000, 0, 0)
+	d.want(id, event.Merged, 1)
+	if heir := d.Get(d.Get(id).Into); heir.Began.Sub(dawn) < 15*second {
+		t.Errorf("the large event is dated %v after the small one began", heir.Began.Sub(dawn))
+	}
+}

@@ -50,6 +50,10 @@ func (f *file) young(now route.Time) bool {
 
 // place finds or makes the event of a sighting.
 func (b *Book) place(now route.Time, s Sighting, marks Marks, origin route.ASN) ID {
+	// A shard may name an event that it does not yet know to have been merged.
+	for f := b.file(s.Of); f != nil && f.Event.Status == Merged; f = b.file(s.Of) {
+		s.Of = f.Event.Into
+	}
 	if s.Wide || s.Of == 0 && b.spansOrigins(s, marks, origin) {
 		origin = 0
 	}
@@ -259,6 +263,9 @@ func (f *file) explain() {
 	f.Event.Dark = 2*dark > len(f.Changes)
 }
 
+// sliver is how many times smaller than another an event must be to have no say when they merge.
+const sliver = 100
+
 // merge joins two events, and returns the one that is left: the wide one or else the larger, since the other's work is lost.
 func (b *Book) merge(now route.Time, from, into *file) *file {
 	if cmp.Or(cmp.Compare(into.Event.Origin, from.Event.Origin), cmp.Compare(from.weight(), into.weight()), cmp.Compare(into.Event.ID, from.Event.ID)) > 0 {
@@ -274,7 +281,8 @@ func (b *Book) merge(now route.Time, from, into *file) *file {
 	into.Near, into.Novel = addNew(into.Near, maxNear, from.Near...), addNew(into.Novel, maxNear, from.Novel...)
 	into.Ends = addNew(into.Ends, maxNear, from.Ends...)
 	for _, c := range from.Changes {
-		if from.Event.Origin == e.Origin || c.Fit(e.Causes) >= Alike {
+		// A sliver of an event must not outvote it on its cause.
+		if from.Event.Origin == e.Origin && into.weight() < sliver*max(from.weight(), fewPaths) || c.Fit(e.Causes) >= Alike {
 			into.sample(c)
 		}
 	}

@@ -44,7 +44,7 @@ func drawCalls(t *rapid.T) []call {
 		detour := stretch.Filter(func(s string) bool { return s != old }).Draw(t, "new")
 		s := sighting(rapid.SampledFrom([]route.VP{"ams", "bos"}).Draw(t, "vp"), now.Add(-time.Duration(rapid.IntRange(0, 9).Draw(t, "age"))*second),
 			fmt.Sprintf("a1 %s %s > a1 %s %s", old, dest, detour, end))
-		s.Of = id
+		s.Of, s.Wide = id, rapid.Bool().Draw(t, "wide")
 		c.report.Sightings = []event.Sighting{s}
 	}
 	return calls

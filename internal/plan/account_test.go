@@ -60,7 +60,7 @@ func TestAPathFoundLaterToCrossALeadEntersTheLedger(t *testing.T) {
 // Orders wait while the planner works, so it must take up even a large second event a slice at a time.
 func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
 	const mostWork = 1_600_000
-	play(t, setup{dests: 160_000}, func(w *world) {
+	play(t, setup{dests: 320_000}, func(w *world) {
 		first, _ := w.westEvent()
 		w.run(20 * second)
 		w.reroute(everywhere, "d2", "f1 f2")
@@ -74,7 +74,7 @@ func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
 				w.Fatalf("one round did %d units of work", planner.Work()-before)
 			}
 			for _, id := range []event.ID{first, next} {
-				if n := w.members[0].state.Event(id).Counts.Reported(); n != 240_000 {
+				if n := w.members[0].state.Event(id).Counts.Reported(); n != 480_000 {
 					w.Fatalf("event %d reports %d paths\n%s", id, n, w)
 				}
 			}

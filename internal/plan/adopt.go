@@ -23,6 +23,10 @@ func (q *inquiry) adopt(now route.Time, ch *change) {
 		q.staleness += 2
 		return
 	}
+	if dead := q.dead(); len(dead) > 0 && !ch.new.Stop.Broken() && !slices.ContainsFunc(dead, ch.old.Crosses) {
+		// It crossed nothing that has failed, so it may be a balancer's doing.
+		q.distrust(now, path{ch.v, ch.key.Dest}, ch.old, ch.new)
+	}
 	z, ok := q.zoneOf(ch)
 	if !ok || p.dim(ch) && !q.dark() {
 		return

@@ -40,6 +40,17 @@ func (q *inquiry) power(hop route.Addr) float32 {
 	return (float32(r.left) + prior) / (float32(r.left+r.kept) + 1)
 }
 
+// surest returns the TTL of the hop on a route that moved paths have most reliably left.
+func (q *inquiry) surest(r route.Route) (ttl uint8) {
+	most := float32(-1)
+	for i, h := range r.Hops {
+		if power := q.power(h); h.Answers() && !q.p.state.Varies(h) && power > most {
+			most, ttl = power, uint8(i+1)
+		}
+	}
+	return ttl
+}
+
 // aim chooses where to probe a path. It goes for a hop that moved paths leave, or a TTL at which the predicted
 // route differs: a detour of another length shows all the way to the destination, which spares the few routers on
 // the detour itself. It returns false if every good target has had its share of probes for now.

@@ -204,7 +204,7 @@ func (s *search) sort(now route.Time) assessment {
 			s.surprised = now // a few more samples will do, so the next assessment must come soon
 		}
 		// What has been reported is taken back only for a reason.
-		l.kept = p.uses(infer) && (l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance) || l.chance > 0.3 && q.belief.cells[c.cell].stayed == 0)
+		l.kept = p.uses(infer) && (l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance) || l.chance > 0.9 || l.chance > 0.3 && q.belief.cells[c.cell].stayed == 0)
 	}
 	var likely, unsure, cold []uint32
 	shown := cursor{s.shows(ledger.InferredChanged).Iterator()}

@@ -20,6 +20,8 @@ type sample struct {
 	shot   shot
 	// earlier is the reply that last showed it moved, if there was one.
 	earlier shard.Doubt
+	// asked says that it has had a second probe.
+	asked bool
 }
 
 // maxMisses in a row end a lane's turn, since the hops it needs have had their share.
@@ -114,7 +116,10 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		}
 	case hop == was && !traced && sm.earlier.TTL != int(ttl) && ttl != sm.shot.best && sm.weak(ttl):
 		// The probe went by a prediction, which may be wrong, to a hop that moved paths often keep.
-		sm.askBest(now)
+		sm.askAt(now, sm.shot.best)
+	case hop == was && !traced && chance > 0.9 && !sm.pick.poll && !sm.asked && !q.dark() && q.power(sm.before.At(int(q.surest(sm.before)))) > q.power(was):
+		// A few such stays would discredit a failure, and a detour may well rejoin the route before this hop.
+		sm.askAt(now, q.surest(sm.before))
 	case hop == was && s.has(sm.dest, moved) && sm.mayHaveHealed(now):
 		sm.trace(0)
 	case hop == was:
@@ -251,10 +256,10 @@ func heardAll(t *route.Trace, before route.Route, q *inquiry) bool {
 	return true
 }
 
-// askBest probes again, at the hop where a move is surest to show.
-func (sm *sample) askBest(now route.Time) {
-	v, best := sm.s.v, sm.shot.best
-	sm.shot = shot{ttls: [3]uint8{best, best}, responder: sm.before.At(int(best)), best: best}
+// askAt probes again, at a hop where a move is surer to show.
+func (sm *sample) askAt(now route.Time, best uint8) {
+	v := sm.s.v
+	sm.asked, sm.shot = true, shot{ttls: [3]uint8{best, best}, responder: sm.before.At(int(best)), best: best}
 	if len(v.urgent) < maxMismatches && sm.s.q.mayAim(now, pressing, sm.shot.responder) {
 		v.urgent = append(v.urgent, task{kind: probe.Check, purpose: probe.Reach, ttls: sm.shot.ttls, job: job{dest: sm.dest, done: sm.checked}})
 	}
