@@ -9,7 +9,12 @@ place in the route tree (an IGP change), or its origin AS (a policy change). The
 The figures here are single `eval` runs made while building, each on the code of that moment. "Small" is 40 vantage points
 with a 3,000-path failure. "Eighth" is 50 vantage points on 2 shards, with sizes and limits scaled to match.
 
-## What was tried, in order
+Two designs were built. The first sorted paths into pools by their leads, and lost to a learnt model.
+
+## First design: pools and rules
+
+Paths that crossed the same leads formed a pool. A pool whose samples all moved was reported, and a mixed one was graded by
+the nearest samples. It is whole at `036256c`; its own files are in [`inference/pools.patch`](inference/pools.patch).
 
 | Step | Result |
 |---|---|
@@ -21,7 +26,7 @@ with a 3,000-path failure. "Eighth" is 50 vantage points on 2 shards, with sizes
 | Let a rule's pools go without samples of their own | Eighth, a router that cuts off a vantage point: recall 0.77 to 0.9997 |
 | Pass proved rules between shards; hold back new leads for 3 s | Full size, one seed: reach from 8 s to 3 s, together with other changes |
 
-## Wrong guesses
+### Wrong guesses
 
 - **"Sample where the expected errors are."** A pool of 8,000 paths with 100 clean samples still "holds" 40 expected errors,
   and a pool of 40 paths at even odds holds 20. So the small pools got under 2% of the probes and were never finished. But
@@ -39,12 +44,65 @@ with a 3,000-path failure. "Eighth" is 50 vantage points on 2 shards, with sizes
   point. Following all of them made candidates of most paths, and a full-size `eval` managed 34 simulated seconds in ten
   minutes. A hop now has to earn its place as a lead.
 
+### Why it was dropped
+
+It was tuned on one failure at a time. Two full-size mixes of 24 overlapping events, 30 s apart and each undone after 125 s,
+showed what that hid: `reached_share` was 0.33 and 0.125, with 6 and 8 false events and 6 falsely verified paths, and the
+planner took 70% of the CPU. Each kind of event had got a rule of its own, and the rules did not add up when a policy change
+had both a border and a set of origins.
+
+## Second design: a learnt score, checked by cells
+
+One probit regression over hops, borders, branches and origins replaces the rules. On its own it is too sure of itself,
+since a route's traits are far from independent. So a second stage sorts paths by score and counts how often each sort
+really moves, and only that count decides what is reported.
+
+Tuning used events of our own at a quarter of the size: 100 vantage points on 4 shards, with the cap scaled to match.
+The sets of events overlap but are not the same, so the rows show a trend and no more.
+
+| State | Events reached |
+|---|---|
+| The two stages, on the old grouping | 14 of 24 |
+| Events of one origin kept apart from wide ones; background work paced; scouts for new links; look-alikes vetted | 18 of 24 |
+| The cap shared by load; a fair undo panel; surprising stays asked again | 23 of 30 |
+
+The steps within a row were not measured one by one. [Benchmarks](../docs/benchmarks.md) has the final figures on
+scenarios that were kept for reporting, and the effect of switching single ideas off.
+
+On the same full-size failure of a link between two ASes (`core-link.yaml`, seed 7), the pools had 93.7% of the paths after
+30 s and the model 97.5%.
+
+### What failed on the way
+
+- **Junk swallowed real events.** A background change that had once looked wide took in whatever touched it. Now an event
+  keeps the kind that it was born with.
+- **Two leniencies fed each other.** While routing converged almost any change could join, and any change that joined
+  late was taken as a sign that routing was still converging.
+- **Tidying starved the watch.** Dozens of small open events each verified and traced in peace, and a new failure went
+  unseen. Such work now has 30% of the budget together.
+- **The undo panel was a biased sample.** It took paths as they were seen to move, and the search dwells on odd paths. In
+  one run 1% of an event's paths, which belonged to a balancer, held 30% of the panel, and the undo of 3 million paths
+  was not seen in a minute. Drawn evenly from all reported paths, the panel saw it in 2.5 s.
+- **Being right once is not enough.** `reach_s` must hold until the undo. One run had every path at 10 s and gave up 1.7%
+  of them at 25 s, after about one sample in a hundred had been aimed behind the point where its detour rejoined. A stay
+  that surprises is now asked again at the surest hop, and a cell is taken back only below a chance of 90%.
+- **An even share of the hop cap** held an event behind one vantage point to 62 probes a second of its 300. The share now
+  follows the event's paths.
+- **A bug that looked like bad inference:** the time to the next assessment was worked out afresh from the event's age at
+  each look, so it kept receding.
+
 ## What no method can do here
 
 The simulator picks among equal next hops by the flow's hash modulo their number. When one of three fails, half of the flows
-on the other two change places too, and nothing visible says which. The busiest vantage point then needs minutes. This is
-what the core link of `core-link.yaml` happens to be, and it is the usual cause when a failure's recall stops short. Routers
-with resilient hashing would not do it. The simulator was left as it is, since many routers do, and the event's estimate of
-paths not found shows the gap.
+on the other two change places too, and nothing visible says which. Routers with resilient hashing would not do it.
+The simulator was left as it is, since many routers do.
 
-Switching single ideas off is measured in [benchmarks](../docs/benchmarks.md).
+`go test ./internal/lab/network -run '^$' -bench Luck -benchtime 1x -scenario FILE` counts such paths. In `core-link.yaml`
+and `failover.yaml` they are 49.3% of the event, and the busiest vantage point needs 369 s for them at one probe each.
+So the reach targets cannot be met on those two files with their own seed. Of our 48 tuning events, two had any.
+
+## What to try next
+
+New routes are the weakest score. After a change between ASes the detour depends on the destination, and a sibling's detour
+is wrong for most paths. But forwarding is by destination: another vantage point whose stored route to the same destination
+crosses the detour's first hops already knows the rest. That needs routes from other shards, and was not built.

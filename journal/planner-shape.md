@@ -20,8 +20,8 @@ from its own replica and compares versions. There is no queue to lose or replay.
 
 ## What it cost
 
-- **The first rebuild forgot the inferences.** Recalled samples were sorted into pools as if they had been run into, which
-  gives them no weight, so a new leader whose probers had not called yet took 2.3 million reported paths down to 46,000.
+- **The first rebuild forgot the inferences.** Recalled samples were given no
+  weight, so a new leader whose probers had not called yet took 2.3 million reported paths down to 46,000.
   What was inferred now stands until a sample contradicts it.
 - **The planner runs between a result and its acknowledgement.** One call took about 150 ms at full size. Its work is now
   cut into slices, but following a new lead is not, and that still shows in the slowest acknowledgements.

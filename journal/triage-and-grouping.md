@@ -45,11 +45,18 @@ An event's cause is what all its changes share. The first rule let anything that
 a background change is always young somewhere, and its 400 paths leave hops all over the core, so two runs of two lost a
 3-million-path event to one. The rules that stand all lean towards splitting:
 
-- An event that has moved one origin AS takes another origin's change only if it shares a whole side of the cause.
+- An event is of one origin AS or wide, from birth. We first let the former grow into the latter, and it kept doing so on
+  a path that two events had moved. Now a wide event forms beside it, and takes it in if most of its changes fit.
 - Something far larger than an event, seen after it, is not part of it. A small event that suddenly grows gets a new id.
 - Events merge into the larger, and not into one that was on show before the other began.
-- Once failed links explain an event, a change elsewhere is another event.
+- A cause may miss one change in seven. While it had to be common to all, one stray change emptied it.
+- An event a hundred times smaller has no say in the cause when it is merged. Once, a balancer's thousand paths replaced
+  the cause of a failure of 3 million, which then took in 74,000 paths that had not moved.
+- A change that only resembles a small event must first prove steady. At a quarter of the size with no event, that took
+  the false events from 2 to 0.
 
 The price is duplicates: the two directions of a link, or a policy change that converges slowly, often show as several
-events. It is still not enough for a second failure next to a first, which is absorbed in some runs. Splitting an event
-after the fact, by when each of its causes appeared, is the next thing to try.
+events. Splitting an event after the fact, by when each of its causes appeared, was not tried.
+
+An independent check found that a report sent twice could make a second event, when the event that it named had been merged
+in between. Reports now follow merges.
