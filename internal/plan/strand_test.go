@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,6 +60,21 @@ func TestRoutesThatARoundTakesOverBecomeCurrent(t *testing.T) {
 			undo()
 			w.awaitStatus(30*second, id, event.Undone)
 			undo = w.failWest()
+		}
+	})
+}
+
+// A trace that straddles a change of length may have its last router twice. The last hop agrees all the same.
+func TestARouteWithItsLastRouterTwiceIsSoonPutRight(t *testing.T) {
+	doubled := func(p path) bool { return p.dest%10 == 0 }
+	play(t, setup{dests: 40, budget: 30}, func(w *world) {
+		w.run(warmUp)
+		for p := range w.paths(doubled) {
+			last := fmt.Sprintf("%c-%d", "xy"[p.origin()%2], p.origin())
+			undo := w.reroute(func(o path) bool { return o == p }, last, last+" "+last)
+			w.awaitTrueRoutes(2 * time.Minute)
+			undo()
+			w.awaitTrueRoutes(time.Minute)
 		}
 	})
 }

@@ -94,9 +94,12 @@ func (p *Planner) aimWatch(now route.Time, pa path, r route.Route, ttl int, o *p
 		return true
 	}
 	if ttl == 0 || ttl > n {
-		// The last hop shows any change of length, and is the only sign of a black hole just before it.
+		// The last hop shows any route that has grown, and is the only sign of a black hole just before it.
 		if ttl = n; r.Stop != route.Reached || p.rng.IntN(3) == 0 {
 			ttl -= p.rng.IntN((n + 1) / 2)
+		} else if n > 2 && r.At(n-1).Answers() && r.At(n-1) == r.At(n-2) && p.rng.IntN(4) > 0 {
+			// A trace that straddles a change of length may have its last router twice, which only this hop shows.
+			ttl--
 		}
 	}
 	for !r.At(ttl).Answers() {
