@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/plan"
@@ -83,4 +84,30 @@ func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
 			w.Fatalf("all rounds together did only %d units of work", planner.Work())
 		}
 	})
+}
+
+func TestALeadThatComesJustBeforeAnEventSettlesIsAccountedFor(t *testing.T) {
+	for name, failover := range map[string]bool{"same leader": false, "new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, setup{dests: 40, budget: 30}, func(w *world) {
+				w.run(warmUp)
+				w.failWest()
+				id := w.awaitEvent(20*second, 1)
+				w.run(w.event(id).Began.Add(event.SettleAfter).Sub(w.moment().Time) - second)
+				late := w.event(id).Example
+				late.Of, late.Leads = id, w.hops("e2")
+				w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{late}}}})
+				w.now += second
+				w.tell(catalog.Entry{})
+				w.awaitStatus(0, id, event.Settled)
+				if failover {
+					w.elect()
+				}
+				w.run(second)
+				if c := w.count(id, func(p path) bool { return !west(p) }); c[ledger.Superseded] != c.Total() {
+					w.Errorf("the paths through the last lead are not all deferred: %v\n%s", c, w)
+				}
+			})
+		})
+	}
 }

@@ -58,12 +58,13 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		p.pause()
 		all.newest = max(all.newest, e.ID)
 		q := all.byID[e.ID]
-		if l := p.state.Event(e.ID); q == nil && e.Status == event.Undone && now.Sub(e.Closed) < remembered && (l == nil || l.Round < e.Round || !l.Closed) {
-			// It came and went while the shard had no leader, and must still be accounted for.
+		ended := e.Status == event.Undone || e.Status == event.Settled
+		if l := p.state.Event(e.ID); q == nil && ended && now.Sub(e.Closed) < remembered && (l == nil || l.Round < e.Round || !l.Closed) {
+			// It ended while the shard had no leader, and must still be accounted for.
 			q = p.open(now, e)
 		}
 		if q != nil && q.live && (!e.Status.Live() || e.Round != q.event.Round) {
-			if e.Status == event.Undone && e.Round == q.event.Round {
+			if ended && e.Round == q.event.Round {
 				q.learn(now, e)
 				q.closeRecord(now)
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
@@ -136,14 +137,18 @@ func (q *inquiry) deferOverdue(now route.Time) {
 	}
 }
 
-// closeRecord defers the paths that an undone event never got round to.
+// closeRecord defers the paths that an event never got round to. Even one that settles may have just gained a lead.
 func (q *inquiry) closeRecord(now route.Time) {
+	reason := ledger.Undone
+	if q.event.Status == event.Settled {
+		reason = ledger.Superseded
+	}
 	for !q.caughtUp() {
 		q.followNext(now)
 	}
 	for _, s := range q.searches {
 		if s != nil {
-			s.move(ledger.Undone, roaring.Or(s.dests(s.unlisted()), routeset.Bitmap(s.strays)))
+			s.move(reason, roaring.Or(s.dests(s.unlisted()), routeset.Bitmap(s.strays)))
 			q.p.pause()
 		}
 	}
