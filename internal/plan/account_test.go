@@ -111,3 +111,29 @@ func TestALeadThatComesJustBeforeAnEventSettlesIsAccountedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAPathThatLeftALeadEntersTheLedgerWhenTheEventProvesOlder(t *testing.T) {
+	visitor := path{"bos", 15}
+	play(t, setup{dests: 200}, func(w *world) {
+		w.run(warmUp)
+		// It crosses w2 for a while, which its tree does not show.
+		_, vp, d := w.locate(visitor)
+		traceOnto := func(from, to string) {
+			w.reroute(func(p path) bool { return p == visitor }, from, to)
+			w.agents[visitor.vp].leader.Planner().Request(w.moment().Time, vp, d)
+			w.await(5*second, "the path is traced", func() bool { return w.stored(visitor).Equal(w.truth(visitor)) })
+		}
+		traceOnto("e2", "w2")
+		w.run(20 * second)
+		onLead := w.moment().Time
+		traceOnto("w2", "e3")
+		w.run(3 * second)
+		w.failWest()
+		id := w.awaitEvent(5*second, 1)
+		w.run(second)
+		earlier := w.event(id).Example
+		earlier.Of, earlier.At = id, onLead
+		w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{earlier}}}})
+		w.await(5*second, "the path is in the ledger", func() bool { return w.state(id, visitor) != ledger.None })
+	})
+}

@@ -110,6 +110,12 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		q.leads[lead.Hop] = !lead.Hole
 		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
 	}
+	if e.Began < was.Began {
+		// Paths that had seemed to leave a lead before the event now left it afterwards.
+		for _, lead := range e.Leads[:q.followed] {
+			q.mentionDeparted(now, lead)
+		}
+	}
 	q.fare = q.p.fare(e.Loads)
 	q.readNotes(now)
 	q.unsettle(now, e.Spread, e.Unsettled)
