@@ -37,6 +37,8 @@ type file struct {
 	Rose     route.Time `cbor:"11,keyasint,omitempty"`
 	// Ebbed is since when most of its paths have been back.
 	Ebbed route.Time `cbor:"15,keyasint,omitempty"`
+	// Shadowed says that it is forming while a far larger event is still moving paths.
+	Shadowed bool `cbor:"16,keyasint,omitempty"`
 	// Size is the largest of its sightings' sizes.
 	Size int `cbor:"8,keyasint,omitempty"`
 	// Grew is when it last took in a change that its causes did not explain.
@@ -128,14 +130,29 @@ const (
 	formSlowly = 7 * time.Second
 )
 
+// formInShadow is for a small event beside a large one. It is often a part of that, and is then merged within seconds.
+const formInShadow = 12 * time.Second
+
+// shadowed reports whether a wide event, ten times as large, has lately begun or seen its paths return.
+func (b *Book) shadowed(now route.Time, f *file) bool {
+	return slices.ContainsFunc(b.recent, func(o *file) bool {
+		e := o.Event
+		return e.Origin == 0 && e.Status.Live() && e.Paths > 10*max(f.Event.Paths, fewPaths) && (now.Sub(e.Began) < adolescence || o.ebbing())
+	})
+}
+
 // due returns when the file next changes by time alone.
 func (f *file) due() route.Time {
 	switch e := f.Event; e.Status {
 	case Forming:
-		if e.Paths < fewPaths {
-			return max(e.Began, f.Grew).Add(formSlowly)
+		wait := formFor
+		switch {
+		case f.Shadowed:
+			wait = formInShadow
+		case e.Paths < fewPaths:
+			wait = formSlowly
 		}
-		return max(e.Began, f.Grew).Add(formFor)
+		return max(e.Began, f.Grew).Add(wait)
 	case Open:
 		return e.Began.Add(SettleAfter)
 	case Undone:

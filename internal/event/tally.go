@@ -41,6 +41,7 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Within: t.Within, Back: t.Back, Away: t.Away, Dead: t.Dead}
 	e := b.edit(f)
 	e.Paths += t.Paths - last.Paths
+	f.Shadowed = e.Status == Forming && b.shadowed(now, f)
 	loads := make([]int, len(f.Shards))
 	copy(loads, e.Loads)
 	loads[shard], e.Loads = t.Paths+t.Missing, loads
@@ -73,6 +74,11 @@ func (f *file) within(id ID) bool {
 		}
 	}
 	return 2*paths > f.Event.Paths
+}
+
+// ebbing reports whether a shard's last count had a quarter of the paths back.
+func (f *file) ebbing() bool {
+	return slices.ContainsFunc(f.Shards, func(s shardReport) bool { return s.Back >= 3 && 3*s.Back >= s.Away })
 }
 
 // returned reports whether shards that hold most of the event's paths have just seen nearly all of them return.
