@@ -54,6 +54,9 @@ a background change is always young somewhere, and its 400 paths leave hops all 
   the cause of a failure of 3 million, which then took in 74,000 paths that had not moved.
 - A change that only resembles a small event must first prove steady. At a quarter of the size with no event, that took
   the false events from 2 to 0.
+- A small event waits 12 s beside a large one, since most duplicates were merged within seconds of being shown. On 30 events
+  that took the duplicates from 87 to 35 and the false events from 13 to 6, while 21 were reached instead of 23. That run
+  also held back every event of one origin for 4.5 s, which slowed hints and was taken out again.
 
 The price is duplicates: the two directions of a link, or a policy change that converges slowly, often show as several
 events. Splitting an event after the fact, by when each of its causes appeared, was not tried.

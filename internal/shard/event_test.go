@@ -109,6 +109,15 @@ func TestSettledEventLeavesInferredRoutesSuspect(t *testing.T) {
 	f.want([]any{f.stalenesses("x z w v"), f.Event(1).Counts[ledger.Superseded]}, "[[fresh suspected suspected fresh] 2]")
 }
 
+func TestAnUndoneEventsDetourIsNotTheNextOnesOldRoute(t *testing.T) {
+	f, first := failB(t)
+	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Undone})
+	first.Status, first.Closed = event.Undone, second(90)
+	next := &event.Event{ID: 2, Round: 1, FirstSeen: second(200), Began: second(200)}
+	f.update(EventUpdate{ID: 2, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}})
+	f.want(f.served(next, first), "changed: A B C x > A E C x")
+}
+
 func TestEachRoundHasItsOwnLedger(t *testing.T) {
 	f, e := failB(t)
 	f.update(EventUpdate{ID: 1, Round: 2, Moves: []Move{f.moves(ledger.Changed, "x")}})

@@ -64,11 +64,11 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	}
 	all := append(causes(vp, others, view.Lookup), own)
 	slices.SortStableFunc(all, byBeginning)
-	how := readFrom(e.FirstSeen.Add(-EarlySighting), view.Details)
+	how := readFrom(e.FirstSeen.Add(-event.SettleAfter), view.Details)
 	var reporting []cause
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: own.account.State(d)}
-		if old, later := line.split(e, p.State.Reported()); old != nil {
+		if old, later := line.split(view, p.State.Reported()); old != nil {
 			reporting = reporting[:0]
 			for _, c := range all {
 				if c == own || c.account.State(d).Reported() {
@@ -166,8 +166,8 @@ func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Ser
 }
 
 // split returns the route before an event, or nil, and the points after it.
-func (t timeline) split(e *event.Event, reported bool) (*point, timeline) {
-	n := 0
+func (t timeline) split(view EventView, reported bool) (*point, timeline) {
+	e, n := view.Event, 0
 	for n < len(t) && t[n].At < e.Began {
 		n++
 	}
@@ -180,7 +180,29 @@ func (t timeline) split(e *event.Event, reported bool) (*point, timeline) {
 			break
 		}
 	}
+	last := n - 1
+	for last > 0 && t[last].fate == NoFate {
+		last--
+	}
+	if reported && last > 0 && e.FirstSeen.Sub(t[last].At) <= event.SettleAfter && view.outlived(t[last-1].Route, t[last]) {
+		n = last
+	}
 	return t[:n].at(e.Began), t[n:]
+}
+
+// outlived reports whether a path's last change before the event cannot have led to the route that the event moved it from:
+// it was the event's own cause at work, or that of another which was undone first and not traced since.
+func (view EventView) outlived(prev route.Route, next point) bool {
+	if next.fate == InEvent && next.event != view.Event.ID {
+		if o := view.Lookup(next.event); o != nil && o.Status == event.Undone && o.Closed <= view.Event.Began {
+			return true
+		}
+	}
+	return slices.ContainsFunc(view.Event.Causes, func(cause event.Marks) bool {
+		return slices.ContainsFunc(cause, func(m event.Mark) bool {
+			return m.Hop.Answers() && prev.Crosses(m.Hop) != m.Joined && next.Route.Crosses(m.Hop) == m.Joined
+		})
+	})
 }
 
 // movedTo returns the last route in t that the event can have caused: the earlier ones may be routers still converging.
