@@ -65,6 +65,7 @@ The sets of events overlap but are not the same, so the rows show a trend and no
 | The two stages, on the old grouping | 14 of 24 |
 | Events of one origin kept apart from wide ones; background work paced; scouts for new links; look-alikes vetted | 18 of 24 |
 | The cap shared by load; a fair undo panel; surprising stays asked again | 23 of 30 |
+| Small events held back beside large ones; other fixes | 25 of 30 |
 
 The steps within a row were not measured one by one. [Benchmarks](../docs/benchmarks.md) has the final figures on
 scenarios that were kept for reporting, and the effect of switching single ideas off.

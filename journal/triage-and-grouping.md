@@ -31,7 +31,9 @@ about one in each 36-second run at full size, and each guess at why explained on
 We also suspected the simulator's random numbers, wrongly. False events are fewer but not gone.
 
 Learning too eagerly was worse. One trace during convergence marked core hops as balancers for good, and a route through a
-dead link was then served as current. The independent check found it. It now takes two sightings, and the mark expires.
+dead link was then served as current. The independent check found it. We then asked for two sightings, and a later
+check found two flaps of one link giving just that: 43 contradicted routes were served as current. A trace now only raises
+the question, the TTL is asked 24 times more and must keep switching, and the mark expires.
 
 ## Silence
 
@@ -62,4 +64,6 @@ The price is duplicates: the two directions of a link, or a policy change that c
 events. Splitting an event after the fact, by when each of its causes appeared, was not tried.
 
 An independent check found that a report sent twice could make a second event, when the event that it named had been merged
-in between. Reports now follow merges.
+in between. Reports now follow merges. It also found paths served as `changed` from an old route that was an undone event's
+detour. We first made such paths merely inferred, but then their routes never became current. Now the old route is the one
+before that detour, which is what the probe was held against.

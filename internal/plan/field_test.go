@@ -76,6 +76,25 @@ func TestPerPacketBalancerIsLearntAndHidesNoFailure(t *testing.T) {
 	})
 }
 
+// While routers converge, a trace hears several of them at one TTL, just as it does at a balancer.
+func TestConvergenceInTwoFlapsIsNoBalancer(t *testing.T) {
+	play(t, setup{}, func(w *world) {
+		w.run(warmUp)
+		planner, west := w.members[0].leader.Planner(), path{vp: vantagePoints[0]}
+		state, vp, d := w.locate(west)
+		trace := route.Trace{Route: w.truth(west), Details: make([]route.Detail, len(w.truth(west).Hops))}
+		trace.Details[slices.Index(trace.Route.Hops, w.hop("w1"))].Others = w.hops("d1")
+		for range 3 {
+			trace.At = w.moment().Time
+			planner.NoteOthers(vp, d, &trace)
+			w.run(10 * second)
+		}
+		if state.Varies(w.hop("w1")) {
+			w.Errorf("a steady hop was taken for a balancer")
+		}
+	})
+}
+
 // diamond sends each flow to the west by a branch of two hops or of three.
 func diamond(flow int) func(path) string {
 	return func(p path) string {

@@ -102,7 +102,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		if f.Result.Trace == nil {
 			p.noteReply(v, f, j.responder)
 		} else {
-			p.noteOthers(f.Result.Trace)
+			p.noteOthers(v, f.Dest, f.Result.Trace)
 			p.account(now, v, f)
 		}
 		if c := p.changeOf(v, f); c != nil {

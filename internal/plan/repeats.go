@@ -138,3 +138,43 @@ func (q *inquiry) distrust(now route.Time, pa path, prev, next route.Route) {
 	q.distrusted[zones[0].Left()[0]] = true
 	q.p.seekBalancer(now, &change{v: pa.v, key: shard.ChangeKey{VP: pa.v.Name, Dest: pa.dest}, old: prev, new: next})
 }
+
+// noteOthers follows up the TTLs at which a trace heard several routers. So does one that runs while routers converge,
+// and a hop that is wrongly taken for a balancer hides real changes. So that TTL is asked again, and must keep switching.
+func (p *Planner) noteOthers(v *vantage, d routeset.Dest, trace *route.Trace) {
+	for i, detail := range trace.Details {
+		if len(detail.Others) == 0 || p.state.Varies(detail.Others[0]) || !p.triage.variedBefore(trace.At, trace.Route.Hops[i], detail.Others[0]) {
+			continue
+		}
+		t := &trial{}
+		for range steadyReplies {
+			t.check(v, d, uint8(i+1), func(f *shard.Finding) {
+				if f.Result.Hop.Answers() {
+					t.repeats = append(t.repeats, repeat{at: f.Result.At, hop: f.Result.Hop})
+				}
+				if t.waiting > 0 || t.flaps() < steadyReplies/4 {
+					return
+				}
+				for _, r := range t.repeats {
+					p.decisions.Varying = append(p.decisions.Varying, r.hop)
+				}
+			})
+		}
+	}
+}
+
+// variedBefore reports whether two hops were last seen to take turns some seconds ago, and so are worth asking again.
+func (t *triage) variedBefore(at route.Time, a, b route.Addr) bool {
+	if b.Compare(a) < 0 {
+		a = b
+	}
+	last, seen := t.varied[a]
+	if seen && at.Sub(last) < 3*time.Second {
+		return false
+	}
+	if t.varied == nil {
+		t.varied = map[route.Addr]route.Time{}
+	}
+	t.varied[a] = at
+	return seen
+}

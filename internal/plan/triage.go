@@ -165,30 +165,6 @@ func (p *Planner) conclude(now route.Time, t *trial) {
 	}
 }
 
-// noteOthers learns of the balancers that a trace saw for itself.
-func (p *Planner) noteOthers(t *route.Trace) {
-	for i, d := range t.Details {
-		if len(d.Others) > 0 && !p.state.Varies(d.Others[0]) && p.triage.keepsVarying(t.At, t.Route.Hops[i], d.Others[0]) {
-			p.decisions.Varying = append(append(p.decisions.Varying, t.Route.Hops[i]), d.Others...)
-		}
-	}
-}
-
-// keepsVarying wants a second sighting, some seconds after the first: within one trace a flapping link looks the same.
-func (t *triage) keepsVarying(at route.Time, a, b route.Addr) bool {
-	if b.Compare(a) < 0 {
-		a = b
-	}
-	first, seen := t.varied[a]
-	if !seen {
-		if t.varied == nil {
-			t.varied = map[route.Addr]route.Time{}
-		}
-		t.varied[a] = at
-	}
-	return seen && at.Sub(first) >= 3*time.Second
-}
-
 func (t *trial) check(v *vantage, d routeset.Dest, ttl uint8, got func(*shard.Finding)) {
 	t.waiting++
 	v.urgent = append(v.urgent, task{
