@@ -29,6 +29,21 @@ in the product, and wrappers can only break what has a seam.
 - A call that waited at a new leader whose clock lagged vouched for a later time than it was made, in 2 of 10,000.
 - A change that the catalog gave to an event closed ten minutes before stayed pending for ever, in 1 of 10,000. The next edit to
   the planner shifted the seeds and hid it, so a clean run says little about faults that rare.
+- **Wrong routes served as current,** each because neither the watch nor the event would probe the one hop that showed it:
+  - A path was traced back during a short undo and left again. It was still reported, so the watch skipped it, and still marked as fully traced.
+  - A trace straddled the failure and kept one hop of the failed link, which the watch no longer asked.
+  - A trace straddled a change of length and had its last router twice. Only the last hop but one shows that, and it was seldom asked.
+
+## Runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `96a90f2` | 10,000 of each workload | 6, all with a hop of the failed link |
+| just before `4a23ccb` | 30,000 of the product | 2, with the last router twice |
+| `ddc926b`, `7e93012`, `3fd90cf` | 10,000 of each workload, each time | 0 |
+| `7e93012` | 30,000 more of the product | 0 |
+
+A fix shifts the seeds, so each of those faults has a story of its own in `internal/plan/strand_test.go`.
 
 ## Where the simulation was wrong
 

@@ -25,6 +25,7 @@ Three servers unless it says otherwise. No run broke a promise.
 A simulator that fell behind lost no packet, and was once 0.4 to 0.55 s late. We take that for the virtual machine standing still, but did not prove it.
 `faults.yaml` passed seeds 1 to 10 at `036256c` and again at `2409c7f`. Of 10,000 simulated seeds, five failed at `036256c` and four at `9edbf99`:
 one was [a stall in recovery](recovery.md), and the others leave paths deferred for `budget` (product seeds 1169, 1797, 6569 and 6689).
+No seed has shown that since the planner was replaced, and its cause was not traced. [Later runs](cluster-simulation.md#runs) found other faults.
 
 ## The misses
 
@@ -53,6 +54,17 @@ probers for 4.3 s, where it had been 7.4, but the p99 did not improve. A third t
 **64.5 and 79 bytes a change for 64.** The round-trip times: see [the route store](route-store.md).
 
 **17 paths unaccounted for in the hour.** No fault was inflicted. Every change had its fate at the end, and `eval` on the same file gave 0 (`2409c7f`). The run did not say which paths they were; `bench` now does.
+
+Eight `bench` runs of its first 7 minutes gave 0, four of them with events that settle after 150 s. But the scorer audits only 50 of the background's events.
+So we ran those 7 minutes in `eval`, with settling, lingering and refreezing 10 to 12 times sooner, and audited every event:
+
+| Commit | Seeds | Paths unaccounted for | Cause |
+|---|---|---|---|
+| `4a23ccb` | 12 | 880 and 275 | An event gained a lead just before it settled, and only an undone one caught up on its leads. Fixed |
+| `ddc926b` | 36 | 7, as before | An event's beginning moved back, past the time when some paths had left a lead. Fixed |
+| `ddc926b`, `7e93012` | 36, 32 | 3 and 13 | A path was traced onto a settled event's detour. The scorer wanted paths that joined the lead after the end in the closed ledger. They are in that change's own account |
+
+The first and the last need a settled event, which only the hour had. Any of the three could have been its 17.
 
 ## Twelve servers
 
