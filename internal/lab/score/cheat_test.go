@@ -75,6 +75,9 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		{"drops a zone's paths", cheats{dropZone: true}, true, func(r *Result, e EventScore) bool {
 			return r.UnaccountedPaths > 0 && r.UnaccountedPaths == r.Checked.ZonePaths-e.Affected
 		}},
+		{"drops a path that was on a lead at the end", cheats{joined: 20 * time.Second}, true, func(r *Result, _ EventScore) bool { return r.UnaccountedPaths == 1 }},
+		{"accounts for a later one by rule", cheats{joined: 40 * time.Second}, false, func(r *Result, _ EventScore) bool { return r.UnaccountedPaths == 0 }},
+		{"drops a later one", cheats{joined: 40 * time.Second, forgetLate: true}, true, func(r *Result, _ EventScore) bool { return r.UnaccountedPaths > 0 }},
 		{"leaves zones pending", cheats{neverDecide: true}, true, func(r *Result, e EventScore) bool { return r.UnaccountedPaths >= e.Affected }},
 		{"sends 301 in a second", cheats{burst: 301}, true, func(r *Result, _ EventScore) bool { return r.MaxProbesPerSecond == 301 }},
 		{"leaves out a hop that answers", cheats{wrongRoutes: true}, false, func(_ *Result, e EventScore) bool { return e.Routes == nil && e.Routes120 == 0 }},

@@ -2,6 +2,7 @@ package score
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -45,6 +46,10 @@ type cheats struct {
 	// hide is the percentage of affected paths that it keeps quiet about, and admit whether its estimate owns up to them.
 	hide  int
 	admit bool
+	// joined is when a path that the ledger lacks joins a lead. It is traced off it after the event's end, and
+	// forgetLate leaves it out of that change's account too.
+	joined     time.Duration
+	forgetLate bool
 	// lapse is a poll at which it reports nothing.
 	lapse time.Duration
 	// alsoReport is reported from the event on, as an event of its own.
@@ -60,6 +65,7 @@ type player struct {
 	now  time.Duration
 
 	leads []route.Addr
+	late  route.Time
 	// By vantage point.
 	crossing, reported, verified network.Paths
 	history                      [][]Change
@@ -113,11 +119,25 @@ func play(t *testing.T, c cheats) (*Result, *Scorer) {
 			t.Fatal(err)
 		}
 	}
+	if c.joined > 0 {
+		p.changeLate()
+	}
 	result, err := s.Finish(t.Context(), p.wire.Log())
 	if err != nil {
 		t.Fatal(err)
 	}
 	return result, s
+}
+
+func (p *player) changeLate() {
+	dest := roaring.Flip(p.crossing[0], 0, uint64(len(p.net.Dests))).Minimum()
+	lead, off := route.AddrOf(netip.MustParseAddr("245.0.0.1")), p.change(0, dest).Old
+	on := off.Clone()
+	on.Hops[1] = lead
+	p.history[0] = append(p.history[0],
+		Change{Dest: dest, At: start.Add(p.joined), Decided: true, Old: off, New: on},
+		Change{Dest: dest, At: start.Add(p.now), Decided: true, Old: on, New: off, Event: 1})
+	p.leads, p.late, p.now = append(p.leads, lead), start.Add(p.now), p.now+ledger.Deadline
 }
 
 func (p *player) probe() {
@@ -253,6 +273,9 @@ func (p *player) Through(_ context.Context, vp int, hops []route.Addr) ([]*roari
 	return sets, nil
 }
 
-func (p *player) Accounted(context.Context, Path, route.Time, int) (int, error) {
+func (p *player) Accounted(_ context.Context, _ Path, at route.Time, _ int) (int, error) {
+	if p.forgetLate && at == p.late {
+		return 0, nil
+	}
 	return len(p.net.Dests), nil
 }

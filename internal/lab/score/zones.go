@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ type located struct {
 
 // findings is what one vantage point's history adds to the audit.
 type findings struct {
-	detections map[detection]route.Time
+	detections map[detection]located
 	// overdue holds the changes that the product has not ruled on in time, and drawn a sample of the others.
 	overdue, drawn []located
 }
@@ -53,12 +54,12 @@ type audit struct {
 	rounds map[event.ID][]*round
 	// What all vantage points found, in an order that depends on no map.
 	detections     []detection
-	detected       map[detection]route.Time
+	detected       map[detection]located
 	overdue, drawn []located
 }
 
 func (s *Scorer) auditZones(ctx context.Context, result *Result) error {
-	a := &audit{Scorer: s, now: s.cfg.Clock(), rounds: map[event.ID][]*round{}, detected: map[detection]route.Time{}}
+	a := &audit{Scorer: s, now: s.cfg.Clock(), rounds: map[event.ID][]*round{}, detected: map[detection]located{}}
 	overdue, err := a.readLedgers(ctx)
 	if err != nil {
 		return err
@@ -117,6 +118,17 @@ func (a *audit) roundOf(c Change) *round {
 	return nil
 }
 
+// closed returns when a round was seen to be over, if it is. A path may be traced onto its detour later still. The ledger
+// must then hold the paths that crossed the hop at the end, and that change's own account those that crossed it at its time.
+func (a *audit) closed(r *round) route.Time {
+	for _, t := range r.told {
+		if !t.Status.Live() {
+			return a.cfg.Start.Add(a.polls[t.at])
+		}
+	}
+	return math.MaxInt64
+}
+
 // findZones reads every history. They are read again by check, since all of them together are too large to hold.
 func (a *audit) findZones(ctx context.Context) error {
 	all := make([]findings, len(a.vps))
@@ -130,9 +142,9 @@ func (a *audit) findZones(ctx context.Context) error {
 	}
 	for _, f := range all {
 		a.overdue, a.drawn = append(a.overdue, f.overdue...), append(a.drawn, f.drawn...)
-		for d, at := range f.detections {
-			if first, ok := a.detected[d]; !ok || at < first {
-				a.detected[d] = at
+		for d, c := range f.detections {
+			if first, ok := a.detected[d]; !ok || c.At < first.At {
+				a.detected[d] = c
 			}
 		}
 	}
@@ -149,7 +161,7 @@ func pick[T any](random *rand.Rand, from []T, n int) []T {
 }
 
 func (a *audit) find(vp int, history []Change) findings {
-	f := findings{detections: map[detection]route.Time{}}
+	f := findings{detections: map[detection]located{}}
 	for _, c := range history {
 		left := c.left()
 		if len(left) == 0 || c.At.Sub(a.cfg.Start)+ledger.Deadline > a.now {
@@ -169,8 +181,8 @@ func (a *audit) find(vp int, history []Change) findings {
 			if hop.Local() {
 				d.only = vp
 			}
-			if first, ok := f.detections[d]; (!ok || c.At < first) && slices.Contains(r.ledger.Leads, hop) {
-				f.detections[d] = c.At
+			if first, ok := f.detections[d]; (!ok || c.At < first.At) && slices.Contains(r.ledger.Leads, hop) {
+				f.detections[d] = located{c, vp}
 			}
 		}
 	}
@@ -214,7 +226,9 @@ func (a *audit) check(ctx context.Context, vp int, v *verdict) error {
 	drawn := slices.DeleteFunc(slices.Clone(a.drawn), func(c located) bool { return vp != c.vp && vp != (c.vp+1)%len(a.vps) })
 	var hops []route.Addr
 	for _, d := range detections {
-		hops = append(hops, d.hop)
+		if hops = append(hops, d.hop); a.detected[d].At > a.closed(d.round) {
+			drawn = append(drawn, a.detected[d])
+		}
 	}
 	for _, c := range slices.Concat(a.overdue, drawn) {
 		hops = append(hops, c.leftAt(vp)...)
@@ -238,7 +252,7 @@ func (a *audit) check(ctx context.Context, vp int, v *verdict) error {
 		if accounts[d.round] == nil {
 			accounts[d.round] = roaring.FastOr(slices.Collect(maps.Values(d.round.ledger.Paths[vp]))...)
 		}
-		at := a.detected[d]
+		at := min(a.detected[d].At, a.closed(d.round))
 		note(past.through(at, d.hop), accounts[d.round], "crossed %s at %v and are not in #%d", d.hop, at.Sub(a.cfg.Start), d.round.id)
 	}
 	for _, c := range a.overdue {
