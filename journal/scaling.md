@@ -62,7 +62,7 @@ So we ran those 7 minutes in `eval`, with settling, lingering and refreezing 10 
 |---|---|---|---|
 | `4a23ccb` | 12 | 880 and 275 | An event gained a lead just before it settled, and only an undone one caught up on its leads. Fixed |
 | `ddc926b` | 36 | 7, as before | An event's beginning moved back, past the time when some paths had left a lead. Fixed |
-| `ddc926b`, `7e93012` | 36, 32 | 3 and 13 | A path was traced onto a settled event's detour. The scorer wanted paths that joined the lead after the end in the closed ledger. They are in that change's own account |
+| `ddc926b`, `7e93012` | 36, 32 | 3 and 13 | A path was traced onto a settled event's detour. The scorer wanted paths that joined the lead after the end in the closed ledger. They are in that change's own account. The scorer now checks both |
 
 The first and the last need a settled event, which only the hour had. Any of the three could have been its 17.
 
