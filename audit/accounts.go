@@ -35,7 +35,8 @@ func (e endpoint) readEvent(id uint64, list, final bool) {
 	read := eventRead{
 		Call: c, Asked: id, ID: event.GetId(), Round: event.GetRound(), Gone: notFound(c), Final: final,
 		Open: event.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN, Began: momentOf(event.GetBeganAt()), Leads: res.GetLeads(),
-		Total: tally.GetTotal(), Reported: tally.GetReported(), States: tally.GetStates(), PendingSince: momentOf(tally.GetPendingSince()),
+		Closed: momentOf(event.GetClosedAt()),
+		Total:  tally.GetTotal(), Reported: tally.GetReported(), States: tally.GetStates(), PendingSince: momentOf(tally.GetPendingSince()),
 	}
 	if list {
 		members, ok := e.list(&api.ListPathsRequest{EventId: read.ID})
@@ -61,7 +62,7 @@ func (e endpoint) list(req *api.ListPathsRequest) (members []member, ok bool) {
 }
 
 // finish pauses all probing, and reads what the cluster has come to hold.
-func (g *rig) finish(ctx context.Context, stopFollowing func() *client.Members) {
+func (g *rig) finish(ctx context.Context, stopFollowing func() (*client.Members, map[uint64]*api.Event)) {
 	log.Print("reading the final state")
 	all := g.endpoints()
 	e := all[0]
@@ -93,7 +94,10 @@ func (g *rig) finish(ctx context.Context, stopFollowing func() *client.Members) 
 	}
 	wg.Wait()
 	g.readZones(all[1:])
-	g.compareCopy(e, stopFollowing())
+	g.readAlerts(ctx)
+	members, watched := stopFollowing()
+	g.compareCopy(e, members)
+	g.compareWatch(e, watched)
 }
 
 func (g *rig) vantagePoints() (names []string) {

@@ -39,10 +39,13 @@ var freshChecks = []check{
 			r.Results = append(r.Results, result{Path: x.Path, Acked: 1, Route: row{At: x.Route.At}, TTL: 1, Hop: "192.0.2.1"})
 		})
 	}},
+	{"5g a route that is inferred to have moved is not current", inferredNotCurrent, func(r *record) {
+		forge(r.Inferred, func(x *routeRead) bool { return !x.Current }, func(x *routeRead) { x.Current = true })
+	}},
 }
 
 func (c call) isRead() bool {
-	return slices.ContainsFunc([]string{"Get", "List", "Follow"}, func(verb string) bool { return strings.HasPrefix(c.Method, verb) })
+	return slices.ContainsFunc([]string{"Get", "List", "Follow", "Stream", "Watch"}, func(verb string) bool { return strings.HasPrefix(c.Method, verb) })
 }
 
 // answersDated holds the Go client to the age on arrival. A caller without it must discard slow replies itself.
@@ -159,5 +162,11 @@ func carriedNotCurrent(r *record, v *verdict) {
 		})
 		v.expect(doubt.Acked == 0, "%v of %v serves %v from %s, but %s answered TTL %d at %s (another doubt was settled since: %t)",
 			read.Call, read.Path, read.Route.Hops, clock(read.Route.At), doubt.Hop, doubt.TTL, clock(doubt.Route.At), partly)
+	}
+}
+
+func inferredNotCurrent(r *record, v *verdict) {
+	for _, x := range r.Inferred {
+		v.expect(!x.Current, "%v of %v serves %v from %s", x.Call, x.Path, x.Route.Hops, clock(x.Route.At))
 	}
 }

@@ -40,6 +40,12 @@ var ledgerChecks = []check{
 	{"4h a followed membership equals a fresh listing", copiesMatch, func(r *record) {
 		forge(r.Copies, anything, func(c *memberCopy) { c.Followed = append(c.Followed, member{}) })
 	}},
+	{"4i in the end no path of an old event waits for budget", budgetResumes, func(r *record) {
+		forge(r.Events, isOldAndFinal, func(e *eventRead) { e.States = map[string]uint32{"budget": 1} })
+	}},
+	{"4j changed rests on a reply that the old route lacks", changedByReply, func(r *record) {
+		forge(r.Moves, isShownChanged, func(m *moveRead) { m.Path = path{} })
+	}},
 }
 
 func statesOf(members []member) map[path]api.PathState {
@@ -162,5 +168,38 @@ func copiesMatch(r *record, v *verdict) {
 	for _, c := range r.Copies {
 		v.expect(maps.Equal(statesOf(c.Followed), statesOf(c.Listed)) && len(c.Followed) == len(c.Listed),
 			"event %d: %d paths followed, %d listed", c.Event, len(c.Followed), len(c.Listed))
+	}
+}
+
+func isOldAndFinal(e *eventRead) bool {
+	return e.Final && e.Call.Start > max(e.Began, e.Closed)+settling
+}
+
+// budgetResumes relies on the scenario: a vantage point can probe all its paths in five seconds.
+func budgetResumes(r *record, v *verdict) {
+	for _, e := range r.Events {
+		if isOldAndFinal(&e) {
+			v.expect(e.States["budget"] == 0 && (e.Open || e.States["pending"] == 0), "event %d (open: %t) ends with %v", e.ID, e.Open, e.States)
+		}
+	}
+}
+
+func isShownChanged(m *moveRead) bool {
+	return m.State == api.PathState_PATH_STATE_CHANGED && m.Old.At != 0
+}
+
+// changedByReply takes as evidence a reply from a hop off the old route, a hop at another TTL, or a trace of another length.
+func changedByReply(r *record, v *verdict) {
+	replies := groupBy(r.Replies, func(p packet) path { return p.Path })
+	results := groupBy(r.Results, func(x result) path { return x.Path })
+	for _, m := range r.Moves {
+		if !isShownChanged(&m) {
+			continue
+		}
+		inTime := func(t moment) bool { return t > m.Old.At && t < m.At+unsure }
+		v.expect(slices.ContainsFunc(replies[m.Path], func(p packet) bool { return inTime(p.At) && !slices.Contains(m.Old.Hops, p.Hop) }) ||
+			slices.ContainsFunc(results[m.Path], func(x result) bool {
+				return inTime(x.Route.At) && (clash(x.Hop, m.Old.hop(x.TTL)) || x.Trace && (!x.Route.agrees(m.Old) || len(x.Route.Hops) != len(m.Old.Hops)))
+			}), "at %s event %d from %s has %v as changed, but nothing differed from %v of %s", clock(m.At), m.Event, clock(m.Began), m.Path, m.Old.Hops, clock(m.Old.At))
 	}
 }

@@ -24,6 +24,12 @@ var orderChecks = []check{
 	{"2f an event keeps its id, and its rounds only advance", eventsAdvance, func(r *record) {
 		forge(r.Events, anything, func(e *eventRead) { e.Gone = true })
 	}},
+	{"2g an event's route is the history's, or labelled predicted", movesLabelled, func(r *record) {
+		forge(r.Moves, func(m *moveRead) bool { return m.New.Guessed }, func(m *moveRead) { m.New.Guessed = false })
+	}},
+	{"2h a watch of the events ends as a fresh listing", watchMatches, func(r *record) {
+		forge(r.Watched, func(c *watchCopy) bool { return c.Watched == c.Listed }, func(c *watchCopy) { c.Watched = "" })
+	}},
 }
 
 func historiesOrdered(r *record, v *verdict) {
@@ -99,5 +105,25 @@ func eventsAdvance(r *record, v *verdict) {
 	for _, e := range r.Events {
 		v.expect(!e.Gone && stage(e) >= seen.before(e.ID, e.Call.Start), "%v: event %d is gone (%t), or back in round %d (open: %t)",
 			e.Call, e.Asked, e.Gone, e.Round, e.Open)
+	}
+}
+
+func movesLabelled(r *record, v *verdict) {
+	for _, x := range r.Routes {
+		v.expect(!x.Route.Guessed, "%v of %v gives a predicted route as the measured one", x.Call, x.Path)
+	}
+	for _, m := range r.Moves {
+		for _, route := range []row{m.Old, m.New} {
+			if kept := routeAt(r.History[m.Path], route.At); len(route.Hops) > 0 {
+				v.expect(route.Guessed && route.At == 0 || !route.Guessed && kept.At != 0 && kept.agrees(route),
+					"at %s event %d gives %v the route %v from %s, but the history has %v", clock(m.At), m.Event, m.Path, route.Hops, clock(route.At), kept.Hops)
+			}
+		}
+	}
+}
+
+func watchMatches(r *record, v *verdict) {
+	for _, c := range r.Watched {
+		v.expect(c.Watched == c.Listed, "watched %q, listed %q", c.Watched, c.Listed)
 	}
 }

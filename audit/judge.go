@@ -15,7 +15,7 @@ type check struct {
 	plant func(*record)
 }
 
-var checks = slices.Concat(savedChecks, orderChecks, wireChecks, ledgerChecks, freshChecks)
+var checks = slices.Concat(savedChecks, orderChecks, wireChecks, ledgerChecks, freshChecks, alertChecks)
 
 type verdict struct {
 	cases    int

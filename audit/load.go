@@ -85,6 +85,8 @@ func (g *rig) startLoad(ctx context.Context, wg *sync.WaitGroup) {
 	every(200*time.Millisecond, func() { pick(all).readExclusions() })
 	every(500*time.Millisecond, func() { pick(all).readEvents(false) })
 	every(3*time.Second, func() { all[0].readEvents(true) })
+	every(2*time.Second, func() { g.streamMoves(ctx) })
+	every(200*time.Millisecond, func() { pick(all).explainInferred() })
 	every(time.Second, func() { pick(all).trace(g.anyProbedPath()) })
 	every(time.Second, func() {
 		n := excludes.Add(1)
@@ -174,8 +176,7 @@ func (g *rig) follow(ctx context.Context) <-chan *client.Members {
 				if err != nil {
 					break
 				}
-				at := now()
-				add(g.rec, &g.rec.Streamed, call{Server: "client", Method: "FollowMembership", Start: at, End: at, AsOf: momentOf(update.GetAsOf())})
+				g.noteStreamed("FollowMembership", update)
 				if err := members.Apply(update); err != nil {
 					g.rec.trouble("the membership stream: %v", err)
 				}

@@ -47,7 +47,10 @@ type record struct {
 	Excludes   []excludeWrite
 	Exclusions []exclusionsRead
 	Events     []eventRead
-	Streamed   []call // stream messages, with Start equal to End
+	Moves      []moveRead
+	Inferred   []routeRead // of paths that the same answer gave as inferred_changed in an open event
+	Streamed   []call      // stream messages, with Start equal to End
+	Notices    []notice
 
 	Probes, Replies []packet
 	Results         []result
@@ -58,6 +61,8 @@ type record struct {
 	History map[path][]row
 	Zones   []zoneRead
 	Copies  []memberCopy
+	Watched []watchCopy
+	Alerts  []alertRead
 }
 
 func add[T any](r *record, list *[]T, item T) {
@@ -94,6 +99,7 @@ type row struct {
 	Hops     []string
 	Measured []bool
 	Mixed    bool
+	Guessed  bool // labelled as predicted
 	Fate     api.Fate
 	Left     []string // the old hops of its zones
 }
@@ -143,12 +149,40 @@ type eventRead struct {
 	Round               uint32
 	Open, Gone          bool
 	Began, PendingSince moment
+	Closed              moment
 	Leads               []string
 	Total, Reported     uint32
 	States              map[string]uint32
 	Listed, Final       bool
 	ListedBy            moment
 	Members             []member
+}
+
+// A moveRead is one path of an event's stream, with its routes.
+type moveRead struct {
+	At, Began moment
+	Event     uint64
+	Path      path
+	State     api.PathState
+	Old, New  row
+}
+
+// A watchCopy sets what a watch last said of an event beside a fresh listing.
+type watchCopy struct{ Watched, Listed string }
+
+// A notice is one attempt to deliver to the webhook.
+type notice struct {
+	At       moment
+	ID, Body string
+	Alert    uint64
+	Kind     api.NoticeKind
+	Accepted bool
+}
+
+// An alertRead's Event is the one that it follows now.
+type alertRead struct {
+	ID, Event uint64
+	Closed    bool
 }
 
 type zoneRead struct {
@@ -187,7 +221,7 @@ type order struct {
 }
 
 func rowOf(r *api.Route) row {
-	out := row{At: momentOf(r.GetMeasuredAt()), Hops: r.GetHops(), Mixed: r.GetMixed()}
+	out := row{At: momentOf(r.GetMeasuredAt()), Hops: r.GetHops(), Mixed: r.GetMixed(), Guessed: r.GetPredicted()}
 	for _, hop := range r.GetDetails() {
 		out.Measured = append(out.Measured, hop.GetEvidence() == api.Evidence_EVIDENCE_MEASURED)
 	}

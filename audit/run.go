@@ -50,7 +50,7 @@ type rig struct {
 		Destinations []string
 	}
 	sim, spare       *process
-	control          string
+	control, config  string
 	cluster, probers []*process
 	proberCount      atomic.Int32
 	client           *client.Client
@@ -63,6 +63,7 @@ func run(ctx context.Context, o options) (*record, error) {
 	}
 	g := &rig{options: o, rec: &record{Servers: o.servers}, board: newSwitchboard(), direct: map[string]api.ChangewatchClient{}}
 	g.startSimulator()
+	g.startWebhook()
 	g.startServers()
 	for i := range g.network.VPs {
 		g.probers = append(g.probers, g.startProber(i, ""))
@@ -93,7 +94,7 @@ func (g *rig) exercise(ctx context.Context) error {
 	defer stopFollowing()
 	var load, faults sync.WaitGroup
 	g.startLoad(loading, &load)
-	members := g.follow(following)
+	members, watched := g.follow(following), g.watch(following)
 
 	breaking, stopBreaking := context.WithCancel(ctx)
 	faults.Go(func() { g.breakProbers(breaking) })
@@ -109,7 +110,7 @@ func (g *rig) exercise(ctx context.Context) error {
 	sleep(ctx, settling)
 	stopLoad()
 	load.Wait()
-	g.finish(ctx, func() *client.Members { stopFollowing(); return <-members })
+	g.finish(ctx, func() (*client.Members, map[uint64]*api.Event) { stopFollowing(); return <-members, <-watched })
 	return nil
 }
 
@@ -149,7 +150,7 @@ func (g *rig) server(name, addr string, peers ...string) *process {
 	dir, via := filepath.Join(g.dir, name), g.board.listen(name)
 	p := g.process(name, func() []string {
 		return []string{"server", "--data", dir, "--listen", addr, "--peers", strings.Join(peers, ","),
-			"--budget", strconv.Itoa(budget), "--via", via, "--clock-offset-file", dir + ".offset"}
+			"--budget", strconv.Itoa(budget), "--via", via, "--clock-offset-file", dir + ".offset", "--config", g.config}
 	})
 	p.addr, g.board.servers[addr] = addr, name
 	return p
