@@ -1,31 +1,108 @@
 # An independent check of the promises
 
-The product's tests were written with the product, and share its blind spots. So [`audit/`](../audit/README.md) was written from the
-promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. Product code was read for the format of
-the prober's audit log, for the lab's flags, and to find the cause of a breach once the record had shown it.
+The product's tests were written with the product, and share its blind spots. So a separate model wrote [`audit/`](../audit/README.md) from the
+promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
+model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**At `676c0d4`, one of four runs passed every check.** The budget held in every run, no reader saw a route go back, no path was missing
-from an account, and no server answered without a quorum. [Three faults remained](#what-remained), and are now fixed. The audit has not been run on those fixes.
+**At `a798d58`, four of five runs passed all 40 checks.** The fifth served one path as `changed` on a probe that showed no change.
+That fault [is still there](#what-remains). No run of this second check lost an acknowledged write, exceeded a budget, let a reader see a route
+go back, left a path out of an account, or answered without a quorum. One earlier run broke promise 5, which was then fixed.
 
 ## What is promised
 
 | Promise | Checks |
 |---|---|
 | 1. Acknowledged means saved | a: an acknowledged import is in every later history, and in a restored backup. b: an acknowledged trace is in the final history. c, d, e: a read shows every route, confirming probe and exclusion acknowledged before it. f: the cluster recovers from each fault, operators' commands succeed, and nothing exits by itself. |
-| 2. Order | a: a history is in time order, each row once, though imports are late or sent twice. b: a row once seen stays. c: no reader, at any server, sees an older route after a newer. d: a served route is the history's route of its time. e: a future-dated import is refused. f: an event keeps its id, and its rounds only advance. |
+| 2. Order | a: a history is in time order, each row once, though imports are late or sent twice. b: a row once seen stays. c: no reader, at any server, sees an older route after a newer. d: a served route is the history's route of its time. e: a future-dated import is refused. f: an event keeps its id, and its rounds only advance. g: a route in an event is the history's, or is labelled predicted. h: a watch of the events, resumed through the faults, ends as a fresh listing. |
 | 3. The budget | a: no sliding second is over the budget less one. b: no second holds packets of two probers. c: a cut-off prober stops within 8 s. d: so do probes after an exclusion or a pause. e: no order is carried out twice. f: a hop called measured answered on the wire at that time. |
-| 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. |
-| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route. f: a trace that skipped the contradicted hop does not make a route current. |
+| 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. |
+| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. |
+| [Alerts](../docs/alerts.md) survive failover | 6a: a notice keeps its contents when sent again. b: an alert opens once and closes once, in order. c: a large event has an alert, and the webhook heard of it. |
+
+The documents promise more, which this does not check:
+
+| Page | Promise |
+|---|---|
+| [Guarantees](../docs/guarantees.md) | Promise 1 holds through power loss. A full or damaged disk stops a server, and a full spool stops a prober. |
+| [Planner](../docs/planner.md) | A hop gets no more checks than its cap. The watch gets a fifth of the budget. Inferred paths are about 99.5% right. An event closes as `undone` when its paths return. |
+| [Alerts](../docs/alerts.md) | Notices are signed, Alertmanager is told, and a maintenance window raises no alert. |
+| [Security](../docs/security.md) | Beyond loopback all is TLS. Roles hold, revoked credentials stop working, and no log or backup holds a secret. |
+| [Storage](../docs/storage.md), [files](../docs/files.md) | History is kept for 30 days. An export imported again loses nothing. |
+| [Web page](../docs/web.md) | A view turns grey after 10 s without an answer. |
+| [Benchmarks](../docs/benchmarks.md) | How soon and how fully events are found. |
+
+Nor does it run IPv6, per-packet balancers or full size; the [README](../audit/README.md#what-it-does-not-check) has the whole list.
+Acknowledgements of probe results are taken from the prober's own log. Some thirty runs of eight minutes say little about rare faults.
 
 ## Method
 
 The built program, from a clean export, runs as 3 or 5 servers, 12 probers at 50 probes a second, and a simulator. A link flaps six times
-and another fails, under about 350 calls a second. The [README](../audit/README.md) lists the faults. A run records about 120,000 calls,
-12,000 imports, 200,000 probes on a tap of its own, and 130,000 acknowledged results. The machine was busy with other work.
+and another fails, under about 350 calls a second. The [README](../audit/README.md) lists the faults. A run records about 130,000 calls,
+12,000 imports, 210,000 probes on a tap of its own, and 140,000 acknowledged results. Up to five runs shared eight cores.
 
-Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. In every judged run, all did.
+Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
+the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
 
-## Every run
+## The second check
+
+| Commit | Servers, seed | Checks that failed, with their counts |
+|---|---|---|
+| `be896a7`, with the 32 old checks | 3, 101 | 4h had no case, since no event was left open |
+| | 5, 102, upkeep | none |
+| `be896a7` | 3, 103, upkeep | none |
+| | 5, 104 | 4j: 47 of 6,634 |
+| `036256c`, the old planner, to compare | 5, 104 | 4j: 170 of 7,418; 2h: 1 of 5; 4i: 1 of 3. The breach planted for 2h fell on the real one and was missed; the plant now avoids that. |
+| `ed2590f` | 5, 105 | none |
+| | 3, 106, upkeep | 5d: 15 of 6,192; 5f: 28 of 47,628 |
+| | 3, 107 | none |
+| `3fd90cf` | 5, 104 | 4j: 3 of 6,776 |
+| | 5, 108, upkeep | 4j: 15 of 5,525; 6a had no case |
+| | 3, 109 | 4j: 9 of 10,396 |
+| `a798d58` | 3, 106, upkeep | **none** |
+| | 3, 201, upkeep | **none** |
+| | 5, 202, upkeep | **4j: 2 of 7,213**, both of one path |
+| | 5, 203 | **none** |
+| | 3, 204 | **none** |
+
+### What remains
+
+- **A path can be `changed` in an event on the evidence of an earlier change** (4j; promise 4's "verified"). Something else had moved the path, and it
+  had been traced on its new route. A later event or round then lists it as `changed`, though every probe agrees with the old route served beside it.
+  The planner seems to hold the probe against a route from before both. It showed in 6 of the 14 runs that had this check, and in the old planner too.
+  Since `3fd90cf` it has been one to three paths in a run, in the sample that is read. The paths' own routes and histories broke no check.
+- **A lasting failure can be closed as `undone`.** With seed 101, two unrelated links failed 4 s apart, about when all servers were down. They became one round of
+  one event, which stayed open through two more flaps. It closed as `undone` while probing was paused and one link was still down, and that link's 286 paths
+  were left with no open event. This was seen once, at `be896a7`. No check looks for it, and it breaks none of the five promises.
+- **A watch can miss an event's last counts** (2h). `WatchEvents` passes on changed counts only while the event is open, but the ledgers close a moment later.
+  It was seen once, at `036256c`, and that code is unchanged.
+
+### What was fixed
+
+- **Two flaps of a link were taken for a per-packet balancer** (5d, 5f; promise 5). Two traces, 49 s apart, each ran while routers converged and heard the same
+  three at one TTL. Contradicting probes behind that hop then raised no doubt, and one route was still current 64 s after its contradiction. `b9a2a29` asks the TTL again first.
+- **An undone event's detour was served as the next round's old route** (4j). `3fd90cf` fixed it.
+- **A report sent twice could make a second event.** A changed test hid this; see below. `4f8bda4` fixed it.
+
+### Tests changed from `036256c` to `99e3cd0`
+
+| Change | Verdict |
+|---|---|
+| `TestANewLeaderTakesUpAnEventOnADetourInSlices`: 160,000 destinations for 30,000 | **Weaker.** With slicing switched off it passed, where the old test failed. It now has 320,000 and the same limits, and fails without slicing. That is as strict. |
+| The event tests' sightings are all wide | **Weaker.** The property tests no longer met an event of one origin. With both kinds drawn, the test of resent reports failed in 3 of 4 long runs. They are now drawn, and 100,000 cases pass. |
+| The same, in the fixed cases | Narrower, by design. Three of them fail for sightings of one origin each, which the planner now keeps apart. |
+| "One origin from another side" is a test of its own | As strict, and it also checks the event's id and origin. |
+| The narrowing test marks its sightings as typical; a note names a destination | As strict. They follow new fields. |
+| The rolling restart waits for `(catching )?up` | As strict. The old pattern matched "catching up" too, so the next server goes as early as before. |
+| The set-up waits for three servers that are `up` | Sound: it is the manual's step, and is stricter about `status`. Commands sent while a new cluster still catches up are no longer tried. |
+| The flap and maintenance tests run in parallel | As strict. No limit or assertion changed. |
+| The Alertmanager test waits 2 ms between looks | Sound. The product drops a look that is no later than the last, on purpose, so the test was wrong. |
+| The `promtool` step is a subtest | As strict. Without the tool, only that step is skipped. |
+| The scorer audits a change after its event's end by that change's account | Sound: a closed ledger cannot hold later paths. For those it compares counts and not paths, as for other zones. Three new cheats pin it. |
+| The client, ledger, lists, `analyze`, query, kernel, command-line, planner, shard and seeded simulation tests | They only gain cases or follow a renaming. |
+
+## The first check
+
+It had 32 checks. At `676c0d4`, one of four runs passed them all. In every judged run each check had cases, and caught its planted breach.
 
 | Commit | Servers, seed | Checks that failed, with their counts |
 |---|---|---|
@@ -43,7 +120,7 @@ Each check must have cases to look at, and must notice a breach planted in a cop
 | | 3, 3, upkeep | **1f: 1; 5f: 23 of 39,882** |
 | | 5, 4, upkeep | **1b: 1 of 8,452; 2d: 1 of 87,124; 5f: 3 of 47,813** |
 
-## What remained
+### What remained at `676c0d4`
 
 - **A late trace can make the history contradict a saved one** (1b, 2d; promises 1 and 2). Two traces agreed with a path's detour, so neither
   made a row. Three minutes later an earlier trace, with the old route, arrived from a spool. The history then gave the old route until the
@@ -57,7 +134,7 @@ Each check must have cases to look at, and must notice a breach planted in a cop
 `dc45c5d` fixed the first two (`TestLateTraceHoldsOnlyUntilTheNextRepeat`, `TestEachContradictedTTLMustBeSettled`), and `1cf8d56` the third
 (`TestBackupWaitsForALeader`).
 
-## What it found that did not recur at `676c0d4`
+### What it found that did not recur at `676c0d4`
 
 - **Convergence taken for balancing by packet** (5d). One trace during a second of convergence marked core hops as alternatives for ever. When one
   of them then failed, routes through it were served as current for three minutes, until the run ended. The network has no such balancer.
@@ -66,13 +143,13 @@ Each check must have cases to look at, and must notice a breach planted in a cop
 - A history row made by a late trace called carried hops measured (3f).
 - Paths counted as verified by probes from before their round began (4g).
 
-## Where the check was wrong
+### Where the check was wrong
 
 5a first held `as_of` to the true time. When all servers return with their clocks behind, it resumes from the log, and was 14 s early for under
 0.7 s. The manual allows that, and it errs on the safe side. Now `as_of` may be that early only until the servers are ready, and no route may be
-current with such an `as_of`. The change was reviewed by someone who had not written it. 5f asks more than `storage.md` first promised, which let any trace settle a doubt.
+current with such an `as_of`. The change was reviewed by a separate model. 5f asks more than `storage.md` first promised, which let any trace settle a doubt.
 
-## Tests that were relaxed after a failure
+### Tests that were relaxed after a failure
 
 These were reviewed by reading: the planner's from their code, the seeded simulation's from [its journal](cluster-simulation.md) only.
 
@@ -86,9 +163,3 @@ These were reviewed by reading: the planner's from their code, the seeded simula
 | The second-event test exempts traces that straddle the failure | **Too loose.** It drops every path with a trace begun in that half second, with no cap, and checks nothing else of them. They should still have to end on the true route. |
 | `dtrack` must beat `sweep`, not double it | Weaker: a margin of one change passes. It guards a baseline, and no promise. |
 | `why` may give any rank | Weaker: a wrong rank passes. It guards no promise. |
-
-## Not checked
-
-Power loss and missing syncs, full or damaged disks, whether events are found or inferences true, TLS and tokens, alerts, the web page, IPv6,
-per-packet balancers, and full size. The [README](../audit/README.md#what-it-does-not-check) has the whole list. Acknowledgements of probe
-results are taken from the prober's own log. Twelve judged runs of eight minutes say little about rare faults.
