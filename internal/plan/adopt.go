@@ -64,8 +64,12 @@ func (q *inquiry) enrol(now route.Time, ch *change) {
 
 // member records that a trace showed the path moved.
 func (q *inquiry) member(now route.Time, ch *change) {
-	ch.placed = true
 	s := q.search(ch.v)
+	news := !ch.placed && len(ch.stored.Hops) > 0 && !q.p.same(ch.stored, ch.new)
+	if ch.placed = true; !news && s.movedEarlier(ch.key.Dest) {
+		s.record(now, ch.key.Dest, elsewhere, look{at: ch.key.At})
+		return
+	}
 	s.before[ch.key.Dest] = ch.old
 	if pos, ok := s.tree.Pos(ch.key.Dest); ok {
 		s.mended.Remove(uint32(pos))

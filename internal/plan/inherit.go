@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
 )
@@ -44,6 +45,22 @@ func (p *Planner) recallRestoring(v *vantage) {
 			v.restoring[d] = step.Previous.Route.Clone()
 		}
 	})
+}
+
+// movedEarlier reports whether the history has a path on its present route before the event. Something else moved it then,
+// however like the event's own its change looks.
+func (s *search) movedEarlier(d routeset.Dest) bool {
+	p := s.q.p
+	view := shard.EventView{Event: s.q.event, Lookup: func(id event.ID) *event.Event {
+		if q := p.inquiries.byID[id]; q != nil {
+			return q.event
+		}
+		return nil
+	}}
+	old, err := p.state.RouteBefore(view, s.v.VantagePoint, d)
+	stored, _ := s.v.Routes.Route(d, nil)
+	p.work += 500
+	return err == nil && len(route.Diff(old, stored)) == 0 && len(old.Hops) > 0
 }
 
 // leftByEvent reports whether the path's stored route is still the one that the event moved it to.

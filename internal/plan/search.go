@@ -172,6 +172,9 @@ func (s *search) record(now route.Time, d routeset.Dest, v verdict, l look) {
 		return // a stay from before the event, delivered late, says nothing about it
 	}
 	q, x := s.q, uint32(pos)
+	if _, restoring := s.v.restoring[d]; restoring && v == moved && !s.seen[moved].Contains(x) && s.movedEarlier(d) {
+		v = elsewhere
+	}
 	s.all.Add(x)
 	s.dirty, q.wake = true, min(q.wake, now)
 	was, had := s.verdictOf(pos)

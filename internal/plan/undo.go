@@ -22,8 +22,10 @@ const (
 // It keeps the members that have returned, so its count is the share of the event that is undone.
 type panel struct {
 	members []*member
-	// drawn holds the reported paths that were last picked at random, to join if they have moved.
+	// drawn holds the reported paths that were last picked at random, until they have been probed.
 	drawn []path
+	// lately counts those that were found back, among about the last five.
+	lately float32
 	paths int
 	// polled is when all were last polled.
 	polled, next route.Time
@@ -51,6 +53,10 @@ func (pn *panel) saw(v *vantage, d routeset.Dest, is verdict, at route.Time) {
 	if is == moved {
 		pn.away = max(pn.away, at)
 	}
+	if i := slices.Index(pn.drawn, path{v, d}); i >= 0 {
+		pn.drawn = slices.Delete(pn.drawn, i, i+1)
+		pn.admit(&member{v: v, dest: d, verdict: is, at: at})
+	}
 	for _, m := range pn.members {
 		if m.dest == d && m.v == v && at >= m.at {
 			m.verdict, m.at, m.misses = is, at, 0
@@ -58,16 +64,30 @@ func (pn *panel) saw(v *vantage, d routeset.Dest, is verdict, at route.Time) {
 	}
 }
 
-// offer takes a path that has been seen to move. The search dwells on odd paths, some of which have moved for other
-// reasons and will not return with the rest. So such a one only fills a gap, and one that was drawn fairly replaces the oldest.
+// offer takes a path that has been seen to move, if there is room. The search dwells on odd paths, some of which
+// have moved for other reasons and will not return with the rest.
 func (pn *panel) offer(v *vantage, d routeset.Dest) {
-	switch {
-	case slices.ContainsFunc(pn.members, func(m *member) bool { return m.v == v && m.dest == d }):
-	case len(pn.members) < panelSize:
+	if len(pn.members) < panelSize && !pn.has(v, d) {
 		pn.members = append(pn.members, &member{v: v, dest: d})
-	case slices.Contains(pn.drawn, path{v, d}):
-		pn.members = append(pn.members[1:], &member{v: v, dest: d})
 	}
+}
+
+// admit puts a fairly drawn path in place of the oldest member. One that is found back joins too, since the undo may have
+// come while the shard had no leader. But it may also have been inferred wrongly, so it takes several to stir the panel.
+func (pn *panel) admit(m *member) {
+	if pn.lately *= 0.8; m.verdict == stayed {
+		pn.lately++
+	}
+	if !pn.has(m.v, m.dest) && (m.verdict == moved || pn.lately > 3) {
+		pn.members = append(pn.members[max(len(pn.members)+1-panelSize, 0):], m)
+	}
+	if m.verdict == stayed && pn.lately > 3 {
+		pn.stirred = max(pn.stirred, m.at)
+	}
+}
+
+func (pn *panel) has(v *vantage, d routeset.Dest) bool {
+	return slices.ContainsFunc(pn.members, func(m *member) bool { return m.v == v && m.dest == d })
 }
 
 // count returns how many members are back and away, while the whole panel is being polled.
@@ -122,11 +142,14 @@ func (q *inquiry) watchForUndo(now route.Time) {
 	if stirring {
 		pn.next = min(pn.next, now.Add(pollEvery))
 	}
-	if now < pn.next || len(pn.members) == 0 {
+	if now < pn.next || len(pn.members) == 0 && pn.paths == 0 {
 		return
 	}
 	if stirring {
-		pn.polled, pn.next, pn.drawn = now, now.Add(pollEvery), nil
+		pn.polled, pn.next = now, now.Add(pollEvery)
+		if now > q.horizon() {
+			q.recruit(now, true)
+		}
 		for _, m := range pn.members {
 			if m.verdict != stayed || now.Sub(m.at) >= 2*pollEvery {
 				q.poll(now, m)
@@ -144,11 +167,11 @@ func (q *inquiry) watchForUndo(now route.Time) {
 	if len(pn.members) > 0 {
 		q.poll(now, pn.members[q.p.rng.IntN(len(pn.members))])
 	}
-	q.recruit(now)
+	q.recruit(now, false)
 }
 
-// recruit draws a few of all the reported paths for the panel, and probes those that are only inferred.
-func (q *inquiry) recruit(now route.Time) {
+// recruit draws a few of all the reported paths for the panel, and probes those that are only inferred or may be back.
+func (q *inquiry) recruit(now route.Time, stirring bool) {
 	pn := &q.panel
 	pn.drawn = pn.drawn[max(len(pn.drawn)-panelSize, 0):]
 	for range recruits {
@@ -157,10 +180,11 @@ func (q *inquiry) recruit(now route.Time) {
 			continue
 		}
 		d := s.tree.Dest(pos)
-		if pn.drawn = append(pn.drawn, path{s.v, d}); s.seen[moved].Contains(uint32(pos)) {
-			pn.offer(s.v, d)
-		} else {
-			q.poll(now, &member{v: s.v, dest: d})
+		if m := (&member{v: s.v, dest: d}); s.seen[moved].Contains(uint32(pos)) && !stirring {
+			pn.admit(m)
+		} else if !pn.has(s.v, d) {
+			pn.drawn = append(pn.drawn, path{s.v, d})
+			q.poll(now, m)
 		}
 	}
 }

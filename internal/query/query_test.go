@@ -38,7 +38,7 @@ func TestARouteIsCurrentOnlyWhileNothingSpeaksAgainstIt(t *testing.T) {
 		want(t, "the predicted hop", inferred.GetPredicted().GetDetails()[1].GetEvidence(), api.Evidence_EVIDENCE_PREDICTED)
 		want(t, "traced since", routeOf(t, s, 0).GetCurrent(), true)
 
-		w.now = w.now.Add(10 * time.Second)
+		w.advance(10 * time.Second)
 		unheard := routeOf(t, s, 0)
 		want(t, "unheard", unheard.GetStaleness(), api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD)
 		want(t, "unheard and current", unheard.GetCurrent(), false)

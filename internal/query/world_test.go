@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,6 +60,8 @@ type failer interface {
 
 // world is a cluster's state, in which even destinations are reached through west and odd ones through east.
 type world struct {
+	// clock guards now, which a page may still be reading ahead for after it has been served.
+	clock  sync.Mutex
 	t      failer
 	now    route.Time
 	cat    *catalog.State
@@ -89,7 +92,11 @@ func newWorld(t failer) *world {
 }
 
 func (w *world) still() query.Still {
-	return query.Still{Cat: w.cat, States: w.states, Clock: func() route.Time { return w.now }}
+	return query.Still{Cat: w.cat, States: w.states, Clock: func() route.Time {
+		w.clock.Lock()
+		defer w.clock.Unlock()
+		return w.now
+	}}
 }
 
 // elsewhere holds no shard, so that every question is encoded and forwarded.
@@ -115,8 +122,14 @@ func (w *world) do(vp int, e shard.Entry) shard.Outcome {
 	return w.states[i].Do(&e, w.rows[i])
 }
 
-func (w *world) pass(d time.Duration) {
+func (w *world) advance(d time.Duration) {
+	w.clock.Lock()
+	defer w.clock.Unlock()
 	w.now = w.now.Add(d)
+}
+
+func (w *world) pass(d time.Duration) {
+	w.advance(d)
 	w.cat.Do(&catalog.Entry{Now: w.now})
 	for vp := range vps {
 		w.do(vp, shard.Entry{Heard: []shard.Heard{{VP: vpName(vp), At: w.now}}})

@@ -64,9 +64,8 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	}
 	all := append(causes(vp, others, view.Lookup), own)
 	slices.SortStableFunc(all, byBeginning)
-	how := readFrom(e.FirstSeen.Add(-event.SettleAfter), view.Details)
 	var reporting []cause
-	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
+	return s.timelines(vp, dests, view.reading(), func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: own.account.State(d)}
 		if old, later := line.split(view, p.State.Reported()); old != nil {
 			reporting = reporting[:0]
@@ -90,6 +89,20 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 		}
 		visit(p)
 	})
+}
+
+// RouteBefore returns the measured route that a path's old one would be taken from, if the event reported it.
+func (s *State) RouteBefore(view EventView, vp *VantagePoint, d routeset.Dest) (r route.Route, err error) {
+	err = s.timelines(vp, []routeset.Dest{d}, view.reading(), func(_ routeset.Dest, line timeline) {
+		if old, _ := line.split(view, true); old != nil {
+			r = old.Route
+		}
+	})
+	return r, err
+}
+
+func (view EventView) reading() reading {
+	return readFrom(view.Event.FirstSeen.Add(-event.SettleAfter), view.Details)
 }
 
 // mended returns a measured route or, if it lacks hops that other paths' traces heard, a prediction that has them.
