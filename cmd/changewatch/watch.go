@@ -39,16 +39,15 @@ func (c *watchCmd) Run(ctx context.Context) error {
 	}
 }
 
-// print passes over an event whose line would read as its last did. shown holds those lines, for the open events.
+// print passes over an event whose line would read as its last did. shown holds those lines. A closed event
+// may come again with its final counts.
 func (c *watchCmd) print(update *api.WatchEventsResponse, shown map[uint64]string) error {
 	for _, e := range update.GetEvents() {
 		last, line := shown[e.GetId()], show.Standing(e)
 		if e.GetTally().GetReported() < c.MinPaths && last == "" {
 			continue
 		}
-		if shown[e.GetId()] = line; e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN {
-			delete(shown, e.GetId())
-		}
+		shown[e.GetId()] = line
 		if c.JSON {
 			if err := show.Line(os.Stdout, update.GetAsOf(), e); err != nil {
 				return err

@@ -199,7 +199,14 @@ func (f *file) mayMerge(o *file) bool {
 	if later.Event.Sighted < first.Event.Sighted {
 		first, later = later, first
 	}
-	return first.Event.Opened == 0 || first.Event.Opened > later.Event.Sighted || first.weight() > later.weight()
+	if first.Event.Opened == 0 || first.Event.Opened > later.Event.Sighted {
+		return true
+	}
+	if later.Event.Sighted.Sub(first.Event.Opened) > 2*youth {
+		// By now only stragglers are left to find. Anything sizeable is a second event, such as a failure of the detour.
+		return first.weight() > sliver*max(later.weight(), later.Size)
+	}
+	return first.weight() > later.weight()
 }
 
 // borders reports whether the change happened at a router that the event's changes touched too.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
 )
@@ -42,13 +43,21 @@ func (q *inquiry) deviate(now route.Time, dv deviation) {
 
 // passOn gives a deviation to the later event that explains it, if there is one.
 func (q *inquiry) passOn(now route.Time, dv deviation) bool {
-	later, _ := q.p.inquiries.match(dv.onward, nil)
-	if later == nil || later.event.Began <= q.event.Began {
+	// A prediction may simply be wrong. If a young event could take that for a change, it would learn to report all such paths.
+	later, fit := q.p.inquiries.match(dv.onward, nil)
+	if later == nil || later.event.Began <= q.event.Began || fit < event.OneSide || !later.leftFailure(dv.onward) {
 		return false
 	}
 	q.member(now, dv.whole)
 	later.adopt(now, dv.onward)
 	return true
+}
+
+// leftFailure reports whether a change left a hop of the event's main cause, and one that samples have not kept.
+func (q *inquiry) leftFailure(ch *change) bool {
+	return len(q.event.Causes) > 0 && slices.ContainsFunc(q.event.Causes[0], func(m event.Mark) bool {
+		return !m.Joined && q.leads[m.Hop] && q.power(m.Hop) >= 0.5 && slices.Contains(ch.marks, m)
+	})
 }
 
 // settleDeviations learns from those that no later event has claimed in time.

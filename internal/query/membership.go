@@ -236,7 +236,7 @@ func (s *Service) EventNews(ctx context.Context, req *api.WatchEventsRequest) (*
 	for _, part := range parts {
 		to.Shards = append(to.Shards, shardMark{Version: part.Version})
 		for _, id := range part.Events {
-			if e := s.event(id); byID[id] == nil && shown(e) && e.Status == event.Open {
+			if e := s.event(id); byID[id] == nil && shown(e) {
 				byID[id] = e
 			}
 		}
