@@ -26,7 +26,7 @@ type panel struct {
 	drawn []path
 	// lately counts those that were found back, among about the last five.
 	lately float32
-	paths int
+	paths  int
 	// polled is when all were last polled.
 	polled, next route.Time
 	// stirred is when a moved path was last seen back, and away when one was last seen not to be.
