@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -30,6 +31,7 @@ type fake struct {
 	unready    bool
 	breakAfter int // pages
 	stallAfter int
+	fullFor    time.Duration // refuses all calls as past a limit, from the start
 	writes     atomic.Int32
 	requests   atomic.Int32
 	conns      chan net.Conn
@@ -94,7 +96,7 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 	var addresses []string
 	for _, f := range fakes {
 		f.conns, f.closed = make(chan net.Conn), make(chan struct{})
-		mux := http.NewServeMux()
+		mux, began := http.NewServeMux(), time.Now()
 		mux.Handle(api.NewChangewatchHandler(f))
 		mux.HandleFunc(link.QuorumPath, func(http.ResponseWriter, *http.Request) {})
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -105,6 +107,11 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 			}
 			if f.refuse {
 				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			if time.Since(began) < f.fullFor && r.URL.Path != link.QuorumPath {
+				_, _ = io.Copy(io.Discard, r.Body)
+				_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeResourceExhausted, errors.New("at its limit")))
 				return
 			}
 			mux.ServeHTTP(w, r)

@@ -19,7 +19,7 @@ import (
 const (
 	// stayFor is how long the client keeps to another server before it tries its first choice again.
 	stayFor = 5 * time.Second
-	// writeTimeout bounds a write, with all its attempts.
+	// writeTimeout bounds a write, with all its attempts since a server was last too busy for it.
 	writeTimeout = time.Minute
 	retryPause   = 100 * time.Millisecond
 )
@@ -48,8 +48,11 @@ type attempt struct {
 
 // settles reports whether another server would say the same.
 func (a attempt) settles() bool {
-	return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable && a.res.StatusCode != http.StatusTooManyRequests
+	return a.err == nil && a.res.StatusCode != http.StatusServiceUnavailable && !a.busy()
 }
+
+// busy reports whether the server is at one of its limits.
+func (a attempt) busy() bool { return a.err == nil && a.res.StatusCode == http.StatusTooManyRequests }
 
 // Do implements connect.HTTPClient.
 func (p *pool) Do(req *http.Request) (*http.Response, error) {
@@ -60,20 +63,28 @@ func (p *pool) Do(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	var a attempt
-	if wait, ok := req.Context().Value(patienceKey{}).(time.Duration); ok {
-		a = p.race(req, body, wait)
-	} else if strings.HasPrefix(req.Header.Get("Content-Type"), "application/connect+") {
+	if strings.HasPrefix(req.Header.Get("Content-Type"), "application/connect+") {
 		return p.send(req.Context(), req, body, p.pick(req).server)
-	} else {
-		a = p.write(req, body)
 	}
-	return a.res, a.err
+	for busy := (backoff{}); ; {
+		a := p.call(req.WithContext(busy.steer(req.Context())), body)
+		if !a.busy() || !busy.wait(req.Context(), busyFor) {
+			return a.res, a.err
+		}
+	}
+}
+
+func (p *pool) call(req *http.Request, body []byte) attempt {
+	if wait, isRead := req.Context().Value(patienceKey{}).(time.Duration); isRead {
+		return p.race(req, body, wait)
+	}
+	return p.write(req, body)
 }
 
 // race asks the servers in turn, without giving up on a slow one, and returns the first answer that settles it.
 func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt {
-	start, first := time.Now(), p.preferred()
+	refusals, _ := req.Context().Value(refusalsKey{}).(int)
+	start, first := time.Now(), (p.preferred()+refusals)%len(p.servers)
 	ctx, cancel := context.WithTimeout(req.Context(), MaxAge)
 	defer cancel()
 	done := make(chan attempt, len(p.servers))
@@ -104,12 +115,12 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 				return attempt{err: connect.NewError(connect.CodeUnavailable, fmt.Errorf("no server answered within %v", MaxAge))}
 			}
 			if a.settles() {
-				if a.server != first {
+				if a.server != first && refusals == 0 {
 					p.detour.Store(&detour{a.server, time.Now().Add(stayFor)})
 				}
 				return a
 			}
-			if failed++; refusal.res == nil { // a server's own refusal says more than a broken connection
+			if failed++; refusal.res == nil || a.busy() { // a server's own refusal says more than a broken connection
 				refusal = a
 			}
 			askNext()
@@ -144,7 +155,7 @@ func (p *pool) write(req *http.Request, body []byte) attempt {
 		if a.settles() {
 			a = p.fetch(ctx, req, body, a.server)
 		}
-		if a.settles() || ctx.Err() != nil || time.Since(start) > 2*MaxAge {
+		if a.settles() || a.busy() || ctx.Err() != nil || time.Since(start) > 2*MaxAge {
 			return a
 		}
 	}

@@ -26,7 +26,7 @@ var errStalled = connect.NewError(connect.CodeUnavailable, errors.New("the strea
 func (c *Client) Paths(ctx context.Context, req *api.ListPathsRequest) iter.Seq2[*api.ListPathsResponse, error] {
 	req = proto.CloneOf(req)
 	req.Compact = true
-	return resume(ctx, c.StreamPaths, req, func(page *api.ListPathsResponse) bool {
+	return resume(ctx, c.StreamPaths, req, busyFor, func(page *api.ListPathsResponse) bool {
 		page.Expand()
 		req.PageToken = page.GetNextPageToken()
 		return req.GetPageToken() != ""
@@ -36,7 +36,7 @@ func (c *Client) Paths(ctx context.Context, req *api.ListPathsRequest) iter.Seq2
 // Membership yields updates for Members.Apply until ctx ends.
 func (c *Client) Membership(ctx context.Context, req *api.MembershipRequest) iter.Seq2[*api.MembershipUpdate, error] {
 	req = proto.CloneOf(req)
-	return resume(ctx, c.FollowMembership, req, func(u *api.MembershipUpdate) bool {
+	return resume(ctx, c.FollowMembership, req, giveUpAfter, func(u *api.MembershipUpdate) bool {
 		req.Cursor = u.GetCursor()
 		return true
 	})
@@ -45,7 +45,7 @@ func (c *Client) Membership(ctx context.Context, req *api.MembershipRequest) ite
 // Watch yields the changes to events until ctx ends.
 func (c *Client) Watch(ctx context.Context, req *api.WatchEventsRequest) iter.Seq2[*api.WatchEventsResponse, error] {
 	req = proto.CloneOf(req)
-	return resume(ctx, c.WatchEvents, req, func(res *api.WatchEventsResponse) bool {
+	return resume(ctx, c.WatchEvents, req, giveUpAfter, func(res *api.WatchEventsResponse) bool {
 		req.Cursor = res.GetCursor()
 		return true
 	})
@@ -72,18 +72,23 @@ type opener[Req, Res any] func(context.Context, *Req) (*connect.ServerStreamForC
 
 // resume yields a stream's messages, and opens it again whenever it breaks. For each message, advance moves
 // req past it, and reports whether more are to come. An error is the last thing yielded.
-func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, advance func(*Res) bool) iter.Seq2[*Res, error] {
+// queueFor is how long to wait for a place at a busy server. A follower must soon hear that it is not current.
+func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, queueFor time.Duration, advance func(*Res) bool) iter.Seq2[*Res, error] {
 	return func(yield func(*Res, error) bool) {
-		heard, started := time.Now(), false
+		heard, started, busy := time.Now(), false, backoff{}
 		for {
-			err := receive[Req, Res, P](ctx, open, req, func(msg *Res) bool {
+			err := receive[Req, Res, P](busy.steer(ctx), open, req, func(msg *Res) bool {
 				more := advance(msg)
 				more = yield(msg, nil) && more
-				heard, started = time.Now(), true
+				heard, started, busy = time.Now(), true, backoff{}
 				return more
 			})
 			if err == nil {
 				return
+			}
+			if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeResourceExhausted && busy.wait(ctx, queueFor) {
+				heard = time.Now()
+				continue
 			}
 			if !started || ctx.Err() != nil || !passing(err) || time.Since(heard) > giveUpAfter {
 				yield(nil, err)
