@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -31,7 +32,7 @@ func (c *watchCmd) Run(ctx context.Context) error {
 				time.Sleep(2 * time.Second)
 				break
 			}
-			if err := c.print(update, shown); err != nil {
+			if err := c.print(os.Stdout, update, shown); err != nil {
 				return err
 			}
 			cursor = update.GetCursor()
@@ -41,7 +42,7 @@ func (c *watchCmd) Run(ctx context.Context) error {
 
 // print passes over an event whose line would read as its last did. shown holds those lines. A closed event
 // may come again with its final counts.
-func (c *watchCmd) print(update *api.WatchEventsResponse, shown map[uint64]string) error {
+func (c *watchCmd) print(w io.Writer, update *api.WatchEventsResponse, shown map[uint64]string) error {
 	for _, e := range update.GetEvents() {
 		last, line := shown[e.GetId()], show.Standing(e)
 		if e.GetTally().GetReported() < c.MinPaths && last == "" {
@@ -49,11 +50,11 @@ func (c *watchCmd) print(update *api.WatchEventsResponse, shown map[uint64]strin
 		}
 		shown[e.GetId()] = line
 		if c.JSON {
-			if err := show.Line(os.Stdout, update.GetAsOf(), e); err != nil {
+			if err := show.Line(w, update.GetAsOf(), e); err != nil {
 				return err
 			}
 		} else if line != last {
-			fmt.Printf("%s  %s\n", show.When(update.GetAsOf()), line)
+			fmt.Fprintf(w, "%s  %s\n", show.When(update.GetAsOf()), line)
 		}
 	}
 	return nil

@@ -1,0 +1,20 @@
+package shard
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/internal/event"
+)
+
+func TestRouteBeforeTellsAnEarlierMoveFromTheEventsOwn(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x", "A B C y", "A B C z")
+	earlier, own := f.trace("A E C y", 10).Change, f.trace("A E C x", 100).Change
+	f.decide(Decisions{Fates: []Fate{{earlier.Key, NotSpreading, 0}, {own.Key, InEvent, 1}}})
+	e := &event.Event{ID: 1, Round: 1, FirstSeen: second(100), Began: second(100)}
+	for dest, want := range map[string]string{"x": "A B C x", "y": "A E C y", "z": "A B C z"} {
+		r, err := f.RouteBefore(EventView{Event: e, Lookup: lookup(e)}, f.VP("vp"), f.dest(dest))
+		f.ok(err)
+		f.want(spell(r), want)
+	}
+}
