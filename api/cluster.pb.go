@@ -123,7 +123,7 @@ type GetStatusResponse struct {
 	VantagePoints       uint32 `protobuf:"varint,12,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	VantagePointsOnline uint32 `protobuf:"varint,13,opt,name=vantage_points_online,json=vantagePointsOnline,proto3" json:"vantage_points_online,omitempty"`
 	Paths               uint64 `protobuf:"varint,14,opt,name=paths,proto3" json:"paths,omitempty"`
-	// Paths whose route is still to be discovered, and an estimate of how long that will take.
+	// Paths whose route is still to be discovered, less those to excluded destinations, and an estimate of how long that will take.
 	UnroutedPaths  uint64  `protobuf:"varint,15,opt,name=unrouted_paths,json=unroutedPaths,proto3" json:"unrouted_paths,omitempty"`
 	DiscoveryLeftS float64 `protobuf:"fixed64,16,opt,name=discovery_left_s,json=discoveryLeftS,proto3" json:"discovery_left_s,omitempty"`
 	// While its vantage point probes, every path is checked again within this time.

@@ -463,8 +463,10 @@ type ListEventsRequest struct {
 	Filter   *PathFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
 	MinPaths uint32      `protobuf:"varint,5,opt,name=min_paths,json=minPaths,proto3" json:"min_paths,omitempty"`
 	// 100 by default and 1,000 at most.
-	PageSize      uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Give an empty answer its coverage even without a filter. That reads every path, so do not poll with it.
+	Coverage      bool `protobuf:"varint,8,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *ListEventsRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListEventsRequest) GetCoverage() bool {
+	if x != nil {
+		return x.Coverage
+	}
+	return false
+}
+
 // PathFilter picks paths by their ends. Every field that is set must match.
 type PathFilter struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -626,7 +635,7 @@ type ListEventsResponse struct {
 	// Newest first.
 	Events        []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Set if a filter found no event: how much that silence is worth.
+	// Set if no event was found and the request has a filter or asks for it: how much that silence is worth.
 	Coverage      *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2258,7 +2267,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\rpending_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\fpendingSince\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd9\x02\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -2267,7 +2276,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\tmin_paths\x18\x05 \x01(\rR\bminPaths\x12\x1b\n" +
 	"\tpage_size\x18\x06 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\a \x01(\tR\tpageToken\"\xd6\x01\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12\x1a\n" +
+	"\bcoverage\x18\b \x01(\bR\bcoverage\"\xd6\x01\n" +
 	"\n" +
 	"PathFilter\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +

@@ -152,7 +152,7 @@ const (
 	Staleness_STALENESS_VANTAGE_POINT_UNHEARD Staleness = 1
 	// A probe on this path was answered by another hop than the route has.
 	Staleness_STALENESS_DOUBTED Staleness = 2
-	// An event, or its undo, has moved the path or may have, and it has not been traced since.
+	// An event, or its undo, has moved the path or may have, and no trace has settled that yet.
 	Staleness_STALENESS_SUSPECTED Staleness = 3
 	// The question was about the past.
 	Staleness_STALENESS_PAST Staleness = 4

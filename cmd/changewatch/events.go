@@ -24,7 +24,7 @@ func (c *eventsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return answer(ctx, &c.remote, c.list, &api.ListEventsRequest{
-		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths,
+		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths, Coverage: true,
 	}, show.Events)
 }
 
@@ -43,6 +43,8 @@ func (c *eventsCmd) list(ctx context.Context, req *api.ListEventsRequest) (*api.
 		all.Events, all.NextPageToken = append(all.Events, page.GetEvents()...), page.GetNextPageToken()
 		if len(all.Events) == 0 {
 			all.Coverage = page.GetCoverage()
+		} else {
+			req.Coverage = false
 		}
 		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" || len(all.Events) >= int(c.Limit) {
 			return all, nil

@@ -15,5 +15,5 @@ type traceCmd struct {
 }
 
 func (c *traceCmd) Run(ctx context.Context) error {
-	return answer(ctx, &c.remote, c.api.Trace, &api.TraceRequest{VantagePoint: c.VP, Destination: c.Dest}, show.Route)
+	return answer(ctx, &c.remote, c.api.Trace, &api.TraceRequest{VantagePoint: c.VP, Destination: c.Dest}, show.Trace)
 }

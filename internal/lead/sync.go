@@ -18,6 +18,8 @@ type Prober struct {
 	Problem string
 	// Rival is when another process last asked for the lease and was refused.
 	Rival route.Time
+	// Excused is the last time at which no result could be expected: it was new, paused or without paths.
+	Excused route.Time
 
 	warden  *lease.Warden
 	adopted bool
@@ -39,7 +41,7 @@ func (l *Leader) Probers() map[route.VP]Prober {
 	defer l.tray.Unlock()
 	all := map[route.VP]Prober{}
 	for vp, p := range l.tray.probers {
-		all[vp] = Prober{Budget: p.Budget, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival}
+		all[vp] = Prober{Budget: p.Budget, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival, Excused: p.Excused}
 	}
 	return all
 }
@@ -166,6 +168,9 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 		return r, false
 	}
 	p.Budget, p.Sent, p.Problem = policy.Allowance(call.Limit), call.Sent, call.Problem
+	if policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
+		p.Excused = now.Time
+	}
 
 	// Plan only on everything that the prober has measured, and knowing everything that it is about to.
 	// Having seen this term, it takes no more orders from an earlier leader.

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -26,6 +27,8 @@ type CensusVP struct {
 	Heard, LastResult route.Time
 	Online            bool
 	Paths, Unrouted   int
+	// Barred counts the unrouted paths that cannot be discovered, since their destinations are excluded.
+	Barred int
 }
 
 // Find returns a vantage point, or nil.
@@ -49,18 +52,40 @@ func (s *Service) Census(ctx context.Context, index int) (*Census, error) {
 
 var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 	c := &Census{}
+	var rules *catalog.Rules
+	r.store.Catalog(func(cat *catalog.State) { rules = cat.Rules() })
 	return c, r.hold(func(s *shard.State) error {
+		barred := barredFromDiscovery(s, rules)
 		for _, vp := range s.VPs() {
 			if !vp.Removed {
 				c.VPs = append(c.VPs, CensusVP{
 					Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Online: r.store.Judged(r.index).Sub(vp.Heard) < shard.UnheardAfter,
 					Paths: int(vp.Routes.Tracked().GetCardinality()), Unrouted: int(vp.Routes.Unrouted().GetCardinality()),
+					Barred: int(vp.Routes.Unrouted().AndCardinality(barred)),
 				})
 			}
 		}
 		return nil
 	})
 })
+
+// barredFromDiscovery returns the excluded destinations to which some vantage point has no route.
+// It looks each up once for the whole shard, which is being held.
+func barredFromDiscovery(s *shard.State, rules *catalog.Rules) *roaring.Bitmap {
+	barred, unrouted := roaring.New(), roaring.New()
+	if len(rules.Excluded) == 0 {
+		return barred
+	}
+	for _, vp := range s.VPs() {
+		unrouted.Or(vp.Routes.Unrouted())
+	}
+	for d := range routeset.Dests(unrouted) {
+		if rules.Excludes(s.Table().Addr(d)) {
+			barred.Add(uint32(d))
+		}
+	}
+	return barred
+}
 
 func (a *answer) coverage(f filter) (*api.Coverage, error) {
 	parts, err := coverageOp.askAll(a, a.shardsOf(f.VP), &choice{Filter: f})

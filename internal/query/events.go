@@ -90,7 +90,7 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 	}
 	if len(rest) > 0 {
 		res.NextPageToken = token(rest[0].ID)
-	} else if len(res.Events) == 0 && !f.empty() {
+	} else if len(res.Events) == 0 && (!f.empty() || req.GetCoverage()) {
 		if res.Coverage, err = a.coverage(f); err != nil {
 			return nil, err
 		}

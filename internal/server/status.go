@@ -228,7 +228,7 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 			vps = append(vps, &api.VantagePoint{
 				Name: string(vp.Name), Shard: uint32(index), Budget: uint32(budget), Paused: policy.Paused, Labels: settings.Labels,
 				Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), ResultAt: wire.Stamp(vp.LastResult),
-				Paths: uint32(vp.Paths), UnroutedPaths: uint32(vp.Unrouted), Problem: v.problem(vp, prober),
+				Paths: uint32(vp.Paths), UnroutedPaths: uint32(vp.Unrouted - vp.Barred), Problem: v.problem(vp, prober),
 				Probes: prober.Sent.Total(), ProbesByPurpose: prober.Sent.ByName(),
 			})
 		}
@@ -249,7 +249,7 @@ func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 		return prober.Problem
 	case v.asOf.Sub(prober.Rival) < shard.UnheardAfter && prober.Rival != 0:
 		return "a second prober is asking to run under the same name"
-	case vp.Paths > 0 && !v.rules.Policy(vp.Name, 0).Paused && v.asOf.Sub(vp.LastResult) > idleAfter && (vp.LastResult != 0 || prober.Sent.Total() == 0):
+	case vp.Paths > vp.Barred && !v.rules.Policy(vp.Name, 0).Paused && v.asOf.Sub(max(vp.LastResult, prober.Excused)) > idleAfter:
 		return "it is heard, but delivers no results"
 	}
 	return ""

@@ -13,22 +13,36 @@ import (
 var staleness = map[api.Staleness]string{
 	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 10 s",
 	api.Staleness_STALENESS_DOUBTED:               "a probe was answered by another hop",
-	api.Staleness_STALENESS_SUSPECTED:             "an event has moved it or may have, and it has not been traced since",
+	api.Staleness_STALENESS_SUSPECTED:             "an event has moved it or may have, and no trace has settled that yet",
 	api.Staleness_STALENESS_PAST:                  "this is its route at the time asked for",
 	api.Staleness_STALENESS_NO_ROUTE:              "it has no measured route",
 }
 
 // Route writes one path's route, hop by hop.
 func Route(w io.Writer, r *api.GetRouteResponse) {
-	describeRoute(w, r)
+	describeRoute(w, r, currency(r))
 	footer(w, r.GetAsOf())
 }
 
-func describeRoute(w io.Writer, r *api.GetRouteResponse) {
-	verdict := "current"
-	if !r.GetCurrent() {
-		verdict = "not current: " + staleness[r.GetStaleness()]
+// Trace writes a route that was measured on request. It arrives before the planner has ruled on it,
+// so an event may still hold the path to be inferred or pending.
+func Trace(w io.Writer, r *api.GetRouteResponse) {
+	verdict := currency(r)
+	if r.GetStaleness() == api.Staleness_STALENESS_SUSPECTED {
+		verdict = "just measured; the event that concerns it has yet to count this trace"
 	}
+	describeRoute(w, r, verdict)
+	footer(w, r.GetAsOf())
+}
+
+func currency(r *api.GetRouteResponse) string {
+	if r.GetCurrent() {
+		return "current"
+	}
+	return "not current: " + staleness[r.GetStaleness()]
+}
+
+func describeRoute(w io.Writer, r *api.GetRouteResponse, verdict string) {
 	fmt.Fprintf(w, "%s to %s, %s\n", r.GetVantagePoint(), r.GetDestination(), verdict)
 	for _, id := range r.GetEventIds() {
 		fmt.Fprintf(w, "Moved by event %d.\n", id)
@@ -184,7 +198,7 @@ func Diff(w io.Writer, d *api.DiffRoutesResponse) {
 
 // Why writes the reasons for a path's state.
 func Why(w io.Writer, e *api.ExplainPathResponse) {
-	describeRoute(w, e.GetRoute())
+	describeRoute(w, e.GetRoute(), currency(e.GetRoute()))
 	fmt.Fprintln(w)
 	for _, s := range e.GetStandings() {
 		fmt.Fprintf(w, "Event %d: %s", s.GetEventId(), api.Name(s.GetState()))

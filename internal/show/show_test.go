@@ -82,3 +82,11 @@ func TestPathsStayInOrderUpToALimitOrAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestATraceIsNotCalledUntraced(t *testing.T) {
+	var out strings.Builder
+	Trace(&out, &api.GetRouteResponse{Staleness: api.Staleness_STALENESS_SUSPECTED, EventIds: []uint64{1}})
+	if text := out.String(); !strings.Contains(text, "just measured") || strings.Contains(text, "not current") {
+		t.Errorf("wrote %q", text)
+	}
+}

@@ -62,7 +62,7 @@ export const whyStale: Record<Staleness, string> = {
   [Staleness.UNSPECIFIED]: "",
   [Staleness.VANTAGE_POINT_UNHEARD]: "its vantage point has not been heard for 10 s",
   [Staleness.DOUBTED]: "a probe was answered by another hop",
-  [Staleness.SUSPECTED]: "an event or its undo may have moved it, and it has not been traced since",
+  [Staleness.SUSPECTED]: "an event or its undo may have moved it, and no trace has settled that yet",
   [Staleness.PAST]: "this is an earlier route",
   [Staleness.NO_ROUTE]: "it has not been measured yet",
 };
