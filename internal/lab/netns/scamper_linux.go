@@ -29,6 +29,9 @@ type Routes map[Path][]string
 // scamperClass is the traffic class of scamper's packets, by which a capture tells them from the prober's.
 const scamperClass = 32
 
+// scamperJail is the empty directory to which scamper confines itself.
+const scamperJail = "/var/empty"
+
 // Converged traces every path with scamper until two rounds agree and all arrive.
 func (n *Network) Converged(ctx context.Context) (Routes, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
@@ -49,6 +52,10 @@ func (n *Network) Converged(ctx context.Context) (Routes, error) {
 
 // scamper returns the paths that arrive.
 func (n *Network) scamper(ctx context.Context) (Routes, error) {
+	// Scamper makes this directory if it is missing, and exits if another scamper has just done so.
+	if err := os.MkdirAll(scamperJail, 0o555); err != nil {
+		return nil, err
+	}
 	var group errgroup.Group
 	each := make([]Routes, len(n.VPs))
 	for i, vp := range n.VPs {
