@@ -61,12 +61,18 @@ func TestALaterEventTakesOnlyDeviationsThatLeftItsFailure(t *testing.T) {
 	})
 }
 
-// The new leader never sees a path on the detour, so it has none to watch for its return.
+// No leader stays long enough to count the paths that return. The last has never seen one on the detour.
 func TestAnUndoDuringAFailoverIsNoticed(t *testing.T) {
-	play(t, setup{}, func(w *world) {
-		id, undo := w.westEvent()
-		w.run(second)
+	play(t, setup{shards: 3}, func(w *world) {
+		w.run(warmUp)
+		undo := w.failWest()
+		id := w.awaitEvent(5*second, 1)
+		w.await(5*second, "paths are reported", func() bool { return w.count(id, west).Reported() > 0 })
 		undo()
+		for range 100 {
+			w.elect()
+			w.run(4 * tick)
+		}
 		w.elect()
 		w.awaitStatus(15*second, id, event.Undone)
 		w.wantEvents(1)
