@@ -1,4 +1,5 @@
-// Package detour predicts a moved path's new route from the detours that traced paths took.
+// Package detour predicts a moved path's new route from the detours that traced paths took,
+// and from other vantage points' routes to its destination.
 package detour
 
 import (
@@ -22,6 +23,9 @@ type Detour struct {
 	Code uint8      `cbor:"5,keyasint,omitempty"`
 	// Seen counts the traces that took it. Adding a negative count takes traces back.
 	Seen int `cbor:"6,keyasint"`
+	// Before and After are the rest of the traced path's old route.
+	Before []route.Addr `cbor:"7,keyasint,omitempty"`
+	After  []route.Addr `cbor:"8,keyasint,omitempty"`
 }
 
 // Of returns the detour that turns prev into next, and false if they do not differ in a way that could be recognised again.
@@ -44,6 +48,7 @@ func Of(prev, next route.Route) (Detour, bool) {
 		from, newFrom = from-1, newFrom-1
 	}
 	d.Old, d.New = slices.Clone(prev.Hops[from:to]), slices.Clone(next.Hops[newFrom:newTo])
+	d.Before, d.After = slices.Clone(prev.Hops[:from]), slices.Clone(prev.Hops[to:])
 	return d, d.key() >= 0
 }
 
@@ -57,9 +62,15 @@ type Book struct {
 	byOld map[uint64][]int32
 	// reach has a bit for the length of each such stretch that ends at a hop.
 	reach map[route.Addr]uint64
-	// steps counts the traces on which one new hop followed another.
-	steps steps
+	// whole holds the first detours as they were added, with Before and After, and graph joins them.
+	whole []Detour
+	graph graph
+	// rest holds, for each of all, the part of its count that is not in whole.
+	rest []int
 }
+
+// mostWhole bounds the memory and the checkpoints of an event that is traced for long.
+const mostWhole = 8192
 
 func extend(hash uint64, hop route.Addr) uint64 {
 	hash = (hash ^ binary.LittleEndian.Uint64(hop[:8])) * 0x9e3779b97f4a7c15
@@ -80,7 +91,19 @@ func (b *Book) Add(d Detour) {
 	if d.key() < 0 {
 		return
 	}
-	b.steps.add(d)
+	i := b.merge(d)
+	if len(b.whole) == mostWhole {
+		b.rest[i] += d.Seen
+		return
+	}
+	// Older ledgers hold detours without the rest of their routes.
+	if b.whole = append(b.whole, d); len(d.Before)+len(d.After) > 0 {
+		b.graph.add(d)
+	}
+}
+
+// merge adds a detour to all, and returns its index there.
+func (b *Book) merge(d Detour) int32 {
 	hash := hashOf(d.Old)
 	for _, i := range b.byOld[hash] {
 		if o := &b.all[i]; o.Join == d.Join && o.Stop == d.Stop && slices.Equal(o.Old, d.Old) && slices.EqualFunc(o.New, d.New, agree) {
@@ -89,15 +112,18 @@ func (b *Book) Add(d Detour) {
 				o.New[k] = cmp.Or(h, o.New[k])
 			}
 			o.Seen += d.Seen
-			return
+			return i
 		}
 	}
 	if b.byOld == nil {
 		b.byOld, b.reach = map[uint64][]int32{}, map[route.Addr]uint64{}
 	}
-	b.byOld[hash] = append(b.byOld[hash], int32(len(b.all)))
+	i := int32(len(b.all))
+	b.byOld[hash] = append(b.byOld[hash], i)
 	b.reach[d.Old[d.key()]] |= 1 << d.key()
-	b.all = append(b.all, d)
+	d.Before, d.After = nil, nil
+	b.all, b.rest = append(b.all, d), append(b.rest, 0)
+	return i
 }
 
 func agree(a, b route.Addr) bool { return a == b || !a.Answers() || !b.Answers() }
@@ -107,7 +133,15 @@ func (b *Book) All() []Detour {
 	if b == nil {
 		return nil
 	}
-	return slices.Clone(b.all)
+	all := slices.Clone(b.whole)
+	if len(all) < mostWhole {
+		return all
+	}
+	for i, d := range b.all {
+		d.Seen = b.rest[i]
+		all = append(all, d)
+	}
+	return all
 }
 
 // Onto returns, for the detours that cross a hop, the last old hop of each.
@@ -123,9 +157,27 @@ func (b *Book) Onto(hop route.Addr) []route.Addr {
 
 // Predict returns the likeliest new route of a path that took old.
 // If a probe of the path drew hop at ttl, only routes that agree count; otherwise ttl is 0.
-func (b *Book) Predict(old route.Route, ttl int, hop route.Addr) (route.Route, bool) {
+// Others, which may be nil, gives other vantage points' routes to the same destination, and may reuse their memory.
+func (b *Book) Predict(old route.Route, ttl int, hop route.Addr, others iter.Seq[route.Route]) (route.Route, bool) {
+	if b == nil {
+		return route.Route{}, false
+	}
+	if !b.breaks(old) {
+		if r, chance := b.graph.assemble(old, ttl, hop, others); chance > 0 {
+			return b.Mend(r, 0, len(r.Hops)), true
+		}
+	}
 	g := b.Guess(old, ttl, hop)
 	return g.Route, g.Found
+}
+
+// breaks reports whether the traced paths that left a hop of old mostly broke off.
+// A few always seem to, since routers run out of replies.
+func (b *Book) breaks(old route.Route) bool {
+	return slices.ContainsFunc(old.Hops, func(hop route.Addr) bool {
+		n := b.graph.find(hop)
+		return n != none && b.graph.nodes[n].broke > 0 && 2*b.graph.nodes[n].broke >= b.graph.nodes[n].left+b.graph.nodes[n].kept
+	})
 }
 
 // Guess is a prediction with what it rests on.
@@ -136,16 +188,25 @@ type Guess struct {
 	Close bool
 }
 
-// Guess is Predict with more detail.
+// How well a detour fits a path, worst first.
+const (
+	fluke = iota
+	loose
+	snug
+)
+
+// Guess is a quicker and rougher Predict, which splices in one sibling's detour.
 func (b *Book) Guess(old route.Route, ttl int, hop route.Addr) Guess {
 	var best *Detour
 	var bestFrom int
 	var bestRank [3]int
 	for from, d := range b.matching(old) {
 		to := from + len(d.Old)
-		rank := [3]int{0, len(d.Old), d.Seen}
-		if d.rejoins(old, to) {
-			rank[0] = 1
+		rank := [3]int{loose, len(d.Old), d.Seen}
+		if d.Stop.Broken() && !b.breaks(old) {
+			rank[0] = fluke
+		} else if d.rejoins(old, to) {
+			rank[0] = snug
 		}
 		if d.Stop == route.Dark {
 			rank[1] = from + len(d.New) // the others ended early because the last router was out of replies
@@ -160,7 +221,7 @@ func (b *Book) Guess(old route.Route, ttl int, hop route.Addr) Guess {
 	if best == nil {
 		return Guess{}
 	}
-	return Guess{Route: b.Mend(best.splice(old, bestFrom), bestFrom, bestFrom+len(best.New)), Found: true, Close: bestRank[0] == 1}
+	return Guess{Route: b.Mend(best.splice(old, bestFrom), bestFrom, bestFrom+len(best.New)), Found: true, Close: bestRank[0] == snug}
 }
 
 // matching visits the detours whose old hops a route crosses, with the index of the first.

@@ -34,9 +34,10 @@ func TestPredict(t *testing.T) {
 		{"the commoner branch", []string{"abcZ.", "axcZ.", "abcY.", "aycY.", "abcX.", "axcX."}, "abcW.", "axcW."},
 		{"an insertion", []string{"abcZ.", "abxcZ."}, "pbcY.", "pbxcY."},
 		{"the last router", []string{"abcZ.", "axyZ."}, "abcY.", "axyY."},
+		{"one dark trace among many", []string{"abcZ.", "axcZ.", "abcX.", "axcX.", "abdV.", "ax!"}, "abeY.", "axeY."},
 		{"a black hole", []string{"abcdZ.", "ab!"}, "pbceY.", "pb!"},
 	} {
-		got, ok := learn(t, c.traced...).Predict(Route(c.old), 0, route.Silent)
+		got, ok := learn(t, c.traced...).Predict(Route(c.old), 0, route.Silent, nil)
 		if ok != (c.want != "") || ok && !got.Equal(Route(c.want)) {
 			t.Errorf("%s: got %s (%v, %v), want %q", c.name, Letters(got.Hops...), got.Stop, ok, c.want)
 		}
@@ -45,10 +46,10 @@ func TestPredict(t *testing.T) {
 
 func TestAProbeOfThePathOverrulesTheMajority(t *testing.T) {
 	b := learn(t, "abcZ.", "axcZ.", "abcY.", "axcY.", "abcX.", "aycX.")
-	if got, _ := b.Predict(Route("abcW."), 2, Hop('y')); !got.Equal(Route("aycW.")) {
+	if got, _ := b.Predict(Route("abcW."), 2, Hop('y'), nil); !got.Equal(Route("aycW.")) {
 		t.Errorf("got %s", Letters(got.Hops...))
 	}
-	if got, ok := b.Predict(Route("abcW."), 2, Hop('q')); ok {
+	if got, ok := b.Predict(Route("abcW."), 2, Hop('q'), nil); ok {
 		t.Errorf("predicted %s against the evidence", Letters(got.Hops...))
 	}
 }
@@ -58,7 +59,7 @@ func TestADetourThatIsTakenBackPredictsNothing(t *testing.T) {
 	d := b.All()[0]
 	d.Seen = -1
 	b.Add(d)
-	if got, ok := b.Predict(Route("abcY."), 0, route.Silent); ok {
+	if got, ok := b.Predict(Route("abcY."), 0, route.Silent, nil); ok {
 		t.Errorf("predicted %s", Letters(got.Hops...))
 	}
 }

@@ -167,3 +167,17 @@ func TestPrivateHopPullsInNoOtherVantagePoint(t *testing.T) {
 	f.trace("192.168.1.1 10.0.0.2 B x", 2)
 	f.want(f.zoneAccount("other", "x", 2), "map[pending:2]")
 }
+
+func TestPredictionBorrowsOnlyRoutesFromBeforeTheEvent(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x", "A B D y")
+	f.load("other", "F E G y")
+	f.update(EventUpdate{ID: 1, Round: 1, Detours: detourOf("A B C x", "A E H x"), Moves: []Move{f.moves(ledger.InferredChanged, "y")}})
+	e := &event.Event{ID: 1, Round: 1, FirstSeen: second(10), Began: second(10)}
+	f.want(f.served(e), "inferred_changed: A B D y > A E G y?")
+	f.restart()
+	f.want(f.served(e), "inferred_changed: A B D y > A E G y?")
+
+	f.apply(Entry{Now: second(20), Records: []route.Record{record("other", "F E I y", 20)}})
+	f.want(f.served(e), "inferred_changed: A B D y > -")
+}

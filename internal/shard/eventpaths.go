@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -75,13 +76,12 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 				}
 			}
 			i := slices.Index(reporting, own)
-			doubt, _ := vp.Doubt(d)
-			if p.Old = predict(reporting, i, old.Trace, doubt); p.Old.Evidence == NotKnown {
+			if p.Old = s.predict(vp, d, reporting, i, old.Trace); p.Old.Evidence == NotKnown {
 				p.Old = Served{Trace: old.Trace, Evidence: Measured}
 			}
 			if p.State.Reported() {
 				if p.New = later.movedTo(e, old.Route, p.Old.Route); p.New.Evidence == NotKnown {
-					p.New = predict(reporting[i:], 1, route.Trace{Route: p.Old.Route}, doubt)
+					p.New = s.predict(vp, d, reporting[i:], 1, route.Trace{Route: p.Old.Route})
 				} else {
 					p.New = mended(p.New, p.Old.Route, view.Ledger.Detours)
 				}
@@ -109,7 +109,7 @@ func (view EventView) reading() reading {
 func mended(measured Served, old route.Route, detours *detour.Book) Served {
 	r := measured.Route
 	if r.Stop == route.Dark {
-		if guess, ok := detours.Predict(old, 0, route.Silent); ok && guess.Stop == route.Dark && len(guess.Hops) > len(r.Hops) {
+		if guess, ok := detours.Predict(old, 0, route.Silent, nil); ok && guess.Stop == route.Dark && len(guess.Hops) > len(r.Hops) {
 			r = guess
 		}
 	}
@@ -129,8 +129,23 @@ func (s *State) Prediction(vp *VantagePoint, d routeset.Dest, lookup func(event.
 		return Served{}
 	}
 	slices.SortStableFunc(reporting, byBeginning)
-	doubt, _ := vp.Doubt(d)
-	return predict(reporting, len(reporting), held.Trace, doubt)
+	return s.predict(vp, d, reporting, len(reporting), held.Trace)
+}
+
+// otherRoutes visits the routes to d from the shard's other vantage points. Each is good until the next.
+// It leaves out those measured since a time, which a later event may have moved.
+func (s *State) otherRoutes(vp *VantagePoint, d routeset.Dest, since route.Time) iter.Seq[route.Route] {
+	return func(yield func(route.Route) bool) {
+		var buf [route.MaxHops + 1]route.Addr
+		for _, other := range s.vps {
+			if measured, _ := other.Routes.Times(d); other == vp || measured >= since {
+				continue
+			}
+			if r, ok := other.Routes.Route(d, buf[:0]); ok && !yield(r) {
+				return
+			}
+		}
+	}
 }
 
 // cause is an event that may have moved a vantage point's paths.
@@ -153,7 +168,8 @@ func byBeginning(a, b cause) int { return cmp.Compare(a.event.Began, b.event.Beg
 
 // predict takes a trace through the detours of the first n events that report its path, leaving out those that
 // began before it. The path's doubt bears on the event during which it arose, until the next one began.
-func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Served) {
+func (s *State) predict(vp *VantagePoint, d routeset.Dest, reporting []cause, n int, from route.Trace) (guess Served) {
+	doubt, _ := vp.Doubt(d)
 	for i, c := range reporting[:n] {
 		if c.event.Began <= from.At {
 			continue
@@ -166,10 +182,11 @@ func predict(reporting []cause, n int, from route.Trace, doubt Doubt) (guess Ser
 		if doubt.At < c.event.Began && from.Route.Expect(doubt.TTL) == doubt.Hop {
 			probed = Doubt{} // it met the detour of an earlier event
 		}
-		r, ok := c.ledger.Detours.Predict(from.Route, probed.TTL, probed.Hop)
+		others := s.otherRoutes(vp, d, c.event.Began)
+		r, ok := c.ledger.Detours.Predict(from.Route, probed.TTL, probed.Hop, others)
 		if !ok && i+1 < len(reporting) {
 			probed = Doubt{} // it met the next event, before that was first seen
-			r, ok = c.ledger.Detours.Predict(from.Route, 0, route.Silent)
+			r, ok = c.ledger.Detours.Predict(from.Route, 0, route.Silent, others)
 		}
 		if ok {
 			from.Route, guess = r, Served{Trace: route.Trace{Route: r}, Evidence: Predicted, CheckedTTL: probed.TTL}
