@@ -137,3 +137,20 @@ func TestAPathThatLeftALeadEntersTheLedgerWhenTheEventProvesOlder(t *testing.T) 
 		w.await(5*second, "the path is in the ledger", func() bool { return w.state(id, visitor) != ledger.None })
 	})
 }
+
+func TestARoundThatPassesWhileALeaderIsStalledIsAccountedFor(t *testing.T) {
+	play(t, setup{dests: 200}, func(w *world) {
+		id, undo := w.westEvent()
+		undo()
+		w.awaitStatus(10*second, id, event.Undone)
+		w.run(2 * event.Grace)
+		again := w.event(id).Example
+		again.Of, again.At = id, w.moment().Time
+		w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{again}}}})
+		w.tell(catalog.Entry{Reports: []event.Report{{Tallies: []event.Tally{{Event: id, Round: 2, Paths: 1, Back: 9}}}}})
+		w.run(second)
+		if c := w.count(id, west); w.event(id).Round != 2 || c[ledger.None] > 0 {
+			w.Errorf("the second round lacks paths that cross its leads: %v\n%s", c, w)
+		}
+	})
+}

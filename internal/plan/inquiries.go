@@ -59,12 +59,19 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 		all.newest = max(all.newest, e.ID)
 		q := all.byID[e.ID]
 		ended := e.Status == event.Undone || e.Status == event.Settled
+		if q != nil && e.Round != q.event.Round {
+			if q.live {
+				orphans = append(orphans, p.retire(now, q, e)...)
+			}
+			all.forget(q)
+			q = nil
+		}
 		if l := p.state.Event(e.ID); q == nil && ended && now.Sub(e.Closed) < remembered && (l == nil || l.Round < e.Round || !l.Closed) {
-			// It ended while the shard had no leader, and must still be accounted for.
+			// It ended while the shard had no leader, or one that was not listening, and must still be accounted for.
 			q = p.open(now, e)
 		}
-		if q != nil && q.live && (!e.Status.Live() || e.Round != q.event.Round) {
-			if ended && e.Round == q.event.Round {
+		if q != nil && q.live && !e.Status.Live() {
+			if ended {
 				q.learn(now, e)
 				q.closeRecord(now)
 			}

@@ -113,7 +113,20 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 		}
 	}
 	res.Cursor = token(to)
-	return res, nil
+	if id != 0 && !res.More {
+		res.More, err = a.overtaken(id, book)
+	}
+	return res, err
+}
+
+// overtaken reports whether an event has been merged or has happened again since a mark. The shards that were asked
+// after that left its accounts out, so a reader that stopped here would take a part of them for the whole.
+func (a *answer) overtaken(id event.ID, mark bookMark) (yes bool, err error) {
+	err = a.catalog(func(c *catalog.State) {
+		e := c.Events().Get(id)
+		yes = e != nil && (mark.missed(e) || e.Status == event.Merged && e.Version > mark.Version)
+	})
+	return yes, err
 }
 
 // delta is an account's news, not yet encoded.

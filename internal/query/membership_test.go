@@ -1,8 +1,10 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -144,4 +146,34 @@ func TestTheAPINamesStatesAsTheLedgerDoes(t *testing.T) {
 	for s := route.Gap; s <= route.TooLong; s++ {
 		want(t, "stop", api.Name(wire.Stop(s)), s.String())
 	}
+}
+
+// interrupted lets something happen after the catalog has been read, and before any shard is.
+type interrupted struct {
+	query.Still
+	meanwhile func()
+}
+
+func (s interrupted) FreshShard(ctx context.Context, index int) (route.Time, error) {
+	s.meanwhile()
+	return s.Still.FreshShard(ctx, index)
+}
+
+func TestAnUpdateIsNotCalledWholeIfTheEventHappenedAgainMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	w.undo(e)
+	w.pass(time.Minute)
+	s := query.New(interrupted{w.still(), sync.OnceFunc(func() {
+		w.move(w.sight(via(west, 0), via(bypass, 0), e.ID), 0, ledger.Changed, roaring.BitmapOf(0))
+	})})
+	var members client.Members
+	for more := true; more; {
+		u := must(s.GetMembership(t.Context(), &api.MembershipRequest{EventId: uint64(e.ID), Cursor: members.Cursor}))
+		if more = u.GetMore(); members.Apply(u) != nil {
+			t.Fatal("an update could not be applied")
+		}
+	}
+	want(t, "round", members.Events[uint64(e.ID)].Event.GetRound(), 2)
+	w.compare(&members, w.cat.Events().Get(e.ID), nil)
 }
