@@ -132,6 +132,9 @@ func (q *inquiry) letGo(now route.Time, ch *change) {
 		ch.v.release(d, q.slot)
 	}
 	s.record(now, d, stayed, look{at: ch.key.At})
+	if ch.new.Stop == route.Dark {
+		s.hush(d) // silence is no more proof of a return than of a move
+	}
 }
 
 // retract takes back the lesson of a trace whose route did not last.

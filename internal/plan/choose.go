@@ -44,7 +44,7 @@ func (s *search) batch() int {
 func (l *lot) gain(c cell) float64 {
 	wrong := float64(l.wrong())
 	if c.kin() > stayedEarly {
-		wrong /= 3 // it takes a trace
+		wrong /= 7 // it takes a trace, of some twenty probes
 	}
 	return wrong * math.Sqrt(wrong)
 }

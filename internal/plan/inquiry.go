@@ -27,8 +27,9 @@ type inquiry struct {
 	leads    map[route.Addr]bool
 	followed int
 	led      route.Time
-	// pursued holds the marks of its causes that have been followed, and beside the other addresses of their routers.
-	pursued map[event.Mark]bool
+	// pursued holds the marks of its causes that have been followed, each with the size at which the event can afford
+	// the vantage points that were left out. beside holds the other addresses of their routers.
+	pursued map[event.Mark]int
 	beside  []route.Addr
 	// near holds addresses of the routers at both ends of those links, until the catalog has been told.
 	near []route.Addr
@@ -84,7 +85,7 @@ func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
 	blank.Leads, blank.Causes, blank.Notes = nil, nil, nil
 	return &inquiry{
 		p: p, event: &blank, live: true, opened: now, surprised: now, told: shard.EventUpdate{Leads: -1},
-		model: newModel(), belief: newBelief(), leads: map[route.Addr]bool{}, pursued: map[event.Mark]bool{},
+		model: newModel(), belief: newBelief(), leads: map[route.Addr]bool{}, pursued: map[event.Mark]int{},
 		hops: map[route.Addr]hopRecord{}, networks: map[route.ASN]hopRecord{}, sighted: map[uint64]bool{},
 		distrusted: map[route.Addr]bool{}, questioned: map[route.Addr]route.Time{},
 	}

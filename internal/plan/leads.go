@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -64,6 +65,14 @@ func (q *inquiry) newLeads(ch *change, z route.Zone) (leads []route.Addr) {
 	for _, m := range q.sharp() {
 		if !m.Joined && p.uses(fanOut) && ch.old.Crosses(m.Hop) && m.Hop.Answers() && !q.leads[m.Hop] && !slices.Contains(leads, m.Hop) && p.affords(m.Hop, causeBonus*q.size()) {
 			leads = append(leads, m.Hop)
+		}
+	}
+	if q.event.Origin != 0 && len(q.event.Causes) > 0 && q.lessons >= 3 && p.uses(fanOut) {
+		// A withdrawn route loses all its hops, and the link that lost it may be in the middle.
+		for _, m := range q.event.Causes[0][:min(len(q.event.Causes[0]), event.SharpCause)] {
+			if !m.Joined && m.Hop.Answers() && ch.old.Crosses(m.Hop) && !q.leads[m.Hop] && !slices.Contains(leads, m.Hop) && p.affords(m.Hop, q.size()) {
+				leads = append(leads, m.Hop)
+			}
 		}
 	}
 	return leads
@@ -175,30 +184,43 @@ func (q *inquiry) followCause(now route.Time) {
 		return
 	}
 	for _, m := range q.sharp() {
-		if q.pursued[m] || m.Only != "" || len(q.pursued) >= 4*event.SharpCause {
+		needs, known := q.pursued[m]
+		if q.size() < needs || m.Only != "" || !known && len(q.pursued) >= 4*event.SharpCause {
 			continue
 		}
-		q.pursued[m] = true
 		var others []route.Addr
+		ratio := leadRatio * causeBonus
 		if m.Hop.Answers() {
-			others = p.aliases([]route.Addr{m.Hop})
-			q.beside = append(q.beside, others...)
-			q.near = slices.Concat(q.near, others, p.aliases(p.before(m.Hop)))
-		} else if m.Border[0] != 0 {
-			q.crossed = append(q.crossed, m)
-			q.model.promote(q.model.borders, borderKey(m.Border[0], m.Border[1]), 1)
+			others, ratio = p.aliases([]route.Addr{m.Hop}), leadRatio
 		}
+		if !known {
+			q.point(m, others)
+		}
+		q.pursued[m] = math.MaxInt
 		for _, v := range p.vantages {
 			paths := p.across(v.tree, m.Border)
 			for _, hop := range others {
 				addSubtrees(paths, v.tree, v.tree.Find(hop)...)
 			}
-			if n := int(paths.GetCardinality()); n > 0 && n <= leadFloor+leadRatio*q.size() {
+			if n := int(paths.GetCardinality()); n > leadFloor+ratio*q.size() {
+				q.pursued[m] = min(q.pursued[m], max((n-leadFloor)/ratio, 2*q.size())+1)
+			} else if n > 0 {
 				q.search(v).widen(paths)
 			}
 			p.pause()
 		}
 		q.touch(now)
+	}
+}
+
+// point notes a border that the cause points to, or a hop with the other addresses of its router.
+func (q *inquiry) point(m event.Mark, others []route.Addr) {
+	if m.Hop.Answers() {
+		q.beside = append(q.beside, others...)
+		q.near = slices.Concat(q.near, others, q.p.aliases(q.p.before(m.Hop)))
+	} else if m.Border[0] != 0 {
+		q.crossed = append(q.crossed, m)
+		q.model.promote(q.model.borders, borderKey(m.Border[0], m.Border[1]), 1)
 	}
 }
 

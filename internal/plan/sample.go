@@ -63,6 +63,10 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose) (task, bo
 		return task{}, false
 	}
 	if pk.vet {
+		if stay, stayed := s.stays[pk.pos]; stayed && !pk.poll && q.p.rng.IntN(2) == 0 {
+			// Where routers ration their replies a trace may never hear them all, and trying again makes that worse.
+			s.stays[pk.pos] = look{at: stay.at}
+		}
 		return sm.traceTask(0), true
 	}
 	if _, traced := s.before[d]; traced {
@@ -244,7 +248,7 @@ func (sm *sample) score(v verdict) {
 // heardAll reports whether a trace that found no change heard from every hop that the event makes paths leave.
 // If one was silent, it may have been the detour's.
 func heardAll(t *route.Trace, before route.Route, q *inquiry) bool {
-	if t == nil || t.Mixed {
+	if t == nil || t.Mixed || !heardFrom(t, route.Addr.Answers) {
 		return false
 	}
 	for i, h := range before.Hops {

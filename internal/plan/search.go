@@ -157,7 +157,7 @@ func (s *search) verdictOf(pos routeset.Pos) (verdict, bool) {
 	return 0, false
 }
 
-// hush has a moved path reported as inferred, since its probes fall short of proof.
+// hush has a path's verdict shown as inferred, since its probes fall short of proof.
 func (s *search) hush(d routeset.Dest) {
 	if pos, ok := s.tree.Pos(d); ok {
 		s.unproven.Add(uint32(pos))

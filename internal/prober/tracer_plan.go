@@ -20,6 +20,8 @@ const (
 	longestRun = 16
 	// samples is how many packets ask a TTL that has had two addresses, to tell a change from balancing by packet.
 	samples = 5
+	// forkSamples in a row take the new side of a two-way balancer one time in 32, given that the first did.
+	forkSamples = 6
 )
 
 // plan decides which packets to send next, and reports whether the trace is complete.
@@ -291,6 +293,22 @@ func (t *tracer) takeSecondLook() (found bool) {
 	case !t.lookedAgain:
 		t.lookedAgain = true
 		t.suspects(again)
+		found = t.testForks() || found
+	}
+	return found
+}
+
+// testForks asks the first hop of each zone several times, unless the path is known to have moved. A router that
+// balances packet by packet is then heard to send some the old way, and its other choice is not taken for a change.
+func (t *tracer) testForks() (found bool) {
+	if t.purpose != probe.Triage && t.purpose != probe.Reach || len(t.known.Hops) == 0 {
+		return false
+	}
+	for lo, hi := range t.stretches {
+		filled := !t.placed(hi) && t.placed(lo) && !t.known.At(hi-t.shift(lo)).Answers() && hi < t.last && t.placed(hi+1) && t.shift(hi+1) == t.shift(lo)
+		if h := &t.hops[hi]; t.placed(lo) && !t.unchanged(lo, hi) && !filled && h.flips == 0 {
+			h.owed, found = max(h.owed, h.sent+1, forkSamples), true
+		}
 	}
 	return found
 }
