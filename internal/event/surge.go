@@ -11,7 +11,7 @@ import (
 // within surgeWithin, has run into another. That one began about surgeLag before the counts rose.
 const (
 	calmFor     = 6 * time.Second
-	surgeWithin = 15 * time.Second
+	surgeWithin = adolescence
 	surgeLag    = 4 * time.Second
 	surgeFactor = 15
 	surgeFloor  = 3000
@@ -20,7 +20,8 @@ const (
 func (f *file) surged(now route.Time) bool {
 	size := f.Event.Paths
 	if size > 2*f.Level {
-		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor {
+		// The other event's paths may be taken in by steps, and a rest on the way is no new calm.
+		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor && now.Sub(f.Rose) >= surgeWithin {
 			f.Calm, f.Rose = f.Level, now
 		}
 		f.Level, f.Levelled = size, now

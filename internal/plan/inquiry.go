@@ -271,7 +271,9 @@ func (q *inquiry) within() event.ID {
 	}
 	for _, o := range q.p.inquiries.large {
 		together := q.event.Began < max(o.event.Began, o.settling.unsettled).Add(event.Hindsight) && o.event.Began < max(q.event.Began, q.settling.unsettled).Add(event.Hindsight)
-		if !o.live || o.event.Origin != 0 || o.event.Paths <= q.event.Paths || !together {
+		// However long routing seems to converge, something sizeable that begins well after is an event of its own.
+		late := q.event.Began.Sub(o.event.Began) > slowest && 10*q.event.Paths > o.event.Paths
+		if !o.live || o.event.Origin != 0 || o.event.Paths <= q.event.Paths || !together || late {
 			continue
 		}
 		expected, members := 0, q.panel.members[:min(len(q.panel.members), asked)]

@@ -63,6 +63,9 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose) (task, bo
 		return task{}, false
 	}
 	if pk.vet {
+		if !pk.poll && !q.mayAim(now, urgencyOf(pk.wrong), sm.before.Hops...) {
+			return task{}, false
+		}
 		if stay, stayed := s.stays[pk.pos]; stayed && !pk.poll && q.p.rng.IntN(2) == 0 {
 			// Where routers ration their replies a trace may never hear them all, and trying again makes that worse.
 			s.stays[pk.pos] = look{at: stay.at}
