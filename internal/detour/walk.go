@@ -286,7 +286,11 @@ func (w *walk) finish(last int32) route.Route {
 	for at := s; at.prev != none; at = w.steps[at.prev] {
 		hops[at.ttl-1] = w.hopOf(at)
 	}
-	own := int(s.own)
+	own, prev := int(s.own), w.steps[s.prev]
+	if gap := int(s.ttl-prev.ttl) - 1; own-2 > w.cut && gap > 0 && w.own[own-2] != none && w.between(prev.node, w.own[own-2], gap-1) != none {
+		// The traces that took this link missed the hop before it, which others heard.
+		hops[s.ttl-2] = w.old.Hops[own-2]
+	}
 	if own == 0 {
 		m := w.marks[s.node]
 		other := w.others[m.other-1]

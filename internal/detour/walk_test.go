@@ -26,6 +26,7 @@ func TestPredictJoinsPiecesOfSeveralRoutes(t *testing.T) {
 		{"the start of one trace and the end of another", []string{"abcZ.", "axpcZ.", "mnbdeX.", "myxqeX."}, nil, "abdeY.", "axqeY."},
 		{"a balancer that it met before", []string{"abcfZ.", "axcfZ.", "abcfX.", "axcfX.", "abdfW.", "axdfW."}, nil, "abdfY.", "axdfY."},
 		{"a hop that its siblings' traces missed", []string{"abcdZ.", "ax*dZ.", "abcdX.", "ax*dX.", "abcdW.", "axcdW."}, nil, "abcdY.", "axcdY."},
+		{"a hop that was only heard on the way elsewhere", []string{"abcdZ.", "ax*dZ.", "abcdX.", "ax*dX.", "abceW.", "axceW."}, nil, "abcdY.", "axcdY."},
 	} {
 		var others []route.Route
 		for _, r := range c.others {
