@@ -14,7 +14,7 @@ import (
 const (
 	usualPage   = 1000
 	largestPage = 10_000
-	// pathsAtOnce is how many paths are read in one hold, which then lasts about a millisecond.
+	// pathsAtOnce is how many paths are read in one hold, which then lasts a few milliseconds at most.
 	pathsAtOnce = 256
 	// mostScanned ends a page that finds few items, before its caller gives up on it.
 	mostScanned = 200_000
