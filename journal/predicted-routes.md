@@ -56,6 +56,9 @@ These runs came before the last rule for holes, which in replay adds 0.03 at see
 hop caps of 249, 250 and 251, recall was 0.50, 1.00 and 0.57 before, and 0.49, 0.48 and 1.00 after. The jump in recall of
 `depeer` at seed 4 is probably luck too.
 
+With that rule, the whole of `core-link` went from 0.06 to 0.30 at seed 96, and from 0.45 to 0.61 at seed 102, where recall was
+0.70 and then 0.63.
+
 **The cost** is time to serve. A path took 1 to 3 µs, and now takes 3 to 5 µs where it rejoins its own route and up to 20 µs where
 others are read. `stream-predicted-s` of `BenchmarkCoreLink` went from 0.4 to 1.4 s, and with seed 96 from 0.8 to 9.2 s.
 
