@@ -57,7 +57,7 @@ func (q *inquiry) mayClaim(ch *change, chance float32) bool {
 	switch o := q.p.owner(ch.v, ch.key.Dest); {
 	case ch.dim && !q.dark() && !q.joinsDetour(ch) && (chance < 0.9 || len(ch.new.Hops) > 1):
 		return false
-	case fit == event.Whole && chance >= 0.1:
+	case fit == event.Whole && chance >= 0.1, chance >= 0.9 && q.onNewLink(ch.marks):
 		return true
 	case o != nil && o != q && (o.event.Origin == 0 || chance < 0.9):
 		return false

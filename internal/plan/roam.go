@@ -38,9 +38,20 @@ type roaming struct {
 	active   bool
 }
 
-// drawn reports whether the event's changes have only their new route in common.
+// drawn reports whether the event's changes have only their new route in common. The first few may well share an old
+// one too, so for a small event a new link will do.
 func (q *inquiry) drawn() bool {
-	return !q.dark() && len(q.event.Causes) > 0 && !slices.ContainsFunc(q.event.Causes[0], func(m event.Mark) bool { return !m.Joined })
+	if q.dark() || len(q.event.Causes) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(q.event.Causes[0], func(m event.Mark) bool { return !m.Joined }) || q.size() < leadFloor && q.onNewLink(q.event.Causes[0])
+}
+
+// onNewLink reports whether marks join a hop that no stored route crossed, and most of the event's traces do.
+func (q *inquiry) onNewLink(marks event.Marks) bool {
+	return slices.ContainsFunc(marks, func(m event.Mark) bool {
+		return m.Joined && q.drewOnto(m.Hop) && 2*int(q.hops[m.Hop].joined) > q.lessons
+	})
 }
 
 // roam widens a search in which paths have moved that no lead accounts for.
