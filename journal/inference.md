@@ -70,6 +70,21 @@ The sets of events overlap but are not the same, so the rows show a trend and no
 The steps within a row were not measured one by one. [Benchmarks](../docs/benchmarks.md) has the final figures on
 scenarios that were kept for reporting, and the effect of switching single ideas off.
 
+A later set of 48 events is in [`inference/tuning/`](inference/tuning/). Run it with `eval --shards 4 --hop-cap 250`. Its
+events are 35 s apart, which is harder than the shared mixes. Any change sends a run down another course, so a difference
+of two or three events is noise.
+
+| State | Reached | Median `reach_s` | Duplicates | Precision of 0.99 | False events | `icmp_dropped` |
+|---|---|---|---|---|---|---|
+| As above | 30 | 30.8 | 101 | 40 | 7 | 1.8 to 4.2% |
+| A fork asked six times; fewer vetting traces | 32 | 32.8 | 105 | 37 | 9 | 2.1 to 4.2% |
+| A border searched once it can be afforded | 33 | 29.5 | 97 | 41 | 8 | 2.2 to 4.8% |
+| Vetting traces under the hop cap; slow surges parted | 34 | 27.5 | 81 | 43 | 7 | 1.5 to 4.2% |
+| A small event searches behind a new link | 33 | 30.8 | 89 | 39 | 9 | 1.6 to 4.2% |
+
+The last was kept for the event that it was made for, whose recall went from 0.13 to 0.94. That run also had the watch try
+other origins behind the new link of an event of one origin, which showed no gain by itself and was taken out.
+
 On the same full-size failure of a link between two ASes (`core-link.yaml`, seed 7), the pools had 93.7% of the paths after
 30 s and the model 97.5%.
 
@@ -89,6 +104,13 @@ On the same full-size failure of a link between two ASes (`core-link.yaml`, seed
   that surprises is now asked again at the surest hop, and a cell is taken back only below a chance of 90%.
 - **An even share of the hop cap** held an event behind one vantage point to 62 probes a second of its 300. The share now
   follows the event's paths.
+- **A border was turned down once and for all.** A young event could not afford the 144,000 paths that one vantage point had
+  across its border, and never asked again: recall 0.014. It now asks whenever it has doubled.
+- **Tracing paths that had stayed** took a fifth of the budget with no event, and more under noise, where a trace never
+  heard every hop and was tried again. Under the hop cap and with fewer tries, `icmp_dropped` went from 5.7% to 2.3% in
+  `calm.yaml`, but only from 38% to 29% in `noisy.yaml`.
+- **Silence proved a return.** A trace that heard nothing matched an earlier dark route, and 4 paths were served as
+  `unchanged` with no reply to show for it. That is now an inference, as it was for a move.
 - **A bug that looked like bad inference:** the time to the next assessment was worked out afresh from the event's age at
   each look, so it kept receding.
 
@@ -104,6 +126,7 @@ So the reach targets cannot be met on those two files with their own seed. Of ou
 
 ## What to try next
 
-New routes are the weakest score. After a change between ASes the detour depends on the destination, and a sibling's detour
-is wrong for most paths. But forwarding is by destination: another vantage point whose stored route to the same destination
-crosses the detour's first hops already knows the rest. That needs routes from other shards, and was not built.
+- Split an event after the fact, by when each of its causes appeared. The worst runs left are a large event taken into an
+  earlier one whose routers still seem to converge.
+- Share what is learnt of balancers and rationing routers between shards. Each of 16 now learns it alone.
+- An event that cuts a vantage point off: its paths lose every hop, so they resemble every other event at once.

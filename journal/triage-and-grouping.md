@@ -28,7 +28,12 @@ about one in each 36-second run at full size, and each guess at why explained on
 4. The path on trial was steady because it was stale, while its siblings crossed a real balancer. They are now asked again.
 5. Once an event reported the paths, the watch skipped them, so the balancer was never learnt. A sample that flips is now tested.
 
-We also suspected the simulator's random numbers, wrongly. False events are fewer but not gone.
+We also suspected the simulator's random numbers, wrongly.
+
+All five mend what a flip does once it is stored as a change. A trace stored one a quarter of the time that it crossed a
+two-way balancer, since it asked the new hop only twice. Asking six times makes that about one in 60, for four more probes.
+With no event at a quarter of the size ([`calm.yaml` and `noisy.yaml`](inference/tuning/)), false events went from 3 to 0
+and from 23 to 20. It helps little in the second, where the old hop has often run out of replies. False events are fewer but not gone.
 
 Learning too eagerly was worse. One trace during convergence marked core hops as balancers for good, and a route through a
 dead link was then served as current. The independent check found it. We then asked for two sightings, and a later
@@ -59,6 +64,10 @@ a background change is always young somewhere, and its 400 paths leave hops all 
 - A small event waits 12 s beside a large one, since most duplicates were merged within seconds of being shown. On 30 events
   that took the duplicates from 87 to 35 and the false events from 13 to 6, while 21 were reached instead of 23. That run
   also held back every event of one origin for 4.5 s, which slowed hints and was taken out again.
+- A wrong prediction is no second event. Treated as one, predictions alone grew a duplicate of 2 million paths.
+- Nothing sizeable merges into an event that has been on show for 12 s. The failure of a detour was swallowed that way.
+- A surge counts from the last calm, for 45 s. With 15 s, an event of 600 paths took in a failure of 480,000 by steps, since
+  each lead had to be afforded first, and kept its old beginning.
 
 The price is duplicates: the two directions of a link, or a policy change that converges slowly, often show as several
 events. Splitting an event after the fact, by when each of its causes appeared, was not tried.

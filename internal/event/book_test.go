@@ -368,3 +368,13 @@ func TestAnEventThatRunsIntoAFarLargerOneIsRenewed(t *testing.T) {
 		t.Errorf("the large event is dated %v after the small one began", heir.Began.Sub(dawn))
 	}
 }
+
+func TestASurgeThatComesByStepsIsRenewedToo(t *testing.T) {
+	d := newDesk(t)
+	id := d.see(linkDown...)
+	for _, paths := range []int{50, 50, 50, 400, 400, 3000, 3000, 20_000} {
+		d.poll(id, 0, paths, 0, 0)
+		d.wait(4 * second)
+	}
+	d.want(id, event.Merged, 1)
+}

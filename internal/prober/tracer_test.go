@@ -192,6 +192,21 @@ func TestBalancingByPacketIsRecorded(t *testing.T) {
 	}
 }
 
+func TestABalancersOtherChoiceIsSeldomTakenForAChange(t *testing.T) {
+	w, branches := warmWorld(t), []route.Route{path("A B C D Z"), path("A B x D Z")}
+	w.answer = func(p packet.Probe) packet.Reply { return along(branches[w.rand.IntN(2)])(p) }
+	o, changes := trace(branches[0]), 0
+	o.Purpose = probe.Reach
+	for range 400 {
+		if got := w.measure(o); !got.Mixed && !got.Route.Equal(branches[0]) {
+			changes++
+		}
+	}
+	if changes > 16 {
+		t.Errorf("%d of 400 traces showed a change", changes)
+	}
+}
+
 // Branches of unequal length make one TTL answer now from a router and now from the destination.
 func TestDestinationIsNeverTakenForARouter(t *testing.T) {
 	w, branches := warmWorld(t), []route.Route{path("A B C Z"), path("A x y C Z")}
