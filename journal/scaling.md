@@ -21,6 +21,11 @@ Three servers unless it says otherwise. No run broke a promise.
 | | `core-link`, seed 96 | 8.01 | 4.2 | 34 | 45 | 0.6 | two streams meanwhile |
 | | `failover`, seed 7 | 8.63 | 3.6 | 113 | 71 | 1.5 | one simulator fell behind, so it was run again |
 | | seed 7 | 8.70 | 3.6 | 187 | 86 | 1.5 | |
+| `a798d58` | `core-link`, seed 2 | 7.43 | 4.4 | 38 | 82 | | |
+| | `failover`, seed 2 | 7.87 | 4.1 | 105 | | 1.6 | |
+| | seed 96 | 7.64 | 2.9 | 82 | | 1.9 | the undo was missed, in seeds 2 and 7 too. Fixed since |
+| | seed 7 | 7.73 | 3.1 | 94 | | 2.0 | |
+| | `second-event` | | 2.9 | 16 | 36 | | the second event was merged into the first. Fixed since |
 
 A simulator that fell behind lost no packet, and was once 0.4 to 0.55 s late. We take that for the virtual machine standing still, but did not prove it.
 `faults.yaml` passed seeds 1 to 10 at `036256c` and again at `2409c7f`. Of 10,000 simulated seeds, five failed at `036256c` and four at `9edbf99`:
@@ -65,6 +70,24 @@ So we ran those 7 minutes in `eval`, with settling, lingering and refreezing 10 
 | `ddc926b`, `7e93012` | 36, 32 | 3 and 13 | A path was traced onto a settled event's detour. The scorer wanted paths that joined the lead after the end in the closed ledger. They are in that change's own account. The scorer now checks both |
 
 The first and the last need a settled event, which only the hour had. Any of the three could have been its 17.
+
+## Growing by servers
+
+`grow-3.yaml`, `grow-6.yaml` and `grow-12.yaml` give each server 250 million paths. They were tried once, at `a798d58`.
+
+- **Three servers: no result.** The parts of `bench` met the limit of 16 uploads at once, and gave up. The Go client now waits and tries again.
+- **Six servers** ran: see [sizing](../docs/sizing.md#more-servers). One of 15 parts met the limit of 128 streams and gave up likewise.
+- **Twelve servers** were not run at that size.
+
+**One part of the six-server run counted 282,594 paths unaccounted for,** and the other 13 none. They had crossed leads of one event,
+numbered as the large one would be, and were not in its ledger as that part read it. The run could not be repeated, so we read the code for ways to get this, and found two.
+Each now has a test that failed before its fix:
+
+1. A reader of one event's membership was told that its copy was whole, although the event had happened again while the shards were being asked,
+   and those asked later had left their accounts out. This fits best: every part audits the large event, each with a read of its own.
+2. A leader that heard nothing of an event between one undo and the next never accounted for the round in between.
+
+Neither is proved to be what happened.
 
 ## Twelve servers
 
