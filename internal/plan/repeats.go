@@ -99,12 +99,14 @@ func (t *trial) wavered() bool {
 	return slices.ContainsFunc(t.repeats, func(r repeat) bool { return !r.onNew })
 }
 
-// flaps counts how often the replies switched. Converging routers switch once or twice; a balancer keeps on.
+// flaps counts the first switch of the replies, and each one back to a hop that was heard before.
+// Converging routers may pass through several hops, but only a balancer keeps coming back.
 func (t *trial) flaps() int {
 	slices.SortStableFunc(t.repeats, func(a, b repeat) int { return cmp.Compare(a.at, b.at) })
 	n := 0
-	for i := 1; i < len(t.repeats); i++ {
-		if t.repeats[i].hop != t.repeats[i-1].hop {
+	for i, r := range t.repeats {
+		heard := func(o repeat) bool { return o.hop == r.hop }
+		if i > 0 && !heard(t.repeats[i-1]) && (n == 0 || slices.ContainsFunc(t.repeats[:i], heard)) {
 			n++
 		}
 	}

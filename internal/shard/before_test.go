@@ -18,3 +18,17 @@ func TestRouteBeforeTellsAnEarlierMoveFromTheEventsOwn(t *testing.T) {
 		f.want(spell(r), want)
 	}
 }
+
+func TestAnOldRouteDoesNotDependOnWhatTheCauseHasDriftedTo(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x", "A B C y")
+	left, onto := f.trace("A E C x", 99).Change, f.trace("A F C y", 99).Change
+	f.decide(Decisions{Fates: []Fate{{left.Key, InEvent, 1}, {onto.Key, InEvent, 1}}})
+	leads := []event.Lead{{Hop: left.Old.Hops[1]}, {Hop: onto.New.Hops[1]}}
+	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(100), Began: second(100), Leads: leads}
+	for dest, want := range map[string]string{"x": "A B C x", "y": "A F C y"} {
+		r, err := f.RouteBefore(EventView{Event: e, Lookup: lookup(&event.Event{ID: 1}, e)}, f.VP("vp"), f.dest(dest))
+		f.ok(err)
+		f.want(spell(r), want)
+	}
+}

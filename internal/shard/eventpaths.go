@@ -228,6 +228,13 @@ func (view EventView) outlived(prev route.Route, next point) bool {
 			return true
 		}
 	}
+	// Causes drift as changes come in, but leads stay, and so must the old route that a path is served with.
+	onLead := func(r route.Route) bool {
+		return slices.ContainsFunc(view.Event.Leads, func(l event.Lead) bool { return !l.Hole && r.Crosses(l.Hop) })
+	}
+	if view.Event.FirstSeen.Sub(next.At) <= EarlySighting && onLead(prev) && !onLead(next.Route) {
+		return true
+	}
 	return slices.ContainsFunc(view.Event.Causes, func(cause event.Marks) bool {
 		return slices.ContainsFunc(cause, func(m event.Mark) bool {
 			return m.Hop.Answers() && prev.Crosses(m.Hop) != m.Joined && next.Route.Crosses(m.Hop) == m.Joined
