@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
 )
 
 func TestRouteBeforeTellsAnEarlierMoveFromTheEventsOwn(t *testing.T) {
@@ -19,16 +20,14 @@ func TestRouteBeforeTellsAnEarlierMoveFromTheEventsOwn(t *testing.T) {
 	}
 }
 
-func TestAnOldRouteDoesNotDependOnWhatTheCauseHasDriftedTo(t *testing.T) {
+func TestAChangedPathThatAnEarlierEventTookIsServedWithTheRouteThatItLeft(t *testing.T) {
 	f := newFixture(t)
-	f.load("vp", "A B C x", "A B C y")
-	left, onto := f.trace("A E C x", 99).Change, f.trace("A F C y", 99).Change
-	f.decide(Decisions{Fates: []Fate{{left.Key, InEvent, 1}, {onto.Key, InEvent, 1}}})
-	leads := []event.Lead{{Hop: left.Old.Hops[1]}, {Hop: onto.New.Hops[1]}}
-	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(100), Began: second(100), Leads: leads}
-	for dest, want := range map[string]string{"x": "A B C x", "y": "A F C y"} {
-		r, err := f.RouteBefore(EventView{Event: e, Lookup: lookup(&event.Event{ID: 1}, e)}, f.VP("vp"), f.dest(dest))
-		f.ok(err)
-		f.want(spell(r), want)
-	}
+	f.load("vp", "A B C x")
+	c := f.trace("A E C x", 10).Change
+	f.decide(Decisions{
+		Fates:  []Fate{{c.Key, InEvent, 1}},
+		Events: []EventUpdate{{ID: 2, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}}},
+	})
+	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(100), Began: second(100), Leads: []event.Lead{{Hop: c.Old.Hops[1]}, {Hop: c.New.Hops[1]}}}
+	f.want(f.served(e, &event.Event{ID: 1, Status: event.Merged}), "changed: A B C x > A E C x")
 }

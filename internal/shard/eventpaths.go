@@ -68,7 +68,12 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	var reporting []cause
 	return s.timelines(vp, dests, view.reading(), func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: own.account.State(d)}
-		if old, later := line.split(view, p.State.Reported()); old != nil {
+		old, later := line.split(view, p.State.Reported())
+		if doubt, _ := vp.Doubt(d); old != nil && p.State == ledger.Changed && doubt.At < e.Began.Add(-EarlySighting) &&
+			later.movedTo(e, old.Route, old.Route).Evidence == NotKnown {
+			old, later = line.leftLead(e, len(line)-len(later), old)
+		}
+		if old != nil {
 			reporting = reporting[:0]
 			for _, c := range all {
 				if c == own || c.account.State(d).Reported() {
@@ -210,14 +215,32 @@ func (t timeline) split(view EventView, reported bool) (*point, timeline) {
 			break
 		}
 	}
-	last := n - 1
-	for last > 0 && t[last].fate == NoFate {
-		last--
-	}
+	last := t[:n].lastRuled()
 	if reported && last > 0 && e.FirstSeen.Sub(t[last].At) <= event.SettleAfter && view.outlived(t[last-1].Route, t[last]) {
 		n = last
 	}
 	return t[:n].at(e.Began), t[n:]
+}
+
+// lastRuled returns the index of the last change, or less than one if there is none.
+func (t timeline) lastRuled() int {
+	last := len(t) - 1
+	for last > 0 && t[last].fate == NoFate {
+		last--
+	}
+	return last
+}
+
+// leftLead splits before the last change of t[:n], if that left one of the event's leads. It is for a path that a
+// probe showed to have changed, though nothing since the event began differs from old: that change is what it showed.
+func (t timeline) leftLead(e *event.Event, n int, old *point) (*point, timeline) {
+	last := t[:n].lastRuled()
+	if last > 0 && t[last].fate != Undo && slices.ContainsFunc(e.Leads, func(l event.Lead) bool {
+		return !l.Hole && t[last-1].Route.Crosses(l.Hop) && !t[last].Route.Crosses(l.Hop)
+	}) {
+		return t[:last].at(e.Began), t[last:]
+	}
+	return old, t[n:]
 }
 
 // outlived reports whether a path's last change before the event cannot have led to the route that the event moved it from:
@@ -227,13 +250,6 @@ func (view EventView) outlived(prev route.Route, next point) bool {
 		if o := view.Lookup(next.event); o != nil && o.Status == event.Undone && o.Closed <= view.Event.Began {
 			return true
 		}
-	}
-	// Causes drift as changes come in, but leads stay, and so must the old route that a path is served with.
-	onLead := func(r route.Route) bool {
-		return slices.ContainsFunc(view.Event.Leads, func(l event.Lead) bool { return !l.Hole && r.Crosses(l.Hop) })
-	}
-	if view.Event.FirstSeen.Sub(next.At) <= EarlySighting && onLead(prev) && !onLead(next.Route) {
-		return true
 	}
 	return slices.ContainsFunc(view.Event.Causes, func(cause event.Marks) bool {
 		return slices.ContainsFunc(cause, func(m event.Mark) bool {
