@@ -30,7 +30,7 @@ var freshChecks = []check{
 		}
 	}},
 	{"5e Trace returns a route measured for that call", tracesAreNew, func(r *record) {
-		forge(r.Routes, func(x *routeRead) bool { return x.Call.Method == traceMethod }, func(x *routeRead) { x.Current, x.Route.At = true, 1 })
+		forge(r.Routes, func(x *routeRead) bool { return x.Call.Method == traceMethod }, func(x *routeRead) { x.Current, x.Route.At = false, 1 })
 	}},
 	{"5f nor does a trace that skipped that hop make it current", carriedNotCurrent, func(r *record) {
 		forge(r.Routes, func(x *routeRead) bool { return x.Current && x.Route.hop(1) != silent }, func(x *routeRead) {
@@ -114,10 +114,11 @@ func doubtedNotCurrent(r *record, v *verdict) {
 	}
 }
 
+// tracesAreNew holds for an answer that is not current too, since the CLI calls a suspected one "just measured".
 func tracesAreNew(r *record, v *verdict) {
 	for _, x := range r.Routes {
 		if x.Call.Method == traceMethod {
-			v.expect(!x.Current || x.Route.At >= x.Call.Start-unsure, "%v of %v returned as current a route from %s", x.Call, x.Path, clock(x.Route.At))
+			v.expect(x.Route.At >= x.Call.Start-unsure, "%v of %v returned a route from %s (current: %t)", x.Call, x.Path, clock(x.Route.At), x.Current)
 		}
 	}
 }

@@ -46,6 +46,7 @@ var ledgerChecks = []check{
 	{"4j changed rests on a reply that the old route lacks", changedByReply, func(r *record) {
 		forge(r.Moves, isShownChanged, func(m *moveRead) { m.Path = path{} })
 	}},
+	{"4k unchanged rests on a reply, not on silence", unchangedByReply, func(r *record) { r.Replies = r.Replies[:len(r.Replies)/4] }},
 }
 
 func statesOf(members []member) map[path]api.PathState {
@@ -201,5 +202,22 @@ func changedByReply(r *record, v *verdict) {
 			slices.ContainsFunc(results[m.Path], func(x result) bool {
 				return inTime(x.Route.At) && (clash(x.Hop, m.Old.hop(x.TTL)) || x.Trace && (!x.Route.agrees(m.Old) || len(x.Route.Hops) != len(m.Old.Hops)))
 			}), "at %s event %d from %s has %v as changed, but nothing differed from %v of %s", clock(m.At), m.Event, clock(m.Began), m.Path, m.Old.Hops, clock(m.Old.At))
+	}
+}
+
+func unchangedByReply(r *record, v *verdict) {
+	answered := floors[path]{}
+	for _, p := range r.Replies {
+		answered.note(p.Path, p.At, p.At)
+	}
+	answered.seal()
+	for _, e := range r.Events {
+		for _, m := range e.Members {
+			if m.State == api.PathState_PATH_STATE_UNCHANGED {
+				last := answered.before(m.Path, e.ListedBy)
+				v.expect(last >= e.Began-unsure, "%v: event %d, round %d from %s has %v as unchanged, but its last reply came at %s",
+					e.Call, e.ID, e.Round, clock(e.Began), m.Path, clock(last))
+			}
+		}
 	}
 }

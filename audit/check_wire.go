@@ -29,6 +29,9 @@ var wireChecks = []check{
 	{"3f a measured hop answered on the wire, at that time", hopsWereSeen, func(r *record) {
 		forge(r.Results, func(x *result) bool { return x.Hop != silent }, func(x *result) { x.Route.At += time.Hour })
 	}},
+	{"3g a predicted route's checked hop answered on that path", checkedHopsWereSeen, func(r *record) {
+		forge(r.Routes, func(x *routeRead) bool { return slices.Contains(x.Predicted.Measured, true) }, func(x *routeRead) { x.Path = path{} })
+	}},
 }
 
 func isLongUnheard(f *fault) bool { return f.Kind == unheard && f.To-f.From >= long }
@@ -110,6 +113,27 @@ func hopsWereSeen(r *record, v *verdict) {
 					v.expect(answered(p, hop, row.At-longestTrace, row.At+slack), "%v: the row of %s calls %s measured", p, clock(row.At), hop)
 				}
 			}
+		}
+	}
+}
+
+// checkedHopsWereSeen wants a reply that is no older than the last trace that measured that TTL.
+func checkedHopsWereSeen(r *record, v *verdict) {
+	replies := groupBy(r.Replies, func(p packet) path { return p.Path })
+	results := groupBy(r.Results, func(x result) path { return x.Path })
+	for _, read := range r.Routes {
+		for i, hop := range read.Predicted.Hops {
+			if !read.Predicted.measured(i + 1) {
+				continue
+			}
+			var traced moment
+			for _, x := range results[read.Path] {
+				if x.Trace && x.Route.At <= read.Route.At && x.heard(i+1) != silent {
+					traced = max(traced, x.Route.At)
+				}
+			}
+			v.expect(slices.ContainsFunc(replies[read.Path], func(p packet) bool { return p.Hop == hop && p.At > traced-unsure && p.At < read.Call.End }),
+				"%v of %v predicts %v and calls %s measured, though that TTL was traced at %s", read.Call, read.Path, read.Predicted.Hops, hop, clock(traced))
 		}
 	}
 }

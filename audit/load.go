@@ -104,7 +104,7 @@ func (e endpoint) readRoute(p path, final bool) {
 	res, c := ask(e, e.GetRoute, &api.GetRouteRequest{VantagePoint: p.VP, Destination: p.Dest})
 	// "Not found" is an answer too: it says that the path has no route.
 	if c.Err == "" || notFound(c) {
-		add(e.rec, &e.rec.Routes, routeRead{c, p, rowOf(res.GetRoute()), momentOf(res.GetCheckedAt()), res.GetCurrent(), final})
+		add(e.rec, &e.rec.Routes, routeRead{c, p, rowOf(res.GetRoute()), rowOf(res.GetPredicted()), momentOf(res.GetCheckedAt()), res.GetCurrent(), final})
 	} else if final {
 		e.rec.trouble("%v: %s", c, c.Err)
 	}
@@ -114,7 +114,7 @@ func notFound(c call) bool { return strings.HasPrefix(c.Err, "not_found") }
 
 func (e endpoint) trace(p path) {
 	if res, c := ask(e, e.Trace, &api.TraceRequest{VantagePoint: p.VP, Destination: p.Dest}); c.Err == "" {
-		add(e.rec, &e.rec.Routes, routeRead{c, p, rowOf(res.GetRoute()), momentOf(res.GetCheckedAt()), res.GetCurrent(), false})
+		add(e.rec, &e.rec.Routes, routeRead{c, p, rowOf(res.GetRoute()), rowOf(res.GetPredicted()), momentOf(res.GetCheckedAt()), res.GetCurrent(), false})
 	}
 }
 

@@ -105,12 +105,13 @@ type row struct {
 }
 
 type routeRead struct {
-	Call    call
-	Path    path
-	Route   row
-	Checked moment
-	Current bool
-	Final   bool
+	Call      call
+	Path      path
+	Route     row
+	Predicted row
+	Checked   moment
+	Current   bool
+	Final     bool
 }
 
 type historyRead struct {
