@@ -4,9 +4,9 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
 model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**At `a798d58`, four of five runs passed all 40 checks.** The fifth served one path as `changed` on a probe that showed no change.
-That fault [is still there](#what-remains). No run of this second check lost an acknowledged write, exceeded a budget, let a reader see a route
-go back, left a path out of an account, or answered without a quorum. One earlier run broke promise 5, which was then fixed.
+**At `ce81995`, three of four runs passed all 42 checks.** The fourth broke promise 5: one route was served as current though a saved probe
+contradicted it. [The third check](#the-third-check), by a third separate model, has the cause. None of its twelve runs lost an acknowledged write,
+exceeded a budget, let a reader see a route go back, left a path out of an account, or answered without a quorum.
 
 ## What is promised
 
@@ -14,9 +14,9 @@ go back, left a path out of an account, or answered without a quorum. One earlie
 |---|---|
 | 1. Acknowledged means saved | a: an acknowledged import is in every later history, and in a restored backup. b: an acknowledged trace is in the final history. c, d, e: a read shows every route, confirming probe and exclusion acknowledged before it. f: the cluster recovers from each fault, operators' commands succeed, and nothing exits by itself. |
 | 2. Order | a: a history is in time order, each row once, though imports are late or sent twice. b: a row once seen stays. c: no reader, at any server, sees an older route after a newer. d: a served route is the history's route of its time. e: a future-dated import is refused. f: an event keeps its id, and its rounds only advance. g: a route in an event is the history's, or is labelled predicted. h: a watch of the events, resumed through the faults, ends as a fresh listing. |
-| 3. The budget | a: no sliding second is over the budget less one. b: no second holds packets of two probers. c: a cut-off prober stops within 8 s. d: so do probes after an exclusion or a pause. e: no order is carried out twice. f: a hop called measured answered on the wire at that time. |
-| 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. |
-| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. |
+| 3. The budget | a: no sliding second is over the budget less one. b: no second holds packets of two probers. c: a cut-off prober stops within 8 s. d: so do probes after an exclusion or a pause. e: no order is carried out twice. f: a hop called measured answered on the wire at that time. g: a predicted route's checked hop answered on that path. |
+| 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. k: `unchanged` rests on a reply, not on silence. |
+| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route, current or not. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. |
 | [Alerts](../docs/alerts.md) survive failover | 6a: a notice keeps its contents when sent again. b: an alert opens once and closes once, in order. c: a large event has an alert, and the webhook heard of it. |
 
 The documents promise more, which this does not check:
@@ -28,11 +28,12 @@ The documents promise more, which this does not check:
 | [Alerts](../docs/alerts.md) | Notices are signed, Alertmanager is told, and a maintenance window raises no alert. |
 | [Security](../docs/security.md) | Beyond loopback all is TLS. Roles hold, revoked credentials stop working, and no log or backup holds a secret. |
 | [Storage](../docs/storage.md), [files](../docs/files.md) | History is kept for 30 days. An export imported again loses nothing. |
+| [API](../docs/api.md) | The limits on calls hold, and the Go client waits its turn at one. A membership update without `more` leaves a copy whole; 4h compares only the last. |
 | [Web page](../docs/web.md) | A view turns grey after 10 s without an answer. |
 | [Benchmarks](../docs/benchmarks.md) | How soon and how fully events are found. |
 
 Nor does it run IPv6, per-packet balancers or full size; the [README](../audit/README.md#what-it-does-not-check) has the whole list.
-Acknowledgements of probe results are taken from the prober's own log. Some thirty runs of eight minutes say little about rare faults.
+Acknowledgements of probe results are taken from the prober's own log. Some forty runs of eight minutes say little about rare faults.
 
 ## Method
 
@@ -42,6 +43,58 @@ and another fails, under about 350 calls a second. The [README](../audit/README.
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The third check
+
+Reading the documents again added 3g and 4k, and made 5e hold for answers that are not current. The first six runs were judged by 4k and 5e
+afterwards; their records lack what 3g needs. Two runs shared six cores of a busy machine. Every run is listed.
+
+| Commit | Servers, seed | Checks that failed, with their counts |
+|---|---|---|
+| `01e8d4a` | 5, 104 | 5d: 1 of 6,512 |
+| | 3, 109 | 4j: 6 of 9,434, of one path; 4i: 2 of 4 |
+| | 5, 108, upkeep | none |
+| | 5, 202, upkeep | none |
+| | 3, 311, upkeep | 4j: 79 of 6,992, of 13 paths |
+| | 5, 312 | none |
+| | 3, 313 | none; but 2 of 3,191 by the first form of 3g |
+| | 5, 314, upkeep | none |
+| `ce81995` | 5, 104 | **5f: 2 of 45,210**, of one path |
+| | 3, 311, upkeep | **none**; but 1 of 2,300 by the first form of 3g |
+| | 3, 109 | **none** |
+| | 5, 315 | **none** |
+
+3g first wanted the reply to be newer than the measured route. The API promises only a probe on that path, and a trace that carries a hop does not
+settle it. So 3g now wants the reply to be newer than the last trace that asked that TTL. The model that wrote the check made this change.
+
+### What remains
+
+- **A contradicting probe is dropped if a trace overtakes it** (5f; promise 5). Its reply took 187 ms. Meanwhile a trace that asked only one other TTL
+  was stored, so the probe counted as late and raised no doubt. The route was still current 11 s later. Routers were probably converging, since that TTL agreed again after 16 s.
+- **Paths can wait for `budget` while there is some** (4i). Seven paths of a duplicate event waited for the run's last 18 s, though one of them was probed
+  nine times at the telling TTL meanwhile. One path of another event waited 5 s. The cause is not known. They were deferred with a reason, so promise 4 holds.
+- **A lasting failure can still be closed as `undone`**, as with seed 311 at `01e8d4a`. The [planner's limits](../docs/planner.md#limits) say so, and no check looks for it.
+- 4j does not judge a path whose old route is predicted. One such was seen as `changed` from a route that it never had, and was `unchanged` 15 s later.
+
+### What was fixed
+
+- **One convergence was taken for a per-packet balancer** (5d; promise 5). A TTL drew four hops in one second, and never went back to one. Probes behind
+  those hops then raised no doubt, and a detour was current 4.6 s after it was contradicted. `5e6cfbe` counts only switches back to an earlier hop.
+- **A changed path was served with its detour as the old route** (4j). An earlier event had taken its change, and the old route was chosen at each read by
+  a cause that drifts. `ce81995` goes by the leads. The checker drafted that fix, and tried it on copies of the failed runs' disks: it put right all that 4j would flag there,
+  and gave one other path, of 1,307, a doubtful old route.
+
+### Tests changed from `a798d58` to `ce81995`
+
+No limit, timing, workload or seed was relaxed.
+
+| Change | Verdict |
+|---|---|
+| `TestAnUndoDuringAFailoverIsNoticed` has a hundred elections | Stricter, with the same 15 s. It fails without its fix. |
+| New tests of an early mover, a wrong prediction, a round that passed unseen and an overtaken update | Each fails without its fix. |
+| `ce81995` replaced the test that `5e6cfbe` had added for old routes | **Narrower.** The rule that it tested is gone, but no case now shows a path that must keep its old route. Without the new rule's guard on doubts, the shard and query tests still pass. |
+| The scorer's account of late changes | Sound, as the second check found. |
+| The audit, and the client, query, detour, event, prober, server and command-line tests | They only gain cases, follow a new argument, or lock a test's clock. |
 
 ## The second check
 
@@ -64,7 +117,7 @@ the alert checks have few cases. The seed does not fix the timing, so a seed tha
 | | 5, 203 | **none** |
 | | 3, 204 | **none** |
 
-### What remains
+### What remained at `a798d58`
 
 - **A path can be `changed` in an event on the evidence of an earlier change** (4j; promise 4's "verified"). Something else had moved the path, and it
   had been traced on its new route. A later event or round then lists it as `changed`, though every probe agrees with the old route served beside it.
