@@ -293,6 +293,9 @@ func (b *Book) merge(now route.Time, from, into *file) *file {
 			into.sample(c)
 		}
 	}
+	if from.Event.Opened != 0 && e.Status == Forming {
+		e.Status, e.Opened = Open, now // whoever was told of the one must find the other
+	}
 	b.close(now, from, Merged)
 	from.Event.Into = e.ID
 	into.explain()

@@ -123,6 +123,8 @@ func TestEventsOnlyMoveForward(t *testing.T) {
 					t.Fatalf("the event contradicts itself: %+v", is)
 				case is.Round < was.Round, was.Status > event.Undone && is != was, was.Status == event.Undone && is != was && is.Round == was.Round:
 					t.Fatalf("the event went from %+v to %+v", was, is)
+				case is.Status == event.Merged && is.Opened != 0 && book.Get(is.Into).Opened == 0:
+					t.Fatalf("event %d was shown, but the one that it was merged into was not", is.ID)
 				case is.Round == was.Round && !extends(is.Leads, was.Leads), is.Round == was.Round && is.Status.Live() && !extends(is.Notes, was.Notes):
 					t.Fatalf("leads or notes were lost from %+v to %+v", was, is)
 				}

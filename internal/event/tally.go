@@ -103,7 +103,7 @@ func (f *file) returned(now route.Time) bool {
 func (b *Book) dismissEchoes(now route.Time, undone *file) {
 	for _, f := range b.recent {
 		e := f.Event
-		if !e.Status.Live() || e.Began <= undone.Event.Began || len(e.Causes) == 0 {
+		if !e.Status.Live() || e.Began <= undone.Event.Began || len(e.Causes) == 0 || e.Opened != 0 && undone.Event.Opened == 0 {
 			continue
 		}
 		if f.Upon == undone.Event.ID && f.Votes > 0 || now.Sub(e.Sighted) < echoFor && undone.Event.Admits(e.Origin) && undone.echoedBy(e.Causes[0]) {

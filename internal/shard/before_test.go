@@ -31,3 +31,16 @@ func TestAChangedPathThatAnEarlierEventTookIsServedWithTheRouteThatItLeft(t *tes
 	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(100), Began: second(100), Leads: []event.Lead{{Hop: c.Old.Hops[1]}, {Hop: c.New.Hops[1]}}}
 	f.want(f.served(e, &event.Event{ID: 1, Status: event.Merged}), "changed: A B C x > A E C x")
 }
+
+func TestAProbedPathKeepsTheRouteThatItHadWhenTheEventBegan(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	c := f.trace("A E C x", 10).Change
+	f.check("x", 2, "F", 101)
+	f.decide(Decisions{
+		Fates:  []Fate{{c.Key, InEvent, 1}},
+		Events: []EventUpdate{{ID: 2, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}}},
+	})
+	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(100), Began: second(100), Leads: []event.Lead{{Hop: c.Old.Hops[1]}, {Hop: c.New.Hops[1]}}}
+	f.want(f.served(e, &event.Event{ID: 1, Status: event.Open}), "changed: A E C x > -")
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -91,12 +92,19 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 	return f
 }
 
+// overtaking is how much later than a check a trace may begin, and still be reported first.
+const overtaking = 3 * time.Second
+
 func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Verdict {
 	if !reply.Hop.Answers() {
 		return NoReply
 	}
 	measured, _ := vp.Routes.Times(d)
 	if reply.At < measured {
+		// A trace that overtook the reply may have carried that very hop over. One more probe will tell.
+		if current, _ := vp.Routes.Route(d, nil); measured.Sub(reply.At) < overtaking && a.judge(current, reply.TTL, reply.Hop) == Mismatch {
+			vp.raiseDoubt(d, reply)
+		}
 		return Late
 	}
 	vp.Routes.Check(d, reply.At)
