@@ -139,8 +139,11 @@ func (l *lister) listMoves(s *shard.State, vp *shard.VantagePoint, dests []route
 	view := shard.EventView{Event: l.Event, Ledger: ledger, Lookup: l.event, Details: l.q.Details}
 	return s.EventPaths(view, vp, dests, func(move shard.EventPath) {
 		if wanted(l.States, move.State) {
-			p := add(move.Dest)
-			p.State, p.OldRoute, p.NewRoute = api.PathState(move.State), l.served(move.Old, route.Route{}), l.served(move.New, move.Old.Route)
+			p, traced := add(move.Dest), move.Old.Route
+			if move.Old.Evidence != shard.Measured {
+				traced = route.Route{} // no hop is carried from a prediction
+			}
+			p.State, p.OldRoute, p.NewRoute = api.PathState(move.State), l.served(move.Old, route.Route{}), l.served(move.New, traced)
 		}
 	})
 }

@@ -92,8 +92,17 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 	return f
 }
 
-// overtaking is how much later than a check a trace may begin, and still be reported first.
+// overtaking is how much later than a probe a trace may end, and still be reported first.
 const overtaking = 3 * time.Second
+
+// heedLate doubts the current route if a reply that it overtook contradicts it. Its trace may have carried that very
+// hop over, and one more probe will tell.
+func (a *applier) heedLate(vp *VantagePoint, d routeset.Dest, reply Doubt) {
+	held := currentOf(vp, d)
+	if held != nil && reply.Hop.Answers() && held.At.Sub(reply.At) < overtaking && a.judge(held.Route, reply.TTL, reply.Hop) == Mismatch {
+		vp.raiseDoubt(d, reply)
+	}
+}
 
 func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Verdict {
 	if !reply.Hop.Answers() {
@@ -101,10 +110,7 @@ func (a *applier) storeCheck(vp *VantagePoint, d routeset.Dest, reply Doubt) Ver
 	}
 	measured, _ := vp.Routes.Times(d)
 	if reply.At < measured {
-		// A trace that overtook the reply may have carried that very hop over. One more probe will tell.
-		if current, _ := vp.Routes.Route(d, nil); measured.Sub(reply.At) < overtaking && a.judge(current, reply.TTL, reply.Hop) == Mismatch {
-			vp.raiseDoubt(d, reply)
-		}
+		a.heedLate(vp, d, reply)
 		return Late
 	}
 	vp.Routes.Check(d, reply.At)
@@ -155,6 +161,11 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trac
 	switch {
 	case trace.At <= held.At:
 		a.writeLate(vp, d, row{sample: sample{Trace: trace}, beside: held})
+		if len(moved) > 0 {
+			if reply := firstDifference(held.Route, trace, moved[0]); measured(trace, reply.TTL) {
+				a.heedLate(vp, d, reply)
+			}
+		}
 		return Late, nil
 	case len(moved) > 0 && trace.Mixed:
 		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
