@@ -4,9 +4,8 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
 model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**At `ce81995`, three of four runs passed all 42 checks.** The fourth broke promise 5: one route was served as current though a saved probe
-contradicted it. [The third check](#the-third-check), by a third separate model, has the cause. None of its twelve runs lost an acknowledged write,
-exceeded a budget, let a reader see a route go back, left a path out of an account, or answered without a quorum.
+**At `34e6838`, all four runs passed all 42 checks.** [The fourth check](#the-fourth-check), by a fourth separate model, lists them and what is
+still open. One gap in promise 5 remains that no run has shown: a contradicting probe raises no doubt if a trace from 3 s or more after it was stored first.
 
 ## What is promised
 
@@ -44,8 +43,39 @@ and another fails, under about 350 calls a second. The [README](../audit/README.
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
 
+## The fourth check
+
+It repeated the runs after the last fixes, with the checks unchanged. Every run is listed, and each caught all 42 planted breaches.
+
+| Commit | Servers, seed | Checks that failed |
+|---|---|---|
+| `34e6838` | 5, 104 | none |
+| | 3, 311, upkeep | none |
+| | 3, 421 | none |
+| | 5, 422, upkeep | none |
+
+**The looser 3g is sound.** The API says only that the hop answered "a probe on this path". The first form asked for more than that, and the second
+still does. With every reply dated an hour earlier, it flags over 99% of its cases. In two records, all 5,291 such hops had also answered at that very TTL,
+which 3g does not ask. It is narrower than the API in reach: it reads `GetRoute` and `Trace`, but not an event's paths, and no hop labelled carried.
+
+### What was fixed
+
+- **A probe that a trace overtook** now raises a doubt (`34e6838`; 5f). Its test fails without the fix.
+- **So does an overtaken trace** (`c8ca821`). A unit test showed that gap; no run did.
+- **A predicted hop could be labelled carried** in an event's new route, if the old route was predicted too (`c8ca821`). It was found by reading, and has no test.
+- **A shown event could be merged into a hidden one** (`34e6838`). The property test fails without either half of the fix at 30,000 cases, but passed without each at its default count.
+- The rule for old routes now has a case that fails without its guard on doubts.
+
+### What remains
+
+- **A contradiction that is 3 s or more older than the stored trace raises no doubt** (promise 5), even if that trace carried the hop over. In the other order it does.
+  A unit test shows it, and an old prober's spool could cause it. Of an overtaken trace, only the first differing hop is heeded.
+- An overtaken reply from the old route puts a newly traced route in doubt until that TTL is asked again, which the planner does after 8 s. That errs on the safe side.
+- The last three points that [remained at `ce81995`](#what-remained-at-ce81995) have no fix. 4i did not fail again.
+
 ## The third check
 
+None of its twelve runs lost an acknowledged write, exceeded a budget, let a reader see a route go back, left a path out of an account, or answered without a quorum.
 Reading the documents again added 3g and 4k, and made 5e hold for answers that are not current. The first six runs were judged by 4k and 5e
 afterwards; their records lack what 3g needs. Two runs shared six cores of a busy machine. Every run is listed.
 
@@ -65,9 +95,9 @@ afterwards; their records lack what 3g needs. Two runs shared six cores of a bus
 | | 5, 315 | **none** |
 
 3g first wanted the reply to be newer than the measured route. The API promises only a probe on that path, and a trace that carries a hop does not
-settle it. So 3g now wants the reply to be newer than the last trace that asked that TTL. The model that wrote the check made this change.
+settle it. So 3g now wants the reply to be newer than the last trace that asked that TTL. The model that wrote the check made this change, and the fourth check reviewed it.
 
-### What remains
+### What remained at `ce81995`
 
 - **A contradicting probe is dropped if a trace overtakes it** (5f; promise 5). Its reply took 187 ms. Meanwhile a trace that asked only one other TTL
   was stored, so the probe counted as late and raised no doubt. The route was still current 11 s later. Routers were probably converging, since that TTL agreed again after 16 s.
