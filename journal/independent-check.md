@@ -4,7 +4,7 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
 model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**At `34e6838`, all four runs passed all 42 checks.** [The fourth check](#the-fourth-check), by a fourth separate model, lists them and what is
+**All 42 checks passed in both runs at `c8ca821`, and in all four at `34e6838`.** [The fourth check](#the-fourth-check), by a fourth separate model, lists them and what is
 still open. One gap in promise 5 remains that no run has shown: a contradicting probe raises no doubt if a trace from 3 s or more after it was stored first.
 
 ## What is promised
@@ -53,6 +53,8 @@ It repeated the runs after the last fixes, with the checks unchanged. Every run 
 | | 3, 311, upkeep | none |
 | | 3, 421 | none |
 | | 5, 422, upkeep | none |
+| `c8ca821` | 5, 104 | none |
+| | 3, 311, upkeep | none |
 
 **The looser 3g is sound.** The API says only that the hop answered "a probe on this path". The first form asked for more than that, and the second
 still does. With every reply dated an hour earlier, it flags over 99% of its cases. In two records, all 5,291 such hops had also answered at that very TTL,
