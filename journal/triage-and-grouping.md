@@ -38,7 +38,8 @@ and from 23 to 20. It helps little in the second, where the old hop has often ru
 Learning too eagerly was worse. One trace during convergence marked core hops as balancers for good, and a route through a
 dead link was then served as current. The independent check found it. We then asked for two sightings, and a later
 check found two flaps of one link giving just that: 43 contradicted routes were served as current. A trace now only raises
-the question, the TTL is asked 24 times more and must keep switching, and the mark expires.
+the question, the TTL is asked 24 times more and must keep switching, and the mark expires. A third check caught routers that
+converged through four hops in one second, which made three switches. Only a switch back to a hop heard before counts now.
 
 ## Silence
 
@@ -71,6 +72,9 @@ a background change is always young somewhere, and its 400 paths leave hops all 
 
 The price is duplicates: the two directions of a link, or a policy change that converges slowly, often show as several
 events. Splitting an event after the fact, by when each of its causes appeared, was not tried.
+
+An event that was on show could be merged into one that was still forming, and asking for it then gave "no such event".
+A full-size run met that. The other is now shown at once.
 
 An independent check found that a report sent twice could make a second event, when the event that it named had been merged
 in between. Reports now follow merges. It also found paths served as `changed` from an old route that was an undone event's
