@@ -124,6 +124,21 @@ The simulator was left as it is, since many routers do.
 and `failover.yaml` they are 49.3% of the event, and the busiest vantage point needs 369 s for them at one probe each.
 So the reach targets cannot be met on those two files with their own seed. Of our 48 tuning events, two had any.
 
+## The shared mixes
+
+The first halves of the two shared mixes, at full size, reached 9 of 24 events, against about 33 of 48 in tuning. So the quarter-size
+events were too kind, or we fitted them. They also let a router give twice the replies for each vantage point. From `eval --explain`:
+
+| Miss | What is known |
+|---|---|
+| `mix-provider`, a failure of 2 million paths: recall 0.0001 | It swaps one hop for another and nothing else. The event formed but never made a lead of that hop. We suspect that both were marked as a balancer's choices. Not proved |
+| `mix-internet`, a failure of 1,000: recall 0.85 | The change is at the last hop that answers. Most missed paths were shown as `unchanged`, **which is wrong**, and so were some in five other events. A probe of a hop that the path kept would do that |
+| `mix-internet`, an IGP change: 0.92 | The rest were deferred for budget, and said to be |
+| A black hole and a failure of 80,000: 0.29 and 0.52 | The floors are 271 and 131 s. Not traced further |
+| Peering and policy changes: 0.93 to 0.99 | Mostly paths in no ledger or inferred to be unchanged. The large ones showed as 31 to 88 events |
+
+The first two come before any further tuning.
+
 ## What to try next
 
 - Split an event after the fact, by when each of its causes appeared. The worst runs left are a large event taken into an
