@@ -149,17 +149,26 @@ func deferredResumes(r *record, v *verdict) {
 }
 
 func verifiedByProbe(r *record, v *verdict) {
-	probed := floors[path]{}
-	for _, p := range r.Probes {
-		probed.note(p.Path, p.At, p.At)
+	r.expectEvidence(v, r.Probes, "probe", api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_UNCHANGED)
+}
+
+func unchangedByReply(r *record, v *verdict) {
+	r.expectEvidence(v, r.Replies, "reply", api.PathState_PATH_STATE_UNCHANGED)
+}
+
+// expectEvidence wants one of the packets on each path in one of the states, since its event's round began.
+func (r *record) expectEvidence(v *verdict, packets []packet, kind string, states ...api.PathState) {
+	seen := floors[path]{}
+	for _, p := range packets {
+		seen.note(p.Path, p.At, p.At)
 	}
-	probed.seal()
+	seen.seal()
 	for _, e := range r.Events {
 		for _, m := range e.Members {
-			if m.State == api.PathState_PATH_STATE_CHANGED || m.State == api.PathState_PATH_STATE_UNCHANGED {
-				last := probed.before(m.Path, e.ListedBy)
-				v.expect(last >= e.Began-unsure, "%v: event %d, round %d from %s has %v as %v, but it was last probed at %s",
-					e.Call, e.ID, e.Round, clock(e.Began), m.Path, m.State, clock(last))
+			if slices.Contains(states, m.State) {
+				last := seen.before(m.Path, e.ListedBy)
+				v.expect(last >= e.Began-unsure, "%v: event %d, round %d from %s has %v as %v, but its last %s was at %s",
+					e.Call, e.ID, e.Round, clock(e.Began), m.Path, m.State, kind, clock(last))
 			}
 		}
 	}
@@ -202,22 +211,5 @@ func changedByReply(r *record, v *verdict) {
 			slices.ContainsFunc(results[m.Path], func(x result) bool {
 				return inTime(x.Route.At) && (clash(x.Hop, m.Old.hop(x.TTL)) || x.Trace && (!x.Route.agrees(m.Old) || len(x.Route.Hops) != len(m.Old.Hops)))
 			}), "at %s event %d from %s has %v as changed, but nothing differed from %v of %s", clock(m.At), m.Event, clock(m.Began), m.Path, m.Old.Hops, clock(m.Old.At))
-	}
-}
-
-func unchangedByReply(r *record, v *verdict) {
-	answered := floors[path]{}
-	for _, p := range r.Replies {
-		answered.note(p.Path, p.At, p.At)
-	}
-	answered.seal()
-	for _, e := range r.Events {
-		for _, m := range e.Members {
-			if m.State == api.PathState_PATH_STATE_UNCHANGED {
-				last := answered.before(m.Path, e.ListedBy)
-				v.expect(last >= e.Began-unsure, "%v: event %d, round %d from %s has %v as unchanged, but its last reply came at %s",
-					e.Call, e.ID, e.Round, clock(e.Began), m.Path, clock(last))
-			}
-		}
 	}
 }

@@ -62,17 +62,14 @@ func (q *inquiry) newLeads(ch *change, z route.Zone) (leads []route.Addr) {
 			q.led = p.state.Now()
 		}
 	}
-	for _, m := range q.sharp() {
-		if !m.Joined && p.uses(fanOut) && ch.old.Crosses(m.Hop) && m.Hop.Answers() && !q.leads[m.Hop] && !slices.Contains(leads, m.Hop) && p.affords(m.Hop, causeBonus*q.size()) {
-			leads = append(leads, m.Hop)
-		}
-	}
-	if q.event.Origin != 0 && len(q.event.Causes) > 0 && q.lessons >= 3 && p.uses(fanOut) {
+	pointed, size := q.sharp(), causeBonus*q.size()
+	if q.event.Origin != 0 && len(q.event.Causes) > 0 && q.lessons >= 3 {
 		// A withdrawn route loses all its hops, and the link that lost it may be in the middle.
-		for _, m := range q.event.Causes[0][:min(len(q.event.Causes[0]), event.SharpCause)] {
-			if !m.Joined && m.Hop.Answers() && ch.old.Crosses(m.Hop) && !q.leads[m.Hop] && !slices.Contains(leads, m.Hop) && p.affords(m.Hop, q.size()) {
-				leads = append(leads, m.Hop)
-			}
+		pointed, size = q.event.Causes[0][:min(len(q.event.Causes[0]), event.SharpCause)], q.size()
+	}
+	for _, m := range pointed {
+		if !m.Joined && p.uses(fanOut) && ch.old.Crosses(m.Hop) && m.Hop.Answers() && !q.leads[m.Hop] && !slices.Contains(leads, m.Hop) && p.affords(m.Hop, size) {
+			leads = append(leads, m.Hop)
 		}
 	}
 	return leads

@@ -69,9 +69,10 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	return s.timelines(vp, dests, view.reading(), func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: own.account.State(d)}
 		old, later := line.split(view, p.State.Reported())
-		if doubt, _ := vp.Doubt(d); old != nil && p.State == ledger.Changed && doubt.At < e.Began.Add(-EarlySighting) &&
-			later.movedTo(e, old.Route, old.Route).Evidence == NotKnown {
-			old, later = line.leftLead(e, len(line)-len(later), old)
+		if old != nil && p.State == ledger.Changed {
+			if doubt, _ := vp.Doubt(d); doubt.At < e.Began.Add(-EarlySighting) && later.movedTo(e, old.Route, old.Route).Evidence == NotKnown {
+				old, later = line.leftLead(e, len(line)-len(later), old)
+			}
 		}
 		if old != nil {
 			reporting = reporting[:0]
