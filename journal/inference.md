@@ -78,7 +78,7 @@ of two or three events is noise.
 |---|---|---|---|---|---|---|
 | As above | 30 | 30.8 | 101 | 40 | 7 | 1.8 to 4.2% |
 | A fork asked six times; fewer vetting traces | 32 | 32.8 | 105 | 37 | 9 | 2.1 to 4.2% |
-| A border searched once it can be afforded | 33 | 29.5 | 97 | 41 | 8 | 2.2 to 4.8% |
+| A border searched once it can be afforded; an event of one origin follows its cause | 33 | 29.5 | 97 | 41 | 8 | 2.2 to 4.8% |
 | Vetting traces under the hop cap; slow surges parted | 34 | 27.5 | 81 | 43 | 7 | 1.5 to 4.2% |
 | A small event searches behind a new link | 33 | 30.8 | 89 | 39 | 9 | 1.6 to 4.2% |
 
@@ -107,8 +107,8 @@ On the same full-size failure of a link between two ASes (`core-link.yaml`, seed
 - **A border was turned down once and for all.** A young event could not afford the 144,000 paths that one vantage point had
   across its border, and never asked again: recall 0.014. It now asks whenever it has doubled.
 - **Tracing paths that had stayed** took a fifth of the budget with no event, and more under noise, where a trace never
-  heard every hop and was tried again. Under the hop cap and with fewer tries, `icmp_dropped` went from 5.7% to 2.3% in
-  `calm.yaml`, but only from 38% to 29% in `noisy.yaml`.
+  heard every hop and was tried again. Under the hop cap and with fewer tries, `icmp_dropped` went from 3.3% to 2.3% in
+  `calm.yaml`, but only from 37% to 29% in `noisy.yaml`.
 - **Silence proved a return.** A trace that heard nothing matched an earlier dark route, and 4 paths were served as
   `unchanged` with no reply to show for it. That is now an inference, as it was for a move.
 - **A bug that looked like bad inference:** the time to the next assessment was worked out afresh from the event's age at
@@ -132,7 +132,7 @@ events were too kind, or we fitted them. They also let a router give twice the r
 | Miss | What is known |
 |---|---|
 | `mix-provider`, a failure of 2 million paths: recall 0.0001 | It swaps one hop for another and nothing else. The event formed but never made a lead of that hop. We suspect that both were marked as a balancer's choices. Not proved |
-| `mix-internet`, a failure of 1,000: recall 0.85 | The change is at the last hop that answers. Most missed paths were shown as `unchanged`, **which is wrong**, and so were some in five other events. A probe of a hop that the path kept would do that |
+| `mix-internet`, a failure of 1,000: recall 0.85 | The change is at the last hop that answers. Most missed paths were shown as `unchanged`, **which is wrong**, and so were some in six other events. A probe of a hop that the path kept would do that |
 | `mix-internet`, an IGP change: 0.92 | The rest were deferred for budget, and said to be |
 | A black hole and a failure of 80,000: 0.29 and 0.52 | The floors are 271 and 131 s. Not traced further |
 | Peering and policy changes: 0.93 to 0.99 | Mostly paths in no ledger or inferred to be unchanged. The large ones showed as 31 to 88 events |
