@@ -80,6 +80,7 @@ func TestLosingAServerPausesLittle(t *testing.T) {
 			{"partition", 2 * time.Second, func() { s.cutOff(&cut{inside: []*host{&victim.host}, out: true, in: true}, lasts) }},
 			{"one way", 2 * time.Second, func() { s.cutOff(&cut{inside: []*host{&victim.host}, out: true}, lasts) }},
 			{"hung disk", 5 * time.Second, func() { victim.hungUntil = s.now + lasts + 2*time.Second }},
+			{"stalled applier", 5 * time.Second, func() { victim.stalledUntil = s.now + lasts + 2*time.Second }},
 			{"stop", 700 * time.Millisecond, func() {
 				victim.life.node.Stop()
 				s.after(nil, time.Second, func() { s.restartLater(victim, time.Second) })
@@ -132,5 +133,31 @@ func TestAServerLeadsNothingUntilItHasCaughtUpInEveryGroup(t *testing.T) {
 	s.net.censor = nil
 	if s.runFor(8 * time.Second); !leads() || s.imbalance() > 1 {
 		t.Errorf("leaders ended %d apart", s.imbalance())
+	}
+}
+
+// A server with the longest log must win the election, however much of that log it has yet to apply.
+func TestALeaderThatIsSlowToApplyHandsOver(t *testing.T) {
+	s := newSteady(1, 3, time.Millisecond)
+	paused, slow, fit := s.servers[0], s.servers[1], s.servers[2]
+	// Raft lets only a few messages' worth of entries wait for the applier.
+	s.limits.MessageBytes = 100
+	slow.crash()
+	slow.stalledUntil = s.now + time.Hour
+	slow.start()
+	s.runFor(10 * time.Second)
+
+	s.net.censor = func(from, to *server, p *core.Packet) bool { return from != paused || to != fit || p.Lane == 0 }
+	s.runFor(300 * time.Millisecond)
+	paused.life.pausedUntil, s.net.censor, s.pause = s.now+15*time.Second, nil, 0
+	if s.runFor(time.Minute); s.pause > 5*time.Second {
+		t.Errorf("writes paused for %v", s.pause)
+	}
+	answered := 0
+	for _, r := range fit.life.replicas {
+		r.read(func() { answered++ })
+	}
+	if s.runFor(time.Second); answered < len(s.written) {
+		t.Errorf("%d of %d groups answer a read", answered, len(s.written))
 	}
 }

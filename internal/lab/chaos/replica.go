@@ -90,7 +90,7 @@ func (r *replica) work() {
 		r.node.Done(t)
 		r.flushSoon()
 	}
-	r.sim.after(&r.process, r.sim.upTo(r.applyTime), func() {
+	r.sim.after(&r.process, max(r.sim.upTo(r.applyTime), r.stalledUntil-r.sim.now), func() {
 		rest, err := r.applier.Run(t)
 		check(err)
 		if rest == nil {

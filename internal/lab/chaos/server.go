@@ -34,6 +34,7 @@ type server struct {
 	// syncTime and applyTime are the longest that a write and a task take.
 	syncTime, applyTime time.Duration
 	hungUntil           time.Duration // no write ends sooner
+	stalledUntil        time.Duration // nor any task
 }
 
 // life is one run of a server's process.

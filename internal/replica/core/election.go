@@ -16,7 +16,7 @@ const (
 	electionTicks = 10 // of silence, after which the first successor stands
 	rankTicks     = 3  // between one successor and the next
 	quorumTicks   = 15 // a leader that hears no majority for this long steps down
-	// backlogLimit is how many entries a server may have left to apply and still stand in its turn.
+	// backlogLimit is how many entries a server may have left to apply and still lead.
 	backlogLimit = 500
 )
 
@@ -34,7 +34,7 @@ func (g *group) noteContact(m *pb.Message) {
 			g.election = election{lastLeader: m.GetFrom()}
 		}
 	case pb.MsgHeartbeatResp:
-		if g.leading != 0 {
+		if g.won != 0 {
 			g.follower(m.GetFrom()).heard = g.node.now
 		}
 	default:
@@ -73,7 +73,7 @@ func (g *group) tickFollower() {
 	if patience == 0 {
 		patience = electionTicks + g.rank()*rankTicks
 	}
-	if !slices.Equal(g.members.Voters, []roster.ID{g.node.id}) && (!g.node.able() || g.loading > 0 || g.ballot.Commit > g.applied+backlogLimit) {
+	if !slices.Equal(g.members.Voters, []roster.ID{g.node.id}) && !g.able() {
 		patience += 2 * electionTicks
 	}
 	if g.silent >= patience {

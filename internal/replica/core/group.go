@@ -24,9 +24,11 @@ type group struct {
 	members *roster.Members // as of the last entry handed to the applier
 	handed  uint64          // that entry
 	applied uint64
-	writes  int  // unfinished
-	loading int  // unfinished load tasks
-	swept   bool // generations left by a crash are deleted, so new ones may be made
+	// applying holds when each unfinished task of entries was issued.
+	applying []int
+	writes   int  // unfinished
+	loading  int  // unfinished load tasks
+	swept    bool // generations left by a crash are deleted, so new ones may be made
 
 	// Recovery.
 	recovered bool
@@ -258,7 +260,9 @@ func (g *group) hand(m *pb.Message) {
 	last := entries[len(entries)-1]
 	g.handed = last.GetIndex()
 	respond := g.responder(m.GetResponses())
+	g.applying = append(g.applying, g.node.now)
 	g.task(task, func() {
+		g.applying = g.applying[1:]
 		g.setApplied(last.GetIndex())
 		respond()
 	})
@@ -275,17 +279,20 @@ func (g *group) setApplied(index uint64) {
 	g.releaseReads()
 }
 
-// checkLeading announces the end of a leadership.
+// checkLeading notes an election won, and announces the end of a leadership.
 func (g *group) checkLeading() {
-	if g.leading == 0 {
+	var won uint64
+	if status := g.raft.BasicStatus(); status.RaftState == raft.StateLeader {
+		won = status.GetTerm()
+	}
+	if won == g.won {
 		return
 	}
-	if status := g.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == g.leading {
-		return
+	if g.leading != 0 {
+		g.task(&Task{lead: new(uint64(0)), tags: g.tags}, nil)
+		g.node.cfg.Log.Debug("no longer leading", "group", g.id, "term", g.leading)
 	}
-	g.task(&Task{lead: new(uint64(0)), tags: g.tags}, nil)
-	g.node.cfg.Log.Debug("no longer leading", "group", g.id, "term", g.leading)
-	g.leading, g.queued, g.tags, g.leadership = 0, nil, nil, leadership{}
+	g.leading, g.queued, g.tags, g.leadership = 0, nil, nil, leadership{won: won}
 }
 
 func (g *group) task(t *Task, then func()) {

@@ -23,6 +23,8 @@ const (
 
 // leadership is what a leader keeps for one term.
 type leadership struct {
+	// won is the term. It is announced only once the applier has been handed all earlier entries, which can take long.
+	won       uint64
 	followers map[roster.ID]*follower
 	// marks holds the commit index at two recent moments. A follower past the older is keeping up.
 	marks    [2]uint64
@@ -90,7 +92,7 @@ func (g *group) tickLeader() {
 	g.election = election{lastLeader: g.node.id}
 	g.raft.Tick()
 	g.drain()
-	if g.leading == 0 {
+	if g.won == 0 {
 		return
 	}
 	if g.marks[0] == 0 {
@@ -109,14 +111,19 @@ func (g *group) tickLeader() {
 	g.pursueHandover()
 }
 
+// able reports whether this server should lead the group. A leader that lags in applying holds up every server's reads.
+func (g *group) able() bool {
+	return g.node.able() && !g.node.stalled(g.applying) && g.loading == 0 && g.ballot.Commit <= g.applied+backlogLimit
+}
+
 // yield starts a handover if another server should lead: at once if this one cannot or may not,
 // and otherwise one group at a time, when the other has been fit for a while.
 func (g *group) yield() {
-	if g.leading == 0 || g.handover != nil {
+	if g.won == 0 || g.handover != nil {
 		return
 	}
 	n := g.node
-	urgent := !n.able()
+	urgent := !g.able()
 	to := g.heir(urgent)
 	if to == 0 {
 		g.steady = 0
@@ -124,7 +131,7 @@ func (g *group) yield() {
 	}
 	if g.steady++; urgent || g.steady >= steadyTicks && n.now > n.lastHandover && !g.changePending() {
 		g.drain() // proposals that were accepted go in first
-		if g.leading != 0 {
+		if g.won != 0 {
 			g.handover, n.lastHandover = &handover{to: to, began: n.now}, n.now
 			g.pursueHandover()
 		}

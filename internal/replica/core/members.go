@@ -121,7 +121,7 @@ func (n *Node) forgetLeavers() {
 // an old one goes only after that, so the group never has fewer good copies than it should.
 func (g *group) reshape() {
 	m, places := g.members, g.places()
-	if m.Changing() || g.changePending() {
+	if g.leading == 0 || m.Changing() || g.changePending() {
 		return
 	}
 	unwanted := func(id roster.ID) bool { return !slices.Contains(places, id) }

@@ -20,7 +20,7 @@ import (
 // a server that was starved of CPU has no grounds to doubt its leaders.
 const TickEvery = 100 * time.Millisecond
 
-// stalledAfter is how many ticks a write may take before the server stops leading.
+// stalledAfter is how many ticks a write, or applying some entries, may take before the server stops leading.
 const stalledAfter = 30
 
 var (
@@ -194,9 +194,10 @@ func (n *Node) HandingOver() bool {
 }
 
 // able reports whether this server should lead anything.
-func (n *Node) able() bool {
-	return !n.stopping && (len(n.writing) == 0 || n.now-n.writing[0] < stalledAfter)
-}
+func (n *Node) able() bool { return !n.stopping && !n.stalled(n.writing) }
+
+// stalled reports whether the oldest of some unfinished work, given by when it was issued, has taken too long.
+func (n *Node) stalled(issued []int) bool { return len(issued) > 0 && n.now-issued[0] >= stalledAfter }
 
 func must(err error) {
 	if err != nil {
