@@ -42,7 +42,7 @@ Replying on commit, without waiting for the planner, would take a second path th
 
 Probers first gave a call up after a second, to get away from a paused leader. In those overloaded runs, with the slowest acknowledgements at that very second,
 some vantage points went 15 s and 58 s without one. A call that is given up loses its reply, and the next brings the same results and more.
-Now a prober that has waited 400 ms asks all the servers who leads, and waits on, up to 6 s, while they still name the same one.
+Now a prober that has waited 400 ms asks two other servers who leads, and waits on, up to 6 s, while they name the same one or are silent too.
 In virtual time it leaves a paused leader at the first poll after the election, and gets the reply of one that takes 3 s. We have not repeated the overloaded run.
 
 The Go client had the mirror image. It sends a read that is 40 ms late to the next server too, which triples the load just when every server is slow.

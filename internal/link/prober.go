@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/probe"
@@ -21,6 +22,8 @@ const (
 	doubtAfter = 400 * time.Millisecond
 	// syncTimeout ends the wait even if it does. It is shorter than a lease.
 	syncTimeout = 6 * time.Second
+	// polledAtOnce is how many servers it asks each time. If every prober asked all, a slow cluster would get slower.
+	polledAtOnce = 2
 )
 
 // Prober is a prober's line to whichever server leads its shard. It is not safe for concurrent use.
@@ -44,9 +47,9 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	defer giveUp(nil)
 	asked, vp := p.server, req.VP
 	doubt := time.AfterFunc(doubtAfter, func() {
-		leader := asked
-		for leader == asked {
-			leader = p.poll(ctx, asked, vp)
+		leader, others := asked, p.others(asked)
+		for turn := 0; leader == asked && ctx.Err() == nil; turn += polledAtOnce {
+			leader = p.poll(ctx, others, turn, asked, vp)
 		}
 		giveUp(NotLeader(leader))
 	})
@@ -61,28 +64,38 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	return nil, fmt.Errorf("%s: %w", asked, err)
 }
 
-// poll asks every server who leads, and returns "" if none can say. It takes doubtAfter unless the leader has changed.
-// A timeout alone cannot tell a paused leader from a busy one, and giving up on a busy one
-// loses its reply and sends it the same results again.
-func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) (named string) {
+// others returns the configured servers but one, beginning with the one after it.
+func (p *Prober) others(server string) []string {
+	i := slices.Index(p.servers, server)
+	return slices.Concat(p.servers[i+1:], p.servers[:max(i, 0)])
+}
+
+// poll asks some servers who leads, and returns "" if those that answer know of nobody. It takes doubtAfter unless the
+// leader has changed. A timeout alone cannot tell a paused leader from a busy one, and giving up on a busy one
+// loses its reply and sends it the same results again. So silence is no reason to.
+func (p *Prober) poll(ctx context.Context, servers []string, turn int, leader string, vp route.VP) string {
 	round, cancel := context.WithTimeout(ctx, doubtAfter)
 	defer cancel()
-	answers := make(chan string, len(p.servers))
-	for _, server := range p.servers {
+	answers := make(chan string, polledAtOnce)
+	for i := range min(polledAtOnce, len(servers)) {
 		go func() {
-			if name, err := Leader.Call(round, p.net, server, &vp); err == nil && *name != "" {
+			if name, err := Leader.Call(round, p.net, servers[(turn+i)%len(servers)], &vp); err == nil {
 				answers <- *name
 			}
 		}()
 	}
-	for {
+	for answered, confirmed := false, false; ; {
 		select {
-		case named = <-answers:
-			if named != leader {
+		case named := <-answers:
+			if named != leader && named != "" {
 				return named
 			}
+			answered, confirmed = true, confirmed || named == leader
 		case <-round.Done():
-			return named
+			if answered && !confirmed {
+				return ""
+			}
+			return leader
 		}
 	}
 }

@@ -20,6 +20,8 @@ type servers struct {
 	// a leads at first, and takes this long over a call. If it is paused, b is elected after a second.
 	takes  time.Duration
 	paused bool
+	// lag is how long the other calls take.
+	lag time.Duration
 }
 
 func (s *servers) leader() string {
@@ -38,7 +40,7 @@ func (s *servers) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return &probe.SyncReply{}, nil
 	})
-	var delay time.Duration
+	delay := s.lag
 	if self == "a:1" && (s.paused || r.URL.Path == string(link.Sync)) {
 		delay = s.takes
 	}
@@ -58,9 +60,10 @@ func TestAProberWaitsForABusyLeaderAndLeavesAPausedOne(t *testing.T) {
 		calls int
 		took  time.Duration
 	}{
-		"quick":  {servers{}, 2, 0},
-		"busy":   {servers{takes: 3 * time.Second}, 2, 3 * time.Second},
-		"paused": {servers{takes: time.Hour, paused: true}, 3, 1200 * time.Millisecond},
+		"quick":        {servers{}, 2, 0},
+		"busy":         {servers{takes: 3 * time.Second}, 2, 3 * time.Second},
+		"all are busy": {servers{takes: 3 * time.Second, lag: 500 * time.Millisecond}, 2, 3500 * time.Millisecond},
+		"paused":       {servers{takes: time.Hour, paused: true}, 3, 1200 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c.start = time.Now()
