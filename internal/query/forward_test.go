@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/catalog"
+	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/query"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
@@ -100,4 +101,27 @@ func TestAQuestionToEveryShardTakesOneCallToEachServer(t *testing.T) {
 	if n := len(must(s.ListPaths(t.Context(), req)).GetPaths()); n != 1 || m.calls.Load() != servers-1 {
 		t.Errorf("listed %d paths in %d calls", n, m.calls.Load())
 	}
+}
+
+// counting counts the holds of shards.
+type counting struct {
+	query.Still
+	holds *atomic.Int64
+}
+
+func (s counting) Shard(index int, read func(*shard.State) error) error {
+	s.holds.Add(1)
+	return s.Still.Shard(index, read)
+}
+
+func TestAPageOfEventsHoldsEachShardOnce(t *testing.T) {
+	w, holds := newWorld(t), new(atomic.Int64)
+	w.westFails()
+	w.pass(time.Minute)
+	e := w.sight(via(east, 1), via(addr("198.51.100.4"), 1), 0)
+	w.cat.Do(&catalog.Entry{Now: w.now, Reports: []event.Report{{Tallies: []event.Tally{{Event: e.ID, Round: e.Round, Paths: 999}}}}})
+	w.pass(2 * time.Second)
+	page := must(query.New(counting{w.still(), holds}).ListEvents(t.Context(), &api.ListEventsRequest{}))
+	want(t, "events", len(page.GetEvents()), 2)
+	want(t, "holds", holds.Load(), shards)
 }

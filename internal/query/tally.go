@@ -99,19 +99,25 @@ func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) 
 	return out, err
 }
 
+// talliesAtOnce is how many events' counts are read in one hold. Each hold waits for its turn, and on a busy server
+// a turn for each event and shard would take all the turns that there are.
+const talliesAtOnce = 128
+
 var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
 	dests, err := r.matching(q.Filter)
-	tallies := make([]tally, len(q.Rounds))
-	hold := r.step
+	tallies, hold := make([]tally, len(q.Rounds)), r.step
 	if len(q.Rounds) == 1 {
 		hold = r.hold
 	}
-	for i := 0; i < len(tallies) && err == nil; i++ {
+	for i := 0; i < len(tallies) && err == nil; {
 		err = hold(func(s *shard.State) (err error) {
-			if q.Filter.empty() {
-				tallies[i], err = wholeTally(s, q.Rounds[i])
-			} else {
+			if !q.Filter.empty() {
 				tallies[i], err = filteredTally(s, q.Rounds[i], q.Filter.VP, dests)
+				i++
+				return err
+			}
+			for end := min(i+talliesAtOnce, len(tallies)); i < end && err == nil; i++ {
+				tallies[i], err = wholeTally(s, q.Rounds[i])
 			}
 			return err
 		})
