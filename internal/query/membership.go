@@ -136,6 +136,9 @@ type delta struct {
 }
 
 var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.MembershipUpdate, error) {
+	if err := r.reach(q.Book); err != nil {
+		return nil, err
+	}
 	res, to := &api.MembershipUpdate{}, q.From
 	var unnumbered []route.Addr
 	var deltas []delta
@@ -152,8 +155,8 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 			unnumbered = unnumbered[:numbersAtOnce]
 			return nil
 		}
-		to.Version = s.Version()
-		to.Book, deltas, err = r.deltas(s, q)
+		to.Version, to.Book = s.Version(), q.Book
+		deltas, err = r.deltas(s, q)
 		return err
 	})
 	if err != nil {
@@ -170,23 +173,30 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 	return res, nil
 })
 
-// deltas also returns the mark of the events that both this server and the reader know.
-func (r *read) deltas(s *shard.State, q *membersQuestion) (known bookMark, deltas []delta, err error) {
+// reach brings this server's catalog up to a mark. One that is asked on another's behalf may lag,
+// and would leave out the accounts of a round that the reader has been told of.
+func (r *read) reach(mark bookMark) (err error) {
+	var behind bool
+	r.store.Catalog(func(c *catalog.State) { behind = markOf(c).Version < mark.Version })
+	if behind {
+		_, err = r.store.FreshCatalog(r.ctx)
+	}
+	return err
+}
+
+func (r *read) deltas(s *shard.State, q *membersQuestion) (deltas []delta, err error) {
 	ledgers := s.Events()
 	if q.Event != 0 {
 		ledgers = []*shard.EventLedger{{ID: q.Event}}
 	}
 	events := make([]*event.Event, len(ledgers))
 	r.store.Catalog(func(c *catalog.State) {
-		if known = markOf(c); q.Book.Version <= known.Version {
-			known = q.Book
-		}
 		for i, l := range ledgers {
 			events[i] = c.Events().Get(l.ID)
 		}
 	})
 	for _, e := range events {
-		if !shown(e) || q.Event == 0 && q.From.Version == 0 && e.Status != event.Open && e.Closed < known.Now {
+		if !shown(e) || q.Event == 0 && q.From.Version == 0 && e.Status != event.Open && e.Closed < q.Book.Now {
 			continue
 		}
 		since := q.From.Version
@@ -195,7 +205,7 @@ func (r *read) deltas(s *shard.State, q *membersQuestion) (known bookMark, delta
 		}
 		l, err := ledgerOf(s, roundOf(e), s.Ledger)
 		if err != nil {
-			return known, nil, err
+			return nil, err
 		}
 		if l == nil || l.Version <= since {
 			continue
@@ -207,7 +217,7 @@ func (r *read) deltas(s *shard.State, q *membersQuestion) (known bookMark, delta
 			}
 		}
 	}
-	return known, deltas, nil
+	return deltas, nil
 }
 
 // only shows the paths of the states that were not asked for as having left the account.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/query"
@@ -26,7 +28,7 @@ import (
 func TestACopyOfTheMembershipStaysTrue(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
-		servers := []*query.Service{query.New(w.still()), query.New(elsewhere{w.still()})}
+		servers := []*query.Service{query.New(w.still()), query.New(elsewhere{w.still(), w.still()})}
 		states := rapid.SampledFrom([][]api.PathState{nil, {api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_PENDING}}).Draw(t, "states")
 		var members client.Members
 		var ids []event.ID
@@ -176,4 +178,34 @@ func TestAnUpdateIsNotCalledWholeIfTheEventHappenedAgainMeanwhile(t *testing.T) 
 	}
 	want(t, "round", members.Events[uint64(e.ID)].Event.GetRound(), 2)
 	w.compare(&members, w.cat.Events().Get(e.ID), nil)
+}
+
+// lagging has a catalog that is empty until it is brought up to date.
+type lagging struct {
+	query.Still
+	fresh *atomic.Bool
+}
+
+func (s lagging) FreshCatalog(ctx context.Context) (route.Time, error) {
+	s.fresh.Store(true)
+	return s.Still.FreshCatalog(ctx)
+}
+
+func (s lagging) Catalog(read func(*catalog.State)) {
+	if !s.fresh.Load() {
+		s.Cat = catalog.New()
+	}
+	read(s.Cat)
+}
+
+func TestAnUpdateIsWholeThoughAnotherServersCatalogLags(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	s := query.New(elsewhere{w.still(), lagging{w.still(), new(atomic.Bool)}})
+	var members client.Members
+	u := must(s.GetMembership(t.Context(), &api.MembershipRequest{EventId: uint64(e.ID)}))
+	if u.GetMore() || members.Apply(u) != nil {
+		t.Fatal("the update is not the whole")
+	}
+	w.compare(&members, e, nil)
 }

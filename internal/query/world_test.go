@@ -100,20 +100,23 @@ func (w *world) still() query.Still {
 }
 
 // elsewhere holds no shard, so that every question is encoded and forwarded.
-type elsewhere struct{ query.Still }
+type elsewhere struct {
+	query.Still
+	other query.Store
+}
 
 func (elsewhere) FreshShard(context.Context, int) (route.Time, error) { return 0, query.ErrElsewhere }
 
 func (elsewhere) Remote(int) string { return "another" }
 
 func (e elsewhere) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
-	return query.New(e.Still).Answer(ctx, call)
+	return query.New(e.other).Answer(ctx, call)
 }
 
 // both runs a test against a server that holds every shard, and one that holds none.
 func both(t *testing.T, test func(*testing.T, *world, *query.Service)) {
 	t.Run("held", func(t *testing.T) { w := newWorld(t); test(t, w, query.New(w.still())) })
-	t.Run("forwarded", func(t *testing.T) { w := newWorld(t); test(t, w, query.New(elsewhere{w.still()})) })
+	t.Run("forwarded", func(t *testing.T) { w := newWorld(t); test(t, w, query.New(elsewhere{w.still(), w.still()})) })
 }
 
 func (w *world) do(vp int, e shard.Entry) shard.Outcome {
