@@ -253,7 +253,8 @@ func (a *audit) check(ctx context.Context, vp int, v *verdict) error {
 			accounts[d.round] = roaring.FastOr(slices.Collect(maps.Values(d.round.ledger.Paths[vp]))...)
 		}
 		at := min(a.detected[d].At, a.closed(d.round))
-		note(past.through(at, d.hop), accounts[d.round], "crossed %s at %v and are not in #%d", d.hop, at.Sub(a.cfg.Start), d.round.id)
+		note(past.through(at, d.hop), accounts[d.round], "crossed %s at %v and are not in round %d of #%d, as read at %v",
+			d.hop, at.Sub(a.cfg.Start), d.round.round, d.round.id, d.round.ledger.at)
 	}
 	for _, c := range a.overdue {
 		note(past.through(c.At, c.leftAt(vp)...), none, "crossed the zones of %s at %v, which are still pending", a.name(c.path()), c.At.Sub(a.cfg.Start))
