@@ -1,6 +1,7 @@
 package routeset
 
 import (
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -44,8 +45,8 @@ func (b *draft) child(parent Node, hop HopID) Node {
 func (b *draft) addTree(t *Tree, hidden *roaring.Bitmap) {
 	indexed, copied := Node(len(b.edges)), make([]Node, t.Nodes())
 	b.edges, b.paths = slices.Grow(b.edges, t.Nodes()), slices.Grow(b.paths, t.Paths())
-	for n := 1; n < t.Nodes(); n++ {
-		e := edge{copied[t.parent[n]], t.hop[n]}
+	for n := Node(1); int(n) < t.Nodes(); n++ {
+		e := edge{copied[t.Parent(n)], t.HopID(n)}
 		if e.parent < indexed {
 			copied[n] = b.index[e]
 		}
@@ -53,8 +54,9 @@ func (b *draft) addTree(t *Tree, hidden *roaring.Bitmap) {
 			copied[n], b.edges = Node(len(b.edges)), append(b.edges, e)
 		}
 	}
-	roaring.Flip(hidden, 0, uint64(t.Paths())).Iterate(func(p uint32) bool {
-		b.paths = append(b.paths, draftPath{t.dest[p], copied[t.leaf[p]], t.ending[p]})
+	roaring.Flip(hidden, 0, uint64(t.Paths())).Iterate(func(i uint32) bool {
+		p := Pos(i)
+		b.paths = append(b.paths, draftPath{t.Dest(p), copied[t.Leaf(p)], t.endingOf(p)})
 		return true
 	})
 }
@@ -69,14 +71,9 @@ type extent struct {
 // Siblings, and the paths of one node, keep the order in which they were added.
 func (b *draft) freeze(table *Table) *Tree {
 	own, size := b.measure()
-	nodes, paths := int(size[0].nodes), len(b.paths)
-	t := &Tree{
-		table: table,
-		hop:   make([]HopID, nodes), parent: make([]Node, nodes), end: make([]Node, nodes),
-		depth: make([]uint8, nodes), first: make([]Pos, nodes+1),
-		dest: make([]Dest, paths), leaf: make([]Node, paths), ending: make([]Ending, paths),
-	}
-	t.end[0], t.first[nodes] = Node(nodes), Pos(paths)
+	t := b.emptyTree(table, int(size[0].nodes))
+	t.end.put(0, uint32(t.nodes))
+	t.first.put(uint32(t.nodes), uint32(t.paths))
 
 	placed := make([]Node, len(b.edges))
 	next := make([]extent, len(b.edges)) // where each node's next child goes
@@ -90,16 +87,38 @@ func (b *draft) freeze(table *Table) *Tree {
 		n, parent := at.nodes, placed[e.parent]
 		placed[i], next[i] = n, extent{n + 1, at.paths + own[i]}
 		next[e.parent] = extent{n + size[i].nodes, at.paths + size[i].paths}
-		t.hop[n], t.parent[n], t.end[n], t.depth[n], t.first[n] = e.hop, parent, n+size[i].nodes, t.depth[parent]+1, at.paths
+		t.hop.put(uint32(n), uint32(e.hop))
+		t.parent.put(uint32(n), uint32(parent))
+		t.depth.put(uint32(n), uint32(uint8(t.Depth(parent)+1)))
+		t.end.put(uint32(n), uint32(n+size[i].nodes))
+		t.first.put(uint32(n), uint32(at.paths))
 	}
 	for _, path := range slices.Backward(b.paths) {
 		own[path.leaf]--
 		n := placed[path.leaf]
-		p := t.first[n] + own[path.leaf]
-		t.dest[p], t.leaf[p], t.ending[p] = path.dest, n, path.ending
+		p := t.firstPath(n) + own[path.leaf]
+		t.dest.put(uint32(p), uint32(path.dest))
+		t.leaf.put(uint32(p), uint32(n))
+		t.ending.put(uint32(p), uint32(path.ending))
 		t.pos.set(path.dest, p+1)
 	}
 	t.indexHops()
+	return t
+}
+
+// emptyTree returns a tree with room for the draft's paths, and for that many of its nodes.
+func (b *draft) emptyTree(table *Table, nodes int) *Tree {
+	var most draftPath
+	for _, p := range b.paths {
+		most.dest, most.ending = max(most.dest, p.dest), max(most.ending, p.ending)
+	}
+	t := &Tree{
+		table: table, nodes: nodes, paths: len(b.paths),
+		hop: holding(table.Hops()), parent: holding(nodes), depth: holding(math.MaxUint8), end: holding(nodes), first: holding(len(b.paths)),
+		dest: holding(int(most.dest)), leaf: holding(nodes), ending: holding(int(most.ending)),
+	}
+	pack(t.nodes+1, &t.hop, &t.parent, &t.depth, &t.end, &t.first)
+	pack(t.paths, &t.dest, &t.leaf, &t.ending)
 	return t
 }
 
@@ -121,9 +140,9 @@ func (b *draft) measure() (own []Pos, size []extent) {
 }
 
 func (t *Tree) indexHops() {
-	keys := make([]uint64, 0, len(t.hop))
-	for n, hop := range t.hop {
-		if hop != 0 {
+	keys := make([]uint64, 0, t.nodes)
+	for n := range Node(t.nodes) {
+		if hop := t.HopID(n); hop != 0 {
 			keys = append(keys, uint64(hop)<<32|uint64(n))
 		}
 	}
@@ -131,7 +150,7 @@ func (t *Tree) indexHops() {
 	t.byHop = make([]Node, 0, len(keys))
 	last := Node(0)
 	for _, key := range keys {
-		if n := Node(key); t.hop[n] != t.hop[last] || n >= t.end[last] {
+		if n := Node(key); HopID(key>>32) != t.HopID(last) || n >= t.End(last) {
 			t.byHop, last = append(t.byHop, n), n
 		}
 	}

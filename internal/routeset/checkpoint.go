@@ -65,24 +65,25 @@ func Load(table *Table, stored Stored) (*Set, error) {
 			return nil, fmt.Errorf("part %d of the routes: %w", i, r.End())
 		}
 	}
-	s.tracked = roaring.FastOr(Bitmap(s.tree.dest), s.overlaid, s.unrouted)
+	s.tracked = roaring.FastOr(Bitmap(s.tree.appendDests(nil, 0, Pos(s.tree.paths))), s.overlaid, s.unrouted)
 	s.tracked.RunOptimize()
 	return s, nil
 }
 
 func (t *Tree) encode() []byte {
 	var shape, hops, dests, endings, w blob.Writer
-	for n := range t.hop {
-		shape.Len(int(t.first[n+1] - t.first[n]))
+	for n := range Node(t.nodes) {
+		shape.Len(int(t.firstPath(n+1) - t.firstPath(n)))
 		if n > 0 {
-			shape.Len(int(t.depth[n-1]) + 1 - int(t.depth[n]))
-			hops.Uint(uint64(t.hop[n]))
+			shape.Len(t.Depth(n-1) + 1 - t.Depth(n))
+			hops.Uint(uint64(t.HopID(n)))
 		}
 	}
 	last := Dest(0)
-	for p, d := range t.dest {
+	for p := range Pos(t.paths) {
+		d := t.Dest(p)
 		dests.Int(int64(d) - int64(last))
-		endings.Uint(uint64(t.ending[p]))
+		endings.Uint(uint64(t.endingOf(p)))
 		last = d
 	}
 	w.Len(t.Nodes())

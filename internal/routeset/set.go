@@ -60,9 +60,8 @@ func (s *Set) Route(d Dest, buf []route.Addr) (route.Route, bool) {
 
 // Has reports whether the route to d has an answering hop at a TTL. It reads less memory than Route.
 func (s *Set) Has(d Dest, ttl int, hop route.Addr) bool {
-	if s.overlaid.Contains(uint32(d)) {
+	if p, ok := s.overlay.get(d); ok {
 		var buf [route.MaxHops + 1]route.Addr
-		p, _ := s.overlay.get(d)
 		r := s.overlay.route(p, s.table, buf[:0])
 		return r.At(ttl) == hop
 	}
@@ -71,12 +70,12 @@ func (s *Set) Has(d Dest, ttl int, hop route.Addr) bool {
 		return false
 	}
 	t := s.tree
-	n := t.leaf[p]
+	n := t.Leaf(p)
 	above := t.Depth(n) - ttl
 	for range above {
-		n = t.parent[n]
+		n = t.Parent(n)
 	}
-	if above == -1 && t.ending[p].AtDest() {
+	if above == -1 && t.endingOf(p).AtDest() {
 		return s.table.Addr(d) == hop
 	}
 	return above >= 0 && t.Hop(n) == hop
@@ -191,7 +190,7 @@ func (s *Set) Through(hop route.Addr) *roaring.Bitmap {
 	var dests []Dest
 	for _, n := range s.tree.FindID(id) {
 		lo, hi := s.tree.Span(n)
-		dests = append(dests, s.tree.dest[lo:hi]...)
+		dests = s.tree.appendDests(dests, lo, hi)
 	}
 	paths := Bitmap(dests)
 	paths.AndNot(s.overlaid)

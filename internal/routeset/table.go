@@ -4,7 +4,12 @@
 // the paths through a hop are a few contiguous spans. Routes that changed since live in a small mutable overlay.
 package routeset
 
-import "changewatch.dev/changewatch/internal/route"
+import (
+	"encoding/binary"
+	"hash/maphash"
+
+	"changewatch.dev/changewatch/internal/route"
+)
 
 // Dest numbers a destination within one shard, for life.
 type Dest uint32
@@ -53,22 +58,23 @@ func (t *Table) Hops() int { return len(t.hops.addrs) }
 // The slices never change, so they may be read while the table grows.
 func (t *Table) Numbered() (hops, dests []route.Addr) { return t.hops.addrs, t.dests.addrs }
 
-// numbering keeps IPv4 addresses in a map of their own, which is under half the size.
+// numbering keeps IPv4 addresses in an index of their own, which is under half the size of a map.
 type numbering[ID ~uint32] struct {
-	v4    map[[4]byte]ID
+	v4    index
 	other map[route.Addr]ID
 	addrs []route.Addr
 }
 
 func newNumbering[ID ~uint32]() numbering[ID] {
-	return numbering[ID]{v4: map[[4]byte]ID{}, other: map[route.Addr]ID{}}
+	return numbering[ID]{v4: index{slots: make([]slot, 8)}, other: map[route.Addr]ID{}}
 }
 
 func (n *numbering[ID]) find(a route.Addr) (id ID, ok bool) {
-	if ip := a.IP(); ip.Is4() {
-		id, ok = n.v4[ip.As4()]
-	} else {
+	key, isV4 := v4Of(a)
+	if !isV4 {
 		id, ok = n.other[a]
+	} else if s := n.v4.slot(key); s.after != 0 {
+		id, ok = ID(s.after-1), true
 	}
 	return id, ok
 }
@@ -79,10 +85,51 @@ func (n *numbering[ID]) add(a route.Addr) ID {
 		return id
 	}
 	id, n.addrs = ID(len(n.addrs)), append(n.addrs, a)
-	if ip := a.IP(); ip.Is4() {
-		n.v4[ip.As4()] = id
+	if key, isV4 := v4Of(a); isV4 {
+		n.v4.add(slot{key, uint32(id) + 1})
 	} else {
 		n.other[a] = id
 	}
 	return id
+}
+
+func v4Of(a route.Addr) (key uint32, ok bool) {
+	return binary.BigEndian.Uint32(a[12:]), [12]byte(a[:12]) == [12]byte{10: 0xff, 11: 0xff}
+}
+
+// index is a hash table with linear probing. A lookup reads one cache line where a map reads three,
+// and that line can be fetched ahead of time.
+type index struct {
+	slots []slot // a power of two
+	used  int
+}
+
+// slot holds an address and one more than its number, or zero if it is free.
+type slot struct{ key, after uint32 }
+
+// seed keeps anyone from choosing addresses that collide. No answer depends on it.
+var seed = maphash.MakeSeed()
+
+func (x *index) home(key uint32) int { return int(maphash.Comparable(seed, key)) & (len(x.slots) - 1) }
+
+// slot returns the slot that holds key, or else the free one where it belongs.
+func (x *index) slot(key uint32) *slot {
+	i := x.home(key)
+	for x.slots[i].after != 0 && x.slots[i].key != key {
+		i = (i + 1) & (len(x.slots) - 1)
+	}
+	return &x.slots[i]
+}
+
+func (x *index) add(s slot) {
+	if x.used++; x.used > len(x.slots)/4*3 {
+		old := x.slots
+		x.slots = make([]slot, 2*len(old))
+		for _, o := range old {
+			if o.after != 0 {
+				*x.slot(o.key) = o
+			}
+		}
+	}
+	*x.slot(s.key) = s
 }

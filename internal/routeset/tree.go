@@ -17,49 +17,57 @@ type Pos uint32
 type Tree struct {
 	table *Table
 
-	hop    []HopID
-	parent []Node
-	end    []Node
-	depth  []uint8
-	first  []Pos // has one more entry than there are nodes
+	nodes, paths int
+	// These are by Node. first has one more entry than there are nodes.
+	hop, parent, depth, end, first column
+	// These are by Pos.
+	dest, leaf, ending column
 
-	dest   []Dest
-	leaf   []Node
-	ending []Ending
-	pos    paged[Pos] // one more than the position, so that zero means none
+	pos paged[Pos] // one more than the position, so that zero means none
 
 	byHop []Node // the answering nodes by hop, less those below another of the same hop
 }
 
 // Nodes returns the number of nodes, the root included.
-func (t *Tree) Nodes() int { return len(t.hop) }
+func (t *Tree) Nodes() int { return t.nodes }
 
 // Paths returns the number of paths.
-func (t *Tree) Paths() int { return len(t.dest) }
+func (t *Tree) Paths() int { return t.paths }
 
 // Hop returns a node's address.
-func (t *Tree) Hop(n Node) route.Addr { return t.table.Hop(t.hop[n]) }
+func (t *Tree) Hop(n Node) route.Addr { return t.table.Hop(t.HopID(n)) }
 
 // HopID returns the number of a node's address.
-func (t *Tree) HopID(n Node) HopID { return t.hop[n] }
+func (t *Tree) HopID(n Node) HopID { return HopID(t.hop.get(uint32(n))) }
 
 // Parent returns the node before n. The root is its own parent.
-func (t *Tree) Parent(n Node) Node { return t.parent[n] }
+func (t *Tree) Parent(n Node) Node { return Node(t.parent.get(uint32(n))) }
 
 // Depth returns the TTL that a node answers.
-func (t *Tree) Depth(n Node) int { return int(t.depth[n]) }
+func (t *Tree) Depth(n Node) int { return int(t.depth.get(uint32(n))) }
 
 // End returns the first node after n's subtree.
-func (t *Tree) End(n Node) Node { return t.end[n] }
+func (t *Tree) End(n Node) Node { return Node(t.end.get(uint32(n))) }
+
+func (t *Tree) firstPath(n Node) Pos { return Pos(t.first.get(uint32(n))) }
 
 // Span returns the paths that cross n, as lo <= p < hi.
-func (t *Tree) Span(n Node) (lo, hi Pos) { return t.first[n], t.first[t.end[n]] }
+func (t *Tree) Span(n Node) (lo, hi Pos) { return t.firstPath(n), t.firstPath(t.End(n)) }
 
 // Size returns how many paths cross n.
-func (t *Tree) Size(n Node) int { return int(t.first[t.end[n]] - t.first[n]) }
+func (t *Tree) Size(n Node) int { return int(t.firstPath(t.End(n)) - t.firstPath(n)) }
 
 // Dest returns a path's destination.
-func (t *Tree) Dest(p Pos) Dest { return t.dest[p] }
+func (t *Tree) Dest(p Pos) Dest { return Dest(t.dest.get(uint32(p))) }
+
+// appendDests appends the destinations of the paths with lo <= p < hi.
+func (t *Tree) appendDests(dests []Dest, lo, hi Pos) []Dest {
+	dests = slices.Grow(dests, int(hi-lo))
+	for p := lo; p < hi; p++ {
+		dests = append(dests, t.Dest(p))
+	}
+	return dests
+}
 
 // Pos finds the path to d.
 func (t *Tree) Pos(d Dest) (Pos, bool) {
@@ -68,10 +76,12 @@ func (t *Tree) Pos(d Dest) (Pos, bool) {
 }
 
 // Leaf returns a path's last node.
-func (t *Tree) Leaf(p Pos) Node { return t.leaf[p] }
+func (t *Tree) Leaf(p Pos) Node { return Node(t.leaf.get(uint32(p))) }
+
+func (t *Tree) endingOf(p Pos) Ending { return Ending(t.ending.get(uint32(p))) }
 
 // Stop returns why a path ends.
-func (t *Tree) Stop(p Pos) route.Stop { return t.ending[p].Stop() }
+func (t *Tree) Stop(p Pos) route.Stop { return t.endingOf(p).Stop() }
 
 // Find returns the nodes of an answering hop in preorder. Where a route repeats the hop, only the first is
 // listed, so their spans are disjoint. The result is read-only.
@@ -82,9 +92,9 @@ func (t *Tree) Find(hop route.Addr) []Node {
 
 // FindID is Find for a hop's number.
 func (t *Tree) FindID(id HopID) []Node {
-	lo := sort.Search(len(t.byHop), func(i int) bool { return t.hop[t.byHop[i]] >= id })
+	lo := sort.Search(len(t.byHop), func(i int) bool { return t.HopID(t.byHop[i]) >= id })
 	hi := lo
-	for hi < len(t.byHop) && t.hop[t.byHop[hi]] == id {
+	for hi < len(t.byHop) && t.HopID(t.byHop[hi]) == id {
 		hi++
 	}
 	return t.byHop[lo:hi:hi]
@@ -92,11 +102,11 @@ func (t *Tree) FindID(id HopID) []Node {
 
 // Route builds a path's route in buf.
 func (t *Tree) Route(p Pos, buf []route.Addr) route.Route {
-	n := t.leaf[p]
+	n := t.Leaf(p)
 	depth := t.Depth(n)
 	buf = slices.Grow(buf[:0], depth+1)[:depth]
-	for i := depth - 1; i >= 0; i, n = i-1, t.parent[n] {
+	for i := depth - 1; i >= 0; i, n = i-1, t.Parent(n) {
 		buf[i] = t.Hop(n)
 	}
-	return t.ending[p].Join(buf, t.table.Addr(t.dest[p]))
+	return t.endingOf(p).Join(buf, t.table.Addr(t.Dest(p)))
 }

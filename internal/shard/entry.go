@@ -115,6 +115,7 @@ func (s *State) Do(e *Entry, rows kv.Writer) Outcome {
 		}
 	}
 	for _, save := range e.Saves {
+		s.warmResults(save)
 		a.save(save)
 	}
 	a.manage(e)

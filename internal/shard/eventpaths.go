@@ -142,6 +142,7 @@ func (s *State) Prediction(vp *VantagePoint, d routeset.Dest, lookup func(event.
 // It leaves out those measured since a time, which a later event may have moved.
 func (s *State) otherRoutes(vp *VantagePoint, d routeset.Dest, since route.Time) iter.Seq[route.Route] {
 	return func(yield func(route.Route) bool) {
+		s.warmRoutesTo(d)
 		var buf [route.MaxHops + 1]route.Addr
 		for _, other := range s.vps {
 			if measured, _ := other.Routes.Times(d); other == vp || measured >= since {

@@ -103,6 +103,7 @@ const (
 
 // timelines visits each of dests, which must be in order.
 func (s *State) timelines(vp *VantagePoint, dests []routeset.Dest, how reading, visit func(routeset.Dest, timeline)) error {
+	vp.warmPaths(dests[:min(len(dests), maxRun)])
 	for len(dests) > 0 {
 		n := 1
 		for n < min(len(dests), maxRun) && dests[n]-dests[n-1] <= maxGap {
