@@ -13,6 +13,9 @@ import (
 	"connectrpc.com/connect"
 )
 
+// syncBuffer lets most of a prober's calls leave in one write.
+const syncBuffer = 16 << 10
+
 // DialFunc opens a connection, as net.Dialer.DialContext does.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -33,10 +36,28 @@ func New(config *tls.Config, dial DialFunc) *Net {
 	}
 	// In HTTP/1 each call under way needs a connection, and one that is given up loses it. With TLS, a busy client
 	// then spends its time on handshakes, gives up more calls, and never recovers.
+	t.TLSClientConfig, t.TLSHandshakeTimeout = config.Clone(), 5*time.Second
+	syncs := &http.Transport{DialContext: dial, IdleConnTimeout: time.Minute, DisableCompression: true, WriteBufferSize: syncBuffer}
+	syncs.TLSClientConfig, syncs.TLSHandshakeTimeout = config.Clone(), t.TLSHandshakeTimeout
+	syncs.TLSClientConfig.NextProtos = nil
 	t.ForceAttemptHTTP2, t.MaxConnsPerHost = true, 32
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 3 * time.Second} // ends one that a partition left hanging
-	t.TLSClientConfig, t.TLSHandshakeTimeout = config.Clone(), 5*time.Second
-	return &Net{scheme: "https://", Client: &http.Client{Transport: t}}
+	return &Net{scheme: "https://", Client: &http.Client{Transport: transports{t, syncs}}}
+}
+
+// transports keeps Sync in HTTP/1, which costs both ends far less. A prober makes one at a time, and seldom gives it up.
+type transports struct{ calls, syncs *http.Transport }
+
+func (t transports) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Path == string(Sync) {
+		return t.syncs.RoundTrip(req)
+	}
+	return t.calls.RoundTrip(req)
+}
+
+func (t transports) CloseIdleConnections() {
+	t.calls.CloseIdleConnections()
+	t.syncs.CloseIdleConnections()
 }
 
 // Do makes a request. It names the mistake of speaking plain HTTP to a server that has a key.

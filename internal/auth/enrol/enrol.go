@@ -152,7 +152,7 @@ func (id *Identity) join(ctx context.Context, key *ecdsa.PrivateKey) error {
 		return err
 	}
 	net := link.New(id.pin.TLS(), id.Dial)
-	defer net.Transport.(*http.Transport).CloseIdleConnections()
+	defer net.CloseIdleConnections()
 	net.Transport = bearer{net.Transport, id.JoinToken}
 	reply, err := persist(ctx, id, net, Join, &Request{VP: id.VP, PublicKey: public})
 	if err != nil {
