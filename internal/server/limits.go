@@ -118,8 +118,16 @@ type impatientBody struct {
 }
 
 func (b impatientBody) Read(p []byte) (int, error) {
-	_ = b.control.SetReadDeadline(time.Now().Add(stallTimeout))
-	// Left in place, the deadline would end a stream whose request has long been read.
-	defer func() { _ = b.control.SetReadDeadline(time.Time{}) }()
+	// A deadline is set only once it has passed: in HTTP/2, setting one wakes another goroutine.
+	ended := make(chan struct{})
+	stall := time.AfterFunc(stallTimeout, func() {
+		defer close(ended)
+		_ = b.control.SetReadDeadline(time.Unix(1, 0))
+	})
+	defer func() {
+		if !stall.Stop() {
+			<-ended // the controller must not outlive the request
+		}
+	}()
 	return b.ReadCloser.Read(p)
 }

@@ -78,20 +78,21 @@ func (t tokenRecord) refusal(c auth.Claims, now route.Time) error {
 // whileValid returns a context that ends when the token does.
 func (g *Gate) whileValid(ctx context.Context, c auth.Claims) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	go func() {
+	// Nearly every call is over before the first check, and so needs no goroutine.
+	checks := time.AfterFunc(recheckEvery, func() {
 		defer cancel()
-		for {
+		for g.notKnownBad(c) == nil {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(recheckEvery):
 			}
-			if g.notKnownBad(c) != nil {
-				return
-			}
 		}
-	}()
-	return ctx, cancel
+	})
+	return ctx, func() {
+		checks.Stop()
+		cancel()
+	}
 }
 
 // CreateToken makes a token, under a name that no live one has.
