@@ -52,7 +52,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 		FS: fs, Logger: logger{log, d.fail},
 		// The first format in which a damaged write-ahead log can be told from one cut short by a crash.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		CacheSize:          128 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 6,
+		// Pebble takes the memtables, of which it keeps two or three, out of the cache's size.
+		CacheSize: 288 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 6,
 		// Most of what is written is log, and is deleted soon. Stalling it would stall acknowledgements.
 		L0StopWritesThreshold: 1000, LBaseMaxBytes: 512 << 20,
 		FlushDelayDeleteRange:      time.Minute, // so that a quiet server frees the space of its old log too
