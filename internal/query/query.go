@@ -36,7 +36,7 @@ type Store interface {
 	// Catalog and Shard call read with the replica held still.
 	Catalog(read func(*catalog.State))
 	Shard(index int, read func(*shard.State) error) error
-	// Remote names a server that should hold a shard. It returns "" if this one does, or knows of none.
+	// Remote names a server to ask about a shard that this one lacks, or is still catching up in. It returns "" if there is none.
 	Remote(index int) string
 	// Forward has a call answered by the Service of a store that holds its first shard.
 	Forward(ctx context.Context, call *Call) (*Reply, error)

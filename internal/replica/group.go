@@ -73,6 +73,12 @@ func (g *Group) Hosted() (hosted bool) {
 	return hosted
 }
 
+// Serves reports whether this server's copy is the one to read: it has one, and that does not lag far behind a leader's.
+func (g *Group) Serves() (serves bool) {
+	g.node.inspect(func(c *core.Node) { serves = c.Hosts(g.id) && !c.Lags(g.id) })
+	return serves
+}
+
 // Proposal is an entry on its way.
 type Proposal struct {
 	tag     any

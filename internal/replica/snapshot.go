@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -27,7 +26,7 @@ func (n *Node) sendSnapshot(packet *core.Packet) {
 	var to string
 	n.inspect(func(c *core.Node) { to = c.Name(packet.To) })
 	group := packet.Messages[0].Group
-	err := n.post(bulkTraffic, to, snapshotPath, func(_ context.Context, w *bufio.Writer) error {
+	err := n.post(to, snapshotPath, func(w *bufio.Writer) error {
 		view := n.disk.View()
 		defer view.Close()
 		if err := writePacket(w, packet); err != nil {

@@ -32,6 +32,8 @@ const (
 	linkBacklog = 1024
 	redialAfter = 50 * time.Millisecond
 	linkBuffer  = 32 << 10
+	// urgentEvery spaces the writes of small packets, so that a busy server's share them. A write costs far more than a packet.
+	urgentEvery = 500 * time.Microsecond
 	// connectLimit makes a dial start afresh. TCP's own retries grow so far apart
 	// that they would notice the end of a long partition late.
 	connectLimit = 2 * time.Second
@@ -125,8 +127,8 @@ func (n *Node) call(ctx context.Context, kind traffic, to, method, path string, 
 	return response.Body, nil
 }
 
-// post streams to another server what write writes. The context given to write ends with the request.
-func (n *Node) post(kind traffic, to, path string, write func(context.Context, *bufio.Writer) error) error {
+// post streams to another server what write writes.
+func (n *Node) post(to, path string, write func(*bufio.Writer) error) error {
 	ctx, cancel := context.WithCancel(n.life)
 	defer cancel()
 	body, pipe := io.Pipe()
@@ -135,9 +137,9 @@ func (n *Node) post(kind traffic, to, path string, write func(context.Context, *
 	go func() {
 		defer close(written)
 		w := bufio.NewWriterSize(pipe, linkBuffer)
-		pipe.CloseWithError(errors.Join(write(ctx, w), w.Flush()))
+		pipe.CloseWithError(errors.Join(write(w), w.Flush()))
 	}()
-	response, err := n.call(ctx, kind, to, http.MethodPost, path, body)
+	response, err := n.call(ctx, bulkTraffic, to, http.MethodPost, path, body)
 	if err == nil {
 		err = response.Close()
 	}
@@ -185,7 +187,7 @@ func (l *link) run() {
 		case <-life.Done():
 			return
 		}
-		err := l.node.post(l.kind, l.to, packetsPath, func(ctx context.Context, w *bufio.Writer) error { return l.stream(ctx, w, first) })
+		err := l.stream(first)
 		if l.kind == urgentTraffic && life.Err() == nil && time.Since(complained) > time.Minute {
 			complained = time.Now()
 			l.node.cfg.Log.Warn("cannot reach a server", "server", l.to, "error", err)
@@ -197,19 +199,69 @@ func (l *link) run() {
 	}
 }
 
-func (l *link) stream(ctx context.Context, w *bufio.Writer, packet *core.Packet) error {
-	for {
-		err := writePacket(w, packet)
-		if err == nil && len(l.packets) == 0 {
-			err = w.Flush()
+// feed is the body of a link's request. The request's own goroutine takes packets from it, which saves waking another.
+type feed struct {
+	*link
+	ctx   context.Context
+	end   context.CancelFunc
+	next  *core.Packet
+	ready bytes.Buffer
+	// due is when the next packets may leave.
+	due time.Time
+}
+
+func (f *feed) Read(p []byte) (int, error) {
+	if f.ready.Len() == 0 {
+		if err := f.fill(); err != nil {
+			return 0, err
 		}
-		if err != nil {
+	}
+	return f.ready.Read(p)
+}
+
+// fill waits for a packet, and adds those that are waiting behind it.
+func (f *feed) fill() error {
+	if f.ready.Cap() > 8*linkBuffer {
+		f.ready = bytes.Buffer{}
+	}
+	time.Sleep(time.Until(f.due))
+	if f.next == nil {
+		select {
+		case f.next = <-f.packets:
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		}
+	}
+	if f.kind == urgentTraffic {
+		f.due = time.Now().Add(urgentEvery)
+	}
+	for f.next != nil && f.ready.Len() < linkBuffer {
+		if err := writePacket(&f.ready, f.next); err != nil {
 			return err
 		}
 		select {
-		case packet = <-l.packets:
-		case <-ctx.Done():
-			return ctx.Err()
+		case f.next = <-f.packets:
+		default:
+			f.next = nil
 		}
 	}
+	return nil
+}
+
+func (f *feed) Close() error {
+	f.end()
+	return nil
+}
+
+// stream sends packets until the request fails.
+func (l *link) stream(first *core.Packet) error {
+	f := &feed{link: l, next: first}
+	ctx, cancel := context.WithCancel(l.node.life)
+	defer cancel()
+	f.ctx, f.end = context.WithCancel(ctx)
+	response, err := l.node.call(ctx, l.kind, l.to, http.MethodPost, packetsPath, f)
+	if err != nil {
+		return err
+	}
+	return response.Close()
 }

@@ -208,6 +208,9 @@ func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) { retur
 
 func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error) {
 	s, asked := r.shards[index], r.mono()
+	if r.Remote(index) != "" {
+		return 0, query.ErrElsewhere
+	}
 	asOf, err := s.fresh(ctx)
 	if err == nil {
 		s.read(func() { s.horizon.Note(asked, s.state.Now()) })
@@ -252,7 +255,7 @@ func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
 }
 
 func (r *replicas) Remote(index int) string {
-	if r.shards[index].group.Hosted() {
+	if r.shards[index].group.Serves() {
 		return ""
 	}
 	name, _ := r.shards[index].group.Leader()

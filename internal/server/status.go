@@ -76,6 +76,12 @@ func (s *Server) survey(ctx context.Context, wait time.Duration) *survey {
 	})
 	for i := range v.censuses {
 		group.Go(func() (err error) {
+			// Reads of a copy that lags go to its leader, but this server is not ready until its own would do.
+			if sh := s.replicas.shards[i]; sh.group.Hosted() && !sh.group.Serves() {
+				if _, err := sh.fresh(ctx); err != nil {
+					return err
+				}
+			}
 			v.censuses[i], err = s.Census(ctx, i)
 			return err
 		})

@@ -28,6 +28,11 @@ var brokenBuilds = []struct {
 		Plain, string(Ordered),
 	},
 	{
+		"taking a leader and a reader for a majority of five", "replica/core/read.go",
+		" || len(g.members.Voters) > 3", "",
+		Plain, string(Ordered),
+	},
+	{
 		"a budget reset on restart", "lease/holder.go",
 		"now+Quiet", "now",
 		Product, string(Budget),

@@ -123,7 +123,9 @@ func (g *group) step(m *pb.Message) {
 		return
 	}
 	g.noteContact(m)
-	g.stepRaft(m)
+	if !g.answerIndex(m) {
+		g.stepRaft(m)
+	}
 }
 
 // stepRaft ignores Raft's refusals: they are for strangers' messages, and for proposals
@@ -171,7 +173,8 @@ func (g *group) send(m *pb.Message) {
 		}
 	case m.GetType() == pb.MsgSnap:
 		g.node.work.Snapshots = append(g.node.work.Snapshots, g.node.packet(to.id, Packet{Messages: []Message{message}}))
-	case m.GetType() != pb.MsgApp:
+	case m.GetType() != pb.MsgApp || g.onlyCommits(m):
+		g.vouch(m)
 		to.urgent = append(to.urgent, message)
 	case !g.justSent(m):
 		to.appends = append(to.appends, message)

@@ -69,6 +69,12 @@ func (g *group) justSent(m *pb.Message) bool {
 	return false
 }
 
+// onlyCommits reports whether m just brings the commit index to a follower that has every entry before it.
+// It can then share a packet with other groups' messages, since it has no entries to stay behind.
+func (g *group) onlyCommits(m *pb.Message) bool {
+	return len(m.GetEntries()) == 0 && g.progress(m.GetTo()).Match >= m.GetIndex()
+}
+
 func (g *group) progress(id roster.ID) (found tracker.Progress) {
 	g.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
 		if other == id {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 )
@@ -14,6 +15,8 @@ const (
 	// link a reader need not first wait out the round before.
 	readsInFlight  = 3
 	readRetryTicks = 2
+	// lagLimit is how many entries a copy may have left to apply and still be read: half a second of a busy shard's.
+	lagLimit = 25
 )
 
 // reads batches a group's readers into numbered rounds of Raft's ReadIndex.
@@ -56,6 +59,40 @@ func (g *group) askIndex() {
 		r.asked, r.askedAt, r.askedOf = r.asked+1, g.node.now, leader
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(g.readPrefix(), r.asked))
 	}
+}
+
+// vouch adds this server's term to its own request for an index, in a field that Raft leaves unused there.
+func (g *group) vouch(m *pb.Message) {
+	if m.GetType() == pb.MsgReadIndex && m.GetFrom() == g.node.id {
+		m.LogTerm = new(g.raft.BasicStatus().GetTerm())
+	}
+}
+
+// answerIndex answers a follower's request at once if the two of them are a majority, and reports whether it did.
+// Both were in this term after the read began, which is all that a round of heartbeats would show.
+func (g *group) answerIndex(m *pb.Message) bool {
+	if m.GetType() != pb.MsgReadIndex || g.members.Changing() || len(g.members.Voters) > 3 {
+		return false
+	}
+	status := g.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader || m.GetLogTerm() != status.GetTerm() || !g.members.Votes(m.GetFrom()) || !g.members.Votes(g.node.id) {
+		return false
+	}
+	g.send(&pb.Message{
+		Type: pb.MsgReadIndexResp.Enum(), From: new(g.node.id), To: m.From,
+		Term: new(status.GetTerm()), Index: new(status.GetCommit()), Entries: m.GetEntries(),
+	})
+	return true
+}
+
+// Lags reports whether a read would wait long for this server's copy of a group, while another server leads it.
+func (n *Node) Lags(id roster.Group) bool {
+	leader := n.Leader(id)
+	if leader == 0 || leader == n.id {
+		return false
+	}
+	g := n.groups[id]
+	return !g.recovered || g.behind(lagLimit)
 }
 
 // readPrefix tells this run's rounds from an earlier run's.

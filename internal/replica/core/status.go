@@ -104,10 +104,6 @@ func (g *group) status() GroupStatus {
 
 func (g *group) phase() Phase {
 	n := g.node
-	var leaderApplied uint64
-	if r := n.groupReport(n.Leader(g.id), g.id); r != nil {
-		leaderApplied = r.Applied
-	}
 	switch {
 	case !g.recovered: // an old disk may be wrong even about where the group lives
 		return Waiting
@@ -115,10 +111,19 @@ func (g *group) phase() Phase {
 		return Elsewhere
 	case g.leading != 0:
 		return Leading
-	case !g.whole() || g.loading > 0 || !g.members.Votes(n.id) || max(g.ballot.Commit, leaderApplied) > g.applied+backlogLimit:
+	case !g.members.Votes(n.id) || g.behind(backlogLimit):
 		return CatchingUp
 	}
 	return Following
+}
+
+// behind reports whether the machine is not loaded, or has more than limit entries left to apply.
+func (g *group) behind(limit uint64) bool {
+	committed := g.ballot.Commit
+	if r := g.node.groupReport(g.node.Leader(g.id), g.id); r != nil {
+		committed = max(committed, r.Applied)
+	}
+	return !g.whole() || g.loading > 0 || committed > g.applied+limit
 }
 
 func (n *Node) serverStatus(server roster.Server, groups []GroupStatus) ServerStatus {
