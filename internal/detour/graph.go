@@ -8,7 +8,7 @@ import (
 
 // graph joins the new routes of an event's traced paths where they share a hop.
 type graph struct {
-	index map[route.Addr]int32
+	index route.Numbering
 	nodes []node
 	links []link
 	// traces holds the links of each new route.
@@ -25,6 +25,8 @@ type node struct {
 	kept, left, turned int32
 	// broke counts those that left it and then broke off, and joined those that cross it only now.
 	broke, joined int32
+	// local is set if the hop may be another router at each vantage point.
+	local bool
 }
 
 // link leads from one answering hop to the next, over gap silent ones.
@@ -34,21 +36,17 @@ type link struct {
 }
 
 func (g *graph) node(hop route.Addr) int32 {
-	n, ok := g.index[hop]
-	if !ok {
-		if g.index == nil {
-			g.index = map[route.Addr]int32{}
-		}
-		n = int32(len(g.nodes))
-		g.index[hop], g.nodes = n, append(g.nodes, node{hop: hop})
+	n := int32(g.index.Add(hop))
+	if int(n) == len(g.nodes) {
+		g.nodes = append(g.nodes, node{hop: hop, local: !hop.Answers() || hop.Local()})
 	}
 	return n
 }
 
 // find returns the node of a hop, or none.
 func (g *graph) find(hop route.Addr) int32 {
-	if n, ok := g.index[hop]; ok {
-		return n
+	if n, ok := g.index.Find(hop); ok {
+		return int32(n)
 	}
 	return none
 }

@@ -38,8 +38,10 @@ type walk struct {
 	kin    []float32 // by link: the weight of the traces that took it and are like this path
 	marked []int32   // the marks in use
 	likely []int32   // the kin in use
-	steps  []step
-	queue  []int32 // a heap of steps
+	// least is the chance that a step must exceed to be worth queueing.
+	least float32
+	steps []step
+	queue []queued // a heap
 }
 
 // mark is what a walk knows of a node.
@@ -58,6 +60,12 @@ type step struct {
 	prev, node int32
 	// own is the hop's TTL on the old route, or 0.
 	ttl, own uint8
+}
+
+// queued repeats a step's chance, so that ordering the queue reads nothing else.
+type queued struct {
+	chance float32
+	step   int32
 }
 
 var walks = sync.Pool{New: func() any { return new(walk) }}
@@ -154,7 +162,7 @@ func (w *walk) consult(others iter.Seq[route.Route]) {
 		first, complete := none, r.Stop == route.Reached || r.Stop == route.Gap && w.old.Stop != route.Reached
 		for i := len(r.Hops) - 1 - w.known(r); i >= 0 && complete; i-- {
 			n := w.find(r.Hops[i])
-			if n == none || !r.Hops[i].Answers() || r.Hops[i].Local() {
+			if n == none || w.nodes[n].local {
 				continue
 			}
 			if w.closed(n) {
@@ -196,13 +204,11 @@ func (w *walk) search(least float32) (route.Route, float32) {
 	for _, n := range w.marked {
 		w.marks[n].reached = 0
 	}
-	w.steps, w.queue = append(w.steps[:0], step{chance: 1, prev: none, node: w.find(route.Silent)}), append(w.queue[:0], 0)
+	w.steps, w.queue = append(w.steps[:0], step{chance: 1, prev: none, node: w.find(route.Silent)}), append(w.queue[:0], queued{1, 0})
+	w.least = least
 	for taken := 0; len(w.queue) > 0 && taken < mostSteps; {
 		i := w.pop()
 		s := w.steps[i]
-		if s.chance <= least {
-			break
-		}
 		var m mark
 		if s.node != none && s.ttl > 0 {
 			if m = *w.mark(s.node); m.reached&(1<<(s.ttl-1)) != 0 {
@@ -240,7 +246,7 @@ func (w *walk) branch(i int32) {
 			s.chance *= 1 - staying
 		}
 	}
-	if s.node == none || s.chance == 0 {
+	if s.node == none || s.chance <= w.least {
 		return
 	}
 	var seen, kin float32
@@ -326,20 +332,20 @@ func (w *walk) rejoins(hop route.Addr) int {
 }
 
 func (w *walk) push(s step) {
-	if s.ttl > route.MaxHops || int(s.ttl) == w.ttl && w.hopOf(s) != w.hop {
+	if s.chance <= w.least || s.ttl > route.MaxHops || int(s.ttl) == w.ttl && w.hopOf(s) != w.hop {
 		return
 	}
 	i := len(w.queue)
-	w.queue, w.steps = append(w.queue, int32(len(w.steps))), append(w.steps, s)
+	w.queue, w.steps = append(w.queue, queued{s.chance, int32(len(w.steps))}), append(w.steps, s)
 	for ; i > 0 && w.ahead(i, (i-1)/2); i = (i - 1) / 2 {
 		w.queue[i], w.queue[(i-1)/2] = w.queue[(i-1)/2], w.queue[i]
 	}
 }
 
-func (w *walk) ahead(i, j int) bool { return w.steps[w.queue[i]].chance > w.steps[w.queue[j]].chance }
+func (w *walk) ahead(i, j int) bool { return w.queue[i].chance > w.queue[j].chance }
 
 func (w *walk) pop() int32 {
-	first, n := w.queue[0], len(w.queue)-1
+	first, n := w.queue[0].step, len(w.queue)-1
 	w.queue[0], w.queue = w.queue[n], w.queue[:n]
 	for i, child := 0, 1; child < n; i, child = child, 2*child+1 {
 		if child+1 < n && w.ahead(child+1, child) {

@@ -16,6 +16,8 @@ const (
 	largestPage = 10_000
 	// pathsAtOnce is how many paths are read in one hold, which then lasts a few milliseconds at most.
 	pathsAtOnce = 256
+	// movesAtOnce is the same for an event's paths with their routes, since a prediction can take 50 µs.
+	movesAtOnce = 32
 	// mostScanned ends a page that finds few items, before its caller gives up on it.
 	mostScanned = 200_000
 )

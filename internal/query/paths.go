@@ -65,9 +65,14 @@ var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResp
 		return nil, err
 	}
 	var picked []batch
-	page := &api.ListPathsResponse{}
+	page, atOnce := &api.ListPathsResponse{}, pathsAtOnce
+	if c.Event != nil && q.Routes {
+		atOnce = movesAtOnce
+	}
 	page.NextPageToken, err = r.walk(c.Filter.VP, q.Page, c.choose, func(b batch) (int, error) {
-		picked = append(picked, b)
+		for dests := range slices.Chunk(b.dests, atOnce) {
+			picked = append(picked, batch{b.vp, dests})
+		}
 		return len(b.dests), nil
 	})
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 // savedState is how a set differs from what Checkpoint last captured.
 type savedState struct {
 	newTree   bool
-	restamped *roaring.Bitmap
+	restamped marks
 	allStamps bool // stamps changed that restamped does not list
 	stale     bool
 }
@@ -37,13 +37,16 @@ func (s *Set) Checkpoint() func() Stored {
 	if s.saved.newTree {
 		parts[treePart] = s.tree.encode
 	}
-	if s.saved.allStamps || s.saved.restamped.GetCardinality() > s.tracked.GetCardinality()/4 {
-		parts[timesPart] = s.captureStamps(roaring.AndNot(s.tracked, s.unrouted))
-		s.saved.restamped.Clear()
+	lent := &loan{stamps: slices.Clone(s.stamps)}
+	if s.saved.allStamps || uint64(s.saved.restamped.count) > s.tracked.GetCardinality()/4 {
+		routed := roaring.AndNot(s.tracked, s.unrouted)
+		parts[timesPart] = func() []byte { return lent.encode(routed) }
+		s.saved.restamped = marks{}
 	}
-	parts[recentPart] = s.captureRecent()
+	s.lent, parts[recentPart] = lent, s.captureRecent(lent)
 	s.saved = savedState{restamped: s.saved.restamped}
 	return func() (stored Stored) {
+		defer lent.over.Store(true)
 		for i, encode := range parts {
 			if encode != nil {
 				stored[i] = encode()
@@ -114,33 +117,31 @@ func (s *Set) readTree(r *blob.Reader) {
 	}
 }
 
-// captureStamps takes ownership of dests.
-func (s *Set) captureStamps(dests *roaring.Bitmap) func() []byte {
+// encode takes ownership of dests.
+func (l *loan) encode(dests *roaring.Bitmap) []byte {
 	stamps := make([]stamp, 0, dests.GetCardinality())
 	for d := range Dests(dests) {
-		stamps = append(stamps, s.stamps.get(d))
+		stamps = append(stamps, l.stamps.get(d))
 	}
-	return func() []byte {
-		var measured, checked, w blob.Writer
-		var last, newest route.Time
-		for _, st := range stamps {
-			newest = max(newest, st.checked())
-		}
-		for _, st := range stamps {
-			measured.Int(int64(st.measured()-last)<<2 | int64(st.source()))
-			if last = st.measured(); st.checked() == last {
-				checked.Uint(0)
-			} else {
-				checked.Uint(uint64(newest - st.checked() + 1))
-			}
-		}
-		dests.RunOptimize()
-		w.Bitmap(dests)
-		w.Uint(uint64(newest))
-		w.Compressed(measured)
-		w.Compressed(checked)
-		return w
+	var measured, checked, w blob.Writer
+	var last, newest route.Time
+	for _, st := range stamps {
+		newest = max(newest, st.checked())
 	}
+	for _, st := range stamps {
+		measured.Int(int64(st.measured()-last)<<2 | int64(st.source()))
+		if last = st.measured(); st.checked() == last {
+			checked.Uint(0)
+		} else {
+			checked.Uint(uint64(newest - st.checked() + 1))
+		}
+	}
+	dests.RunOptimize()
+	w.Bitmap(dests)
+	w.Uint(uint64(newest))
+	w.Compressed(measured)
+	w.Compressed(checked)
+	return w
 }
 
 func (s *Set) readStamps(r *blob.Reader) *roaring.Bitmap {
@@ -162,11 +163,11 @@ func (s *Set) readStamps(r *blob.Reader) *roaring.Bitmap {
 
 func (s *Set) readTimes(r *blob.Reader) { s.readStamps(r) }
 
-func (s *Set) captureRecent() func() []byte {
-	stamps, unrouted := s.captureStamps(s.saved.restamped.Clone()), s.unrouted.Clone()
+func (s *Set) captureRecent(lent *loan) func() []byte {
+	restamped, unrouted := s.saved.restamped.dense(), s.unrouted.Clone()
 	nodes, paths := slices.Clone(s.overlay.nodes), slices.Clone(s.overlay.paths)
 	return func() []byte {
-		w, routes := blob.Writer(stamps()), blob.Writer{}
+		w, routes := blob.Writer(lent.encode(roaring.FromDense(restamped, false))), blob.Writer{}
 		unrouted.RunOptimize()
 		w.Bitmap(unrouted)
 		// Walking the trie puts alike routes side by side, so each needs only the hops that are new.
@@ -201,7 +202,10 @@ func (s *Set) captureRecent() func() []byte {
 }
 
 func (s *Set) readRecent(r *blob.Reader) {
-	s.saved.restamped, s.unrouted = s.readStamps(r), r.Bitmap()
+	for d := range Dests(s.readStamps(r)) {
+		s.saved.restamped.set(d, true)
+	}
+	s.unrouted = r.Bitmap()
 	count, routes := r.Below(s.table.Dests()+1), r.Compressed(blob.Trusted)
 	var hops []HopID
 	for range count {

@@ -14,8 +14,7 @@ type overlay struct {
 	byDest map[Dest]uint32
 	byHop  map[HopID]Node // the head of each hop's sameHop list
 	free   uint32         // the head of the list of unused paths
-	// held has a bit for each key of byDest. Few paths are here, and a bit says so sooner than the map does.
-	held paged[uint64]
+	held   marks          // the keys of byDest
 }
 
 type overlayNode struct {
@@ -31,15 +30,11 @@ type overlayPath struct {
 }
 
 func (o *overlay) get(d Dest) (draftPath, bool) {
-	if !o.holds(d) {
+	if !o.held.has(d) {
 		return draftPath{}, false
 	}
 	return o.paths[o.byDest[d]].draftPath, true
 }
-
-func (o *overlay) holds(d Dest) bool { return o.held.get(d/64)>>(d%64)&1 != 0 }
-
-func (o *overlay) flip(d Dest) { o.held.set(d/64, o.held.get(d/64)^1<<(d%64)) }
 
 // add stores a path that the overlay does not hold.
 func (o *overlay) add(d Dest, hops []HopID, ending Ending) {
@@ -59,7 +54,7 @@ func (o *overlay) add(d Dest, hops []HopID, ending Ending) {
 	o.free = o.paths[i].next
 	o.paths[i] = overlayPath{draftPath: draftPath{d, n, ending}, next: head}
 	o.paths[head].prev, o.nodes[n].path, o.byDest[d] = i, i, i
-	o.flip(d)
+	o.held.set(d, true)
 }
 
 func (o *overlay) child(parent Node, hop HopID, before []HopID) Node {
@@ -79,11 +74,11 @@ func (o *overlay) child(parent Node, hop HopID, before []HopID) Node {
 
 // remove leaves the path's nodes in place, for a route that flaps, until the overlay is empty.
 func (o *overlay) remove(d Dest) {
-	if !o.holds(d) {
+	if !o.held.has(d) {
 		return
 	}
 	i := o.byDest[d]
-	o.flip(d)
+	o.held.set(d, false)
 	if delete(o.byDest, d); len(o.byDest) == 0 {
 		*o = overlay{}
 		return

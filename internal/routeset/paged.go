@@ -23,3 +23,34 @@ func (p *paged[T]) set(d Dest, v T) {
 	}
 	(*p)[i][d%pageSize] = v
 }
+
+// marks is a set of destinations. It takes more room than a roaring bitmap, but one read tells whether it has one.
+type marks struct {
+	words paged[uint64]
+	count int
+}
+
+func (m *marks) has(d Dest) bool { return m.words.get(d/64)>>(d%64)&1 != 0 }
+
+func (m *marks) set(d Dest, in bool) {
+	if m.has(d) == in {
+		return
+	}
+	m.words.set(d/64, m.words.get(d/64)^1<<(d%64))
+	if in {
+		m.count++
+	} else {
+		m.count--
+	}
+}
+
+// dense returns a copy in the form that roaring.FromDense takes.
+func (m *marks) dense() []uint64 {
+	words := make([]uint64, len(m.words)*pageSize)
+	for i, page := range m.words {
+		if page != nil {
+			copy(words[i*pageSize:], page[:])
+		}
+	}
+	return words
+}

@@ -23,7 +23,7 @@ func (s *Set) Graft(pack *routepack.Pack) (rest []routepack.Path) {
 			rest = append(rest, p)
 			continue
 		}
-		s.stamps.set(d, newStamp(p.At, p.At, ImportSource(pack.OwnFlow)))
+		s.setStamp(d, newStamp(p.At, p.At, ImportSource(pack.OwnFlow)))
 		fresh, dests = append(fresh, p), append(dests, d)
 	}
 	if len(fresh) == 0 {

@@ -14,6 +14,7 @@ type Set struct {
 	tree    *Tree
 	overlay overlay
 	stamps  paged[stamp]
+	lent    *loan
 
 	overlaid *roaring.Bitmap // the Dests in the overlay
 	hidden   *roaring.Bitmap // the Pos of each tree path that the overlay replaces
@@ -28,7 +29,6 @@ func New(table *Table) *Set {
 	return &Set{
 		table: table, tree: newDraft(0, 0).freeze(table),
 		overlaid: roaring.New(), hidden: roaring.New(), tracked: roaring.New(), unrouted: roaring.New(),
-		saved: savedState{restamped: roaring.New()},
 	}
 }
 
@@ -128,7 +128,7 @@ func (s *Set) Untrack(dests *roaring.Bitmap) {
 	s.unrouted.AndNot(gone)
 	s.overlaid.AndNot(gone)
 	for d := range Dests(gone) {
-		s.stamps.set(d, stamp{})
+		s.setStamp(d, stamp{})
 		if p, ok := s.tree.Pos(d); ok {
 			s.hidden.Add(uint32(p))
 		}
@@ -179,8 +179,8 @@ func (s *Set) Check(d Dest, at route.Time) {
 }
 
 func (s *Set) restamp(d Dest, st stamp) {
-	s.stamps.set(d, st)
-	s.saved.restamped.Add(uint32(d))
+	s.setStamp(d, st)
+	s.saved.restamped.set(d, true)
 	s.saved.stale = true
 }
 

@@ -1,6 +1,7 @@
 package routeset_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -95,12 +96,18 @@ func (m *model) Graft(t *rapid.T) {
 }
 
 func (m *model) Checkpoint(t *rapid.T) {
-	for i, part := range m.set.Checkpoint()() {
+	write, captured := m.set.Checkpoint(), maps.Clone(m.paths)
+	for range rapid.IntRange(0, 2).Draw(t, "changes while it is written") {
+		m.Put(t)
+		m.Probe(t)
+	}
+	for i, part := range write() {
 		if part != nil {
 			m.stored[i] = part
 		}
 	}
 	if rapid.Bool().Draw(t, "restart") {
+		m.paths = captured
 		var err error
 		if m.set, err = routeset.Load(m.table, m.stored); err != nil {
 			t.Fatal(err)
@@ -112,6 +119,7 @@ func (m *model) Check(t *rapid.T) {
 	for d := range routeset.Dest(m.table.Dests()) {
 		m.checkPath(t, d)
 	}
+	m.checkInStep(t)
 	for _, hop := range slices.Concat(routetest.Hops[1:], routetest.Dests) {
 		var all, overlaid []routeset.Dest
 		for d := range routeset.Dest(m.table.Dests()) {
@@ -129,6 +137,25 @@ func (m *model) Check(t *rapid.T) {
 		}
 	}
 	checkShape(t, m.set.Tree())
+}
+
+func (m *model) checkInStep(t *rapid.T) {
+	var wants []routeset.Want
+	var got, want []route.Route
+	for i := range 10 * m.table.Dests() {
+		d := routeset.Dest(i % m.table.Dests())
+		if wants = append(wants, routeset.Want{Set: m.set, Dest: d, TTL: i % 7 / 5}); m.paths[d].measured != 0 {
+			want = append(want, m.paths[d].route)
+		}
+	}
+	routeset.Warm(wants)
+	routeset.Routes(wants, func(r route.Route) bool {
+		got = append(got, r.Clone())
+		return true
+	})
+	if !slices.EqualFunc(got, want, route.Route.Equal) {
+		t.Fatalf("read in step, the routes are %v, want %v", got, want)
+	}
 }
 
 func (m *model) checkPath(t *rapid.T, d routeset.Dest) {

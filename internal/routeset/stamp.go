@@ -1,6 +1,10 @@
 package routeset
 
-import "changewatch.dev/changewatch/internal/route"
+import (
+	"sync/atomic"
+
+	"changewatch.dev/changewatch/internal/route"
+)
 
 // Source says where a route came from.
 type Source uint8
@@ -50,3 +54,20 @@ func (s stamp) checked() route.Time {
 }
 
 func (s stamp) source() Source { return Source(s.high >> (2 * highBits)) }
+
+// loan is the stamps as a checkpoint captured them. Until it has read them, a page is copied before it is changed.
+// Copying them all at the capture would hold up a shard for tens of milliseconds.
+type loan struct {
+	stamps paged[stamp]
+	over   atomic.Bool
+}
+
+func (s *Set) setStamp(d Dest, st stamp) {
+	if s.lent != nil && s.lent.over.Load() {
+		s.lent = nil
+	}
+	if i := int(d / pageSize); s.lent != nil && i < len(s.lent.stamps) && s.stamps[i] != nil && s.stamps[i] == s.lent.stamps[i] {
+		s.stamps[i] = new(*s.stamps[i])
+	}
+	s.stamps.set(d, st)
+}

@@ -2,16 +2,16 @@ package routeset
 
 import (
 	"slices"
+	"sync"
 
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Reading a route follows a chain of a dozen links through gigabytes, and waits for memory at each. The functions
-// here follow many chains in step, so that the waits overlap, and leave what they passed in the processor's cache.
-// They change nothing. What they return means nothing, and only keeps the compiler from dropping the reads.
+// Reading a route follows a chain of a dozen links through gigabytes, and waits for memory at each.
+// The functions here follow many chains in step, so that the waits overlap.
 
-// warmAtOnce is more than a core can wait for at once, and little enough to stay in its cache.
-const warmAtOnce = 32
+// inStep is more chains than a core can wait for at once, and few enough to stay in its cache.
+const inStep = 32
 
 // Want is a path that is about to be read: its hop at a TTL, or all of it if that is zero.
 type Want struct {
@@ -20,73 +20,104 @@ type Want struct {
 	TTL  int
 }
 
-// Warm makes the paths quick to read.
-//
-//go:noinline
-func Warm(wants []Want) (sum uint32) {
-	for some := range slices.Chunk(wants, warmAtOnce) {
-		var chains [warmAtOnce]chain
-		for i, w := range some {
-			chains[i] = chain{tree: w.Set.tree, at: uint32(w.Set.tree.pos.get(w.Dest)), ttl: w.TTL}
-			sum += w.Set.stamps.get(w.Dest).high + uint32(w.Set.overlay.held.get(w.Dest/64))
-		}
-		live := chains[:0]
-		for _, c := range chains[:len(some)] {
-			if c.at != 0 {
-				c.at = uint32(c.tree.Leaf(Pos(c.at - 1)))
-				live = append(live, c)
-			}
-		}
-		for i := range live {
-			live[i].depth = live[i].tree.Depth(Node(live[i].at))
-		}
-		sum += climb(live)
-	}
-	return sum
-}
-
-// chain is a path on its way from its leaf to the root.
+// chain is a tree's path on its way from its leaf to the root. Its tree is nil if the path has no route there.
 type chain struct {
-	tree       *Tree
-	at         uint32
-	depth, ttl int
+	tree *Tree
+	pos  Pos
+	at   Node
+	// depth is that of at. The hops from there up to TTL ttl are still to be read, into their places after base.
+	depth, ttl, base int32
 }
 
-func climb(chains []chain) (sum uint32) {
-	for len(chains) > 0 {
-		left := chains[:0]
-		for _, c := range chains {
-			n := Node(c.at)
-			if c.ttl == 0 || c.depth <= c.ttl {
-				sum += uint32(c.tree.table.hops.addrs[c.tree.HopID(n)][0])
-			}
-			if c.depth > max(c.ttl, 1) {
-				c.at, c.depth = uint32(c.tree.Parent(n)), c.depth-1
-				left = append(left, c)
-			}
-		}
-		chains = left
-	}
-	return sum
+// batch holds some paths' routes.
+type batch struct {
+	chains [inStep]chain
+	hops   []route.Addr
+	// stamps is never read. Writing it keeps the compiler from dropping the reads.
+	stamps [inStep]stamp
+	buf    [route.MaxHops + 1]route.Addr
 }
 
-// WarmDests makes the destinations quick to look up.
-func (t *Table) WarmDests(addrs []route.Addr) uint32 { return t.dests.v4.warm(addrs) }
+var batches = sync.Pool{New: func() any { return new(batch) }}
 
-// WarmHops makes the hops quick to look up.
-func (t *Table) WarmHops(addrs []route.Addr) uint32 { return t.hops.v4.warm(addrs) }
-
-//go:noinline
-func (x *index) warm(addrs []route.Addr) (sum uint32) {
-	for some := range slices.Chunk(addrs, warmAtOnce) {
-		var homes [warmAtOnce]int
-		for i, a := range some {
-			key, _ := v4Of(a)
-			homes[i] = x.home(key)
+// Warm brings into the processor's cache what reading the paths and their times will need.
+func Warm(wants []Want) {
+	b := batches.Get().(*batch)
+	defer b.release()
+	for ; len(wants) > 0; wants = wants[min(len(wants), inStep):] {
+		some := wants[:min(len(wants), inStep)]
+		for i, w := range some {
+			b.stamps[i] = w.Set.stamps.get(w.Dest)
 		}
-		for _, i := range homes[:len(some)] {
-			sum += x.slots[i].key
+		b.read(some)
+	}
+}
+
+// Routes visits the current routes of those paths that have one, until visit returns false. Each is good until the next.
+func Routes(wants []Want, visit func(route.Route) bool) {
+	b := batches.Get().(*batch)
+	defer b.release()
+	for i, w := range wants {
+		if i%inStep == 0 {
+			b.read(wants[i:min(len(wants), i+inStep)])
+		}
+		if r, ok := b.route(i%inStep, w, b.buf[:0]); ok && !visit(r) {
+			return
 		}
 	}
-	return sum
+}
+
+func (b *batch) release() {
+	clear(b.chains[:]) // or they would keep trees alive
+	batches.Put(b)
+}
+
+func (b *batch) read(wants []Want) {
+	chains := b.chains[:len(wants)]
+	for i, w := range wants {
+		p, inTree := w.Set.tree.Pos(w.Dest)
+		if chains[i] = (chain{pos: p, ttl: int32(w.TTL)}); inTree && !w.Set.overlay.held.has(w.Dest) {
+			chains[i].tree = w.Set.tree
+		}
+	}
+	for i := range chains {
+		if c := &chains[i]; c.tree != nil {
+			c.at = c.tree.Leaf(c.pos)
+		}
+	}
+	var used, longest int32
+	for i := range chains {
+		if c := &chains[i]; c.tree != nil {
+			c.depth, c.base = int32(c.tree.Depth(c.at)), used
+			used, longest = used+c.depth, max(longest, c.depth)
+		}
+	}
+	b.hops = slices.Grow(b.hops[:0], int(used))[:used]
+	for range longest {
+		b.climb(chains)
+	}
+}
+
+// climb takes each chain one hop up.
+func (b *batch) climb(chains []chain) {
+	for i := range chains {
+		c := &chains[i]
+		if c.depth == 0 || c.depth < c.ttl {
+			continue
+		}
+		if c.ttl == 0 || c.depth == c.ttl {
+			b.hops[c.base+c.depth-1] = c.tree.Hop(c.at)
+		}
+		c.at, c.depth = c.tree.Parent(c.at), c.depth-1
+	}
+}
+
+// route builds in buf the route of a path that has been read.
+func (b *batch) route(i int, w Want, buf []route.Addr) (route.Route, bool) {
+	c := &b.chains[i]
+	if c.tree == nil || w.TTL != 0 {
+		return w.Set.Route(w.Dest, buf)
+	}
+	hops := b.hops[c.base:][:c.tree.Depth(c.tree.Leaf(c.pos))]
+	return c.tree.endingOf(c.pos).Join(append(buf, hops...), w.Set.table.Addr(w.Dest)), true
 }

@@ -138,20 +138,17 @@ func (s *State) Prediction(vp *VantagePoint, d routeset.Dest, lookup func(event.
 	return s.predict(vp, d, reporting, len(reporting), held.Trace)
 }
 
-// otherRoutes visits the routes to d from the shard's other vantage points. Each is good until the next.
+// otherRoutes visits the routes to d from the first few of the shard's other vantage points. Each is good until the next.
 // It leaves out those measured since a time, which a later event may have moved.
 func (s *State) otherRoutes(vp *VantagePoint, d routeset.Dest, since route.Time) iter.Seq[route.Route] {
 	return func(yield func(route.Route) bool) {
-		s.warmRoutesTo(d)
-		var buf [route.MaxHops + 1]route.Addr
+		wants := make([]routeset.Want, 0, warmAtOnce)
 		for _, other := range s.vps {
-			if measured, _ := other.Routes.Times(d); other == vp || measured >= since {
-				continue
-			}
-			if r, ok := other.Routes.Route(d, buf[:0]); ok && !yield(r) {
-				return
+			if measured, _ := other.Routes.Times(d); other != vp && measured != 0 && measured < since && len(wants) < warmAtOnce {
+				wants = append(wants, routeset.Want{Set: other.Routes, Dest: d})
 			}
 		}
+		routeset.Routes(wants, yield)
 	}
 }
 

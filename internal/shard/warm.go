@@ -43,12 +43,3 @@ func (v *VantagePoint) warmPaths(dests []routeset.Dest) {
 		routeset.Warm(wants)
 	}
 }
-
-// warmRoutesTo fetches the first vantage points' routes to a destination.
-func (s *State) warmRoutesTo(d routeset.Dest) {
-	wants := make([]routeset.Want, 0, warmAtOnce)
-	for _, vp := range s.vps[:min(len(s.vps), warmAtOnce)] {
-		wants = append(wants, routeset.Want{Set: vp.Routes, Dest: d})
-	}
-	routeset.Warm(wants)
-}
