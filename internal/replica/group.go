@@ -161,13 +161,22 @@ func (g *Group) runTasks() {
 			if g.node.life.Err() != nil {
 				return
 			}
-			if rest, err := g.applier.Run(t); rest != nil {
+			if rest, err := g.run(t); rest != nil {
 				checkpoint.Go(func() { g.finish(t, rest()) })
 			} else {
 				g.finish(t, err)
 			}
 		}
 	}
+}
+
+// run leaves some cores free while shards catch up, so that the server can still pass reads on and answer its peers.
+func (g *Group) run(t *core.Task) (rest func() error, err error) {
+	if t.Heavy() && g.id != Catalog {
+		g.node.heavy <- struct{}{}
+		defer func() { <-g.node.heavy }()
+	}
+	return g.applier.Run(t)
 }
 
 func (g *Group) finish(t *core.Task, err error) {

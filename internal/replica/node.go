@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -108,6 +109,7 @@ type Node struct {
 	writes     queue[*core.Write]
 	transports [traffics]*http.Transport
 	sends      chan struct{} // a token for each snapshot being sent
+	heavy      chan struct{} // and one for each heavy task that is running
 
 	life    context.Context // ends at Close or at a failure
 	end     context.CancelFunc
@@ -132,6 +134,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg = cfg.withDefaults()
 	n := &Node{
 		cfg: cfg, wake: make(chan struct{}, 1), sends: make(chan struct{}, snapshotsAtOnce), writes: newQueue[*core.Write](),
+		heavy: make(chan struct{}, (runtime.GOMAXPROCS(0)*5+7)/8),
 		links: map[linkKey]*link{}, addresses: map[string]string{},
 	}
 	transport, ok := cfg.Client.Transport.(*http.Transport)

@@ -139,6 +139,28 @@ func (b *draft) measure() (own []Pos, size []extent) {
 	return own, size
 }
 
+// sortByHop orders keys by their upper halves, which are below limit, and otherwise keeps their order.
+// It is a radix sort: comparing took a third of the time in which a server loaded its routes.
+func sortByHop(keys []uint64, limit int) []uint64 {
+	const digitBits, digits = 11, 1 << 11
+	sorted := make([]uint64, len(keys))
+	for shift := 32; limit > 1<<(shift-32); shift += digitBits {
+		var next [digits + 1]int
+		for _, key := range keys {
+			next[key>>shift%digits+1]++
+		}
+		for digit := range digits {
+			next[digit+1] += next[digit]
+		}
+		for _, key := range keys {
+			sorted[next[key>>shift%digits]] = key
+			next[key>>shift%digits]++
+		}
+		keys, sorted = sorted, keys
+	}
+	return keys
+}
+
 func (t *Tree) indexHops() {
 	keys := make([]uint64, 0, t.nodes)
 	for n := range Node(t.nodes) {
@@ -146,7 +168,7 @@ func (t *Tree) indexHops() {
 			keys = append(keys, uint64(hop)<<32|uint64(n))
 		}
 	}
-	slices.Sort(keys)
+	keys = sortByHop(keys, t.table.Hops())
 	t.byHop = make([]Node, 0, len(keys))
 	last := Node(0)
 	for _, key := range keys {

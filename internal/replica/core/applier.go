@@ -17,6 +17,7 @@ type Task struct {
 
 	entries    []*pb.Entry
 	tags       []any // of the entries, or of the proposals lost with a leadership
+	backlog    bool
 	lead       *uint64
 	checkpoint *store.Checkpoint
 	size       int // of the checkpoint, once written
@@ -28,6 +29,9 @@ type Task struct {
 
 // Loads reports whether the task replaces the machine's state. It must not begin while a checkpoint is being written.
 func (t *Task) Loads() bool { return t.load != nil }
+
+// Heavy reports whether the task is a load, or a long stretch of the log for a server that does not lead.
+func (t *Task) Heavy() bool { return t.load != nil || t.backlog }
 
 // Done tells the node that a task is finished.
 func (n *Node) Done(t *Task) {

@@ -251,8 +251,9 @@ func (g *group) write(change func(kv.Writer), then func()) {
 func (g *group) hand(m *pb.Message) {
 	entries := m.GetEntries()
 	task := &Task{entries: entries, tags: make([]any, len(entries))}
+	var size int
 	for i, e := range entries {
-		g.checkpoints.grown += cost(e)
+		size += cost(e)
 		if e.GetType() != pb.EntryNormal {
 			g.applyChange(e)
 		} else if store.ForMachine(e) && e.GetTerm() == g.leading {
@@ -260,6 +261,8 @@ func (g *group) hand(m *pb.Message) {
 			task.tags[i], g.tags[0], g.tags = g.tags[0], nil, g.tags[1:]
 		}
 	}
+	g.checkpoints.grown += size
+	task.backlog = g.won == 0 && size > g.node.cfg.Limits.MessageBytes/2
 	last := entries[len(entries)-1]
 	g.handed = last.GetIndex()
 	respond := g.responder(m.GetResponses())
