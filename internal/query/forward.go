@@ -13,6 +13,8 @@ import (
 type Call struct {
 	Op    string `cbor:"1,keyasint"`
 	Parts []Part `cbor:"2,keyasint"`
+	// To names the server. If it is empty, the call goes to the first shard's leader.
+	To string `cbor:"-"`
 }
 
 // Part is one shard's question, or its answer.
@@ -55,9 +57,9 @@ func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
 	return reply, group.Wait()
 }
 
-// forward asks shards that this server does not hold. Those that the first one's server lacks go in a further call.
-func (o op[Req, Res]) forward(a *answer, shards []int, req func(index int) *Req) ([]*Res, error) {
-	call, place := &Call{Op: o.name}, map[int]int{}
+// forward asks shards at another server. Those that the first one's server lacks go in a further call.
+func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index int) *Req) ([]*Res, error) {
+	call, place := &Call{Op: o.name, To: to}, map[int]int{}
 	for i, index := range shards {
 		body, err := encode(req(index))
 		if err != nil {

@@ -154,8 +154,8 @@ var changesOp = newOp("changes", func(r *read, q *changesQuestion) (*api.ListCha
 	list := func(b batch) (int, error) {
 		before := len(res.Changes)
 		err := r.step(func(s *shard.State) error {
-			vp := s.VPs()[b.vp]
-			return s.Histories(vp, b.dests, func(d routeset.Dest, steps []shard.Step) {
+			vp := s.VPs()[b.VP]
+			return s.Histories(vp, b.Dests, func(d routeset.Dest, steps []shard.Step) {
 				for _, step := range steps {
 					if (q.FirstRoutes || step.Previous != nil) && within(step.Trace.At, q.Since, q.Until) {
 						res.Changes = append(res.Changes, r.change(Path{vp.Name, s.Table().Addr(d)}, step))

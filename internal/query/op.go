@@ -51,7 +51,7 @@ func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
 	if !errors.Is(err, ErrElsewhere) {
 		return nil, err
 	}
-	parts, err := o.forward(a, []int{index}, func(int) *Req { return req })
+	parts, err := o.forward(a, "", []int{index}, func(int) *Req { return req })
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (o op[Req, Res]) askEach(a *answer, shards []int, req func(index int) *Req)
 	}
 	for _, theirs := range byServer {
 		group.Go(func() error {
-			answers, err := o.forward(a, theirs, req)
+			answers, err := o.forward(a, "", theirs, req)
 			for i, res := range answers {
 				parts[slices.Index(shards, theirs[i])] = res
 			}

@@ -92,8 +92,9 @@ func (r *read) vantagePoints(only route.VP) (lo, hi int, err error) {
 
 // batch is as many of one vantage point's paths as are read in one hold.
 type batch struct {
-	vp    int
-	dests []routeset.Dest
+	_     struct{} `cbor:",toarray"`
+	VP    int
+	Dests []routeset.Dest
 }
 
 // walk goes through a shard's paths for one page. choose picks a vantage point's paths, and take is given them
@@ -122,7 +123,7 @@ func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roar
 			for len(dests) < cap(dests) && rest.HasNext() {
 				dests = append(dests, routeset.Dest(rest.Next()))
 			}
-			n, err := take(batch{vp, dests})
+			n, err := take(batch{VP: vp, Dests: dests})
 			if err != nil {
 				return "", err
 			}

@@ -21,15 +21,20 @@ type pathsQuestion struct {
 	Page            pageQuestion
 }
 
+func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
+	c, err := a.parseChoice(req)
+	return pathsQuestion{Choice: c, Routes: req.GetRoutes() || req.GetDetails(), Details: req.GetDetails()}, err
+}
+
 // ListPaths returns a page of paths.
 func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	a, res := s.begin(ctx), &api.ListPathsResponse{}
-	c, err := a.parseChoice(req)
+	q, err := a.parsePaths(req)
 	if err != nil {
 		return nil, err
 	}
-	shards := s.shardsOf(c.Filter.VP)
-	scout := &scout{answer: a, shards: shards, q: pathsQuestion{Choice: c, Routes: req.GetRoutes() || req.GetDetails(), Details: req.GetDetails()}}
+	shards := s.shardsOf(q.Choice.Filter.VP)
+	scout := &scout{answer: a, shards: shards, q: q}
 	res.NextPageToken, err = a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)
 		appendPage(res, part)
@@ -64,35 +69,49 @@ var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResp
 	if err != nil {
 		return nil, err
 	}
-	var picked []batch
-	page, atOnce := &api.ListPathsResponse{}, pathsAtOnce
-	if c.Event != nil && q.Routes {
-		atOnce = movesAtOnce
-	}
-	page.NextPageToken, err = r.walk(c.Filter.VP, q.Page, c.choose, func(b batch) (int, error) {
-		for dests := range slices.Chunk(b.dests, atOnce) {
-			picked = append(picked, batch{b.vp, dests})
-		}
-		return len(b.dests), nil
-	})
+	p, err := c.pick(q)
 	if err != nil {
 		return nil, err
 	}
+	page, err := c.write(q, p.Batches, mostListers)
+	if err == nil {
+		page.NextPageToken = p.Next
+	}
+	return page, err
+})
+
+func (c *chooser) pick(q *pathsQuestion) (p *picked, err error) {
+	p, atOnce := &picked{}, pathsAtOnce
+	if c.Event != nil && q.Routes {
+		atOnce = movesAtOnce
+	}
+	p.Next, err = c.walk(c.Filter.VP, q.Page, c.choose, func(b batch) (int, error) {
+		for dests := range slices.Chunk(b.Dests, atOnce) {
+			p.Batches = append(p.Batches, batch{VP: b.VP, Dests: dests})
+		}
+		return len(b.Dests), nil
+	})
+	return p, err
+}
+
+// write makes a compact page of picked paths, on at most so many cores.
+func (c *chooser) write(q *pathsQuestion, all []batch, cores int) (*api.ListPathsResponse, error) {
 	var listers []*lister
 	var group errgroup.Group
-	for batches := range slices.Chunk(picked, max((len(picked)+mostListers-1)/mostListers, 1)) {
-		l := &lister{chooser: *c, q: q, page: &api.ListPathsResponse{}, refs: map[route.Addr]uint32{}, asns: r.origins()}
+	for batches := range slices.Chunk(all, max((len(all)+cores-1)/cores, 1)) {
+		l := &lister{chooser: *c, q: q, page: &api.ListPathsResponse{}, asns: c.origins()}
 		listers = append(listers, l)
 		group.Go(func() error { return l.listAll(batches) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	page := &api.ListPathsResponse{}
 	for _, l := range listers {
 		appendPage(page, l.page)
 	}
 	return page, nil
-})
+}
 
 // mostListers is how many cores may share one page.
 const mostListers = 4
@@ -102,14 +121,14 @@ type lister struct {
 	chooser
 	q    *pathsQuestion
 	page *api.ListPathsResponse
-	refs map[route.Addr]uint32
+	refs route.Numbering
 	slab []uint32
 	asns *asn.Table
 }
 
 func (l *lister) listAll(batches []batch) error {
 	for _, b := range batches {
-		if err := l.step(func(s *shard.State) error { return l.list(s, s.VPs()[b.vp], b.dests) }); err != nil {
+		if err := l.step(func(s *shard.State) error { return l.list(s, s.VPs()[b.VP], b.Dests) }); err != nil {
 			return err
 		}
 	}
@@ -236,12 +255,9 @@ func (l *lister) route(t route.Trace) *api.Route {
 	r := &api.Route{HopRefs: l.slab[:n:n], Stop: wire.Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code), MeasuredAt: wire.Stamp(t.At), Mixed: t.Mixed}
 	l.slab = l.slab[n:]
 	for i, hop := range t.Route.Hops {
-		ref, ok := l.refs[hop]
-		if !ok {
-			ref = uint32(len(l.page.HopTable))
-			l.refs[hop], l.page.HopTable = ref, append(l.page.HopTable, hop.String())
+		if r.HopRefs[i] = l.refs.Add(hop); int(r.HopRefs[i]) == len(l.page.HopTable) {
+			l.page.HopTable = append(l.page.HopTable, hop.String())
 		}
-		r.HopRefs[i] = ref
 	}
 	if l.q.Details {
 		r.Details = wire.Details(t, l.asns.Of)

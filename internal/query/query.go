@@ -38,6 +38,8 @@ type Store interface {
 	Shard(index int, read func(*shard.State) error) error
 	// Remote names a server to ask about a shard that this one lacks, or is still catching up in. It returns "" if there is none.
 	Remote(index int) string
+	// Helpers names the other servers whose copies of a shard are up to date.
+	Helpers(index int) []string
 	// Forward has a call answered by the Service of a store that holds its first shard.
 	Forward(ctx context.Context, call *Call) (*Reply, error)
 }
@@ -84,6 +86,9 @@ func (s Still) Shard(index int, read func(*shard.State) error) error { return re
 
 // Remote implements Store.
 func (s Still) Remote(int) string { return "" }
+
+// Helpers implements Store.
+func (s Still) Helpers(int) []string { return nil }
 
 // Forward implements Store. It is never called, since every shard is here.
 func (s Still) Forward(context.Context, *Call) (*Reply, error) { return nil, ErrElsewhere }

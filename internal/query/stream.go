@@ -13,6 +13,11 @@ import (
 // StreamPaths sends one page after another. Each is a fresh read, made while the one before is being sent.
 func (s *Service) StreamPaths(ctx context.Context, req *api.ListPathsRequest, out *connect.ServerStream[api.ListPathsResponse]) error {
 	req.PageSize = cmp.Or(req.GetPageSize(), streamPage)
+	if req.GetEventId() != 0 && (req.GetRoutes() || req.GetDetails()) {
+		if ended, err := s.streamMoves(ctx, req, out.Send); ended || err != nil {
+			return err
+		}
+	}
 	var sending errgroup.Group
 	for {
 		page, err := s.ListPaths(ctx, req)

@@ -79,6 +79,12 @@ func (g *Group) Serves() (serves bool) {
 	return serves
 }
 
+// Able names the other servers that lately said that they have caught up in the group.
+func (g *Group) Able() (names []string) {
+	g.node.inspect(func(c *core.Node) { names = c.Able(g.id) })
+	return names
+}
+
 // Proposal is an entry on its way.
 type Proposal struct {
 	tag     any

@@ -262,7 +262,12 @@ func (r *replicas) Remote(index int) string {
 	return name
 }
 
+func (r *replicas) Helpers(index int) []string { return r.shards[index].group.Able() }
+
 func (r *replicas) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	if call.To != "" {
+		return forwardRead.Call(ctx, r.peers, call.To, call)
+	}
 	return atLeader(ctx, &r.shards[call.Parts[0].Shard].member, func(ctx context.Context, leader string) (*query.Reply, error) {
 		return forwardRead.Call(ctx, r.peers, leader, call)
 	})

@@ -125,3 +125,13 @@ func (n *Node) Leader(id roster.Group) roster.ID {
 	}
 	return leader
 }
+
+// Able names the other servers that vote in a group, and lately said that they have caught up everywhere.
+func (n *Node) Able(id roster.Group) (names []string) {
+	for _, p := range n.peers {
+		if r := n.groupReport(p.id, id); r != nil && r.Able && !p.report.Busy && r.Known != nil && r.Known.Votes(p.id) {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,184 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/wire"
+)
+
+// Predicting the routes of millions of paths takes a minute of one core. So a stream of an event's paths picks
+// several pages ahead, which is quick, and has them written out by all the servers that hold their shard.
+
+const (
+	pagesPicked = 4
+	// helpWait is how long another server may take over a page. After that the stream does without that server.
+	helpWait = time.Second
+	// oldestSent is the age at which a page is not sent. Working ahead is of no use to so slow a reader.
+	oldestSent = 3 * time.Second
+)
+
+// picked is the paths of a page, all of one shard.
+type picked struct {
+	Batches []batch
+	Next    string
+}
+
+var pickOp = newOp("pick", func(r *read, q *pathsQuestion) (*picked, error) {
+	c, err := r.chooser(&q.Choice)
+	if err != nil {
+		return nil, err
+	}
+	return c.pick(q)
+})
+
+type writeQuestion struct {
+	Paths   pathsQuestion
+	Batches []batch
+}
+
+var writeOp = newOp("write", func(r *read, q *writeQuestion) (*api.ListPathsResponse, error) {
+	return (&chooser{read: r, choice: &q.Paths.Choice}).write(&q.Paths, q.Batches, 1)
+})
+
+// draft is a page whose paths have been picked.
+type draft struct {
+	picked
+	shard int
+	paths int
+	q     pathsQuestion
+	asOf  route.Time
+
+	// done is closed once page or err is set.
+	done chan struct{}
+	page *api.ListPathsResponse
+	err  error
+}
+
+// movesStream is one stream's work ahead of its reader.
+type movesStream struct {
+	*Service
+	// ahead holds the drafts in order, and busy a token for each that is being written.
+	ahead   chan *draft
+	busy    chan struct{}
+	running sync.WaitGroup
+	// failed holds the servers that have let the stream down.
+	failed sync.Map
+}
+
+// streamMoves sends pages, and moves req past each. It reports whether it came to the end.
+func (s *Service) streamMoves(ctx context.Context, req *api.ListPathsRequest, send func(*api.ListPathsResponse) error) (ended bool, err error) {
+	atOnce := min(cap(s.slots), mostListers) * (1 + len(s.store.Helpers(0)))
+	m := &movesStream{Service: s, ahead: make(chan *draft, 2*atOnce), busy: make(chan struct{}, atOnce)}
+	defer m.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	own := proto.CloneOf(req)
+	m.running.Go(func() { m.draftAll(ctx, own) })
+	for d := range m.ahead {
+		if <-d.done; d.err != nil {
+			return false, d.err
+		}
+		if s.store.Now().Sub(d.asOf) > oldestSent {
+			return false, nil
+		}
+		if d.page.NextPageToken, d.page.AsOf = d.Next, wire.Stamp(d.asOf); !req.GetCompact() {
+			d.page.Expand()
+		}
+		if err := send(d.page); err != nil || d.Next == "" {
+			return true, err
+		}
+		req.PageToken = d.Next
+	}
+	return false, ctx.Err()
+}
+
+func (m *movesStream) draftAll(ctx context.Context, req *api.ListPathsRequest) {
+	defer close(m.ahead)
+	for turn, more := 0, true; more; more = req.GetPageToken() != "" {
+		drafts, err := m.begin(ctx).draftPages(req)
+		if err != nil {
+			drafts = []*draft{{err: err}}
+		}
+		for _, d := range drafts {
+			if d.done, req.PageToken = make(chan struct{}), d.Next; !put(ctx, m.busy, struct{}{}) || !put(ctx, m.ahead, d) {
+				return
+			}
+			servers := append([]string{""}, m.store.Helpers(d.shard)...)
+			server := servers[turn%len(servers)]
+			m.running.Go(func() { m.write(ctx, d, server) })
+			turn++
+		}
+	}
+}
+
+func put[T any](ctx context.Context, to chan<- T, v T) bool {
+	select {
+	case to <- v:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// draftPages picks the next few pages. There is always one, if only to carry the token.
+func (a *answer) draftPages(req *api.ListPathsRequest) (drafts []*draft, err error) {
+	q, err := a.parsePaths(req)
+	if err != nil {
+		return nil, err
+	}
+	last, size := &draft{}, int(req.GetPageSize())
+	drafts = append(drafts, last)
+	next, err := a.turnPage(req, a.shardsOf(q.Choice.Filter.VP), func(page pageQuestion) (n int, next string, err error) {
+		index, asked := page.From.Shard, q
+		asked.Page = pageQuestion{page.From, page.Size * pagesPicked}
+		part, err := pickOp.ask(a, index, &asked)
+		if err != nil {
+			return 0, "", err
+		}
+		for _, b := range part.Batches {
+			for dests := range slices.Chunk(b.Dests, size) {
+				if last.paths > 0 && (last.shard != index || last.paths+len(dests) > size) {
+					last.Next = token(position{Shard: index, VP: b.VP, Dest: dests[0]})
+					last = &draft{}
+					drafts = append(drafts, last)
+				}
+				last.shard, last.Batches, last.paths = index, append(last.Batches, batch{VP: b.VP, Dests: dests}), last.paths+len(dests)
+			}
+			n += len(b.Dests)
+		}
+		return (n + pagesPicked - 1) / pagesPicked, part.Next, nil
+	})
+	last.Next = next
+	for _, d := range drafts {
+		d.q, d.asOf = q, a.oldest
+	}
+	return drafts, err
+}
+
+// write has a page written by another server, or here if that is "" or fails.
+func (m *movesStream) write(ctx context.Context, d *draft, server string) {
+	defer func() { <-m.busy }()
+	defer close(d.done)
+	if d.page = new(api.ListPathsResponse); d.paths == 0 {
+		return
+	}
+	q := &writeQuestion{d.q, d.Batches}
+	if _, failed := m.failed.Load(server); server != "" && !failed {
+		wait, cancel := context.WithTimeout(ctx, helpWait)
+		defer cancel()
+		pages, err := writeOp.forward(m.begin(wait), server, []int{d.shard}, func(int) *writeQuestion { return q })
+		if err == nil {
+			d.page = pages[0]
+			return
+		}
+		m.failed.Store(server, true)
+	}
+	d.page, d.err = writeOp.ask(m.begin(ctx), d.shard, q)
+}
