@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"changewatch.dev/changewatch/internal/replica/store"
@@ -63,6 +64,10 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
+	// Rows are kept for weeks, and zstd makes them an eighth smaller. The log is soon deleted, and is not worth its time.
+	d.options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	d.options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
+		pebble.KeyRange{Start: []byte{0}, End: []byte{store.RowsPrefix}}, pebble.SpanPolicy{PreferFastCompression: true})
 	d.options.EnsureDefaults()
 	go func() { opened <- d.open() }()
 	if err := <-opened; err != nil {
