@@ -93,6 +93,10 @@ func (b *draft) freeze(table *Table) *Tree {
 		t.end.put(uint32(n), uint32(n+size[i].nodes))
 		t.first.put(uint32(n), uint32(at.paths))
 	}
+	t.pos.reserve(func(yield func(Dest) bool) {
+		for i := 0; i < len(b.paths) && yield(b.paths[i].dest); i++ {
+		}
+	})
 	for _, path := range slices.Backward(b.paths) {
 		own[path.leaf]--
 		n := placed[path.leaf]

@@ -37,16 +37,16 @@ func (s *Set) Checkpoint() func() Stored {
 	if s.saved.newTree {
 		parts[treePart] = s.tree.encode
 	}
-	lent := &loan{stamps: slices.Clone(s.stamps)}
+	lent := s.lend()
 	if s.saved.allStamps || uint64(s.saved.restamped.count) > s.tracked.GetCardinality()/4 {
 		routed := roaring.AndNot(s.tracked, s.unrouted)
 		parts[timesPart] = func() []byte { return lent.encode(routed) }
 		s.saved.restamped = marks{}
 	}
-	s.lent, parts[recentPart] = lent, s.captureRecent(lent)
+	parts[recentPart] = s.captureRecent(lent)
 	s.saved = savedState{restamped: s.saved.restamped}
 	return func() (stored Stored) {
-		defer lent.over.Store(true)
+		defer lent.end()
 		for i, encode := range parts {
 			if encode != nil {
 				stored[i] = encode()
@@ -119,10 +119,7 @@ func (s *Set) readTree(r *blob.Reader) {
 
 // encode takes ownership of dests.
 func (l *loan) encode(dests *roaring.Bitmap) []byte {
-	stamps := make([]stamp, 0, dests.GetCardinality())
-	for d := range Dests(dests) {
-		stamps = append(stamps, l.stamps.get(d))
-	}
+	stamps := l.read(dests)
 	var measured, checked, w blob.Writer
 	var last, newest route.Time
 	for _, st := range stamps {
@@ -148,6 +145,7 @@ func (s *Set) readStamps(r *blob.Reader) *roaring.Bitmap {
 	dests, newest := r.Bitmap(), route.Time(r.Uint())
 	measured, checked := r.Compressed(blob.Trusted), r.Compressed(blob.Trusted)
 	var last route.Time
+	s.stamps.reserve(Dests(dests))
 	for d := range Dests(dests) {
 		step := measured.Int()
 		last += route.Time(step >> 2)

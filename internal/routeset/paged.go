@@ -1,27 +1,55 @@
 package routeset
 
+import "iter"
+
 const pageSize = 256
 
 // paged is an array indexed by Dest. Only the pages in use take memory, because a vantage point
 // with its own destination list uses a narrow range of the shard's numbers.
-type paged[T any] []*[pageSize]T
+// They are all in one block: as objects of their own, they were half of all that the collector had to mark.
+type paged[T any] struct {
+	places []uint32 // one more than each page's index in pages, or zero
+	pages  [][pageSize]T
+}
 
-func (p paged[T]) get(d Dest) (v T) {
-	if i := int(d / pageSize); i < len(p) && p[i] != nil {
-		v = p[i][d%pageSize]
+// page returns nil for a page that is not in use.
+func (p *paged[T]) page(i int) *[pageSize]T {
+	if i >= len(p.places) || p.places[i] == 0 {
+		return nil
+	}
+	return &p.pages[p.places[i]-1]
+}
+
+func (p *paged[T]) get(d Dest) (v T) {
+	if i := int(d / pageSize); i < len(p.places) && p.places[i] != 0 {
+		v = p.pages[p.places[i]-1][d%pageSize]
 	}
 	return v
 }
 
 func (p *paged[T]) set(d Dest, v T) {
 	i := int(d / pageSize)
-	if i >= len(*p) {
-		*p = append(*p, make(paged[T], i+1-len(*p))...)
+	if i >= len(p.places) {
+		p.places = append(p.places, make([]uint32, i+1-len(p.places))...)
 	}
-	if (*p)[i] == nil {
-		(*p)[i] = new([pageSize]T)
+	if p.places[i] == 0 {
+		p.pages = append(p.pages, [pageSize]T{})
+		p.places[i] = uint32(len(p.pages))
 	}
-	(*p)[i][d%pageSize] = v
+	p.pages[p.places[i]-1][d%pageSize] = v
+}
+
+// reserve makes room for exactly the pages that some destinations lack, which set would take in ever larger steps.
+func (p *paged[T]) reserve(dests iter.Seq[Dest]) {
+	var lacking marks
+	for d := range dests {
+		if p.page(int(d/pageSize)) == nil {
+			lacking.set(d/pageSize, true)
+		}
+	}
+	if n := len(p.pages) + lacking.count; n > cap(p.pages) {
+		p.pages = append(make([][pageSize]T, 0, n), p.pages...)
+	}
 }
 
 // marks is a set of destinations. It takes more room than a roaring bitmap, but one read tells whether it has one.
@@ -46,9 +74,9 @@ func (m *marks) set(d Dest, in bool) {
 
 // dense returns a copy in the form that roaring.FromDense takes.
 func (m *marks) dense() []uint64 {
-	words := make([]uint64, len(m.words)*pageSize)
-	for i, page := range m.words {
-		if page != nil {
+	words := make([]uint64, len(m.words.places)*pageSize)
+	for i := range m.words.places {
+		if page := m.words.page(i); page != nil {
 			copy(words[i*pageSize:], page[:])
 		}
 	}

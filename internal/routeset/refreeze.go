@@ -1,6 +1,8 @@
 package routeset
 
 import (
+	"slices"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routepack"
 )
@@ -15,10 +17,14 @@ func (s *Set) Refreeze() {
 // Graft adds a pack's routes to the paths that have none, in a new tree.
 // It returns the others, for the caller to weigh against the routes that they have.
 func (s *Set) Graft(pack *routepack.Pack) (rest []routepack.Path) {
-	var fresh []routepack.Path
-	var dests []Dest
-	for _, p := range pack.Paths {
-		d := s.table.AddDest(p.Dest)
+	all := make([]Dest, len(pack.Paths))
+	for i, p := range pack.Paths {
+		all[i] = s.table.AddDest(p.Dest)
+	}
+	s.stamps.reserve(slices.Values(all))
+	fresh, dests := make([]routepack.Path, 0, len(all)), make([]Dest, 0, len(all))
+	for i, p := range pack.Paths {
+		d := all[i]
 		if s.stamps.get(d) != (stamp{}) {
 			rest = append(rest, p)
 			continue

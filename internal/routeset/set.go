@@ -100,7 +100,8 @@ func (s *Set) Imported(d Dest) (imported, ownFlow bool) {
 // MeasuredAfter returns the paths that were traced after t, in order. Only they can have had another route at t.
 func (s *Set) MeasuredAfter(t route.Time) []Dest {
 	var dests []Dest
-	for i, page := range s.stamps {
+	for i := range s.stamps.places {
+		page := s.stamps.page(i)
 		for j := 0; page != nil && j < pageSize; j++ {
 			if page[j].measured() > max(t, 0) {
 				dests = append(dests, Dest(i*pageSize+j))

@@ -1,7 +1,11 @@
 package routeset
 
 import (
-	"sync/atomic"
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -55,19 +59,54 @@ func (s stamp) checked() route.Time {
 
 func (s stamp) source() Source { return Source(s.high >> (2 * highBits)) }
 
-// loan is the stamps as a checkpoint captured them. Until it has read them, a page is copied before it is changed.
+// loan is the stamps as a checkpoint captured them. Until it has read them, a page is copied for it before it changes.
 // Copying them all at the capture would hold up a shard for tens of milliseconds.
 type loan struct {
+	mu     sync.Mutex
 	stamps paged[stamp]
-	over   atomic.Bool
+	// kept holds those copies. It is nil once the loan is over.
+	kept map[int]*[pageSize]stamp
+}
+
+func (s *Set) lend() *loan {
+	s.lent = &loan{stamps: paged[stamp]{slices.Clone(s.stamps.places), s.stamps.pages}, kept: map[int]*[pageSize]stamp{}}
+	return s.lent
+}
+
+// keep saves the page of d from a change, and reports whether the loan goes on.
+func (l *loan) keep(d Dest) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := int(d / pageSize); l.kept != nil && l.kept[i] == nil && l.stamps.page(i) != nil {
+		l.kept[i] = new(*l.stamps.page(i))
+	}
+	return l.kept != nil
+}
+
+func (l *loan) read(dests *roaring.Bitmap) []stamp {
+	stamps := make([]stamp, 0, dests.GetCardinality())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var page *[pageSize]stamp
+	at := -1
+	for d := range Dests(dests) {
+		if i := int(d / pageSize); i != at {
+			at, page = i, cmp.Or(l.kept[i], l.stamps.page(i))
+		}
+		stamps = append(stamps, page[d%pageSize])
+	}
+	return stamps
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stamps, l.kept = paged[stamp]{}, nil
 }
 
 func (s *Set) setStamp(d Dest, st stamp) {
-	if s.lent != nil && s.lent.over.Load() {
+	if s.lent != nil && !s.lent.keep(d) {
 		s.lent = nil
-	}
-	if i := int(d / pageSize); s.lent != nil && i < len(s.lent.stamps) && s.stamps[i] != nil && s.stamps[i] == s.lent.stamps[i] {
-		s.stamps[i] = new(*s.stamps[i])
 	}
 	s.stamps.set(d, st)
 }

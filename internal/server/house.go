@@ -82,15 +82,17 @@ func (s *Server) ReadCatalog(ctx context.Context, read func(*catalog.State)) (ro
 	return asOf, err
 }
 
-// TuneCollector keeps the heap within a fifth, or 192 MiB, above what is live, until ctx ends. Go's own rule would
-// double 5 GiB of routes, which hold no pointers and so cost little to collect more often. A fixed limit would
-// have to guess the size of the cluster.
+// TuneCollector keeps the heap near what is live, until ctx ends. Go's own rule would double gigabytes of routes, which hold
+// no pointers and so cost little to collect more often. But calls are slow during each collection, so the garbage may come to
+// a third more, or a fifth once that is 1.5 GiB. A fixed limit would have to guess the size of the cluster.
 func TuneCollector(ctx context.Context) {
-	const leastRoom = 192 << 20
+	const leastRoom, ampleRoom = 192 << 20, 1536 << 20
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for {
 		metrics.Read(live)
-		debug.SetGCPercent(int(min(400, max(20, 100*leastRoom/max(live[0].Value.Uint64(), 1)))))
+		heap := max(live[0].Value.Uint64(), 1)
+		room := max(leastRoom, heap/5, min(heap/3, ampleRoom))
+		debug.SetGCPercent(int(min(400, 100*room/heap)))
 		select {
 		case <-ctx.Done():
 			return
