@@ -68,7 +68,19 @@ type Order struct {
 	// Known is the route that a Trace or Remap expects, if any. It tells the prober which silence is worth
 	// a retry, which silent runs to cross, and when a route has gone route.Dark.
 	Known *route.Route `cbor:"6,keyasint,omitempty"`
+	// Spare holds the hops of Known that are short of replies. A Trace carries them over if the hops around them are
+	// in place, and their silence is neither asked again nor taken for a black hole.
+	Spare TTLSet `cbor:"7,keyasint,omitempty"`
 }
+
+// TTLSet is a set of TTLs from 1 to route.MaxHops.
+type TTLSet uint64
+
+// Add puts a TTL in the set.
+func (s *TTLSet) Add(ttl int) { *s |= 1 << (ttl - 1) }
+
+// Has reports whether a TTL is in the set.
+func (s TTLSet) Has(ttl int) bool { return ttl > 0 && s>>(ttl-1)&1 != 0 }
 
 // Result is the outcome of one order.
 type Result struct {
@@ -83,6 +95,8 @@ type Result struct {
 	Hop route.Addr `cbor:"6,keyasint"`
 	// Trace is set for a Trace or Remap, with the same At.
 	Trace *route.Trace `cbor:"7,keyasint,omitempty"`
+	// Missed holds the TTLs at which some probe of the trace got no reply.
+	Missed TTLSet `cbor:"8,keyasint,omitempty"`
 }
 
 // Backlog is the work that a prober has not started yet, in estimated probes.

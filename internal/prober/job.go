@@ -135,7 +135,7 @@ func (c *Core) advance(j *job) {
 	switch {
 	case j.tracer != nil && j.tracer.plan():
 		trace := j.tracer.result(j.at, c.lastReply >= j.began)
-		c.finish(j, probe.Result{Trace: trace})
+		c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed()})
 	case j.wantsPacket():
 		c.makeReady(j)
 	case j.tracer == nil && !j.awaiting:

@@ -64,6 +64,7 @@ type tracer struct {
 	style    style
 	purpose  probe.Purpose
 	known    route.Route
+	spare    probe.TTLSet
 	gapLimit int
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
@@ -97,7 +98,7 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	case o.Purpose == probe.Discover:
 		t.style, t.start, t.thrifty = discovery, a.guess(o.Known), a.paths >= firstPaths
 	case o.Known != nil && len(o.Known.Hops) > 0 && len(o.Known.Hops) <= route.MaxHops:
-		if t.known = *o.Known; o.Kind == probe.Remap && o.TTLs[0] > 0 {
+		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 		}
 	}
@@ -259,6 +260,21 @@ func (t *tracer) mustMeasure(ttl int) bool {
 	return ttl == t.start
 }
 
+// carries reports whether a TTL between two unchanged hops, of which lo is the first, may be taken from the known route.
+func (t *tracer) carries(lo, ttl int) bool {
+	return !t.mustMeasure(ttl) || t.style == whole && t.spare.Has(ttl-t.shift(lo)) && (!t.ended || ttl < t.last-1)
+}
+
+// missed returns the TTLs, up to the last reply, at which a packet went unanswered.
+func (t *tracer) missed() (ttls probe.TTLSet) {
+	for ttl := 1; ttl <= t.last; ttl++ {
+		if t.hops[ttl].misses() > 0 {
+			ttls.Add(ttl)
+		}
+	}
+	return ttls
+}
+
 // result assembles the route. online says that the prober has had some reply since this trace began.
 func (t *tracer) result(at route.Time, online bool) *route.Trace {
 	var rest []route.Addr
@@ -273,7 +289,7 @@ func (t *tracer) result(at route.Time, online bool) *route.Trace {
 	carry := func(ttl int, addr route.Addr) { hops[ttl-1], details[ttl-1].Carried = addr, addr.Answers() }
 	for lo, hi := range t.stretches {
 		for ttl := lo + 1; ttl < hi && t.unchanged(lo, hi); ttl++ {
-			if !t.mustMeasure(ttl) {
+			if t.carries(lo, ttl) {
 				carry(ttl, t.known.At(ttl-t.shift(lo)))
 			}
 		}

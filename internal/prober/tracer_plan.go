@@ -80,13 +80,27 @@ func (t *tracer) press(slot, tries int) {
 	t.ask(slot, tries)
 }
 
-// askKnown asks a TTL on known ground, where a hop that has always been silent is not worth a retry.
+// askKnown asks a TTL on known ground, where only a hop that should answer is worth a retry.
 func (t *tracer) askKnown(ttl, pos int) {
-	if t.known.At(pos).Answers() {
+	if t.reliable(pos) {
 		t.ask(ttl, fullTries)
 	} else {
 		t.ask(ttl, 1)
 	}
+}
+
+// reliable reports whether a hop of the known route can be counted on to answer.
+func (t *tracer) reliable(pos int) bool { return t.known.At(pos).Answers() && !t.spare.Has(pos) }
+
+// passesOver reports whether the known hop that lies d beyond the last reply is spared, since one after it may yet answer.
+func (t *tracer) passesOver(d, ahead int) bool {
+	pos := t.hops[t.last].pos
+	for next := d + 1; t.style == whole && t.spare.Has(pos+d) && next <= ahead; next++ {
+		if t.reliable(pos + next) {
+			return t.hops[t.last+next].misses() == 0
+		}
+	}
+	return false
 }
 
 // planOpening looks for a first reply, near the start and then at every third TTL below it.
@@ -114,7 +128,7 @@ func (t *tracer) planStretch(lo, hi int) {
 	searching := !unchanged && t.placed(lo) && t.placed(hi) && t.search(lo, hi)
 	for ttl := lo + 1; ttl < hi; ttl++ {
 		switch {
-		case unchanged && t.mustMeasure(ttl):
+		case unchanged && !t.carries(lo, ttl):
 			t.askKnown(ttl, ttl-t.shift(lo))
 		case !unchanged && (t.mustMeasure(ttl) || t.hops[ttl].sent > 0 && !searching):
 			t.press(ttl, fullTries)
@@ -175,7 +189,7 @@ func (t *tracer) planRest() {
 	}
 	ahead = min(ahead, route.MaxHops-last)
 	for d := 1; d <= ahead && t.style == whole; d++ {
-		if last+d > t.skip || t.hops[min(t.skip+1, route.MaxHops)].misses() > 0 {
+		if (last+d > t.skip || t.hops[min(t.skip+1, route.MaxHops)].misses() > 0) && !t.passesOver(d, ahead) {
 			t.ask(last+d, 1)
 		}
 	}
@@ -207,6 +221,9 @@ func (t *tracer) planRun(length, ahead int, sameEnd bool) {
 		length = min(length, ahead) // nothing lies beyond the destination
 	}
 	for d := 1; d <= length && t.last+d <= route.MaxHops && room > 0; d++ {
+		if t.passesOver(d, ahead) {
+			continue
+		}
 		ttl, tries := t.last+d, 1
 		if d > ahead && (!sameEnd || t.known.Stop != route.Gap) {
 			// A lost reply hides the rest of the route only if all the hops after it are silent too.
@@ -228,7 +245,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 	var space [darkWitnesses + 1]int
 	witnesses := space[:0]
 	for d := 1; d <= ahead && len(witnesses) < darkWitnesses; d++ {
-		if t.known.At(t.hops[t.last].pos + d).Answers() {
+		if t.reliable(t.hops[t.last].pos + d) {
 			witnesses, reach = append(witnesses, t.last+d), d
 		}
 	}

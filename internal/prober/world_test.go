@@ -195,6 +195,7 @@ type measured struct {
 	*route.Trace
 	probes int
 	took   time.Duration
+	missed probe.TTLSet
 }
 
 // measure carries out one order alone.
@@ -209,7 +210,7 @@ func (w *world) measure(o probe.Order) measured {
 	}
 	took := w.now - w.sent[0].at
 	w.sync()
-	return measured{w.results[0].Trace, len(w.sent), took}
+	return measured{w.results[0].Trace, len(w.sent), took, w.results[0].Missed}
 }
 
 func trace(known route.Route) probe.Order {
