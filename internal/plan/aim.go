@@ -123,5 +123,5 @@ func (q *inquiry) aimDark(now route.Time, before route.Route, pk pick) (shot, bo
 		sh.ttls[2] = sh.ttls[0]
 	}
 	sh.responder = before.At(int(sh.best))
-	return sh, q.mayAim(now, urgencyOf(pk.wrong), sh.responder)
+	return sh, q.p.mayAwaitSilence(now, before, int(sh.best), q.fare) && q.mayAim(now, urgencyOf(pk.wrong), sh.responder)
 }

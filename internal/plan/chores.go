@@ -43,7 +43,7 @@ func (p *Planner) nextMismatch(now route.Time, v *vantage) (task, bool) {
 		// The newest is likeliest to be a sign of something that is still going on.
 		m := v.mismatches[len(v.mismatches)-1]
 		v.mismatches = v.mismatches[:len(v.mismatches)-1]
-		if v.busy[m.dest] == 0 && !p.outdated(v, m.dest) {
+		if v.busy[m.dest] == 0 && !p.outdated(v, m.dest) && p.mayRemap(now, v, m.dest) {
 			v.nextTrace = max(v.nextTrace, now.Add(-time.Second/2)).Add(every)
 			return p.traceTask(m.dest, m.ttl, probe.Triage), true
 		}

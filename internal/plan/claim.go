@@ -35,10 +35,11 @@ func (s *search) claim(now route.Time, d routeset.Dest, chance float32) bool {
 			whole = p.newChange(s.v, latest.key, ch.old, latest.new)
 		}
 		if q.mayClaim(whole, chance) {
-			delete(s.v.restoring, d)
-			latest.placed, latest.dim = true, false
-			q.enrol(now, whole)
-			return true
+			return q.ifSteady(now, whole, func(now route.Time, whole *change) {
+				delete(s.v.restoring, d)
+				latest.placed, latest.dim = true, false
+				q.enrol(now, whole)
+			})
 		}
 	}
 	return false

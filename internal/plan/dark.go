@@ -1,7 +1,8 @@
 package plan
 
 import (
-	"changewatch.dev/changewatch/internal/probe"
+	"slices"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/shard"
 )
@@ -29,35 +30,78 @@ func (p *Planner) dim(ch *change) bool {
 	return ch.new.Stop == route.Dark && p.witnessesOfDark(ch) < 3
 }
 
+// endsLoneSilence reports whether a route comes back from a silence that no event took. That is no more news than the
+// silence was, even if it comes back by a balancer's other branch.
+func (p *Planner) endsLoneSilence(ch *change) bool {
+	if ch.old.Stop != route.Dark || ch.imported {
+		return false
+	}
+	steps, _ := p.state.History(ch.v.VantagePoint, ch.key.Dest)
+	last, ok := lastChange(slices.DeleteFunc(steps, func(s shard.Step) bool { return s.Trace.At >= ch.key.At }))
+	return ok && last.Event == 0
+}
+
 // dark reports whether the event is a black hole.
 func (q *inquiry) dark() bool { return q.event.Dark }
+
+// dark reports whether the change on trial is a route that broke off in silence.
+func (t *trial) dark() bool { return t.changes[0].new.Stop == route.Dark && !t.zone.Join.Answers() }
+
+// hushed reports whether it also had no destination to lose. Only routers then bear it out, so more paths must, and for longer.
+func (t *trial) hushed() bool { return t.dark() && t.changes[0].old.Stop != route.Reached }
+
+// behind returns TTLs of hops beyond the first n that answer freely, or none. It goes from the far end, which is
+// least busy, and leaves out the first skip of those. The last is always among them.
+func (p *Planner) behind(r route.Route, n, skip int) [3]uint8 {
+	var free []uint8
+	for ttl := len(r.Hops); ttl > n; ttl-- {
+		if h := r.At(ttl); h.Answers() && !p.rations(h) {
+			free = append(free, uint8(ttl))
+		}
+	}
+	if len(free) == 0 {
+		return [3]uint8{}
+	}
+	return [3]uint8{free[0], free[(skip+1)%len(free)], free[(skip+2)%len(free)]}
+}
 
 // askDark repeats a trial's probe across the lost hops, the destination among them. Any reply is a return.
 func (p *Planner) askDark(t *trial) {
 	ch := t.changes[0]
-	var lost []uint8
-	for ttl := len(ch.old.Hops); ttl > len(ch.new.Hops); ttl-- {
-		if h := ch.old.At(ttl); h.Answers() && !p.rations(h) {
-			lost = append(lost, uint8(ttl))
-		}
-	}
-	if len(lost) == 0 {
-		t.moved = 0
-		return
-	}
 	for i := range 2 {
-		t.waiting++
-		ch.v.urgent = append(ch.v.urgent, task{
-			kind: probe.Check, purpose: probe.Triage, ttls: [3]uint8{lost[i%len(lost)], lost[(i+2)%len(lost)], lost[0]},
-			job: job{dest: ch.key.Dest, done: func(_ route.Time, f *shard.Finding) {
-				switch t.waiting--; {
-				case f == nil:
-				case f.Result.Hop.Answers():
-					t.moved = 0
-				default:
-					t.steady += steadyReplies / 2
-				}
-			}},
+		ttls := p.behind(ch.old, len(ch.new.Hops), 2*i)
+		if ttls[0] == 0 {
+			t.silences = maxSilences
+			return
+		}
+		t.ask(ch.v, ch.key.Dest, ttls, route.Silent, func(f *shard.Finding) {
+			switch {
+			case f == nil:
+			case f.Result.Hop.Answers():
+				t.recanted = true
+			case t.hushed():
+				t.steady += steadyReplies / 4
+			default:
+				t.steady += steadyReplies / 2
+			}
 		})
 	}
+}
+
+// silentShare of the cap is the most that may go to one router whose silence would be believed. It is the least that
+// routers are known to answer, so that the silence is not of our own making.
+const silentShare = 0.01
+
+// mayAwaitSilence spends one such probe at a hop of a route. A destination has no other paths to answer for.
+func (p *Planner) mayAwaitSilence(now route.Time, r route.Route, ttl int, fare float32) bool {
+	id, ok := p.table.HopID(r.At(ttl))
+	if !ok || ttl == len(r.Hops) && r.Stop == route.Reached {
+		return true
+	}
+	b, at := p.throttle.bucket(now, id), p.throttle.since(now)
+	if at < b.quiet {
+		return false
+	}
+	b.quiet = at + uint32(1000*fare/(silentShare*p.throttle.limit))
+	return true
 }

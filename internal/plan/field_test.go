@@ -128,7 +128,7 @@ func TestRationedRouterIsNoEvent(t *testing.T) {
 		t.Run(router, func(t *testing.T) {
 			play(t, setup{}, func(w *world) {
 				hop := w.hop(router)
-				w.rations[hop] = 0
+				w.quotas[hop] = &quota{perSecond: 1}
 				w.run(2 * time.Minute)
 				if w.wantEvents(0); w.changesSince(0) > 0 {
 					w.Errorf("silence was taken for %d changes", w.changesSince(0))
@@ -144,7 +144,7 @@ func TestRationedRouterIsNoEvent(t *testing.T) {
 // More than 10,000 confirming probes are due to cross a router that answers one a second.
 func TestRationedRouterOnTheDetourIsAimedPast(t *testing.T) {
 	play(t, setup{dests: 7000, budget: 300}, func(w *world) {
-		w.rations[w.hop("d2")] = 0
+		w.quotas[w.hop("d2")] = &quota{perSecond: 1}
 		id, _ := w.westEvent()
 		w.await(60*second, "all paths are verified", func() bool {
 			c := w.count(id, west)

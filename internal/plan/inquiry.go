@@ -41,6 +41,8 @@ type inquiry struct {
 
 	// fare is what each of its probes costs of a hop's allowance.
 	fare float32
+	// heldUntil is when it has made up for the probes that its traces lost at rationing routers.
+	heldUntil route.Time
 
 	model    model
 	belief   belief
@@ -126,11 +128,11 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 	q.p.inquiries.index(q, was.Causes, e.Causes)
 	q.touch(now)
 	for _, ch := range q.p.triage.recent {
-		if ch.placed || ch.key.At < e.Began.Add(-event.Hindsight) || !q.admits(ch.key.Dest) {
+		if ch.placed || ch.unsteady && q.frail() || ch.key.At < e.Began.Add(-event.Hindsight) || !q.admits(ch.key.Dest) {
 			continue
 		}
 		if fit := ch.marks.Fit(e.Causes); fit == event.Whole && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(fit) && ch.key.At >= e.Began.Add(-resendAfter) || !q.p.corrects(ch)) {
-			q.adopt(now, ch)
+			q.ifSteady(now, ch, q.adopt)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type change struct {
 	placed, dim bool
 	// unsteady says that it has not been shown to be more than a balancer's choice.
 	unsteady bool
+	// steady says that repeats of its probe have ruled one out, and onTrial that they are under way.
+	steady, onTrial bool
 	// back says that it was ruled a return. earlier is the path's change before, while that is remembered.
 	back    bool
 	earlier *change
@@ -111,11 +113,8 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 		ch.placed, ch.dim = true, true
 		p.fate(c.Key, shard.NotSpreading, 0)
 		v.chores = append(v.chores, p.traceTask(d, 0, probe.Routes))
-	case q != nil && fit < event.Whole && q.size() < leadFloor && !ch.new.Stop.Broken():
-		// One balancer would spoil a small event, so a change that only resembles it must prove steady.
-		p.tryFor(now, ch, q)
 	case q != nil:
-		q.adopt(now, ch)
+		q.ifSteady(now, ch, q.adopt)
 	case !p.judgeOverdue(ch):
 		p.try(now, ch)
 	}

@@ -12,7 +12,7 @@ import (
 type links struct {
 	paths    []uint32
 	vantages []uint16
-	seen     []bool
+	seen     hopSet
 	stale    bool
 	counted  route.Time
 }
@@ -61,11 +61,16 @@ func (l *links) duty(id routeset.HopID, paths uint32, shards int) float32 {
 	return float32(paths) / float32(max(l.paths[id], 12)) / float32(sharers)
 }
 
-func (l *links) markSeen(id routeset.HopID) {
-	if grow := int(id) + 1 - len(l.seen); grow > 0 {
-		l.seen = append(l.seen, make([]bool, grow)...)
+func (l *links) wasSeen(id routeset.HopID) bool { return l.seen.has(id) }
+
+// hopSet holds a bit for each hop.
+type hopSet []uint64
+
+func (s *hopSet) add(id routeset.HopID) {
+	if grow := int(id/64) + 1 - len(*s); grow > 0 {
+		*s = append(*s, make([]uint64, grow)...)
 	}
-	l.seen[id] = true
+	(*s)[id/64] |= 1 << (id % 64)
 }
 
-func (l *links) wasSeen(id routeset.HopID) bool { return int(id) < len(l.seen) && l.seen[id] }
+func (s hopSet) has(id routeset.HopID) bool { return int(id/64) < len(s) && s[id/64]>>(id%64)&1 != 0 }

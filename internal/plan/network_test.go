@@ -59,11 +59,28 @@ type network struct {
 	changes []*rewrite
 	routes  map[path][]string
 	routers map[string]route.Addr
-	// rations holds the routers that answer once a second, and when each next will.
-	rations map[route.Addr]time.Duration
+	// quotas holds the routers that ration their replies.
+	quotas map[route.Addr]*quota
 	// lossPercent of the probes get no reply.
 	lossPercent int
 	rng         *rand.Rand
+}
+
+// quota answers until it is used up, and then not until the next second.
+type quota struct {
+	perSecond, used int
+	until           time.Duration
+}
+
+func (q *quota) allows(now time.Duration) bool {
+	if q == nil {
+		return true
+	}
+	if now >= q.until {
+		q.used, q.until = 0, now+time.Second
+	}
+	q.used++
+	return q.used <= q.perSecond
 }
 
 type rewrite struct {
@@ -151,12 +168,8 @@ func (n *network) reach(p path, ttl int) route.Addr {
 
 // answer returns the reply to a probe that ended at a hop, if there is one.
 func (n *network) answer(now time.Duration, p packet.Probe, hop route.Addr) (packet.Reply, bool) {
-	next, rationed := n.rations[hop]
-	if !hop.Answers() || now < next || n.rng.IntN(100) < n.lossPercent {
+	if !hop.Answers() || n.rng.IntN(100) < n.lossPercent || !n.quotas[hop].allows(now) {
 		return packet.Reply{}, false
-	}
-	if rationed {
-		n.rations[hop] = now + time.Second
 	}
 	reply := packet.Reply{ID: p.ID, Dest: p.Dest, From: hop}
 	if hop == p.Dest {

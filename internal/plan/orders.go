@@ -149,6 +149,7 @@ func (p *Planner) order(now route.Time, v *vantage, t task) (probe.Order, bool) 
 			o.Kind = probe.Trace
 		}
 	}
+	p.spare(now, v, t.job, &o)
 	o.ID = v.newID()
 	v.track(now, o.ID, t.job)
 	return o, true

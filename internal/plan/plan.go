@@ -87,7 +87,7 @@ func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
 		excluded:   func(route.Addr) bool { return false },
 		inquiries:  newInquiries(),
 		departures: departures{byHop: map[route.Addr][]departure{}},
-		triage:     triage{inherited: state.Undecided(), byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
+		triage:     triage{inherited: state.Undecided(), proofs: map[swap][]*trial{}, byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
 	}
 	p.throttle = throttle{limit: float32(cmp.Or(cfg.HopCap, DefaultHopCap)) / float32(cfg.Shards), start: now, adapt: p.uses(backOff)}
 	return p, nil
@@ -100,8 +100,9 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
 		if f.Result.Trace == nil {
-			p.noteReply(v, f, j.responder)
+			p.noteReply(now, v, f, j.responder)
 		} else {
+			p.noteTrace(now, v, f, j.via)
 			p.noteOthers(v, f.Dest, f.Result.Trace)
 			p.account(now, v, f)
 		}

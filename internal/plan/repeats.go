@@ -21,6 +21,12 @@ func (t *trial) needs() int {
 // spreads reports whether enough other paths have moved. Stale imports that share a detour are neighbours in the tree,
 // so a few among many that stayed do not count.
 func (t *trial) spreads() bool {
+	if t.outvoted && (t.drawnMoved < 3 || t.drawnMoved < t.drawn) {
+		return false
+	}
+	if t.hushed() && t.rounds > 1 && t.moved-t.foreignMoved < 2*t.needs()+t.kinStayed {
+		return false
+	}
 	if t.wide() {
 		return t.moved >= t.needs()
 	}
@@ -31,6 +37,9 @@ func (t *trial) spreads() bool {
 func (t *trial) count(p *Planner, d routeset.Dest, hasMoved bool) {
 	switch {
 	case p.origins.asOf(d) == p.origins.asOf(t.changes[0].key.Dest):
+		if !hasMoved {
+			t.kinStayed++
+		}
 	case hasMoved:
 		t.foreignMoved++
 	default:
@@ -50,48 +59,131 @@ func (t *trial) size(p *Planner) int {
 	return t.moved + sure*p.load(t.zone.Left()[0])/max(t.drawn, 1)
 }
 
-// rest lets the routers' rations refill, and then asks a few more times. If the old hop had run out of replies,
-// a balancer's two ways would have looked like the new one alone.
-func (p *Planner) rest(now route.Time, t *trial) {
+// If a balancer's old hop has run out of replies, only the new one is heard, with silence in between. A new hop that
+// has run out is silent for the rest of its second instead. So silence among replies counts against a trial, and
+// silence alone does not.
+const (
+	silenceWeight = 3
+	// shortRound is few enough probes to fit in a small ration, and to tell those two apart.
+	shortRound = 6
+	// maxSilences ends a trial, since asking on would only keep the routers silent.
+	maxSilences = 4 * steadyReplies
+)
+
+// proven reports whether the path keeps to its new route, even if the rest of a round goes unanswered.
+func (t *trial) proven() bool {
+	return (t.steady >= steadyReplies+silenceWeight*t.repeating || t.swamped) && !t.wavered() && !t.recanted
+}
+
+// noteSwamped lets other paths stand in for the repeats, if the new hop is so short of replies that whole rounds go
+// unanswered. So it is on the detour of a large failure, whose old hop then answers for no path at all.
+func (p *Planner) noteSwamped(t *trial) {
+	if t.voids > 1 && 2*t.voids > t.muffled && t.stayed == 0 && len(t.tells) > 0 {
+		t.swamped = t.swamped || int(p.bucketOf(t.first().was).deserted)+len(t.repeats) >= steadyReplies
+	}
+}
+
+// tell is a TTL that tells two routes apart, with the hop of each.
+type tell struct {
+	ttl     uint8
+	was, is route.Addr
+}
+
+// tellsOf returns those of a zone: the first, and then from the far end.
+// The last is often one router on both sides, so that its ration favours neither.
+func tellsOf(ch *change, z route.Zone) (tells []tell) {
+	first := int(tellingTTL(ch.old, ch.new, z))
+	add := func(ttl int) {
+		if was, is := ch.old.Expect(ttl), ch.new.Expect(ttl); was != is && was.Answers() && is.Answers() {
+			tells = append(tells, tell{uint8(ttl), was, is})
+		}
+	}
+	if first == 0 {
+		return nil
+	}
+	add(first)
+	for ttl := z.OldAt + max(len(z.Old), len(z.New)) + 1; ttl > first; ttl-- {
+		add(ttl)
+	}
+	return tells
+}
+
+// askAgain repeats a probe that tells the two routes apart. After silence it tries another TTL.
+func (p *Planner) askAgain(t *trial) {
 	switch {
-	case t.waiting > 0:
-	case t.resting == 0:
-		t.resting = now
-	case now.Sub(t.resting) >= time.Second:
-		t.rested, t.steady = true, steadyReplies-6
+	case t.dark():
+		p.askDark(t)
+	case len(t.tells) == 0:
+		p.askOldHop(t)
+	default:
+		t.askRound(t.tells[t.muffled%len(t.tells)])
+	}
+}
+
+// askSoon does so once the routers' rations have had time to refill.
+func (p *Planner) askSoon(now route.Time, t *trial) {
+	if t.muffled == t.rested || t.muffled < len(t.tells) || now.Sub(t.lastAsked) >= time.Second {
+		t.rested, t.lastAsked = t.muffled, now
 		p.askAgain(t)
 	}
 }
 
-// askAgain repeats the probe that tells the two routes apart.
-func (p *Planner) askAgain(t *trial) {
-	ch := t.changes[0]
-	if ch.new.Stop == route.Dark && !t.zone.Join.Answers() {
-		p.askDark(t)
-		return
+func (t *trial) askRound(at tell) {
+	ch, n := t.changes[0], max(steadyReplies-t.steady+1, 4)
+	if t.muffled >= len(t.tells) || t.alone {
+		n = min(n, shortRound)
 	}
-	ttl := tellingTTL(ch.old, ch.new, t.zone)
-	if ttl == 0 {
-		// With no hop to tell them by, ask the old one a few times: any reply is a return.
-		ttl = uint8(slices.Index(ch.old.Hops, t.zone.Left()[0]) + 1)
-	}
-	want, weight := ch.new.Expect(int(ttl)), 1
-	if !want.Answers() {
-		weight = 3
-	}
-	for range max((steadyReplies-t.steady+weight-1)/weight+1, 4) {
-		t.check(ch.v, ch.key.Dest, ttl, func(f *shard.Finding) {
-			hop := f.Result.Hop
-			t.silences += int(f.Result.Unanswered)
-			onNew := hop == want || hop.Answers() && ch.new.Crosses(hop) && hop != ch.old.Expect(int(ttl))
-			if !onNew && !hop.Answers() {
+	asked, heard, silent := n, 0, 0
+	t.repeating += n
+	for range n {
+		t.ask(ch.v, ch.key.Dest, [3]uint8{at.ttl}, at.is, func(f *shard.Finding) {
+			if f == nil || !f.Result.Hop.Answers() {
+				silent++
+			} else if hop := f.Result.Hop; at == t.tells[0] || hop == at.was || hop == at.is {
+				// Further on, a stranger is a balancer on the new route.
+				heard, t.repeating = heard+1, t.repeating-1
+				t.heard(repeat{f.Result.At, at.ttl, hop, hop == at.is || ch.new.Crosses(hop) && hop != at.was}, 1)
+			}
+			if n--; n > 0 {
 				return
 			}
-			t.repeats = append(t.repeats, repeat{f.Result.At, hop, onNew})
-			if t.steady += weight; !onNew {
-				t.steady = 0
+			if t.repeating -= asked - heard; heard > 0 {
+				// A ration may end in mid-round, so one round can do little harm to those before.
+				t.steady = max(t.steady-min(silenceWeight*silent, heard+2), 0)
+			} else {
+				t.voids++
+			}
+			if t.silences += silent; 4*silent > heard {
+				t.muffled++
 			}
 		})
+	}
+}
+
+// askOldHop is for two routes that no hop tells apart. The old one is asked a few times, and any reply is a return.
+func (p *Planner) askOldHop(t *trial) {
+	const tries = 3
+	ch, old := t.changes[0], t.zone.Left()[0]
+	ttl := uint8(slices.Index(ch.old.Hops, old) + 1)
+	want := ch.new.Expect(int(ttl))
+	if !want.Answers() && p.rations(old) {
+		t.silences = maxSilences
+		return
+	}
+	for range max((steadyReplies-t.steady)/tries+1, 4) {
+		t.check(ch.v, ch.key.Dest, ttl, func(f *shard.Finding) {
+			hop := f.Result.Hop
+			if onNew := hop == want || hop.Answers() && ch.new.Crosses(hop) && hop != old; onNew || hop.Answers() {
+				t.heard(repeat{f.Result.At, ttl, hop, onNew}, max(int(f.Result.Unanswered), 1))
+			}
+		})
+	}
+}
+
+func (t *trial) heard(r repeat, weight int) {
+	t.repeats = append(t.repeats, r)
+	if t.steady += weight; !r.onNew {
+		t.steady = 0
 	}
 }
 
@@ -102,11 +194,14 @@ func (t *trial) wavered() bool {
 // flaps counts the first switch of the replies, and each one back to a hop that was heard before.
 // Converging routers may pass through several hops, but only a balancer keeps coming back.
 func (t *trial) flaps() int {
-	slices.SortStableFunc(t.repeats, func(a, b repeat) int { return cmp.Compare(a.at, b.at) })
-	n := 0
+	slices.SortStableFunc(t.repeats, func(a, b repeat) int { return cmp.Or(cmp.Compare(a.ttl, b.ttl), cmp.Compare(a.at, b.at)) })
+	n, from := 0, 0
 	for i, r := range t.repeats {
 		heard := func(o repeat) bool { return o.hop == r.hop }
-		if i > 0 && !heard(t.repeats[i-1]) && (n == 0 || slices.ContainsFunc(t.repeats[:i], heard)) {
+		if r.ttl != t.repeats[from].ttl {
+			from = i
+		}
+		if i > from && !heard(t.repeats[i-1]) && (n == 0 || slices.ContainsFunc(t.repeats[from:i], heard)) {
 			n++
 		}
 	}
@@ -123,7 +218,8 @@ func (p *Planner) balancing(t *trial) {
 	}
 	p.decisions.Varying = append(p.decisions.Varying, slices.DeleteFunc(hops, func(h route.Addr) bool { return !h.Answers() })...)
 	for _, c := range t.changes {
-		if c.placed, c.unsteady = true, true; !t.alone {
+		if c.unsteady = true; !t.alone {
+			c.placed = true
 			p.fate(c.key, shard.Balancing, 0)
 		}
 	}
@@ -145,38 +241,46 @@ func (q *inquiry) distrust(now route.Time, pa path, prev, next route.Route) {
 // and a hop that is wrongly taken for a balancer hides real changes. So that TTL is asked again, and must keep switching.
 func (p *Planner) noteOthers(v *vantage, d routeset.Dest, trace *route.Trace) {
 	for i, detail := range trace.Details {
-		if len(detail.Others) == 0 || p.state.Varies(detail.Others[0]) || !p.triage.variedBefore(trace.At, trace.Route.Hops[i], detail.Others[0]) {
+		if len(detail.Others) == 0 || p.state.Varies(detail.Others[0]) || !p.triage.dueToVary(trace.At, trace.Route.Hops[i], detail.Others[0]) {
 			continue
 		}
-		t := &trial{}
-		for range steadyReplies {
-			t.check(v, d, uint8(i+1), func(f *shard.Finding) {
-				if f.Result.Hop.Answers() {
-					t.repeats = append(t.repeats, repeat{at: f.Result.At, hop: f.Result.Hop})
-				}
-				if t.waiting > 0 || t.flaps() < steadyReplies/4 {
-					return
-				}
-				for _, r := range t.repeats {
-					p.decisions.Varying = append(p.decisions.Varying, r.hop)
-				}
-			})
-		}
+		p.askOthers(&trial{}, path{v, d}, uint8(i+1))
 	}
 }
 
-// variedBefore reports whether two hops were last seen to take turns some seconds ago, and so are worth asking again.
-func (t *triage) variedBefore(at route.Time, a, b route.Addr) bool {
+// askOthers asks a few at a time, since a router that is short of replies shows nothing however often it is asked.
+func (p *Planner) askOthers(t *trial, pa path, ttl uint8) {
+	for range shortRound {
+		t.ask(pa.v, pa.dest, [3]uint8{ttl}, route.Silent, func(f *shard.Finding) {
+			if f != nil && f.Result.Hop.Answers() {
+				t.repeats = append(t.repeats, repeat{at: f.Result.At, hop: f.Result.Hop})
+			} else {
+				t.silences++
+			}
+			switch {
+			case t.waiting > 0:
+			case t.flaps() >= steadyReplies/4:
+				for _, r := range t.repeats {
+					p.decisions.Varying = append(p.decisions.Varying, r.hop)
+				}
+			case len(t.repeats) < steadyReplies && t.silences < shortRound:
+				p.askOthers(t, pa, ttl)
+			}
+		})
+	}
+}
+
+// dueToVary reports whether two hops that took turns have not been asked about for some seconds.
+func (t *triage) dueToVary(at route.Time, a, b route.Addr) bool {
 	if b.Compare(a) < 0 {
 		a = b
 	}
-	last, seen := t.varied[a]
-	if seen && at.Sub(last) < 3*time.Second {
+	if last, seen := t.varied[a]; seen && at.Sub(last) < 3*time.Second {
 		return false
 	}
 	if t.varied == nil {
 		t.varied = map[route.Addr]route.Time{}
 	}
 	t.varied[a] = at
-	return seen
+	return true
 }

@@ -57,13 +57,16 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose) (task, bo
 		sm.score(moved)
 		return task{}, false
 	}
+	if q.p.onTrial(s.v, d) {
+		return task{}, false
+	}
 	var sure bool
 	if sm.before, sure = q.before(s.v, d, nil); !sure {
 		s.record(now, d, mute, look{at: now})
 		return task{}, false
 	}
 	if pk.vet {
-		if !pk.poll && !q.mayAim(now, urgencyOf(pk.wrong), sm.before.Hops...) {
+		if !pk.poll && !q.mayVet(now, urgencyOf(pk.wrong), sm.before) {
 			return task{}, false
 		}
 		if stay, stayed := s.stays[pk.pos]; stayed && !pk.poll && q.p.rng.IntN(2) == 0 {
@@ -92,7 +95,7 @@ func (sm *sample) aim(now route.Time) (ok bool) {
 	if stay, stayed := sm.s.stays[pk.pos]; stayed && !pk.poll && !q.dark() && q.power(sm.before.At(int(stay.ttl))) > 0.5 {
 		ttl, responder = stay.ttl, sm.before.At(int(stay.ttl))
 	}
-	if was := sm.before.Expect(int(ttl)); !was.Answers() || was == sm.earlier.Hop {
+	if was := sm.before.Expect(int(ttl)); !was.Answers() || was == sm.earlier.Hop || q.p.rations(sm.earlier.Hop) {
 		sm.shot, ok = q.aim(now, sm.before, sm.guess, pk)
 		return ok
 	}
@@ -136,7 +139,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	case sm.behindBalancer(ttl) && !sm.explains(ttl, hop) || q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop) || !q.admits(sm.dest):
 		sm.trace(0)
 	case sm.explains(ttl, hop) && chance >= 0.02 && (q.size() > leadFloor || chance >= 0.3 || traced):
-		if sm.settle(now, f, moved); f.Verdict == shard.Mismatch && traced || chance < 0.3 && q.p.uses(learnRates) && q.p.rng.IntN(4) == 0 {
+		if sm.settleIfSteady(now, f); f.Verdict == shard.Mismatch && traced || chance < 0.3 && q.p.uses(learnRates) && q.p.rng.IntN(4) == 0 {
 			sm.learn(ttl)
 		}
 	case traced || sm.earlier.TTL != 0:
@@ -144,7 +147,7 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		sm.learn(ttl)
 	case chance >= 0.3 && !q.dark() && (q.power(was) >= 0.5 || chance >= 0.9) && !sm.othersInvolved() && q.letDown < 0.25 && q.size() > leadFloor:
 		// A stale import would answer so too, but is far less likely. A small event can afford to make sure.
-		if sm.settle(now, f, moved); q.p.uses(learnRates) && q.p.rng.IntN(8) == 0 {
+		if sm.settleIfSteady(now, f); q.p.uses(learnRates) && q.p.rng.IntN(8) == 0 {
 			sm.learn(ttl)
 		}
 	default:
@@ -182,7 +185,7 @@ func (sm *sample) hushed() bool {
 		return (sm.shot.behindHole || sm.guess.Route.Stop == route.Dark) && sm.pick.chance > 0.01
 	}
 	// After an undo the old hops run out of replies in their turn.
-	if sm.pick.poll || sm.pick.chance < 0.3 || !p.uses(infer) || !sm.guess.Found || sm.guess.Route.Stop == route.Dark {
+	if sm.pick.poll || sm.pick.chance < 0.3 || !p.uses(infer) || q.frail() && !q.emptied(sm.before.At(int(sm.shot.ttls[0]))) || !sm.guess.Found || sm.guess.Route.Stop == route.Dark {
 		return false
 	}
 	return !slices.ContainsFunc(sm.shot.ttls[:], func(ttl uint8) bool {

@@ -79,7 +79,16 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 	if zones := route.Diff(r, guess.Route); guess.Found && len(zones) > 0 {
 		ttl = cmp.Or(tellingTTL(r, guess.Route, zones[0]), ttl)
 	}
-	t.check(v, d, ttl, func(f *shard.Finding) {
+	ttls := [3]uint8{ttl, ttl, ttl}
+	if t.dark() {
+		if ttls = p.behind(r, int(ttl)-1, 0); ttls[0] == 0 {
+			return false
+		}
+	}
+	t.ask(v, d, ttls, route.Silent, func(f *shard.Finding) {
+		if f == nil {
+			return
+		}
 		reply := f.Result.Hop
 		hit := 0
 		if f.Verdict == shard.Mismatch && ch.new.Crosses(reply) || !reply.Answers() && ch.new.Stop == route.Dark {
@@ -95,7 +104,7 @@ func (p *Planner) askSibling(t *trial, book *detour.Book, hop route.Addr, siblin
 		// Behind a balancer half the siblings seem to have moved, so they show steadiness only if all do.
 		if t.split = t.split || hit == 0 && reply.Answers(); t.split {
 			t.steady = min(t.steady, len(t.repeats))
-		} else {
+		} else if f.Result.Unanswered == 0 {
 			t.steady += hit
 		}
 		if hit > 0 || reply.Answers() {

@@ -76,7 +76,7 @@ func (p *Planner) stale(ch *change, z route.Zone) bool {
 // corroborated reports whether too many like paths cross a hop for all of them to be stale.
 func (p *Planner) corroborated(ch *change, hop route.Addr) bool {
 	crossing, all := [2]int{}, [2]int{}
-	p.likePaths(ch, func(v *vantage, r route.Route) {
+	p.likePaths(path{ch.v, ch.key.Dest}, func(v *vantage, r route.Route) {
 		kind := 0
 		if v == ch.v {
 			kind = 1
@@ -111,11 +111,10 @@ func sharing(t *routeset.Tree, r route.Route, n int) int {
 
 // witnesses counts the like paths that cross all of each side of a zone.
 func (p *Planner) witnesses(ch *change, left, joined []route.Addr) (onOld, onNew int) {
-	p.likePaths(ch, func(_ *vantage, r route.Route) {
-		misses := func(h route.Addr) bool { return !r.Crosses(h) }
-		if !slices.ContainsFunc(joined, misses) {
+	p.likePaths(path{ch.v, ch.key.Dest}, func(_ *vantage, r route.Route) {
+		if crossesAll(r, joined) {
 			onNew++
-		} else if !slices.ContainsFunc(left, misses) {
+		} else if crossesAll(r, left) {
 			onOld++
 		}
 	})
@@ -123,21 +122,21 @@ func (p *Planner) witnesses(ch *change, left, joined []route.Addr) (onOld, onNew
 }
 
 // likePaths visits the imports of the same destination from other vantage points, and of its origin AS from this one.
-func (p *Planner) likePaths(ch *change, visit func(*vantage, route.Route)) {
+func (p *Planner) likePaths(pa path, visit func(*vantage, route.Route)) {
 	const most = 24
 	var buf [route.MaxHops]route.Addr
-	ask := func(v *vantage, d routeset.Dest) {
-		if pos, ok := v.tree.Pos(d); ok && (v != ch.v || d != ch.key.Dest) {
-			visit(v, v.tree.Route(pos, buf[:0]))
+	ask := func(like path) {
+		if r, ok := like.planted(buf[:0]); ok && like != pa {
+			visit(like.v, r)
 		}
 	}
 	for _, v := range p.vantages[:min(len(p.vantages), most)] {
-		ask(v, ch.key.Dest)
+		ask(path{v, pa.dest})
 	}
-	if d := ch.key.Dest; int(d) < len(p.origins.of) {
-		kin := p.origins.dests[p.origins.of[d]]
+	if int(pa.dest) < len(p.origins.of) {
+		kin := p.origins.dests[p.origins.of[pa.dest]]
 		for _, other := range kin[:min(len(kin), most)] {
-			ask(ch.v, other)
+			ask(path{pa.v, other})
 		}
 	}
 }

@@ -2,7 +2,10 @@ package plan
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
+	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 	"changewatch.dev/changewatch/internal/shard"
@@ -11,43 +14,75 @@ import (
 // DefaultHopCap matches the rate at which a Junos routing engine answers by default.
 const DefaultHopCap = 1000
 
-// Silence cuts a hop's allowance and a reply raises it, so it settles where about one probe in twelve is lost.
-// Ordinary loss stays well below that and leaves the allowance at the cap.
+// Silence cuts the trust in a hop and a reply raises it, so it falls where more than one probe in twelve is lost.
+// Ordinary loss stays well below that.
 const (
 	cutOnSilence = 0.88
 	raiseOnReply = 1.011
+	minTrust     = 0.03
 	// recovery is how much of it comes back each second by itself, for hops that are seldom asked.
-	recovery     = 0.005
-	minAllowance = 2
+	recovery = 0.005
+	// Below rationing, a hop is taken to ration its replies. Below measured, each silence sets its allowance to a little
+	// under the rate at which it has answered this shard. Those rates add up to its ration, whatever other shards
+	// and its other addresses get.
+	rationing, measured = 0.72, 0.55
+	margin              = 0.8
+	minAllowance        = 0.25
+	// Each reply then adds growth to the allowance, to find out whether there is room again.
+	growth = 0.06
+	// rateSpan is the seconds over which replies are averaged.
+	rateSpan = 1.5
 	// burst is how many seconds of allowance may be spent at once.
 	burst = 0.5
 )
 
 // throttle rations the probes that this shard aims at each hop.
 type throttle struct {
-	limit   float32
-	adapt   bool
-	start   route.Time
+	limit float32
+	adapt bool
+	start route.Time
+	// strain is the recent share of probes that went unanswered at hops which ration their replies.
+	strain  float32
 	buckets []bucket
 }
 
 type bucket struct {
-	// allowance is in probes a second; zero stands for the limit.
-	allowance float32
+	// trust is from 0 to 1. allowance and replies are by the second.
+	trust, allowance, replies float32
 	// debt is the probes sent that the allowance has not yet paid off.
 	debt float32
-	at   uint32
+	// at is when those were worked out, and quiet when silence may next be awaited here, in milliseconds from the start.
+	at, quiet uint32
+	// deserted counts the paths that were seen to have left the hop since it last answered.
+	deserted uint8
 }
 
-func (t *throttle) bucket(id routeset.HopID) *bucket {
+func (b *bucket) desert() { b.deserted = min(b.deserted, steadyReplies) + 1 }
+
+func (t *throttle) since(now route.Time) uint32 { return uint32(max(now-t.start, 0)) }
+
+// bucket returns a hop's bucket, brought up to date.
+func (t *throttle) bucket(now route.Time, id routeset.HopID) *bucket {
 	if grow := int(id) + 1 - len(t.buckets); grow > 0 {
 		t.buckets = append(t.buckets, make([]bucket, grow)...)
 	}
 	b := &t.buckets[id]
-	if b.allowance == 0 {
-		b.allowance = t.limit
+	if b.trust == 0 {
+		b.trust, b.allowance = 1, t.limit
+	}
+	if at := t.since(now); at > b.at {
+		span := float32(at-b.at) / 1000
+		b.trust = min(1, b.trust*(1+recovery*span))
+		b.allow(t.limit, b.allowance*(1+recovery*span))
+		b.debt, b.replies, b.at = max(0, b.debt-b.allowance*span), b.replies/(1+span/rateSpan), at
 	}
 	return b
+}
+
+func (b *bucket) allow(limit, rate float32) {
+	if b.allowance = limit * b.trust; b.trust < measured {
+		b.allowance = min(limit*measured, max(minAllowance, rate))
+	}
 }
 
 // urgency is how much of a hop's burst a probe may use. So when a hop is in demand, the probes that teach most get it.
@@ -72,20 +107,23 @@ func urgencyOf(wrong float32) urgency {
 
 // free reports whether another probe may be aimed at the hop.
 func (t *throttle) free(now route.Time, id routeset.HopID, u urgency) bool {
-	b := t.bucket(id)
-	at := max(uint32(max(now-t.start, 0)), b.at)
-	b.allowance = min(t.limit, b.allowance*(1+recovery*float32(at-b.at)/1000))
-	b.debt, b.at = max(0, b.debt-b.allowance*float32(at-b.at)/1000), at
+	b := t.bucket(now, id)
 	return b.debt <= b.allowance*burst*float32(u)
 }
 
-func (t *throttle) learn(id routeset.HopID, answered bool) {
-	switch b := t.bucket(id); {
-	case !t.adapt:
+func (t *throttle) learn(now route.Time, id routeset.HopID, answered bool) {
+	const span = 4000
+	b := t.bucket(now, id)
+	if t.strain -= t.strain / span; !answered && b.trust < rationing {
+		t.strain += 1.0 / span
+	}
+	switch {
 	case answered:
-		b.allowance = min(t.limit, b.allowance*raiseOnReply+0.01)
-	default:
-		b.allowance = max(min(minAllowance, t.limit), b.allowance*cutOnSilence)
+		b.trust, b.replies, b.deserted = min(1, b.trust*raiseOnReply), b.replies+1/rateSpan, 0
+		b.allow(t.limit, b.allowance+growth)
+	case t.adapt:
+		b.trust = max(minTrust, b.trust*cutOnSilence)
+		b.allow(t.limit, min(b.allowance, max(margin*b.replies, b.allowance/2)))
 	}
 }
 
@@ -94,9 +132,57 @@ func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
 	return p.spend(now, routine, 1, hops...)
 }
 
+// thrift is how many times less of a hop's allowance a small event gets, unless it may yet prove large. Its paths end
+// behind a few routers that nobody has asked much before, and it is over before their rations could be learnt.
+const thrift = 10
+
+func (q *inquiry) minor(now route.Time) bool {
+	return q.size() < leadFloor && (q.event.Origin != 0 || now > q.horizon())
+}
+
+// A trace cannot know which routers it will meet. So while the shard's strain is over strained, each that was short of
+// replies for a minor event's trace holds that event up for missPause, and all together for longestPause.
+const (
+	strained     = 0.015
+	missPause    = time.Second / 2
+	longestPause = 5 * time.Second
+)
+
+func (q *inquiry) missed(now route.Time) {
+	if q != nil && q.live && q.p.throttle.strain > strained && q.minor(now) {
+		q.heldUntil = min(max(q.heldUntil, now).Add(missPause), now.Add(longestPause))
+	}
+}
+
+func (q *inquiry) held(now route.Time) bool { return q.heldUntil > now.Add(missPause) }
+
 // mayAim is for an event's probes.
 func (q *inquiry) mayAim(now route.Time, u urgency, hops ...route.Addr) bool {
-	return q.p.spend(now, u, q.fare, hops...)
+	if q.held(now) {
+		return false
+	}
+	fare := q.fare
+	if q.minor(now) {
+		fare *= thrift
+	}
+	return q.p.spend(now, u, fare, hops...)
+}
+
+// mayVet is for a full trace, which can do without the hops that ration their replies unless the event is about them.
+func (q *inquiry) mayVet(now route.Time, u urgency, r route.Route) bool {
+	var buf [route.MaxHops]route.Addr
+	hops := slices.DeleteFunc(append(buf[:0], r.Hops...), func(h route.Addr) bool { return q.p.rations(h) && !q.hinges(h) })
+	return q.mayAim(now, u, hops...)
+}
+
+// hinges reports whether a trace must hear a hop to show that a path stayed.
+func (q *inquiry) hinges(hop route.Addr) bool { return q.power(hop) >= 0.5 }
+
+// mayRemap holds a trace back if the hop that disagreed is short of replies, since the trace would ask it several times.
+func (p *Planner) mayRemap(now route.Time, v *vantage, d routeset.Dest) bool {
+	const probes = 4
+	doubt, _ := v.Doubt(d)
+	return !p.rations(doubt.Hop) || p.spend(now, pressing, probes, doubt.Hop)
 }
 
 // evenPart of the cap is shared evenly between the shards. For an event's probes, the rest follows its paths.
@@ -127,38 +213,40 @@ func (p *Planner) spend(now route.Time, u urgency, fare float32, hops ...route.A
 		}
 	}
 	for _, id := range ids {
-		p.throttle.bucket(id).debt += fare
+		p.throttle.bucket(now, id).debt += fare
 	}
 	return true
 }
 
 // insist spends a probe that cannot wait, and has the others at that hop make up for it.
-func (p *Planner) insist(hop route.Addr) {
+func (p *Planner) insist(hop route.Addr) { p.bucketOf(hop).debt++ }
+
+// bucketOf returns a hop's bucket, or a blank one if no route has had the hop.
+func (p *Planner) bucketOf(hop route.Addr) *bucket {
 	if id, ok := p.table.HopID(hop); ok && hop.Answers() {
-		p.throttle.bucket(id).debt++
+		return p.throttle.bucket(p.state.Now(), id)
 	}
+	return &bucket{trust: 1}
 }
 
-// share returns the part of the cap that a hop is still allowed.
-func (t *throttle) share(id routeset.HopID) float32 { return t.bucket(id).allowance / t.limit }
+// trust returns how far a hop is trusted to answer, from 0 to 1.
+func (p *Planner) trust(id routeset.HopID) float32 { return p.throttle.bucket(p.state.Now(), id).trust }
 
 // rations reports whether the hop has lately left more probes unanswered than loss explains.
-func (t *throttle) rations(now route.Time, id routeset.HopID) bool {
-	t.free(now, id, routine)
-	return t.share(id) < 0.72
-}
-
-func (p *Planner) rations(hop route.Addr) bool {
-	id, ok := p.table.HopID(hop)
-	return ok && p.throttle.rations(p.state.Now(), id)
-}
+func (p *Planner) rations(hop route.Addr) bool { return p.bucketOf(hop).trust < rationing }
 
 // noteReply learns from a check which hops are alive and which ration their replies.
-func (p *Planner) noteReply(v *vantage, f *shard.Finding, responder route.Addr) {
+func (p *Planner) noteReply(now route.Time, v *vantage, f *shard.Finding, responder route.Addr) {
 	r := &f.Result
 	if id, ok := p.table.HopID(r.Hop); ok && r.Hop.Answers() {
-		p.links.markSeen(id)
-		p.throttle.learn(id, true)
+		p.links.seen.add(id)
+		v.heard.add(id)
+		p.throttle.learn(now, id, true)
+	}
+	if f.Verdict == shard.Mismatch {
+		var buf [route.MaxHops]route.Addr
+		stored, _ := v.Routes.Route(f.Dest, buf[:0])
+		p.bucketOf(stored.Expect(int(r.TTL))).desert()
 	}
 	if r.Unanswered == 0 {
 		return
@@ -166,7 +254,62 @@ func (p *Planner) noteReply(v *vantage, f *shard.Finding, responder route.Addr) 
 	id, _ := p.table.HopID(responder)
 	id = cmp.Or(id, *v.aimOf(r.Order))
 	// If nothing answered at all, it may be a black hole rather than this hop's doing.
-	if id != 0 && (r.Hop.Answers() || responder.Answers() && !v.crosses(f.Dest, responder) || p.throttle.share(id) < 0.9) {
-		p.throttle.learn(id, false)
+	if id != 0 && (r.Hop.Answers() || responder.Answers() && !v.crosses(f.Dest, responder) || p.trust(id) < 0.9) {
+		p.throttle.learn(now, id, false)
 	}
+	if id != 0 && r.Unanswered > 1 && f.Verdict == shard.Confirmed {
+		p.throttle.learn(now, id, false)
+	}
+}
+
+// noteTrace learns the same from each hop that a trace asked, up to the last that answered.
+func (p *Planner) noteTrace(now route.Time, v *vantage, f *shard.Finding, via *inquiry) {
+	var buf [route.MaxHops]route.Addr
+	trace := f.Result.Trace
+	stored, _ := v.Routes.Route(f.Dest, buf[:0])
+	for i, hop := range trace.Route.Hops {
+		heard := hop.Answers() && (i >= len(trace.Details) || !trace.Details[i].Carried)
+		if !hop.Answers() && f.Verdict != shard.Late {
+			hop = stored.At(i + 1)
+		}
+		id, ok := p.table.HopID(hop)
+		if !ok || !hop.Answers() {
+			continue
+		}
+		if heard {
+			p.throttle.learn(now, id, true)
+		}
+		if f.Result.Missed.Has(i + 1) {
+			if p.throttle.learn(now, id, false); p.rations(hop) {
+				via.missed(now)
+			}
+		}
+	}
+}
+
+// spare keeps an order off the hops that ration their replies, as far as it can do without them.
+// A trace asks them only within their allowance, and a check does not ask them a second time.
+func (p *Planner) spare(now route.Time, v *vantage, j job, o *probe.Order) {
+	if o.Kind != probe.Check {
+		for i := 0; o.Known != nil && o.Purpose != probe.Request && i < len(o.Known.Hops); i++ {
+			if hop := o.Known.Hops[i]; p.rations(hop) && (o.Kind == probe.Remap || (j.via == nil || !j.via.live || !j.via.hinges(hop)) && !p.spend(now, routine, 1, hop)) {
+				o.Spare.Add(i + 1)
+			}
+		}
+		return
+	}
+	var buf [route.MaxHops]route.Addr
+	r, _ := v.Routes.Route(j.dest, buf[:0])
+	kept := [3]uint8{o.TTLs[0]}
+	n := 1
+	for _, ttl := range o.TTLs[1:] {
+		hop := r.Expect(int(ttl))
+		if ttl == o.TTLs[0] {
+			hop = cmp.Or(j.responder, hop)
+		}
+		if ttl != 0 && !p.rations(hop) {
+			kept[n], n = ttl, n+1
+		}
+	}
+	o.TTLs = kept
 }

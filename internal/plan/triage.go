@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// steadyReplies in a row on the new route rule out a per-packet balancer, bar one time in ten million.
 	steadyReplies = 24
+	// balancerFlaps are more switches than converging routers make.
+	balancerFlaps = 3
 	// A trial that cannot finish in trialLife, for instance because its vantage point is away, does not spread.
 	trialLife   = 16 * time.Second
 	resendAfter = 2 * time.Second
@@ -25,11 +28,13 @@ const (
 
 // triage holds the changes that no event explains yet.
 type triage struct {
-	// varied holds when two hops were first seen to take turns, by the lesser of them.
+	// varied holds when two hops were last seen to take turns, by the lesser of them.
 	varied    map[route.Addr]route.Time
 	inherited []*shard.Change
 	trials    []*trial
-	byHop     map[route.Addr]*trial
+	// proofs holds the alone trials of each swap that have not failed.
+	proofs map[swap][]*trial
+	byHop  map[route.Addr]*trial
 	// recent holds all the changes of the last minute, and latest the newest of each path.
 	recent []*change
 	swept  route.Time
@@ -45,6 +50,7 @@ type path struct {
 type trial struct {
 	changes []*change // the first is on trial; the others left the same hop meanwhile
 	zone    route.Zone
+	tells   []tell
 	began   route.Time
 	waiting int
 	// moved counts other paths with the same change; steady counts replies from the new route.
@@ -58,28 +64,37 @@ type trial struct {
 	drawn, drawnMoved int
 	// Of the paths to other origin ASes, so many moved and stayed.
 	foreignMoved, foreignStayed int
-	repeats                     []repeat
-	sent                        route.Time
+	// kinStayed counts those to its own that stayed.
+	kinStayed int
+	repeats   []repeat
+	sent      route.Time
 	// again is the undone event that the change seems to repeat, and veteransStayed how many more of its paths stayed than moved.
 	again          event.ID
 	veteransStayed int
 	// witnesses are probed again when the siblings are split. One that is back on its old hop has recanted.
 	witnesses          []witness
 	examined, recanted bool
+	// outvoted says that the change looks like a stale import, unless nearly all paths have left the hop.
+	outvoted bool
+	// swamped says that the new hop has too few replies to prove anything, and that the old one is gone.
+	swamped bool
 	// split says that some sibling stayed.
 	split bool
-	// silences counts the repeats that went unanswered.
-	silences int
-	resting  route.Time
-	rested   bool
-	// An alone trial asks no siblings. It needs no verdict, unless the change is to join like if it is steady.
-	like        *inquiry
+	// repeating counts the repeats of an open round that have had no reply. silences counts those of the rounds that are
+	// over, muffled the rounds with many such, and voids those with nothing else.
+	repeating, silences, muffled, voids int
+	// rested is what muffled was at lastAsked.
+	rested    int
+	lastAsked route.Time
+	// An alone trial asks no siblings. It only looks for a balancer, and then calls those who wait for it.
+	then        []func(now route.Time)
 	alone, over bool
 }
 
 // repeat is one more probe of the path on trial.
 type repeat struct {
 	at    route.Time
+	ttl   uint8
 	hop   route.Addr
 	onNew bool
 }
@@ -103,6 +118,10 @@ func (p *Planner) try(now route.Time, ch *change) {
 		p.fate(ch.key, shard.Balancing, 0)
 		return
 	}
+	if p.endsLoneSilence(ch) {
+		p.fate(ch.key, shard.NotSpreading, 0)
+		return
+	}
 	hop := zones[0].Left()[0]
 	if t := p.triage.byHop[hop]; t != nil && !hop.Local() {
 		t.changes = append(t.changes, ch)
@@ -112,7 +131,11 @@ func (p *Planner) try(now route.Time, ch *change) {
 		}
 		return
 	}
-	t := &trial{changes: []*change{ch}, zone: zones[0], began: now}
+	t := &trial{changes: []*change{ch}, zone: zones[0], tells: tellsOf(ch, zones[0]), began: now, outvoted: p.outvoted(ch, zones[0])}
+	if id, _ := p.table.HopID(hop); t.outvoted && !ch.v.heard.has(id) {
+		p.fate(ch.key, shard.NotSpreading, 0)
+		return
+	}
 	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
 	if e := p.repeats(ch); e != nil {
 		p.askVeterans(t, e)
@@ -127,52 +150,23 @@ func (p *Planner) tryAlone(now route.Time, ch *change) {
 	p.seekBalancer(now, ch)
 }
 
-// tryFor gives a change to an event if its probe keeps drawing the new hop.
-func (p *Planner) tryFor(now route.Time, ch *change, q *inquiry) {
-	if t := p.seekBalancer(now, ch); t != nil {
-		t.like, ch.unsteady = q, true
-	} else {
-		q.adopt(now, ch)
-	}
-}
-
-// seekBalancer repeats the probe that tells a change's two routes apart, to see whether the replies keep switching.
-func (p *Planner) seekBalancer(now route.Time, ch *change) *trial {
-	zones := p.zones(ch.old, ch.new)
-	if len(zones) == 0 || len(zones[0].Left()) == 0 {
-		return nil
-	}
-	t := &trial{changes: []*change{ch}, zone: zones[0], began: now, alone: true, steady: steadyReplies / 2}
-	p.triage.trials = append(p.triage.trials, t)
-	p.askAgain(t)
-	return t
-}
-
-// conclude ends an alone trial.
-func (p *Planner) conclude(now route.Time, t *trial) {
-	ch := t.changes[0]
-	if t.flaps() >= 3 {
-		p.balancing(t)
-	}
-	switch ch.unsteady = t.wavered(); {
-	case t.like == nil:
-	case ch.unsteady:
-		p.fate(ch.key, shard.Balancing, 0)
-	case t.like.live && !ch.placed:
-		t.like.adopt(now, ch)
-	case !ch.placed:
-		p.try(now, ch)
-	}
-}
-
+// check probes a TTL until it answers, three times at most.
 func (t *trial) check(v *vantage, d routeset.Dest, ttl uint8, got func(*shard.Finding)) {
+	t.ask(v, d, [3]uint8{ttl, ttl, ttl}, route.Silent, func(f *shard.Finding) {
+		if f != nil {
+			got(f)
+		}
+	})
+}
+
+// ask orders a check for the trial. The finding is nil if none came.
+func (t *trial) ask(v *vantage, d routeset.Dest, ttls [3]uint8, responder route.Addr, got func(*shard.Finding)) {
 	t.waiting++
 	v.urgent = append(v.urgent, task{
-		kind: probe.Check, purpose: probe.Triage, ttls: [3]uint8{ttl, ttl, ttl},
-		job: job{dest: d, done: func(_ route.Time, f *shard.Finding) {
-			if t.waiting--; f != nil {
-				got(f)
-			}
+		kind: probe.Check, purpose: probe.Triage, ttls: ttls,
+		job: job{dest: d, responder: responder, done: func(_ route.Time, f *shard.Finding) {
+			t.waiting--
+			got(f)
 		}},
 	})
 }
@@ -198,6 +192,7 @@ func (p *Planner) sweep(now route.Time) {
 		return
 	}
 	p.triage.swept = now
+	maps.DeleteFunc(p.triage.proofs, func(_ swap, ts []*trial) bool { return len(ts) == 0 || now.Sub(ts[0].began) > memory })
 	for _, c := range p.state.Undecided() {
 		reported := func(t *trial) bool { return t.sent != 0 && t.changes[0].key == c.Key }
 		if now.Sub(max(c.Key.At, p.start)) > trialLife+2*resendAfter && !slices.ContainsFunc(p.triage.trials, reported) {
@@ -208,16 +203,12 @@ func (p *Planner) sweep(now route.Time) {
 
 func (p *Planner) advance(now route.Time, t *trial) {
 	ch := t.changes[0]
-	switch {
+	switch p.noteSwamped(t); {
 	case t.over:
 	case t.alone:
-		if t.over = t.waiting == 0; t.over {
-			p.conclude(now, t)
-		}
+		p.advanceAlone(now, t)
 	case ch.placed:
 		p.end(now, t)
-	case t.steady >= steadyReplies && t.silences >= 3 && !t.rested && now.Sub(t.began) < trialLife:
-		p.rest(now, t)
 	case t.recanted && t.sent == 0:
 		p.fate(ch.key, shard.NotSpreading, 0)
 		t.moved = 0
@@ -233,9 +224,9 @@ func (p *Planner) advance(now route.Time, t *trial) {
 			}
 		}
 		p.end(now, t)
-	case t.steady >= steadyReplies && t.spreads() && !t.wavered() && (t.wide() || t.waiting == 0 || t.sent != 0):
+	case t.proven() && t.spreads() && (t.wide() || t.waiting == 0 || t.sent != 0):
 		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
-		if now.Sub(t.sent) > resendAfter {
+		if ch.steady = true; now.Sub(t.sent) > resendAfter {
 			s := p.sighting(ch, t.zone)
 			s.Wide, s.Size = t.wide(), t.size(p)
 			s.Leads, s.Hole = p.leadsOf(t.zone, s.Size, firstLeads), p.holeOf(ch, t.zone, s.Size)
@@ -251,16 +242,16 @@ func (p *Planner) advance(now route.Time, t *trial) {
 			p.askAgain(t)
 		}
 	case t.waiting > 0 && now.Sub(t.began) < trialLife:
-	case t.flaps() >= 3:
+	case t.flaps() >= balancerFlaps:
 		p.balancing(t)
 		p.end(now, t)
 	case t.wavered() && t.flaps() > 0 && len(t.repeats) < 2*steadyReplies && now.Sub(t.began) < trialLife:
 		p.askAgain(t)
-	case !t.spreads() || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
+	case !t.spreads() || t.silences >= maxSilences || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
 		p.fate(ch.key, shard.NotSpreading, 0)
 		p.end(now, t)
 	default:
-		p.askAgain(t)
+		p.askSoon(now, t)
 	}
 }
 
@@ -274,7 +265,7 @@ func (p *Planner) end(now route.Time, t *trial) {
 		}
 		switch q, _ := p.inquiries.match(ch, nil); {
 		case q != nil:
-			q.adopt(now, ch)
+			q.ifSteady(now, ch, q.adopt)
 		case !t.spreads() || now.Sub(ch.key.At) > trialLife/2:
 			p.fate(ch.key, shard.NotSpreading, 0)
 		default:

@@ -42,6 +42,8 @@ type vantage struct {
 	// restoring holds the routes that paths had before an undone event, until they are traced again.
 	restoring map[routeset.Dest]route.Route
 
+	// heard holds the hops that have answered its checks.
+	heard hopSet
 	// aimed remembers the hop of each recent watch order, by the low bits of its id.
 	aimed            [1 << 12]routeset.HopID
 	round            []watchPick

@@ -82,7 +82,7 @@ func (p *Planner) unheardTTL(r route.Route, pick watchPick) uint8 {
 }
 
 // aimWatch aims at ttl, or anywhere in the far half of the route if it is zero. Silence is asked again,
-// then at the last hop, which tells a lost reply from a black hole.
+// then at the last hop, which tells a lost reply from a black hole, unless the hop rations its replies.
 func (p *Planner) aimWatch(now route.Time, pa path, r route.Route, ttl int, o *probe.Order) bool {
 	n := len(r.Hops)
 	if n == 0 {
@@ -106,11 +106,8 @@ func (p *Planner) aimWatch(now route.Time, pa path, r route.Route, ttl int, o *p
 		ttl++
 	}
 	o.TTLs = [3]uint8{uint8(ttl), uint8(ttl), uint8(n)}
-	// A hop that rations its replies is watched less, and its silence is not asked again.
-	if id, _ := p.table.HopID(r.At(ttl)); p.throttle.rations(now, id) {
-		if o.TTLs = [3]uint8{uint8(ttl)}; p.rng.Float32() > 0.03+p.throttle.share(id)/2 {
-			return false
-		}
+	if p.rations(r.At(ttl)) {
+		o.TTLs = [3]uint8{uint8(ttl)}
 	}
 	// A link that is known to have failed needs no watching, unless the path has been traced since and seems to cross it
 	// still. That trace may have carried the hop over or straddled the failure, and no other hop would show it.
@@ -215,7 +212,7 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 		// A hop that has never answered is most likely a stale import's, and can wait for the chores.
 	case f.Verdict == shard.Mismatch:
 		v.suspect(mismatch{f.Dest, r.TTL})
-	case r.Unanswered >= 2 && p.rng.Float32() < p.throttle.share(*v.aimOf(r.Order))*1.5-0.3:
+	case r.Unanswered >= 2 && p.rng.Float32() < p.trust(*v.aimOf(r.Order))*1.5-0.3:
 		v.suspect(mismatch{f.Dest, 0})
 	case f.Verdict == shard.Unknown && r.Hop.Answers():
 		if stored, ok := v.Routes.Route(f.Dest, nil); ok && stored.Stop == route.Dark && int(r.TTL) > len(stored.Hops) {
@@ -229,7 +226,7 @@ func (p *Planner) foreseen(now route.Time, v *vantage, f *shard.Finding) bool {
 	pos, planted := v.tree.Pos(f.Dest)
 	stored, _ := v.Routes.Route(f.Dest, nil)
 	for _, s := range v.searches {
-		if s.closed || !planted || !s.all.Contains(uint32(pos)) || s.q.traced(v, f.Dest) || p.owner(v, f.Dest) != nil {
+		if s.closed || s.q.frail() || !planted || !s.all.Contains(uint32(pos)) || s.q.traced(v, f.Dest) || p.owner(v, f.Dest) != nil {
 			continue
 		}
 		if s.likelihood(f.Dest) > 0.5 && s.q.admits(f.Dest) && s.q.guess(stored, int(f.Result.TTL), f.Result.Hop).Found {

@@ -107,7 +107,7 @@ func newWorld(t *testing.T, s setup) *world {
 	w := &world{T: t, cfg: s, catalog: catalog.New(), agents: map[route.VP]*agent{}, probedAway: map[path]time.Duration{}}
 	w.network = &network{
 		layout: s.layout, routes: map[path][]string{}, routers: map[string]route.Addr{},
-		rations: map[route.Addr]time.Duration{}, rng: rand.New(rand.NewPCG(s.plan.Seed, 0)),
+		quotas: map[route.Addr]*quota{}, rng: rand.New(rand.NewPCG(s.plan.Seed, 0)),
 	}
 	w.tell(catalog.Entry{Origins: originTable(s.dests)})
 	for range s.shards {
