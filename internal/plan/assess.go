@@ -230,7 +230,8 @@ func (s *search) sort(now route.Time) assessment {
 // warrants reports whether an event has shown enough of a pattern to infer anything of a cell. Most events of one origin
 // are background change to a few destinations, which is verified in seconds and has none.
 func (q *inquiry) warrants(now route.Time, c cell) bool {
-	return q.event.Origin == 0 || c.site() == atFailure || now.Sub(q.opened) > patience/2 && (c.word() == destMoved || q.notes.movedDests >= patterned)
+	pattern := q.notes.movedDests >= patterned
+	return q.event.Origin == 0 || c.site() == atFailure && (pattern || q.private()) || now.Sub(q.opened) > patience/2 && (c.word() == destMoved || pattern)
 }
 
 // ranked gives the odds of a strategy that learns none. Its levels are shares of a zone.

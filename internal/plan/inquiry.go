@@ -41,8 +41,6 @@ type inquiry struct {
 
 	// fare is what each of its probes costs of a hop's allowance.
 	fare float32
-	// heldUntil is when it has made up for the probes that its traces lost at rationing routers.
-	heldUntil route.Time
 
 	model    model
 	belief   belief

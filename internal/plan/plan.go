@@ -87,7 +87,7 @@ func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
 		excluded:   func(route.Addr) bool { return false },
 		inquiries:  newInquiries(),
 		departures: departures{byHop: map[route.Addr][]departure{}},
-		triage:     triage{inherited: state.Undecided(), proofs: map[swap][]*trial{}, byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
+		triage:     triage{inherited: state.Undecided(), proofs: map[swap][]*trial{}, starved: map[swap]route.Time{}, byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
 	}
 	p.throttle = throttle{limit: float32(cmp.Or(cfg.HopCap, DefaultHopCap)) / float32(cfg.Shards), start: now, adapt: p.uses(backOff)}
 	return p, nil
@@ -102,7 +102,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		if f.Result.Trace == nil {
 			p.noteReply(now, v, f, j.responder)
 		} else {
-			p.noteTrace(now, v, f, j.via)
+			p.noteTrace(now, v, f)
 			p.noteOthers(v, f.Dest, f.Result.Trace)
 			p.account(now, v, f)
 		}

@@ -122,11 +122,15 @@ func (q *inquiry) prove(now route.Time, t *trial, then func(route.Time, *trial))
 	others := slices.DeleteFunc(q.p.triage.proofs[key], (*trial).failed)
 	q.p.triage.proofs[key] = others
 	switch open := slices.IndexFunc(others, func(o *trial) bool { return !o.over }); {
+	case len(others) < sureAfter && now < q.p.triage.starved[key]:
+		then(now, t)
 	case len(others) < sureAfter:
 		q.p.triage.proofs[key] = append(others, t)
 		t.then = append(t.then, func(now route.Time) {
 			if t.wavered() {
 				delete(q.p.triage.proofs, key)
+			} else if !t.proven() {
+				q.p.triage.starved[key] = now.Add(resendAfter)
 			}
 			then(now, t)
 		})

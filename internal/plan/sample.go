@@ -136,6 +136,8 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		if sm.settle(now, f, stayed); traced {
 			sm.learn(ttl)
 		}
+	case q.minor(now) && chance < 0.3 && f.Verdict == shard.Unknown && !traced:
+		sm.settle(now, f, mute) // a balancer's other choice, which is not worth a trace
 	case sm.behindBalancer(ttl) && !sm.explains(ttl, hop) || q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop) || !q.admits(sm.dest):
 		sm.trace(0)
 	case sm.explains(ttl, hop) && chance >= 0.02 && (q.size() > leadFloor || chance >= 0.3 || traced):

@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -38,11 +37,9 @@ const (
 
 // throttle rations the probes that this shard aims at each hop.
 type throttle struct {
-	limit float32
-	adapt bool
-	start route.Time
-	// strain is the recent share of probes that went unanswered at hops which ration their replies.
-	strain  float32
+	limit   float32
+	adapt   bool
+	start   route.Time
 	buckets []bucket
 }
 
@@ -112,12 +109,7 @@ func (t *throttle) free(now route.Time, id routeset.HopID, u urgency) bool {
 }
 
 func (t *throttle) learn(now route.Time, id routeset.HopID, answered bool) {
-	const span = 4000
-	b := t.bucket(now, id)
-	if t.strain -= t.strain / span; !answered && b.trust < rationing {
-		t.strain += 1.0 / span
-	}
-	switch {
+	switch b := t.bucket(now, id); {
 	case answered:
 		b.trust, b.replies, b.deserted = min(1, b.trust*raiseOnReply), b.replies+1/rateSpan, 0
 		b.allow(t.limit, b.allowance+growth)
@@ -132,35 +124,17 @@ func (p *Planner) mayAim(now route.Time, hops ...route.Addr) bool {
 	return p.spend(now, routine, 1, hops...)
 }
 
-// thrift is how many times less of a hop's allowance a small event gets, unless it may yet prove large. Its paths end
+// thrift is how many times less of a hop's allowance a minor event gets. Its paths end
 // behind a few routers that nobody has asked much before, and it is over before their rations could be learnt.
 const thrift = 10
 
+// minor reports whether an event is small, and can be expected to stay so.
 func (q *inquiry) minor(now route.Time) bool {
 	return q.size() < leadFloor && (q.event.Origin != 0 || now > q.horizon())
 }
 
-// A trace cannot know which routers it will meet. So while the shard's strain is over strained, each that was short of
-// replies for a minor event's trace holds that event up for missPause, and all together for longestPause.
-const (
-	strained     = 0.015
-	missPause    = time.Second / 2
-	longestPause = 5 * time.Second
-)
-
-func (q *inquiry) missed(now route.Time) {
-	if q != nil && q.live && q.p.throttle.strain > strained && q.minor(now) {
-		q.heldUntil = min(max(q.heldUntil, now).Add(missPause), now.Add(longestPause))
-	}
-}
-
-func (q *inquiry) held(now route.Time) bool { return q.heldUntil > now.Add(missPause) }
-
 // mayAim is for an event's probes.
 func (q *inquiry) mayAim(now route.Time, u urgency, hops ...route.Addr) bool {
-	if q.held(now) {
-		return false
-	}
 	fare := q.fare
 	if q.minor(now) {
 		fare *= thrift
@@ -263,7 +237,7 @@ func (p *Planner) noteReply(now route.Time, v *vantage, f *shard.Finding, respon
 }
 
 // noteTrace learns the same from each hop that a trace asked, up to the last that answered.
-func (p *Planner) noteTrace(now route.Time, v *vantage, f *shard.Finding, via *inquiry) {
+func (p *Planner) noteTrace(now route.Time, v *vantage, f *shard.Finding) {
 	var buf [route.MaxHops]route.Addr
 	trace := f.Result.Trace
 	stored, _ := v.Routes.Route(f.Dest, buf[:0])
@@ -280,9 +254,7 @@ func (p *Planner) noteTrace(now route.Time, v *vantage, f *shard.Finding, via *i
 			p.throttle.learn(now, id, true)
 		}
 		if f.Result.Missed.Has(i + 1) {
-			if p.throttle.learn(now, id, false); p.rations(hop) {
-				via.missed(now)
-			}
+			p.throttle.learn(now, id, false)
 		}
 	}
 }

@@ -34,7 +34,9 @@ type triage struct {
 	trials    []*trial
 	// proofs holds the alone trials of each swap that have not failed.
 	proofs map[swap][]*trial
-	byHop  map[route.Addr]*trial
+	// starved holds until when a swap is not tried again, after a trial that drew too few replies.
+	starved map[swap]route.Time
+	byHop   map[route.Addr]*trial
 	// recent holds all the changes of the last minute, and latest the newest of each path.
 	recent []*change
 	swept  route.Time
@@ -192,6 +194,7 @@ func (p *Planner) sweep(now route.Time) {
 		return
 	}
 	p.triage.swept = now
+	maps.DeleteFunc(p.triage.starved, func(_ swap, until route.Time) bool { return until < now })
 	maps.DeleteFunc(p.triage.proofs, func(_ swap, ts []*trial) bool { return len(ts) == 0 || now.Sub(ts[0].began) > memory })
 	for _, c := range p.state.Undecided() {
 		reported := func(t *trial) bool { return t.sent != 0 && t.changes[0].key == c.Key }

@@ -218,7 +218,7 @@ func (q *inquiry) poll(now route.Time, m *member) {
 	if m.v.busy[m.dest] == 0 {
 		m.misses++
 	}
-	t, ok := s.check(now, pick{pos: pos, chance: 0.85, wrong: 0.15, poll: true, vet: m.misses%(checksPerTrace+1) == 0 && !q.held(now)}, probe.Reach)
+	t, ok := s.check(now, pick{pos: pos, chance: 0.85, wrong: 0.15, poll: true, vet: m.misses%(checksPerTrace+1) == 0}, probe.Reach)
 	if ok {
 		m.v.urgent = append(m.v.urgent, t)
 	}

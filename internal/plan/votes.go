@@ -33,7 +33,10 @@ func (p *Planner) outvoted(ch *change, z route.Zone) bool {
 	if r, _ := own.planted(nil); !p.uses(corrections) || ch.new.Stop.Broken() || slices.ContainsFunc(z.Joined(), unknown) || !crossesAll(r, left) {
 		return false
 	}
-	return p.between(own, z.Branch, left, z.Join).lost() || p.atFork(own, z.Branch, left[0]).lost() || p.phantom(own, left)
+	// Behind many balancers every stretch is rare, so the new one must be known there too.
+	joined := z.Joined()
+	known := len(joined) == 0 || p.between(own, z.Branch, joined[len(joined)-1:], z.Join).with > 0
+	return known && (p.between(own, z.Branch, left, z.Join).lost() || p.atFork(own, z.Branch, left[0]).lost()) || p.phantom(own, left)
 }
 
 // atFork takes a few of the paths that share a route as far as a hop, and counts their twins that come to the same

@@ -213,12 +213,27 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	case f.Verdict == shard.Mismatch:
 		v.suspect(mismatch{f.Dest, r.TTL})
 	case r.Unanswered >= 2 && p.rng.Float32() < p.trust(*v.aimOf(r.Order))*1.5-0.3:
-		v.suspect(mismatch{f.Dest, 0})
+		if ttl := p.silentTTL(v, f); ttl != r.TTL {
+			v.suspect(mismatch{f.Dest, ttl})
+		}
 	case f.Verdict == shard.Unknown && r.Hop.Answers():
 		if stored, ok := v.Routes.Route(f.Dest, nil); ok && stored.Stop == route.Dark && int(r.TTL) > len(stored.Hops) {
 			v.suspect(mismatch{f.Dest, 0})
 		}
 	}
+}
+
+// silentTTL returns where a check met silence, if the last hop then showed that the route goes on as before, or else zero.
+func (p *Planner) silentTTL(v *vantage, f *shard.Finding) uint8 {
+	stored, _ := v.Routes.Route(f.Dest, nil)
+	aimed := func(h route.Addr) bool {
+		id, _ := p.table.HopID(h)
+		return h.Answers() && id == *v.aimOf(f.Result.Order)
+	}
+	if f.Verdict != shard.Confirmed {
+		return 0
+	}
+	return uint8(slices.IndexFunc(stored.Hops, aimed) + 1)
 }
 
 // foreseen reports whether a large event's search is about to reach the path, and predicts this very reply.

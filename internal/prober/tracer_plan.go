@@ -131,7 +131,7 @@ func (t *tracer) planStretch(lo, hi int) {
 		case unchanged && !t.carries(lo, ttl):
 			t.askKnown(ttl, ttl-t.shift(lo))
 		case !unchanged && (t.mustMeasure(ttl) || t.hops[ttl].sent > 0 && !searching):
-			t.press(ttl, fullTries)
+			t.press(ttl, t.triesAfter(lo, ttl))
 		}
 	}
 	if !t.placed(hi) {
@@ -140,6 +140,15 @@ func (t *tracer) planStretch(lo, hi int) {
 	if !t.placed(lo) {
 		t.walk(lo+1, hi, +1)
 	}
+}
+
+// triesAfter is how often to ask a TTL in a changed stretch that follows lo. Where the known route has a spared hop,
+// silence is most likely that hop's.
+func (t *tracer) triesAfter(lo, ttl int) int {
+	if t.placed(lo) && t.spare.Has(ttl-t.shift(lo)) {
+		return 1
+	}
+	return fullTries
 }
 
 // walk explores from new ground towards stop. Silence does not hold it up.
