@@ -27,17 +27,15 @@ type Group struct {
 	observer Observer
 	tasks    queue[*core.Task]
 	term     atomic.Uint64 // as last told to the observer
-	readers  []readers     // oldest first
-}
-
-// readers are those who hold one ticket.
-type readers struct {
-	ticket uint64
-	ready  chan struct{}
+	view     atomic.Pointer[view]
+	// arriving is those whom the core has not been told of yet, and readers the others, oldest first.
+	arriving atomic.Pointer[readers]
+	readers  []*readers
 }
 
 func newGroup(n *Node, id GroupID) *Group {
 	g := &Group{node: n, id: id, tasks: newQueue[*core.Task]()}
+	g.view.Store(&view{})
 	g.applier = core.Applier{Disk: n.disk, Observer: relay{g}, Lock: &g.lock}
 	g.applier.Machine, g.observer = n.cfg.Machine(g)
 	return g
@@ -59,24 +57,6 @@ func (g *Group) Term() (term uint64) {
 		return 0
 	}
 	return term
-}
-
-// Leader returns the name of the server that seems to lead the group.
-func (g *Group) Leader() (name string, ok bool) {
-	g.node.inspect(func(c *core.Node) { name = c.Name(c.Leader(g.id)) })
-	return name, name != ""
-}
-
-// Hosted reports whether this server holds a copy of the group.
-func (g *Group) Hosted() (hosted bool) {
-	g.node.inspect(func(c *core.Node) { hosted = c.Hosts(g.id) })
-	return hosted
-}
-
-// Serves reports whether this server's copy is the one to read: it has one, and that does not lag far behind a leader's.
-func (g *Group) Serves() (serves bool) {
-	g.node.inspect(func(c *core.Node) { serves = c.Hosts(g.id) && !c.Lags(g.id) })
-	return serves
 }
 
 // Able names the other servers that lately said that they have caught up in the group.
@@ -115,44 +95,6 @@ func (p *Proposal) Wait(ctx context.Context) (outcome any, err error) {
 		return nil, ctx.Err()
 	case <-p.life.Done():
 		return nil, ErrUnknown
-	}
-}
-
-// Read returns once the machine reflects every entry that was committed before the call.
-// Without a majority it waits until ctx ends.
-func (g *Group) Read(ctx context.Context) error {
-	var ready chan struct{}
-	err := ErrStopped
-	g.node.with(func(c *core.Node) {
-		var ticket uint64
-		if ticket, err = c.Read(g.id); err != nil {
-			return
-		}
-		if len(g.readers) == 0 || g.readers[len(g.readers)-1].ticket != ticket {
-			g.readers = append(g.readers, readers{ticket, make(chan struct{})})
-		}
-		ready = g.readers[len(g.readers)-1].ready
-	})
-	if err != nil {
-		return err
-	}
-	select {
-	case <-ready:
-		if !g.Hosted() {
-			return ErrNotHosted
-		}
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-g.node.life.Done():
-		return ErrStopped
-	}
-}
-
-func (g *Group) release(ticket uint64) {
-	for len(g.readers) > 0 && g.readers[0].ticket <= ticket {
-		close(g.readers[0].ready)
-		g.readers = g.readers[1:]
 	}
 }
 

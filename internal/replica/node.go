@@ -123,6 +123,7 @@ type Node struct {
 	core      *core.Node
 	links     map[linkKey]*link
 	addresses map[string]string
+	viewed    time.Time
 }
 
 // Open starts a server's groups. It returns before they have leaders or have loaded their data.
@@ -196,6 +197,11 @@ func (n *Node) inspect(f func(*core.Node)) {
 // with is inspect for an f that may give the core work.
 func (n *Node) with(f func(*core.Node)) {
 	n.inspect(f)
+	n.nudge()
+}
+
+// nudge has the node's loop go round once more.
+func (n *Node) nudge() {
 	select {
 	case n.wake <- struct{}{}:
 	default:
@@ -213,7 +219,7 @@ func (n *Node) run() {
 		trust = time.After(trustAfter)
 	}
 	for {
-		n.inspect(func(c *core.Node) { n.dispatch(c.Flush()) })
+		n.inspect(n.flush)
 		select {
 		case <-n.wake:
 		case <-ticker.C:
@@ -226,8 +232,18 @@ func (n *Node) run() {
 	}
 }
 
-// dispatch never blocks.
-func (n *Node) dispatch(work core.Work) {
+// flush passes new reads to the core, and hands out its work. It never blocks.
+func (n *Node) flush(c *core.Node) {
+	for _, g := range n.groups {
+		g.admit(c)
+	}
+	work := c.Flush()
+	if time.Since(n.viewed) >= viewEvery {
+		n.viewed = time.Now()
+		for _, g := range n.groups {
+			g.renewView(c)
+		}
+	}
 	for _, p := range work.Packets {
 		n.link(p.To, p.Lane).send(p)
 	}
@@ -236,7 +252,7 @@ func (n *Node) dispatch(work core.Work) {
 		n.groups[t.Group].tasks.push(t)
 	}
 	for _, r := range work.Reads {
-		n.groups[r.Group].release(r.Ticket)
+		n.groups[r.Group].release(c, r.Ticket)
 	}
 	for _, p := range work.Snapshots {
 		n.workers.Go(func() { n.sendSnapshot(p) })

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"changewatch.dev/changewatch/internal/replica/core"
+)
+
+// Nothing that a reader calls takes the node's lock. Thousands of them would queue there ahead of Raft's packets and ticks.
+
+const (
+	// viewEvery is how often, at most, readers' views are renewed.
+	viewEvery = 2 * time.Millisecond
+	// readersKept bounds a group's requests under way.
+	readersKept = 1 << 15
+)
+
+// view is what the core lately said of a group. It only steers calls: no answer rests on it.
+type view struct {
+	leader         string
+	hosted, serves bool
+}
+
+func (g *Group) renewView(c *core.Node) {
+	v := view{leader: c.Name(c.Leader(g.id)), hosted: c.Hosts(g.id)}
+	if v.serves = v.hosted && !c.Lags(g.id); v != *g.view.Load() {
+		g.view.Store(new(v))
+	}
+}
+
+// Leader returns the name of the server that seems to lead the group.
+func (g *Group) Leader() (name string, ok bool) {
+	name = g.view.Load().leader
+	return name, name != ""
+}
+
+// Hosted reports whether this server holds a copy of the group.
+func (g *Group) Hosted() bool { return g.view.Load().hosted }
+
+// Serves reports whether this server's copy is the one to read: it has one, and that does not lag far behind a leader's.
+func (g *Group) Serves() bool { return g.view.Load().serves }
+
+// readers are those who share one request to the core.
+type readers struct {
+	ticket uint64
+	err    error
+	ready  chan struct{}
+}
+
+// Read returns once the machine reflects every entry that was committed before the call.
+// Without a majority it waits until ctx ends, or tens of thousands of later calls are waiting.
+func (g *Group) Read(ctx context.Context) error {
+	r := g.join()
+	select {
+	case <-r.ready:
+		return r.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-g.node.life.Done():
+		return ErrStopped
+	}
+}
+
+func (g *Group) join() *readers {
+	for {
+		if r := g.arriving.Load(); r != nil {
+			return r
+		}
+		if r := (&readers{ready: make(chan struct{})}); g.arriving.CompareAndSwap(nil, r) {
+			g.node.nudge()
+			return r
+		}
+	}
+}
+
+// admit asks the core on behalf of those who have arrived. Whoever comes after the swap waits for the next request.
+func (g *Group) admit(c *core.Node) {
+	r := g.arriving.Swap(nil)
+	if r == nil {
+		return
+	}
+	if r.ticket, r.err = c.Read(g.id); r.err != nil {
+		close(r.ready)
+		return
+	}
+	// Those of long ago have given up. Without a majority, the list would grow for as long as that lasts.
+	for ; len(g.readers) >= readersKept; g.readers = g.readers[1:] {
+		g.readers[0].err = context.DeadlineExceeded
+		close(g.readers[0].ready)
+	}
+	g.readers = append(g.readers, r)
+}
+
+func (g *Group) release(c *core.Node, ticket uint64) {
+	for ; len(g.readers) > 0 && g.readers[0].ticket <= ticket; g.readers = g.readers[1:] {
+		if !c.Hosts(g.id) {
+			g.readers[0].err = ErrNotHosted
+		}
+		close(g.readers[0].ready)
+	}
+}
