@@ -22,8 +22,8 @@ const (
 	doubtAfter = 400 * time.Millisecond
 	// syncTimeout ends the wait even if it does. It is shorter than a lease.
 	syncTimeout = 6 * time.Second
-	// polledAtOnce is how many servers it asks each time. If every prober asked all, a slow cluster would get slower.
-	polledAtOnce = 2
+	// polled is how many servers it asks. If every prober kept a connection to each, a slow cluster would get slower.
+	polled = 2
 )
 
 // Prober is a prober's line to whichever server leads its shard. It is not safe for concurrent use.
@@ -32,6 +32,8 @@ type Prober struct {
 	servers []string
 	turn    int
 	server  string
+	// took is how long the last reply took.
+	took time.Duration
 }
 
 // NewProber starts with the first of servers, of which there must be at least one.
@@ -45,17 +47,19 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	asked, vp := p.server, req.VP
-	doubt := time.AfterFunc(doubtAfter, func() {
-		leader, others := asked, p.others(asked)
-		for turn := 0; leader == asked && ctx.Err() == nil; turn += polledAtOnce {
-			leader = p.poll(ctx, others, turn, asked, vp)
+	asked, vp, began := p.server, req.VP, time.Now()
+	// A leader that is known to be slow is not doubted for being so again.
+	doubt := time.AfterFunc(max(doubtAfter, 2*p.took), func() {
+		leader := asked
+		for leader == asked && ctx.Err() == nil {
+			leader = p.poll(ctx, asked, vp)
 		}
 		giveUp(NotLeader(leader))
 	})
 	defer doubt.Stop()
 	reply, err := Sync.Call(ctx, p.net, asked, req)
-	if err == nil {
+	if p.took = 0; err == nil {
+		p.took = time.Since(began)
 		return reply, nil
 	}
 	if p.server = cmp.Or(leaderIn(err), leaderIn(context.Cause(ctx))); p.server == "" {
@@ -64,22 +68,23 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	return nil, fmt.Errorf("%s: %w", asked, err)
 }
 
-// others returns the configured servers but one, beginning with the one after it.
-func (p *Prober) others(server string) []string {
+// neighbours returns the few configured servers that follow one.
+func (p *Prober) neighbours(server string) []string {
 	i := slices.Index(p.servers, server)
-	return slices.Concat(p.servers[i+1:], p.servers[:max(i, 0)])
+	others := slices.Concat(p.servers[i+1:], p.servers[:max(i, 0)])
+	return others[:min(polled, len(others))]
 }
 
-// poll asks some servers who leads, and returns "" if those that answer know of nobody. It takes doubtAfter unless the
+// poll asks the neighbours who leads, and returns "" if those that answer know of nobody. It takes doubtAfter unless the
 // leader has changed. A timeout alone cannot tell a paused leader from a busy one, and giving up on a busy one
 // loses its reply and sends it the same results again. So silence is no reason to.
-func (p *Prober) poll(ctx context.Context, servers []string, turn int, leader string, vp route.VP) string {
+func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) string {
 	round, cancel := context.WithTimeout(ctx, doubtAfter)
 	defer cancel()
-	answers := make(chan string, polledAtOnce)
-	for i := range min(polledAtOnce, len(servers)) {
+	answers := make(chan string, polled)
+	for _, server := range p.neighbours(leader) {
 		go func() {
-			if name, err := Leader.Call(round, p.net, servers[(turn+i)%len(servers)], &vp); err == nil {
+			if name, err := Leader.Call(round, p.net, server, &vp); err == nil {
 				answers <- *name
 			}
 		}()
