@@ -175,6 +175,30 @@ func TestABusyClusterIsNotMadeBusier(t *testing.T) {
 	})
 }
 
+func TestAVerySlowClusterIsNotAskedEverythingEverywhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, delay = 3000, 3 * time.Second
+		var fakes []*fake
+		for i := range 12 {
+			fakes = append(fakes, &fake{name: "s" + strconv.Itoa(i), delay: delay})
+		}
+		c := cluster(t, fakes...)
+		var reading sync.WaitGroup
+		for range reads {
+			reading.Go(func() { _, _ = c.GetRoute(t.Context(), &api.GetRouteRequest{}) })
+			time.Sleep(20 * time.Millisecond)
+		}
+		reading.Wait()
+		var requests int32
+		for _, f := range fakes {
+			requests += f.requests.Load()
+		}
+		if requests > 3*reads/2 {
+			t.Errorf("%d reads made %d requests", reads, requests)
+		}
+	})
+}
+
 func TestALateReplyIsDiscarded(t *testing.T) {
 	for delay, wantErr := range map[time.Duration]bool{9 * time.Second: false, 11 * time.Second: true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,8 @@ type pool struct {
 	token   string
 	detour  atomic.Pointer[detour]
 	hedges  allowance
+	// answered holds, by server, when each last answered a read.
+	answered sync.Map
 }
 
 // detour notes that a server other than the first choice answered.
@@ -89,6 +93,7 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	defer cancel()
 	done := make(chan attempt, len(p.servers))
 	var refusal attempt
+	var waiting []int
 	p.hedges.earn()
 	asked, impatient := 0, time.NewTimer(wait)
 	defer impatient.Stop()
@@ -96,37 +101,53 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 		if asked < len(p.servers) {
 			server := (first + asked) % len(p.servers)
 			go func() { done <- p.fetch(ctx, req, body, server) }()
-			asked++
+			asked, waiting = asked+1, append(waiting, server)
 			impatient.Reset(wait)
 		}
 	}
 	askNext()
-	for failed := 0; failed < len(p.servers); {
+	for len(waiting) > 0 {
 		select {
 		case <-impatient.C:
-			if time.Since(start) >= slowPatience || asked == len(p.servers) || p.hedges.spend() {
+			if asked == len(p.servers) || p.hedges.spend() {
 				askNext()
-			} else {
-				impatient.Reset(slowPatience)
+				continue
 			}
+			waited := time.Since(start)
+			if waited >= slowPatience && !slices.ContainsFunc(waiting, p.answering) {
+				askNext()
+			}
+			impatient.Reset(max(slowPatience, waited))
 		case a := <-done:
 			// The clock is read again because this process may itself have been paused.
 			if time.Since(start) >= MaxAge {
 				return attempt{err: connect.NewError(connect.CodeUnavailable, fmt.Errorf("no server answered within %v", MaxAge))}
 			}
 			if a.settles() {
+				p.answered.Store(a.server, time.Now())
 				if a.server != first && refusals == 0 {
 					p.detour.Store(&detour{a.server, time.Now().Add(stayFor)})
 				}
 				return a
 			}
-			if failed++; refusal.res == nil || a.busy() { // a server's own refusal says more than a broken connection
+			if a.busy() { // the caller rests before it tries the next
+				return a
+			}
+			waiting = slices.DeleteFunc(waiting, func(server int) bool { return server == a.server })
+			if refusal.res == nil { // a server's own refusal says more than a broken connection
 				refusal = a
 			}
 			askNext()
 		}
 	}
 	return refusal
+}
+
+// answering reports whether a server has lately answered some read. If so it is busy rather than gone, and so are the
+// others, most likely: asking one more of them after each wait would multiply their load by their number.
+func (p *pool) answering(server int) bool {
+	at, ok := p.answered.Load(server)
+	return ok && time.Since(at.(time.Time)) < slowPatience
 }
 
 func (p *pool) preferred() int {
