@@ -64,8 +64,11 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
-	// Rows are kept for weeks, and zstd makes them an eighth smaller. The log is soon deleted, and is not worth its time.
-	d.options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	// Rows are kept for weeks, and zstd makes them an eighth smaller. It is too slow for what is soon rewritten or deleted:
+	// the first two levels, and the log.
+	zstd := *sstable.BalancedCompression
+	zstd.AdaptiveReductionCutoffPercent = 0 // the profile would give up on so small a gain
+	d.options.Levels[2].Compression = func() *sstable.CompressionProfile { return &zstd }
 	d.options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
 		pebble.KeyRange{Start: []byte{0}, End: []byte{store.RowsPrefix}}, pebble.SpanPolicy{PreferFastCompression: true})
 	d.options.EnsureDefaults()
