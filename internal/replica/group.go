@@ -110,7 +110,7 @@ func (g *Group) runTasks() {
 				return
 			}
 			if rest, err := g.run(t); rest != nil {
-				checkpoint.Go(func() { g.finish(t, rest()) })
+				checkpoint.Go(func() { g.writeCheckpoint(t, rest) })
 			} else {
 				g.finish(t, err)
 			}
@@ -125,6 +125,17 @@ func (g *Group) run(t *core.Task) (rest func() error, err error) {
 		defer func() { <-g.node.heavy }()
 	}
 	return g.applier.Run(t)
+}
+
+// writeCheckpoint takes turns with the other shards. Their logs grow alike, so their checkpoints fall due together.
+func (g *Group) writeCheckpoint(t *core.Task, write func() error) {
+	if g.id != Catalog {
+		g.node.checkpoints <- struct{}{}
+		defer func() { <-g.node.checkpoints }()
+	}
+	if g.node.life.Err() == nil {
+		g.finish(t, write())
+	}
 }
 
 func (g *Group) finish(t *core.Task, err error) {

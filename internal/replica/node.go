@@ -103,13 +103,14 @@ func (c Config) withDefaults() Config {
 
 // Node is one running server's share of every group.
 type Node struct {
-	cfg        Config
-	disk       *disk.Disk
-	groups     []*Group
-	writes     queue[*core.Write]
-	transports [traffics]*http.Transport
-	sends      chan struct{} // a token for each snapshot being sent
-	heavy      chan struct{} // and one for each heavy task that is running
+	cfg         Config
+	disk        *disk.Disk
+	groups      []*Group
+	writes      queue[*core.Write]
+	transports  [traffics]*http.Transport
+	sends       chan struct{} // a token for each snapshot being sent
+	heavy       chan struct{} // and one for each heavy task that is running
+	checkpoints chan struct{} // and for each checkpoint being written
 
 	life    context.Context // ends at Close or at a failure
 	end     context.CancelFunc
@@ -135,7 +136,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg = cfg.withDefaults()
 	n := &Node{
 		cfg: cfg, wake: make(chan struct{}, 1), sends: make(chan struct{}, snapshotsAtOnce), writes: newQueue[*core.Write](),
-		heavy: make(chan struct{}, (runtime.GOMAXPROCS(0)*5+7)/8),
+		heavy: make(chan struct{}, (runtime.GOMAXPROCS(0)*5+7)/8), checkpoints: make(chan struct{}, (runtime.GOMAXPROCS(0)+7)/8),
 		links: map[linkKey]*link{}, addresses: map[string]string{},
 	}
 	transport, ok := cfg.Client.Transport.(*http.Transport)

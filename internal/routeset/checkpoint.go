@@ -74,7 +74,9 @@ func Load(table *Table, stored Stored) (*Set, error) {
 }
 
 func (t *Tree) encode() []byte {
-	var shape, hops, dests, endings, w blob.Writer
+	var w blob.Writer
+	shape, hops := make(blob.Writer, 0, 2*t.nodes+64), make(blob.Writer, 0, 3*t.nodes)
+	dests, endings := make(blob.Writer, 0, 3*t.paths), make(blob.Writer, 0, t.paths+64)
 	for n := range Node(t.nodes) {
 		shape.Len(int(t.firstPath(n+1) - t.firstPath(n)))
 		if n > 0 {
@@ -120,7 +122,8 @@ func (s *Set) readTree(r *blob.Reader) {
 // encode takes ownership of dests.
 func (l *loan) encode(dests *roaring.Bitmap) []byte {
 	stamps := l.read(dests)
-	var measured, checked, w blob.Writer
+	var w blob.Writer
+	measured, checked := make(blob.Writer, 0, 4*len(stamps)), make(blob.Writer, 0, 3*len(stamps))
 	var last, newest route.Time
 	for _, st := range stamps {
 		newest = max(newest, st.checked())
