@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strconv"
@@ -85,18 +86,24 @@ func (s *Server) ReadCatalog(ctx context.Context, read func(*catalog.State)) (ro
 // TuneCollector keeps the heap near what is live, until ctx ends. Go's own rule would double gigabytes of routes, which hold
 // no pointers and so cost little to collect more often. But calls are slow during each collection, so the garbage may come to
 // a third more, or a fifth once that is 1.5 GiB. A fixed limit would have to guess the size of the cluster.
+//
+// It starts each collection itself, with the runtime's own goal further off. The runtime starts one so late
+// that every goroutine which allocates must stop and help.
 func TuneCollector(ctx context.Context) {
 	const leastRoom, ampleRoom = 192 << 20, 1536 << 20
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for {
-		metrics.Read(live)
-		heap := max(live[0].Value.Uint64(), 1)
-		room := max(leastRoom, heap/5, min(heap/3, ampleRoom))
-		debug.SetGCPercent(int(min(400, 100*room/heap)))
+		metrics.Read(heap)
+		live := max(heap[0].Value.Uint64(), 1)
+		room := max(leastRoom, live/5, min(live/3, ampleRoom))
+		debug.SetGCPercent(int(min(400, 125*room/live)))
+		if heap[1].Value.Uint64() > live+room*9/10 {
+			runtime.GC()
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(tickEvery):
+		case <-time.After(tickEvery / 2):
 		}
 	}
 }
