@@ -240,8 +240,8 @@ func (s *State) loadLedgers() error {
 			s.closed = append(s.closed, l)
 			return nil
 		}
-		for vp := range l.Accounts() {
-			vp.ledgers = append(vp.ledgers, l)
+		for vp, account := range l.Accounts() {
+			vp.enter(l, account.In())
 		}
 		return nil
 	})

@@ -58,7 +58,7 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	e, own := view.Event, cause{view.Event, view.Ledger, view.Ledger.Account(vp)}
 	asked := routeset.Bitmap(dests)
 	var others []*EventLedger
-	for _, l := range vp.ledgers {
+	for l := range vp.ledgersOf(dests...) {
 		if l.ID != e.ID && l.Account(vp).ReportsAny(asked) {
 			others = append(others, l)
 		}

@@ -110,8 +110,9 @@ func (s *State) move(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap, to
 	}
 	i, ok := l.find(vp)
 	if !ok {
-		l.accounts, vp.ledgers = slices.Insert(l.accounts, i, account{vp, &ledger.Account{}}), withLedger(vp.ledgers, l)
+		l.accounts = slices.Insert(l.accounts, i, account{vp, &ledger.Account{}})
 	}
+	vp.enter(l, paths)
 	acc := l.accounts[i]
 	before := acc.Counts()
 	acc.Move(paths, to, s.version, s.now)
@@ -131,7 +132,7 @@ func (a *applier) closeLedger(l *EventLedger, status event.Status) {
 	for vp, acc := range l.Accounts() {
 		vp.outdate(acc, status)
 		a.move(l, vp, acc.In(ledger.Pending, ledger.Budget, ledger.Offline), leftover)
-		vp.ledgers = withoutLedger(vp.ledgers, l)
+		vp.leave(l)
 	}
 	l.Closed, l.ClosedAs, l.ClosedAt, l.Version = true, status, a.now, a.version
 	if status == event.Merged {

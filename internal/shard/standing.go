@@ -38,10 +38,6 @@ func (s Staleness) String() string {
 func (v *VantagePoint) Staleness(d routeset.Dest, now route.Time) Staleness {
 	measured, _ := v.Routes.Times(d)
 	_, doubted := v.Doubt(d)
-	suspects := func(l *EventLedger) bool {
-		state := l.Account(v).State(d)
-		return state == ledger.InferredChanged || slices.Contains(waiting, state)
-	}
 	switch {
 	case measured == 0:
 		return NoRoute
@@ -49,10 +45,19 @@ func (v *VantagePoint) Staleness(d routeset.Dest, now route.Time) Staleness {
 		return Unheard
 	case doubted:
 		return Doubted
-	case v.notes.outdated.Contains(uint32(d)) || slices.ContainsFunc(v.ledgers, suspects):
+	case v.notes.outdated.Contains(uint32(d)) || v.suspected(d):
 		return Suspected
 	}
 	return Fresh
+}
+
+func (v *VantagePoint) suspected(d routeset.Dest) bool {
+	for l := range v.ledgersOf(d) {
+		if state := l.Account(v).State(d); state == ledger.InferredChanged || slices.Contains(waiting, state) {
+			return true
+		}
+	}
+	return false
 }
 
 // Reporting returns the open events that report a path as changed, by ID.
@@ -65,7 +70,7 @@ func (v *VantagePoint) Reporting(d routeset.Dest) []event.ID {
 }
 
 func (v *VantagePoint) reporting(d routeset.Dest) (ledgers []*EventLedger) {
-	for _, l := range v.ledgers {
+	for l := range v.ledgersOf(d) {
 		if l.Account(v).State(d).Reported() {
 			ledgers = append(ledgers, l)
 		}

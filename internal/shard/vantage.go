@@ -26,6 +26,7 @@ type VantagePoint struct {
 
 	table   *routeset.Table
 	ledgers []*EventLedger // the open ones with an account here, by ID
+	sieves  []sieve        // one for each of those
 	notes   notes
 
 	departures departures
