@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -36,5 +37,24 @@ func TestCallsThatAreGivenUpCostNoHandshake(t *testing.T) {
 	}
 	if dials.Load() != 1 {
 		t.Errorf("ten calls took %d connections", dials.Load())
+	}
+}
+
+func TestOnlySyncIsInHTTP1(t *testing.T) {
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	web.EnableHTTP2, web.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	web.StartTLS()
+	defer web.Close()
+	n := link.New(web.Client().Transport.(*http.Transport).TLSClientConfig, nil)
+	defer n.CloseIdleConnections()
+	for path, want := range map[string]int{string(link.Sync): 1, string(link.Leader): 2} {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, web.URL+path, nil)
+		res, err := n.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = res.Body.Close(); res.ProtoMajor != want {
+			t.Errorf("%s went in %s", path, res.Proto)
+		}
 	}
 }

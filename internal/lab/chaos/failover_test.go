@@ -161,3 +161,25 @@ func TestALeaderThatIsSlowToApplyHandsOver(t *testing.T) {
 		t.Errorf("%d of %d groups answer a read", answered, len(s.written))
 	}
 }
+
+func TestACopyThatLagsSaysSoUntilItHasCaughtUp(t *testing.T) {
+	s := newSteady(1, 3, time.Millisecond)
+	slow, fit := s.servers[1], s.servers[2]
+	lagging := func(at *server) (n int) {
+		for id := range s.written {
+			if at.life.node.Lags(roster.Group(id)) {
+				n++
+			}
+		}
+		return n
+	}
+	slow.crash()
+	slow.stalledUntil = s.now + 10*time.Second
+	slow.start()
+	if s.runFor(5 * time.Second); lagging(slow) != len(s.written) || lagging(fit) != 0 || len(fit.life.node.Able(1)) != 1 {
+		t.Errorf("%d groups lag where none is loaded, and %d elsewhere; %v can help", lagging(slow), lagging(fit), fit.life.node.Able(1))
+	}
+	if s.runFor(time.Minute); lagging(slow) != 0 || len(fit.life.node.Able(1)) != 2 {
+		t.Errorf("%d groups still lag, and %v can help", lagging(slow), fit.life.node.Able(1))
+	}
+}
