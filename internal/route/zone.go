@@ -76,7 +76,10 @@ func Diff(prev, next Route) []Zone {
 
 // endsDiffer reports whether one route is known to end while the other has hops to go.
 func endsDiffer(prev, next Route, prevRest, nextRest int) bool {
-	final := func(s Stop) bool { return s == Reached || s == Unreachable || s == Dark }
+	// Two traces of one loop may go round it a different number of times.
+	final := func(s Stop) bool {
+		return s == Reached || s == Unreachable || s == Dark || s == Loop && prev.Stop != next.Stop
+	}
 	return prevRest > 0 && final(next.Stop) || nextRest > 0 && final(prev.Stop)
 }
 

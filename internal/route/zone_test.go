@@ -45,6 +45,20 @@ func TestDiff(t *testing.T) {
 	}
 }
 
+func TestALoopAmongSilentHopsIsAChange(t *testing.T) {
+	whole, loop, longer := routetest.Route("ab***cd."), routetest.Route("abxbx"), routetest.Route("abxbxb")
+	loop.Stop, longer.Stop = route.Loop, route.Loop
+	if got, want := describe(route.Diff(whole, loop)), "b[***cd>xbx]*"; got != want {
+		t.Errorf("into the loop gave %q, want %q", got, want)
+	}
+	if got, want := describe(route.Diff(loop, whole)), "b[xbx>***cd]*"; got != want {
+		t.Errorf("out of the loop gave %q, want %q", got, want)
+	}
+	if zones := route.Diff(loop, longer); len(zones) > 0 {
+		t.Errorf("once more round the loop gave %q", describe(zones))
+	}
+}
+
 func anyRoute(t *rapid.T, label string, silence bool) route.Route {
 	letters := rapid.SliceOfNDistinct(rapid.ByteRange('a', 'l'), 0, 9, rapid.ID).Draw(t, label)
 	for i := range letters {
