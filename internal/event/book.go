@@ -35,6 +35,9 @@ type file struct {
 	Levelled route.Time `cbor:"9,keyasint,omitempty"`
 	Calm     int        `cbor:"10,keyasint,omitempty"`
 	Rose     route.Time `cbor:"11,keyasint,omitempty"`
+	// LevelCause and CalmCause are its main cause at those sizes.
+	LevelCause Marks `cbor:"17,keyasint,omitempty"`
+	CalmCause  Marks `cbor:"18,keyasint,omitempty"`
 	// Ebbed is since when most of its paths have been back.
 	Ebbed route.Time `cbor:"15,keyasint,omitempty"`
 	// Shadowed says that it is forming while a far larger event is still moving paths.
@@ -189,7 +192,7 @@ func (b *Book) edit(f *file) *Event {
 
 func (b *Book) close(now route.Time, f *file, status Status) {
 	e := b.edit(f)
-	e.Status, e.Closed, e.Notes, e.Loads, f.Shards, f.Ebbed = status, now, nil, nil, nil, 0
+	e.Status, e.Closed, e.Notes, e.Loads, e.Counts, f.Shards, f.Ebbed = status, now, nil, nil, nil, nil, 0
 }
 
 type storedBook struct {

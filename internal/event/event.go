@@ -84,6 +84,8 @@ type Event struct {
 	Sighted route.Time `cbor:"20,keyasint,omitempty"`
 	// Loads holds, for each shard, the paths that it reports or expects to find.
 	Loads []int `cbor:"22,keyasint,omitempty"`
+	// Counts adds up those of the shards' tallies.
+	Counts []Count `cbor:"23,keyasint,omitempty"`
 	// Dark says that most of its changes are routes that broke off in silence.
 	Dark bool `cbor:"18,keyasint,omitempty"`
 	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.
@@ -96,6 +98,13 @@ type Note struct {
 	Moved bool       `cbor:"3,keyasint,omitempty"`
 	// Age is the whole seconds from the event's beginning to the probe.
 	Age uint16 `cbor:"4,keyasint,omitempty"`
+}
+
+// Count says on how many paths a lead was asked for and found absent, and how many shards have heard from it.
+type Count struct {
+	Hop     route.Addr `cbor:"1,keyasint"`
+	Absent  int        `cbor:"2,keyasint,omitempty"`
+	Present int        `cbor:"3,keyasint,omitempty"`
 }
 
 // Tally is one shard's progress on one round of an event.
@@ -117,6 +126,8 @@ type Tally struct {
 	Within ID `cbor:"11,keyasint,omitempty"`
 	// Ends are addresses of the routers at both ends of the links that its cause points to.
 	Ends []route.Addr `cbor:"12,keyasint,omitempty"`
+	// Counts are those at its busiest leads.
+	Counts []Count `cbor:"14,keyasint,omitempty"`
 	// Dead lists hops that every probed path has left.
 	Dead []route.Addr `cbor:"9,keyasint,omitempty"`
 }

@@ -110,11 +110,12 @@ func (b *Book) mergeTwins(now route.Time, f *file) *file {
 	return f
 }
 
-// spansOrigins reports whether a change shows the whole cause of a recent event of another origin.
+// spansOrigins reports whether a change shows the whole cause of a recent event of another origin, or its new link.
 func (b *Book) spansOrigins(s Sighting, marks Marks, origin route.ASN) bool {
 	return slices.ContainsFunc(b.recent, func(f *file) bool {
 		e := f.Event
-		return e.Status.Live() && !e.Admits(origin) && s.At.Sub(e.Sighted) < adolescence && marks.Fit(e.Causes[:min(len(e.Causes), 1)]) == Whole
+		return e.Status.Live() && !e.Admits(origin) && s.At.Sub(e.Sighted) < adolescence &&
+			(marks.Fit(e.Causes[:min(len(e.Causes), 1)]) == Whole || f.drawsOnto(s.Novel))
 	})
 }
 
@@ -149,7 +150,15 @@ func (f *file) partOf(wide *file) bool {
 			showing++
 		}
 	}
-	return wide.Event.Origin == 0 && 3*showing > 2*len(f.Changes)
+	newLink := func(hop route.Addr) bool { return f.drawsOnto([]route.Addr{hop}) && wide.drawsOnto([]route.Addr{hop}) }
+	return wide.Event.Origin == 0 && (3*showing > 2*len(f.Changes) || slices.ContainsFunc(f.Novel, newLink))
+}
+
+// drawsOnto reports whether the event's main cause joins one of some hops, which no stored route crossed.
+func (f *file) drawsOnto(hops []route.Addr) bool {
+	return len(f.Event.Causes) > 0 && slices.ContainsFunc(f.Event.Causes[0], func(m Mark) bool {
+		return m.Joined && slices.Contains(hops, m.Hop) && slices.Contains(f.Novel, m.Hop)
+	})
 }
 
 // takes reports whether a sighting belongs to the file's event, and how well it fits.
@@ -171,13 +180,19 @@ func (f *file) takes(now route.Time, s Sighting, marks Marks, origin route.ASN) 
 	case e.Origin != origin:
 		return fit, fit >= max(OneSide, e.Demands(s.At))
 	case e.Origin != 0 && now.Sub(e.Began) < adolescence:
-		return fit, f.young(now) || marks.Fit(f.Changes) > NoFit
+		return fit, f.young(now) && marks.AtBorder() == f.atBorder() || marks.Fit(f.Changes) > NoFit
 	case f.dwarfed(s):
 		return fit, false
 	case f.young(now):
 		return fit, fit > NoFit || f.borders(s, marks)
 	}
 	return fit, fit >= e.Demands(s.At) || s.At.Sub(e.Began) < 3*youth && f.borders(s, marks)
+}
+
+// atBorder reports whether most of the event's changes are between ASes. A large origin often has such an event and one
+// inside it at the same time.
+func (f *file) atBorder() bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(f.Changes), Marks.AtBorder)) < len(f.Changes)
 }
 
 // joinedOften reports whether a third of the event's changes joined a hop.

@@ -111,6 +111,11 @@ func borders(r route.Route, asOf func(route.Addr) route.ASN) [][2]route.ASN {
 	return out
 }
 
+// AtBorder reports whether the marks have a border between two ASes.
+func (ms Marks) AtBorder() bool {
+	return slices.ContainsFunc(ms, func(m Mark) bool { return m.Border[0] != 0 })
+}
+
 // Reversed returns the marks of the opposite change.
 func (ms Marks) Reversed() Marks {
 	out := slices.Clone(ms)

@@ -8,13 +8,16 @@ import (
 )
 
 // An event that has kept its size for calmFor, and then grows surgeFactor times and by surgeFloor paths
-// within surgeWithin, has run into another. That one began about surgeLag before the counts rose.
+// within surgeWithin, has run into another. A young one whose cause still stands was merely slow.
+// The other began about surgeLag before the counts rose.
 const (
 	calmFor     = 6 * time.Second
 	surgeWithin = adolescence
 	surgeLag    = 4 * time.Second
 	surgeFactor = 15
 	surgeFloor  = 3000
+	// A false alarm on a link that then fails has the failure's cause, but seldom this many paths.
+	falseAlarm = 100
 )
 
 func (f *file) surged(now route.Time) bool {
@@ -23,10 +26,14 @@ func (f *file) surged(now route.Time) bool {
 		// The other event's paths may be taken in by steps, and a rest on the way is no new calm.
 		if f.Levelled != 0 && now.Sub(f.Levelled) >= calmFor && now.Sub(f.Rose) >= surgeWithin {
 			f.Calm, f.Rose = f.Level, now
+			f.CalmCause = f.LevelCause
 		}
 		f.Level, f.Levelled = size, now
+	} else if len(f.Event.Causes) > 0 && now.Sub(f.Levelled) < calmFor {
+		f.LevelCause = f.Event.Causes[0]
 	}
-	return f.Rose != 0 && f.Event.Opened != 0 && f.Event.Opened < f.Rose && now.Sub(f.Rose) < surgeWithin && size > surgeFactor*f.Calm+surgeFloor
+	return f.Rose != 0 && f.Event.Opened != 0 && f.Event.Opened < f.Rose && now.Sub(f.Rose) < surgeWithin && size > surgeFactor*f.Calm+surgeFloor &&
+		(f.Rose.Sub(f.Event.Began) > adolescence || f.Calm < falseAlarm || f.CalmCause.Fit(f.Event.Causes) < OneSide)
 }
 
 // renew gives what an event ran into an id and a beginning of its own. The few paths of the old one go with it.

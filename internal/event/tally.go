@@ -31,6 +31,7 @@ type shardReport struct {
 	Back   int          `cbor:"4,keyasint,omitempty"`
 	Away   int          `cbor:"5,keyasint,omitempty"`
 	Dead   []route.Addr `cbor:"6,keyasint,omitempty"`
+	Counts []Count      `cbor:"8,keyasint,omitempty"`
 }
 
 func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
@@ -38,10 +39,13 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 		f.Shards = append(f.Shards, make([]shardReport, grow)...)
 	}
 	last := f.Shards[shard]
-	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Within: t.Within, Back: t.Back, Away: t.Away, Dead: t.Dead}
+	f.Shards[shard] = shardReport{At: now, Peak: max(last.Peak, t.Paths), Paths: t.Paths, Within: t.Within, Back: t.Back, Away: t.Away, Dead: t.Dead, Counts: t.Counts}
 	e := b.edit(f)
 	e.Paths += t.Paths - last.Paths
 	f.Shadowed = e.Status == Forming && b.shadowed(now, f)
+	if !slices.Equal(last.Counts, t.Counts) {
+		e.Counts = f.counts()
+	}
 	loads := make([]int, len(f.Shards))
 	copy(loads, e.Loads)
 	loads[shard], e.Loads = t.Paths+t.Missing, loads
@@ -63,6 +67,20 @@ func (b *Book) tally(now route.Time, f *file, shard int, t Tally) {
 		b.close(now, f, Undone)
 		b.dismissEchoes(now, f)
 	}
+}
+
+// counts adds up the shards' counts at each lead.
+func (f *file) counts() (sums []Count) {
+	for _, s := range f.Shards {
+		for _, c := range s.Counts {
+			if i := slices.IndexFunc(sums, func(sum Count) bool { return sum.Hop == c.Hop }); i >= 0 {
+				sums[i].Absent, sums[i].Present = sums[i].Absent+c.Absent, sums[i].Present+c.Present
+			} else {
+				sums = append(sums, c)
+			}
+		}
+	}
+	return sums
 }
 
 // within reports whether shards that hold most of the event's paths find that another accounts for them.

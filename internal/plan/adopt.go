@@ -214,9 +214,9 @@ func (q *inquiry) shownBy(ch *change) bool {
 		})
 }
 
-// nearby reports whether a change lies in an AS where most of the event's changes do.
+// nearby reports whether a change lies in an AS where most of the event's changes do, and alters borders only if they do.
 func (q *inquiry) nearby(ch *change) bool {
-	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+	return (!ch.marks.AtBorder() || q.betweenASes()) && slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
 		return m.Hop.Answers() && !m.Joined && 2*int(q.networks[q.p.asOf(m.Hop)].left) > q.lessons
 	})
 }

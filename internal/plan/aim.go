@@ -27,6 +27,9 @@ type target struct {
 	power, worth float32
 }
 
+// A hop with this power is telling: a path that still crosses it has been shown to stay.
+const telling = 0.9
+
 // power estimates the chance that a path which crossed the hop and moved no longer crosses it.
 // A hop that few traces have met is taken to be like the others of its AS.
 func (q *inquiry) power(hop route.Addr) float32 {
@@ -36,6 +39,9 @@ func (q *inquiry) power(hop route.Addr) float32 {
 	}
 	if q.leads[hop] {
 		prior = max(prior, 0.7)
+		if c := q.roll.byHop[hop]; c != nil && (c.absent >= enough || q.empty(hop)) {
+			return 1
+		}
 	}
 	return (float32(r.left) + prior) / (float32(r.left+r.kept) + 1)
 }
@@ -44,11 +50,17 @@ func (q *inquiry) power(hop route.Addr) float32 {
 func (q *inquiry) surest(r route.Route) (ttl uint8) {
 	most := float32(-1)
 	for i, h := range r.Hops {
-		if power := q.power(h); h.Answers() && !q.p.state.Varies(h) && power > most {
+		if power := q.power(h); h.Answers() && power > most {
 			most, ttl = power, uint8(i+1)
 		}
 	}
 	return ttl
+}
+
+// mayHide reports whether a route that still had its hop at a TTL may well have moved at another.
+func (q *inquiry) mayHide(r route.Route, ttl uint8) bool {
+	heard := q.power(r.At(int(ttl)))
+	return q.dark() || heard < telling && (q.drawn() || q.slow() || q.power(r.At(int(q.surest(r)))) >= 0.3)
 }
 
 // aim chooses where to probe a path. It goes for a hop that moved paths leave, or a TTL at which the predicted
@@ -63,7 +75,7 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, pk
 	var sh shot
 	reshaped := float32(max(q.reshaped, 0)) / float32(max(q.lessons, 0)+1)
 	for i, h := range before.Hops {
-		if !h.Answers() || q.p.state.Varies(h) {
+		if !h.Answers() {
 			continue
 		}
 		// With nothing better to go by, the far end shows any change of length.
@@ -83,6 +95,10 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, pk
 			default:
 				worth = max(worth, 0.5)
 			}
+		}
+		if q.p.state.Varies(h) {
+			// Most paths that cross such a hop come by no balancer, so it is a worse target but no blind spot.
+			worth *= 0.6
 		}
 		targets = append(targets, target{uint8(i + 1), power, worth * (1 + 0.1*q.p.rng.Float32())})
 	}
@@ -107,7 +123,7 @@ func (q *inquiry) aim(now route.Time, before route.Route, guess detour.Guess, pk
 
 // aimDark aims at the last hops of a route, which are the least busy and lie behind any black hole on it.
 func (q *inquiry) aimDark(now route.Time, before route.Route, pk pick) (shot, bool) {
-	hole := slices.IndexFunc(before.Hops, q.isHole)
+	hole := q.lastHole(before)
 	sh, n := shot{behindHole: hole >= 0}, 0
 	for i := len(before.Hops) - 1; i > hole && n < 2; i-- {
 		if h := before.Hops[i]; h.Answers() && !q.p.rations(h) && (n == 0 || hole >= 0) {
@@ -124,4 +140,15 @@ func (q *inquiry) aimDark(now route.Time, before route.Route, pk pick) (shot, bo
 	}
 	sh.responder = before.At(int(sh.best))
 	return sh, q.p.mayAwaitSilence(now, before, int(sh.best), q.fare) && q.mayAim(now, urgencyOf(pk.wrong), sh.responder)
+}
+
+// lastHole returns the index of the last hop of a route at which paths were seen to break off, or -1.
+// The earlier ones may just precede a router that was out of replies, so hearing it would not show a path to be whole.
+func (q *inquiry) lastHole(r route.Route) int {
+	for i := len(r.Hops) - 2; i >= 0; i-- {
+		if q.isHole(r.Hops[i]) {
+			return i
+		}
+	}
+	return -1
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -15,6 +16,8 @@ const (
 	clearBelow = 0.1
 	// Within one origin, nothing is inferred of a destination from others until so many have moved.
 	patterned = 32
+	// An event of one origin samples the other origins behind its leads for so long, in case it is part of a wide one.
+	foreignFor = 5 * time.Second
 	// Paths are set aside as cold if they are less likely than coldBelow, and many.
 	coldBelow, manyCold = 0.004, 500
 )
@@ -37,6 +40,8 @@ type lot struct {
 	paths int32
 	// reported says that they are inferred to have moved, and kept that those already reported stay so.
 	reported, kept bool
+	// chilled says that they have been set aside as cold.
+	chilled bool
 	// draw is the chance of each to be picked.
 	draw float32
 }
@@ -117,6 +122,9 @@ func (g *grader) score(x uint32) (score, twinKey) {
 func (s *search) grade(now route.Time) {
 	q, p, sc := s.q, s.q.p, &s.q.p.scratch
 	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.cold, &s.overtaken))
+	if q.event.Origin != 0 && now.Sub(q.opened) > foreignFor {
+		open.And(s.admitted())
+	}
 	sc.positions, s.census, s.cost = sc.positions[:0], s.census[:0], int(open.GetCardinality())
 	if s.cost == 0 {
 		return
@@ -141,6 +149,14 @@ func (s *search) grade(now route.Time) {
 		sc.cells[i] = c
 	}
 	p.work += uint64(500 + 20*len(s.census))
+}
+
+// admitted returns the paths to the one origin that the event concerns.
+func (s *search) admitted() *roaring.Bitmap {
+	if dests := s.q.p.origins.dests[s.q.p.origins.byAS[s.q.event.Origin]]; s.own == nil || s.ownDests != len(dests) {
+		s.own, s.ownDests = positionsOf(s.tree, dests), len(dests)
+	}
+	return s.own
 }
 
 // scoreAll lists the open paths in the scratch with what their routes say, and fills the table of twins from the samples.
@@ -216,6 +232,9 @@ func (s *search) sort(now route.Time) assessment {
 			unsure, a.missing = append(unsure, x), a.missing+float64(l.missing)
 		case l.chance < coldBelow && l.paths > manyCold:
 			cold, s.coldMissing = append(cold, x), s.coldMissing+float64(l.missing)
+			if !l.chilled {
+				l.chilled, s.coldCells = true, append(s.coldCells, sc.cells[i])
+			}
 		default:
 			a.missing += float64(l.missing)
 		}
@@ -231,7 +250,7 @@ func (s *search) sort(now route.Time) assessment {
 // are background change to a few destinations, which is verified in seconds and has none.
 func (q *inquiry) warrants(now route.Time, c cell) bool {
 	pattern := q.notes.movedDests >= patterned
-	return q.event.Origin == 0 || c.site() == atFailure && (pattern || q.private()) || now.Sub(q.opened) > patience/2 && (c.word() == destMoved || pattern)
+	return q.event.Origin == 0 || c.site() >= atFailure && (pattern || q.private()) || now.Sub(q.opened) > patience/2 && (c.word() == destMoved || pattern)
 }
 
 // ranked gives the odds of a strategy that learns none. Its levels are shares of a zone.

@@ -79,6 +79,13 @@ func (q *inquiry) reversedBy(ch *change) bool {
 		!q.keepsDetour(ch)
 }
 
+// stillShown reports whether a path's new route, seen from the one it had before the event, has the main cause.
+// It then only went from or to a passing route, however like a return that looks.
+func (q *inquiry) stillShown(earlier route.Route, ch *change) bool {
+	fit := q.p.newChange(ch.v, ch.key, earlier, ch.new).marks.Fit(q.event.Causes[:1])
+	return fit == event.Whole || fit >= event.Alike && q.slow()
+}
+
 // keepsDetour reports whether a path crosses every hop that the event's main cause joins, before a change and after it.
 // A failure where the detour ends takes the path off one of its borders, as a return would.
 func (q *inquiry) keepsDetour(ch *change) bool {

@@ -33,13 +33,15 @@ func (c cell) level() int    { return int(c) / int(hearsays) / int(kins) % level
 func (c cell) kin() kin      { return kin(int(c) / int(hearsays) % int(kins)) }
 func (c cell) word() hearsay { return hearsay(int(c) % int(hearsays)) }
 
-// site says whether a path crosses a lead that the event's cause points to, or even one that has plainly failed.
+// site says whether a path crosses a lead that the event's cause points to, one of those that has plainly failed,
+// or any lead that a roll call has found empty.
 type site uint8
 
 const (
 	offSite site = iota
 	atCause
 	atFailure
+	atEmpty
 	sites
 )
 
@@ -115,8 +117,8 @@ func (b *belief) learn(c cell, epoch int, v verdict) {
 		r.stayed, r.tried = r.stayed/2, r.tried/2
 	}
 	// A cell that has just swollen holds other paths than the ones that its samples speak for.
-	if r.paths > swelling*r.covered+few {
-		r.stayed, r.tried = 0, 0
+	if old := (r.covered + few) / r.paths; old < 1 {
+		r.stayed, r.tried = r.stayed*old*old, r.tried*old*old
 	}
 	r.covered = max(r.covered, r.paths)
 	if r.tried++; v == stayed {
@@ -144,17 +146,21 @@ const (
 	leastBar   = 0.007
 	keepFactor = 2.2
 	// Samples speak for swelling times the paths that their cell held, and a few more.
-	swelling, few = 3, 20
+	swelling, few = 1.5, 20
 )
 
 func (b *belief) odds(c cell, epoch int) odds {
 	sum, _ := b.sum(c, epoch, make([]int32, 0, 8))
 	r, chance := b.cells[c], sum.chance()
 	o := odds{chance: chance, flaw: 1, missing: chance}
-	if r.stayed == r.tried && chance < leastChance {
+	if c.level() >= levels/3 && c.kin() == noKin && r.paths > manyCold {
+		// The first stage has doubts, and so many paths are not written off on other cells' samples.
+		o.chance = max(chance, min(1/(r.tried*min(1, r.covered/r.paths)+2), clearBelow/2))
+	}
+	if r.stayed >= r.tried && chance < leastChance {
 		o.missing /= 4 + r.tried/4
 	}
-	if chance < leastChance && c.site() != atFailure {
+	if chance < leastChance && c.site() < atFailure {
 		return o
 	}
 	for weaker := range c.weaker() {
@@ -170,7 +176,7 @@ func (b *belief) odds(c cell, epoch int) odds {
 		o.flaw, o.room = min(o.flaw, (r.stayed+0.06)/(r.tried+1)), swelling*r.covered+few
 		o.room = min(o.room, speaksFor(r.tried))
 	}
-	if c.site() == atFailure && c.kin() <= twinMoved && r.stayed*200 <= r.tried {
+	if c.site() == atEmpty && r.stayed*10 <= r.tried+20 || c.site() == atFailure && c.kin() <= twinMoved && r.stayed*200 <= r.tried {
 		// The lead's own samples are proof enough, in whatever cells they were.
 		o.chance, o.flaw, o.room = max(chance, 0.98), 0, math.MaxFloat32
 	}

@@ -36,14 +36,17 @@ func (s *search) list(d routeset.Dest) {
 // prepare brings the candidates up to date for an assessment.
 func (s *search) prepare(now route.Time) {
 	q := s.q
-	if now >= s.thawAt || len(s.roaming.finds) > 0 && now.Sub(q.event.Began) < slowest {
+	epoch, _, _ := q.epoch(now)
+	warm := func(c cell) bool { return q.belief.odds(c, epoch).chance > 3*coldBelow }
+	if now >= s.thawAt || slices.ContainsFunc(s.coldCells, warm) || len(s.roaming.finds) > 0 && now.Sub(q.event.Began) < slowest {
 		s.cold.Clear()
-		s.coldMissing, s.thawAt = 0, now.Add(min(max(now.Sub(q.event.Began)/2, time.Second), 30*time.Second))
+		s.coldCells = s.coldCells[:0]
+		s.coldMissing, s.thawAt = 0, now.Add(max(now.Sub(q.event.Began)/2, time.Second))
 	}
-	s.allowForOthers(now)
 	s.relearn()
 	s.claimDeparted(now)
 	s.roam(now)
+	s.allowForOthers(now)
 	if s.widened && s.all.GetCardinality() > manyCold {
 		// Runs are quick to add, but slow to take single paths out of.
 		s.all, s.listed = *roaring.FromDense(s.all.ToDense(), true), *roaring.FromDense(s.listed.ToDense(), true)
@@ -78,11 +81,22 @@ func (s *search) allowForOthers(now route.Time) {
 		switch o := q.p.inquiries.byID[id]; {
 		case o == nil:
 			delete(s.divertedBy, id)
-		case !o.live && o.event.Closed.Sub(q.event.Began) > slowest:
+		case o.live && o.ebbing(now) && now.Sub(q.event.Began) > slowest:
 			s.overtaken.Or(roaring.And(paths, &s.all))
 			fallthrough
 		default:
-			s.diverted.Or(paths)
+			s.diverted.Or(roaring.And(paths, &s.all))
+		}
+	}
+}
+
+// overtakeOthers is for an undone event. Where its paths go now is its own doing, and not that of the events
+// which had begun and settled meanwhile.
+func (s *search) overtakeOthers(undone route.Time) {
+	for _, later := range s.q.p.inquiries.live {
+		if other := later.existing(s.v); other != nil && other.divertedBy[s.q.event.ID] != nil && undone.Sub(later.event.Began) > slowest {
+			other.overtaken.Or(other.divertedBy[s.q.event.ID])
+			other.dirty = true
 		}
 	}
 }
@@ -90,6 +104,15 @@ func (s *search) allowForOthers(now route.Time) {
 // earlier returns the large events that were under way when this one began. The paths of small ones are soon traced.
 func (q *inquiry) earlier() []*inquiry {
 	return slices.DeleteFunc(slices.Clone(q.p.inquiries.large), func(o *inquiry) bool { return !o.live || o.event.Began >= q.event.Began })
+}
+
+// eclipsed reports whether a large event that began well after this one is moving a vantage point's paths.
+// Its search may not have reached them all, so a move that is not plainly this event's is likelier to be that one's.
+func (q *inquiry) eclipsed(v *vantage) bool {
+	return slices.ContainsFunc(q.p.inquiries.large, func(o *inquiry) bool {
+		s := o.existing(v)
+		return o.live && o.event.Origin == 0 && o.event.Began.Sub(q.event.Began) > slowest && s != nil && s.paths > leadFloor
+	})
 }
 
 func (s *search) layerOf(pos routeset.Pos) layer {

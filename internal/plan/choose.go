@@ -26,6 +26,7 @@ type pick struct {
 const (
 	urgentWeight    = 48
 	verifyWeight    = 8
+	surveyWeight    = 24
 	idleWeight      = 1
 	unguessedWeight = 2
 	guessedWeight   = 0.1
@@ -80,10 +81,12 @@ func (s *search) choose(now route.Time, idle time.Duration) {
 			s.allotByRank(2 * n)
 		}
 		s.draw(n)
+		s.planSurvey(now)
 		if p.uses(learnRates) || len(s.reach) == 0 {
 			s.chooseTraces(n/16 + 1)
 		}
 	}
+	s.owing = len(s.verify)+len(s.routes) > 0
 	for _, c := range s.census {
 		sc.lots[c.cell] = lot{}
 	}
@@ -95,9 +98,9 @@ func (s *search) choose(now route.Time, idle time.Duration) {
 	}
 	if len(s.reach)+len(s.explore)+len(s.verify)+len(s.routes) > 0 {
 		s.remind(now)
-		if !s.queued {
-			s.queued, s.v.searches = true, append(s.v.searches, s)
-		}
+	}
+	if s.hasPicks() && !s.queued {
+		s.queued, s.v.searches = true, append(s.v.searches, s)
 	}
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/event"
@@ -34,6 +35,9 @@ func (s *search) claim(now route.Time, d routeset.Dest, chance float32) bool {
 		if ch != latest {
 			whole = p.newChange(s.v, latest.key, ch.old, latest.new)
 		}
+		if o := p.owner(s.v, d); o != nil && o != q {
+			whole = cmp.Or(o.residue(whole), whole)
+		}
 		if q.mayClaim(whole, chance) {
 			return q.ifSteady(now, whole, func(now route.Time, whole *change) {
 				delete(s.v.restoring, d)
@@ -60,7 +64,7 @@ func (q *inquiry) mayClaim(ch *change, chance float32) bool {
 		return false
 	case fit == event.Whole && chance >= 0.1, chance >= 0.9 && q.onNewLink(ch.marks):
 		return true
-	case o != nil && o != q && (o.event.Origin == 0 || chance < 0.9):
+	case o != nil && o != q && o.shownBy(ch) && (o.event.Origin == 0 || chance < 0.9):
 		return false
 	case fit == event.Whole:
 		return q.vouches(fit) || !q.p.corrects(ch)

@@ -75,3 +75,42 @@ func (q *inquiry) settleDeviations(now route.Time) {
 		return true
 	})
 }
+
+// residue returns the part of a change that lies in zones which the event has not touched, or nil if that is none or all of it.
+// It needs no prediction, and so is surer than a deviation.
+func (q *inquiry) residue(ch *change) *change {
+	zones := route.Diff(ch.old, ch.new)
+	if len(zones) < 2 {
+		return nil
+	}
+	touched := func(h route.Addr) bool { return h.Answers() && (q.hops[h].joined > 1 || q.power(h) >= 0.5) }
+	between, kept := ch.old.Clone(), 0
+	for _, z := range slices.Backward(zones) {
+		if !slices.ContainsFunc(z.Old, touched) && !slices.ContainsFunc(z.New, touched) {
+			kept++
+		} else if between.Hops = slices.Replace(between.Hops, z.OldAt, z.OldAt+len(z.Old), z.New...); !z.Join.Answers() {
+			between.Stop = ch.new.Stop
+		}
+	}
+	if kept == 0 || kept == len(zones) || q.p.same(between, ch.new) {
+		return nil
+	}
+	rest := q.p.newChange(ch.v, ch.key, between, ch.new)
+	rest.imported, rest.ownFlow = ch.imported, ch.ownFlow
+	return rest
+}
+
+// shares gives another event its part of a path's first trace, if that shows the two in separate zones.
+func (q *inquiry) shares(now route.Time, ch *change, via *inquiry) bool {
+	rest := q.residue(ch)
+	if rest == nil {
+		return false
+	}
+	other, _ := q.p.inquiries.match(rest, via)
+	if other == nil || other == q {
+		return false
+	}
+	q.member(now, ch)
+	other.ifSteady(now, rest, other.adopt)
+	return true
+}

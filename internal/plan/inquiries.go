@@ -149,6 +149,9 @@ func (p *Planner) retire(now route.Time, q *inquiry, e *event.Event) []promise {
 				s.v.restoring[d] = before
 			}
 		}
+		if e.Status == event.Undone {
+			s.overtakeOthers(e.Closed)
+		}
 		s.close()
 		p.pause()
 	}
@@ -244,9 +247,9 @@ func (q *inquiry) expects(ch *change, fit event.Fit) bool {
 	switch {
 	case q.event.Origin != 0 && q.notes.dests[d].moved && q.nearby(ch) && (young || !q.p.corrects(ch)):
 		return true
-	case q.p.corrects(ch):
+	case q.p.corrects(ch), q.eclipsed(ch.v) && fit < event.OneSide:
 		return false
-	case q.shownBy(ch) && (q.search(ch.v).likelihood(d) > 0.3 || young && fit > event.NoFit):
+	case q.sideEffect(ch), q.shownBy(ch) && (q.search(ch.v).likelihood(d) > 0.3 || young && fit > event.NoFit):
 		return true
 	}
 	// It joined the same new link, or left another link of a router that has failed.
@@ -259,6 +262,16 @@ func (q *inquiry) expects(ch *change, fit event.Fit) bool {
 func (all *inquiries) knows(ch *change) bool {
 	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
 		return slices.ContainsFunc(all.byMark[m], func(q *inquiry) bool { return ch.marks.Fit(q.event.Causes) >= event.OneSide })
+	})
+}
+
+// shownElsewhere reports whether a change has the whole cause of a live event of another origin.
+// That event has taken its siblings, so none is left to bear it out.
+func (all *inquiries) shownElsewhere(ch *change) bool {
+	return slices.ContainsFunc(ch.marks, func(m event.Mark) bool {
+		return slices.ContainsFunc(all.byMark[m], func(q *inquiry) bool {
+			return q.live && !q.admits(ch.key.Dest) && q.event.Paths > leadFloor && q.failed(m.Hop) && ch.marks.Fit(q.event.Causes[:1]) == event.Whole
+		})
 	})
 }
 

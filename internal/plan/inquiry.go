@@ -47,6 +47,7 @@ type inquiry struct {
 	settling settling
 	notes    notes
 	panel    panel
+	roll     roll
 
 	// lessons counts the traces that hops and networks rest on, and reshaped those of them whose length changed.
 	lessons, reshaped int
@@ -70,6 +71,8 @@ type inquiry struct {
 	// something unexpected was found. Pending paths must be deferred by deadline.
 	version                           uint64
 	opened, surprised, wake, deadline route.Time
+	// barDue is when the bar and the decisive leads may next be worked out.
+	barDue route.Time
 
 	update, told shard.EventUpdate
 	tally        event.Tally
@@ -118,6 +121,9 @@ func (q *inquiry) learn(now route.Time, e *event.Event) {
 		}
 	}
 	q.fare = q.p.fare(e.Loads)
+	if !slices.Equal(was.Counts, e.Counts) {
+		q.touch(now)
+	}
 	q.readNotes(now)
 	q.unsettle(now, e.Spread, e.Unsettled)
 	if slices.EqualFunc(was.Causes, e.Causes, slices.Equal) {
@@ -197,6 +203,7 @@ func (q *inquiry) step(now route.Time) {
 	q.watchForUndo(now)
 	q.settleDeviations(now)
 	q.deferOverdue(now)
+	q.callRoll(now)
 	if now >= q.wake && (!q.p.spent() || now.Sub(q.wake) > starving && !q.p.late()) {
 		q.assessDue(now)
 	}
@@ -220,7 +227,8 @@ func (q *inquiry) assessDue(now route.Time) {
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *search) int { return cmp.Compare(a.assessed, b.assessed) })
-	if len(due) > 0 {
+	if len(due) > 0 && now >= q.barDue {
+		q.barDue = now.Add(min(now.Sub(q.opened)/40, time.Second))
 		epoch, _, _ := q.epoch(now)
 		q.setBar(epoch)
 		q.markDecisive()
@@ -253,7 +261,8 @@ func (q *inquiry) report(now route.Time) {
 	e := q.event
 	t := event.Tally{Event: e.ID, Round: e.Round, Paths: q.panel.paths, Missing: q.update.Missing, Stirred: q.panel.stirred, Spread: q.settling.spread, Unsettled: q.settling.unsettled, Notes: q.notes.out}
 	t.Back, t.Away = q.panel.count(now)
-	urgent := len(t.Notes)+len(q.near) > 0 || t.Back+t.Away > 0 || t.Stirred > e.Stirred.Add(time.Second) || t.Unsettled > e.Unsettled ||
+	t.Counts = q.counts()
+	urgent := len(t.Notes)+len(q.near) > 0 || !slices.Equal(t.Counts, q.tally.Counts) || t.Back+t.Away > 0 || t.Stirred > e.Stirred.Add(time.Second) || t.Unsettled > e.Unsettled ||
 		now.Sub(e.Began) < memory && now.Sub(q.tallied) > 2*time.Second && t.Paths > 0
 	grown := math.Abs(float64(t.Paths-q.tally.Paths)) > 0.1*float64(q.tally.Paths) || t.Missing > 2*q.tally.Missing+t.Paths+leadFloor
 	if urgent || grown {

@@ -100,14 +100,14 @@ func (p *Planner) judge(now route.Time, v *vantage, c *shard.Change, via *inquir
 	if q == nil && via != nil && via.live && via.search(v).has(d, moved) {
 		q = via
 	}
-	if q != nil && p.judgeMember(now, q, ch) {
+	if q != nil && p.judgeMember(now, q, ch, via) {
 		return
 	}
 	if p.judgeStraggler(ch) || p.judgeReturn(now, ch) {
 		return
 	}
 	switch q, fit := p.inquiries.match(ch, via); {
-	case !q.vouches(fit) && p.corrects(ch):
+	case !q.vouches(fit) && p.corrects(ch) && !p.inquiries.shownElsewhere(ch):
 		p.fate(c.Key, shard.Correction, 0)
 	case p.dim(ch) && (q == nil || !q.dark()):
 		ch.placed, ch.dim = true, true
@@ -126,7 +126,7 @@ func (ch *change) passing(next *change) bool {
 }
 
 // judgeMember handles a change of a path that an event already reports, unless it is a change of its own.
-func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
+func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change, via *inquiry) bool {
 	d := ch.key.Dest
 	s := q.search(ch.v)
 	earlier, traced := s.before[d]
@@ -143,9 +143,16 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 			if guess.Found && s.has(d, moved) && q.takesSideEffect(now, ch, ch.old, guess.Route) {
 				return true
 			}
+			if q.wanders(ch) && !p.corrects(ch) {
+				q.keep(now, ch, ch.old)
+				return true
+			}
 			q.letDown += 0.1
 			s.disown(now, ch)
 			return false
+		}
+		if q.shares(now, ch, via) {
+			return true
 		}
 		if guess.Found && !p.same(guess.Route, ch.new) {
 			dv := deviation{ch, p.newChange(ch.v, ch.key, guess.Route, ch.new)}
@@ -167,12 +174,14 @@ func (p *Planner) judgeMember(now route.Time, q *inquiry, ch *change) bool {
 		// The trace heard one more hop before the same silence, or the router that refuses it was out of replies.
 		ch.placed = true
 		p.fate(ch.key, shard.InEvent, q.event.ID)
-	case p.same(earlier, ch.new) || q.reversedBy(ch):
+	case p.same(earlier, ch.new) || q.reversedBy(ch) && !q.stillShown(earlier, ch):
 		q.returned(now, ch)
 	case towards(earlier, ch.old, ch.new), ch.new.Stop == route.Loop:
 		q.p.fate(ch.key, shard.InEvent, q.event.ID)
 		ch.placed, q.panel.stirred = true, now
 		ch.v.chores = append(ch.v.chores, p.traceTask(d, 0, probe.Routes))
+	case !q.converging(now) && q.wanders(ch):
+		q.keep(now, ch, earlier)
 	case q.apart(earlier, ch):
 		return !q.heardSince(ch) && q.takesSideEffect(now, ch, earlier, ch.old)
 	case q.converging(now) || q.turning(now) || ch.old.Stop.Broken() && (ch.new.Stop.Broken() || !q.dark()) || q.completes(ch):

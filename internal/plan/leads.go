@@ -58,7 +58,12 @@ func (q *inquiry) newLeads(ch *change, z route.Zone) (leads []route.Addr) {
 	case !p.uses(learnRates):
 		leads = p.leadsOf(z, q.size(), 0)
 	case !covered && ch.new.Stop != route.Loop && len(q.leads) < manyLeads && p.state.Now().Sub(q.led) > leadEvery:
-		if leads = p.leadsOf(z, q.size(), 2); len(leads) > 0 {
+		size := q.size()
+		if q.event.Origin == 0 && len(z.Left()) == 1 && q.converging(ch.key.At) {
+			// All the changes of a plain swap are alike, so they never add up to a cause beside another.
+			size *= causeBonus
+		}
+		if leads = p.leadsOf(z, size, 2); len(leads) > 0 {
 			q.led = p.state.Now()
 		}
 	}
@@ -124,6 +129,7 @@ func (q *inquiry) followNext(now route.Time) {
 		q.p.pause()
 	}
 	q.mentionDeparted(now, lead)
+	q.enlist(lead)
 	q.surprised = now
 	q.touch(now)
 }

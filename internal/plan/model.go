@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/routeset"
 )
@@ -197,9 +196,6 @@ func (s *search) score(pos routeset.Pos, learning bool) (score, []int32) {
 // teach has the model learn from a verdict on a path that it gave a chance, and reports whether that was news to it.
 func (s *search) teach(pos routeset.Pos, v verdict, at route.Time, chance float32) bool {
 	m, l := &s.q.model, lesson{s, pos, v, at}
-	if s.layerOf(pos) == onRoute {
-		s.countAtLeads(pos, v)
-	}
 	if v.against(chance) < foregone {
 		return false
 	}
@@ -210,32 +206,6 @@ func (s *search) teach(pos routeset.Pos, v verdict, at route.Time, chance float3
 		m.lessons[s.q.p.rng.IntN(maxLessons)] = l
 	}
 	return true
-}
-
-func (s *search) countAtLeads(pos routeset.Pos, v verdict) {
-	var buf [route.MaxHops]route.Addr
-	hops := s.offTree(pos, buf[:0])
-	if hops == nil {
-		hops = s.tree.Route(pos, buf[:0]).Hops
-	}
-	for _, hop := range hops {
-		if w := s.q.leadWeight(hop); w != nil && v == moved {
-			w.moved++
-		} else if w != nil {
-			w.stayed++
-		}
-	}
-}
-
-// leadWeight returns the weight of a hop, or nil if it is no lead.
-func (q *inquiry) leadWeight(hop route.Addr) *weight {
-	if _, lead := q.leads[hop]; lead {
-		id, _ := q.p.table.HopID(hop)
-		if i, ok := q.model.hops[uint64(id)]; ok {
-			return &q.model.weights[i]
-		}
-	}
-	return nil
 }
 
 func (l lesson) apply() {
@@ -275,39 +245,4 @@ func (q *inquiry) refit(now route.Time) {
 	}
 	replay(false)
 	q.touch(now)
-}
-
-// markDecisive picks the leads that the event's cause points to. The others are often just a balancer's choices.
-func (q *inquiry) markDecisive() {
-	m, sharp := &q.model, q.sharp()
-	for _, lead := range q.event.Leads[:q.followed] {
-		if w := q.leadWeight(lead.Hop); w != nil {
-			pointed := slices.ContainsFunc(sharp, func(m event.Mark) bool { return m.Hop == lead.Hop })
-			switch w.site = offSite; {
-			case pointed && w.moved >= 2*enough && w.stayed*100 <= w.moved && float32(q.p.load(lead.Hop)) <= speaksFor(float32(w.moved)):
-				w.site = atFailure
-			case pointed || lead.Hole || q.failed(lead.Hop):
-				w.site = atCause
-			}
-		}
-	}
-	for _, mark := range q.crossed {
-		m.weights[m.borders[borderKey(mark.Border[0], mark.Border[1])]].site = atCause
-	}
-}
-
-// failed reports whether a hop is a lead that hardly any sampled path has kept.
-func (q *inquiry) failed(hop route.Addr) bool {
-	w := q.leadWeight(hop)
-	return w != nil && w.moved >= 3 && w.stayed*20 <= w.moved
-}
-
-// dead returns the first few failed leads.
-func (q *inquiry) dead() (hops []route.Addr) {
-	for _, lead := range q.event.Leads {
-		if len(hops) < 8 && q.failed(lead.Hop) {
-			hops = append(hops, lead.Hop)
-		}
-	}
-	return hops
 }

@@ -15,7 +15,9 @@ type notes struct {
 	origins []rumour
 	dests   map[routeset.Dest]rumour
 	// suspects lists the origins that have moved or are near, in the order of the news.
-	suspects   []origin
+	suspects []origin
+	// moved lists those of them that have moved.
+	moved      []origin
 	movedDests int
 	scouted    int
 	read       int
@@ -108,6 +110,9 @@ func (q *inquiry) hear(d routeset.Dest, n event.Note) {
 	}
 	ns.dests[d] = r
 	if q.event.Origin == 0 {
+		if n.Moved && !q.rumour(o).moved {
+			ns.moved = append(ns.moved, o)
+		}
 		tell(q.rumour(o))
 	}
 	if !news {
@@ -148,7 +153,7 @@ func (q *inquiry) forgetNotes() {
 	clear(q.model.origins)
 	for _, s := range q.searches {
 		if s != nil {
-			s.roaming.suspects = 0
+			s.roaming.suspects, s.survey.done = 0, 0
 		}
 	}
 }

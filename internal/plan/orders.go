@@ -83,7 +83,7 @@ func (p *Planner) lanes(now route.Time, v *vantage) []lane {
 		add(discoverWeight, traceCost, func() (task, bool) { return p.nextDiscovery(v) })
 	}
 	v.searches = slices.DeleteFunc(v.searches, func(s *search) bool {
-		s.queued = len(s.reach)+len(s.explore)+len(s.verify)+len(s.routes) > 0
+		s.queued = s.hasPicks()
 		return !s.queued
 	})
 	for _, s := range v.searches {
@@ -97,6 +97,9 @@ func (p *Planner) lanes(now route.Time, v *vantage) []lane {
 			add(idleWeight, 1, func() (task, bool) {
 				return v.paced(now, func() (task, bool) { return s.nextCheck(now, &s.explore, probe.Reach) })
 			})
+		}
+		if len(s.survey.picks) > 0 {
+			add(surveyWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.survey.picks, probe.Reach) })
 		}
 		if len(s.verify) > 0 {
 			add(verifyWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.verify, probe.Verify) })

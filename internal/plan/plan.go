@@ -101,6 +101,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		j, ordered := v.finish(f.Result.Order)
 		if f.Result.Trace == nil {
 			p.noteReply(now, v, f, j.responder)
+			p.heardLead(now, f.Result.At, f.Result.Hop)
 		} else {
 			p.noteTrace(now, v, f)
 			p.noteOthers(v, f.Dest, f.Result.Trace)

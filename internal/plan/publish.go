@@ -62,7 +62,7 @@ func (s *search) publish(now route.Time, a assessment) {
 	}
 	place(ledger.Changed, changed)
 	place(ledger.InferredChanged, inferred)
-	place(ledger.Unchanged, roaring.AndNot(&s.seen[stayed], &s.unproven))
+	place(ledger.Unchanged, s.provenStays())
 	place(ledger.NoAnswer, &s.seen[mute])
 	place(ledger.Superseded, roaring.Or(&s.seen[elsewhere], &s.overtaken))
 	place(ledger.Excluded, positionsOf(s.tree, s.q.p.origins.barred))
@@ -88,6 +88,24 @@ func (s *search) publish(now route.Time, a assessment) {
 	s.strays, s.paths, s.missing = nil, int(is.GetCardinality()), a.missing
 }
 
+// provenStays returns the paths that a probe has shown not to have moved. Other stays are only grounds for inferring it.
+func (s *search) provenStays() *roaring.Bitmap {
+	stays := roaring.AndNot(&s.seen[stayed], &s.unproven)
+	if !s.q.p.uses(infer) {
+		return stays
+	}
+	if until := s.q.settling.unsettled; until > s.shakyUntil {
+		s.shakyUntil = until
+		for pos, stay := range s.stays {
+			if stay.at <= until {
+				s.shaky.Add(uint32(pos))
+			}
+		}
+	}
+	stays.AndNot(&s.shaky)
+	return stays
+}
+
 // hold returns those of the paths that should no longer be reported which stay so for now. The first sign of an undo is
 // just such a path, and a closed event's ledger is the record of what it moved. So none goes until the others are seen to be away still.
 func (s *search) hold(now route.Time, lost *roaring.Bitmap) *roaring.Bitmap {
@@ -100,7 +118,7 @@ func (s *search) hold(now route.Time, lost *roaring.Bitmap) *roaring.Bitmap {
 		s.leavingAt = now
 	}
 	if !lost.IsEmpty() {
-		s.remind(now.Add(time.Second))
+		s.dirty = true
 		s.q.panel.next = min(s.q.panel.next, now.Add(pollEvery))
 	}
 	return lost

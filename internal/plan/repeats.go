@@ -208,6 +208,19 @@ func (t *trial) flaps() int {
 	return n
 }
 
+// passBalancer moves a trial on to another TTL if its replies keep switching, but never back to the old route.
+// That is a balancer at the start of the new one, and the path may have moved all the same.
+func (p *Planner) passBalancer(t *trial) {
+	old := func(r repeat) bool { return t.changes[0].old.Crosses(r.hop) }
+	if t.over || t.waiting > 0 || len(t.tells) < 2 || t.passed || t.flaps() < balancerFlaps || slices.ContainsFunc(t.repeats, old) {
+		return
+	}
+	for _, r := range t.repeats {
+		p.decisions.Varying = append(p.decisions.Varying, r.hop)
+	}
+	t.passed, t.tells, t.repeats, t.steady = true, t.tells[1:], nil, steadyReplies/2
+}
+
 func (p *Planner) balancing(t *trial) {
 	ch := t.changes[0]
 	hops := slices.Concat(t.zone.Old, t.zone.New)

@@ -81,6 +81,7 @@ func (s *search) relearn() {
 		if v, probed := s.verdictOf(pos); probed && v < mute {
 			x, _ := s.score(pos, false)
 			s.q.belief.learn(cellOf(levelOf(x), noKin, noWord, x.site), 0, v)
+			s.countAtLeads(pos, v)
 			s.teach(pos, v, s.stays[pos].at, x.chance())
 		}
 	}

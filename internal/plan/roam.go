@@ -116,8 +116,15 @@ func (q *inquiry) scoutOrigin() {
 func (q *inquiry) suspectBehind(ch *change, z route.Zone) {
 	p := q.p
 	novel := slices.IndexFunc(z.New, func(h route.Addr) bool { return h.Answers() && p.crossing(h) == 0 })
-	if novel < 0 || !p.uses(follow) || ch.new.Stop.Broken() || q.event.Origin != 0 {
+	if novel < 0 || !p.uses(follow) || ch.new.Stop.Broken() {
 		return
+	}
+	if q.event.Origin != 0 {
+		q.tryCustomers(ch)
+		return
+	}
+	if q.lostBorder() {
+		return // the detours are new to this shard, but are no new links
 	}
 	for _, hop := range z.New[novel:] {
 		as := p.cfg.ASOf(hop)
@@ -129,6 +136,23 @@ func (q *inquiry) suspectBehind(ch *change, z route.Zone) {
 			q.suspect(origin(o)).near = true
 		}
 		q.version++
+	}
+}
+
+// tryCustomers checks a few of the other origins behind an event's own, if a path now enters that by a new border.
+// A new peering moves those too, and the event is then part of a wide one.
+func (q *inquiry) tryCustomers(ch *change) {
+	const most = 12
+	p, as := q.p, q.event.Origin
+	border := func(m event.Mark) bool { return m.Joined && m.Border[0] != 0 && slices.Contains(m.Border[:], as) }
+	if slices.Contains(q.entered, as) || !slices.ContainsFunc(ch.marks, border) {
+		return
+	}
+	q.entered = append(q.entered, as)
+	for _, o := range p.some(p.originsBehind(as), most) {
+		if dests := p.origins.dests[o]; p.origins.as[o] != as {
+			p.checkHinted(p.state.Now(), ch.v, dests[p.rng.IntN(len(dests))], func(route.Addr) bool { return true })
+		}
 	}
 }
 

@@ -66,6 +66,10 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose) (task, bo
 		return task{}, false
 	}
 	if pk.vet {
+		if stay, stayed := s.stays[pk.pos]; stayed && !pk.poll && pk.wrong < q.notable() && !q.mayHide(sm.before, stay.ttl) {
+			s.stays[pk.pos] = look{at: stay.at}
+			return task{}, false
+		}
 		if !pk.poll && !q.mayVet(now, urgencyOf(pk.wrong), sm.before) {
 			return task{}, false
 		}
@@ -92,7 +96,7 @@ func (s *search) check(now route.Time, pk pick, purpose probe.Purpose) (task, bo
 func (sm *sample) aim(now route.Time) (ok bool) {
 	q, pk := sm.s.q, sm.pick
 	ttl, responder := uint8(sm.earlier.TTL), sm.earlier.Hop
-	if stay, stayed := sm.s.stays[pk.pos]; stayed && !pk.poll && !q.dark() && q.power(sm.before.At(int(stay.ttl))) > 0.5 {
+	if stay, stayed := sm.s.stays[pk.pos]; stayed && !pk.poll && !q.dark() && !sm.s.muted.Contains(uint32(pk.pos)) && q.power(sm.before.At(int(stay.ttl))) > 0.5 {
 		ttl, responder = stay.ttl, sm.before.At(int(stay.ttl))
 	}
 	if was := sm.before.Expect(int(ttl)); !was.Answers() || was == sm.earlier.Hop || q.p.rations(sm.earlier.Hop) {
@@ -127,7 +131,8 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	case hop == was && !traced && sm.earlier.TTL != int(ttl) && ttl != sm.shot.best && sm.weak(ttl):
 		// The probe went by a prediction, which may be wrong, to a hop that moved paths often keep.
 		sm.askAt(now, sm.shot.best)
-	case hop == was && !traced && chance > 0.9 && !sm.pick.poll && !sm.asked && !q.dark() && q.power(sm.before.At(int(q.surest(sm.before)))) > q.power(was):
+	case hop == was && q.dark() && int(ttl) <= q.lastHole(sm.before)+1:
+	case hop == was && !traced && !sm.pick.poll && !sm.asked && !q.dark() && sm.hasSurer(was):
 		// A few such stays would discredit a failure, and a detour may well rejoin the route before this hop.
 		sm.askAt(now, q.surest(sm.before))
 	case hop == was && s.has(sm.dest, moved) && sm.mayHaveHealed(now):
@@ -136,9 +141,13 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 		if sm.settle(now, f, stayed); traced {
 			sm.learn(ttl)
 		}
+	case !traced && q.admits(sm.dest) && q.empty(was) && !sm.before.Crosses(hop) && !sm.othersInvolved():
+		if sm.settle(now, f, moved); !sm.explains(ttl, hop) && q.p.rng.IntN(8) == 0 {
+			sm.learn(ttl)
+		}
 	case q.minor(now) && chance < 0.3 && f.Verdict == shard.Unknown && !traced:
 		sm.settle(now, f, mute) // a balancer's other choice, which is not worth a trace
-	case sm.behindBalancer(ttl) && !sm.explains(ttl, hop) || q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop) || !q.admits(sm.dest):
+	case sm.behindBalancer(ttl) && (!sm.explains(ttl, hop) || q.p.state.Varies(was)) || q.p.state.Varies(hop) || f.Verdict == shard.Unknown && sm.before.Crosses(hop) || !q.admits(sm.dest):
 		sm.trace(0)
 	case sm.explains(ttl, hop) && chance >= 0.02 && (q.size() > leadFloor || chance >= 0.3 || traced):
 		if sm.settleIfSteady(now, f); f.Verdict == shard.Mismatch && traced || chance < 0.3 && q.p.uses(learnRates) && q.p.rng.IntN(4) == 0 {
@@ -157,6 +166,13 @@ func (sm *sample) checked(now route.Time, f *shard.Finding) {
 	}
 }
 
+// hasSurer reports whether a likely path has a hop that tells more than the one at which it seems to have stayed.
+func (sm *sample) hasSurer(heard route.Addr) bool {
+	q := sm.s.q
+	surest := sm.before.At(int(q.surest(sm.before)))
+	return q.power(surest) > q.power(heard) && (sm.pick.chance > 0.9 || q.failed(surest) && !q.failed(heard))
+}
+
 // heardNothing handles a check that no hop answered. That is no proof of a move, but may be good grounds for inferring one.
 func (sm *sample) heardNothing(now route.Time, f *shard.Finding) {
 	s, d := sm.s, sm.dest
@@ -170,9 +186,10 @@ func (sm *sample) heardNothing(now route.Time, f *shard.Finding) {
 			sm.learn(0)
 		}
 	case sm.pick.poll:
-	case sm.pick.chance < 0.9 && !s.q.p.rations(sm.shot.responder):
+	case (sm.pick.chance < 0.9 || s.has(d, stayed)) && !s.q.p.rations(sm.shot.responder):
 		sm.trace(0)
 	default:
+		s.muted.Add(uint32(sm.pick.pos))
 		sm.settle(now, f, mute)
 	}
 }
@@ -221,7 +238,7 @@ func (sm *sample) weak(ttl uint8) bool {
 func (sm *sample) othersInvolved() bool {
 	q, v := sm.s.q, sm.s.v
 	o := q.p.owner(v, sm.dest)
-	return o != nil && o != q || slices.ContainsFunc(q.p.inquiries.large, func(o *inquiry) bool {
+	return o != nil && o != q || q.eclipsed(v) || slices.ContainsFunc(q.p.inquiries.large, func(o *inquiry) bool {
 		return o != q && o.live && o.existing(v) != nil && o.existing(v).likelihood(sm.dest) > 0.05
 	})
 }
@@ -230,7 +247,7 @@ func (sm *sample) othersInvolved() bool {
 func (sm *sample) explains(ttl uint8, hop route.Addr) bool {
 	q := sm.s.q
 	return sm.guess.Found && sm.guess.Route.Expect(int(ttl)) == hop || sm.earlier.TTL == int(ttl) && sm.earlier.Hop == hop ||
-		sm.pick.chance >= 0.1 && q.hops[hop].joined > 0 && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
+		sm.pick.chance >= 0.1 && q.hops[hop].joined > 0 && !q.eclipsed(sm.s.v) && !sm.before.Crosses(hop) && q.power(sm.before.Expect(int(ttl))) >= 0.5
 }
 
 func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
@@ -238,7 +255,9 @@ func (sm *sample) settle(now route.Time, f *shard.Finding, v verdict) {
 		sm.s.q.distrust(now, path{sm.s.v, sm.dest}, sm.before, sm.guess.Route)
 	}
 	sm.score(v)
-	sm.s.record(now, sm.dest, v, look{f.Result.At, f.Result.TTL, !sm.explains(f.Result.TTL, f.Result.Hop)})
+	q, r := sm.s.q, &f.Result
+	partial := r.Trace == nil && !q.dark() && q.power(r.Hop) < telling
+	sm.s.record(now, sm.dest, v, look{at: r.At, ttl: r.TTL, vague: !sm.explains(r.TTL, r.Hop), partial: partial})
 }
 
 // score tells the second stage how a pick turned out.
@@ -313,6 +332,10 @@ func (sm *sample) traceTask(ttl uint8) task {
 			sm.settle(now, f, mute)
 		case !p.same(sm.before, is) && is.Stop != route.Dark:
 			sm.settle(now, f, elsewhere)
+		case q.dark() && f.Result.Trace.Route.Stop == route.Dark && sm.before.Stop != route.Dark && q.lastHole(sm.before) == len(f.Result.Trace.Route.Hops)-1:
+			// The shard takes the loss of nothing but a balancer's hops for no change.
+			sm.settle(now, f, moved)
+			s.hush(sm.dest)
 		case !heardAll(f.Result.Trace, sm.before, q) || is.Stop == route.Dark || s.v.doubts(sm.dest):
 			sm.settle(now, f, mute)
 		default:

@@ -40,6 +40,8 @@ type look struct {
 	ttl uint8
 	// vague says that it showed a move, but not the event's cause.
 	vague bool
+	// partial says that it showed a stay, but at a hop that moved paths may keep.
+	partial bool
 }
 
 type routes map[routeset.Dest]route.Route
@@ -53,6 +55,9 @@ type search struct {
 
 	// all holds the candidates. The listed ones cross a lead, so the ledger must account for them.
 	all, listed roaring.Bitmap
+	// own holds the paths to the ownDests destinations of the event's origin, if it has one.
+	own      *roaring.Bitmap
+	ownDests int
 	// strays cross a lead but are not in the tree yet.
 	strays []routeset.Dest
 	// diverted holds the paths that an earlier event is believed to have taken off their stored route.
@@ -62,8 +67,9 @@ type search struct {
 	// divertedBy has those of each such event. When it ends they are overtaken: where they go then is its doing.
 	divertedBy map[event.ID]*roaring.Bitmap
 	overtaken  roaring.Bitmap
-	// cold holds the paths that are too unlikely to grade again before thawAt.
+	// cold holds the paths that are too unlikely to grade again before thawAt, or until one of their cells has warmed up.
 	cold        roaring.Bitmap
+	coldCells   []cell
 	coldMissing float64
 	thawAt      route.Time
 	// departed holds the candidates that have been traced lately, and may have moved before the event took them.
@@ -74,13 +80,18 @@ type search struct {
 	stays map[routeset.Pos]look
 	// unproven holds the verdicts that rest on silence, or date from before the event was shown.
 	unproven roaring.Bitmap
+	// shaky holds the stays that are partial, or date from before routing had settled as of shakyUntil.
+	shaky      roaring.Bitmap
+	shakyUntil route.Time
 	// passing holds the moves seen while routers may have been converging, until they have been seen again.
 	passing roaring.Bitmap
 	// resting holds the paths that gave no usable reply, until they are worth another try.
 	resting   roaring.Bitmap
 	restUntil route.Time
-	branches  traits
-	recalled  []routeset.Pos
+	// muted holds those whose probe drew only silence, so that the next one tries another hop.
+	muted    roaring.Bitmap
+	branches traits
+	recalled []routeset.Pos
 	// mended holds the traced paths that have no silent hop worth asking again.
 	mended roaring.Bitmap
 	// before holds the earlier routes of the paths that were traced after they moved.
@@ -90,6 +101,7 @@ type search struct {
 
 	// shown is what the ledger has been told. Of that, leaving has been about to be taken back since leavingAt.
 	shown     [ledger.States]*roaring.Bitmap
+	union     struct{ changed, inferred, both *roaring.Bitmap }
 	leaving   roaring.Bitmap
 	leavingAt route.Time
 	paths     int
@@ -100,8 +112,11 @@ type search struct {
 
 	// The picks of each lane. Those to explore are unlikely to bring news.
 	reach, explore, verify, routes []pick
+	survey                         survey
 	reachWeight, routesWeight      float64
 	queued                         bool
+	// owing says that it reports paths which are still to be verified or traced.
+	owing bool
 
 	began, assessed, surprised, again route.Time
 	version                           uint64
@@ -119,9 +134,13 @@ func (s *search) shows(state ledger.State) *roaring.Bitmap {
 	return s.shown[state]
 }
 
-// reported returns the paths that the ledger shows as moved.
+// reported returns the paths that the ledger shows as moved. The result is read-only, and never changes.
 func (s *search) reported() *roaring.Bitmap {
-	return roaring.Or(s.shows(ledger.Changed), s.shows(ledger.InferredChanged))
+	changed, inferred := s.shows(ledger.Changed), s.shows(ledger.InferredChanged)
+	if u := &s.union; u.changed != changed || u.inferred != inferred {
+		u.changed, u.inferred, u.both = changed, inferred, roaring.Or(changed, inferred)
+	}
+	return s.union.both
 }
 
 func (s *search) reports(pos routeset.Pos) bool {
@@ -176,8 +195,10 @@ func (s *search) record(now route.Time, d routeset.Dest, v verdict, l look) {
 		v = elsewhere
 	}
 	s.all.Add(x)
-	s.dirty, q.wake = true, min(q.wake, now)
 	was, had := s.verdictOf(pos)
+	if !had || was != moved || v != moved || l.ttl == 0 || s.unproven.Contains(x) {
+		s.dirty, q.wake = true, min(q.wake, now)
+	}
 	if v >= mute {
 		s.resting.Add(x)
 	} else {
@@ -202,6 +223,9 @@ func (s *search) record(now route.Time, d routeset.Dest, v verdict, l look) {
 	earlier := s.stays[pos]
 	if delete(s.stays, pos); v == stayed {
 		s.stays[pos] = l
+	}
+	if s.shaky.Remove(x); v == stayed && (l.partial || l.at <= s.shakyUntil) {
+		s.shaky.Add(x)
 	}
 	switch {
 	case had && was == stayed:
@@ -239,6 +263,7 @@ func (s *search) learn(now route.Time, pos routeset.Pos, v verdict, at route.Tim
 		return
 	}
 	x, _ := s.score(pos, false)
+	s.countAtLeads(pos, v)
 	if s.teach(pos, v, at, x.chance()) {
 		q.touch(now)
 	}
@@ -269,18 +294,29 @@ func (s *search) forget(pos routeset.Pos) {
 	s.passing.Remove(uint32(pos))
 }
 
+// A search is barren if it grades so many paths for each that has moved.
+const barren = 100
+
 // interval is the time from one assessment to the next. It grows with the search's cost and age, and with the time
 // since anything surprised it, since each new sample then changes less.
 func (s *search) interval() time.Duration {
 	age := s.assessed.Sub(s.began)
 	calm := min(age, max(s.assessed.Sub(s.surprised), 0))
 	perPath := 3*time.Microsecond + min(age, 20*time.Second)/3e5 + calm/1e5
-	return max(200*time.Millisecond, min(age/20+calm/4, 3*time.Second), min(time.Duration(s.cost)*perPath, 4*time.Second+min(calm, 4*time.Second)))
+	most := 4*time.Second + min(calm/2, 16*time.Second)
+	if s.cost > barren*s.paths && calm > roamAfter && s.leaving.IsEmpty() {
+		perPath, most = 4*perPath, 2*most
+	}
+	return max(200*time.Millisecond, min(age/20+calm/4, 3*time.Second), min(time.Duration(s.cost)*perPath, most))
 }
 
 // due returns when the search should next be assessed.
 func (s *search) due() route.Time {
 	next := s.assessed.Add(s.interval())
+	if !s.dirty && !s.owing {
+		// Hundreds of small events stay open for half an hour, and most have nothing more to show.
+		next = max(next, s.assessed.Add(s.assessed.Sub(s.q.surprised)/4))
+	}
 	switch {
 	case s.dirty, s.version != s.q.version && (len(s.census) > 0 || s.roaming.active || !s.cold.IsEmpty()):
 		return next
@@ -306,5 +342,10 @@ func (s *search) close() {
 	for d := range s.before {
 		s.v.release(d, s.q.slot)
 	}
-	s.closed, s.reach, s.explore, s.verify, s.routes = true, nil, nil, nil, nil
+	s.closed, s.reach, s.explore, s.verify, s.routes, s.survey.picks = true, nil, nil, nil, nil, nil
+}
+
+// hasPicks reports whether any of its lanes has work.
+func (s *search) hasPicks() bool {
+	return len(s.reach)+len(s.explore)+len(s.verify)+len(s.routes)+len(s.survey.picks) > 0
 }

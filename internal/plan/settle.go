@@ -58,6 +58,8 @@ func (q *inquiry) lookedAgain(now, stayedAt route.Time, flipped bool) {
 	// Among thousands of samples a few are always wrong, and the later it is, the likelier that is the reason.
 	st.lately++
 	switch late := stayedAt.Sub(q.event.Began) > slowest; {
+	case late && stayedAt.Sub(st.unsettled) > slowest/2:
+		// Routing had come to rest, so this is something else.
 	case st.lately > 10 || st.lately > 2.5 && !late:
 		q.unsettle(now, now, slices.Min(st.flips))
 	case q.panel.paths < leadFloor && !late:

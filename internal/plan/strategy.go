@@ -27,13 +27,15 @@ const (
 	recheck                       // probe again what was measured while routing converged
 	backOff                       // slow down at hops that ration their replies
 	corrections                   // take a stale import for a correction without triage
+	callRoll                      // ask each lead on paths drawn evenly from all that crossed it
+	surveys                       // try each origin that a change between ASes has moved from every vantage point
 	everything  = 1<<iota - 1
 )
 
 // Ideas names the parts that Config.Off can switch off, in the order of their bits.
 var Ideas = []string{
 	"check-first", "watch-links", "remap", "fan-out", "learn-rates", "infer", "tomography", "neighbours",
-	"origins", "follow", "predict", "recheck", "back-off", "corrections",
+	"origins", "follow", "predict", "recheck", "back-off", "corrections", "roll-call", "survey",
 }
 
 func ideasOf(strategy string, off []string) (ideas, error) {

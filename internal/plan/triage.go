@@ -91,6 +91,8 @@ type trial struct {
 	// An alone trial asks no siblings. It only looks for a balancer, and then calls those who wait for it.
 	then        []func(now route.Time)
 	alone, over bool
+	// passed says that it has given up its first tell, where the new route has a balancer.
+	passed bool
 }
 
 // repeat is one more probe of the path on trial.
@@ -134,6 +136,10 @@ func (p *Planner) try(now route.Time, ch *change) {
 		return
 	}
 	t := &trial{changes: []*change{ch}, zone: zones[0], tells: tellsOf(ch, zones[0]), began: now, outvoted: p.outvoted(ch, zones[0])}
+	if p.inquiries.shownElsewhere(ch) {
+		t.outvoted = false
+		t.moved = t.needs()
+	}
 	if id, _ := p.table.HopID(hop); t.outvoted && !ch.v.heard.has(id) {
 		p.fate(ch.key, shard.NotSpreading, 0)
 		return
@@ -206,6 +212,7 @@ func (p *Planner) sweep(now route.Time) {
 
 func (p *Planner) advance(now route.Time, t *trial) {
 	ch := t.changes[0]
+	p.passBalancer(t)
 	switch p.noteSwamped(t); {
 	case t.over:
 	case t.alone:

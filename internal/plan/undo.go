@@ -128,6 +128,9 @@ func (q *inquiry) outlasted(now, at route.Time) bool {
 	switch since := now.Sub(at); {
 	case since > 6*stirFor:
 		return true
+	case now < q.horizon() && q.panel.away.Sub(at) > pollEvery/2 && q.hasEmptyLead():
+		// The paths that return meanwhile were only caught in loops while routers converged.
+		return true
 	case q.turning(now) && !q.converging(now), q.stirring(now) && since < stirFor:
 		return false
 	}

@@ -116,7 +116,7 @@ func (p *Planner) aimWatch(now route.Time, pa path, r route.Route, ttl int, o *p
 		return q.event.Origin == 0 && !r.At(ttl).Local() && q.leads[r.At(ttl)] && q.failed(r.At(ttl)) &&
 			measured < q.event.Began && !q.traced(pa.v, pa.dest)
 	}
-	return !p.state.Varies(r.At(ttl)) && !slices.ContainsFunc(p.inquiries.byLead[r.At(ttl)], failed) && p.mayAim(now, r.At(ttl))
+	return !slices.ContainsFunc(p.inquiries.byLead[r.At(ttl)], failed) && p.mayAim(now, r.At(ttl))
 }
 
 // drawRound picks the next few seconds of the watch.

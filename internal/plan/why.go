@@ -72,6 +72,8 @@ func (s *search) explain(d routeset.Dest, out *Explanation) {
 		}[v])
 		if s.unproven.Contains(uint32(pos)) {
 			out.add("Event %d: that falls short of proof, since it came while the event was forming, or rests on silence.", id)
+		} else if v == stayed && s.shaky.Contains(uint32(pos)) {
+			out.add("Event %d: that falls short of proof, since moved paths may keep that hop, or routers were still converging.", id)
 		} else if v < mute {
 			return
 		}

@@ -1,0 +1,73 @@
+package plan_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/ledger"
+)
+
+// spreadSlowly moves some paths a fifth at a time, and returns the event and the way back.
+func (w *world) spreadSlowly(paths func(path) bool, from, to string) (event.ID, func()) {
+	var undo []func()
+	for step := range 5 {
+		undo = append(undo, w.reroute(func(p path) bool { return paths(p) && p.origin()/2%5 == step }, from, to))
+		w.run(3 * second)
+	}
+	return w.awaitEvent(10*second, 1), func() {
+		for _, back := range undo {
+			back()
+		}
+	}
+}
+
+func TestAStayFromBeforeRoutersConvergedIsNotShownAsVerified(t *testing.T) {
+	play(t, setup{dests: 6000, budget: 50}, func(w *world) {
+		w.run(warmUp)
+		id, _ := w.spreadSlowly(everywhere, "w1 w2", "d1 d2")
+		w.await(time.Minute, "routing is seen to have been unsettled", func() bool { return w.event(id).Unsettled != 0 })
+		unsettled := w.event(id).Unsettled
+		w.run(2 * second)
+		for p := range w.paths(w.moved) {
+			_, vp, d := w.locate(p)
+			if _, checked := vp.Routes.Times(d); w.state(id, p) == ledger.Unchanged && checked <= unsettled {
+				w.Fatalf("%v has moved, and is shown as unchanged on a probe from before it did\n%s", p, w)
+			}
+		}
+	})
+}
+
+func TestPassingRoutesOfASlowUndoAreNoEvent(t *testing.T) {
+	play(t, setup{dests: 300, shards: 3}, func(w *world) {
+		w.run(warmUp)
+		id, undo := w.spreadSlowly(everywhere, "w1 w2", "d1 d2")
+		w.awaitVerified(time.Minute, id, west)
+		w.awaitTrueRoutes(3 * time.Minute)
+		passed := w.reroute(everywhere, "a1 d1 d2 x1", "g1 h1 h2 x2")
+		w.run(20 * second)
+		passed()
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.awaitTrueRoutes(3 * time.Minute)
+		w.wantEvents(1)
+	})
+}
+
+// Only ams crosses the border that is lost. One origin then moves at cpt too, whose routes share no hop with those.
+func TestAnOriginThatMovedIsTriedFromVantagePointsFarFromTheCause(t *testing.T) {
+	layout := func(p path) string {
+		if p.vp == "ams" {
+			return fork(p)
+		}
+		return fmt.Sprintf("v-%s b1 c1 z1 z2", p.vp)
+	}
+	far := func(p path) bool { return p.vp == "cpt" && p.origin() == 284 }
+	play(t, setup{layout: layout, dests: 6000}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(far, "c1", "d1 d2")
+		id, _ := w.spreadSlowly(func(p path) bool { return p.origin()%7 < 5 }, "w1 w2", "d1 d2")
+		w.await(30*second, "the far paths are reported", func() bool { return w.count(id, far).Reported() == 10 })
+	})
+}
