@@ -189,7 +189,7 @@ func (p *Planner) begin(t *trial) {
 }
 
 func (p *Planner) advanceAlone(now route.Time, t *trial) {
-	open := !t.proven() && !t.recanted && t.flaps() < balancerFlaps && len(t.repeats) < 2*steadyReplies && t.silences < maxSilences/6
+	open := !t.proven() && !t.recanted && t.flaps() < balancerFlaps && len(t.repeats) < 2*steadyReplies && t.silences < 2*shortRound
 	switch {
 	case t.waiting > 0:
 	case open && (!t.wavered() || len(t.repeats) < steadyReplies) && now.Sub(t.began) < trialLife*3/4:

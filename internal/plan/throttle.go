@@ -263,11 +263,7 @@ func (p *Planner) noteTrace(now route.Time, v *vantage, f *shard.Finding) {
 // A trace asks them only within their allowance, and a check does not ask them a second time.
 func (p *Planner) spare(now route.Time, v *vantage, j job, o *probe.Order) {
 	if o.Kind != probe.Check {
-		for i := 0; o.Known != nil && o.Purpose != probe.Request && i < len(o.Known.Hops); i++ {
-			if hop := o.Known.Hops[i]; p.rations(hop) && (o.Kind == probe.Remap || (j.via == nil || !j.via.live || !j.via.hinges(hop)) && !p.spend(now, routine, 1, hop)) {
-				o.Spare.Add(i + 1)
-			}
-		}
+		p.spareHops(now, j.via, o)
 		return
 	}
 	var buf [route.MaxHops]route.Addr
@@ -284,4 +280,24 @@ func (p *Planner) spare(now route.Time, v *vantage, j job, o *probe.Order) {
 		}
 	}
 	o.TTLs = kept
+}
+
+func (p *Planner) spareHops(now route.Time, via *inquiry, o *probe.Order) {
+	if o.Known == nil || o.Purpose == probe.Request {
+		return
+	}
+	serves := via != nil && via.live
+	minor := serves && via.minor(now)
+	for i, hop := range o.Known.Hops {
+		if !p.rations(hop) {
+			continue
+		}
+		if minor {
+			o.Tries = 2 // where one router is short of replies, those that the shard has not met yet may well be too
+		}
+		needed := o.Kind == probe.Trace && (serves && via.hinges(hop) || !minor && p.spend(now, routine, 1, hop))
+		if !needed {
+			o.Spare.Add(i + 1)
+		}
+	}
 }

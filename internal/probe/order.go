@@ -71,6 +71,8 @@ type Order struct {
 	// Spare holds the hops of Known that are short of replies. A Trace carries them over if the hops around them are
 	// in place, and their silence is neither asked again nor taken for a black hole.
 	Spare TTLSet `cbor:"7,keyasint,omitempty"`
+	// Tries is how often a Trace or Remap asks a hop that should answer, if that is less than three times.
+	Tries uint8 `cbor:"8,keyasint,omitempty"`
 }
 
 // TTLSet is a set of TTLs from 1 to route.MaxHops.

@@ -56,3 +56,14 @@ func TestATraceSaysWhichHopsMissedAProbe(t *testing.T) {
 		t.Errorf("missed %b, want %b", got.missed, want)
 	}
 }
+
+func TestAnOrderMayAskForFewerTries(t *testing.T) {
+	for tries, want := range map[uint8]int{0: 3, 2: 2, 200: 3} {
+		w, o := warmWorld(t), trace(path("A B C D Z"))
+		w.answer, o.Tries = along(path("A B * D Z")), tries
+		w.measure(o)
+		if asked := len(slices.DeleteFunc(w.sent, func(p sentProbe) bool { return p.TTL != 3 })); asked != want {
+			t.Errorf("with %d tries, a silent hop was asked %d times, want %d", tries, asked, want)
+		}
+	}
+}

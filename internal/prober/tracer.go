@@ -65,6 +65,7 @@ type tracer struct {
 	purpose  probe.Purpose
 	known    route.Route
 	spare    probe.TTLSet
+	tries    int
 	gapLimit int
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
@@ -93,7 +94,7 @@ type tracer struct {
 }
 
 func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
-	*t = tracer{purpose: o.Purpose, gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
+	*t = tracer{purpose: o.Purpose, tries: min(cmp.Or(int(o.Tries), fullTries), fullTries), gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
 	switch {
 	case o.Purpose == probe.Discover:
 		t.style, t.start, t.thrifty = discovery, a.guess(o.Known), a.paths >= firstPaths

@@ -83,7 +83,7 @@ func (t *tracer) press(slot, tries int) {
 // askKnown asks a TTL on known ground, where only a hop that should answer is worth a retry.
 func (t *tracer) askKnown(ttl, pos int) {
 	if t.reliable(pos) {
-		t.ask(ttl, fullTries)
+		t.ask(ttl, t.tries)
 	} else {
 		t.ask(ttl, 1)
 	}
@@ -148,7 +148,7 @@ func (t *tracer) triesAfter(lo, ttl int) int {
 	if t.placed(lo) && t.spare.Has(ttl-t.shift(lo)) {
 		return 1
 	}
-	return fullTries
+	return t.tries
 }
 
 // walk explores from new ground towards stop. Silence does not hold it up.
