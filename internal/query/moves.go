@@ -64,18 +64,26 @@ type draft struct {
 // movesStream is one stream's work ahead of its reader.
 type movesStream struct {
 	*Service
-	// ahead holds the drafts in order, and busy a token for each that is being written.
+	// ahead holds the drafts in order, and written a report for each once it is done.
 	ahead   chan *draft
-	busy    chan struct{}
+	written chan outcome
 	running sync.WaitGroup
-	// failed holds the servers that have let the stream down.
-	failed sync.Map
+	// writing counts the pages at each server, this one being "". Those that have let the stream down are failed.
+	writing map[string]int
+	failed  map[string]bool
+}
+
+type outcome struct {
+	server string
+	failed bool
 }
 
 // streamMoves sends pages, and moves req past each. It reports whether it came to the end.
 func (s *Service) streamMoves(ctx context.Context, req *api.ListPathsRequest, send func(*api.ListPathsResponse) error) (ended bool, err error) {
-	atOnce := min(cap(s.slots), mostListers) * (1 + len(s.store.Helpers(0)))
-	m := &movesStream{Service: s, ahead: make(chan *draft, 2*atOnce), busy: make(chan struct{}, atOnce)}
+	m := &movesStream{
+		Service: s, ahead: make(chan *draft, mostListers*(2+2*len(s.store.Helpers(0)))), written: make(chan outcome),
+		writing: map[string]int{}, failed: map[string]bool{},
+	}
 	defer m.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -101,19 +109,42 @@ func (s *Service) streamMoves(ctx context.Context, req *api.ListPathsRequest, se
 
 func (m *movesStream) draftAll(ctx context.Context, req *api.ListPathsRequest) {
 	defer close(m.ahead)
-	for turn, more := 0, true; more; more = req.GetPageToken() != "" {
+	for more := true; more; more = req.GetPageToken() != "" {
 		drafts, err := m.begin(ctx).draftPages(req)
 		if err != nil {
 			drafts = []*draft{{err: err}}
 		}
 		for _, d := range drafts {
-			if d.done, req.PageToken = make(chan struct{}), d.Next; !put(ctx, m.busy, struct{}{}) || !put(ctx, m.ahead, d) {
+			server, ok := m.freeServer(ctx, d.shard)
+			if d.done, req.PageToken = make(chan struct{}), d.Next; !ok || !put(ctx, m.ahead, d) {
 				return
 			}
-			servers := append([]string{""}, m.store.Helpers(d.shard)...)
-			server := servers[turn%len(servers)]
-			m.running.Go(func() { m.write(ctx, d, server) })
-			turn++
+			m.running.Go(func() { put(ctx, m.written, outcome{server, m.write(ctx, d, server)}) })
+		}
+	}
+}
+
+// freeServer waits until a server has room for a page. If others help, this one takes few: it has all of them to send.
+func (m *movesStream) freeServer(ctx context.Context, index int) (server string, ok bool) {
+	for {
+		helpers := slices.DeleteFunc(m.store.Helpers(index), func(name string) bool { return m.failed[name] })
+		each := min(cap(m.slots), mostListers)
+		best, room := "", (each+len(helpers))/(1+len(helpers))-m.writing[""]
+		for _, name := range helpers {
+			if each-m.writing[name] > room {
+				best, room = name, each-m.writing[name]
+			}
+		}
+		if room > 0 {
+			m.writing[best]++
+			return best, true
+		}
+		select {
+		case o := <-m.written:
+			m.writing[o.server]--
+			m.failed[o.server] = m.failed[o.server] || o.failed
+		case <-ctx.Done():
+			return "", false
 		}
 	}
 }
@@ -162,23 +193,22 @@ func (a *answer) draftPages(req *api.ListPathsRequest) (drafts []*draft, err err
 	return drafts, err
 }
 
-// write has a page written by another server, or here if that is "" or fails.
-func (m *movesStream) write(ctx context.Context, d *draft, server string) {
-	defer func() { <-m.busy }()
+// write has a page written by another server, or here if that is "". If the other fails, it says so and writes the page here.
+func (m *movesStream) write(ctx context.Context, d *draft, server string) (failed bool) {
 	defer close(d.done)
 	if d.page = new(api.ListPathsResponse); d.paths == 0 {
-		return
+		return false
 	}
 	q := &writeQuestion{d.q, d.Batches}
-	if _, failed := m.failed.Load(server); server != "" && !failed {
+	if server != "" {
 		wait, cancel := context.WithTimeout(ctx, helpWait)
 		defer cancel()
 		pages, err := writeOp.forward(m.begin(wait), server, []int{d.shard}, func(int) *writeQuestion { return q })
 		if err == nil {
 			d.page = pages[0]
-			return
+			return false
 		}
-		m.failed.Store(server, true)
 	}
 	d.page, d.err = writeOp.ask(m.begin(ctx), d.shard, q)
+	return server != ""
 }
