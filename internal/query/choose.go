@@ -103,6 +103,8 @@ type chooser struct {
 	*read
 	*choice
 	dests destSet
+	// patient is set for work that should give way to all else.
+	patient bool
 	// closed is the event's ledger once it can no longer change. It may have taken long to read.
 	closed *shard.EventLedger
 	// zones holds the account of each vantage point that has been chosen from, by its index.

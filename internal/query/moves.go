@@ -44,7 +44,7 @@ type writeQuestion struct {
 }
 
 var writeOp = newOp("write", func(r *read, q *writeQuestion) (*api.ListPathsResponse, error) {
-	return (&chooser{read: r, choice: &q.Paths.Choice}).write(&q.Paths, q.Batches, 1)
+	return (&chooser{read: r, choice: &q.Paths.Choice, patient: true}).write(&q.Paths, q.Batches, 1)
 })
 
 // draft is a page whose paths have been picked.

@@ -103,5 +103,5 @@ func TestAPageThatHasGrownOldIsReadAgain(t *testing.T) {
 	req, began := &api.ListPathsRequest{EventId: uint64(w.westFails().ID), Routes: true, PageSize: 50}, w.now
 	pages := streamAll(t, helped{w.still(), new(atomic.Int64), func() { w.advance(time.Minute) }}, req)
 	checkPages(t, query.New(w.still()), req, pages)
-	want(t, "the helper's page is as old as its pick", wire.Time(pages[0].GetAsOf()) == began, false)
+	want(t, "the second page is as old as its pick", wire.Time(pages[1].GetAsOf()) == began, false)
 }

@@ -128,6 +128,9 @@ type lister struct {
 
 func (l *lister) listAll(batches []batch) error {
 	for _, b := range batches {
+		if l.patient {
+			awaitSpareCore()
+		}
 		if err := l.step(func(s *shard.State) error { return l.list(s, s.VPs()[b.VP], b.Dests) }); err != nil {
 			return err
 		}
