@@ -247,6 +247,9 @@ func (q *inquiry) expects(ch *change, fit event.Fit) bool {
 	switch {
 	case q.event.Origin != 0 && q.notes.dests[d].moved && q.nearby(ch) && (young || !q.p.corrects(ch)):
 		return true
+	case q.event.Origin != 0 && q.notes.movedDests >= patterned && q.nearby(ch) && ch.key.At.Sub(q.event.Began) < 2*memory:
+		// A failure inside an AS has other paths come in by another border.
+		return !q.p.corrects(ch)
 	case q.p.corrects(ch), q.eclipsed(ch.v) && fit < event.OneSide:
 		return false
 	case q.sideEffect(ch), q.shownBy(ch) && (q.search(ch.v).likelihood(d) > 0.3 || young && fit > event.NoFit):

@@ -115,7 +115,7 @@ func (q *inquiry) callRoll(now route.Time) {
 	r.next = now.Add(max(rollEvery, now.Sub(q.surprised)/8))
 	for _, c := range r.calls {
 		resting := c.heard != 0 && c.absent == 0 && (c.heard > q.horizon() || now.Sub(c.heard) < max(age/4, time.Second/2))
-		if resting || c.asked >= maxAsked || c.absent >= q.quorum(c) || q.empty(c.hop) || q.p.spent() {
+		if resting || c.asked >= maxAsked || c.absent >= q.quorum(c) || q.p.spent() {
 			continue
 		}
 		if n := min(3+3*c.absent, q.quorum(c)+2-c.absent) - c.waiting; n > 0 {
@@ -160,7 +160,7 @@ func (q *inquiry) askOn(now route.Time, c *rollCall, v *vantage, pos routeset.Po
 	sm := &sample{s: s, dest: d, before: before, guess: q.guess(before, 0, route.Silent), asked: true}
 	sm.pick = pick{pos: pos, chance: max(s.likelihood(d), 0.1)}
 	sm.shot = shot{ttls: [3]uint8{ttl}, best: ttl, responder: cmp.Or(sm.guess.Route.Expect(int(ttl)), c.hop)}
-	if !q.mayAim(now, pressing, sm.shot.responder) && !q.mayPress(now, sm.shot.responder) {
+	if !q.mayAim(now, pressing, sm.shot.responder) && (q.empty(c.hop) || !q.mayPress(now, sm.shot.responder)) {
 		return
 	}
 	c.asked, c.waiting = c.asked+1, c.waiting+1

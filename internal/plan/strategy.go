@@ -28,7 +28,7 @@ const (
 	backOff                       // slow down at hops that ration their replies
 	corrections                   // take a stale import for a correction without triage
 	callRoll                      // ask each lead on paths drawn evenly from all that crossed it
-	surveys                       // try each origin that a change between ASes has moved from every vantage point
+	surveys                       // try each origin that has moved from every vantage point
 	everything  = 1<<iota - 1
 )
 
