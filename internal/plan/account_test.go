@@ -154,3 +154,32 @@ func TestARoundThatPassesWhileALeaderIsStalledIsAccountedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestAPathThatLeftALeadUnderAnEarlierLeaderEntersAClosingLedger(t *testing.T) {
+	visitor := path{"bos", 15}
+	play(t, setup{dests: 40, budget: 30}, func(w *world) {
+		w.run(warmUp)
+		w.failWest()
+		id := w.awaitEvent(20*second, 1)
+		w.run(20 * second)
+		// Neither its tree nor its last route shows that it crossed x1.
+		_, vp, d := w.locate(visitor)
+		for _, step := range [][2]string{{"e2", "x1"}, {"x1", "e2"}} {
+			w.reroute(func(p path) bool { return p == visitor }, step[0], step[1])
+			w.agents[visitor.vp].leader.Planner().Request(w.moment().Time, vp, d)
+			w.await(5*second, "the path is traced", func() bool { return w.stored(visitor).Equal(w.truth(visitor)) })
+			w.run(20 * second)
+		}
+		w.run(w.event(id).Began.Add(event.SettleAfter).Sub(w.moment().Time) - second)
+		late := w.event(id).Example
+		late.Of, late.Leads = id, w.hops("x1")
+		w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{late}}}})
+		w.now += second
+		w.tell(catalog.Entry{})
+		w.awaitStatus(0, id, event.Settled)
+		w.elect()
+		if w.run(second); w.state(id, visitor) == ledger.None {
+			w.Errorf("the path is not in the ledger\n%s", w)
+		}
+	})
+}

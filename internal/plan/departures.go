@@ -11,8 +11,11 @@ import (
 	"changewatch.dev/changewatch/internal/shard"
 )
 
-// legacySlice is how many histories one call of Decide reads. Probers wait meanwhile.
-const legacySlice = 256
+const (
+	// Histories are read historiesAtOnce between two pauses, and each counts as historyWork.
+	historiesAtOnce = 256
+	historyWork     = 200
+)
 
 // departures indexes paths by the hops that they were traced off. A path that has left a lead since the event
 // began must still be in its ledger, however much later the hop becomes a lead.
@@ -33,6 +36,9 @@ type departure struct {
 	path
 	at route.Time
 }
+
+// whole reports whether all that earlier leaders saw has been read. Until then no new lead is fully accounted for.
+func (ds *departures) whole() bool { return ds.pruned != 0 && len(ds.unread) == 0 }
 
 // account keeps a traced path in the ledger of every event whose leads it crosses, or did.
 // Even a trace that changes nothing may fill in a silent hop, or come late with a route that the path has left.
@@ -95,23 +101,34 @@ func (p *Planner) tendDepartures(now route.Time) {
 		}
 		ds.prune()
 		if first {
-			p.listUnread()
+			ds.unread = p.tracedAfter(ds.since)
 		}
 	}
-	for read := 0; len(ds.unread) > 0 && read < legacySlice; pop(&ds.unread) {
-		u := ds.unread[0]
-		read += len(u.dests)
-		err := p.state.Histories(u.v.VantagePoint, u.dests, func(d routeset.Dest, steps []shard.Step) {
-			for _, s := range steps {
-				if s.Previous != nil && s.Trace.At > ds.since {
-					p.depart(now, departure{path{u.v, d}, s.Trace.At}, s.Previous.Route, s.Trace.Route)
-				}
-			}
-		})
-		if err != nil {
+	if ds.whole() {
+		return
+	}
+	for p.beginSlice(p.work + slice/2); !ds.whole() && !p.spent(); pop(&ds.unread) {
+		if p.readDepartures(now, ds.unread[0], ds.since) != nil {
 			return // the next call tries again
 		}
 	}
+	if ds.whole() {
+		for _, q := range p.inquiries.live {
+			q.wake = min(q.wake, now)
+		}
+	}
+}
+
+func (p *Planner) readDepartures(now route.Time, u unread, since route.Time) error {
+	defer p.pause()
+	p.work += historyWork * uint64(len(u.dests))
+	return p.state.Histories(u.v.VantagePoint, u.dests, func(d routeset.Dest, steps []shard.Step) {
+		for _, s := range steps {
+			if s.Previous != nil && s.Trace.At > since {
+				p.depart(now, departure{path{u.v, d}, s.Trace.At}, s.Previous.Route, s.Trace.Route)
+			}
+		}
+	})
 }
 
 func (ds *departures) prune() {
@@ -121,19 +138,20 @@ func (ds *departures) prune() {
 	maps.DeleteFunc(ds.byHop, func(_ route.Addr, list []departure) bool { return len(list) == 0 })
 }
 
-func (p *Planner) listUnread() {
-	ds := &p.departures
+// tracedAfter returns the paths that have been traced since a time.
+func (p *Planner) tracedAfter(since route.Time) (parts []unread) {
 	for _, v := range p.vantages {
-		if v.LastResult <= ds.since {
+		if v.LastResult <= since {
 			continue
 		}
-		dests := slices.DeleteFunc(v.Routes.MeasuredAfter(ds.since), func(d routeset.Dest) bool {
+		dests := slices.DeleteFunc(v.Routes.MeasuredAfter(since), func(d routeset.Dest) bool {
 			imported, _ := v.Routes.Imported(d)
 			return imported
 		})
 		p.pause()
-		for part := range slices.Chunk(dests, legacySlice) {
-			ds.unread = append(ds.unread, unread{v, part})
+		for part := range slices.Chunk(dests, historiesAtOnce) {
+			parts = append(parts, unread{v, part})
 		}
 	}
+	return parts
 }

@@ -247,7 +247,7 @@ func (q *inquiry) assessDue(now route.Time) {
 			q.wake = min(q.wake, s.due())
 		}
 	}
-	if covered {
+	if covered && q.p.departures.whole() {
 		q.update.Leads = max(q.update.Leads, q.followed)
 	}
 	q.update.Missing, q.panel.paths = int(math.Round(missing)), paths

@@ -164,6 +164,12 @@ func (q *inquiry) closeRecord(now route.Time) {
 	for !q.caughtUp() {
 		q.followNext(now)
 	}
+	if !q.p.departures.whole() && q.update.Leads < len(q.event.Leads) {
+		// A closed ledger takes no more paths, so those that left a lead under an earlier leader cannot wait their turn.
+		for _, u := range q.p.tracedAfter(q.event.Began - 1) {
+			_ = q.p.readDepartures(now, u, q.event.Began-1) // a disk that fails stops the server
+		}
+	}
 	for _, s := range q.searches {
 		if s != nil {
 			s.move(reason, roaring.Or(s.dests(s.unlisted()), routeset.Bitmap(s.strays)))
