@@ -67,9 +67,11 @@ func (s *search) assess(now route.Time) {
 	s.prepare(now)
 	idle := now.Sub(max(s.assessed, s.began))
 	s.assessed, s.version, s.dirty, s.widened, s.again = now, q.version, false, false, 0
+	p.pause()
 	s.grade(now)
 	p.pause()
 	a := s.sort(now)
+	p.pause()
 	s.publish(now, a)
 	p.pause()
 	s.choose(now, idle)
@@ -134,6 +136,7 @@ func (s *search) grade(now route.Time) {
 	early = max(min(early, q.horizon()), q.settling.unsettled+1)
 	stays := cursor{s.seen[stayed].Iterator()}
 	for i, x := range sc.positions {
+		p.pauseAt(i, 8192)
 		pos, word := routeset.Pos(x), noWord
 		k := sc.twins.find(sc.keys[i]).kin()
 		if stays.has(x) {
@@ -168,7 +171,8 @@ func (s *search) scoreAll(open *roaring.Bitmap, spare int) {
 	all := values(sc.positions, roaring.Or(open, sampled))
 	sc.positions, sc.cells, sc.keys = all[:0], sc.cells[:0], sc.keys[:0]
 	g, samples, moves, wanted := s.grader(), cursor{sampled.Iterator()}, cursor{s.seen[moved].Iterator()}, cursor{open.Iterator()}
-	for _, x := range all {
+	for i, x := range all {
+		p.pauseAt(i, 1024)
 		score, key := g.score(x)
 		if samples.has(x) {
 			switch {

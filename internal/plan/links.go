@@ -30,6 +30,7 @@ func (l *links) update(now route.Time, p *Planner) {
 	last := make([]uint16, n)
 	for i, v := range p.vantages {
 		for node := routeset.Node(1); int(node) < v.tree.Nodes(); node++ {
+			p.pauseAt(int(node), 1<<15)
 			id := v.tree.HopID(node)
 			lo, hi := v.tree.Span(node)
 			l.paths[id] += uint32(hi - lo)

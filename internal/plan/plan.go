@@ -96,6 +96,7 @@ func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
 // Observe takes in the results that an entry stored.
 func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 	for i := range findings {
+		p.pauseAt(i, 16)
 		f := &findings[i]
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
@@ -164,6 +165,13 @@ func (p *Planner) Exclude(now route.Time, excluded func(route.Addr) bool) {
 func (p *Planner) pause() {
 	if p.cfg.Pause != nil {
 		p.paused = p.cfg.Pause()
+	}
+}
+
+// pauseAt pauses at every so many steps of a long loop, which then holds the shard for a millisecond or two at a time.
+func (p *Planner) pauseAt(step, every int) {
+	if step%every == every-1 {
+		p.pause()
 	}
 }
 

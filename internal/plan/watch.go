@@ -148,6 +148,7 @@ func (p *Planner) drawLinks(v *vantage, cover, busy float32) []watchPick {
 	p.scratch.weights = duties
 	var dutySum, busySum float64
 	for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
+		p.pauseAt(int(n), 1<<15)
 		duties[n] = 0
 		if id := t.HopID(n); id != 0 {
 			lo, hi := t.Span(n)
@@ -161,7 +162,7 @@ func (p *Planner) drawLinks(v *vantage, cover, busy float32) []watchPick {
 	var picks []watchPick
 	credit := p.rng.Float32()
 	for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
-		if duties[n] == 0 {
+		if p.pauseAt(int(n), 1<<16); duties[n] == 0 {
 			continue
 		}
 		lo, hi := t.Span(n)
