@@ -212,6 +212,7 @@ func (s *search) sort(now route.Time) assessment {
 	q, p, sc := s.q, s.q.p, &s.q.p.scratch
 	epoch, _, _ := q.epoch(now)
 	var a assessment
+	eclipsed := q.eclipsed(s.v)
 	for i, c := range s.census {
 		l := &sc.lots[c.cell]
 		s.census[i].paths, l.odds = l.paths, q.belief.odds(c.cell, epoch)
@@ -219,7 +220,7 @@ func (s *search) sort(now route.Time) assessment {
 			l.odds = ranked(c.cell)
 		}
 		l.reported = p.uses(infer) && l.flaw <= q.belief.bar && max(float32(l.paths), q.belief.cells[c.cell].paths) <= l.room &&
-			q.warrants(now, c.cell)
+			q.warrants(now, c.cell) && (!eclipsed || c.cell.site() >= atFailure)
 		if !l.reported && l.chance > 0.95 && int(l.paths) > s.paths/200 && p.uses(infer) {
 			s.surprised = now // a few more samples will do, so the next assessment must come soon
 		}
