@@ -64,7 +64,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
-	// Rows are kept for weeks, and zstd makes them an eighth smaller. It is too slow for what is soon rewritten or deleted:
+	// Rows are kept for weeks, and zstd saves a few bytes of each. It is too slow for what is soon rewritten or deleted:
 	// the first two levels, and the log.
 	zstd := *sstable.BalancedCompression
 	zstd.AdaptiveReductionCutoffPercent = 0 // the profile would give up on so small a gain
