@@ -79,7 +79,9 @@ func (t *trial) proven() bool {
 // unanswered. So it is on the detour of a large failure, whose old hop then answers for no path at all.
 func (p *Planner) noteSwamped(t *trial) {
 	if t.voids > 1 && 2*t.voids > t.muffled && t.stayed == 0 && len(t.tells) > 0 {
-		t.swamped = t.swamped || int(p.bucketOf(t.first().was).deserted)+len(t.repeats) >= steadyReplies
+		old := t.first().was
+		id, _ := p.table.HopID(old)
+		t.swamped = t.swamped || p.links.wasSeen(id) && int(p.bucketOf(old).deserted)+len(t.repeats) >= steadyReplies
 	}
 }
 

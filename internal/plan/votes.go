@@ -36,7 +36,8 @@ func (p *Planner) outvoted(ch *change, z route.Zone) bool {
 	// Behind many balancers every stretch is rare, so the new one must be known there too.
 	joined := z.Joined()
 	known := len(joined) == 0 || p.between(own, z.Branch, joined[len(joined)-1:], z.Join).with > 0
-	return known && (p.between(own, z.Branch, left, z.Join).lost() || p.atFork(own, z.Branch, left[0]).lost()) || p.phantom(own, left)
+	return known && (p.between(own, z.Branch, left, z.Join).lost() || p.atFork(own, z.Branch, left[0]).lost()) ||
+		p.phantom(own, left) || p.scattered(own, left[0])
 }
 
 // atFork takes a few of the paths that share a route as far as a hop, and counts their twins that come to the same
@@ -67,7 +68,23 @@ func (p *Planner) phantom(pa path, stretch []route.Addr) bool {
 	if id, _ := p.table.HopID(hop); p.links.wasSeen(id) || p.crossing(hop) >= staleCrowd {
 		return false
 	}
-	var twins, sameDest votes
+	twins, sameDest := p.amongLike(pa, hop)
+	return sameDest.lost() && outvote*twins.with <= twins.all
+}
+
+// scattered reports whether a hop has many paths, but only the odd one of any destination or set of twins.
+// So it is with the detour of all the stale imports of a busy link, even if a few paths really take it.
+func (p *Planner) scattered(pa path, hop route.Addr) bool {
+	if p.crossing(hop) < leadFloor || p.origins.asOf(pa.dest) == 0 {
+		return false
+	}
+	odd := func(v votes) bool { return v.all > 2*outvote*max(v.with, voters/2) }
+	twins, sameDest := p.amongLike(pa, hop)
+	return odd(twins) && odd(sameDest)
+}
+
+// amongLike draws paths through a hop, and counts which of their twins, and of the paths to their destinations, cross it too.
+func (p *Planner) amongLike(pa path, hop route.Addr) (twins, sameDest votes) {
 	for _, voter := range p.through(hop, pa.v) {
 		p.likePaths(voter, func(v *vantage, r route.Route) {
 			if v == voter.v {
@@ -77,7 +94,7 @@ func (p *Planner) phantom(pa path, stretch []route.Addr) bool {
 			}
 		})
 	}
-	return sameDest.lost() && outvote*twins.with <= twins.all
+	return twins, sameDest
 }
 
 func crossesAll(r route.Route, hops []route.Addr) bool {
