@@ -220,7 +220,7 @@ func (s *search) sort(now route.Time) assessment {
 			l.odds = ranked(c.cell)
 		}
 		l.reported = p.uses(infer) && l.flaw <= q.belief.bar && max(float32(l.paths), q.belief.cells[c.cell].paths) <= l.room &&
-			q.warrants(now, c.cell) && (!eclipsed || c.cell.site() >= atFailure)
+			q.warrants(now, c.cell) && (!eclipsed || c.site() >= atFailure)
 		if !l.reported && l.chance > 0.95 && int(l.paths) > s.paths/200 && p.uses(infer) {
 			s.surprised = now // a few more samples will do, so the next assessment must come soon
 		}

@@ -133,6 +133,12 @@ func (q *inquiry) minor(now route.Time) bool {
 	return q.size() < leadFloor && (q.event.Origin != 0 || now > q.horizon())
 }
 
+// dozing reports, most of the time, whether a minor event is old and shows no sign of an undo. Hundreds of
+// those are open at once, and their polls can wait for a trace.
+func (q *inquiry) dozing(now route.Time) bool {
+	return q.minor(now) && now.Sub(q.event.Began) > 3*memory && !q.stirring(now) && q.p.rng.IntN(4) > 0
+}
+
 // mayAim is for an event's probes.
 func (q *inquiry) mayAim(now route.Time, u urgency, hops ...route.Addr) bool {
 	fare := q.fare

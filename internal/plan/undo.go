@@ -215,7 +215,7 @@ func (q *inquiry) anyReported() (*search, routeset.Pos, bool) {
 func (q *inquiry) poll(now route.Time, m *member) {
 	s := q.search(m.v)
 	pos, ok := s.tree.Pos(m.dest)
-	if !ok || len(m.v.urgent) > m.v.budget {
+	if !ok || len(m.v.urgent) > m.v.budget || m.misses == checksPerTrace && q.dozing(now) {
 		return
 	}
 	if m.v.busy[m.dest] == 0 {
