@@ -99,14 +99,14 @@ func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) 
 	return out, err
 }
 
-// talliesAtOnce is how many events' counts are read in one hold. Each hold waits for its turn, and on a busy server
-// a turn for each event and shard would take all the turns that there are.
+// talliesAtOnce is how many events' counts are read in one hold. So many make a short answer, which waits for no turn:
+// a turn at every shard for each page of events would take all the turns that a large cluster has.
 const talliesAtOnce = 128
 
 var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
 	dests, err := r.matching(q.Filter)
 	tallies, hold := make([]tally, len(q.Rounds)), r.step
-	if len(q.Rounds) == 1 {
+	if len(q.Rounds) == 1 || q.Filter.empty() && len(q.Rounds) <= talliesAtOnce {
 		hold = r.hold
 	}
 	for i := 0; i < len(tallies) && err == nil; {
