@@ -160,6 +160,10 @@ func (q *inquiry) askOn(now route.Time, c *rollCall, v *vantage, pos routeset.Po
 	sm := &sample{s: s, dest: d, before: before, guess: q.guess(before, 0, route.Silent), asked: true}
 	sm.pick = pick{pos: pos, chance: max(s.likelihood(d), 0.1)}
 	sm.shot = shot{ttls: [3]uint8{ttl}, best: ttl, responder: cmp.Or(sm.guess.Route.Expect(int(ttl)), c.hop)}
+	if zones := route.Diff(before, sm.guess.Route); sm.guess.Found && len(zones) > 0 && !sm.guess.Route.Expect(int(ttl)).Answers() {
+		// A router that never answers has taken the hop's place, so its silence is followed up further on.
+		sm.shot.ttls[1] = tellingTTL(before, sm.guess.Route, zones[0])
+	}
 	if !q.mayAim(now, pressing, sm.shot.responder) && (q.empty(c.hop) || !q.mayPress(now, sm.shot.responder)) {
 		return
 	}
@@ -169,7 +173,7 @@ func (q *inquiry) askOn(now route.Time, c *rollCall, v *vantage, pos routeset.Po
 		if c.waiting--; f == nil || s.closed || !f.Result.Hop.Answers() {
 			return
 		}
-		if hop := f.Result.Hop; hop != c.hop && f.Result.At > c.heard && (traced || f.Verdict == shard.Mismatch || !before.Crosses(hop)) {
+		if hop := f.Result.Hop; hop != c.hop && f.Result.At > c.heard && hop != before.Expect(int(f.Result.TTL)) && (traced || f.Verdict == shard.Mismatch || !before.Crosses(hop)) {
 			if c.absent++; q.empty(c.hop) {
 				q.touch(now)
 			}
