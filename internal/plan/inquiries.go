@@ -237,6 +237,9 @@ func (all *inquiries) match(ch *change, via *inquiry) (*inquiry, event.Fit) {
 			return q, event.NoFit
 		}
 	}
+	if i := slices.IndexFunc(all.live, func(q *inquiry) bool { return q.knockOn(ch) }); i >= 0 {
+		return all.live[i], event.NoFit
+	}
 	return nil, event.NoFit
 }
 

@@ -56,6 +56,20 @@ func (q *inquiry) keep(now route.Time, ch *change, before route.Route) {
 
 // sideEffect reports whether a change is of an origin that a slow event has moved elsewhere, onto hops of its detours.
 func (q *inquiry) sideEffect(ch *change) bool {
+	return q.slow() && q.movedElsewhere(ch) && ch.key.At.Sub(q.event.Began) < 2*memory && q.joinsDetour(ch) && !q.eclipsed(ch.v)
+}
+
+func (q *inquiry) movedElsewhere(ch *change) bool {
 	word := q.word(ch.key.Dest)
-	return q.slow() && (word == originMoved || word == destMoved) && ch.key.At.Sub(q.event.Began) < 2*memory && q.joinsDetour(ch) && !q.eclipsed(ch.v)
+	return word == originMoved || word == destMoved || word == originSplit
+}
+
+// knockOn reports whether a change that nothing else explains alters another border of an AS at a slow event's cause,
+// for an origin that the event has moved. That AS now offers another route, and its neighbours choose again.
+func (q *inquiry) knockOn(ch *change) bool {
+	atCause := func(as route.ASN) bool {
+		return slices.ContainsFunc(q.event.Causes[0], func(m event.Mark) bool { return m.Border[0] != 0 && slices.Contains(m.Border[:], as) })
+	}
+	return q.event.Origin == 0 && q.size() > leadFloor && q.slow() && q.movedElsewhere(ch) && !q.eclipsed(ch.v) &&
+		slices.ContainsFunc(ch.marks, func(m event.Mark) bool { return m.Border[0] != 0 && slices.ContainsFunc(m.Border[:], atCause) })
 }
