@@ -70,26 +70,98 @@ So we ran those 7 minutes in `eval`, with settling, lingering and refreezing 10 
 | `ddc926b`, `7e93012` | 36, 32 | 3 and 13 | A path was traced onto a settled event's detour. The scorer wanted paths that joined the lead after the end in the closed ledger. They are in that change's own account. The scorer now checks both |
 
 The first and the last need a settled event, which only the hour had. Any of the three could have been its 17.
+The whole hour was run again at `2690e64`, and gave 0 of 1.1 million. A fourth cause turned up later: a loop that lined up with silent hops
+was taken for no change (`1d61ae7`).
+
+## Starved machines
+
+**A shard refused every read for the last 175 s** of a `failover.yaml` run at `f15375a`, on a host that withheld half of the CPU. Its logs were not kept.
+The run lasts 286 s, so the outage began when the leader was paused, at 110 s, a minute after a killed server had been restarted.
+
+We ran [`failovers.yaml`](scaling/failovers.yaml) with `--shards 4` on four cores, with a watchdog that printed Raft's state whenever a read took 4 s.
+
+| Commit | Runs | `longest_unavailable_s` | `longest_pause_s` | `recovery_s` | Promises |
+|---|---|---|---|---|---|
+| `2690e64` | 3, one on three cores | 2.2 to 3.8 | 13 to 44 | 23 to 50 | **1 path unaccounted for** |
+| `2690e64` | 2, with half the CPU taken away | 11, 12 | **147, 397** | 69 | kept |
+| `c094a67` | 3 | 1.7 to 4.5 | 5 to 23 | 39 to 82 | kept |
+| `20557b8` | 3, on eight cores | 1.1 to 1.5 | 1.5 to 3.0 | 6 to 15 | kept |
+
+Three more, with still less CPU, were given up. The simulator fell behind in all but one run, so these find faults and measure nothing.
+
+The outage did not recur, but the watchdog showed its ingredient: a restarted server has the whole log within seconds, and can then need over a minute to apply it.
+If the paused leader's last entry reached only that server, it must win the election. A leader answered no server's reads until it had been handed all earlier
+entries, and could not yield before that either. In the simulation this stops a shard for as long as the backlog lasts, however fit the other two are
+(`TestALeaderThatIsSlowToApplyHandsOver`). Now such a leader hands over. That fits the time, the single shard and the refusals; without the logs it is not proved.
+We also suspected a stuck HTTP/2 stream, a deadlock between the planner and the applier, and a lost snapshot, and found no way to any of them.
+
+**Nothing acknowledged for 397 s.** A prober that had waited 400 ms asked who led, and gave its call up if nobody said so within 400 ms more.
+Where all servers were that slow, no call lived to be answered. Silence is now no reason to give up. The runs with half the CPU were not repeated.
+
+**The one path** had been traced onto a hop and off it again, so only its history showed that it had crossed what became a lead. A new leader read such
+histories at 256 a decision, starting afresh at each failover, and called the lead covered meanwhile. Had the event closed first, the path would have been lost for good.
+A leader now reads them by the slice, claims no new lead until it is done, and reads what a closing event needs at once (`06c2613`).
 
 ## Growing by servers
 
-`grow-3.yaml`, `grow-6.yaml` and `grow-12.yaml` give each server 250 million paths. They were tried once, at `a798d58`.
+`grow-3.yaml`, `grow-6.yaml` and `grow-12.yaml` give each server 250 million paths. [Sizing](../docs/sizing.md#more-servers) has the last run of each in full.
 
-- **Three servers: no result.** The parts of `bench` met the limit of 16 uploads at once, and gave up. The Go client now waits and tries again.
-- **Six servers** ran: see [sizing](../docs/sizing.md#more-servers). One of 15 parts met the limit of 128 streams and gave up likewise.
-- **Twelve servers** were not run at that size.
+| Commit | Servers | Read p99, ms | Ack p99, ms | `reach_s` | Outcome |
+|---|---|---|---|---|---|
+| `a798d58` | 3 | | | | the parts met the limit of 16 uploads, and gave up. The client now waits |
+| `a798d58` | 6 | 382 | 458 | 27 to 93 | 14 of 15 parts finished; **282,594 paths unaccounted for** in one |
+| `2690e64` | 6 | 11,000 | 2,000 | | collapsed; stopped after 150 s |
+| `b0fc6dd`, without `12a4d81` | 6 | 4,865 | 1,887 | 57 to never | promises kept |
+| `57f5ee4` | 3 | 249 | 554 | 66 to 124 | promises kept |
+| `3d21c47` | 12 | 17,000 | 4,200 | | collapsed, with 60% of reads refused; stopped after 115 s |
+| `117563d` | 6 | 977 | 1,082 | 22 to 57 | promises kept |
+| `78d544a` | 12 | 49,000 | 2,100 | | collapsed; stopped after 110 s |
+| `c0f3dbf` | 12 | 6,373 | 1,002 | never | promises kept |
 
-**One part of the six-server run counted 282,594 paths unaccounted for,** and the other 13 none. They had crossed leads of one event,
-numbered as the large one would be, and were not in its ledger as that part read it. The run could not be repeated, so we read the code for ways to get this, and found two.
+From `2690e64` on, the servers also served profiles. With `--servers`, `bench` runs on for up to 10 minutes while any shard has gaps of a second;
+we cut that to 90 s for the fourth row and to nothing after it, which only brings the audit forward. In the fourth, seventh and last rows probing was paused
+towards the end of the audit, to speed it up.
+
+### The collapses
+
+Each fed itself: once the servers were slow, they were given more to do.
+
+| What grew | Now |
+|---|---|
+| Listing 100 events took a turn of the few that long answers share, for each event and shard. Readers that know of no event list them, and the call that would have told them of one timed out. | A page is counted in one hold, with no turn. One turn a shard was enough at 6 servers, and collapsed at 12. |
+| The client asked one more server every 500 ms, and all at once if they were at a limit: 12 times the reads. | It asks another only within its allowance, or if its server has answered nothing. |
+| A waiting prober asked all servers who led. Each server ended with 4,000 more connections, pinged every second. | It asks two, and later if the last reply was slow too. |
+| Every read took Raft's lock several times. Thousands queued there, and shards changed leaders 115 times. | Readers take no such lock. |
+
+### The misses
+
+**Latency.** No run had a core to spare. On three servers the planner took 38% of the CPU, reads 20% and applying entries 13%. On twelve, the planner took 29%,
+applying 12%, and answering other servers' reads 9% before the cost of HTTP. A twentieth of the reads count an event at every shard, so that part of a server's work grows
+with the whole cluster's reads. A read of all shards also waits for the slowest of them, and one of the twelve servers fell seconds behind in applying.
+
+**Reach on three servers.** Recall was 0.99 after 10 s in the part that we examined. Then two small duplicates were merged into the event, and it reported 5% of wrong paths for some seconds around 60 s.
+`reach_s` counts from the last such lapse.
+
+**Reach on six.** At 20 s recall was 0.53 to 1.00 and precision 0.80 to 1.00, by part. We take it for planners short of CPU, but did not prove it.
+
+**Reach on twelve.** The failure was joined to a background event that had begun 8 s before, and was shown only after 15 s, with 4 million of its 33 million paths.
+A second event took up the link's other end after 84 s, and had 22 million when the link came back. By then the scorer's own polls took longer than their 5 s, so the
+recall is that of about 105 s. Whether a planner with time to spare does better on this network was not run.
+
+### The 282,594 paths
+
+They had crossed leads of one event, numbered as the large one would be, and were not in its ledger as one part read it. The other 13 counted none.
+We read the code for ways to get this, and found three.
 Each now has a test that failed before its fix:
 
 1. A reader of one event's membership was told that its copy was whole, although the event had happened again while the shards were being asked,
    and those asked later had left their accounts out. This fits best: every part audits the large event, each with a read of its own.
 2. A leader that heard nothing of an event between one undo and the next never accounted for the round in between.
+3. With `--replicas`, a shard's accounts come from another server. If its catalog lacked the event's round, it left them out, and the copy passed for whole.
 
-Neither is proved to be what happened.
+None is proved to be what happened. Two runs on six servers and one on twelve have since counted none, in 60 parts and 48 million zone paths.
 
-## Twelve servers
+## Twelve servers at a small size
 
 Reading the code for this size showed that an event's counts made a call for each of 48 shards held elsewhere, and that a page of a rarely crossed hop
 made those calls one after another. Now shards that one server leads share a call, and a sparse page asks several at once. The old way was not run.
@@ -102,7 +174,4 @@ a call in HTTP/1 loses the connection, and it gives one up whenever another serv
 | HTTP/1 | 5 of 9, of which two recovered | |
 | HTTP/2 (kept) | 2 of 9 | 1 ms or so more at the reads' p99, and 0.7 cores more for 133 probers |
 
-Those machines each ran 445 probers and 2,200 reads a second, which is too much. What remains is that a client asks one more server every 500 ms, so a slow one asks all twelve.
-
-One of 20 parts of `grow-12.yaml` built its network in 55 s and 3 GiB. **Projected:** a server of that run holds 250 million paths, so 16 GiB after the import, and leads
-2.5 times the vantage points that it does at full size, which at today's cost would take more than its 8 cores.
+Those machines each ran 445 probers and 2,200 reads a second, which is too much. That was `grow-tiny.yaml` at `2409c7f`: the busiest server took 4.3 cores and 1.7 GiB.
