@@ -18,6 +18,7 @@ type survey struct {
 const (
 	// Each origin of a wide event gets a probe, and one more for each surveyEach destinations, up to surveyMost.
 	surveyEach, surveyMost = 48, 6
+	broadPaths             = 8
 	// surveyChance is too low for a single reply to count as a move, so each find is traced.
 	surveyChance = 0.015
 )
@@ -26,7 +27,7 @@ const (
 func (s *search) planSurvey(now route.Time) {
 	q, p := s.q, s.q.p
 	wide := q.event.Origin == 0
-	if !p.uses(surveys) || now.Sub(q.event.Began) > 2*memory || wide && !q.betweenASes() || !wide && (q.notes.movedDests < patterned || s.survey.done > 0) {
+	if !p.uses(surveys) || now.Sub(q.event.Began) > 2*memory || wide && !q.betweenASes() || !wide && (!q.broad() || s.survey.done > 0) {
 		return
 	}
 	if s.remind(now.Add(slowest / 2)); now < q.event.Began.Add(slowest) {
@@ -49,6 +50,12 @@ func (s *search) planSurvey(now route.Time) {
 			s.addToSurvey(dests[p.rng.IntN(len(dests))])
 		}
 	}
+}
+
+// broad reports whether an event of one origin has moved many destinations, each at many vantage points.
+// Background change moves a few, and the stale imports that it gathers add one path each.
+func (q *inquiry) broad() bool {
+	return q.notes.movedDests >= patterned && q.event.Paths >= broadPaths*q.notes.movedDests
 }
 
 func (s *search) addToSurvey(d routeset.Dest) {
