@@ -53,7 +53,11 @@ func (p *Planner) nextMismatch(now route.Time, v *vantage) (task, bool) {
 
 // tidy queues the work that no event is doing: doubted routes, and routes left behind by an undo.
 func (p *Planner) tidy(now route.Time, v *vantage) {
-	if now.Sub(v.tidied) < tidyEvery || len(v.chores) > 0 {
+	if now.Sub(v.tidied) < tidyEvery {
+		return
+	}
+	// Open events can keep the chores waiting for minutes, and the paths that the tree lacks must not wait behind them.
+	if p.refreeze(now, v); len(v.chores) > 0 {
 		return
 	}
 	v.tidied = now
@@ -76,7 +80,6 @@ func (p *Planner) tidy(now route.Time, v *vantage) {
 			v.chores = append(v.chores, p.doubtTask(v, d, doubt))
 		}
 	}
-	p.refreeze(now, v)
 }
 
 func (p *Planner) nextChore(now route.Time, v *vantage, queue *[]task) (task, bool) {
