@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"changewatch.dev/changewatch/internal/replica/store"
@@ -64,13 +63,6 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
-	// Rows are kept for weeks, and zstd saves a few bytes of each. It is too slow for what is soon rewritten or deleted:
-	// the first two levels, and the log.
-	zstd := *sstable.BalancedCompression
-	zstd.AdaptiveReductionCutoffPercent = 0 // the profile would give up on so small a gain
-	d.options.Levels[2].Compression = func() *sstable.CompressionProfile { return &zstd }
-	d.options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
-		pebble.KeyRange{Start: []byte{0}, End: []byte{store.RowsPrefix}}, pebble.SpanPolicy{PreferFastCompression: true})
 	d.options.EnsureDefaults()
 	go func() { opened <- d.open() }()
 	if err := <-opened; err != nil {

@@ -14,9 +14,6 @@ type Rows struct {
 	Generation Generation
 }
 
-// RowsPrefix begins the key of every row. All other keys come before it.
-const RowsPrefix = 'r'
-
 const (
 	checkpointPart byte = iota
 	rowsPart
@@ -24,7 +21,7 @@ const (
 )
 
 func (r Rows) key(part byte) []byte {
-	return append(binary.BigEndian.AppendUint64(groupKey(RowsPrefix, r.Group), uint64(r.Generation)), part)
+	return append(binary.BigEndian.AppendUint64(groupKey('r', r.Group), uint64(r.Generation)), part)
 }
 
 // ReadCheckpoint returns the rows' Checkpoint record, or nil if they have none.
@@ -40,8 +37,8 @@ func (r Rows) Delete(w kv.Writer) { w.DeleteRange(r.key(checkpointPart), r.key(e
 
 // DeleteOthers deletes the group's other generations, which a crash may have left.
 func (r Rows) DeleteOthers(w kv.Writer) {
-	w.DeleteRange(groupKey(RowsPrefix, r.Group), r.key(checkpointPart))
-	w.DeleteRange(r.key(endPart), groupKey(RowsPrefix, r.Group+1))
+	w.DeleteRange(groupKey('r', r.Group), r.key(checkpointPart))
+	w.DeleteRange(r.key(endPart), groupKey('r', r.Group+1))
 }
 
 // Reader shows a machine its rows.
