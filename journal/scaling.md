@@ -26,9 +26,15 @@ Three servers unless it says otherwise. No run broke a promise.
 | | seed 96 | 7.64 | 2.9 | 82 | | 1.9 | the undo was missed, in seeds 2 and 7 too. Fixed since |
 | | seed 7 | 7.73 | 3.1 | 94 | | 2.0 | |
 | | `second-event` | | 2.9 | 16 | 36 | | the second event was merged into the first. Fixed since |
+| `57f5ee4` | `failover`, seed 2 | 6.65 | 4.2 | 102 | 115 | 2.1 | |
+| `3b7376b` | `failover`, seed 2 | 7.24 | 4.0 | 140 | 157 | 2.0 | two simulators fell behind |
+| | seed 96 | 7.02 | 4.1 | 140 | 124 | 1.6 | two did |
+| | seed 7 | 7.15 | 4.1 | 106 | 122 | 1.7 | one did |
+| | `second-event` | 7.12 | 3.9 | 26 | 40 | 0.4 | two did. `reach_s` by part: first 24 to 42; second 6.2, but never in one, at a recall of 0.987; bystander 18 |
 
-A simulator that fell behind lost no packet, and was once 0.4 to 0.55 s late. We take that for the virtual machine standing still, but did not prove it.
-`faults.yaml` passed seeds 1 to 10 at `036256c` and again at `2409c7f`. Of 10,000 simulated seeds, five failed at `036256c` and four at `9edbf99`:
+A simulator that fell behind lost no packet, and was once 0.27 to 0.62 s late. We take that for the virtual machine standing still, but did not prove it.
+`faults.yaml` passed seeds 1 to 10 at `036256c`, `2409c7f`, `a798d58` and `3b7376b`, 1 to 5 at `57f5ee4`, and 6 and 7 at `20557b8`.
+At `20557b8` the simulation passed 10,000 seeds of its plain workload and 4,000 of the product's. Earlier, of 10,000 simulated seeds, five failed at `036256c` and four at `9edbf99`:
 one was [a stall in recovery](recovery.md), and the others leave paths deferred for `budget` (product seeds 1169, 1797, 6569 and 6689).
 No seed has shown that since the planner was replaced, and its cause was not traced. [Later runs](cluster-simulation.md#runs) found other faults.
 
@@ -48,7 +54,11 @@ Collecting sooner would buy memory with CPU, and a cycle already runs every 1.2 
 to be applied, and many came in seconds when goroutines waited over 12 ms for a core. A tenth of the reads touch every shard, and so wait for the slowest.
 Capturing a checkpoint holds one shard for 20 to 120 ms, but only once a minute or so, and we left it.
 
-**Reads in a failover, 115 to 187 ms for 100.** Three elections of 1.2 s, each for a third of the shards, make about 0.5% of reads slow. The other slow spells came while two servers did all the work, and when shards went back.
+**Reads in a failover, 106 to 140 ms for 100.** Three elections of 1.2 s, each for a third of the shards, make about 0.5% of reads slow: the 10 s around each had a p99 of 0.5 to 1 s.
+The other slow spells, of up to 275 ms, came while two servers did all the work, and when shards went back. In between it was 14 to 57 ms.
+
+**Reach in a failover.** At seed 7 recall passed 0.99 at 45 s in the part that we examined, and slid back to 0.986 as two duplicates opened. In `second-event` the first event's recall
+passed 0.99 by 20 s, but its precision was 0.93 at 30 s, just after its detour had failed.
 
 **Latency while a server catches up.** Loading is not the main cost: taking shards back is. A new leader's planner learns every open event, and held its shard
 for up to 270 ms at a time in a trace. We first blamed handing a shard to a server that was still loading others, and stopped that. Adding a server then paused
