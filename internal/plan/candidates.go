@@ -130,7 +130,7 @@ func (s *search) offTree(pos routeset.Pos, buf []route.Addr) []route.Addr {
 	d := s.tree.Dest(pos)
 	r, _ := s.q.before(s.v, d, buf)
 	if o := s.q.p.owner(s.v, d); o == nil || o.event.Origin != 0 || o.event.Began >= s.q.event.Began {
-		for ch := s.q.p.triage.latest[path{s.v, d}]; ch != nil && ch.key.At >= s.q.earliest() && !ch.back; ch = ch.earlier {
+		for ch := s.q.p.triage.latest[path{s.v, d}]; ch != nil && ch.key.At >= earliest(s.q.event) && !ch.back; ch = ch.earlier {
 			r = ch.old // the event may yet claim that change
 		}
 	}
@@ -154,7 +154,8 @@ func (q *inquiry) before(v *vantage, d routeset.Dest, buf []route.Addr) (route.R
 	r, ok := v.Routes.Route(d, buf)
 	switch o := q.p.owner(v, d); {
 	case o == nil || o == q:
-		return r, ok
+		// A route that a closed event left in doubt may be this one's detour, and would pass for a stay.
+		return r, ok && !v.Outdated().Contains(uint32(d))
 	case o.event.Began > q.event.Began && o.traced(v, d):
 		return o.existing(v).before[d], false
 	case o.event.Began > q.event.Began:

@@ -16,7 +16,7 @@ import (
 // others, and so the event learns nothing from it. It reports whether it did.
 func (s *search) claim(now route.Time, d routeset.Dest, chance float32) bool {
 	q, p := s.q, s.q.p
-	if measured, _ := s.v.Routes.Times(d); measured < q.earliest() || q.traced(s.v, d) || !q.admits(d) {
+	if measured, _ := s.v.Routes.Times(d); measured < earliest(q.event) || q.traced(s.v, d) || !q.admits(d) {
 		return false
 	}
 	latest := p.triage.latest[path{s.v, d}]
@@ -26,11 +26,11 @@ func (s *search) claim(now route.Time, d routeset.Dest, chance float32) bool {
 			latest = p.newChange(s.v, shard.ChangeKey{VP: s.v.Name, Dest: d, At: step.Trace.At}, step.Previous.Route, step.Trace.Route)
 			latest.back = step.Fate == shard.Undo
 			if step.Fate == shard.InEvent && step.Event == q.event.ID {
-				latest.key.At, latest.marks = max(latest.key.At, q.earliest()), slices.Concat(q.event.Causes...)
+				latest.key.At, latest.marks = max(latest.key.At, earliest(q.event)), slices.Concat(q.event.Causes...)
 			}
 		}
 	}
-	for ch := latest; ch != nil && !ch.back && !ch.unsteady && ch.key.At >= q.earliest(); ch = ch.earlier {
+	for ch := latest; ch != nil && !ch.back && !ch.unsteady && ch.key.At >= earliest(q.event); ch = ch.earlier {
 		whole := ch
 		if ch != latest {
 			whole = p.newChange(s.v, latest.key, ch.old, latest.new)
@@ -49,12 +49,12 @@ func (s *search) claim(now route.Time, d routeset.Dest, chance float32) bool {
 	return false
 }
 
-// earliest returns the time from which a traced change may be the event's.
-func (q *inquiry) earliest() route.Time {
-	if q.event.Round > 1 {
-		return q.event.Began.Add(-event.Hindsight)
+// earliest returns the time from which a traced change may be an event's.
+func earliest(e *event.Event) route.Time {
+	if e.Round > 1 {
+		return e.Began.Add(-event.Hindsight)
 	}
-	return q.event.FirstSeen.Add(-shard.EarlySighting)
+	return e.FirstSeen.Add(-shard.EarlySighting)
 }
 
 func (q *inquiry) mayClaim(ch *change, chance float32) bool {

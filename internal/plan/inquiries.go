@@ -91,7 +91,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 			continue
 		}
 		if l := p.state.Event(e.ID); l != nil && !l.Closed || q != nil && q.published {
-			p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Close: e.Status})
+			p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Close: e.Status, Since: earliest(e)})
 		}
 		if q == nil && e.Status == event.Undone && now.Sub(e.Closed) < remembered {
 			q = &inquiry{p: p, event: e}

@@ -38,6 +38,8 @@ type EventUpdate struct {
 	Moves   []Move          `cbor:"6,keyasint,omitempty"`
 	// Close is Undone, Settled or Merged to close the ledger after the moves.
 	Close event.Status `cbor:"7,keyasint,omitempty"`
+	// Since goes with Undone. A reported path that was traced from then on may have been stored on the detour.
+	Since route.Time `cbor:"8,keyasint,omitempty"`
 }
 
 // Move gives some of a vantage point's paths a state.
@@ -94,6 +96,9 @@ func (a *applier) update(u *EventUpdate) {
 		}
 	}
 	if !u.Close.Live() {
+		if u.Close == event.Undone && u.Since != 0 {
+			l.noteTracedSince(u.Since)
+		}
 		a.closeLedger(l, u.Close)
 	}
 }

@@ -103,6 +103,16 @@ func TestUndoneEventMovesToRowsAndKeepsItsRecord(t *testing.T) {
 	f.want([]int{summary.Counts.Total(), summary.Counts.Reported(), summary.Reporting}, "[4 3 1]")
 }
 
+func TestADetourThatTheNextRoundOnlyConfirmsIsInDoubtAfterThatToo(t *testing.T) {
+	f, _ := failB(t)
+	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Undone, Since: second(10)})
+	f.trace("A E C x", 110)
+	f.update(EventUpdate{ID: 1, Round: 2, Moves: []Move{f.moves(ledger.Changed, "x y")}})
+	f.want(f.stalenesses("x"), "[fresh]")
+	f.update(EventUpdate{ID: 1, Round: 2, Close: event.Undone, Since: second(100)})
+	f.want(f.stalenesses("x z"), "[suspected fresh]")
+}
+
 func TestSettledEventLeavesInferredRoutesSuspect(t *testing.T) {
 	f, _ := failB(t)
 	f.update(EventUpdate{ID: 1, Round: 1, Moves: []Move{f.moves(ledger.Offline, "w"), f.moves(ledger.Budget, "v")}, Close: event.Settled})

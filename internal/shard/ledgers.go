@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/routeset"
 )
 
 // EventLedger is a shard's account of one round of an event. Its fields are read-only.
@@ -94,6 +95,7 @@ func withoutLedger(ledgers []*EventLedger, l *EventLedger) []*EventLedger {
 func (a *applier) openLedger(id event.ID, round int) *EventLedger {
 	if last := a.Event(id); last != nil {
 		if !last.Closed {
+			last.noteTracedSince(a.now.Add(-event.SettleAfter)) // no round lasts longer
 			a.closeLedger(last, event.Undone)
 		}
 		a.ledgers = withoutLedger(a.ledgers, last)
@@ -146,6 +148,18 @@ func (a *applier) closeLedger(l *EventLedger, status event.Status) {
 func (s *State) dropLedger(l *EventLedger) {
 	if s.Event(l.ID) == l {
 		s.ledgers, s.saved.dropped[l.ID] = withoutLedger(s.ledgers, l), true
+	}
+}
+
+// noteTracedSince counts as detoured every reported path that has been traced since a time. Its history need not
+// say so: the trace may have agreed with the detour of the round before, or been ruled on before the event took it.
+func (l *EventLedger) noteTracedSince(since route.Time) {
+	for vp, acc := range l.Accounts() {
+		for d := range routeset.Dests(acc.In(ledger.Changed, ledger.InferredChanged)) {
+			if measured, _ := vp.Routes.Times(d); measured >= since && vp.Routes.Source(d) == routeset.Probed {
+				vp.mark(vp.notes.detoured, d)
+			}
+		}
 	}
 }
 
