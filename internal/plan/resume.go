@@ -96,6 +96,8 @@ func (s *search) inferred(d routeset.Dest) bool {
 // recall restores the samples from the shard's record of their paths.
 func (s *search) recall() {
 	q, traced := s.q, roaring.New()
+	s.seen[mute].Or(s.shows(ledger.NoAnswer))
+	s.seen[elsewhere].Or(s.shows(ledger.Superseded))
 	for _, state := range []ledger.State{ledger.Changed, ledger.Unchanged, ledger.InferredChanged} {
 		for pos := range roaring.Values(s.shows(state)) {
 			d := s.tree.Dest(routeset.Pos(pos))
