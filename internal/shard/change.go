@@ -107,6 +107,10 @@ func (a *applier) change(vp *VantagePoint, d routeset.Dest, old *sample, trace r
 	c.OldImported, c.OldOwnFlow = vp.Routes.Imported(d)
 	vp.unmark(vp.notes.detoured, d)
 	a.undecided.add(&waitingChange{c, a.adopt(vp, d, row{sample: sample{Trace: trace, fate: AwaitsFate}, beside: old})})
+	if _, checked := vp.Routes.Times(d); checked > trace.At {
+		// A later probe was saved first. It was held against the old route, and may contradict this one.
+		vp.mark(vp.notes.outdated, d)
+	}
 	return c
 }
 

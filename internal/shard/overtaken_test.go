@@ -18,3 +18,17 @@ func TestAMismatchThatATraceOvertookStillRaisesADoubt(t *testing.T) {
 		f.want(doubted, want)
 	}
 }
+
+func TestAChangeThatAProbeOvertookIsNotCurrent(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x", "A B C y")
+	f.check("x", 2, "B", 30)
+	f.check("y", 2, "B", 10)
+	f.trace("A E C x", 20)
+	f.trace("A E C y", 20)
+	outdated := func(dest string) bool { return f.VP("vp").Outdated().Contains(uint32(f.dest(dest))) }
+	f.want(outdated("x"), "true")
+	f.want(outdated("y"), "false")
+	f.trace("A B C x", 40)
+	f.want(outdated("x"), "false")
+}
