@@ -100,6 +100,13 @@ func (g *rig) serverMishaps(ctx context.Context) []mishap {
 			g.hold(ctx, "paused", long, s[:few]...)
 			each(s[:few], thaw)
 		}},
+		{"let a minority run only in snatches", func(s []*process) {
+			for end := now() + long; now() < end && ctx.Err() == nil; sleep(ctx, 30*time.Millisecond) {
+				each(s[:few], freeze)
+				sleep(ctx, rand.N(1500*time.Millisecond))
+				each(s[:few], thaw)
+			}
+		}},
 		{"cut off a minority", isolate(apart)},
 		{"cut a minority from its peers only", isolate(func(v ...*process) cut {
 			return func(from, to string) bool { return isServer(from) && isServer(to) && apart(v...)(from, to) }

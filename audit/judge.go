@@ -15,7 +15,7 @@ type check struct {
 	plant func(*record)
 }
 
-var checks = slices.Concat(savedChecks, orderChecks, wireChecks, ledgerChecks, freshChecks, alertChecks)
+var checks = slices.Concat(savedChecks, orderChecks, wireChecks, ledgerChecks, freshChecks, alertChecks, listChecks)
 
 type verdict struct {
 	cases    int

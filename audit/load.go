@@ -86,6 +86,8 @@ func (g *rig) startLoad(ctx context.Context, wg *sync.WaitGroup) {
 	every(500*time.Millisecond, func() { pick(all).readEvents(false) })
 	every(3*time.Second, func() { all[0].readEvents(true) })
 	every(2*time.Second, func() { g.streamMoves(ctx) })
+	every(400*time.Millisecond, func() { g.listAnEvent(ctx) })
+	every(3*time.Second, func() { g.listBetween(ctx, nil) })
 	every(200*time.Millisecond, func() { pick(all).explainInferred() })
 	every(time.Second, func() { pick(all).trace(g.anyProbedPath()) })
 	every(time.Second, func() {

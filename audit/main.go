@@ -21,6 +21,8 @@ func main() {
 	flag.IntVar(&o.servers, "servers", 3, "3 or 5")
 	flag.Uint64Var(&o.seed, "seed", 1, "fixes the network, and the order of the faults")
 	flag.BoolVar(&o.upkeep, "upkeep", false, "break the servers during upkeep, in place of the plain faults")
+	flag.StringVar(&o.old, "old", "", "an earlier version, which runs until the last restart")
+	flag.BoolVar(&o.rolling, "rolling", false, "with -old: upgrade one server at a time, under load and before the faults")
 	saved := flag.String("record", "", "judge this record instead of making one")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)

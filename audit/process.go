@@ -13,7 +13,7 @@ import (
 type process struct {
 	rec             *record
 	name, dir, addr string
-	binary          string
+	binary          atomic.Pointer[string]
 	args            func() []string
 
 	cmd    *exec.Cmd
@@ -24,7 +24,7 @@ type process struct {
 func (p *process) start() {
 	out := must(os.OpenFile(p.dir+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer out.Close()
-	cmd, ending, ended := exec.Command(p.binary, p.args()...), &atomic.Bool{}, make(chan struct{})
+	cmd, ending, ended := exec.Command(*p.binary.Load(), p.args()...), &atomic.Bool{}, make(chan struct{})
 	cmd.Stdout, cmd.Stderr, cmd.Env = out, out, []string{"GOMAXPROCS=4"}
 	need(cmd.Start())
 	p.cmd, p.ending, p.ended = cmd, ending, ended

@@ -51,18 +51,20 @@ type record struct {
 	Inferred   []routeRead // of paths that the same answer gave as inferred_changed in an open event
 	Streamed   []call      // stream messages, with Start equal to End
 	Notices    []notice
+	Listings   []listing
 
 	Probes, Replies []packet
 	Results         []result
 	Orders          []order
 
 	// These are read at the end, when all is healed and probing is paused.
-	Paused  moment
-	History map[path][]row
-	Zones   []zoneRead
-	Copies  []memberCopy
-	Watched []watchCopy
-	Alerts  []alertRead
+	Paused      moment
+	History     map[path][]row
+	Zones       []zoneRead
+	Copies      []memberCopy
+	Watched     []watchCopy
+	Alerts      []alertRead
+	Comparisons []comparison
 }
 
 func add[T any](r *record, list *[]T, item T) {
@@ -166,6 +168,24 @@ type moveRead struct {
 	Path      path
 	State     api.PathState
 	Old, New  row
+}
+
+// A listing is one reading of an event's paths, or of all paths if Event is 0. Lacking holds those of a listing just
+// before it that it did not have, and Extra those of its own that a listing just after it did not have.
+type listing struct {
+	Event           uint64
+	Way             string
+	Start, End      moment
+	Count, Distinct int
+	Lacking, Extra  []path
+}
+
+// A comparison sets all that one server streamed beside the pages of another, from before a restart if Restarted.
+type comparison struct {
+	Server      string
+	Restarted   bool
+	Items       int
+	Differences []string
 }
 
 // A watchCopy sets what a watch last said of an event beside a fresh listing.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -36,6 +37,8 @@ const (
 
 type options struct {
 	binary, dir string
+	old         string
+	rolling     bool
 	servers     int
 	seed        uint64
 	upkeep      bool
@@ -98,6 +101,10 @@ func (g *rig) exercise(ctx context.Context) error {
 
 	breaking, stopBreaking := context.WithCancel(ctx)
 	faults.Go(func() { g.breakProbers(breaking) })
+	if g.rolling {
+		sleep(ctx, 45*time.Second) // the old version sees the first event
+		g.upgradeInTurn(ctx)
+	}
 	if g.upkeep {
 		g.breakServers(ctx, g.upkeepMishaps(ctx))
 	} else {
@@ -111,11 +118,14 @@ func (g *rig) exercise(ctx context.Context) error {
 	stopLoad()
 	load.Wait()
 	g.finish(ctx, func() (*client.Members, map[uint64]*api.Event) { stopFollowing(); return <-members, <-watched })
+	g.reopen(ctx)
 	return nil
 }
 
 func (g *rig) process(name string, args func() []string) *process {
-	return &process{rec: g.rec, name: name, dir: filepath.Join(g.dir, name), binary: g.binary, args: args}
+	p := &process{rec: g.rec, name: name, dir: filepath.Join(g.dir, name), args: args}
+	p.binary.Store(new(cmp.Or(g.old, g.binary)))
+	return p
 }
 
 func (g *rig) startSimulator() {

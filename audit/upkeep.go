@@ -107,6 +107,7 @@ func (g *rig) joinAndLeave(ctx context.Context, victim *process) {
 func (g *rig) backUpAndRestore(ctx context.Context, from *process) {
 	file, addr := filepath.Join(g.dir, "backup"), freeAddress()
 	restored := g.process("restored", nil)
+	g.upgrade(restored)
 	place := []string{"--data", restored.dir, "--listen", addr}
 	restored.args = func() []string { return append([]string{"server"}, place...) }
 	backup := call{Server: from.name, Method: "Backup", Start: now()}
