@@ -41,7 +41,7 @@ var ledgerChecks = []check{
 		forge(r.Copies, anything, func(c *memberCopy) { c.Followed = append(c.Followed, member{}) })
 	}},
 	{"4i in the end no path of an old event waits for budget", budgetResumes, func(r *record) {
-		forge(r.Events, isOldAndFinal, func(e *eventRead) { e.States = map[string]uint32{"budget": 1} })
+		r.Events = append(r.Events, eventRead{Final: true, Call: call{Start: r.Paused}, States: map[string]uint32{"budget": 1}})
 	}},
 	{"4j changed rests on a reply that the old route lacks", changedByReply, func(r *record) {
 		forge(r.Moves, isShownChanged, func(m *moveRead) { m.Path = path{} })

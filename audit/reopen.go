@@ -17,6 +17,12 @@ import (
 	"changewatch.dev/changewatch/api"
 )
 
+// reweighed holds the states among which a new leader moves paths, even without a probe.
+var reweighed = []api.PathState{
+	api.PathState_PATH_STATE_INFERRED_UNCHANGED, api.PathState_PATH_STATE_BUDGET, api.PathState_PATH_STATE_NO_ANSWER,
+	api.PathState_PATH_STATE_SUPERSEDED, api.PathState_PATH_STATE_VANTAGE_POINT_OFFLINE,
+}
+
 // contents is all that one server says that the cluster holds, as text under a name for each item.
 type contents map[string]string
 
@@ -25,18 +31,21 @@ func (c contents) put(item proto.Message, name ...any) {
 }
 
 // contents leaves out what changes with time alone. It reads paths from streams or from pages.
-func (e endpoint) contents(ctx context.Context, streamed bool) contents {
+// With blur, it does not tell apart the reasons for which an open event defers a path that it does not report.
+func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 	all := contents{}
 	check := func(c call) {
 		if c.Err != "" {
 			e.rec.trouble("%v: %s", c, c.Err)
 		}
 	}
-	paths := func(event uint64) {
+	paths := func(event uint64, blur bool) {
 		req := &api.ListPathsRequest{EventId: event, Details: true, PageSize: 60}
 		take := func(_ call, page *api.ListPathsResponse) {
 			for _, p := range page.GetPaths() {
-				p.Current, p.Staleness = nil, 0
+				if p.Current, p.Staleness = nil, 0; blur && slices.Contains(reweighed, p.GetState()) {
+					p.State = api.PathState_PATH_STATE_BUDGET
+				}
 				all.put(p, "path", pathOf(p), "in event", event)
 			}
 		}
@@ -51,12 +60,19 @@ func (e endpoint) contents(ctx context.Context, streamed bool) contents {
 			req.PageToken = page.GetNextPageToken()
 		}
 	}
-	paths(0)
+	paths(0, false)
 	events, c := ask(e, e.ListEvents, &api.ListEventsRequest{PageSize: 1000})
 	check(c)
 	for _, event := range events.GetEvents() {
+		blur := blur && event.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN
+		if tally := event.GetTally(); blur {
+			tally.Missing, tally.Completeness = 0, 0
+			for _, state := range reweighed {
+				delete(tally.GetStates(), strings.ToLower(strings.TrimPrefix(state.String(), "PATH_STATE_")))
+			}
+		}
 		all.put(event, "event", event.GetId())
-		paths(event.GetId())
+		paths(event.GetId(), blur)
 	}
 	for req, more := (&api.ListChangesRequest{FirstRoutes: true}), true; more; more = req.GetPageToken() != "" {
 		page, c := ask(e, e.ListChanges, req)
@@ -77,11 +93,11 @@ func (e endpoint) contents(ctx context.Context, streamed bool) contents {
 func (g *rig) compareContents(ctx context.Context, before contents, restarted bool) {
 	servers, copies := g.endpoints()[1:], map[string]contents{}
 	for _, e := range servers {
-		copies[e.name] = e.contents(ctx, true)
+		copies[e.name] = e.contents(ctx, true, restarted)
 	}
 	after := before
 	if !restarted {
-		after = servers[0].contents(ctx, false)
+		after = servers[0].contents(ctx, false, false)
 	}
 	for name, got := range copies {
 		c, names := comparison{Server: name, Restarted: restarted}, maps.Clone(before)
@@ -102,8 +118,8 @@ func (g *rig) compareContents(ctx context.Context, before contents, restarted bo
 func (g *rig) reopen(ctx context.Context) {
 	log.Print("comparing the servers, before and after a restart")
 	first := g.endpoints()[1]
-	g.compareContents(ctx, first.contents(ctx, false), false)
-	before := first.contents(ctx, false)
+	g.compareContents(ctx, first.contents(ctx, false, false), false)
+	before := first.contents(ctx, false, true)
 	each(g.cluster, (*process).kill, g.upgrade, (*process).start)
 	if !g.awaitReady(ctx) {
 		g.rec.trouble("no recovery after the last restart")
