@@ -35,8 +35,8 @@ func (e endpoint) readEvent(id uint64, list, final bool) {
 	read := eventRead{
 		Call: c, Asked: id, ID: event.GetId(), Round: event.GetRound(), Gone: notFound(c), Final: final,
 		Open: event.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN, Began: momentOf(event.GetBeganAt()), Leads: res.GetLeads(),
-		Closed: momentOf(event.GetClosedAt()),
-		Total:  tally.GetTotal(), Reported: tally.GetReported(), States: tally.GetStates(), PendingSince: momentOf(tally.GetPendingSince()),
+		Closed: momentOf(event.GetClosedAt()), Undone: event.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE,
+		Total: tally.GetTotal(), Reported: tally.GetReported(), States: tally.GetStates(), PendingSince: momentOf(tally.GetPendingSince()),
 	}
 	if list {
 		members, ok := e.list(&api.ListPathsRequest{EventId: read.ID})
@@ -116,7 +116,7 @@ func (g *rig) readAllHistory(ctx context.Context) {
 		}
 		for _, change := range page.GetChanges() {
 			p, r := path{change.GetVantagePoint(), change.GetDestination()}, rowOf(change.GetRoute())
-			r.Fate = change.GetFate()
+			r.Fate, r.Event = change.GetFate(), change.GetEventId()
 			for _, zone := range change.GetZones() {
 				r.Left = append(r.Left, zone.GetOldHops()...)
 			}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"changewatch.dev/changewatch/api"
 )
 
 const (
@@ -41,6 +43,11 @@ var freshChecks = []check{
 	}},
 	{"5g a route that is inferred to have moved is not current", inferredNotCurrent, func(r *record) {
 		forge(r.Inferred, func(x *routeRead) bool { return !x.Current }, func(x *routeRead) { x.Current = true })
+	}},
+	{"5h nor is the detour of an undone event, until it is traced", detoursNotCurrent, func(r *record) {
+		for i := range r.Routes {
+			r.Routes[i].Current = true
+		}
 	}},
 }
 
@@ -169,5 +176,29 @@ func carriedNotCurrent(r *record, v *verdict) {
 func inferredNotCurrent(r *record, v *verdict) {
 	for _, x := range r.Inferred {
 		v.expect(!x.Current, "%v of %v serves %v from %s", x.Call, x.Path, x.Route.Hops, clock(x.Route.At))
+	}
+}
+
+// detoursNotCurrent takes a route for a detour if its row of the history belongs to the event.
+// The shards close their ledgers a moment after the event.
+func detoursNotCurrent(r *record, v *verdict) {
+	reads, judged := groupBy(r.Routes, func(x routeRead) path { return x.Path }), map[[2]uint64]bool{}
+	for _, e := range r.Events {
+		round := [2]uint64{e.ID, uint64(e.Round)}
+		if !e.Undone || !e.Listed || judged[round] {
+			continue
+		}
+		judged[round] = true
+		for _, m := range e.Members {
+			for _, x := range reads[m.Path] {
+				if m.State != api.PathState_PATH_STATE_CHANGED || x.Call.Start < e.Call.End+unsure || x.Route.At > e.Closed {
+					continue
+				}
+				if kept := routeAt(r.History[m.Path], x.Route.At); kept.Fate == api.Fate_FATE_IN_EVENT && kept.Event == e.ID {
+					v.expect(!x.Current, "%v of %v serves %v from %s, a detour of event %d since %s, whose round %d was undone at %s",
+						x.Call, x.Path, x.Route.Hops, clock(x.Route.At), e.ID, clock(kept.At), e.Round, clock(e.Closed))
+				}
+			}
+		}
 	}
 }

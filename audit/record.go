@@ -103,6 +103,7 @@ type row struct {
 	Mixed    bool
 	Guessed  bool // labelled as predicted
 	Fate     api.Fate
+	Event    uint64   // that its fate names
 	Left     []string // the old hops of its zones
 }
 
@@ -150,7 +151,7 @@ type eventRead struct {
 	Call                call
 	Asked, ID           uint64
 	Round               uint32
-	Open, Gone          bool
+	Open, Undone, Gone  bool
 	Began, PendingSince moment
 	Closed              moment
 	Leads               []string
