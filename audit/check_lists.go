@@ -11,7 +11,7 @@ var listChecks = []check{
 		forge(r.Listings, func(l *listing) bool { return l.whole() }, func(l *listing) { l.Lacking = []path{{}} })
 	}},
 	{"7b at rest, all servers' streams equal the pages", sameContents(false), plantDifference(false)},
-	{"7c and so they do after a restart or an upgrade of all", sameContents(true), plantDifference(true)},
+	{"7c a restart or an upgrade of all keeps what is stored", sameContents(true), plantDifference(true)},
 	{"7d unchanged rests on a reply from the old route", unchangedOnOldRoute, func(r *record) {
 		forge(r.Moves, isShownUnchanged, func(m *moveRead) { m.Path = path{} })
 	}},

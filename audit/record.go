@@ -181,7 +181,7 @@ type listing struct {
 	Lacking, Extra  []path
 }
 
-// A comparison sets all that one server streamed beside the pages of another, from before a restart if Restarted.
+// A comparison sets all that one server streamed beside pages read from the first server, before a restart if Restarted.
 type comparison struct {
 	Server      string
 	Restarted   bool

@@ -17,11 +17,7 @@ import (
 	"changewatch.dev/changewatch/api"
 )
 
-// reweighed holds the states among which a new leader moves paths, even without a probe.
-var reweighed = []api.PathState{
-	api.PathState_PATH_STATE_INFERRED_UNCHANGED, api.PathState_PATH_STATE_BUDGET, api.PathState_PATH_STATE_NO_ANSWER,
-	api.PathState_PATH_STATE_SUPERSEDED, api.PathState_PATH_STATE_VANTAGE_POINT_OFFLINE,
-}
+const listedOnly = "listed"
 
 // contents is all that one server says that the cluster holds, as text under a name for each item.
 type contents map[string]string
@@ -31,7 +27,7 @@ func (c contents) put(item proto.Message, name ...any) {
 }
 
 // contents leaves out what changes with time alone. It reads paths from streams or from pages.
-// With blur, it does not tell apart the reasons for which an open event defers a path that it does not report.
+// With blur, it tells only which paths an open event has, since a new leader judges them anew and may add some.
 func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 	all := contents{}
 	check := func(c call) {
@@ -43,10 +39,11 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 		req := &api.ListPathsRequest{EventId: event, Details: true, PageSize: 60}
 		take := func(_ call, page *api.ListPathsResponse) {
 			for _, p := range page.GetPaths() {
-				if p.Current, p.Staleness = nil, 0; blur && slices.Contains(reweighed, p.GetState()) {
-					p.State = api.PathState_PATH_STATE_BUDGET
+				if p.Current, p.Staleness = nil, 0; blur {
+					all[fmt.Sprint("path ", pathOf(p), " in event ", event)] += listedOnly
+				} else {
+					all.put(p, "path", pathOf(p), "in event", event)
 				}
-				all.put(p, "path", pathOf(p), "in event", event)
 			}
 		}
 		if streamed {
@@ -65,11 +62,8 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 	check(c)
 	for _, event := range events.GetEvents() {
 		blur := blur && event.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN
-		if tally := event.GetTally(); blur {
-			tally.Missing, tally.Completeness = 0, 0
-			for _, state := range reweighed {
-				delete(tally.GetStates(), strings.ToLower(strings.TrimPrefix(state.String(), "PATH_STATE_")))
-			}
+		if blur {
+			event.Tally, event.Suspects = nil, nil
 		}
 		all.put(event, "event", event.GetId())
 		paths(event.GetId(), blur)
@@ -88,43 +82,58 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 	return all
 }
 
-// compareContents sets what each server streams beside what was read in pages before, and again after.
-// An item that differs between those two has changed meanwhile, and is left out unless the servers were restarted.
-func (g *rig) compareContents(ctx context.Context, before contents, restarted bool) {
-	servers, copies := g.endpoints()[1:], map[string]contents{}
-	for _, e := range servers {
-		copies[e.name] = e.contents(ctx, true, restarted)
-	}
-	after := before
-	if !restarted {
-		after = servers[0].contents(ctx, false, false)
-	}
-	for name, got := range copies {
-		c, names := comparison{Server: name, Restarted: restarted}, maps.Clone(before)
-		maps.Copy(names, got)
-		for _, item := range slices.Sorted(maps.Keys(names)) {
-			if before[item] != after[item] {
-				continue
-			}
-			if c.Items++; got[item] != before[item] {
-				c.Differences = append(c.Differences, fmt.Sprintf("%s is {%s}, and was {%s}", item, got[item], before[item]))
-			}
+// compare sets the items of want beside what a server streamed.
+func (g *rig) compare(server string, want, got contents, restarted bool) {
+	c := comparison{Server: server, Restarted: restarted, Items: len(want)}
+	for _, item := range slices.Sorted(maps.Keys(want)) {
+		if got[item] != want[item] {
+			c.Differences = append(c.Differences, fmt.Sprintf("%s is {%s}, and was {%s}", item, got[item], want[item]))
 		}
-		g.rec.Comparisons = append(g.rec.Comparisons, c)
 	}
+	g.rec.Comparisons = append(g.rec.Comparisons, c)
+}
+
+// compareServers sets each server's streams beside pages read before and after. What differs between those two is left out.
+func (g *rig) compareServers(ctx context.Context) {
+	servers, copies := g.endpoints()[1:], map[string]contents{}
+	before := servers[0].contents(ctx, false, false)
+	for _, e := range servers {
+		copies[e.name] = e.contents(ctx, true, false)
+	}
+	after := servers[0].contents(ctx, false, false)
+	for name, got := range copies {
+		want := before.padded(got)
+		maps.DeleteFunc(want, func(item, text string) bool { return after[item] != text })
+		g.compare(name, want, got, false)
+	}
+}
+
+// padded returns a copy with an empty text for each item that only the other has.
+func (c contents) padded(other contents) contents {
+	all := maps.Clone(c)
+	for item := range other {
+		all[item] = c[item]
+	}
+	return all
 }
 
 // reopen kills every server of the paused cluster, and starts the program under test on their disks.
 func (g *rig) reopen(ctx context.Context) {
 	log.Print("comparing the servers, before and after a restart")
-	first := g.endpoints()[1]
-	g.compareContents(ctx, first.contents(ctx, false, false), false)
-	before := first.contents(ctx, false, true)
+	g.compareServers(ctx)
+	before := g.endpoints()[1].contents(ctx, false, true)
 	each(g.cluster, (*process).kill, g.upgrade, (*process).start)
 	if !g.awaitReady(ctx) {
 		g.rec.trouble("no recovery after the last restart")
 	}
-	g.compareContents(ctx, before, true)
+	sleep(ctx, brief) // new leaders weigh the open events again
+	for _, e := range g.endpoints()[1:] {
+		got := e.contents(ctx, true, true)
+		want := before.padded(got)
+		maps.DeleteFunc(want, func(item, text string) bool { return text == "" && got[item] == listedOnly })
+		g.compare(e.name, want, got, true)
+	}
+	g.compareServers(ctx)
 }
 
 func (g *rig) upgrade(p *process) { p.binary.Store(&g.binary) }
