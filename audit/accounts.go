@@ -94,7 +94,6 @@ func (g *rig) finish(ctx context.Context, stopFollowing func() (*client.Members,
 	}
 	wg.Wait()
 	g.readZones(all[1:])
-	g.readAlerts(ctx)
 	members, watched := stopFollowing()
 	g.compareCopy(e, members)
 	g.compareWatch(e, watched)

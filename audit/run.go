@@ -119,6 +119,7 @@ func (g *rig) exercise(ctx context.Context) error {
 	load.Wait()
 	g.finish(ctx, func() (*client.Members, map[uint64]*api.Event) { stopFollowing(); return <-members, <-watched })
 	g.reopen(ctx)
+	g.readAlerts(ctx)
 	return nil
 }
 
