@@ -4,8 +4,9 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
 model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**All 42 checks passed in both runs at `c8ca821`, and in all four at `34e6838`.** [The fourth check](#the-fourth-check), by a fourth separate model, lists them and what is
-still open. One gap in promise 5 remains that no run has shown: a contradicting probe raises no doubt if a trace from 3 s or more after it was stored first.
+**At `305272d`, five runs found no breach of promises 1, 2, 3 or 5, and no path left out of an account or a stream. Only one of them passed all 47 checks.**
+[The fifth check](#the-fifth-check), by a fifth separate model, says what failed. One gap in promise 5 remains that no run has shown: a contradicting probe
+raises no doubt if a trace from 3 s or more after it was stored first.
 
 ## What is promised
 
@@ -15,8 +16,9 @@ still open. One gap in promise 5 remains that no run has shown: a contradicting 
 | 2. Order | a: a history is in time order, each row once, though imports are late or sent twice. b: a row once seen stays. c: no reader, at any server, sees an older route after a newer. d: a served route is the history's route of its time. e: a future-dated import is refused. f: an event keeps its id, and its rounds only advance. g: a route in an event is the history's, or is labelled predicted. h: a watch of the events, resumed through the faults, ends as a fresh listing. |
 | 3. The budget | a: no sliding second is over the budget less one. b: no second holds packets of two probers. c: a cut-off prober stops within 8 s. d: so do probes after an exclusion or a pause. e: no order is carried out twice. f: a hop called measured answered on the wire at that time. g: a predicted route's checked hop answered on that path. |
 | 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. k: `unchanged` rests on a reply, not on silence. |
-| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route, current or not. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. |
+| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route, current or not. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. h: nor is the detour of an undone event, until it is traced. |
 | [Alerts](../docs/alerts.md) survive failover | 6a: a notice keeps its contents when sent again. b: an alert opens once and closes once, in order. c: a large event has an alert, and the webhook heard of it. |
+| [Lists](../docs/api.md#long-lists), restarts and upgrades | 7a: a stream or its pages list every path once, at any server and through faults. b: at rest, every server's streams equal the pages. c: routes, history and closed events are the same after all servers are killed or upgraded, and an open event keeps its paths. d: `unchanged` rests on a reply from the old route served with it. |
 
 The documents promise more, which this does not check:
 
@@ -32,16 +34,78 @@ The documents promise more, which this does not check:
 | [Benchmarks](../docs/benchmarks.md) | How soon and how fully events are found. |
 
 Nor does it run IPv6, per-packet balancers or full size; the [README](../audit/README.md#what-it-does-not-check) has the whole list.
-Acknowledgements of probe results are taken from the prober's own log. Some forty runs of eight minutes say little about rare faults.
+Acknowledgements of probe results are taken from the prober's own log. Some sixty runs of eight minutes say little about rare faults.
 
 ## Method
 
 The built program, from a clean export, runs as 3 or 5 servers, 12 probers at 50 probes a second, and a simulator. A link flaps six times
-and another fails, under about 350 calls a second. The [README](../audit/README.md) lists the faults. A run records about 130,000 calls,
-12,000 imports, 210,000 probes on a tap of its own, and 140,000 acknowledged results. Up to five runs shared eight cores.
+and another fails, under about 450 calls a second. The [README](../audit/README.md) lists the faults. A run records about 160,000 calls,
+12,000 imports, 210,000 probes on a tap of its own, and 140,000 acknowledged results. Up to five runs shared eight to twelve cores.
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The fifth check
+
+It added 5h, 7a to 7d, a minority that runs only in snatches, and upgrades from `2690e64`. Every run is listed. 7a and 7b never failed.
+
+| Commit | Servers, seed | Checks that failed, with their counts |
+|---|---|---|
+| `ef7cf7c`, with the 42 old checks | 3, 501; and 3, 503, upkeep | none |
+| | 5, 502 | 4i: 2 of 5; 6a had no case |
+| | 5, 504, upkeep | 6a had no case |
+| `ef7cf7c`, with 7a to 7d | 3, 505 | none |
+| | 3, 506, upgraded at the end | 7c, first form: 156. Before the upgrade, 4i: 2 of 2; 7d: 33 of 14,553 |
+| | 3, 507, upkeep, rolling upgrade | 7c, first form: 75; 7d: 2 of 4,573 |
+| `084b731` | 3, 601 | 5d: 5 of 2,715; 7c, second form: 39 |
+| | 5, 602 | none |
+| | 3, 603, upkeep | 5d: 1 of 12,272; 7c, second form: 363 |
+| | 5, 604, upkeep | 7c, second form: 60 |
+| `084b731`, with 5h | 3, 611 | 5h: 38 of 984; 7c: 3 |
+| | 5, 612, upkeep | 5h: 417 of 2,853 |
+| | 5, 613, upgraded at the end | 7c: 75. Before the upgrade, 4i: 1 of 3; 5f: 1; 7d: 32 of 14,004 |
+| | 3, 614, rolling upgrade | 4i: 1 of 4; 5h: 11 of 315; 6c: 1; 7d: 2 of 10,831 |
+| `305272d` | 3, 611 | **7c: 3**, of one path |
+| | 5, 612, upkeep | **4i: 1 of 3; 4j: 20 of 24,467**; 6c: 1; 6a had no case |
+| | 5, 622 | **4i: 2 of 3**; 6c: 1 |
+| | 3, 623, upkeep | **none** |
+| | 3, 624, rolling upgrade | **6a: 3 of 16** |
+
+### What remains
+
+- **A few paths still wait for `budget` at the end** (4i): 2 to 5 in an event. The cause is not known. They are deferred with a reason, so promise 4 holds.
+- **An event can serve the wrong old route** (4j). A path was `changed` though nothing differed from that route, which seems to be the detour of the round before.
+- **A closed event's old routes are not fixed** (7c). When an open event comes to report the path, a measured old route can turn into a predicted one, labelled so.
+- **A notice that two builds send differs in its spaces** (6a), because `protojson` varies them on purpose. Its id and contents are the same.
+
+### What was fixed
+
+- **The detour of an undone event was served as current** (5h; promise 5), with no fault at all, if a trace in a later round had only confirmed it.
+  Such a path could also be shown as `unchanged` when it had moved (7d). Neither showed after `cfc9422`.
+- **A spooled trace became current over a newer probe that contradicted it** (5d, seed 603; promise 5). `305272d` fixed it.
+- Paths first routed after the last rebuild of a tree waited minutes for `budget` (`3b7376b`).
+- A new leader turned `no_answer` and `superseded` into `inferred_unchanged` (`59880ad`).
+- Pebble ignored the zstd setting on amd64, and `084b731` dropped it.
+
+### Where the check was wrong
+
+- 7c first wanted an open event to be the same after a restart, and then all but its reasons for deferral. But a new leader judges paths anew without a probe,
+  which no page rules out. Now they need only stay listed, and 7b runs again after the restart. That is narrower, and only its author has reviewed it.
+  By no form did a current route or a history row differ.
+- The three failures of 6c came from listing the alerts before the new last restart, during which one closed. They are now listed after it. No run has used that order yet.
+- With seed 601, 5d lacked a probe that the tap shows agreeing, 43 ms before its prober was wiped. It was probably saved and never logged. The check is unchanged.
+
+### Tests changed from `2690e64` to `305272d`
+
+None was removed, and none is less strict.
+
+| Change | Verdict |
+|---|---|
+| The planner's rationed routers have a quota | As strict: at one a second it answers as before. |
+| The route set's model changes paths while a checkpoint is written | Stricter. |
+| The seeded simulation can stall an applier | It only gains a fault, two tests and a broken build. |
+| The scorer's account of zones | Only a message changed. |
+| The client, event, link, planner, prober, query, route and shard tests | They only gain cases or follow a new field. |
 
 ## The fourth check
 
