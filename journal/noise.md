@@ -56,9 +56,10 @@ Seed 77 turned out to be kind, so the rest was measured on two others.
 | At `78d544a`, with the roll call and the survey | 0; 7.8% | 0; 6.1% |
 
 Seed 77 ended at 0 and 3.9%, `calm.yaml` at 0 and 0.6% (from 1 and 2.2%), and `noisy.yaml` over 200 s at 2 and 8.0% (from 19 and 31%).
-With `--without survey` the last is 2 and 5.1%: stale imports make 32 of a large origin's destinations seem to have moved, and all its paths are then surveyed.
+With `--without survey` the last is 2 and 5.1%: stale imports make 32 of a large origin's destinations seem to have moved, and all its paths were then surveyed.
+One origin is now surveyed only if it moved at many vantage points, which gave 5.0% (`015b1ae`).
 
-The scenario kept for reporting gave 2 and 6.5% at `ef5bac3`, and 1 and 5.8% at `78d544a`. **Both targets are still missed there.**
+The scenario kept for reporting gave 2 and 6.5% at `ef5bac3`, 1 and 5.8% at `78d544a`, and 5 and 5.9% at `a6ae692`. **Both targets are still missed there.**
 The first of those runs prompted one change, that old small events trace their panels less often.
 
 ## The cost to real events

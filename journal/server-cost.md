@@ -39,7 +39,8 @@ No part outside the planner is large, and none became free. The tail had plainer
 | Transparent huge pages | 2.97 cores to 2.93 | no |
 | Blocks of 16 KiB | 62.5 bytes a change either way, at 48 vantage points | no |
 | zstd level 3 in all but the top level | 54.3 bytes there, but the pure Go encoder allocated 30 MB a second | no |
-| zstd level 3, or level 1, in all but the top two | 55.5, or 62.7, at full size. Level 3 took up to 0.07 cores | level 1 |
+| zstd level 3 in all but the top two | 55.5 at full size, for up to 0.07 cores | no |
+| Pebble's "balanced" profile, meant as zstd level 1 | 62.7, which we credited to zstd. A look at the table files showed Snappy in all: their format lacks one of the profile's codecs, and Pebble falls back without a word | no |
 | Hand-written CBOR for results | not built: about 0.06 cores to gain | no |
 
 ## The stream
