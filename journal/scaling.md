@@ -33,7 +33,7 @@ Three servers unless it says otherwise. No run broke a promise.
 | | `second-event` | 7.12 | 3.9 | 26 | 40 | 0.4 | two did. `reach_s` by part: first 24 to 42; second 6.2, but never in one, at a recall of 0.987; bystander 18 |
 
 A simulator that fell behind lost no packet, and was once 0.27 to 0.62 s late. We take that for the virtual machine standing still, but did not prove it.
-`faults.yaml` passed seeds 1 to 10 at `036256c`, `2409c7f`, `a798d58` and `3b7376b`, 1 to 5 at `57f5ee4`, and 6 and 7 at `20557b8`.
+`faults.yaml` passed seeds 1 to 10 at `036256c`, `2409c7f`, `a798d58`, `3b7376b` and `305272d`, 1 to 5 at `57f5ee4`, and 6 and 7 at `20557b8`.
 At `20557b8` the simulation passed 10,000 seeds of its plain workload and 4,000 of the product's. Earlier, of 10,000 simulated seeds, five failed at `036256c` and four at `9edbf99`:
 one was [a stall in recovery](recovery.md), and the others leave paths deferred for `budget` (product seeds 1169, 1797, 6569 and 6689).
 No seed has shown that since the planner was replaced, and its cause was not traced. [Later runs](cluster-simulation.md#runs) found other faults.

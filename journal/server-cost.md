@@ -74,8 +74,11 @@ Seed 96 on three servers, the worst of three parts. No run broke a promise. Rows
 | `2690e64` | 260 | 7.39 | 4.6 | 92 | 106 | two simulators replied late |
 | `ab5349a` | 260 | 6.59 | 4.0 | 24 | 52 | straight after the row above |
 | `ab5349a` | 1,920 | 9.80 | 4.4 | 45 | 74 | streams, a restart, an emptied server and a backup |
+| `305272d` | 260 | 6.52 | 3.9 | 23 | 53 | |
+| the same | 260 | 6.62 | 4.0 | 27 | 77 | two simulators replied late |
+| the same | 260 | 6.39 | 3.5 | 28 | 40 | two simulators replied late |
 
-In five runs besides that of `2690e64`, a simulator once replied 0.3 to 0.7 s late: the four from "more room" on, and the last.
+In five runs besides those marked, a simulator once replied 0.3 to 0.7 s late: the four from "more room" on, and the longest.
 The 6.59 GiB is the kernel's figure. `bench` said 7.87, but it was started a few seconds before the servers of the row above were stopped, and seems to have read theirs.
 One more run with faults was cut short, with no verdict. In most rows the worst p99 of acknowledgements is one part's alone, and comes from its first 10 s.
 That part has finished its import first, and its probers seem to wait behind the others' imports.
