@@ -234,12 +234,17 @@ func (t timeline) lastRuled() int {
 // probe showed to have changed, though nothing since the event began differs from old: that change is what it showed.
 func (t timeline) leftLead(e *event.Event, n int, old *point) (*point, timeline) {
 	last := t[:n].lastRuled()
-	if last > 0 && t[last].fate != Undo && slices.ContainsFunc(e.Leads, func(l event.Lead) bool {
+	if last > 0 && !t.returnsAt(last) && slices.ContainsFunc(e.Leads, func(l event.Lead) bool {
 		return !l.Hole && t[last-1].Route.Crosses(l.Hop) && !t[last].Route.Crosses(l.Hop)
 	}) {
 		return t[:last].at(e.Began), t[last:]
 	}
 	return old, t[n:]
+}
+
+// returnsAt reports whether a change took the path back. A return from a return is a flap's next move, whatever triage ruled.
+func (t timeline) returnsAt(i int) bool {
+	return t[i].fate == Undo && t[t[:i].lastRuled()].fate != Undo
 }
 
 // outlived reports whether a path's last change before the event cannot have led to the route that the event moved it from:
