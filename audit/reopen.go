@@ -27,7 +27,7 @@ func (c contents) put(item proto.Message, name ...any) {
 }
 
 // contents leaves out what changes with time alone. It reads paths from streams or from pages.
-// With blur, it tells only which paths an open event has, since a new leader judges them anew and may add some.
+// With blur, it tells only which paths an open event has and what probes have shown of them, since a new leader infers anew and may add some.
 func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 	all := contents{}
 	check := func(c call) {
@@ -41,6 +41,9 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 			for _, p := range page.GetPaths() {
 				if p.Current, p.Staleness = nil, 0; blur {
 					all[fmt.Sprint("path ", pathOf(p), " in event ", event)] += listedOnly
+					if s := p.GetState(); s == api.PathState_PATH_STATE_CHANGED || s == api.PathState_PATH_STATE_UNCHANGED {
+						all[fmt.Sprint(s, " path ", pathOf(p), " in event ", event)] += listedOnly
+					}
 				} else {
 					all.put(p, "path", pathOf(p), "in event", event)
 				}
