@@ -124,24 +124,66 @@ The simulator was left as it is, since many routers do.
 and `failover.yaml` they are 49.3% of the event, and the busiest vantage point needs 369 s for them at one probe each.
 So the reach targets cannot be met on those two files with their own seed. Of our 48 tuning events, two had any.
 
+## Tuning at full size
+
+The first halves of the two shared mixes reached 9 of 24 events (`c8ca821`), against about 33 of 48 at a quarter of the size. Small networks
+are kinder: a rationing router there has twice the replies for each vantage point, and fewer shards learn the same thing apart.
+So tuning moved to [`inference/full/`](inference/full/): 50 events at full size, with the mixes' kinds and sizes.
+
+The tool that paid most was a scratch build that sorts each event's missed and wrong paths by the planner's own belief (no candidate, set aside, stayed
+by a probe, stayed by a trace) and prints every probe of a few from each sort. Nearly every fix below was read off that table, and few were what we had guessed.
+
+One run each, of 45 events. `provider-5`, whose five large events share one AS, is left out: it reached none at first and two at `a6ae692`, and the runs between were stopped before its end.
+The first row's events were 60 s apart and the others' 62.
+
+| State | Reached | Median `reach_s` | Precision of 0.99 | Duplicates | `undo_s` within 30 | False events | `icmp_dropped` |
+|---|---|---|---|---|---|---|---|
+| `2690e64` | 31 | 28.5 | 39 | 187 | 29 | 53 | 2.1 to 6.2% |
+| The [roll call](roll-call.md); slow events keep their paths; fewer vetting traces | 34 | 22 | 39 | 149 | 36 | 45 | 2.3 to 6.4% |
+| [Stricter triage](noise.md); a trace shared between two events | 32 | 24 | 40 | 161 | 37 | 4 | 0.9 to 4.0% |
+| A survey that finishes; cold cells tested again; a swollen cell's samples discounted | 35 | 22 | 41 | 192 | 37 | 7 | 1.0 to 3.9% |
+
+Giving a slow event the knock-on changes at its ASes' other borders came later. It took the duplicates of two large policy changes from 88 to 35 and from 27 to 11, and both were still reached.
+
+| What the table showed | Cause | Fix |
+|---|---|---|
+| 1% of a policy change was no candidate at all | The AS at the cause offers another route, and its neighbours choose again | The survey. Its gain is small: 65 s and 0.996 with it, 80 s and 0.994 without. For one origin it took a failure from 0.976 to 0.998 |
+| The survey was a seventh done after 110 s | It shared the budget of the route traces, and then had too little weight. It also took in 3,000 to 7,800 origins that were only "near a new link", since every detour is new to some shard | Moved origins only, the largest first, at a weight of their own |
+| 27% of a new peering was set aside as cold | 44 stays had written off a cell of some 100,000 paths, and cold paths get no samples | A large cell's chance has a floor, and cold paths return when their cell's chance rises |
+| Moved paths were `unchanged` | A probe had found a hop that moved paths keep, or came before their router switched | Only a telling hop or a trace verifies a stay |
+| The same, after a trace | Their new route begins at a per-packet balancer, so triage heard switching and ruled the whole move to be balancing | Switching that never returns to the old route moves the trial to another TTL |
+| The same, in a small event beside a large one | The first trace showed both changes, and the large event took it whole | Zones that the owner has not touched are offered to other events |
+| Small events stayed open after a policy change was undone | The undo's passing routes had been taken for new events, whose "old route" was the detour | A slow event keeps its paths |
+| An event lost all it had learnt after 30 or 65 s | Its slow growth was taken for a collision with another | Not while it is young and its cause stands |
+| Four paths were in no ledger | A loop lined up with silent hops of the stored route, and passed for the same route | A loop ends a route, as a refusal does |
+
+### What did not work
+
+- **Taking back wrong inferences at once** while an event is young. Most wrong paths at 15 s are already known to be wrong, and are held for a few seconds in
+  case an undo has begun. Without that wait a quick undo emptied the event's record, which the tests caught. Precision is still as low as 0.4 to 0.8 in the first 15 s of some large events.
+- **Making assessments cheaper by making them rarer.** Quiet events are now assessed a third as often, but a full-size `eval` is hardly faster. Scoring paths is under a fifth of it.
+
 ## The shared mixes
 
-The first halves of the two shared mixes, at full size, reached 9 of 24 events, against about 33 of 48 in tuning. So the quarter-size
-events were too kind, or we fitted them. They also let a router give twice the replies for each vantage point. From `eval --explain`:
+The whole mixes, at three seeds each, reached 92 of 144 events (`ab5349a`), against 35 of 45 in tuning. The network matters more than any late fix did:
+one seed reached 19 of 24 and another 10. [`inference/mixes.csv`](inference/mixes.csv) has each event. The causes are from `eval --explain` on a sample of the misses.
 
-| Miss | What is known |
-|---|---|
-| `mix-provider`, a failure of 2 million paths: recall 0.0001 | It swaps one hop for another and nothing else. The event formed but never made a lead of that hop. We suspect that both were marked as a balancer's choices. Not proved |
-| `mix-internet`, a failure of 1,000: recall 0.85 | The change is at the last hop that answers. Most missed paths were shown as `unchanged`, **which is wrong**, and so were some in six other events. A probe of a hop that the path kept would do that |
-| `mix-internet`, an IGP change: 0.92 | The rest were deferred for budget, and said to be |
-| A black hole and a failure of 80,000: 0.29 and 0.52 | The floors are 271 and 131 s. Not traced further |
-| Peering and policy changes: 0.93 to 0.99 | Mostly paths in no ledger or inferred to be unchanged. The large ones showed as 31 to 88 events |
+| Misses | How many | Cause |
+|---|---|---|
+| Medium and large, with a floor over 100 s | 22 | Most lie behind a few vantage points, where no probe speaks for another: a new peering or a shifted prefix needs one for each origin, and a black hole several for each path. In one failure a single vantage point held 20,776 of the 21,274 missed paths |
+| Small | 18 | Ten paths decide them. Those missed are a few at each vantage point: in no ledger, unanswered or inferred to have stayed. A black hole can miss 40% |
+| Medium and large, with a lower floor | 12 | Half are changes between ASes with a recall of 0.92 to 0.98, and with up to 112 small events beside them. The rest are of five kinds |
 
-The first two come before any further tuning.
+- **Events at one AS take each other's paths.** In the worst seed six large events and a medium one share an AS. A failure there had every path
+  but also 210,000 that had not moved, was not located, and saw its undo after 217 s.
+- **A slow event can swallow a later one.** The two new peerings with no recall each began 75 s after a large change between ASes, which reported 99% and 69% of their paths as its own.
+  This may be the price of letting a slow event keep its paths.
+- **Some moved paths are still `unchanged`:** 19 of 2 million in that failure, and 7 of 78,000 in another. Each had been probed since the event began, so none counts as falsely verified. It is a wrong reading all the same, and its cause was not traced.
+- **Few events are verified in time.** Verifying comes last, and got 1 to 8 of a vantage point's 300 probes a second in the timelines that we read.
+- **`second-event`:** `first` takes about 50 s, probably since it infers nothing new where `second` is moving paths. But with that rule in place, one run at `ab5349a` had `first` in 15.5 s and never reached `second`.
 
 ## What to try next
 
-- Split an event after the fact, by when each of its causes appeared. The worst runs left are a large event taken into an
-  earlier one whose routers still seem to converge.
-- Share what is learnt of balancers and rationing routers between shards. Each of 16 now learns it alone.
-- An event that cuts a vantage point off: its paths lose every hop, so they resemble every other event at once.
+- A new peering behind a few vantage points: learn the new peer's customer cone from all stored routes, so that one probe speaks for many origins.
+- Split two large events at one AS after the fact, by when each cause appeared.
+- Join the small events of a policy change to it for display, without merging their searches.
