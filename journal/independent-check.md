@@ -4,8 +4,9 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
 model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**At `305272d`, five runs found no breach of promises 1, 2, 3 or 5, and no path left out of an account or a stream. Only one of them passed all 47 checks.**
-[The fifth check](#the-fifth-check), by a fifth separate model, says what failed. One gap in promise 5 remains that no run has shown: a contradicting probe
+**At `a30caaa`, five runs found no breach of promises 1, 2 or 3, and no path left out of an account or a stream. Two passed all 47 checks.
+In one, the detours of two paths were served as current after their event was undone (5h; promise 5).**
+[The sixth check](#the-sixth-check), by a sixth separate model, says what failed. Another gap in promise 5 remains that no run has shown: a contradicting probe
 raises no doubt if a trace from 3 s or more after it was stored first.
 
 ## What is promised
@@ -18,7 +19,7 @@ raises no doubt if a trace from 3 s or more after it was stored first.
 | 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. k: `unchanged` rests on a reply, not on silence. |
 | 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route, current or not. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. h: nor is the detour of an undone event, until it is traced. |
 | [Alerts](../docs/alerts.md) survive failover | 6a: a notice keeps its contents when sent again. b: an alert opens once and closes once, in order. c: a large event has an alert, and the webhook heard of it. |
-| [Lists](../docs/api.md#long-lists), restarts and upgrades | 7a: a stream or its pages list every path once, at any server and through faults. b: at rest, every server's streams equal the pages. c: routes, history and closed events are the same after all servers are killed or upgraded, and an open event keeps its paths. d: `unchanged` rests on a reply from the old route served with it. |
+| [Lists](../docs/api.md#long-lists), restarts and upgrades | 7a: a stream or its pages list every path once, at any server and through faults. b: at rest, every server's streams equal the pages. c: routes, history and closed events are the same after all servers are killed or upgraded, and an open event keeps its paths, the verified ones with their states. d: `unchanged` rests on a reply from the old route served with it. |
 
 The documents promise more, which this does not check:
 
@@ -44,6 +45,45 @@ and another fails, under about 450 calls a second. The [README](../audit/README.
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The sixth check
+
+It repeated the fifth check's last five runs at `a30caaa`, with the same seeds and flags, and reviewed the last three commits.
+Only 7c had changed. Every run is listed, and each caught all 47 planted breaches. 4j, 6a and 6c never failed.
+
+| Servers, seed | Checks that failed, with their counts |
+|---|---|
+| 3, 611 | **5h: 5 of 1,075**, of two paths |
+| 5, 612, upkeep | **none** |
+| 5, 622 | **4i: 2 of 4** |
+| 3, 623, upkeep | **none** |
+| 3, 624, rolling upgrade | **4i: 2 of 4; 7c: 3 of 50,946**, of one path |
+
+### What remains
+
+- **A trace that is on its way when an event is undone can leave the detour current** (5h; promise 5). Both traces confirmed the detour, 0.04 and 0.5 s before the event closed,
+  and were acknowledged 0.4 and 0.2 s after it. They seem to clear the doubt that the closing raised. One path was still current 46 s later.
+  No probe had contradicted either route, and the audit does not know the true ones. [Storage](../docs/storage.md#when-an-event-closes) says that such a route is not current.
+- **A `changed` path of an open event lost that state in a restart** (7c), with probing paused. It stayed listed. Its new state is not on record, and the cause is not known.
+- **A few paths still wait for `budget` at the end** (4i): 1 to 11 in an event. Two from the fifth check were looked at. Probes had contradicted their routes,
+  and neither was traced in the last 110 s. So they seem to wait for a trace. That is not proved.
+- **A closed event's old route can still turn into a prediction.** No run showed it this time. It is among the [limits of storage](../docs/storage.md#limits).
+- **`6963188` can serve a wrong old route in a rare case.** It takes any return that follows a return for a move. If a path goes away, back, away and back,
+  and the last three are ruled returns, the real return counts as a move too. If a hop of the detour is also a lead, the old and new routes are then served swapped.
+  A unit test showed that, and the code before gave the right old route. No run showed it.
+- A build from before `4722148` still puts spaces in a notice, so a rolling upgrade from `2690e64` may still fail 6a.
+
+### Is 7c strict enough?
+
+**It is sound and can fail, but it is narrower than its first form, and leaves gaps.** No page promises that an open event's inferences survive a restart, so that form asked too much.
+The present one covers what promise 4 says of a failover: no path is lost. It also keeps `changed` and `unchanged`.
+Against a mock server it flagged a lost path and the loss of either state, and it failed in a real run. Its planted breach tests only the verdict, not the comparison.
+
+It does not notice these changes to an open event in a restart:
+
+- A path becomes `changed` or `unchanged` with no new probe. The [planner's page](../docs/planner.md#inference) says that an inferred path is never shown as verified.
+- A deferred path loses its reason, as when `no_answer` or `superseded` turns into `inferred_unchanged`. So it would miss the bug that `59880ad` fixed, which came with no test.
+- A verified path's measured old or new route differs. No page rules that out.
 
 ## The fifth check
 
@@ -71,17 +111,18 @@ It added 5h, 7a to 7d, a minority that runs only in snatches, and upgrades from 
 | | 3, 623, upkeep | **none** |
 | | 3, 624, rolling upgrade | **6a: 3 of 16** |
 
-### What remains
+### What remained at `305272d`
 
-- **A few paths still wait for `budget` at the end** (4i): 2 to 5 in an event. The cause is not known. They are deferred with a reason, so promise 4 holds.
-- **An event can serve the wrong old route** (4j). A path was `changed` though nothing differed from that route, which seems to be the detour of the round before.
+- **A few paths still wait for `budget` at the end** (4i): 2 to 5 in an event. They are deferred with a reason, so promise 4 holds.
+- **An event can serve the wrong old route** (4j). One path, read 20 times, was `changed` though nothing differed from that route. Its move onto the detour had been ruled a return,
+  right after a real return. `6963188` fixed it, and `TestAMoveThatWasRuledAReturnIsNotServedAsTheOldRoute` fails without that.
 - **A closed event's old routes are not fixed** (7c). When an open event comes to report the path, a measured old route can turn into a predicted one, labelled so.
-- **A notice that two builds send differs in its spaces** (6a), because `protojson` varies them on purpose. Its id and contents are the same.
+- **A notice that two builds send differs in its spaces** (6a), because `protojson` varies them on purpose. Its id and contents are the same. `4722148` compacts the JSON.
 
 ### What was fixed
 
 - **The detour of an undone event was served as current** (5h; promise 5), with no fault at all, if a trace in a later round had only confirmed it.
-  Such a path could also be shown as `unchanged` when it had moved (7d). Neither showed after `cfc9422`.
+  Such a path could also be shown as `unchanged` when it had moved (7d). Neither showed at `305272d`, after `cfc9422`; 5h failed again in the sixth check.
 - **A spooled trace became current over a newer probe that contradicted it** (5d, seed 603; promise 5). `305272d` fixed it.
 - Paths first routed after the last rebuild of a tree waited minutes for `budget` (`3b7376b`).
 - A new leader turned `no_answer` and `superseded` into `inferred_unchanged` (`59880ad`).
@@ -90,9 +131,9 @@ It added 5h, 7a to 7d, a minority that runs only in snatches, and upgrades from 
 ### Where the check was wrong
 
 - 7c first wanted an open event to be the same after a restart, and then all but its reasons for deferral. But a new leader judges paths anew without a probe,
-  which no page rules out. Now they need only stay listed, and 7b runs again after the restart. That is narrower, and only its author has reviewed it.
+  which no page rules out. Its third form asked only that they stay listed, and 7b runs again after the restart. `a30caaa` tightened that, and the sixth check [reviewed it](#is-7c-strict-enough).
   By no form did a current route or a history row differ.
-- The three failures of 6c came from listing the alerts before the new last restart, during which one closed. They are now listed after it. No run has used that order yet.
+- The three failures of 6c came from listing the alerts before the new last restart, during which one closed. They are now listed after it. The sixth check used that order.
 - With seed 601, 5d lacked a probe that the tap shows agreeing, 43 ms before its prober was wiped. It was probably saved and never logged. The check is unchanged.
 
 ### Tests changed from `2690e64` to `305272d`
