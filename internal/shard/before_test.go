@@ -56,3 +56,9 @@ func TestAMoveThatWasRuledAReturnIsNotServedAsTheOldRoute(t *testing.T) {
 	e := &event.Event{ID: 1, Round: 3, FirstSeen: second(10), Began: second(100), Leads: []event.Lead{{Hop: away.Old.Hops[1]}}}
 	f.want(f.served(e), "changed: A B C x > A E C x")
 }
+
+func TestEveryOtherReturnInARowIsAMove(t *testing.T) {
+	line := make(timeline, 5)
+	line[1].fate, line[2].fate, line[3].fate, line[4].fate = InEvent, Undo, Undo, Undo
+	newFixture(t).want([]bool{line.returnsAt(1), line.returnsAt(2), line.returnsAt(3), line.returnsAt(4)}, "[false true false true]")
+}

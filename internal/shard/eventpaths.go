@@ -244,7 +244,7 @@ func (t timeline) leftLead(e *event.Event, n int, old *point) (*point, timeline)
 
 // returnsAt reports whether a change took the path back. A return from a return is a flap's next move, whatever triage ruled.
 func (t timeline) returnsAt(i int) bool {
-	return t[i].fate == Undo && t[t[:i].lastRuled()].fate != Undo
+	return t[i].fate == Undo && (i == 0 || !t.returnsAt(t[:i].lastRuled()))
 }
 
 // outlived reports whether a path's last change before the event cannot have led to the route that the event moved it from:
