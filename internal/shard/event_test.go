@@ -113,6 +113,16 @@ func TestADetourThatTheNextRoundOnlyConfirmsIsInDoubtAfterThatToo(t *testing.T) 
 	f.want(f.stalenesses("x z"), "[suspected fresh]")
 }
 
+func TestATraceFromBeforeTheUndoDoesNotMakeTheDetourCurrent(t *testing.T) {
+	f, _ := failB(t)
+	f.apply(Entry{Now: second(60)})
+	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Undone, Since: second(10)})
+	f.trace("A E C x", 50)
+	f.want(f.stalenesses("x"), "[suspected]")
+	f.trace("A B C x", 110)
+	f.want(f.stalenesses("x"), "[fresh]")
+}
+
 func TestSettledEventLeavesInferredRoutesSuspect(t *testing.T) {
 	f, _ := failB(t)
 	f.update(EventUpdate{ID: 1, Round: 1, Moves: []Move{f.moves(ledger.Offline, "w"), f.moves(ledger.Budget, "v")}, Close: event.Settled})

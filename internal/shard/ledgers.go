@@ -163,6 +163,14 @@ func (l *EventLedger) noteTracedSince(since route.Time) {
 	}
 }
 
+// undoneSince reports whether an event that reported a path has closed as undone since a time.
+// A trace of that time may have met its detour, however late it is saved.
+func (s *State) undoneSince(vp *VantagePoint, d routeset.Dest, at route.Time) bool {
+	return slices.ContainsFunc(s.ledgers, func(l *EventLedger) bool {
+		return l.ClosedAs == event.Undone && l.ClosedAt > at && l.Account(vp) != nil && l.Account(vp).State(d).Reported()
+	})
+}
+
 // outdate notes the routes that an event's end leaves in the wrong.
 func (v *VantagePoint) outdate(acc *ledger.Account, status event.Status) {
 	if status == event.Merged {

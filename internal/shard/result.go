@@ -195,7 +195,9 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, trace route.Trac
 // adopt makes a row's trace the current route.
 func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	vp.Routes.Put(d, r.Route, r.At, r.source)
-	vp.unmark(vp.notes.outdated, d)
+	if vp.notes.outdated.Contains(uint32(d)) && !a.undoneSince(vp, d, r.At) {
+		vp.unmark(vp.notes.outdated, d)
+	}
 	vp.settleDoubts(d, func(x Doubt) bool {
 		// A trace that carried a hop over has not settled what an earlier probe saw there.
 		return r.Route.Expect(x.TTL) == x.Hop || x.At <= r.At && (measured(r.Trace, x.TTL) || a.judge(r.Route, x.TTL, x.Hop) != Mismatch)
