@@ -4,9 +4,9 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
 model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
 
-**At `a30caaa`, five runs found no breach of promises 1, 2 or 3, and no path left out of an account or a stream. Two passed all 47 checks.
-In one, the detours of two paths were served as current after their event was undone (5h; promise 5).**
-[The sixth check](#the-sixth-check), by a sixth separate model, says what failed. Another gap in promise 5 remains that no run has shown: a contradicting probe
+**At `d36d51a`, three of five runs passed all 47 checks, and none found a breach of promises 1, 2 or 3. In one, detours were served as current after
+their event was undone (5h; promise 5). In another, a change's account lacked one path (4c; promise 4).**
+[The last runs](#the-last-runs) and [the sixth check](#the-sixth-check) say what failed. Another gap in promise 5 remains that no run has shown: a contradicting probe
 raises no doubt if a trace from 3 s or more after it was stored first.
 
 ## What is promised
@@ -46,6 +46,22 @@ and another fails, under about 450 calls a second. The [README](../audit/README.
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
 
+## The last runs
+
+`d36d51a` keeps a detour in doubt if its trace was made before the undo, and counts returns in a row by turns. Both faults are from the sixth check, and each has a test.
+The author of those fixes then ran the same audit, with the same seeds and flags.
+
+| Servers, seed | Checks that failed |
+|---|---|
+| 3, 611; 5, 622; 3, 623, upkeep | none |
+| 5, 612, upkeep | **5h: 20 of 3,391** |
+| 3, 624, rolling upgrade | **4c: 1 of 200** |
+
+- **5h has another cause.** The three reads that were looked at are of one vantage point, 5 to 11 s after the closing. Their traces were 15 to 36 s older than it. Not traced.
+- **4c:** the account of one change listed 477 paths and lacked one. Not traced.
+- **A test failed once in CI** beside those runs, under the race detector: `TestDeferredPathsAreListedWithTheirReasonsAndTakenUp/zones` gave up waiting for excluded paths.
+  It brings a prober back straight after adding an exclusion, so a path may have been probed before the exclusion took hold. Not proved, and the test is unchanged.
+
 ## The sixth check
 
 It repeated the fifth check's last five runs at `a30caaa`, with the same seeds and flags, and reviewed the last three commits.
@@ -59,7 +75,7 @@ Only 7c had changed. Every run is listed, and each caught all 47 planted breache
 | 3, 623, upkeep | **none** |
 | 3, 624, rolling upgrade | **4i: 2 of 4; 7c: 3 of 50,946**, of one path |
 
-### What remains
+### What remained at `a30caaa`
 
 - **A trace that is on its way when an event is undone can leave the detour current** (5h; promise 5). Both traces confirmed the detour, 0.04 and 0.5 s before the event closed,
   and were acknowledged 0.4 and 0.2 s after it. They seem to clear the doubt that the closing raised. One path was still current 46 s later.
