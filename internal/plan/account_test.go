@@ -93,13 +93,7 @@ func TestALeadThatComesJustBeforeAnEventSettlesIsAccountedFor(t *testing.T) {
 				w.run(warmUp)
 				w.failWest()
 				id := w.awaitEvent(20*second, 1)
-				w.run(w.event(id).Began.Add(event.SettleAfter).Sub(w.moment().Time) - second)
-				late := w.event(id).Example
-				late.Of, late.Leads = id, w.hops("e2")
-				w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{late}}}})
-				w.now += second
-				w.tell(catalog.Entry{})
-				w.awaitStatus(0, id, event.Settled)
+				w.settleWithLateLead(id, "e2")
 				if failover {
 					w.elect()
 				}
@@ -170,16 +164,21 @@ func TestAPathThatLeftALeadUnderAnEarlierLeaderEntersAClosingLedger(t *testing.T
 			w.await(5*second, "the path is traced", func() bool { return w.stored(visitor).Equal(w.truth(visitor)) })
 			w.run(20 * second)
 		}
-		w.run(w.event(id).Began.Add(event.SettleAfter).Sub(w.moment().Time) - second)
-		late := w.event(id).Example
-		late.Of, late.Leads = id, w.hops("x1")
-		w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{late}}}})
-		w.now += second
-		w.tell(catalog.Entry{})
-		w.awaitStatus(0, id, event.Settled)
+		w.settleWithLateLead(id, "x1")
 		w.elect()
 		if w.run(second); w.state(id, visitor) == ledger.None {
 			w.Errorf("the path is not in the ledger\n%s", w)
 		}
 	})
+}
+
+// settleWithLateLead gives an event a lead in its last second, so that it settles before any shard has followed it.
+func (w *world) settleWithLateLead(id event.ID, hop string) {
+	w.run(w.event(id).Began.Add(event.SettleAfter).Sub(w.moment().Time) - second)
+	late := w.event(id).Example
+	late.Of, late.Leads = id, w.hops(hop)
+	w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{late}}}})
+	w.now += second
+	w.tell(catalog.Entry{})
+	w.awaitStatus(0, id, event.Settled)
 }
