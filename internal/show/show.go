@@ -39,15 +39,11 @@ func JSON(w io.Writer, m proto.Message) error {
 func Line(w io.Writer, asOf *timestamppb.Timestamp, item proto.Message) error {
 	terse := wire.JSON
 	terse.EmitDefaultValues = false
-	data, err := terse.Marshal(item)
+	data, err := wire.CompactJSON(terse, item)
 	if err != nil {
 		return err
 	}
-	var out bytes.Buffer
-	if err := json.Compact(&out, data); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(w, "{\"as_of\":%q,%s\n", When(asOf), out.Bytes()[1:])
+	_, err = fmt.Fprintf(w, "{\"as_of\":%q,%s\n", When(asOf), data[1:])
 	return err
 }
 

@@ -2,6 +2,8 @@
 package wire
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -10,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/internal/asn"
@@ -18,6 +21,17 @@ import (
 
 // JSON is how messages are written as JSON: with the names of the .proto files, and with false, 0 and [] spelt out.
 var JSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+// CompactJSON writes a message with no spaces. Protobuf's own spacing varies from build to build.
+func CompactJSON(how protojson.MarshalOptions, m proto.Message) ([]byte, error) {
+	spaced, err := how.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	var compact bytes.Buffer
+	err = json.Compact(&compact, spaced)
+	return compact.Bytes(), err
+}
 
 // maxName is the longest name of a vantage point, in bytes.
 const maxName = 128

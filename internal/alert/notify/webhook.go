@@ -1,12 +1,10 @@
 package notify
 
 import (
-	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -19,16 +17,10 @@ import (
 // Send posts a notice to a webhook, signed as the Standard Webhooks specification has it.
 // now must be the wall clock, against which receivers refuse replays.
 func (r *Receiver) Send(ctx context.Context, now time.Time, n *api.Notice) error {
-	spaced, err := wire.JSON.Marshal(n)
+	body, err := wire.CompactJSON(wire.JSON, n) // a notice that another build sends again must be the same
 	if err != nil {
 		return err
 	}
-	// Protobuf's spacing varies from build to build, and a notice that is sent again must be the same.
-	var compact bytes.Buffer
-	if err := json.Compact(&compact, spaced); err != nil {
-		return err
-	}
-	body := compact.Bytes()
 	return r.post(ctx, r.Webhook, http.Header{
 		"Webhook-Id":        {n.GetId()},
 		"Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)},
