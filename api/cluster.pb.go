@@ -128,8 +128,10 @@ type GetStatusResponse struct {
 	DiscoveryLeftS float64 `protobuf:"fixed64,16,opt,name=discovery_left_s,json=discoveryLeftS,proto3" json:"discovery_left_s,omitempty"`
 	// While its vantage point probes, every path is checked again within this time.
 	RecheckBoundS float64 `protobuf:"fixed64,17,opt,name=recheck_bound_s,json=recheckBoundS,proto3" json:"recheck_bound_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of open_events that are everyday change at the edge.
+	OpenBackgroundEvents uint32 `protobuf:"varint,25,opt,name=open_background_events,json=openBackgroundEvents,proto3" json:"open_background_events,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -281,6 +283,13 @@ func (x *GetStatusResponse) GetRecheckBoundS() float64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetOpenBackgroundEvents() uint32 {
+	if x != nil {
+		return x.OpenBackgroundEvents
+	}
+	return 0
+}
+
 type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -289,7 +298,9 @@ type Server struct {
 	Reachable bool   `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Version   string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	// It has caught up with every group that it holds.
-	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// When its process began, by its own clock.
+	StartedAt     *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +368,13 @@ func (x *Server) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *Server) GetStartedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartedAt
+	}
+	return nil
 }
 
 type Shard struct {
@@ -1019,7 +1037,10 @@ func (x *UpdateExclusionsRequest) GetRemove() []string {
 }
 
 type ListExclusionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000. If it is zero, one answer holds them all, however large it is.
+	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,10 +1075,26 @@ func (*ListExclusionsRequest) Descriptor() ([]byte, []int) {
 	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
+func (x *ListExclusionsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListExclusionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListExclusionsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Prefixes      []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AsOf     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Prefixes []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1141,13 @@ func (x *ListExclusionsResponse) GetPrefixes() []string {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *ListExclusionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 // Replaces the prefix-to-AS table.
@@ -1380,7 +1424,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x1cchangewatch/v1/cluster.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"6\n" +
 	"\x03Ack\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\"\x12\n" +
-	"\x10GetStatusRequest\"\xe4\x04\n" +
+	"\x10GetStatusRequest\"\x9a\x05\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x18\n" +
@@ -1400,13 +1444,16 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x05paths\x18\x0e \x01(\x04R\x05paths\x12%\n" +
 	"\x0eunrouted_paths\x18\x0f \x01(\x04R\runroutedPaths\x12(\n" +
 	"\x10discovery_left_s\x18\x10 \x01(\x01R\x0ediscoveryLeftS\x12&\n" +
-	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\"\x91\x01\n" +
+	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\x124\n" +
+	"\x16open_background_events\x18\x19 \x01(\rR\x14openBackgroundEvents\"\xcc\x01\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xc0\x01\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x129\n" +
+	"\n" +
+	"started_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\xc0\x01\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1465,11 +1512,15 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x03(\tR\x06remove\"C\n" +
 	"\x17UpdateExclusionsRequest\x12\x10\n" +
 	"\x03add\x18\x01 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\tR\x06remove\"\x17\n" +
-	"\x15ListExclusionsRequest\"e\n" +
+	"\x06remove\x18\x02 \x03(\tR\x06remove\"S\n" +
+	"\x15ListExclusionsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x8d\x01\n" +
 	"\x16ListExclusionsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\tR\bprefixes\"E\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"E\n" +
 	"\x11SetOriginsRequest\x120\n" +
 	"\aorigins\x18\x01 \x03(\v2\x16.changewatch.v1.OriginR\aorigins\"2\n" +
 	"\x06Origin\x12\x16\n" +
@@ -1530,22 +1581,23 @@ var file_changewatch_v1_cluster_proto_depIdxs = []int32{
 	26, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
-	22, // 4: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	26, // 5: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	26, // 6: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	23, // 7: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	26, // 8: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 9: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	24, // 10: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	25, // 11: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 12: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	26, // 13: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 14: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	26, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
+	22, // 5: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
+	26, // 6: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	26, // 7: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	23, // 8: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	26, // 9: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 10: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	24, // 11: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	25, // 12: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 13: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	26, // 14: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 15: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }

@@ -161,6 +161,122 @@ func (PathState) EnumDescriptor() ([]byte, []int) {
 	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{1}
 }
 
+type CauseKind int32
+
+const (
+	CauseKind_CAUSE_KIND_UNSPECIFIED CauseKind = 0
+	CauseKind_CAUSE_KIND_LINK        CauseKind = 1
+	CauseKind_CAUSE_KIND_ROUTER      CauseKind = 2
+	// Between two ASes.
+	CauseKind_CAUSE_KIND_BORDER CauseKind = 3
+	// The routes to one AS's destinations changed.
+	CauseKind_CAUSE_KIND_ORIGIN CauseKind = 4
+	// An equal-cost set changed.
+	CauseKind_CAUSE_KIND_BALANCER CauseKind = 5
+)
+
+// Enum value maps for CauseKind.
+var (
+	CauseKind_name = map[int32]string{
+		0: "CAUSE_KIND_UNSPECIFIED",
+		1: "CAUSE_KIND_LINK",
+		2: "CAUSE_KIND_ROUTER",
+		3: "CAUSE_KIND_BORDER",
+		4: "CAUSE_KIND_ORIGIN",
+		5: "CAUSE_KIND_BALANCER",
+	}
+	CauseKind_value = map[string]int32{
+		"CAUSE_KIND_UNSPECIFIED": 0,
+		"CAUSE_KIND_LINK":        1,
+		"CAUSE_KIND_ROUTER":      2,
+		"CAUSE_KIND_BORDER":      3,
+		"CAUSE_KIND_ORIGIN":      4,
+		"CAUSE_KIND_BALANCER":    5,
+	}
+)
+
+func (x CauseKind) Enum() *CauseKind {
+	p := new(CauseKind)
+	*p = x
+	return p
+}
+
+func (x CauseKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CauseKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_changewatch_v1_event_proto_enumTypes[2].Descriptor()
+}
+
+func (CauseKind) Type() protoreflect.EnumType {
+	return &file_changewatch_v1_event_proto_enumTypes[2]
+}
+
+func (x CauseKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CauseKind.Descriptor instead.
+func (CauseKind) EnumDescriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{2}
+}
+
+// Harm is the worst that an event did to its paths.
+type Harm int32
+
+const (
+	Harm_HARM_UNSPECIFIED Harm = 0
+	Harm_HARM_REROUTED    Harm = 1
+	// The median round trip grew by a fifth, and by 5 ms.
+	Harm_HARM_SLOWER Harm = 2
+	// Some paths are refused, loop or go dark.
+	Harm_HARM_UNREACHABLE Harm = 3
+)
+
+// Enum value maps for Harm.
+var (
+	Harm_name = map[int32]string{
+		0: "HARM_UNSPECIFIED",
+		1: "HARM_REROUTED",
+		2: "HARM_SLOWER",
+		3: "HARM_UNREACHABLE",
+	}
+	Harm_value = map[string]int32{
+		"HARM_UNSPECIFIED": 0,
+		"HARM_REROUTED":    1,
+		"HARM_SLOWER":      2,
+		"HARM_UNREACHABLE": 3,
+	}
+)
+
+func (x Harm) Enum() *Harm {
+	p := new(Harm)
+	*p = x
+	return p
+}
+
+func (x Harm) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Harm) Descriptor() protoreflect.EnumDescriptor {
+	return file_changewatch_v1_event_proto_enumTypes[3].Descriptor()
+}
+
+func (Harm) Type() protoreflect.EnumType {
+	return &file_changewatch_v1_event_proto_enumTypes[3]
+}
+
+func (x Harm) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Harm.Descriptor instead.
+func (Harm) EnumDescriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{3}
+}
+
 // Event is one routing event. The counts are those of its latest round.
 type Event struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -179,7 +295,17 @@ type Event struct {
 	// Unset in membership updates.
 	Tally *Tally `protobuf:"bytes,10,opt,name=tally,proto3" json:"tally,omitempty"`
 	// The maintenance window that covers this round, if any.
-	Maintenance   string `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	Maintenance string `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// Every round that was shown, oldest first, the latest included.
+	Rounds []*Round `protobuf:"bytes,21,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// Unset if nothing better than the suspects is known.
+	Cause *Cause `protobuf:"bytes,22,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Everyday change at the edge, and not an incident.
+	Background bool `protobuf:"varint,23,opt,name=background,proto3" json:"background,omitempty"`
+	// What it did, and to whom. Set where the request asks for it.
+	Effect *Effect `protobuf:"bytes,24,opt,name=effect,proto3" json:"effect,omitempty"`
+	// Where it is, what it did, who is hit and whether it is over, in one line. Set with effect.
+	Headline      string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +417,371 @@ func (x *Event) GetMaintenance() string {
 	return ""
 }
 
+func (x *Event) GetRounds() []*Round {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
+func (x *Event) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *Event) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+func (x *Event) GetEffect() *Effect {
+	if x != nil {
+		return x.Effect
+	}
+	return nil
+}
+
+func (x *Event) GetHeadline() string {
+	if x != nil {
+		return x.Headline
+	}
+	return ""
+}
+
+// Round is one time that an event happened.
+type Round struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Number  uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	BeganAt *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// Unset while it goes on.
+	ClosedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	// How many paths it moved, of those that pass the request's filter. Set by GetEvent with effect, and by ListEvents
+	// with a filter or min_paths, for the rounds in its span of time.
+	Paths *uint32 `protobuf:"varint,4,opt,name=paths,proto3,oneof" json:"paths,omitempty"`
+	// What it did to them, without who was hit. Set by GetEvent with effect, for the latest 10 rounds of a flap.
+	Effect        *Effect `protobuf:"bytes,5,opt,name=effect,proto3" json:"effect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Round) Reset() {
+	*x = Round{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Round) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Round) ProtoMessage() {}
+
+func (x *Round) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Round.ProtoReflect.Descriptor instead.
+func (*Round) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Round) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Round) GetBeganAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeganAt
+	}
+	return nil
+}
+
+func (x *Round) GetClosedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosedAt
+	}
+	return nil
+}
+
+func (x *Round) GetPaths() uint32 {
+	if x != nil && x.Paths != nil {
+		return *x.Paths
+	}
+	return 0
+}
+
+func (x *Round) GetEffect() *Effect {
+	if x != nil {
+		return x.Effect
+	}
+	return nil
+}
+
+// Cause is the one happening that best explains an event's changes.
+type Cause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  CauseKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=changewatch.v1.CauseKind" json:"kind,omitempty"`
+	// The router, or the two ends of the link.
+	Ends          []*Suspect `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty"`
+	Asns          []uint32   `protobuf:"varint,3,rep,packed,name=asns,proto3" json:"asns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cause) Reset() {
+	*x = Cause{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cause) ProtoMessage() {}
+
+func (x *Cause) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cause.ProtoReflect.Descriptor instead.
+func (*Cause) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Cause) GetKind() CauseKind {
+	if x != nil {
+		return x.Kind
+	}
+	return CauseKind_CAUSE_KIND_UNSPECIFIED
+}
+
+func (x *Cause) GetEnds() []*Suspect {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *Cause) GetAsns() []uint32 {
+	if x != nil {
+		return x.Asns
+	}
+	return nil
+}
+
+// Effect is what one round of an event did to the reported paths that pass the request's filter.
+type Effect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest round that moved any of them.
+	Round uint32 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Harm  Harm   `protobuf:"varint,2,opt,name=harm,proto3,enum=changewatch.v1.Harm" json:"harm,omitempty"`
+	Paths uint32 `protobuf:"varint,3,opt,name=paths,proto3" json:"paths,omitempty"`
+	// Those whose new route is refused, loops or goes dark, and those whose new route is not known yet.
+	Unreachable uint32 `protobuf:"varint,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unknown     uint32 `protobuf:"varint,5,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// How many paths were read. If that is fewer than all, unreachable and unknown are estimates.
+	Sampled uint32 `protobuf:"varint,6,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	// Medians of the sampled paths that were timed both before and after. Zero if too few were.
+	RttBeforeMs float64 `protobuf:"fixed64,7,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
+	RttAfterMs  float64 `protobuf:"fixed64,8,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
+	// The three heaviest labels or, failing those, origins or vantage points.
+	Hit           []*Share `protobuf:"bytes,9,rep,name=hit,proto3" json:"hit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effect) Reset() {
+	*x = Effect{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effect) ProtoMessage() {}
+
+func (x *Effect) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effect.ProtoReflect.Descriptor instead.
+func (*Effect) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Effect) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Effect) GetHarm() Harm {
+	if x != nil {
+		return x.Harm
+	}
+	return Harm_HARM_UNSPECIFIED
+}
+
+func (x *Effect) GetPaths() uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
+func (x *Effect) GetUnreachable() uint32 {
+	if x != nil {
+		return x.Unreachable
+	}
+	return 0
+}
+
+func (x *Effect) GetUnknown() uint32 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
+func (x *Effect) GetSampled() uint32 {
+	if x != nil {
+		return x.Sampled
+	}
+	return 0
+}
+
+func (x *Effect) GetRttBeforeMs() float64 {
+	if x != nil {
+		return x.RttBeforeMs
+	}
+	return 0
+}
+
+func (x *Effect) GetRttAfterMs() float64 {
+	if x != nil {
+		return x.RttAfterMs
+	}
+	return 0
+}
+
+func (x *Effect) GetHit() []*Share {
+	if x != nil {
+		return x.Hit
+	}
+	return nil
+}
+
+// Recovery says whether a closed event's paths came back to the routes that they had before it.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whatever has moved them since.
+	Back uint32 `protobuf:"varint,1,opt,name=back,proto3" json:"back,omitempty"`
+	// Their route is current, and another.
+	Away uint32 `protobuf:"varint,2,opt,name=away,proto3" json:"away,omitempty"`
+	// No probe has settled their route yet.
+	Unsure uint32 `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// How many paths were read. If that is fewer than all, the rest are estimates. ListUnreturned is exact.
+	Sampled       uint32 `protobuf:"varint,4,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Recovery) GetBack() uint32 {
+	if x != nil {
+		return x.Back
+	}
+	return 0
+}
+
+func (x *Recovery) GetAway() uint32 {
+	if x != nil {
+		return x.Away
+	}
+	return 0
+}
+
+func (x *Recovery) GetUnsure() uint32 {
+	if x != nil {
+		return x.Unsure
+	}
+	return 0
+}
+
+func (x *Recovery) GetSampled() uint32 {
+	if x != nil {
+		return x.Sampled
+	}
+	return 0
+}
+
 type Suspect struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -303,7 +794,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[1]
+	mi := &file_changewatch_v1_event_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +806,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[1]
+	mi := &file_changewatch_v1_event_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +819,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{1}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Suspect) GetAddress() string {
@@ -368,14 +859,16 @@ type Tally struct {
 	// How many vantage points have a reported path.
 	VantagePoints uint32 `protobuf:"varint,6,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	// When the oldest pending path became so.
-	PendingSince  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
+	PendingSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
+	// How many shards have yet to take in the event as it now stands. While any has, missing allows for their paths.
+	ShardsBehind  uint32 `protobuf:"varint,10,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[2]
+	mi := &file_changewatch_v1_event_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +880,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[2]
+	mi := &file_changewatch_v1_event_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +893,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{2}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tally) GetTotal() uint32 {
@@ -452,6 +945,13 @@ func (x *Tally) GetPendingSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Tally) GetShardsBehind() uint32 {
+	if x != nil {
+		return x.ShardsBehind
+	}
+	return 0
+}
+
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any status if empty.
@@ -459,21 +959,25 @@ type ListEventsRequest struct {
 	// Events that were going on at some moment of [since, until).
 	Since *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
 	Until *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	// Only reported paths that match are counted, and events with none are left out.
+	// Only reported paths that match are counted, and events with none in any round of that time are left out.
 	Filter   *PathFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
 	MinPaths uint32      `protobuf:"varint,5,opt,name=min_paths,json=minPaths,proto3" json:"min_paths,omitempty"`
 	// 100 by default and 1,000 at most.
 	PageSize  uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Give an empty answer its coverage even without a filter. That reads every path, so do not poll with it.
-	Coverage      bool `protobuf:"varint,8,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Coverage bool `protobuf:"varint,8,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Leave out background events.
+	NoBackground bool `protobuf:"varint,9,opt,name=no_background,json=noBackground,proto3" json:"no_background,omitempty"`
+	// Fill in each event's effect and headline. A page may then be short without being the last.
+	Effects       bool `protobuf:"varint,10,opt,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[3]
+	mi := &file_changewatch_v1_event_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +989,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[3]
+	mi := &file_changewatch_v1_event_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +1002,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{3}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListEventsRequest) GetStatuses() []EventStatus {
@@ -557,6 +1061,20 @@ func (x *ListEventsRequest) GetCoverage() bool {
 	return false
 }
 
+func (x *ListEventsRequest) GetNoBackground() bool {
+	if x != nil {
+		return x.NoBackground
+	}
+	return false
+}
+
+func (x *ListEventsRequest) GetEffects() bool {
+	if x != nil {
+		return x.Effects
+	}
+	return false
+}
+
 // PathFilter picks paths by their ends. Every field that is set must match.
 type PathFilter struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -573,7 +1091,7 @@ type PathFilter struct {
 
 func (x *PathFilter) Reset() {
 	*x = PathFilter{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	mi := &file_changewatch_v1_event_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +1103,7 @@ func (x *PathFilter) String() string {
 func (*PathFilter) ProtoMessage() {}
 
 func (x *PathFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	mi := &file_changewatch_v1_event_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +1116,7 @@ func (x *PathFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathFilter.ProtoReflect.Descriptor instead.
 func (*PathFilter) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathFilter) GetVantagePoint() string {
@@ -633,8 +1151,9 @@ type ListEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Newest first.
-	Events        []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Set if the list is cut.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Set if no event was found and the request has a filter or asks for it: how much that silence is worth.
 	Coverage      *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -643,7 +1162,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[5]
+	mi := &file_changewatch_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +1174,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[5]
+	mi := &file_changewatch_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +1187,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{5}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -707,13 +1226,15 @@ type Coverage struct {
 	CheckedLastHour   uint32                 `protobuf:"varint,3,opt,name=checked_last_hour,json=checkedLastHour,proto3" json:"checked_last_hour,omitempty"`
 	CheckedLastDay    uint32                 `protobuf:"varint,4,opt,name=checked_last_day,json=checkedLastDay,proto3" json:"checked_last_day,omitempty"`
 	OldestCheck       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=oldest_check,json=oldestCheck,proto3" json:"oldest_check,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If no path matches the filter's address: the tracked destination that stands for its network, if there is one.
+	Nearest       string `protobuf:"bytes,6,opt,name=nearest,proto3" json:"nearest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[6]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +1246,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[6]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +1259,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{6}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Coverage) GetPaths() uint32 {
@@ -776,19 +1297,32 @@ func (x *Coverage) GetOldestCheck() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Coverage) GetNearest() string {
+	if x != nil {
+		return x.Nearest
+	}
+	return ""
+}
+
 type GetEventRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of a merged event leads to the event that it joined.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Also rank who is affected, which reads every reported path, and list this many of each.
-	Top           uint32 `protobuf:"varint,2,opt,name=top,proto3" json:"top,omitempty"`
+	Top uint32 `protobuf:"varint,2,opt,name=top,proto3" json:"top,omitempty"`
+	// Also fill in the event's effect and headline and, if it is closed, its recovery.
+	Effect bool `protobuf:"varint,3,opt,name=effect,proto3" json:"effect,omitempty"`
+	// Count and rank only the paths that match.
+	Filter *PathFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Give the event as it was in this round, with that round's counts; the latest if zero.
+	Round         uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEventRequest) Reset() {
 	*x = GetEventRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[7]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1334,7 @@ func (x *GetEventRequest) String() string {
 func (*GetEventRequest) ProtoMessage() {}
 
 func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[7]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1347,7 @@ func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventRequest.ProtoReflect.Descriptor instead.
 func (*GetEventRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{7}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetEventRequest) GetId() uint64 {
@@ -830,6 +1364,27 @@ func (x *GetEventRequest) GetTop() uint32 {
 	return 0
 }
 
+func (x *GetEventRequest) GetEffect() bool {
+	if x != nil {
+		return x.Effect
+	}
+	return false
+}
+
+func (x *GetEventRequest) GetFilter() *PathFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *GetEventRequest) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 type GetEventResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -842,14 +1397,19 @@ type GetEventResponse struct {
 	// Named like "AS64500".
 	TopOrigins []*Share `protobuf:"bytes,6,rep,name=top_origins,json=topOrigins,proto3" json:"top_origins,omitempty"`
 	// Named like "customer=acme".
-	TopLabels     []*Share `protobuf:"bytes,7,rep,name=top_labels,json=topLabels,proto3" json:"top_labels,omitempty"`
+	TopLabels []*Share  `protobuf:"bytes,7,rep,name=top_labels,json=topLabels,proto3" json:"top_labels,omitempty"`
+	Recovery  *Recovery `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The id that was asked for, if that event was merged into this one.
+	MergedFrom uint64 `protobuf:"varint,9,opt,name=merged_from,json=mergedFrom,proto3" json:"merged_from,omitempty"`
+	// With top: the weight of all the reported paths, as in Share.
+	Weight        float64 `protobuf:"fixed64,10,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEventResponse) Reset() {
 	*x = GetEventResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1421,7 @@ func (x *GetEventResponse) String() string {
 func (*GetEventResponse) ProtoMessage() {}
 
 func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1434,7 @@ func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventResponse.ProtoReflect.Descriptor instead.
 func (*GetEventResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetEventResponse) GetAsOf() *timestamppb.Timestamp {
@@ -926,18 +1486,41 @@ func (x *GetEventResponse) GetTopLabels() []*Share {
 	return nil
 }
 
-// Share is a number of reported paths that have something in common.
+func (x *GetEventResponse) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *GetEventResponse) GetMergedFrom() uint64 {
+	if x != nil {
+		return x.MergedFrom
+	}
+	return 0
+}
+
+func (x *GetEventResponse) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// Share is a number of reported paths that have something in common. Shares are ranked by weight.
 type Share struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Paths         uint32                 `protobuf:"varint,2,opt,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paths uint32                 `protobuf:"varint,2,opt,name=paths,proto3" json:"paths,omitempty"`
+	// The sum of those paths' destinations' weights, which are 1 unless a list says otherwise.
+	Weight        float64 `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[9]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1532,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[9]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1545,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Share) GetName() string {
@@ -979,6 +1562,13 @@ func (x *Share) GetPaths() uint32 {
 	return 0
 }
 
+func (x *Share) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 // ChangeKey names one row of the history.
 type ChangeKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -991,7 +1581,7 @@ type ChangeKey struct {
 
 func (x *ChangeKey) Reset() {
 	*x = ChangeKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1593,7 @@ func (x *ChangeKey) String() string {
 func (*ChangeKey) ProtoMessage() {}
 
 func (x *ChangeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1606,7 @@ func (x *ChangeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKey.ProtoReflect.Descriptor instead.
 func (*ChangeKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeKey) GetVantagePoint() string {
@@ -1045,7 +1635,8 @@ type ListPathsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The paths that this event accounts for.
 	EventId uint64 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
-	// The paths whose route crosses this hop. A private address needs filter.vantage_point.
+	// The paths whose route crosses this hop: an address, several with commas between, or a name from the inventory.
+	// With event_id, either the old or the new route does. A private address needs filter.vantage_point.
 	Through string `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
 	// The account of one change: the paths that crossed its zones at the time, each with its state.
 	ZonesOf *ChangeKey `protobuf:"bytes,3,opt,name=zones_of,json=zonesOf,proto3" json:"zones_of,omitempty"`
@@ -1067,14 +1658,18 @@ type ListPathsRequest struct {
 	// For CountPaths, with filter.vantage_point: also return the paths as sets, numbered as in GetMembership.
 	Sets bool `protobuf:"varint,13,opt,name=sets,proto3" json:"sets,omitempty"`
 	// Only about one path in this many, picked by a hash. A larger number picks among the same paths.
-	OneIn         uint32 `protobuf:"varint,14,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
+	OneIn uint32 `protobuf:"varint,14,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
+	// With event_id: this round of it; the latest if zero.
+	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
+	// Only the paths that are refused, loop or go dark: in an event, those that it made so.
+	Unreachable   bool `protobuf:"varint,20,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1681,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1694,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListPathsRequest) GetEventId() uint64 {
@@ -1200,6 +1795,20 @@ func (x *ListPathsRequest) GetOneIn() uint32 {
 	return 0
 }
 
+func (x *ListPathsRequest) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ListPathsRequest) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
 type PathKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VantagePoint  string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
@@ -1210,7 +1819,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1831,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1844,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PathKey) GetVantagePoint() string {
@@ -1266,7 +1875,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1887,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1900,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1332,19 +1941,21 @@ type Path struct {
 	// In an event: the route that it moved the path to, measured or predicted; unset if it did not, or nothing is known.
 	NewRoute *Route `protobuf:"bytes,5,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
 	// Outside an event: the path's route, with the same meanings as in GetRouteResponse.
-	Route         *Route                 `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
-	Current       *bool                  `protobuf:"varint,7,opt,name=current,proto3,oneof" json:"current,omitempty"`
-	Staleness     Staleness              `protobuf:"varint,8,opt,name=staleness,proto3,enum=changewatch.v1.Staleness" json:"staleness,omitempty"`
-	CheckedAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
-	Imported      bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
-	OwnFlow       bool                   `protobuf:"varint,11,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	Route     *Route                 `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	Current   *bool                  `protobuf:"varint,7,opt,name=current,proto3,oneof" json:"current,omitempty"`
+	Staleness Staleness              `protobuf:"varint,8,opt,name=staleness,proto3,enum=changewatch.v1.Staleness" json:"staleness,omitempty"`
+	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
+	Imported  bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
+	OwnFlow   bool                   `protobuf:"varint,11,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	// In an event, with routes, for a changed path: the probe that showed it to have moved.
+	Proof         *Proof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Path) Reset() {
 	*x = Path{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1967,7 @@ func (x *Path) String() string {
 func (*Path) ProtoMessage() {}
 
 func (x *Path) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1980,7 @@ func (x *Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Path.ProtoReflect.Descriptor instead.
 func (*Path) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Path) GetVantagePoint() string {
@@ -1449,6 +2060,75 @@ func (x *Path) GetOwnFlow() bool {
 	return false
 }
 
+func (x *Path) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// Proof is a probe on one path that showed it to have left its old route.
+type Proof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// Who answered a single probe at this TTL. Both are unset if it was a trace, which the path's history has at that time.
+	Ttl           uint32 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Hop           string `protobuf:"bytes,3,opt,name=hop,proto3" json:"hop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Proof) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Proof) GetTtl() uint32 {
+	if x != nil {
+		return x.Ttl
+	}
+	return 0
+}
+
+func (x *Proof) GetHop() string {
+	if x != nil {
+		return x.Hop
+	}
+	return ""
+}
+
 type CountPathsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1463,7 +2143,7 @@ type CountPathsResponse struct {
 
 func (x *CountPathsResponse) Reset() {
 	*x = CountPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +2155,7 @@ func (x *CountPathsResponse) String() string {
 func (*CountPathsResponse) ProtoMessage() {}
 
 func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +2168,7 @@ func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountPathsResponse.ProtoReflect.Descriptor instead.
 func (*CountPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1535,7 +2215,7 @@ type MembershipRequest struct {
 
 func (x *MembershipRequest) Reset() {
 	*x = MembershipRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +2227,7 @@ func (x *MembershipRequest) String() string {
 func (*MembershipRequest) ProtoMessage() {}
 
 func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +2240,7 @@ func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRequest.ProtoReflect.Descriptor instead.
 func (*MembershipRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MembershipRequest) GetEventId() uint64 {
@@ -1608,7 +2288,7 @@ type MembershipUpdate struct {
 
 func (x *MembershipUpdate) Reset() {
 	*x = MembershipUpdate{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +2300,7 @@ func (x *MembershipUpdate) String() string {
 func (*MembershipUpdate) ProtoMessage() {}
 
 func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +2313,7 @@ func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipUpdate.ProtoReflect.Descriptor instead.
 func (*MembershipUpdate) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembershipUpdate) GetAsOf() *timestamppb.Timestamp {
@@ -1691,7 +2371,7 @@ type Numbering struct {
 
 func (x *Numbering) Reset() {
 	*x = Numbering{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +2383,7 @@ func (x *Numbering) String() string {
 func (*Numbering) ProtoMessage() {}
 
 func (x *Numbering) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +2396,7 @@ func (x *Numbering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbering.ProtoReflect.Descriptor instead.
 func (*Numbering) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Numbering) GetShard() uint32 {
@@ -1757,7 +2437,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +2449,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2462,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Account) GetEventId() uint64 {
@@ -1839,7 +2519,7 @@ type PathSet struct {
 
 func (x *PathSet) Reset() {
 	*x = PathSet{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2531,7 @@ func (x *PathSet) String() string {
 func (*PathSet) ProtoMessage() {}
 
 func (x *PathSet) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2544,7 @@ func (x *PathSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathSet.ProtoReflect.Descriptor instead.
 func (*PathSet) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PathSet) GetState() PathState {
@@ -1884,14 +2564,18 @@ func (x *PathSet) GetDestinations() []byte {
 type WatchEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last response that was handled. If empty, the watch starts with the events that are open.
-	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Fill in each event's effect and headline.
+	Effects bool `protobuf:"varint,2,opt,name=effects,proto3" json:"effects,omitempty"`
+	// Leave out background events.
+	NoBackground  bool `protobuf:"varint,3,opt,name=no_background,json=noBackground,proto3" json:"no_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2587,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2600,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchEventsRequest) GetCursor() string {
@@ -1926,11 +2610,26 @@ func (x *WatchEventsRequest) GetCursor() string {
 	return ""
 }
 
+func (x *WatchEventsRequest) GetEffects() bool {
+	if x != nil {
+		return x.Effects
+	}
+	return false
+}
+
+func (x *WatchEventsRequest) GetNoBackground() bool {
+	if x != nil {
+		return x.NoBackground
+	}
+	return false
+}
+
 // One comes at least each second, so that silence means a broken connection.
 type WatchEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	// Events that opened or closed, or whose counts changed.
+	// Events that opened or closed, or whose counts changed. One whose later round was merged comes twice:
+	// as merged, and then as its round before, which still stands.
 	Events        []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	Cursor        string   `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1939,7 +2638,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2650,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2663,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1998,7 +2697,7 @@ type ExplainPathRequest struct {
 
 func (x *ExplainPathRequest) Reset() {
 	*x = ExplainPathRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2709,7 @@ func (x *ExplainPathRequest) String() string {
 func (*ExplainPathRequest) ProtoMessage() {}
 
 func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2722,7 @@ func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathRequest.ProtoReflect.Descriptor instead.
 func (*ExplainPathRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExplainPathRequest) GetVantagePoint() string {
@@ -2053,7 +2752,7 @@ type ExplainPathResponse struct {
 
 func (x *ExplainPathResponse) Reset() {
 	*x = ExplainPathResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2764,7 @@ func (x *ExplainPathResponse) String() string {
 func (*ExplainPathResponse) ProtoMessage() {}
 
 func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2777,7 @@ func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathResponse.ProtoReflect.Descriptor instead.
 func (*ExplainPathResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExplainPathResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2122,7 +2821,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2833,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2846,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Standing) GetEventId() uint64 {
@@ -2184,7 +2883,7 @@ type HintRequest struct {
 
 func (x *HintRequest) Reset() {
 	*x = HintRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2895,7 @@ func (x *HintRequest) String() string {
 func (*HintRequest) ProtoMessage() {}
 
 func (x *HintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2908,7 @@ func (x *HintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
 func (*HintRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HintRequest) GetHops() []string {
@@ -2237,7 +2936,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xeb\x03\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\x05\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -2252,11 +2951,45 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"mergedInto\x12+\n" +
 	"\x05tally\x18\n" +
 	" \x01(\v2\x15.changewatch.v1.TallyR\x05tally\x12 \n" +
-	"\vmaintenance\x18\x14 \x01(\tR\vmaintenance\"I\n" +
+	"\vmaintenance\x18\x14 \x01(\tR\vmaintenance\x12-\n" +
+	"\x06rounds\x18\x15 \x03(\v2\x15.changewatch.v1.RoundR\x06rounds\x12+\n" +
+	"\x05cause\x18\x16 \x01(\v2\x15.changewatch.v1.CauseR\x05cause\x12\x1e\n" +
+	"\n" +
+	"background\x18\x17 \x01(\bR\n" +
+	"background\x12.\n" +
+	"\x06effect\x18\x18 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12\x1a\n" +
+	"\bheadline\x18\x19 \x01(\tR\bheadline\"\xe4\x01\n" +
+	"\x05Round\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x125\n" +
+	"\bbegan_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
+	"\tclosed_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bclosedAt\x12\x19\n" +
+	"\x05paths\x18\x04 \x01(\rH\x00R\x05paths\x88\x01\x01\x12.\n" +
+	"\x06effect\x18\x05 \x01(\v2\x16.changewatch.v1.EffectR\x06effectB\b\n" +
+	"\x06_paths\"w\n" +
+	"\x05Cause\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
+	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
+	"\x04asns\x18\x03 \x03(\rR\x04asns\"\xa3\x02\n" +
+	"\x06Effect\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
+	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
+	"\x05paths\x18\x03 \x01(\rR\x05paths\x12 \n" +
+	"\vunreachable\x18\x04 \x01(\rR\vunreachable\x12\x18\n" +
+	"\aunknown\x18\x05 \x01(\rR\aunknown\x12\x18\n" +
+	"\asampled\x18\x06 \x01(\rR\asampled\x12\"\n" +
+	"\rrtt_before_ms\x18\a \x01(\x01R\vrttBeforeMs\x12 \n" +
+	"\frtt_after_ms\x18\b \x01(\x01R\n" +
+	"rttAfterMs\x12'\n" +
+	"\x03hit\x18\t \x03(\v2\x15.changewatch.v1.ShareR\x03hit\"d\n" +
+	"\bRecovery\x12\x12\n" +
+	"\x04back\x18\x01 \x01(\rR\x04back\x12\x12\n" +
+	"\x04away\x18\x02 \x01(\rR\x04away\x12\x16\n" +
+	"\x06unsure\x18\x03 \x01(\rR\x06unsure\x12\x18\n" +
+	"\asampled\x18\x04 \x01(\rR\asampled\"I\n" +
 	"\aSuspect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xd5\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xfa\x02\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x129\n" +
 	"\x06states\x18\x02 \x03(\v2!.changewatch.v1.Tally.StatesEntryR\x06states\x12\x1a\n" +
@@ -2264,10 +2997,12 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\amissing\x18\x04 \x01(\rR\amissing\x12\"\n" +
 	"\fcompleteness\x18\x05 \x01(\x01R\fcompleteness\x12%\n" +
 	"\x0evantage_points\x18\x06 \x01(\rR\rvantagePoints\x12?\n" +
-	"\rpending_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\fpendingSince\x1a9\n" +
+	"\rpending_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\fpendingSince\x12#\n" +
+	"\rshards_behind\x18\n" +
+	" \x01(\rR\fshardsBehind\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd9\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x03\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -2277,7 +3012,10 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\tpage_size\x18\x06 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12\x1a\n" +
-	"\bcoverage\x18\b \x01(\bR\bcoverage\"\xd6\x01\n" +
+	"\bcoverage\x18\b \x01(\bR\bcoverage\x12#\n" +
+	"\rno_background\x18\t \x01(\bR\fnoBackground\x12\x18\n" +
+	"\aeffects\x18\n" +
+	" \x01(\bR\aeffects\"\xd6\x01\n" +
 	"\n" +
 	"PathFilter\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
@@ -2291,16 +3029,20 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.changewatch.v1.EventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x124\n" +
-	"\bcoverage\x18\x04 \x01(\v2\x18.changewatch.v1.CoverageR\bcoverage\"\xe5\x01\n" +
+	"\bcoverage\x18\x04 \x01(\v2\x18.changewatch.v1.CoverageR\bcoverage\"\xff\x01\n" +
 	"\bCoverage\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12.\n" +
 	"\x13checked_last_minute\x18\x02 \x01(\rR\x11checkedLastMinute\x12*\n" +
 	"\x11checked_last_hour\x18\x03 \x01(\rR\x0fcheckedLastHour\x12(\n" +
 	"\x10checked_last_day\x18\x04 \x01(\rR\x0echeckedLastDay\x12=\n" +
-	"\foldest_check\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\voldestCheck\"3\n" +
+	"\foldest_check\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\voldestCheck\x12\x18\n" +
+	"\anearest\x18\x06 \x01(\tR\anearest\"\x95\x01\n" +
 	"\x0fGetEventRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
-	"\x03top\x18\x02 \x01(\rR\x03top\"\xeb\x02\n" +
+	"\x03top\x18\x02 \x01(\rR\x03top\x12\x16\n" +
+	"\x06effect\x18\x03 \x01(\bR\x06effect\x122\n" +
+	"\x06filter\x18\x04 \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x14\n" +
+	"\x05round\x18\x0f \x01(\rR\x05round\"\xda\x03\n" +
 	"\x10GetEventResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x14\n" +
@@ -2310,14 +3052,20 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\vtop_origins\x18\x06 \x03(\v2\x15.changewatch.v1.ShareR\n" +
 	"topOrigins\x124\n" +
 	"\n" +
-	"top_labels\x18\a \x03(\v2\x15.changewatch.v1.ShareR\ttopLabels\"1\n" +
+	"top_labels\x18\a \x03(\v2\x15.changewatch.v1.ShareR\ttopLabels\x124\n" +
+	"\brecovery\x18\b \x01(\v2\x18.changewatch.v1.RecoveryR\brecovery\x12\x1f\n" +
+	"\vmerged_from\x18\t \x01(\x04R\n" +
+	"mergedFrom\x12\x16\n" +
+	"\x06weight\x18\n" +
+	" \x01(\x01R\x06weight\"I\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05paths\x18\x02 \x01(\rR\x05paths\"~\n" +
+	"\x05paths\x18\x02 \x01(\rR\x05paths\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"~\n" +
 	"\tChangeKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xf0\x03\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xa8\x04\n" +
 	"\x10ListPathsRequest\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\tR\athrough\x124\n" +
@@ -2334,7 +3082,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"page_token\x18\v \x01(\tR\tpageToken\x12+\n" +
 	"\x04only\x18\f \x03(\v2\x17.changewatch.v1.PathKeyR\x04only\x12\x12\n" +
 	"\x04sets\x18\r \x01(\bR\x04sets\x12\x15\n" +
-	"\x06one_in\x18\x0e \x01(\rR\x05oneIn\"P\n" +
+	"\x06one_in\x18\x0e \x01(\rR\x05oneIn\x12\x14\n" +
+	"\x05round\x18\x0f \x01(\rR\x05round\x12 \n" +
+	"\vunreachable\x18\x14 \x01(\bR\vunreachable\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xb5\x01\n" +
@@ -2342,7 +3092,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12*\n" +
 	"\x05paths\x18\x02 \x03(\v2\x14.changewatch.v1.PathR\x05paths\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
-	"\thop_table\x18\x04 \x03(\tR\bhopTable\"\xe9\x03\n" +
+	"\thop_table\x18\x04 \x03(\tR\bhopTable\"\x96\x04\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
@@ -2356,9 +3106,14 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"checked_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcheckedAt\x12\x1a\n" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12\x19\n" +
-	"\bown_flow\x18\v \x01(\bR\aownFlowB\n" +
+	"\bown_flow\x18\v \x01(\bR\aownFlow\x12+\n" +
+	"\x05proof\x18\x0f \x01(\v2\x15.changewatch.v1.ProofR\x05proofB\n" +
 	"\n" +
-	"\b_current\"\x93\x02\n" +
+	"\b_current\"W\n" +
+	"\x05Proof\x12*\n" +
+	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x10\n" +
+	"\x03ttl\x18\x02 \x01(\rR\x03ttl\x12\x10\n" +
+	"\x03hop\x18\x03 \x01(\tR\x03hop\"\x93\x02\n" +
 	"\x12CountPathsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12F\n" +
@@ -2394,9 +3149,11 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\apartial\x18\x06 \x01(\bR\apartial\"^\n" +
 	"\aPathSet\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.changewatch.v1.PathStateR\x05state\x12\"\n" +
-	"\fdestinations\x18\x02 \x01(\fR\fdestinations\",\n" +
+	"\fdestinations\x18\x02 \x01(\fR\fdestinations\"k\n" +
 	"\x12WatchEventsRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\x8d\x01\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
+	"\aeffects\x18\x02 \x01(\bR\aeffects\x12#\n" +
+	"\rno_background\x18\x03 \x01(\bR\fnoBackground\"\x8d\x01\n" +
 	"\x13WatchEventsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.changewatch.v1.EventR\x06events\x12\x16\n" +
@@ -2437,7 +3194,19 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x13PATH_STATE_EXCLUDED\x10\n" +
 	"\x12\x19\n" +
 	"\x15PATH_STATE_SUPERSEDED\x10\v\x12\x15\n" +
-	"\x11PATH_STATE_UNDONE\x10\fB!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
+	"\x11PATH_STATE_UNDONE\x10\f*\x9a\x01\n" +
+	"\tCauseKind\x12\x1a\n" +
+	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fCAUSE_KIND_LINK\x10\x01\x12\x15\n" +
+	"\x11CAUSE_KIND_ROUTER\x10\x02\x12\x15\n" +
+	"\x11CAUSE_KIND_BORDER\x10\x03\x12\x15\n" +
+	"\x11CAUSE_KIND_ORIGIN\x10\x04\x12\x17\n" +
+	"\x13CAUSE_KIND_BALANCER\x10\x05*V\n" +
+	"\x04Harm\x12\x14\n" +
+	"\x10HARM_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rHARM_REROUTED\x10\x01\x12\x0f\n" +
+	"\vHARM_SLOWER\x10\x02\x12\x14\n" +
+	"\x10HARM_UNREACHABLE\x10\x03B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
 
 var (
 	file_changewatch_v1_event_proto_rawDescOnce sync.Once
@@ -2451,107 +3220,128 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_event_proto_rawDescData
 }
 
-var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
-	(*Event)(nil),                 // 2: changewatch.v1.Event
-	(*Suspect)(nil),               // 3: changewatch.v1.Suspect
-	(*Tally)(nil),                 // 4: changewatch.v1.Tally
-	(*ListEventsRequest)(nil),     // 5: changewatch.v1.ListEventsRequest
-	(*PathFilter)(nil),            // 6: changewatch.v1.PathFilter
-	(*ListEventsResponse)(nil),    // 7: changewatch.v1.ListEventsResponse
-	(*Coverage)(nil),              // 8: changewatch.v1.Coverage
-	(*GetEventRequest)(nil),       // 9: changewatch.v1.GetEventRequest
-	(*GetEventResponse)(nil),      // 10: changewatch.v1.GetEventResponse
-	(*Share)(nil),                 // 11: changewatch.v1.Share
-	(*ChangeKey)(nil),             // 12: changewatch.v1.ChangeKey
-	(*ListPathsRequest)(nil),      // 13: changewatch.v1.ListPathsRequest
-	(*PathKey)(nil),               // 14: changewatch.v1.PathKey
-	(*ListPathsResponse)(nil),     // 15: changewatch.v1.ListPathsResponse
-	(*Path)(nil),                  // 16: changewatch.v1.Path
-	(*CountPathsResponse)(nil),    // 17: changewatch.v1.CountPathsResponse
-	(*MembershipRequest)(nil),     // 18: changewatch.v1.MembershipRequest
-	(*MembershipUpdate)(nil),      // 19: changewatch.v1.MembershipUpdate
-	(*Numbering)(nil),             // 20: changewatch.v1.Numbering
-	(*Account)(nil),               // 21: changewatch.v1.Account
-	(*PathSet)(nil),               // 22: changewatch.v1.PathSet
-	(*WatchEventsRequest)(nil),    // 23: changewatch.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 24: changewatch.v1.WatchEventsResponse
-	(*ExplainPathRequest)(nil),    // 25: changewatch.v1.ExplainPathRequest
-	(*ExplainPathResponse)(nil),   // 26: changewatch.v1.ExplainPathResponse
-	(*Standing)(nil),              // 27: changewatch.v1.Standing
-	(*HintRequest)(nil),           // 28: changewatch.v1.HintRequest
-	nil,                           // 29: changewatch.v1.Tally.StatesEntry
-	nil,                           // 30: changewatch.v1.PathFilter.LabelsEntry
-	nil,                           // 31: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*Change)(nil),                // 33: changewatch.v1.Change
-	(*Route)(nil),                 // 34: changewatch.v1.Route
-	(Staleness)(0),                // 35: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 36: changewatch.v1.GetRouteResponse
+	(CauseKind)(0),                // 2: changewatch.v1.CauseKind
+	(Harm)(0),                     // 3: changewatch.v1.Harm
+	(*Event)(nil),                 // 4: changewatch.v1.Event
+	(*Round)(nil),                 // 5: changewatch.v1.Round
+	(*Cause)(nil),                 // 6: changewatch.v1.Cause
+	(*Effect)(nil),                // 7: changewatch.v1.Effect
+	(*Recovery)(nil),              // 8: changewatch.v1.Recovery
+	(*Suspect)(nil),               // 9: changewatch.v1.Suspect
+	(*Tally)(nil),                 // 10: changewatch.v1.Tally
+	(*ListEventsRequest)(nil),     // 11: changewatch.v1.ListEventsRequest
+	(*PathFilter)(nil),            // 12: changewatch.v1.PathFilter
+	(*ListEventsResponse)(nil),    // 13: changewatch.v1.ListEventsResponse
+	(*Coverage)(nil),              // 14: changewatch.v1.Coverage
+	(*GetEventRequest)(nil),       // 15: changewatch.v1.GetEventRequest
+	(*GetEventResponse)(nil),      // 16: changewatch.v1.GetEventResponse
+	(*Share)(nil),                 // 17: changewatch.v1.Share
+	(*ChangeKey)(nil),             // 18: changewatch.v1.ChangeKey
+	(*ListPathsRequest)(nil),      // 19: changewatch.v1.ListPathsRequest
+	(*PathKey)(nil),               // 20: changewatch.v1.PathKey
+	(*ListPathsResponse)(nil),     // 21: changewatch.v1.ListPathsResponse
+	(*Path)(nil),                  // 22: changewatch.v1.Path
+	(*Proof)(nil),                 // 23: changewatch.v1.Proof
+	(*CountPathsResponse)(nil),    // 24: changewatch.v1.CountPathsResponse
+	(*MembershipRequest)(nil),     // 25: changewatch.v1.MembershipRequest
+	(*MembershipUpdate)(nil),      // 26: changewatch.v1.MembershipUpdate
+	(*Numbering)(nil),             // 27: changewatch.v1.Numbering
+	(*Account)(nil),               // 28: changewatch.v1.Account
+	(*PathSet)(nil),               // 29: changewatch.v1.PathSet
+	(*WatchEventsRequest)(nil),    // 30: changewatch.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 31: changewatch.v1.WatchEventsResponse
+	(*ExplainPathRequest)(nil),    // 32: changewatch.v1.ExplainPathRequest
+	(*ExplainPathResponse)(nil),   // 33: changewatch.v1.ExplainPathResponse
+	(*Standing)(nil),              // 34: changewatch.v1.Standing
+	(*HintRequest)(nil),           // 35: changewatch.v1.HintRequest
+	nil,                           // 36: changewatch.v1.Tally.StatesEntry
+	nil,                           // 37: changewatch.v1.PathFilter.LabelsEntry
+	nil,                           // 38: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*Change)(nil),                // 40: changewatch.v1.Change
+	(*Route)(nil),                 // 41: changewatch.v1.Route
+	(Staleness)(0),                // 42: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 43: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	32, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	32, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	32, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	32, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
-	3,  // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
-	4,  // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
-	29, // 7: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	32, // 8: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	0,  // 9: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	32, // 10: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	32, // 11: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	6,  // 12: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	30, // 13: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	32, // 14: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	2,  // 15: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	8,  // 16: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	32, // 17: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	32, // 18: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	2,  // 19: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	33, // 20: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	11, // 21: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	11, // 22: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	11, // 23: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	32, // 24: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	12, // 25: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	32, // 26: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 27: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	6,  // 28: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	14, // 29: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	32, // 30: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	16, // 31: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	1,  // 32: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	34, // 33: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	34, // 34: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	34, // 35: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	35, // 36: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	32, // 37: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	32, // 38: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	31, // 39: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	21, // 40: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	1,  // 41: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	32, // 42: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	2,  // 43: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	20, // 44: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	21, // 45: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	22, // 46: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 47: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	32, // 48: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	2,  // 49: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	32, // 50: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	36, // 51: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	27, // 52: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	1,  // 53: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	39, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	39, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	39, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	39, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	9,  // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
+	10, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
+	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
+	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
+	7,  // 9: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
+	39, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	39, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	7,  // 12: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
+	2,  // 13: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
+	9,  // 14: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
+	3,  // 15: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
+	17, // 16: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	36, // 17: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	39, // 18: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	0,  // 19: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	39, // 20: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	39, // 21: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	12, // 22: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	37, // 23: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	39, // 24: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 25: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	14, // 26: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	39, // 27: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	12, // 28: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	39, // 29: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 30: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	40, // 31: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	17, // 32: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	17, // 33: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	17, // 34: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	8,  // 35: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	39, // 36: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	18, // 37: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	39, // 38: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 39: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	12, // 40: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	20, // 41: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	39, // 42: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	22, // 43: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	1,  // 44: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	41, // 45: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	41, // 46: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	41, // 47: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	42, // 48: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	39, // 49: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	23, // 50: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	39, // 51: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	39, // 52: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	38, // 53: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	28, // 54: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	1,  // 55: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	39, // 56: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 57: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	27, // 58: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	28, // 59: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	29, // 60: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 61: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	39, // 62: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 63: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	39, // 64: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 65: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	34, // 66: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	1,  // 67: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -2560,14 +3350,15 @@ func file_changewatch_v1_event_proto_init() {
 		return
 	}
 	file_changewatch_v1_route_proto_init()
-	file_changewatch_v1_event_proto_msgTypes[14].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   30,
+			NumEnums:      4,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

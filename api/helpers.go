@@ -21,21 +21,52 @@ func Name(e protoreflect.Enum) string {
 // Expand turns a compact page into a plain one.
 func (p *ListPathsResponse) Expand() {
 	var slab []string
+	expand := func(hops *[]string, refs *[]uint32) {
+		n := len(*refs)
+		if n == 0 {
+			return
+		}
+		if len(slab) < n {
+			slab = make([]string, max(n, 4096))
+		}
+		*hops, slab = slab[:n:n], slab[n:]
+		for i, ref := range *refs {
+			(*hops)[i] = p.HopTable[ref]
+		}
+		*refs = nil
+	}
 	for _, path := range p.GetPaths() {
 		for _, r := range [...]*Route{path.GetOldRoute(), path.GetNewRoute(), path.GetRoute()} {
-			n := len(r.GetHopRefs())
-			if n == 0 {
+			if r == nil {
 				continue
 			}
-			if len(slab) < n {
-				slab = make([]string, max(n, 4096))
+			expand(&r.Hops, &r.HopRefs)
+			for _, c := range r.Choices {
+				expand(&c.Others, &c.OtherRefs)
 			}
-			r.Hops, slab = slab[:n:n], slab[n:]
-			for i, ref := range r.HopRefs {
-				r.Hops[i] = p.HopTable[ref]
-			}
-			r.HopRefs = nil
 		}
 	}
 	p.HopTable = nil
+}
+
+// OneOf returns the equal-cost hops of which a predicted route crosses one at a TTL, likeliest first, or nil.
+func (r *Route) OneOf(ttl int) []string {
+	for _, c := range r.GetChoices() {
+		if int(c.GetTtl()) == ttl {
+			return append([]string{r.GetHops()[ttl-1]}, c.GetOthers()...)
+		}
+	}
+	return nil
+}
+
+// Add counts the paths of one more page. The count is as old as the first.
+func (c *CountPathsResponse) Add(page *ListPathsResponse) {
+	if c.AsOf == nil {
+		c.AsOf, c.States = page.GetAsOf(), map[string]uint32{}
+	}
+	for _, p := range page.GetPaths() {
+		if c.Paths++; p.GetState() != 0 {
+			c.States[Name(p.GetState())]++
+		}
+	}
 }

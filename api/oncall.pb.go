@@ -142,6 +142,8 @@ const (
 	NoticeKind_NOTICE_KIND_UPDATED      NoticeKind = 2
 	NoticeKind_NOTICE_KIND_CLOSED       NoticeKind = 3
 	NoticeKind_NOTICE_KIND_WINDOW_ENDED NoticeKind = 4
+	// The last of the paths that a window left behind has come back.
+	NoticeKind_NOTICE_KIND_PATHS_BACK NoticeKind = 5
 )
 
 // Enum value maps for NoticeKind.
@@ -152,6 +154,7 @@ var (
 		2: "NOTICE_KIND_UPDATED",
 		3: "NOTICE_KIND_CLOSED",
 		4: "NOTICE_KIND_WINDOW_ENDED",
+		5: "NOTICE_KIND_PATHS_BACK",
 	}
 	NoticeKind_value = map[string]int32{
 		"NOTICE_KIND_UNSPECIFIED":  0,
@@ -159,6 +162,7 @@ var (
 		"NOTICE_KIND_UPDATED":      2,
 		"NOTICE_KIND_CLOSED":       3,
 		"NOTICE_KIND_WINDOW_ENDED": 4,
+		"NOTICE_KIND_PATHS_BACK":   5,
 	}
 )
 
@@ -192,7 +196,9 @@ func (NoticeKind) EnumDescriptor() ([]byte, []int) {
 type DescribeEventRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of a merged event leads to the event that it joined.
-	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The latest if zero.
+	Round         uint32 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +240,13 @@ func (x *DescribeEventRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *DescribeEventRequest) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // Description is an event summed up for a person. Its size does not grow with the event's.
 type Description struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +265,10 @@ type Description struct {
 	// Oldest first, over all rounds. It is empty for a small event.
 	Progress []*Progress `protobuf:"bytes,10,rep,name=progress,proto3" json:"progress,omitempty"`
 	// The first change that was seen.
-	Example       *Change `protobuf:"bytes,11,opt,name=example,proto3" json:"example,omitempty"`
+	Example *Change `protobuf:"bytes,11,opt,name=example,proto3" json:"example,omitempty"`
+	// As in GetEventResponse.
+	Recovery      *Recovery `protobuf:"bytes,12,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	MergedFrom    uint64    `protobuf:"varint,13,opt,name=merged_from,json=mergedFrom,proto3" json:"merged_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +380,20 @@ func (x *Description) GetExample() *Change {
 	return nil
 }
 
+func (x *Description) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Description) GetMergedFrom() uint64 {
+	if x != nil {
+		return x.MergedFrom
+	}
+	return 0
+}
+
 // Impact is what an event did to some of its reported paths.
 type Impact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -373,9 +403,11 @@ type Impact struct {
 	Unreachable uint32 `protobuf:"varint,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Unknown     uint32 `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// Medians over the sampled paths that have a round-trip time past the change both before and after, and their number.
-	RttBeforeMs   float64 `protobuf:"fixed64,5,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
-	RttAfterMs    float64 `protobuf:"fixed64,6,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
-	Timed         uint32  `protobuf:"varint,7,opt,name=timed,proto3" json:"timed,omitempty"`
+	RttBeforeMs float64 `protobuf:"fixed64,5,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
+	RttAfterMs  float64 `protobuf:"fixed64,6,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
+	Timed       uint32  `protobuf:"varint,7,opt,name=timed,proto3" json:"timed,omitempty"`
+	// As in Share.
+	Weight        float64 `protobuf:"fixed64,8,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +487,13 @@ func (x *Impact) GetRttAfterMs() float64 {
 func (x *Impact) GetTimed() uint32 {
 	if x != nil {
 		return x.Timed
+	}
+	return 0
+}
+
+func (x *Impact) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
 	}
 	return 0
 }
@@ -1051,8 +1090,10 @@ type ListAlertsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Those that fire or closed in the last hour, newest first.
-	Alerts        []*Alert   `protobuf:"bytes,2,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	Backlogs      []*Backlog `protobuf:"bytes,3,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	Alerts   []*Alert   `protobuf:"bytes,2,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	Backlogs []*Backlog `protobuf:"bytes,3,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	// The windows that have ended with paths that are still not back. Each is an alert too.
+	NotBack       []*Window `protobuf:"bytes,4,rep,name=not_back,json=notBack,proto3" json:"not_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,7 +1149,14 @@ func (x *ListAlertsResponse) GetBacklogs() []*Backlog {
 	return nil
 }
 
-// Backlog is the notices that a webhook has not accepted yet.
+func (x *ListAlertsResponse) GetNotBack() []*Window {
+	if x != nil {
+		return x.NotBack
+	}
+	return nil
+}
+
+// Backlog is the notices that a webhook, or the alerts that an Alertmanager, has not accepted yet.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receiver      string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
@@ -1183,9 +1231,11 @@ type Window struct {
 	// The server sets the rest. These are the events that it has covered.
 	EventIds []uint64 `protobuf:"varint,7,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	// Set soon after the end.
-	Aftermath     *Aftermath `protobuf:"bytes,8,opt,name=aftermath,proto3" json:"aftermath,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Aftermath *Aftermath `protobuf:"bytes,8,opt,name=aftermath,proto3" json:"aftermath,omitempty"`
+	// The work is expected to cut paths off. Otherwise a rule about unreachable paths fires even in the window.
+	AllowUnreachable bool `protobuf:"varint,9,opt,name=allow_unreachable,json=allowUnreachable,proto3" json:"allow_unreachable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Window) Reset() {
@@ -1274,9 +1324,17 @@ func (x *Window) GetAftermath() *Aftermath {
 	return nil
 }
 
-// Aftermath is the paths that had not come back when a window ended.
+func (x *Window) GetAllowUnreachable() bool {
+	if x != nil {
+		return x.AllowUnreachable
+	}
+	return false
+}
+
+// Aftermath is the paths that have not come back since a window ended. They are counted again until all have.
 type Aftermath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// When they were found to be so many.
 	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Paths uint32                 `protobuf:"varint,2,opt,name=paths,proto3" json:"paths,omitempty"`
 	// The first 20. ListUnreturned gives them all.
@@ -1532,8 +1590,10 @@ type ListUnreturnedRequest struct {
 	// Fill in old_route and new_route.
 	Routes bool `protobuf:"varint,2,opt,name=routes,proto3" json:"routes,omitempty"`
 	// 1,000 by default and 10,000 at most.
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// In place of window: the paths that this event moved.
+	EventId       uint64 `protobuf:"varint,5,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,6 +1654,13 @@ func (x *ListUnreturnedRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListUnreturnedRequest) GetEventId() uint64 {
+	if x != nil {
+		return x.EventId
+	}
+	return 0
 }
 
 // Replaces the names of hops.
@@ -1713,8 +1780,11 @@ type ListInventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the interfaces whose router, name or site holds this, in any case.
 	Search string `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
-	// All if zero.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The most to list, with no page to follow. All if zero.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// At most 10,000. If it is zero, one answer holds them all, however large it is.
+	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,11 +1833,27 @@ func (x *ListInventoryRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListInventoryRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListInventoryRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListInventoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// By address.
-	Interfaces    []*Interface `protobuf:"bytes,2,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	Interfaces []*Interface `protobuf:"bytes,2,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1816,13 +1902,21 @@ func (x *ListInventoryResponse) GetInterfaces() []*Interface {
 	return nil
 }
 
+func (x *ListInventoryResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 var File_changewatch_v1_oncall_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"&\n" +
+	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
 	"\x14DescribeEventRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9c\x04\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"\xf3\x04\n" +
 	"\vDescription\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x18\n" +
@@ -1835,7 +1929,10 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\bnetworks\x18\t \x01(\v2\x15.changewatch.v1.GraphR\bnetworks\x124\n" +
 	"\bprogress\x18\n" +
 	" \x03(\v2\x18.changewatch.v1.ProgressR\bprogress\x120\n" +
-	"\aexample\x18\v \x01(\v2\x16.changewatch.v1.ChangeR\aexample\"\xca\x01\n" +
+	"\aexample\x18\v \x01(\v2\x16.changewatch.v1.ChangeR\aexample\x124\n" +
+	"\brecovery\x18\f \x01(\v2\x18.changewatch.v1.RecoveryR\brecovery\x12\x1f\n" +
+	"\vmerged_from\x18\r \x01(\x04R\n" +
+	"mergedFrom\"\xe2\x01\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12 \n" +
@@ -1844,7 +1941,8 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\rrtt_before_ms\x18\x05 \x01(\x01R\vrttBeforeMs\x12 \n" +
 	"\frtt_after_ms\x18\x06 \x01(\x01R\n" +
 	"rttAfterMs\x12\x14\n" +
-	"\x05timed\x18\a \x01(\rR\x05timed\"i\n" +
+	"\x05timed\x18\a \x01(\rR\x05timed\x12\x16\n" +
+	"\x06weight\x18\b \x01(\x01R\x06weight\"i\n" +
 	"\x05Graph\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.changewatch.v1.GraphNodeR\x05nodes\x12/\n" +
 	"\x05links\x18\x02 \x03(\v2\x19.changewatch.v1.GraphLinkR\x05links\"\xb7\x01\n" +
@@ -1887,15 +1985,16 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12+\n" +
 	"\x05alert\x18\x06 \x01(\v2\x15.changewatch.v1.AlertR\x05alert\x12.\n" +
 	"\x06window\x18\a \x01(\v2\x16.changewatch.v1.WindowR\x06window\"\x13\n" +
-	"\x11ListAlertsRequest\"\xa9\x01\n" +
+	"\x11ListAlertsRequest\"\xdc\x01\n" +
 	"\x12ListAlertsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06alerts\x18\x02 \x03(\v2\x15.changewatch.v1.AlertR\x06alerts\x123\n" +
-	"\bbacklogs\x18\x03 \x03(\v2\x17.changewatch.v1.BacklogR\bbacklogs\"s\n" +
+	"\bbacklogs\x18\x03 \x03(\v2\x17.changewatch.v1.BacklogR\bbacklogs\x121\n" +
+	"\bnot_back\x18\x04 \x03(\v2\x16.changewatch.v1.WindowR\anotBack\"s\n" +
 	"\aBacklog\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x18\n" +
 	"\anotices\x18\x02 \x01(\rR\anotices\x122\n" +
-	"\x06oldest\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\"\xa1\x02\n" +
+	"\x06oldest\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\"\xce\x02\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
@@ -1904,7 +2003,8 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x04asns\x18\x05 \x03(\rR\x04asns\x12%\n" +
 	"\x0evantage_points\x18\x06 \x03(\tR\rvantagePoints\x12\x1b\n" +
 	"\tevent_ids\x18\a \x03(\x04R\beventIds\x127\n" +
-	"\taftermath\x18\b \x01(\v2\x19.changewatch.v1.AftermathR\taftermath\"\x82\x01\n" +
+	"\taftermath\x18\b \x01(\v2\x19.changewatch.v1.AftermathR\taftermath\x12+\n" +
+	"\x11allow_unreachable\x18\t \x01(\bR\x10allowUnreachable\"\x82\x01\n" +
 	"\tAftermath\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x123\n" +
@@ -1917,13 +2017,14 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x12ListWindowsRequest\"x\n" +
 	"\x13ListWindowsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
-	"\awindows\x18\x02 \x03(\v2\x16.changewatch.v1.WindowR\awindows\"\x83\x01\n" +
+	"\awindows\x18\x02 \x03(\v2\x16.changewatch.v1.WindowR\awindows\"\x9e\x01\n" +
 	"\x15ListUnreturnedRequest\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\tR\x06window\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\bR\x06routes\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"P\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x19\n" +
+	"\bevent_id\x18\x05 \x01(\x04R\aeventId\"P\n" +
 	"\x13SetInventoryRequest\x129\n" +
 	"\n" +
 	"interfaces\x18\x01 \x03(\v2\x19.changewatch.v1.InterfaceR\n" +
@@ -1932,15 +2033,19 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06router\x18\x02 \x01(\tR\x06router\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"D\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"\x80\x01\n" +
 	"\x14ListInventoryRequest\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\tR\x06search\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x83\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"\xab\x01\n" +
 	"\x15ListInventoryResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x129\n" +
 	"\n" +
 	"interfaces\x18\x02 \x03(\v2\x19.changewatch.v1.InterfaceR\n" +
-	"interfaces*\x9d\x01\n" +
+	"interfaces\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken*\x9d\x01\n" +
 	"\bNodeKind\x12\x19\n" +
 	"\x15NODE_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17NODE_KIND_VANTAGE_POINT\x10\x01\x12\x11\n" +
@@ -1952,14 +2057,15 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x15LINK_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLINK_KIND_KEPT\x10\x01\x12\x12\n" +
 	"\x0eLINK_KIND_LEFT\x10\x02\x12\x14\n" +
-	"\x10LINK_KIND_JOINED\x10\x03*\x90\x01\n" +
+	"\x10LINK_KIND_JOINED\x10\x03*\xac\x01\n" +
 	"\n" +
 	"NoticeKind\x12\x1b\n" +
 	"\x17NOTICE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12NOTICE_KIND_OPENED\x10\x01\x12\x17\n" +
 	"\x13NOTICE_KIND_UPDATED\x10\x02\x12\x16\n" +
 	"\x12NOTICE_KIND_CLOSED\x10\x03\x12\x1c\n" +
-	"\x18NOTICE_KIND_WINDOW_ENDED\x10\x04B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
+	"\x18NOTICE_KIND_WINDOW_ENDED\x10\x04\x12\x1a\n" +
+	"\x16NOTICE_KIND_PATHS_BACK\x10\x05B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
 
 var (
 	file_changewatch_v1_oncall_proto_rawDescOnce sync.Once
@@ -2006,8 +2112,9 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
 	(*Event)(nil),                 // 28: changewatch.v1.Event
 	(*Change)(nil),                // 29: changewatch.v1.Change
-	(*PathKey)(nil),               // 30: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*Recovery)(nil),              // 30: changewatch.v1.Recovery
+	(*PathKey)(nil),               // 31: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	27, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
@@ -2020,40 +2127,42 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	6,  // 7: changewatch.v1.Description.networks:type_name -> changewatch.v1.Graph
 	9,  // 8: changewatch.v1.Description.progress:type_name -> changewatch.v1.Progress
 	29, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
-	7,  // 10: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
-	8,  // 11: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
-	0,  // 12: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
-	1,  // 13: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
-	27, // 14: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
-	27, // 15: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
-	27, // 16: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
-	27, // 17: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
-	4,  // 18: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
-	2,  // 19: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
-	27, // 20: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
-	11, // 21: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
-	16, // 22: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
-	27, // 23: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 24: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	15, // 25: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	27, // 26: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	27, // 27: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	27, // 28: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	17, // 29: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	27, // 30: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	30, // 31: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	16, // 32: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	31, // 33: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	27, // 34: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	16, // 35: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	24, // 36: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	27, // 37: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	24, // 38: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
+	7,  // 11: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
+	8,  // 12: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
+	0,  // 13: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
+	1,  // 14: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
+	27, // 15: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
+	27, // 16: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
+	27, // 17: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
+	27, // 18: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
+	4,  // 19: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
+	2,  // 20: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
+	27, // 21: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
+	11, // 22: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
+	16, // 23: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
+	27, // 24: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 25: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	15, // 26: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	16, // 27: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
+	27, // 28: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	27, // 29: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	27, // 30: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	17, // 31: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	27, // 32: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	31, // 33: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	16, // 34: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	32, // 35: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	27, // 36: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	16, // 37: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	24, // 38: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	27, // 39: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	24, // 40: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }

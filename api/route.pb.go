@@ -158,17 +158,20 @@ const (
 	Staleness_STALENESS_PAST Staleness = 4
 	// The path has not been measured yet.
 	Staleness_STALENESS_NO_ROUTE Staleness = 5
+	// This server, or the one that leads the vantage point, has not heard of events and rules for some seconds.
+	Staleness_STALENESS_OUT_OF_TOUCH Staleness = 10
 )
 
 // Enum value maps for Staleness.
 var (
 	Staleness_name = map[int32]string{
-		0: "STALENESS_UNSPECIFIED",
-		1: "STALENESS_VANTAGE_POINT_UNHEARD",
-		2: "STALENESS_DOUBTED",
-		3: "STALENESS_SUSPECTED",
-		4: "STALENESS_PAST",
-		5: "STALENESS_NO_ROUTE",
+		0:  "STALENESS_UNSPECIFIED",
+		1:  "STALENESS_VANTAGE_POINT_UNHEARD",
+		2:  "STALENESS_DOUBTED",
+		3:  "STALENESS_SUSPECTED",
+		4:  "STALENESS_PAST",
+		5:  "STALENESS_NO_ROUTE",
+		10: "STALENESS_OUT_OF_TOUCH",
 	}
 	Staleness_value = map[string]int32{
 		"STALENESS_UNSPECIFIED":           0,
@@ -177,6 +180,7 @@ var (
 		"STALENESS_SUSPECTED":             3,
 		"STALENESS_PAST":                  4,
 		"STALENESS_NO_ROUTE":              5,
+		"STALENESS_OUT_OF_TOUCH":          10,
 	}
 )
 
@@ -289,7 +293,9 @@ type Route struct {
 	// Nobody has traced this route: it is put together from other paths' detours.
 	Predicted bool `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
 	// Stands in for hops in a compact page: indexes into ListPathsResponse.hop_table.
-	HopRefs       []uint32 `protobuf:"varint,8,rep,packed,name=hop_refs,json=hopRefs,proto3" json:"hop_refs,omitempty"`
+	HopRefs []uint32 `protobuf:"varint,8,rep,packed,name=hop_refs,json=hopRefs,proto3" json:"hop_refs,omitempty"`
+	// On a predicted route: the TTLs at which a balancer picks among equal-cost hops, in order.
+	Choices       []*Choice `protobuf:"bytes,9,rep,name=choices,proto3" json:"choices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +386,76 @@ func (x *Route) GetHopRefs() []uint32 {
 	return nil
 }
 
+func (x *Route) GetChoices() []*Choice {
+	if x != nil {
+		return x.Choices
+	}
+	return nil
+}
+
+// Choice says that a path crosses one of several hops at a TTL: Route.hops has the likeliest, and these are the others.
+type Choice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ttl   uint32                 `protobuf:"varint,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// "*" is a router that never answers.
+	Others []string `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
+	// Stands in for others in a compact page.
+	OtherRefs     []uint32 `protobuf:"varint,3,rep,packed,name=other_refs,json=otherRefs,proto3" json:"other_refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Choice) Reset() {
+	*x = Choice{}
+	mi := &file_changewatch_v1_route_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Choice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Choice) ProtoMessage() {}
+
+func (x *Choice) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_route_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Choice.ProtoReflect.Descriptor instead.
+func (*Choice) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Choice) GetTtl() uint32 {
+	if x != nil {
+		return x.Ttl
+	}
+	return 0
+}
+
+func (x *Choice) GetOthers() []string {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *Choice) GetOtherRefs() []uint32 {
+	if x != nil {
+		return x.OtherRefs
+	}
+	return nil
+}
+
 // Hop is what is known of one hop besides its address.
 type Hop struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -398,7 +474,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[1]
+	mi := &file_changewatch_v1_route_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +486,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[1]
+	mi := &file_changewatch_v1_route_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +499,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{1}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hop) GetEvidence() Evidence {
@@ -486,7 +562,7 @@ type Zone struct {
 
 func (x *Zone) Reset() {
 	*x = Zone{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[2]
+	mi := &file_changewatch_v1_route_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +574,7 @@ func (x *Zone) String() string {
 func (*Zone) ProtoMessage() {}
 
 func (x *Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[2]
+	mi := &file_changewatch_v1_route_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +587,7 @@ func (x *Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zone.ProtoReflect.Descriptor instead.
 func (*Zone) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{2}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Zone) GetBranch() string {
@@ -568,7 +644,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[3]
+	mi := &file_changewatch_v1_route_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +656,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[3]
+	mi := &file_changewatch_v1_route_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +669,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{3}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRouteRequest) GetVantagePoint() string {
@@ -641,7 +717,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[4]
+	mi := &file_changewatch_v1_route_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +729,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[4]
+	mi := &file_changewatch_v1_route_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +742,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{4}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRouteResponse) GetAsOf() *timestamppb.Timestamp {
@@ -765,7 +841,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[5]
+	mi := &file_changewatch_v1_route_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +853,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[5]
+	mi := &file_changewatch_v1_route_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +866,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{5}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetVantagePoint() string {
@@ -871,7 +947,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[6]
+	mi := &file_changewatch_v1_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +959,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[6]
+	mi := &file_changewatch_v1_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +972,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{6}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetHistoryRequest) GetVantagePoint() string {
@@ -948,7 +1024,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[7]
+	mi := &file_changewatch_v1_route_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1036,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[7]
+	mi := &file_changewatch_v1_route_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1049,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{7}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetHistoryResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1018,7 +1094,7 @@ type DiffRoutesRequest struct {
 
 func (x *DiffRoutesRequest) Reset() {
 	*x = DiffRoutesRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[8]
+	mi := &file_changewatch_v1_route_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1106,7 @@ func (x *DiffRoutesRequest) String() string {
 func (*DiffRoutesRequest) ProtoMessage() {}
 
 func (x *DiffRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[8]
+	mi := &file_changewatch_v1_route_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1119,7 @@ func (x *DiffRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRoutesRequest.ProtoReflect.Descriptor instead.
 func (*DiffRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{8}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiffRoutesRequest) GetVantagePoint() string {
@@ -1086,7 +1162,7 @@ type DiffRoutesResponse struct {
 
 func (x *DiffRoutesResponse) Reset() {
 	*x = DiffRoutesResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[9]
+	mi := &file_changewatch_v1_route_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1174,7 @@ func (x *DiffRoutesResponse) String() string {
 func (*DiffRoutesResponse) ProtoMessage() {}
 
 func (x *DiffRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[9]
+	mi := &file_changewatch_v1_route_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1187,7 @@ func (x *DiffRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRoutesResponse.ProtoReflect.Descriptor instead.
 func (*DiffRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{9}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiffRoutesResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1159,7 +1235,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[10]
+	mi := &file_changewatch_v1_route_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1247,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[10]
+	mi := &file_changewatch_v1_route_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1260,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListChangesRequest) GetSince() *timestamppb.Timestamp {
@@ -1242,7 +1318,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	mi := &file_changewatch_v1_route_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1330,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	mi := &file_changewatch_v1_route_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1343,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListChangesResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1305,7 +1381,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[12]
+	mi := &file_changewatch_v1_route_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1393,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[12]
+	mi := &file_changewatch_v1_route_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1406,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetVantagePoint() string {
@@ -1373,7 +1449,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[13]
+	mi := &file_changewatch_v1_route_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1461,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[13]
+	mi := &file_changewatch_v1_route_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1474,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImportRequest) GetRecords() []*Record {
@@ -1427,7 +1503,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[14]
+	mi := &file_changewatch_v1_route_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1515,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[14]
+	mi := &file_changewatch_v1_route_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1528,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1486,7 +1562,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[15]
+	mi := &file_changewatch_v1_route_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1574,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[15]
+	mi := &file_changewatch_v1_route_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1587,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TraceRequest) GetVantagePoint() string {
@@ -1532,7 +1608,7 @@ var File_changewatch_v1_route_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9d\x02\n" +
+	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x02\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04hops\x18\x01 \x03(\tR\x04hops\x12(\n" +
 	"\x04stop\x18\x02 \x01(\x0e2\x14.changewatch.v1.StopR\x04stop\x12\x1b\n" +
@@ -1542,7 +1618,13 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\adetails\x18\x05 \x03(\v2\x13.changewatch.v1.HopR\adetails\x12\x14\n" +
 	"\x05mixed\x18\x06 \x01(\bR\x05mixed\x12\x1c\n" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x19\n" +
-	"\bhop_refs\x18\b \x03(\rR\ahopRefs\"\xb1\x01\n" +
+	"\bhop_refs\x18\b \x03(\rR\ahopRefs\x120\n" +
+	"\achoices\x18\t \x03(\v2\x16.changewatch.v1.ChoiceR\achoices\"Q\n" +
+	"\x06Choice\x12\x10\n" +
+	"\x03ttl\x18\x01 \x01(\rR\x03ttl\x12\x16\n" +
+	"\x06others\x18\x02 \x03(\tR\x06others\x12\x1d\n" +
+	"\n" +
+	"other_refs\x18\x03 \x03(\rR\totherRefs\"\xb1\x01\n" +
 	"\x03Hop\x124\n" +
 	"\bevidence\x18\x01 \x01(\x0e2\x18.changewatch.v1.EvidenceR\bevidence\x12\x10\n" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x15\n" +
@@ -1652,14 +1734,16 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x14EVIDENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11EVIDENCE_MEASURED\x10\x01\x12\x14\n" +
 	"\x10EVIDENCE_CARRIED\x10\x02\x12\x16\n" +
-	"\x12EVIDENCE_PREDICTED\x10\x03*\xa7\x01\n" +
+	"\x12EVIDENCE_PREDICTED\x10\x03*\xc3\x01\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fSTALENESS_VANTAGE_POINT_UNHEARD\x10\x01\x12\x15\n" +
 	"\x11STALENESS_DOUBTED\x10\x02\x12\x17\n" +
 	"\x13STALENESS_SUSPECTED\x10\x03\x12\x12\n" +
 	"\x0eSTALENESS_PAST\x10\x04\x12\x16\n" +
-	"\x12STALENESS_NO_ROUTE\x10\x05*\x91\x01\n" +
+	"\x12STALENESS_NO_ROUTE\x10\x05\x12\x1a\n" +
+	"\x16STALENESS_OUT_OF_TOUCH\x10\n" +
+	"*\x91\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_PENDING\x10\x01\x12\x16\n" +
@@ -1682,71 +1766,73 @@ func file_changewatch_v1_route_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_route_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_changewatch_v1_route_proto_goTypes = []any{
 	(Stop)(0),                     // 0: changewatch.v1.Stop
 	(Evidence)(0),                 // 1: changewatch.v1.Evidence
 	(Staleness)(0),                // 2: changewatch.v1.Staleness
 	(Fate)(0),                     // 3: changewatch.v1.Fate
 	(*Route)(nil),                 // 4: changewatch.v1.Route
-	(*Hop)(nil),                   // 5: changewatch.v1.Hop
-	(*Zone)(nil),                  // 6: changewatch.v1.Zone
-	(*GetRouteRequest)(nil),       // 7: changewatch.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),      // 8: changewatch.v1.GetRouteResponse
-	(*Change)(nil),                // 9: changewatch.v1.Change
-	(*GetHistoryRequest)(nil),     // 10: changewatch.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 11: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesRequest)(nil),     // 12: changewatch.v1.DiffRoutesRequest
-	(*DiffRoutesResponse)(nil),    // 13: changewatch.v1.DiffRoutesResponse
-	(*ListChangesRequest)(nil),    // 14: changewatch.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 15: changewatch.v1.ListChangesResponse
-	(*Record)(nil),                // 16: changewatch.v1.Record
-	(*ImportRequest)(nil),         // 17: changewatch.v1.ImportRequest
-	(*ImportResponse)(nil),        // 18: changewatch.v1.ImportResponse
-	(*TraceRequest)(nil),          // 19: changewatch.v1.TraceRequest
-	nil,                           // 20: changewatch.v1.ImportResponse.SkippedEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*Choice)(nil),                // 5: changewatch.v1.Choice
+	(*Hop)(nil),                   // 6: changewatch.v1.Hop
+	(*Zone)(nil),                  // 7: changewatch.v1.Zone
+	(*GetRouteRequest)(nil),       // 8: changewatch.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),      // 9: changewatch.v1.GetRouteResponse
+	(*Change)(nil),                // 10: changewatch.v1.Change
+	(*GetHistoryRequest)(nil),     // 11: changewatch.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 12: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesRequest)(nil),     // 13: changewatch.v1.DiffRoutesRequest
+	(*DiffRoutesResponse)(nil),    // 14: changewatch.v1.DiffRoutesResponse
+	(*ListChangesRequest)(nil),    // 15: changewatch.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 16: changewatch.v1.ListChangesResponse
+	(*Record)(nil),                // 17: changewatch.v1.Record
+	(*ImportRequest)(nil),         // 18: changewatch.v1.ImportRequest
+	(*ImportResponse)(nil),        // 19: changewatch.v1.ImportResponse
+	(*TraceRequest)(nil),          // 20: changewatch.v1.TraceRequest
+	nil,                           // 21: changewatch.v1.ImportResponse.SkippedEntry
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
 }
 var file_changewatch_v1_route_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Route.stop:type_name -> changewatch.v1.Stop
-	21, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
-	5,  // 2: changewatch.v1.Route.details:type_name -> changewatch.v1.Hop
-	1,  // 3: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
-	21, // 4: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
-	21, // 5: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 6: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
-	21, // 7: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
-	2,  // 8: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
-	4,  // 9: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
-	21, // 10: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	4,  // 11: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
-	4,  // 12: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
-	6,  // 13: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
-	3,  // 14: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	21, // 15: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	21, // 16: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	21, // 17: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	9,  // 18: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	21, // 19: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	21, // 20: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	21, // 21: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	21, // 22: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 23: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
-	4,  // 24: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
-	6,  // 25: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	21, // 26: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	21, // 27: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	21, // 28: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	9,  // 29: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	4,  // 30: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	16, // 31: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	21, // 32: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	20, // 33: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
+	6,  // 2: changewatch.v1.Route.details:type_name -> changewatch.v1.Hop
+	5,  // 3: changewatch.v1.Route.choices:type_name -> changewatch.v1.Choice
+	1,  // 4: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
+	22, // 5: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
+	22, // 6: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 7: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
+	22, // 8: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
+	2,  // 9: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
+	4,  // 10: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
+	22, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
+	4,  // 12: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
+	4,  // 13: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
+	7,  // 14: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
+	3,  // 15: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
+	22, // 16: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	22, // 17: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	22, // 18: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 19: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
+	22, // 20: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	22, // 21: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	22, // 22: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	22, // 23: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 24: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
+	4,  // 25: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
+	7,  // 26: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
+	22, // 27: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	22, // 28: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	22, // 29: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 30: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	4,  // 31: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	17, // 32: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	22, // 33: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	21, // 34: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }
@@ -1760,7 +1846,7 @@ func file_changewatch_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_route_proto_rawDesc), len(file_changewatch_v1_route_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

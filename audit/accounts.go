@@ -79,6 +79,7 @@ func (g *rig) finish(ctx context.Context, stopFollowing func() (*client.Members,
 	var wg sync.WaitGroup
 	for _, server := range all[1:] {
 		wg.Go(server.readExclusions)
+		wg.Go(server.readEveryRound)
 		for _, vp := range g.vantagePoints() {
 			wg.Go(func() {
 				for p := range g.rec.History {

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +22,7 @@ import (
 
 const (
 	alertPaths  = 30
+	webhookKey  = "audit audit audit audit audit!"
 	alertConfig = `alerts:
   wait: 2s
   hold: 5s
@@ -41,14 +45,20 @@ func (g *rig) startWebhook() {
 			g.rec.trouble("a notice: %v", err)
 		}
 		accept := rand.IntN(2) == 0
-		add(g.rec, &g.rec.Notices, notice{now(), req.Header.Get("Webhook-Id"), string(body), n.GetAlert().GetId(), n.GetKind(), accept})
+		add(g.rec, &g.rec.Notices, notice{now(), req.Header.Get("Webhook-Id"), string(body), n.GetAlert().GetId(), n.GetKind(), accept, signed(req.Header, body)})
 		if !accept {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}))
 	g.config = filepath.Join(g.dir, "changewatch.yaml")
-	need(os.WriteFile(filepath.Join(g.dir, "webhook.key"), []byte("YXVkaXQgYXVkaXQgYXVkaXQgYXVkaXQgYXVkaXQh"), 0o600))
+	need(os.WriteFile(filepath.Join(g.dir, "webhook.key"), base64.StdEncoding.AppendEncode(nil, []byte(webhookKey)), 0o600))
 	need(os.WriteFile(g.config, fmt.Appendf(nil, alertConfig, hook.URL, alertPaths), 0o600))
+}
+
+func signed(h http.Header, body []byte) bool {
+	mac := hmac.New(sha256.New, []byte(webhookKey))
+	fmt.Fprintf(mac, "%s.%s.%s", h.Get("Webhook-Id"), h.Get("Webhook-Timestamp"), body)
+	return h.Get("Webhook-Signature") == "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil))
 }
 
 func (g *rig) readAlerts(ctx context.Context) {
@@ -73,6 +83,13 @@ var alertChecks = []check{
 		r.Notices = append(r.Notices, notice{ID: "planted", Kind: closed, Accepted: true})
 	}},
 	{"6c a large event has an alert, and the webhook heard of it", alertsDelivered, func(r *record) { r.Notices = nil }},
+	{"6d a notice is signed, whichever server sends it", noticesSigned, func(r *record) { r.Notices = append(r.Notices, notice{}) }},
+}
+
+func noticesSigned(r *record, v *verdict) {
+	for _, n := range r.Notices {
+		v.expect(n.Signed, "%s at %s", n.ID, clock(n.At))
+	}
 }
 
 func noticesStay(r *record, v *verdict) {

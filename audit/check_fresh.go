@@ -11,6 +11,8 @@ import (
 const (
 	maxAge      = 10 * time.Second
 	traceMethod = "Trace"
+	// traceSpan is how long before its end a trace may have measured a hop.
+	traceSpan = 3 * time.Second
 )
 
 var freshChecks = []check{
@@ -26,11 +28,7 @@ var freshChecks = []check{
 			r.Routes = append(r.Routes, routeRead{Call: late, Path: path{VP: f.Target}, Current: true})
 		})
 	}},
-	{"5d a route that a saved probe contradicts is not current", doubtedNotCurrent, func(r *record) {
-		for i := range r.Routes {
-			r.Routes[i].Current = true
-		}
-	}},
+	{"5d a route that a saved probe contradicts is not current", doubtedNotCurrent, allCurrent},
 	{"5e Trace returns a route measured for that call", tracesAreNew, func(r *record) {
 		forge(r.Routes, func(x *routeRead) bool { return x.Call.Method == traceMethod }, func(x *routeRead) { x.Current, x.Route.At = false, 1 })
 	}},
@@ -44,11 +42,14 @@ var freshChecks = []check{
 	{"5g a route that is inferred to have moved is not current", inferredNotCurrent, func(r *record) {
 		forge(r.Inferred, func(x *routeRead) bool { return !x.Current }, func(x *routeRead) { x.Current = true })
 	}},
-	{"5h nor is the detour of an undone event, until it is traced", detoursNotCurrent, func(r *record) {
-		for i := range r.Routes {
-			r.Routes[i].Current = true
-		}
-	}},
+	{"5h nor is the detour of an undone event, until it is traced", detoursNotCurrent, allCurrent},
+	{"5i nor is a new route that only one trace has seen", newRoutesSeconded, allCurrent},
+}
+
+func allCurrent(r *record) {
+	for i := range r.Routes {
+		r.Routes[i].Current = true
+	}
 }
 
 func (c call) isRead() bool {
@@ -101,22 +102,24 @@ func unheardNotCurrent(r *record, v *verdict) {
 	}
 }
 
-// doubtedNotCurrent lets any later trace, or any later probe of that TTL that agrees, settle the doubt.
+// doubtedNotCurrent wants each contradiction since the served route to be settled by a later reply at its own TTL.
 func doubtedNotCurrent(r *record, v *verdict) {
 	results := groupBy(r.Results, func(x result) path { return x.Path })
 	for _, read := range r.Routes {
-		var doubt result
-		for _, x := range results[read.Path] {
-			if !x.Trace && x.Acked < read.Call.Start && x.Route.At > max(read.Route.At, doubt.Route.At) && clash(x.Hop, read.Route.hop(x.TTL)) {
-				doubt = x
+		for _, doubt := range results[read.Path] {
+			hop := read.Route.hop(doubt.TTL)
+			if doubt.Trace || doubt.Acked >= read.Call.Start || doubt.Route.At <= read.Route.At || !clash(doubt.Hop, hop) {
+				continue
 			}
-		}
-		settled := slices.ContainsFunc(results[read.Path], func(x result) bool {
-			return x.Route.At >= doubt.Route.At && x.Route.At < read.Call.End && x.TTL == doubt.TTL && x.Hop == read.Route.hop(x.TTL)
-		})
-		if doubt.Acked != 0 && !settled {
-			v.expect(!read.Current, "%v of %v serves %v from %s, but %s answered TTL %d at %s",
-				read.Call, read.Path, read.Route.Hops, clock(read.Route.At), doubt.Hop, doubt.TTL, clock(doubt.Route.At))
+			settles := func(x result) bool {
+				return x.Route.At >= doubt.Route.At && x.Route.At < read.Call.End && x.heard(doubt.TTL) == hop &&
+					(!x.Trace || x.Route.At >= doubt.Route.At+traceSpan)
+			}
+			if !slices.ContainsFunc(results[read.Path], settles) {
+				v.expect(!read.Current, "%v of %v serves %v from %s, but %s answered TTL %d at %s",
+					read.Call, read.Path, read.Route.Hops, clock(read.Route.At), doubt.Hop, doubt.TTL, clock(doubt.Route.At))
+				break
+			}
 		}
 	}
 }
@@ -198,6 +201,26 @@ func detoursNotCurrent(r *record, v *verdict) {
 					v.expect(!x.Current, "%v of %v serves %v from %s, a detour of event %d since %s, whose round %d was undone at %s",
 						x.Call, x.Path, x.Route.Hops, clock(x.Route.At), e.ID, clock(kept.At), e.Round, clock(e.Closed))
 				}
+			}
+		}
+	}
+}
+
+// newRoutesSeconded looks at routes with hops that their path never had before. Each that the first trace measured must have answered again.
+func newRoutesSeconded(r *record, v *verdict) {
+	results := groupBy(r.Results, func(x result) path { return x.Path })
+	for _, read := range r.Routes {
+		rows := r.History[read.Path]
+		first := routeAt(rows, read.Route.At)
+		if read.Path.imported() || first.Mixed || !slices.ContainsFunc(rows, func(x row) bool { return x.At < first.At && !x.agrees(first) }) {
+			continue
+		}
+		for i, hop := range first.Hops {
+			had := func(x row) bool { return x.At < first.At && (slices.Contains(x.Hops, hop) || x.agrees(first)) }
+			again := func(x result) bool { return x.Route.At > first.At && x.Route.At < read.Call.End && x.heard(i+1) == hop }
+			if hop != silent && first.measured(i+1) && !slices.ContainsFunc(rows, had) && !slices.ContainsFunc(results[read.Path], again) {
+				v.expect(!read.Current, "%v of %v serves %v, but only the trace of %s has heard %s", read.Call, read.Path, read.Route.Hops, clock(first.At), hop)
+				break
 			}
 		}
 	}

@@ -117,6 +117,7 @@ func zonesCovered(r *record, v *verdict) {
 func pendingEnds(r *record, v *verdict) {
 	for _, e := range r.Events {
 		if e.PendingSince == 0 {
+			v.expect(e.States["pending"] == 0, "%v: event %d has pending paths, and does not say since when", e.Call, e.ID)
 			continue
 		}
 		waived := time.Duration(0)

@@ -25,6 +25,20 @@ var savedChecks = []check{
 		v.cases = len(r.Faults)
 		v.breaches = r.Troubles
 	}, func(r *record) { r.trouble("planted") }},
+	{"1g both ends of a cut link go on reading and saving", cutLinkBridged, func(r *record) {
+		r.Faults = append(r.Faults, fault{Kind: linkCut, To: time.Minute})
+		r.Calls = append(r.Calls, call{Method: "Import", Start: long, End: long, Err: "planted"})
+	}},
+}
+
+func cutLinkBridged(r *record, v *verdict) {
+	for _, f := range r.Faults {
+		for _, c := range r.Calls {
+			if f.Kind == linkCut && c.Server == f.Target && (c.Method == "GetRoute" || c.Method == "Import") && c.Start > f.From+brief && c.Start < f.To-brief {
+				v.expect((c.Err == "" || notFound(c)) && c.End < f.To, "%v, with a link cut from %s to %s: %q", c, clock(f.From), clock(f.To), c.Err)
+			}
+		}
+	}
 }
 
 func (w importWrite) saved() bool { return w.Call.Err == "" && !w.Future }

@@ -22,10 +22,11 @@ const (
 
 // The kinds of fault that the checks draw conclusions from.
 const (
-	noQuorum = "no quorum" // the target server cannot have one
-	outage   = "outage"    // nor can any other
-	unheard  = "unheard"   // no prober of the target vantage point reaches a server
-	behind   = "behind"    // all servers were down from From, and came back by To with their clocks behind
+	noQuorum = "no quorum"    // the target server cannot have one
+	outage   = "outage"       // nor can any other
+	unheard  = "unheard"      // no prober of the target vantage point reaches a server
+	linkCut  = "one link cut" // between the target and one other server
+	behind   = "behind"       // all servers were down from From, and came back by To with their clocks behind
 )
 
 // hold lets a fault last, and records it.
@@ -114,9 +115,20 @@ func (g *rig) serverMishaps(ctx context.Context) []mishap {
 		{"mute a minority", isolate(func(v ...*process) cut {
 			return func(from, to string) bool { return among(v, from) && !among(v, to) }
 		})},
+		{"cut one link of each", func(s []*process) { // so the catalog's leader is among them
+			for i := 0; i < len(s); i += 2 {
+				g.cutLink(ctx, s[i], s[(i+1)%len(s)])
+				g.awaitReady(ctx)
+			}
+		}},
 		{"forget by rollback", func(s []*process) { s[0].keepDisk(); g.forget(ctx, s, (*process).rollBack) }},
 		{"forget by wipe", func(s []*process) { g.forget(ctx, s, (*process).wipe) }},
 	}
+}
+
+func (g *rig) cutLink(ctx context.Context, ends ...*process) {
+	defer g.board.cut(func(from, to string) bool { return among(ends, from) && among(ends, to) })()
+	g.hold(ctx, linkCut, long, ends...)
 }
 
 // breakServers does each mishap once. Its victims come busiest leader first.

@@ -15,7 +15,7 @@ type check struct {
 	plant func(*record)
 }
 
-var checks = slices.Concat(savedChecks, orderChecks, wireChecks, ledgerChecks, freshChecks, alertChecks, listChecks)
+var checks = slices.Concat(savedChecks, orderChecks, wireChecks, ledgerChecks, roundChecks, freshChecks, alertChecks, listChecks)
 
 type verdict struct {
 	cases    int
@@ -44,7 +44,7 @@ func report(w io.Writer, r *record) error {
 		}
 		fmt.Fprintf(w, "%-4s %-58s %d breaches in %d cases\n", word, c.name, len(v.breaches), v.cases)
 		for i := 0; i < len(v.breaches); i += len(v.breaches)/8 + 1 {
-			fmt.Fprintf(w, "       %.600s\n", v.breaches[i])
+			fmt.Fprintf(w, "       %.1200s\n", v.breaches[i])
 		}
 	}
 	if failed > 0 {

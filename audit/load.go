@@ -85,6 +85,8 @@ func (g *rig) startLoad(ctx context.Context, wg *sync.WaitGroup) {
 	every(200*time.Millisecond, func() { pick(all).readExclusions() })
 	every(500*time.Millisecond, func() { pick(all).readEvents(false) })
 	every(3*time.Second, func() { all[0].readEvents(true) })
+	every(500*time.Millisecond, func() { pick(all).traceAStay() })
+	every(time.Second, func() { pick(all).readAnyRound() })
 	every(2*time.Second, func() { g.streamMoves(ctx) })
 	every(400*time.Millisecond, func() { g.listAnEvent(ctx) })
 	every(3*time.Second, func() { g.listBetween(ctx, nil) })

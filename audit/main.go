@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -24,15 +25,16 @@ func main() {
 	flag.StringVar(&o.old, "old", "", "an earlier version, which runs until the last restart")
 	flag.BoolVar(&o.rolling, "rolling", false, "with -old: upgrade one server at a time, under load and before the faults")
 	saved := flag.String("record", "", "judge this record instead of making one")
+	about := flag.String("path", "", "with -record: judge nothing, and tell all about the path VP,DESTINATION")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
-	if err := audit(o, *saved); err != nil {
+	if err := audit(o, *saved, *about); err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
 		os.Exit(1)
 	}
 }
 
-func audit(o options, file string) error {
+func audit(o options, file, about string) error {
 	if file == "" {
 		if o.binary == "" || o.dir == "" || o.servers != 3 && o.servers != 5 {
 			return errors.New("give -binary, -dir and 3 or 5 -servers; or -record")
@@ -51,6 +53,10 @@ func audit(o options, file string) error {
 	r, err := load(file)
 	if err != nil {
 		return err
+	}
+	if vp, dest, ok := strings.Cut(about, ","); ok {
+		r.tell(os.Stdout, path{vp, dest})
+		return nil
 	}
 	r.summarize(os.Stdout)
 	return errors.Join(report(os.Stdout, r), plantAll(os.Stdout, file))

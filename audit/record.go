@@ -47,6 +47,7 @@ type record struct {
 	Excludes   []excludeWrite
 	Exclusions []exclusionsRead
 	Events     []eventRead
+	Rounds     []roundRead
 	Moves      []moveRead
 	Inferred   []routeRead // of paths that the same answer gave as inferred_changed in an open event
 	Streamed   []call      // stream messages, with Start equal to End
@@ -162,6 +163,23 @@ type eventRead struct {
 	Members             []member
 }
 
+// A roundRead is all the paths of one round. It is Frozen if every shard had closed the round before they were read.
+type roundRead struct {
+	Call   call
+	ID     uint64
+	Round  uint32
+	Frozen bool
+	Paths  map[path]entry
+}
+
+// An entry is what a round says of a path. ProvedBy is empty if the proof is a trace.
+type entry struct {
+	State    api.PathState
+	Old, New string
+	Proved   moment
+	ProvedBy string
+}
+
 // A moveRead is one path of an event's stream, with its routes.
 type moveRead struct {
 	At, Began moment
@@ -199,6 +217,7 @@ type notice struct {
 	Alert    uint64
 	Kind     api.NoticeKind
 	Accepted bool
+	Signed   bool
 }
 
 // An alertRead's Event is the one that it follows now.

@@ -17,13 +17,26 @@ import (
 	"changewatch.dev/changewatch/api"
 )
 
-const listedOnly = "listed"
+const (
+	listedOnly = "listed"
+	roundsOf   = "rounds of event"
+)
 
 // contents is all that one server says that the cluster holds, as text under a name for each item.
 type contents map[string]string
 
 func (c contents) put(item proto.Message, name ...any) {
 	c[strings.TrimSpace(fmt.Sprintln(name...))] += prototext.MarshalOptions{}.Format(item) + ";"
+}
+
+// putEvent makes the rounds an item of their own, since 0.1.0 has no such field.
+func (c contents) putEvent(event *api.Event) {
+	event = proto.CloneOf(event)
+	for _, round := range event.GetRounds() {
+		c.put(round, roundsOf, event.GetId())
+	}
+	event.Rounds = nil
+	c.put(event, "event", event.GetId())
 }
 
 // contents leaves out what changes with time alone. It reads paths from streams or from pages.
@@ -35,8 +48,8 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 			e.rec.trouble("%v: %s", c, c.Err)
 		}
 	}
-	paths := func(event uint64, blur bool) {
-		req := &api.ListPathsRequest{EventId: event, Details: true, PageSize: 60}
+	paths := func(event uint64, round uint32, blur bool) {
+		req := &api.ListPathsRequest{EventId: event, Round: round, Details: true, PageSize: 60}
 		take := func(_ call, page *api.ListPathsResponse) {
 			for _, p := range page.GetPaths() {
 				if p.Current, p.Staleness = nil, 0; blur {
@@ -60,16 +73,16 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 			req.PageToken = page.GetNextPageToken()
 		}
 	}
-	paths(0, false)
+	paths(0, 0, false)
 	events, c := ask(e, e.ListEvents, &api.ListEventsRequest{PageSize: 1000})
 	check(c)
 	for _, event := range events.GetEvents() {
 		blur := blur && event.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN
 		if blur {
-			event.Tally, event.Suspects = nil, nil
+			event.Tally, event.Suspects, event.Cause = nil, nil, nil
 		}
-		all.put(event, "event", event.GetId())
-		paths(event.GetId(), blur)
+		all.putEvent(event)
+		paths(event.GetId(), event.GetRound(), blur) // a later round may have been merged, and the id alone then leads elsewhere
 	}
 	for req, more := (&api.ListChangesRequest{FirstRoutes: true}), true; more; more = req.GetPageToken() != "" {
 		page, c := ask(e, e.ListChanges, req)
@@ -120,6 +133,18 @@ func (c contents) padded(other contents) contents {
 	return all
 }
 
+// owed returns the items that must be the same after a restart. An open event may gain paths.
+// An upgrade may add the rounds of events, but only from a version that sent none at all.
+func (c contents) owed(got contents, upgraded bool) contents {
+	isRounds := func(item string) bool { return strings.HasPrefix(item, roundsOf) }
+	roundsAreNew := upgraded && !slices.ContainsFunc(slices.Collect(maps.Keys(c)), isRounds)
+	want := c.padded(got)
+	maps.DeleteFunc(want, func(item, text string) bool {
+		return text == "" && got[item] == listedOnly || roundsAreNew && isRounds(item)
+	})
+	return want
+}
+
 // reopen kills every server of the paused cluster, and starts the program under test on their disks.
 func (g *rig) reopen(ctx context.Context) {
 	log.Print("comparing the servers, before and after a restart")
@@ -132,9 +157,8 @@ func (g *rig) reopen(ctx context.Context) {
 	sleep(ctx, brief) // new leaders weigh the open events again
 	for _, e := range g.endpoints()[1:] {
 		got := e.contents(ctx, true, true)
-		want := before.padded(got)
-		maps.DeleteFunc(want, func(item, text string) bool { return text == "" && got[item] == listedOnly })
-		g.compare(e.name, want, got, true)
+		g.compare(e.name, before.owed(got, g.old != "" && !g.rolling), got, true)
+		e.readEveryRound()
 	}
 	g.compareServers(ctx)
 }

@@ -29,8 +29,8 @@ var scenario []byte
 
 const (
 	budget = 50
-	// lastChange is when the scenario's last link comes back.
-	lastChange = 270 * time.Second
+	// lastChange is when the scenario's last event has had time to be found.
+	lastChange = 300 * time.Second
 	// settling lets the 30 s deadline of the last pending path pass.
 	settling = 45 * time.Second
 )

@@ -55,6 +55,19 @@ func (e endpoint) explainInferred() {
 	}
 }
 
+// traceAStay traces a path that an open event infers to have stayed, since only a full trace makes one unchanged.
+func (e endpoint) traceAStay() {
+	open, _ := ask(e, e.ListEvents, &api.ListEventsRequest{Statuses: []api.EventStatus{api.EventStatus_EVENT_STATUS_OPEN}})
+	events := slices.DeleteFunc(open.GetEvents(), func(x *api.Event) bool { return x.GetTally().GetStates()["inferred_unchanged"] == 0 })
+	if len(events) == 0 {
+		return
+	}
+	stayed := []api.PathState{api.PathState_PATH_STATE_INFERRED_UNCHANGED}
+	if page, _ := ask(e, e.ListPaths, &api.ListPathsRequest{EventId: pick(events).GetId(), States: stayed}); len(page.GetPaths()) > 0 {
+		e.trace(pathOf(pick(page.GetPaths())))
+	}
+}
+
 // watch keeps the last word on each event until ctx ends, resuming from its cursor through every fault.
 func (g *rig) watch(ctx context.Context) <-chan map[uint64]*api.Event {
 	done := make(chan map[uint64]*api.Event, 1)

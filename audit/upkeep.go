@@ -50,10 +50,7 @@ func (g *rig) upkeepMishaps(ctx context.Context) []mishap {
 				}
 			}
 		}},
-		{"cut one link", func(s []*process) {
-			defer g.board.cut(func(from, to string) bool { return among(s[:2], from) && among(s[:2], to) })()
-			g.hold(ctx, "one link cut", long, s[:2]...)
-		}},
+		{"cut one link", func(s []*process) { g.cutLink(ctx, s[:2]...) }},
 		{"restart all an hour behind", func(s []*process) {
 			each(s, (*process).kill, func(p *process) { need(os.WriteFile(p.dir+".offset", []byte("-1h"), 0o600)) })
 			down := now()

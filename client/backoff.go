@@ -40,6 +40,11 @@ func (b *backoff) wait(ctx context.Context, limit time.Duration) bool {
 
 type refusalsKey struct{}
 
+func refusalsOf(ctx context.Context) int {
+	refusals, _ := ctx.Value(refusalsKey{}).(int)
+	return refusals
+}
+
 // steer has the pool begin one server further on for each refusal, since each server has limits of its own.
 func (b *backoff) steer(ctx context.Context) context.Context {
 	return context.WithValue(ctx, refusalsKey{}, b.refusals)

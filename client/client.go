@@ -15,8 +15,8 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/auth"
-	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/server/auth"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 // MaxAge is how old an answer may be and still count as current.
@@ -57,7 +57,7 @@ func New(servers []string, opts Options) (*Client, error) {
 		}
 		opts.TLS = pin.TLS()
 	}
-	return over(&pool{net: link.New(opts.TLS, opts.Dial), servers: servers, token: opts.Token}), nil
+	return over(newPool(link.New(opts.TLS, opts.Dial), servers, opts.Token)), nil
 }
 
 func over(p *pool) *Client {

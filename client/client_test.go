@@ -19,7 +19,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 // fake is a server on an in-memory network, so that these tests run in virtual time.
@@ -32,6 +32,9 @@ type fake struct {
 	breakAfter int // pages
 	stallAfter int
 	fullFor    time.Duration // refuses all calls as past a limit, from the start
+	holders    string        // names other servers as those that hold every shard
+	deadFor    time.Duration // answers nothing, from the start
+	reads      atomic.Int32
 	writes     atomic.Int32
 	requests   atomic.Int32
 	conns      chan net.Conn
@@ -51,6 +54,7 @@ func (f *fake) Close() error   { f.once.Do(func() { close(f.closed) }); return n
 func (f *fake) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (f *fake) GetRoute(context.Context, *api.GetRouteRequest) (*api.GetRouteResponse, error) {
+	f.reads.Add(1)
 	return &api.GetRouteResponse{VantagePoint: f.name}, nil
 }
 
@@ -102,7 +106,7 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			f.requests.Add(1)
 			select {
-			case <-time.After(f.delay):
+			case <-time.After(max(f.delay, f.deadFor-time.Since(began))):
 			case <-f.closed:
 			}
 			if f.refuse {
@@ -114,6 +118,7 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 				_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeResourceExhausted, errors.New("at its limit")))
 				return
 			}
+			w.Header().Set(link.HoldersHeader, f.holders)
 			mux.ServeHTTP(w, r)
 		})}
 		go func() { _ = server.Serve(f) }()
@@ -122,8 +127,12 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 	}
 	c, err := client.New(addresses, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
 		near, far := net.Pipe()
-		byAddress[address].conns <- far
-		return near, nil
+		select {
+		case byAddress[address].conns <- far:
+			return near, nil
+		case <-byAddress[address].closed:
+			return nil, net.ErrClosed
+		}
 	}})
 	if err != nil {
 		t.Fatal(err)
@@ -144,6 +153,54 @@ func TestAPausedServerCostsOneShortWait(t *testing.T) {
 		}
 		if took := time.Since(start); took != 40*time.Millisecond {
 			t.Errorf("ten reads took %v of virtual time", took)
+		}
+	})
+}
+
+// readSteadily makes 1,000 reads a second, and returns how many of them took over 10 ms, and the longest.
+func readSteadily(t *testing.T, c *client.Client, lasts time.Duration) (slow int, longest time.Duration) {
+	var mu sync.Mutex
+	var reading sync.WaitGroup
+	for range lasts / time.Millisecond {
+		reading.Go(func() {
+			began := time.Now()
+			if _, err := c.GetRoute(t.Context(), &api.GetRouteRequest{}); err != nil {
+				t.Error(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if longest = max(longest, time.Since(began)); time.Since(began) > 10*time.Millisecond {
+				slow++
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	reading.Wait()
+	return slow, longest
+}
+
+func TestNoReadIsSpentOnASilentServerUntilItAnswersAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := &fake{name: "first", deadFor: 12 * time.Second}
+		c := cluster(t, first, &fake{name: "second"})
+		if slow, longest := readSteadily(t, c, first.deadFor); slow > 41 || longest > 40*time.Millisecond {
+			t.Errorf("%d reads were slow, the worst taking %v", slow, longest)
+		}
+		readSteadily(t, c, 4*time.Second)
+		before := first.reads.Load()
+		if readSteadily(t, c, time.Second); first.reads.Load()-before != 1000 {
+			t.Errorf("the first server is back, and got %d of 1000 reads", first.reads.Load()-before)
+		}
+	})
+}
+
+func TestReadsAboutAPathGoToAServerThatHoldsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cluster(t, &fake{name: "first", holders: "unlisted:1,dead:1,holder:1"}, &fake{name: "other"}, &fake{name: "dead", delay: time.Hour}, &fake{name: "holder"})
+		for i, read := range [][2]string{{"ams", "first"}, {"ams", "holder"}, {"ams", "holder"}, {"fra", "first"}} {
+			if res, err := c.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: read[0]}); err != nil || res.GetVantagePoint() != read[1] {
+				t.Errorf("read %d was answered by %v (%v), want %s", i, res, err, read[1])
+			}
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 // A read that has had no answer for this long is sent to the next server as well.
@@ -16,13 +17,25 @@ const (
 	slowPatience  = 500 * time.Millisecond
 )
 
-type patienceKey struct{}
+// read is what the pool needs to know of a call that changes nothing.
+type read struct {
+	patience time.Duration
+	// vantagePoint is set if it is about one path.
+	vantagePoint string
+}
+
+type readKey struct{}
+
+func readOf(ctx context.Context) read {
+	r, _ := ctx.Value(readKey{}).(read)
+	return r
+}
 
 // markReads tells the pool which calls are reads, and how long each should take.
 var markReads = connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		if req.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects {
-			ctx = context.WithValue(ctx, patienceKey{}, patience(req.Any()))
+			ctx = context.WithValue(ctx, readKey{}, read{patience(req.Any()), link.VantagePointOf(req.Any())})
 		}
 		return next(ctx, req)
 	}

@@ -10,17 +10,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 const (
-	// stayFor is how long the client keeps to another server before it tries its first choice again.
-	stayFor = 5 * time.Second
 	// writeTimeout bounds a write, with all its attempts since a server was last too busy for it.
 	writeTimeout = time.Minute
 	retryPause   = 100 * time.Millisecond
@@ -31,16 +28,14 @@ type pool struct {
 	net     *link.Net
 	servers []string
 	token   string
-	detour  atomic.Pointer[detour]
 	hedges  allowance
-	// answered holds, by server, when each last answered a read.
-	answered sync.Map
+	// standings is by server, and holders has the servers of each vantage point whose reads would otherwise be passed on.
+	standings []standing
+	holders   sync.Map
 }
 
-// detour notes that a server other than the first choice answered.
-type detour struct {
-	server int
-	until  time.Time
+func newPool(net *link.Net, servers []string, token string) *pool {
+	return &pool{net: net, servers: servers, token: token, standings: make([]standing, len(servers))}
 }
 
 // attempt is one server's answer, read in full.
@@ -79,7 +74,7 @@ func (p *pool) Do(req *http.Request) (*http.Response, error) {
 }
 
 func (p *pool) call(req *http.Request, body []byte) attempt {
-	if wait, isRead := req.Context().Value(patienceKey{}).(time.Duration); isRead {
+	if wait := readOf(req.Context()).patience; wait != 0 {
 		return p.race(req, body, wait)
 	}
 	return p.write(req, body)
@@ -87,21 +82,21 @@ func (p *pool) call(req *http.Request, body []byte) attempt {
 
 // race asks the servers in turn, without giving up on a slow one, and returns the first answer that settles it.
 func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt {
-	refusals, _ := req.Context().Value(refusalsKey{}).(int)
-	start, first := time.Now(), (p.preferred()+refusals)%len(p.servers)
+	start, order := time.Now(), p.order(req.Context())
 	ctx, cancel := context.WithTimeout(req.Context(), MaxAge)
 	defer cancel()
 	done := make(chan attempt, len(p.servers))
 	var refusal attempt
 	var waiting []int
 	p.hedges.earn()
-	asked, impatient := 0, time.NewTimer(wait)
+	var asked []time.Time
+	impatient := time.NewTimer(wait)
 	defer impatient.Stop()
 	askNext := func() {
-		if asked < len(p.servers) {
-			server := (first + asked) % len(p.servers)
+		if len(asked) < len(order) {
+			server := order[len(asked)]
 			go func() { done <- p.fetch(ctx, req, body, server) }()
-			asked, waiting = asked+1, append(waiting, server)
+			asked, waiting = append(asked, time.Now()), append(waiting, server)
 			impatient.Reset(wait)
 		}
 	}
@@ -109,12 +104,12 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	for len(waiting) > 0 {
 		select {
 		case <-impatient.C:
-			if asked == len(p.servers) || p.hedges.spend() {
+			if len(asked) == len(order) || p.stranded(waiting, order[len(asked)]) || p.hedges.spend() {
 				askNext()
 				continue
 			}
 			waited := time.Since(start)
-			if waited >= slowPatience && !slices.ContainsFunc(waiting, p.answering) {
+			if waited >= slowPatience && !slices.ContainsFunc(waiting, func(server int) bool { return p.standings[server].answering() }) {
 				askNext()
 			}
 			impatient.Reset(max(slowPatience, waited))
@@ -124,10 +119,12 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 				return attempt{err: connect.NewError(connect.CodeUnavailable, fmt.Errorf("no server answered within %v", MaxAge))}
 			}
 			if a.settles() {
-				p.answered.Store(a.server, time.Now())
-				if a.server != first && refusals == 0 {
-					p.detour.Store(&detour{a.server, time.Now().Add(stayFor)})
+				place := slices.Index(order, a.server)
+				for _, outrun := range order[:place] {
+					p.standings[outrun].shun(time.Since(asked[place]))
 				}
+				p.standings[a.server].served()
+				p.learnHolders(ctx, a.res)
 				return a
 			}
 			if a.busy() { // the caller rests before it tries the next
@@ -143,25 +140,19 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	return refusal
 }
 
-// answering reports whether a server has lately answered some read. If so it is busy rather than gone, and so are the
-// others, most likely: asking one more of them after each wait would multiply their load by their number.
-func (p *pool) answering(server int) bool {
-	at, ok := p.answered.Load(server)
-	return ok && time.Since(at.(time.Time)) < slowPatience
-}
-
-func (p *pool) preferred() int {
-	if d := p.detour.Load(); d != nil && time.Now().Before(d.until) {
-		return d.server
-	}
-	return 0
+// stranded reports whether a read waits only at servers that others have since found wanting, while next is not one.
+func (p *pool) stranded(waiting []int, next int) bool {
+	well := func(server int) bool { return !p.standings[server].shunned() }
+	return well(next) && !slices.ContainsFunc(waiting, well)
 }
 
 // pick finds a server that has a quorum, so that a write or a stream does not wait at one that is paused or cut off.
 func (p *pool) pick(req *http.Request) attempt {
-	ping := req.Clone(req.Context())
-	ping.Method, ping.URL = http.MethodGet, &url.URL{Scheme: req.URL.Scheme, Path: link.QuorumPath}
-	return p.race(ping, nil, quickPatience)
+	return p.race(quorumCheck(req.Context(), req.Header), nil, quickPatience)
+}
+
+func quorumCheck(ctx context.Context, header http.Header) *http.Request {
+	return (&http.Request{Method: http.MethodGet, URL: &url.URL{Path: link.QuorumPath}, Header: header}).WithContext(ctx)
 }
 
 // write tries again for as long as an election may take, provided that some server is there at all.
@@ -202,6 +193,6 @@ func (p *pool) send(ctx context.Context, req *http.Request, body []byte, server 
 	if err != nil {
 		return nil, err
 	}
-	out.Header = req.Header
+	out.Header = req.Header.Clone()
 	return p.net.Do(out)
 }

@@ -22,7 +22,7 @@ func (c *Client) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 	opinions := make(chan *api.GetStatusResponse, len(c.pool.servers))
 	for _, server := range c.pool.servers {
 		go func() {
-			alone := over(&pool{net: c.pool.net, servers: []string{server}, token: c.pool.token})
+			alone := over(newPool(c.pool.net, []string{server}, c.pool.token))
 			status, _ := alone.GetStatus(ctx, &api.GetStatusRequest{}) // a server that fails is not ready
 			opinions <- status
 		}()

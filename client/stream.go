@@ -14,10 +14,22 @@ import (
 )
 
 const (
-	// silence is how long a stream may send nothing before it is opened anew. Servers send at least each second.
-	silence = 4 * time.Second
 	// giveUpAfter is how long an iterator goes on reconnecting without getting a message.
 	giveUpAfter = 30 * time.Second
+)
+
+// manner is how patient an iterator is.
+type manner struct {
+	// silence is how long its stream may send nothing before it is opened anew.
+	silence time.Duration
+	// queueFor is how long it waits for a place at a busy server.
+	queueFor time.Duration
+}
+
+var (
+	listing = manner{4 * time.Second, busyFor}
+	// A follower is sent something twice a second, and must soon hear that it is not current.
+	following = manner{2 * time.Second, giveUpAfter}
 )
 
 var errStalled = connect.NewError(connect.CodeUnavailable, errors.New("the stream stalled"))
@@ -26,7 +38,7 @@ var errStalled = connect.NewError(connect.CodeUnavailable, errors.New("the strea
 func (c *Client) Paths(ctx context.Context, req *api.ListPathsRequest) iter.Seq2[*api.ListPathsResponse, error] {
 	req = proto.CloneOf(req)
 	req.Compact = true
-	return resume(ctx, c.StreamPaths, req, busyFor, func(page *api.ListPathsResponse) bool {
+	return resume(ctx, c.StreamPaths, req, listing, func(page *api.ListPathsResponse) bool {
 		page.Expand()
 		req.PageToken = page.GetNextPageToken()
 		return req.GetPageToken() != ""
@@ -36,7 +48,7 @@ func (c *Client) Paths(ctx context.Context, req *api.ListPathsRequest) iter.Seq2
 // Membership yields updates for Members.Apply until ctx ends.
 func (c *Client) Membership(ctx context.Context, req *api.MembershipRequest) iter.Seq2[*api.MembershipUpdate, error] {
 	req = proto.CloneOf(req)
-	return resume(ctx, c.FollowMembership, req, giveUpAfter, func(u *api.MembershipUpdate) bool {
+	return resume(ctx, c.FollowMembership, req, following, func(u *api.MembershipUpdate) bool {
 		req.Cursor = u.GetCursor()
 		return true
 	})
@@ -45,7 +57,7 @@ func (c *Client) Membership(ctx context.Context, req *api.MembershipRequest) ite
 // Watch yields the changes to events until ctx ends.
 func (c *Client) Watch(ctx context.Context, req *api.WatchEventsRequest) iter.Seq2[*api.WatchEventsResponse, error] {
 	req = proto.CloneOf(req)
-	return resume(ctx, c.WatchEvents, req, giveUpAfter, func(res *api.WatchEventsResponse) bool {
+	return resume(ctx, c.WatchEvents, req, following, func(res *api.WatchEventsResponse) bool {
 		req.Cursor = res.GetCursor()
 		return true
 	})
@@ -72,12 +84,11 @@ type opener[Req, Res any] func(context.Context, *Req) (*connect.ServerStreamForC
 
 // resume yields a stream's messages, and opens it again whenever it breaks. For each message, advance moves
 // req past it, and reports whether more are to come. An error is the last thing yielded.
-// queueFor is how long to wait for a place at a busy server. A follower must soon hear that it is not current.
-func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, queueFor time.Duration, advance func(*Res) bool) iter.Seq2[*Res, error] {
+func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, m manner, advance func(*Res) bool) iter.Seq2[*Res, error] {
 	return func(yield func(*Res, error) bool) {
 		heard, started, busy := time.Now(), false, backoff{}
 		for {
-			err := receive[Req, Res, P](busy.steer(ctx), open, req, func(msg *Res) bool {
+			err := receive[Req, Res, P](busy.steer(ctx), open, req, m.silence, func(msg *Res) bool {
 				more := advance(msg)
 				more = yield(msg, nil) && more
 				heard, started, busy = time.Now(), true, backoff{}
@@ -86,7 +97,7 @@ func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Re
 			if err == nil {
 				return
 			}
-			if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeResourceExhausted && busy.wait(ctx, queueFor) {
+			if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeResourceExhausted && busy.wait(ctx, m.queueFor) {
 				heard = time.Now()
 				continue
 			}
@@ -106,7 +117,7 @@ func passing(err error) bool {
 }
 
 // receive hands one stream's messages to take. It returns nil only once take has returned false.
-func receive[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, take func(*Res) bool) error {
+func receive[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, silence time.Duration, take func(*Res) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	opened := time.Now()

@@ -8,6 +8,9 @@ Each seed draws its own subset of faults, their pace, the latency, and limits sm
 snapshots every few entries. One fault is aimed: let a minority fall behind, make one of the others forget, and cut off
 or restart the rest.
 
+A quarter of the link's changes are followed by one shard's planner stalling for up to 14 s. Without that, few seeds had a shard
+lag behind an event, and only a script caught the build that ignores it. Seed 16 now does.
+
 Broken builds are made with `go test -overlay`, one replaced phrase each. Hooks or build tags would have left their traces
 in the product, and wrappers can only break what has a seam.
 

@@ -1,52 +1,252 @@
 # An independent check of the promises
 
 The product's tests were written with the product, and share its blind spots. So a separate model wrote [`audit/`](../audit/README.md) from the
-promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner was rewritten, another separate
-model added eight checks, ran it again and reviewed the changed tests. Product code was read for formats and flags, and to explain a breach.
+promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner, the ledgers, the catalog and the replicas
+were rewritten, another separate model added six checks, ran it again and reviewed the changed tests. That one also made six of the fixes, so those had no outside check of their own.
+A third, which made no fix, repeated all that in [the eighth check](#the-eighth-check), and a fourth in [the ninth](#the-ninth-check).
 
-**At `d36d51a`, three of five runs passed all 47 checks, and none found a breach of promises 1, 2 or 3. In one, detours were served as current after
-their event was undone (5h; promise 5). In another, a change's account lacked one path (4c; promise 4).**
-[The last runs](#the-last-runs) and [the sixth check](#the-sixth-check) say what failed. Another gap in promise 5 remains that no run has shown: a contradicting probe
-raises no doubt if a trace from 3 s or more after it was stored first.
+**At `b595929`, four runs, of 3 and of 5 servers, found no breach in 54 checks.** In the two of upkeep, three checks had no case.
+Two upgrades from 0.1.0 changed nothing that the audit compares, but for adding the field `rounds`. Later runs, at `ddcd2f6` and `536944f`, found the same.
+The audit does not know the true routes. For the runs against those, see [a second look](second-look.md#the-runs-after-it).
 
 ## What is promised
 
 | Promise | Checks |
 |---|---|
-| 1. Acknowledged means saved | a: an acknowledged import is in every later history, and in a restored backup. b: an acknowledged trace is in the final history. c, d, e: a read shows every route, confirming probe and exclusion acknowledged before it. f: the cluster recovers from each fault, operators' commands succeed, and nothing exits by itself. |
+| 1. Acknowledged means saved | a: an acknowledged import is in every later history, and in a restored backup. b: an acknowledged trace is in the final history. c, d, e: a read shows every route, confirming probe and exclusion acknowledged before it. f: the cluster recovers from each fault, operators' commands succeed, and nothing exits by itself. g: both ends of a cut link go on reading and saving. |
 | 2. Order | a: a history is in time order, each row once, though imports are late or sent twice. b: a row once seen stays. c: no reader, at any server, sees an older route after a newer. d: a served route is the history's route of its time. e: a future-dated import is refused. f: an event keeps its id, and its rounds only advance. g: a route in an event is the history's, or is labelled predicted. h: a watch of the events, resumed through the faults, ends as a fresh listing. |
 | 3. The budget | a: no sliding second is over the budget less one. b: no second holds packets of two probers. c: a cut-off prober stops within 8 s. d: so do probes after an exclusion or a pause. e: no order is carried out twice. f: a hop called measured answered on the wire at that time. g: a predicted route's checked hop answered on that path. |
-| 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. k: `unchanged` rests on a reply, not on silence. |
-| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route, current or not. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. h: nor is the detour of an undone event, until it is traced. |
-| [Alerts](../docs/alerts.md) survive failover | 6a: a notice keeps its contents when sent again. b: an alert opens once and closes once, in order. c: a large event has an alert, and the webhook heard of it. |
+| 4. No path is dropped | a: counts add up, and a path is listed once. b, c: every path across an event's leads, or a change's zones, is in its account. d: none is pending for over 30 s. e: every change gets a fate. f: work deferred for an offline prober is taken up. g: `changed` and `unchanged` rest on a probe of that path in that round. h: a membership followed through the faults equals a fresh listing. i: in the end no path of an old event waits for budget. j: `changed` rests on a reply that differs from the old route served with it. k: `unchanged` rests on a reply, not on silence. l: `changed` stays, with its old route and proof. m: `unchanged` can only become `changed` or `inferred_changed`. n: a closed round is frozen. o: a proof is a reply or a saved trace on that path. |
+| 5. Nothing stale is current | a: `as_of` is within 10 s. b: a server without a quorum refuses. c: an unheard vantage point's routes are not current. d: nor is a route that a saved probe contradicts. e: `Trace` returns a new route, current or not. f: a trace that skipped the contradicted hop does not make a route current. g: nor is a route current that is inferred to have moved. h: nor is the detour of an undone event, until it is traced. i: nor is a new route that only one trace has seen. |
+| [Alerts](../docs/alerts.md) survive failover | 6a: a notice keeps its contents when sent again. b: an alert opens once and closes once, in order. c: a large event has an alert, and the webhook heard of it. d: a notice is signed. |
 | [Lists](../docs/api.md#long-lists), restarts and upgrades | 7a: a stream or its pages list every path once, at any server and through faults. b: at rest, every server's streams equal the pages. c: routes, history and closed events are the same after all servers are killed or upgraded, and an open event keeps its paths, the verified ones with their states. d: `unchanged` rests on a reply from the old route served with it. |
 
 The documents promise more, which this does not check:
 
 | Page | Promise |
 |---|---|
-| [Guarantees](../docs/guarantees.md) | Promise 1 holds through power loss. A full or damaged disk stops a server, and a full spool stops a prober. |
-| [Planner](../docs/planner.md) | A hop gets no more checks than its cap. The watch gets a fifth of the budget. Inferred paths are about 99.5% right. An event closes as `undone` when its paths return. |
-| [Alerts](../docs/alerts.md) | Notices are signed, Alertmanager is told, and a maintenance window raises no alert. |
+| [Guarantees](../docs/guarantees.md) | Promise 1 holds through power loss. A full or damaged disk stops a server, and a full spool stops a prober. It holds with `--replicas`. `salvage` rescues a lone survivor. |
+| [Operations](../docs/operations.md) | A slow server leads nothing. A panic restarts only the planner. Failover takes about a second. `/readyz` and the metrics are true. Another cluster's directory is refused, and so is a rolling upgrade from 0.1.0. That release's probers work with later servers. |
+| [Planner](../docs/planner.md) | A router gets no more aimed probes than its cap. An event closes as `undone` when its paths return, and only then. Every path is checked within `recheck_bound_s`. |
+| [Alerts](../docs/alerts.md) | Alertmanager is told, even after being away. A maintenance window raises no alert for a reroute. |
 | [Security](../docs/security.md) | Beyond loopback all is TLS. Roles hold, revoked credentials stop working, and no log or backup holds a secret. |
-| [Storage](../docs/storage.md), [files](../docs/files.md) | History is kept for 30 days. An export imported again loses nothing. |
+| [Storage](../docs/storage.md), [files](../docs/files.md) | A broken route, or a detour that is traced after its undo, stays in doubt for a time. History is kept for 30 days. An export imported again loses nothing. |
 | [API](../docs/api.md) | The limits on calls hold, and the Go client waits its turn at one. A membership update without `more` leaves a copy whole; 4h compares only the last. |
 | [Web page](../docs/web.md) | A view turns grey after 10 s without an answer. |
 | [Benchmarks](../docs/benchmarks.md) | How soon and how fully events are found. |
 
 Nor does it run IPv6, per-packet balancers or full size; the [README](../audit/README.md#what-it-does-not-check) has the whole list.
-Acknowledgements of probe results are taken from the prober's own log. Some sixty runs of eight minutes say little about rare faults.
+Acknowledgements of probe results are taken from the prober's own log. Some eighty runs of eight minutes say little about rare faults.
 
 ## Method
 
 The built program, from a clean export, runs as 3 or 5 servers, 12 probers at 50 probes a second, and a simulator. A link flaps six times
-and another fails, under about 450 calls a second. The [README](../audit/README.md) lists the faults. A run records about 160,000 calls,
+and another fails, and at last some of a border's paths move, under about 450 calls a second. The [README](../audit/README.md) lists the faults. A run records about 160,000 calls,
 12,000 imports, 210,000 probes on a tap of its own, and 140,000 acknowledged results. Up to five runs shared eight to twelve cores.
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
 
-## The last runs
+## The ninth check
+
+Every run is listed, and each seed was new. Three ran at once on a busy machine.
+
+| Commit | Servers, seed | Breaches | Cases | No case |
+|---|---|---|---|---|
+| `b595929` | 3, 24611 | none | 3,323,304 | |
+| | 5, 24615 | none | 4,024,566 | |
+| | 3, 24614, upkeep | none | 3,546,844 | 4k, 4m, 7d |
+| | 5, 24612, upkeep | none | 4,051,805 | 4k, 4m, 7d |
+| | 3, 24613, upgraded at the end | 7c in its old form: 15, each only the new field `rounds` | 57,849 of 7c | |
+| | 3, 24616, upgraded at the end | 7c: none | 56,325 of 7c | 5h |
+| `ddcd2f6`, by another model | 3, 41737 | none | 3,516,946 | 4k, 4m, 7d |
+| | 5, 52861, upkeep | none | 3,860,357 | |
+| | 3, 63949, upgraded at the end | 7c in its old form: 18, each only `rounds` | 54,312 of 7c | |
+| `536944f`, by a third | 5, 73519 | none | 3,795,860 | |
+| | 3, 84263, upgraded at the end | 7c: none | 60,018 of 7c | |
+
+A check with no case makes the program exit 1. In the upgrade runs 0.1.0 meets all the faults. It failed 1g, 4i, 4l to 4o and 5i, and once 5h, which the table leaves out.
+Its rounds have no proofs, so 4o also counts those that are read after the upgrade: 3,081 with seed 84263.
+
+**7c was wrong** to take an added field for changed data. It now leaves out an event's `rounds`, only across an upgrade, and only if the earlier version sent none.
+A test shows that other differences still count. Another model reviewed it and found it as strict, though the test missed four of ten ways to loosen it. Nothing checks that the added rounds are right, only that the servers agree.
+With seed 24613, an event in its second round listed only that round after the upgrade.
+
+### Tests changed from `d1e3b89` to `b595929`
+
+| Change | Verdict |
+|---|---|
+| The model of doubts; `TestALargeRoundReadsTheSameWhileItIsFrozen`; `TestAReplyJustAfterAnUndoDoesNotMakeTheDetourCurrent`; `TestTheHopsThatAMovesTraceCarriedAreInQuestion` | As strict. Each still wants an exact set of hops in doubt, and now a larger one |
+| `TestAnUndoDoubtsEveryStoredDetour`; `TestChecksAloneDoNotAnswerAnUndo` | **Weaker in effect.** The new, wider doubt hid the loss of `listDetoured`, which four tests had caught. A case that fails without it has since been added |
+| `wantWhole` | Stricter: every server is held to the release's answers, only an open event's counts are excused, and it cannot hang |
+| `TestOperatorsSteerTheProbing` | Stricter: a misspelt name may pass only after the manual's 0.5 s |
+| `TestAnyRepliesEndTheTrace` | Stricter: it also has a prober that hears nothing else |
+| The broken build that ignores a lagging shard | Stricter: random seeds must catch it as well as the script. Seed 24 does |
+| `cause_test.go` | Slightly weaker: causes that must be apart could have a loose tie, which leads to a merge. None had. `ddcd2f6` took the change back |
+| `predict_test.go` | As strict. It followed a new argument, and `ddcd2f6` took that back |
+
+## The eighth check
+
+Every run is listed, and each seed was new. Up to four ran at once on a busy machine.
+
+| Commit | Servers, seed | Breaches | No case |
+|---|---|---|---|
+| `9d40fd2` | 3, 9101 | **4l: 1 of 42,830** | 4k, 4m, 7d |
+| | 5, 9102; 3, 9103, upkeep; 3, 9105; 5, 9106, upkeep | none | the same |
+| | 3, 9104, upgraded at the end | **7c: 531 of 51,858** | |
+| `4beb7d0` | 3, 9107 | none | |
+| | 5, 9108 | none | 4k, 4m, 7d |
+| `988fb09` | 3, 9201; 5, 9202 | none | |
+| | 3, 9203, upkeep | none | 7d |
+| | 3, 9204, upgraded at the end | **7c: 363 of 56,259; 6a: 3 of 11** | |
+| `80e2bac` | 3, 9301; 5, 9302; 3, 9303, upkeep | **none** | |
+| | 3, 9304, upgraded at the end | **7c: 1,032 of 58,716** | |
+
+Runs from 9105 on had the tighter checks below, and a third event. The records of 9101 to 9103 were judged by those checks too, and gave no further breach.
+In an upgrade run 0.1.0 meets all the faults. It failed 1g and 4l to 4o, and in some runs 4i, 5f, 5h, 5i or 7d, which the table leaves out.
+
+### What was found
+
+- **A `changed` path's old route was revised** (4l). A hole in it was filled anew at each read, and got another hop 7 s later. `6fd81d9` leaves the hole.
+  It showed in one of ten runs before the fix, so the runs after it are weak evidence; `TestAChangedPathsOldRouteKeepsItsHole` pins it.
+- **An upgrade from 0.1.0 changes routes in closed events** (7c). No state, history row or current route differed. Not fixed, and 7c is unchanged.
+  In 9204, 116 predicted old routes became the last measured ones, which lack an earlier event's detour. Eight of those paths got another measured new route.
+  In 9304 the same befell over 150 paths, and 44 `changed` ones are now served with their former old route as the new one.
+  In 9104, 86 predicted new routes came to stop after five hops, and 45 or more did in 9304. The rest was new fields and other predictions.
+- A notice that is sent again after the upgrade gains the new fields, all empty (6a). Its id and values stay. The breach planted for 6a fell on it and was missed.
+- **A flap stayed open through three undos** in 9103, and likewise in 9105, once the lasting failure overlapped it. No check looks for that. `7464e8d` has a fix and a test.
+
+### The audit's own changed checks
+
+| Check | Verdict on the seventh check's change | Now |
+|---|---|---|
+| 5h | **Weaker than the manual,** which wants a trace after an undo again | It wants that trace |
+| 5d | Sound in kind, but **too loose:** any mixed trace settled a doubt. It had also always judged only the last contradiction | Each contradiction must be settled, and a trace must end 3 s after it |
+| 4o | **Too loose:** a trace that found the old route passed for a proof | Such a trace is no proof |
+| 4d | It only adds an assertion, but hides that the deadline has no case: three runs saw no pending path | The README says so |
+| 7c | Narrower and sound. An open event's cause is recomputed, and a closed one's is still compared | Unchanged |
+
+5i is new. These changes only add demands, and no other model has reviewed them.
+
+### Tests changed from `f3b9296` to `80e2bac`
+
+| Change | Verdict |
+|---|---|
+| `TestLoneChangeIsFoundInItsTurnAndCounted` waited 5 minutes for 1 | **Weaker, and it hid a slowdown.** Of 100 seeds none had needed a minute, and 22 now did. The median time to find a lone change had doubled. `12829d1` restored the limit, and 200 seeds pass |
+| `TestUnrelatedFailuresAtOneMomentAreTwoEvents` | The old test was wrong, and could take one id twice. The new one **dropped the 5 s between the two events.** `12829d1` restored that |
+| `TestOperatorsSteerTheProbing` tries misspelt names until one is refused | **Weaker:** it passes though some are accepted. The manual now allows that when a shard is slow |
+| `wantWhole` compares three reads only if their times are in order | **Weaker than it need be.** It excuses any older answer, not only an open event's counts, and a lasting one would hang it. The comparison with the release's answers is whole, and 1c to 1e and 2c cover stale reads |
+| It and `TestSamplesAreEvenAndNested` read every page | As strict. The API lets a page be short |
+| `TestAnyRepliesEndTheTrace` has a prober that always hears | **Narrower,** and it fails without that, since a deaf trace now gives no result. Only fixed cases show that such a trace ends |
+| `TestDeafProberReportsNoBlackHole`; `TestAProberThatCannotMeasureSaysSoAndRecoversUnasked` | Stricter: no result at all, and a shortened route counts too |
+| `TestReadsAboutPathsFindTheServersThatHoldThem` | Stricter in its counts, and looser in that one good round is enough. It guards no promise |
+| `TestDeferredPathsAreListedWithTheirReasonsAndTakenUp` | As strict. Only the toy prober changed |
+| `TestAnUndoDoubtsTheDetourOfALongFlap` is drawn | Stricter: it fails 10 times of 10 without its fix |
+| The shard's other tests trace twice | As strict. They follow the rule of the second look, and the model of doubts gained that rule |
+| The simulation reads paths in a second call, follows counts by entry, and judges a link's return | Sound. The broken build of counts is still caught |
+| The broken build that ignores a lagging shard has a script, not random seeds | It is still caught. Nothing now shows that the seeds would find such a fault |
+| The scorer | Stricter, but for an import, which no longer counts as a detour |
+| CI runs the tests that go by the clock apart | No test changed or dropped out. But it is **a lighter load,** and CI no longer runs the README's `go test ./...` as it stands |
+
+## The seventh check
+
+Every run is listed. Each seed was new. A check with no case to look at counts as failed by the program, and is marked "no case" here.
+
+### The second pass, at `82c6c2f`
+
+| Run | Result |
+|---|---|
+| The audit: 3 servers, seed 7301 | **4i: 1 of 12**, for one path. The other 52 checks held |
+| The audit: 5 servers, seed 7302, upkeep | **4i: 1 of 11**, for eight paths. The other 52 held |
+| `bench` on `faults.yaml`, seed 7401 | Every promise score was 0, over 340,476 acknowledgements and 458,172 reads. At most 29 probes of 30 |
+| The seeded simulation, 400 seeds of each workload from 940001 | No breach |
+
+Every check had cases, and caught its planted breach. The two audits made 333,172 calls and saw 437,467 probes.
+At `38cb3d7`, after the last changes to the code, 200 more seeds of the simulation passed, and the `eval` below gave `wrong_current` 17.
+
+### The first pass
+
+| Commit | Servers, seed | Checks that failed, with their counts | No case |
+|---|---|---|---|
+| `254e6a7`, 47 checks | 3, 7101 | 3g: 21; 4j: 14; 7c* | 4d, 4k, 7d |
+| | 5, 7102 | 3g: 10; 5h*; 7c* | the same |
+| | 3, 7103, upkeep | 3g: 66; 4i: 1; 4j: 21; 5a: 7; 5h*; 7c* | the same |
+| | 5, 7104, upkeep | 3g: 87; 4g: 5; 4j: 23; 5a: 2; 5d*; 5h*; 7c* | the same |
+| `d84a31f`, 53 checks | 5, 7105 | 2h: 1; 3g: 248; 4j: 4; 4o*; 5h*; 7c* | the same, and 4m |
+| | 3, 7106, upkeep | 3g: 3; 5a: 6; 4o*; 5h* | the same |
+| `acca8b3` | 3, 7107, upkeep | none | the same |
+| `9bfc314` | 5, 7108 | none | 4d |
+| | 3, 7109 | 3c: 1 and 5c: 20, both the rig's fault | 4k, 4m, 7d |
+
+An asterisk marks a [check that was wrong](#checks-that-were-changed). In 7109 a prober ran again 11.5 s into a pause of 14 s. That was when the shell that had started
+the audit ended, upon which Linux continues the stopped processes of an orphaned group. Later runs had a session of their own.
+
+| `bench` on `faults.yaml`: commit, seed | Promise scores that were not 0 |
+|---|---|
+| `254e6a7`, 7201; `d03c84a`, 7211; `4e79a11`, 7205; `acca8b3`, 7206; `f883e1a`, 7207 and 7215 | none |
+| `268be3f`, 7203 | `unaccounted_paths` 940. By the fix's author, an earlier round was served with the latest round's leads |
+| `feb2166`, 7204 | `false_verified` 1: a proof from before its round |
+| `e0b6812`, 7212 | none, but the machine's disk filled. Servers stopped and said why, and the run failed for that |
+
+Seed 7215 had the repository's file, which also cuts a link. It reported only two of its five flaps whole, which breaks no promise.
+Seed 7202 was stopped after a minute, to spare cores. No run lost an observation, broke the order, exceeded a budget, repeated an order or gave a stale answer.
+
+The seeded simulation ran 1,700 seeds of the product and 1,400 of the plain workload. Two failed: 920097, where the check was wrong, and 930592.
+
+### What was fixed
+
+| Fault | Shown by | Test |
+|---|---|---|
+| A reply from before the old route was measured proved a move from it | 4j | `TestAReplyFromBeforeTheOldRouteProvesNoMoveFromIt` |
+| One reply proved moves in two events | 4g | `TestAnEarlierEventsProofProvesNoSecondMove` |
+| A predicted hop was labelled measured, though a later trace had found another | 3g | `TestAPredictionRestsOnNoProbeThatATraceHasOverruled` |
+| A wiped server dated a write an hour early, while wall clocks were behind | 5a | Only the audit. Three attempts at a unit test passed without the fix, and were dropped |
+| A refusal that was traced while routers converged was served as current | `eval` | a case in `facts_test.go` |
+| After a flap within one round, a path that had been traced back was current for 94 s on a route that it had left again | seed 930592 | `TestAPathThatCameBackIsNotCurrentWhileItsEventIsOpen` |
+
+### What remains
+
+- **A route that is traced while routers converge can be served as current.** `eval` of the audit's scenario without its `start` line, and with no faults, gave `wrong_current` 4 over seeds 1 to 8 at `82c6c2f`, and 8 before the fixes.
+  Of four cases that were read before the fix of refusals, three were served within 9 s of their trace, and one 12 s after. One lasting failure was closed as `undone` in those seeds at `4e79a11`, and none at `82c6c2f`.
+- **Paths can wait for `budget` while there is some** (4i), in three of eleven runs. The cause was not traced.
+- **The planner did not probe the path of seed 930592 again** in 94 s. It is now served as not current, which is right but late.
+- **A watch can end on `merged` for an event that is listed as `undone`** (2h). A merge takes only the latest round, and the watch does not give back the round before.
+- An open event's cause can change at a restart, with no new probe. It did for two to five events in each of the first four runs.
+- Few paths become `unchanged`, so 4k, 4m and 7d seldom have a case. They held where they had.
+
+### Checks that were changed
+
+The model that ran them changed them, after they failed. No other model has reviewed that.
+
+| Check | Change, and why |
+|---|---|
+| 5h | It wanted a trace. The manual now lets single replies lift a doubt, so it also accepts a later reply from each hop that the detour brought. All 89 flagged reads had those |
+| 5d | It ignored the hops that a mixed trace measured. One such reply had settled the one flagged doubt |
+| 7c | An open event's cause is left out, as its suspects always were. Paths are asked for by the listed round, since the id alone follows a merge |
+| 4o | It was new, and wanted a row of the history. A trace that finds an earlier round's detour again is saved, but makes none |
+| 4d | It also looks at reads with no pending path, which must then say so. The planner now defers a path at once |
+
+### Tests changed since `78dd322`
+
+There is no list of tolerated failures. The simulation keeps its seeds, times and limits, and gains a fault, a pause of probing and four scores.
+
+| Change | Verdict |
+|---|---|
+| `TestOneWrongWallClockDoesNotMoveTheClusters` for the test of a server that starts ahead | Stricter: both directions, three kinds of start, every server. The old test still passes, and the new one does with 2 hours for its 10 days. |
+| `TestEveryStoredFormatOpens` waits for readiness | As strict about the data. Without the wait the server refuses, and gives no wrong answer. |
+| The gate's test expects protocol 2 | **Narrower:** it no longer tried a later protocol. It now tries both. |
+| The simulation exempts a detour once its event has happened again | **Too loose,** since that lasted for ever. Now it lasts while a later round goes on, and 1,400 seeds show no such breach. |
+| It judges counts by the round that is shown | Sound. |
+| It judges a complete event by any copy of a shard (seed 920097) | Sound: the check read the shard before the catalog, and a client asks afterwards. Two models came to that rule apart, and the broken build is still caught. |
+| The scorer's promise counts | Stricter: four more, and earlier rounds are read again. `wrong_current` excuses probes within 3 s of a fault on their prober, and is waived for rivals. A closed round is compared once no shard is behind, as the manual promises. |
+| The cheat that lapses does so at 15 s, not 20 s | As strict. A later lapse would now count as a revised answer too. |
+| The failover tests of the servers and alerts | Unchanged. The window's test ends its event sooner, and the maintenance test expects an alert for one that outlasts it, as the manual now says. |
+| `TestNewLeaderCarriesOnFromTheLedger` | **Looser:** it lets a verified path be traced, and fails without that. A repeated trace would pass. |
+| The test of slices wants 1.5 times its limit of work, not twice | The limit is the same, and would still be broken without slices. |
+| The planner's other tests | 34 of 68 were unchanged, and 16 had no successor of that name. Among those are the tests of the hop cap across shards, of a path in two events, and of an event that proves older. The test of the cap at one shard exempts the watch, though it passes without that. |
+| The tests of `internal/event`, with `TestRestoredBookBehavesAsTheOriginal` | Gone with that code. `TestANewPoolCarriesOnFromTheEventsAlone` and `TestARestartedReplicaAgreesWithOneThatRanOn` cover its ground by their names; they were not read. |
+
+## The runs at `d36d51a`
 
 `d36d51a` keeps a detour in doubt if its trace was made before the undo, and counts returns in a row by turns. Both faults are from the sixth check, and each has a test.
 The author of those fixes then ran the same audit, with the same seeds and flags.
@@ -79,7 +279,7 @@ Only 7c had changed. Every run is listed, and each caught all 47 planted breache
 
 - **A trace that is on its way when an event is undone can leave the detour current** (5h; promise 5). Both traces confirmed the detour, 0.04 and 0.5 s before the event closed,
   and were acknowledged 0.4 and 0.2 s after it. They seem to clear the doubt that the closing raised. One path was still current 46 s later.
-  No probe had contradicted either route, and the audit does not know the true ones. [Storage](../docs/storage.md#when-an-event-closes) says that such a route is not current.
+  No probe had contradicted either route, and the audit does not know the true ones. [Storage](../docs/storage.md#when-a-route-is-current) says that such a route is not current.
 - **A `changed` path of an open event lost that state in a restart** (7c), with probing paused. It stayed listed. Its new state is not on record, and the cause is not known.
 - **A few paths still wait for `budget` at the end** (4i): 1 to 11 in an event. Two from the fifth check were looked at. Probes had contradicted their routes,
   and neither was traced in the last 110 s. So they seem to wait for a trace. That is not proved.

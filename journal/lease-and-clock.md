@@ -65,3 +65,20 @@ lease in four ways, and counted the random histories until it failed, three time
 | the lease is timed from the reply | 1,940, 4,512, 2,516 |
 
 The suite runs 100, which would miss the last nearly always. It got a test of its own.
+
+## A clock that no single server can move
+
+The guard at start, above, waited 300 ms for its peers. At 120 ms between servers the handshake alone took longer, and one server moved the
+cluster ten days ahead for good. A longer wait would have mended that case, but not the first server up. The model was wrong: a server began
+with its own wall clock, and looked for reasons to doubt it.
+
+It now begins with none. Lagging is harmless, since the next step mends it and ages are also measured on the monotonic clock. So the clock
+follows the logs, and steps only to a time that a majority of wall clocks have reached. Readings ride on the reports that a server needs before it
+may take part, so there is no wait to time out, and a slow link only makes a clock look behind.
+
+- **Following wall clocks while running** lets a cluster that booted in 1970 recover by itself. But one bad time source moves all
+  servers at once, and the old rule was immune to that. So a jump ahead counts only once it has stood for 10 minutes.
+- **A lone server** cannot tell ten days down from ten days wrong. Refusing to start after a long gap would have punished the right clocks. It takes any
+  client's or prober's clock as the second, and its own word after 10 s without one. A new one leads nothing until then: its first entry used to race the first caller, and under load it won.
+- **Stepping back, or running slow until the truth catches up,** was rejected. The first breaks the order of history, and within the 1% that leases allow the second takes three years for ten days.
+  So a majority that is wrong together still does lasting harm.

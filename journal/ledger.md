@@ -10,7 +10,8 @@ is out of the question, yet one event may truly need 3 million.
 
 A change is committed with its observation, and stays on a replicated list until the planner gives it a fate, so a failover
 cannot lose it. Its paths are never written down. When someone asks, they are worked out from the routes of that moment:
-pending while there is no fate, then whatever the event's account says, and otherwise `not_spreading`.
+pending while there is no fate, then whatever the event's account says, and otherwise a state by the fate.
+How a state came to rest on facts is in [facts](facts.md).
 
 An event has one account for each vantage point that it touches. Up to 64 paths are a sorted list of 8 bytes each, since most
 accounts are that small and an empty bitmap costs more than 20 of those. Larger ones are a bitmap for each state.

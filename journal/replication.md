@@ -8,7 +8,7 @@ patches in [replication/](replication/).
 
 etcd's raft draws its timeouts from `crypto/rand`, with no way to seed it, so no simulation on it could replay. We tick
 Raft only while it leads, and call `ForgetLeader` and `Campaign` from our own timer. Having our own timer allowed a better
-one: each group has an order of succession, and successors stand 300 ms apart, from 1 s of silence.
+one: each group has an order of succession, and successors stand 300 ms apart, from 1 s of silence ([later 0.7 s](gray-failures.md#a-silent-server)).
 
 Longest pause in writes to any of 17 groups, in simulated time (`TestLosingAServerPausesLittle`, seed 1):
 

@@ -1,6 +1,6 @@
 # Full size on separate machines
 
-[Sizing](../docs/sizing.md) has the method and the current figures. This has every run, and why each target that was missed was missed.
+[Sizing](sizing-runs.md) has the method and the current figures. This has every run, and why each target that was missed was missed.
 
 ## Every run at full size
 
@@ -114,7 +114,7 @@ A leader now reads them by the slice, claims no new lead until it is done, and r
 
 ## Growing by servers
 
-`grow-3.yaml`, `grow-6.yaml` and `grow-12.yaml` give each server 250 million paths. [Sizing](../docs/sizing.md#more-servers) has the last run of each in full.
+`grow-3.yaml`, `grow-6.yaml` and `grow-12.yaml` give each server 250 million paths. [Sizing](sizing-runs.md) has the last run of each in full.
 
 | Commit | Servers | Read p99, ms | Ack p99, ms | `reach_s` | Outcome |
 |---|---|---|---|---|---|
@@ -185,3 +185,25 @@ a call in HTTP/1 loses the connection, and it gives one up whenever another serv
 | HTTP/2 (kept) | 2 of 9 | 1 ms or so more at the reads' p99, and 0.7 cores more for 133 probers |
 
 Those machines each ran 445 probers and 2,200 reads a second, which is too much. That was `grow-tiny.yaml` at `2409c7f`: the busiest server took 4.3 cores and 1.7 GiB.
+
+## Counting a server's traffic
+
+[`count-calls`](scaling/count-calls) grows a small load in step with the servers, on one machine. Means for a server, each second:
+
+| | 3 servers | 12 servers |
+|---|---|---|
+| Raft traffic at first, kB | 195 | 1,017 |
+| with the first two changes below, and pushed event counts | 120 | 394 |
+| Forwarded reads at first, with clients already sent to a shard's servers | 0 | 117 |
+| with pushed event counts | 0 | 59 |
+| and with the third change | 0 | 40 |
+
+We guessed that the servers' reports were the cause, since each describes every group to every server. They were an eighth. Counting by type of message showed the rest.
+
+- **Each packet listed every server's incarnation**, over half of its bytes at twelve. A link now sends the list only when it changes.
+- **Each read of the catalog cost a heartbeat to every server**, so its leader's work grew with the square of the cluster. With over five voters it now sends one round
+  in 8 ms at most. In `BenchmarkCatalogReads` at twelve servers, the leader received 287 kB a second instead of 4,519 with both changes, and a read took 6.3 ms instead of 2.3.
+  Fewer voters with the rest as learners would not have helped, since Raft sends learners the same heartbeats.
+- **`status` asked each shard in a call of its own.** It now asks each server once.
+
+A server's CPU is still two fifths higher at twelve than at three. We did not profile that. The reports are now a third of the traffic, and a search by hop still confirms a read at every shard.

@@ -53,6 +53,28 @@ planner it found 267 paths left out of a ledger because another event predicted 
 later those whose lead was the destination itself. A product that names too few leads passes the audit, and loses on
 `reach_s` instead.
 
+## Checked against the definitions
+
+Every score was read beside its definition once more. Four were easier than that, and are mended. On five small runs of the planner no count moved.
+
+| Was | Now |
+|---|---|
+| `wrong_current` passed over stale imports and background paths, unless a probe had contradicted them. Only shares leave those out | they count. A first try also counted stale imports that happen to look like an event's detour, 1 to 3 a run, which nothing could have known |
+| `false_unchanged` passed over stale imports | they count |
+| Only an undone event was taken as closed | a settled one is too |
+| Of a true event's zones, only hops that the product listed as leads were audited, beyond a sample of 100 changes | each other hop is too, by the account of the change that first left it. That checks 1.4 to 3.2 times the paths |
+
+These departures stand.
+
+| Departure | Direction | Why |
+|---|---|---|
+| An occurrence that is already undone earns credit only by paths that none in force affects | easier | else a few wrong paths hand a flap's round to an earlier, larger one. The plain rule, with ties to the later, gave the same `reach_s` for all 65 occurrences of `flaps` on five seeds |
+| Paths that a round passed to another event count for that one alone | either | the definition does not say which moment's paths are meant |
+| A route labelled as measured is judged on being true, and not on having been traced | easier | not built |
+| Routes, freshness and closed rounds are sampled, and a hop that is no lead is audited at two vantage points | easier | cost |
+| `deferred_120` is a share of the ledger | neither | the audit checks the ledger against the zones |
+| `false_verified` wants a probe since the event began, `duplicates` counts merged events, and a false round still costs precision | harder | above |
+
 ## Memory
 
 A full-size `eval` peaked at 14.8 GB with Go's default collector setting and at 9.9 GB with a target of 30% growth, for

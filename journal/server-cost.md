@@ -4,7 +4,7 @@
 
 At `2690e64` a server took about 4 cores (target 2) and 7 to 9.5 GiB (8). The p99 of reads was 34 to 49 ms (20), and near 1 s while
 a server caught up (40). A stream of an event's 3 million paths with routes was expected to take 20 s (10), and a change took 64.5 bytes (64).
-[Sizing](../docs/sizing.md) has the method and where those stand now. CPU, memory over time, the stream and the catch-up are still misses.
+[Sizing](sizing-runs.md) has the method and where those stand now. CPU, memory over time, the stream and the catch-up are still misses.
 
 **The machines were a poor instrument.** Within an hour the same work, such as decoding entries, took up to 30% longer. `2690e64` had a read p99 of 36 ms
 at first and 92 ms an hour later. So gains below are from profiles where possible, in cores for each server.

@@ -100,6 +100,13 @@ func (b *browser) choose(text string) {
 	b.press("\r")
 }
 
+// click makes the nth click of a series on an element, in one step inside the page. Between two calls the page may
+// replace the element or scroll, so neither a node nor a position can be kept from one to the next.
+func (b *browser) click(selector string, nth int) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`[document.querySelector(%q)].some((e) => e && (e.focus(), e.dispatchEvent(new MouseEvent("click", { bubbles: true, detail: %d })), true))`, selector, nth))
+}
+
 // saved waits for a download, and returns its path and contents.
 func (b *browser) saved(name string) (path, text string) {
 	path = filepath.Join(b.downloads, name)
@@ -118,4 +125,25 @@ func (b *browser) search(query string) {
 	b.await(`document.activeElement.id === "search" && !document.activeElement.select()`)
 	b.press(query + "\r")
 	b.await(`document.activeElement.tagName === "MAIN"`) // the new view has replaced the old
+}
+
+// filter types into the filter on an event's paths, in place of what is there.
+func (b *browser) filter(text string) {
+	b.t.Helper()
+	b.await(`[...document.querySelectorAll("#paths input")].some((e) => (e.focus(), e.select(), true))`)
+	b.press(text)
+}
+
+// marks waits until two routes stand side by side, with these hops marked as left and as joined.
+func (b *browser) marks(left, joined string) {
+	b.t.Helper()
+	for class, hops := range map[string]string{"left": left, "joined": joined} {
+		b.await(fmt.Sprintf(`[...document.querySelectorAll("td.%s code")].map((e) => e.textContent).join(" ") === %q`, class, hops))
+	}
+}
+
+// onScreen waits until all of an element is in the window.
+func (b *browser) onScreen(element string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`[%s?.getBoundingClientRect()].every((r) => r && r.top >= 0 && r.bottom <= innerHeight)`, element))
 }

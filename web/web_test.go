@@ -69,7 +69,7 @@ func TestPage(t *testing.T) {
 	front := httptest.NewServer(g.wrap(proxy))
 	t.Cleanup(front.Close)
 	net, home, ctx, ok := c.Probe("ams", formula), front.URL+"/", t.Context(), check[*api.Ack](t)
-	ok(c.Client.SetInventory(ctx, &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: servertest.West, Router: markup}}}))
+	ok(c.Client.SetInventory(ctx, &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: servertest.West, Router: markup}, {Address: servertest.Bypass, Router: "bypass"}}}))
 	ok(c.Client.SetOrigins(ctx, &api.SetOriginsRequest{Origins: []*api.Origin{{Prefix: "198.51.100.0/24", Asn: 64500}, {Prefix: "203.0.113.0/24", Asn: 64501}}}))
 	ok(c.Client.UpdateDestinations(ctx, &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: servertest.Dest(0), Labels: map[string]string{"customer": markup}}}}))
 	ok(c.Client.SetWindow(ctx, &api.SetWindowRequest{Window: &api.Window{Name: markup, Asns: []uint32{1}}, Length: durationpb.New(time.Hour)}))
@@ -85,14 +85,16 @@ func TestPage(t *testing.T) {
 	step("an event comes by itself", "", func(_ *testing.T, b *browser) {
 		b.see("No events.", "2 of 2")
 		net.WestDown.Store(true)
-		b.see("Event 1 open", "200 2 100%")
+		b.see("Event 1 open", "rerouted 200")
 		b.await(`document.querySelector("a.bar.open line")`)
 		b.press("j\r")
 		b.see("Routes before and after", markup, "200 by a probe")
 	})
 	step("one event", "#/event/1", func(_ *testing.T, b *browser) {
 		b.await(`document.querySelector(".node.left.suspect") && document.querySelector(".ribbon.joined") && document.querySelector(".area.changed")`)
-		b.see("changed 200 A probe on this path showed that it moved", formula+" 100")
+		b.see("changed 200 A probe on this path showed that it moved", "+2.0 ms 20.0 → 22.0 ms", "200 paths rerouted")
+		b.choose("Vantage points")
+		b.see(formula + " 100 – 20.0 22.0")
 		b.choose("Networks")
 		b.await(`document.querySelector(".node.suspect")?.textContent === "AS64500"`)
 		b.choose("Labels")
@@ -111,8 +113,23 @@ func TestPage(t *testing.T) {
 		first(100)
 		b.choose("Previous")
 		first(50)
+		b.choose("Next")
+		first(100)
 		b.do(chromedp.Reload())
+		b.see("51 to 75 of 100 paths")
+		b.choose("Previous")
 		first(50)
+	})
+	step("the filter on paths", "#/event/1", func(_ *testing.T, b *browser) {
+		for _, c := range [][2]string{
+			{"64501", "of 200 paths"}, {"64999", "No path matches"}, {servertest.West, "of 200 paths"}, {servertest.Dest(2), "2 paths First"},
+			{"bypass", "of 200 paths"}, {"192.0.2.1", "of 40 paths"}, {"ams", "of 100 paths"},
+		} {
+			b.filter(c[0])
+			b.press("\r")
+			b.see(c[1])
+			b.await(`document.activeElement.ariaLabel === "Narrow the paths"`)
+		}
 	})
 	step("export", "#/event/1", func(t *testing.T, b *browser) {
 		b.choose("Export CSV")
@@ -128,6 +145,16 @@ func TestPage(t *testing.T) {
 			t.Errorf("%d rows, by vantage point %v: %v", len(rows), counts, err)
 		}
 	})
+	step("export with a filter that was not entered, by a double click", "#/event/1?show=paths", func(t *testing.T, b *browser) {
+		b.see("of 200 paths")
+		b.filter("ams")
+		b.click(`#paths .tools button:last-child`, 1)
+		b.click(`#paths .tools button`, 2) // on Cancel if that has appeared
+		if _, text := b.saved("event-1.csv"); strings.Count(text, "\n") != 101 || strings.Count(text, "\nams,") != 100 {
+			t.Errorf("it saved:\n%s", text)
+		}
+		b.see("of 100 paths")
+	})
 	step("post-mortem", "#/event/1", func(t *testing.T, b *browser) {
 		b.choose("Save post-mortem")
 		path, _ := b.saved("event-1.html")
@@ -140,26 +167,32 @@ func TestPage(t *testing.T) {
 	})
 	step("one path", "#/cluster", func(_ *testing.T, b *browser) {
 		b.see("Budget spent", formula+" online")
+		b.await(`document.querySelector("[aria-label=Servers] .badge.warn")?.textContent.endsWith(" ago")`)
 		b.search(formula + " " + servertest.Dest(0))
 		b.see("Event 1: changed")
 		b.choose("Trace now")
-		b.see("Traced at", "Side by side", markup)
+		b.see("Traced at", "It moved this path.", markup, "12.0 ms", "14.0 ms")
 		b.do(chromedp.Reload())
-		b.await(fmt.Sprintf(`document.querySelector("td.left code")?.textContent === %q`, servertest.West))
-		b.await(fmt.Sprintf(`document.querySelector("td.joined code")?.textContent === %q`, servertest.Bypass))
+		b.marks(servertest.West, servertest.Bypass)
 		b.eval(`document.querySelector("input[name=side0]").click()`)
 		b.see("The routes do not differ")
 	})
 	step("search", "", func(_ *testing.T, b *browser) {
 		b.see("Timeline")
 		for query, want := range map[string]string{
-			"AS64501": "400 paths", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
-			servertest.Dest(1): "No events. Of the 2 paths that match", "onerror": servertest.West, "nowhere": "No vantage point or router",
+			"AS64501": "Yes, now. Event 1 moved 200 paths to AS64501, since", "203.0.113.250": "Not tracked.", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
+			servertest.Dest(1): "No. No event has moved a path to " + servertest.Dest(1) + ". Of its 2 paths", "onerror": servertest.West, "nowhere": "No vantage point or router",
 			"#99": "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
 		} {
 			b.search(query)
 			b.see(want)
 		}
+	})
+	step("from a customer to the event", "#/search?q=203.0.113.0/30", func(_ *testing.T, b *browser) {
+		b.see("ams "+servertest.Dest(0)+" moved in event 1 5", "ams "+servertest.Dest(1)+" 5 reaches")
+		b.choose("Event 1")
+		b.see("4 paths First")
+		b.await(`document.querySelector("#paths input").value === "203.0.113.0/30"`)
 	})
 	step("alerts", "#/alerts", func(_ *testing.T, b *browser) {
 		b.see("firing Event 1: 200 paths rerouted")
@@ -181,6 +214,13 @@ func TestPage(t *testing.T) {
 		b.see("This view is no longer current", "200 by a probe")
 		g.hung.Store(false)
 		b.await(`!document.querySelector(".stale, .banner")`)
+	})
+	step("after the undo", "#/event/1", func(_ *testing.T, b *browser) {
+		net.WestDown.Store(false)
+		b.see("Event 1 undone", "Came back 100%")
+		b.choose(servertest.Dest(0))
+		b.see("It moved this path. The path is back on its old route.")
+		b.marks(servertest.West, servertest.Bypass)
 	})
 	g.token.Store(new("s3cret"))
 	step("tokens", "#/event/1", func(_ *testing.T, b *browser) {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"os"
 
-	"changewatch.dev/changewatch/internal/analyze"
+	"changewatch.dev/changewatch/internal/formats/analyze"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -15,7 +15,7 @@ func init() {
 }
 
 type analyzeCmd struct {
-	Files []string `arg:"" name:"file" help:"RIPE Atlas, scamper, mtr --json or Changewatch files, plain or compressed; - is standard input."`
+	Files []string `arg:"" name:"file" help:"RIPE Atlas, scamper, mtr --json, traceroute or Changewatch files, plain or compressed; - is standard input."`
 	VP    string   `name:"vp" help:"Take every trace as measured from this vantage point."`
 	JSON  bool     `help:"Print JSON."`
 }

@@ -15,7 +15,7 @@ import (
 // onePath holds the arguments that name a path.
 type onePath struct {
 	VP   string `arg:"" name:"vp" help:"The vantage point."`
-	Dest string `arg:"" help:"The destination's address."`
+	Dest string `arg:"" help:"The destination's address, or the prefix that it was added as."`
 }
 
 // pathFilter holds the flags that pick paths by their ends.
@@ -62,6 +62,18 @@ func (a *asNumber) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q is not an AS number", text)
 	}
 	*a = asNumber(n)
+	return nil
+}
+
+// eventID is written 12 or #12.
+type eventID uint64
+
+func (id *eventID) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(strings.TrimPrefix(string(text), "#"), 10, 64)
+	if err != nil || n == 0 {
+		return fmt.Errorf("%q is not an event's id, which counts from 1", text)
+	}
+	*id = eventID(n)
 	return nil
 }
 

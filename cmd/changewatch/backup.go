@@ -39,7 +39,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 
 type restoreCmd struct {
 	clusterFlags
-	File string `arg:"" help:"The backup; - for standard input."`
+	KeepCredentials bool   `help:"Leave the backup's tokens and enrolled probers in force, even any that were revoked after it was made."`
+	File            string `arg:"" help:"The backup; - for standard input."`
 }
 
 func (c *restoreCmd) Run() error {
@@ -48,9 +49,14 @@ func (c *restoreCmd) Run() error {
 		return err
 	}
 	defer file.Close()
-	if err := server.Restore(c.config(), bufio.NewReader(file)); err != nil {
+	cfg := c.config()
+	cfg.KeepCredentials = c.KeepCredentials
+	if err := server.Restore(cfg, bufio.NewReader(file)); err != nil {
 		return fmt.Errorf("restoring %s: %w", name, err)
 	}
 	fmt.Println("Restored. Start the server with the same flags; the other peers may start empty.")
+	if c.ClusterKey != "" && !c.KeepCredentials {
+		fmt.Println("Earlier tokens and enrolments have ended. Make an admin token with `changewatch tokens create NAME --role admin --cluster-key FILE`, and restart the probers with a new join token.")
+	}
 	return nil
 }

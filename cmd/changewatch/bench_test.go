@@ -130,7 +130,7 @@ func awaitEvent(t *testing.T, out io.Reader) (servers []string) {
 		if _, list, ok := strings.Cut(lines.Text(), "CHANGEWATCH_SERVERS="); ok {
 			servers = strings.Split(list, ",")
 		}
-		if strings.Contains(lines.Text(), "opens near") && len(servers) == 3 {
+		if strings.Contains(lines.Text(), " opens ") && len(servers) == 3 {
 			return servers
 		}
 	}

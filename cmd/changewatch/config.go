@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/alecthomas/kong"
 
-	"changewatch.dev/changewatch/internal/config"
-	"changewatch.dev/changewatch/internal/logs"
+	"changewatch.dev/changewatch/internal/server/config"
+	"changewatch.dev/changewatch/internal/server/listsync"
+	"changewatch.dev/changewatch/internal/server/logs"
 )
 
 func init() { command("config", "Operate", "Check a configuration file.", &configCmd{}) }
@@ -83,6 +85,11 @@ func (c *checkConfigCmd) Run() error {
 	}
 	for _, list := range lists {
 		fmt.Printf("%s: %d\n", list.Kind, list.Size)
+	}
+	for _, rule := range file.Alerts.Rules {
+		if slices.ContainsFunc(lists, func(l listsync.List) bool { return l.Lacks(rule.Labels) }) {
+			fmt.Fprintf(os.Stderr, "Warning: no row of %s has the labels of alert rule %q.\n", file.Lists.Destinations, rule.Name)
+		}
 	}
 	fmt.Printf("%s is good.\n", c.File)
 	return nil

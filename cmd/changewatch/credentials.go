@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"changewatch.dev/changewatch/internal/auth"
+	"changewatch.dev/changewatch/internal/server/auth"
 )
 
 // credentials say who a client is. No flag takes a token itself, since any user can read a command line.

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 
-	"changewatch.dev/changewatch/internal/listsync"
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/server/listsync"
 )
 
 func init() {
@@ -27,14 +29,30 @@ func (c *destinationListCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	done := say("Destinations added: %d.", len(req.Add))
 	if req.VantagePoints = c.VP; c.remove {
 		req.Add, req.Remove = nil, listsync.Addresses(req.Add)
-		done = say("Destinations removed: %d.", len(req.Remove))
+		return c.drop(ctx, req)
 	}
 	ack, err := listsync.SendDestinations(ctx, c.api, req)
 	if err != nil {
 		return err
+	}
+	return report(&c.remote, ack, say("Destinations added: %d.", len(req.Add)))
+}
+
+// drop says how many paths went, since a destination that was never tracked is no error.
+func (c *destinationListCmd) drop(ctx context.Context, req *api.UpdateDestinationsRequest) error {
+	before, errBefore := c.api.CountPaths(ctx, &api.ListPathsRequest{})
+	ack, err := listsync.SendDestinations(ctx, c.api, req)
+	if err != nil {
+		return err
+	}
+	after, errAfter := c.api.CountPaths(ctx, &api.ListPathsRequest{})
+	done := say("Destinations removed: %d, with %s.", len(req.Remove), show.Count(before.GetPaths()-min(before.GetPaths(), after.GetPaths()), "path"))
+	if errBefore != nil || errAfter != nil {
+		done = say("Saved.")
+	} else if before.GetPaths() == after.GetPaths() {
+		done = say("No path was removed, since none of these destinations was tracked.")
 	}
 	return report(&c.remote, ack, done)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -10,8 +11,12 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
 
-	"changewatch.dev/changewatch/internal/config"
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/config"
 )
 
 const repository = "../.."
@@ -29,9 +34,11 @@ func readDoc(t *testing.T, name string) string {
 }
 
 // sources returns the text of each file of the repository whose name ends so, by its path.
-func sources(t *testing.T, ending string) map[string]string {
+func sources(t *testing.T, ending string) map[string]string { return filesUnder(t, repository, ending) }
+
+func filesUnder(t *testing.T, root, ending string) map[string]string {
 	all := map[string]string{}
-	err := filepath.WalkDir(repository, func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -69,8 +76,35 @@ func captures(pattern, text string) (all []string) {
 
 func blocks(doc, language string) []string { return captures("(?s)```"+language+"\n(.*?)```", doc) }
 
-func TestEveryLinkLeadsSomewhere(t *testing.T) {
-	pages, punctuation := sources(t, ".md"), regexp.MustCompile(`[^\w -]`)
+func TestEveryLinkLeadsSomewhere(t *testing.T) { checkLinks(t, sources(t, ".md")) }
+
+func TestEveryLinkInThePackageLeadsSomewhere(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "doc")
+	if out, err := exec.Command(repository+"/packaging/docs", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	checkLinks(t, filesUnder(t, dir, ".md"))
+}
+
+// Each call must have a row, with a request that the server would take.
+func TestTheManualShowsTheRequestOfEveryCall(t *testing.T) {
+	doc := readDoc(t, "api.md")
+	for _, file := range []protoreflect.FileDescriptor{api.File_changewatch_v1_service_proto, api.File_changewatch_v1_access_proto} {
+		methods := file.Services().Get(0).Methods()
+		for i := range methods.Len() {
+			m := methods.Get(i)
+			requests := captures("(?m)^\\| `"+string(m.Name())+"` \\| `([^`]*)`", doc)
+			if len(requests) == 0 {
+				t.Errorf("api.md shows no request of %s", m.Name())
+			} else if err := protojson.Unmarshal([]byte(requests[0]), dynamicpb.NewMessage(m.Input())); err != nil {
+				t.Errorf("%s: %v", m.Name(), err)
+			}
+		}
+	}
+}
+
+func checkLinks(t *testing.T, pages map[string]string) {
+	punctuation := regexp.MustCompile(`[^\w -]`)
 	for path, text := range pages {
 		for _, link := range captures(`\]\(([^):\s]+)\)`, text) {
 			file, anchor, _ := strings.Cut(link, "#")

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() { command("events", "Ask", "List routing events, newest first.", &eventsCmd{}) }
@@ -13,9 +15,10 @@ type eventsCmd struct {
 	remote
 	period
 	pathFilter
-	Status   []string `help:"Only events that are open, undone or settled."`
-	MinPaths uint32   `help:"Only events that moved at least this many paths."`
-	Limit    uint32   `help:"List at most this many." default:"100"`
+	Status     []string `help:"Only events that are open, undone or settled."`
+	MinPaths   uint32   `help:"Only events that moved at least this many paths."`
+	Background bool     `help:"Also list everyday changes at the edge, as a search by --prefix, --as or --label does."`
+	Limit      uint32   `help:"List at most this many." default:"100"`
 }
 
 func (c *eventsCmd) Run(ctx context.Context) error {
@@ -23,9 +26,15 @@ func (c *eventsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return answer(ctx, &c.remote, c.list, &api.ListEventsRequest{
-		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths, Coverage: true,
-	}, show.Events)
+	req := &api.ListEventsRequest{
+		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths, Coverage: true, Effects: true,
+		NoBackground: !c.Background && c.Prefix == "" && c.AS == 0 && len(c.Label) == 0,
+	}
+	return answer(ctx, &c.remote, c.list, req, func(w io.Writer, list *api.ListEventsResponse) {
+		if show.Events(w, list); req.GetNoBackground() {
+			fmt.Fprintln(w, "Background changes are left out: --background lists them.")
+		}
+	})
 }
 
 // list joins pages up to the limit. The answer is as old as the first of them.

@@ -12,7 +12,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/export"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 func init() {
@@ -81,7 +81,7 @@ func writeRecord(rows export.Writer[route.Record], r *api.Record) error {
 type exportRoutesCmd struct {
 	exportFlags
 	pathFilter
-	Through string `help:"Only paths that cross this hop." placeholder:"HOP"`
+	Through string `help:"Only paths that cross this hop, or a router or interface of the inventory." placeholder:"HOP"`
 	At      moment `help:"The routes of this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
 }
 
@@ -105,7 +105,7 @@ type exportHistoryCmd struct {
 }
 
 func (c *exportHistoryCmd) Run(ctx context.Context) error {
-	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true}
+	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true, PageSize: 5000}
 	return exportRows(c.exportFlags, export.Traces, func(rows export.Writer[route.Record]) error {
 		for page, err := range c.api.Changes(ctx, req) {
 			if err != nil {
@@ -125,21 +125,20 @@ func (c *exportHistoryCmd) Run(ctx context.Context) error {
 type exportEventCmd struct {
 	exportFlags
 	pathFilter
-	ID    uint64   `arg:"" help:"The event's id."`
-	State []string `help:"Only paths in these states, such as changed,inferred_changed."`
+	ID          eventID  `arg:"" help:"The event's id."`
+	State       []string `help:"Only paths in these states, such as changed,inferred_changed."`
+	Round       uint32   `help:"Those of this round of a flap."`
+	Unreachable bool     `help:"Only paths that it left refused, looping or dark."`
 }
 
 func (c *exportEventCmd) Run(ctx context.Context) error {
-	req, err := pathChoice{pathFilter: c.pathFilter, Event: c.ID, State: c.State}.request()
+	req, err := pathChoice{pathFilter: c.pathFilter, Event: c.ID, State: c.State, Round: c.Round, Unreachable: c.Unreachable}.request()
 	if err != nil {
 		return err
 	}
-	if c.ID == 0 {
-		return errors.New("event ids count from 1")
-	}
 	return exportRows(c.exportFlags, export.Paths, func(rows export.Writer[export.Path]) error {
 		return c.eachPath(ctx, req, func(p *api.Path) error {
-			row, err := eventRow(c.ID, p)
+			row, err := eventRow(uint64(c.ID), p)
 			if err != nil {
 				return err
 			}
@@ -158,6 +157,9 @@ func eventRow(id uint64, p *api.Path) (export.Path, error) {
 	}
 	if p.GetNewRoute().GetPredicted() {
 		row.Predicted = &after.Route
+		for _, c := range p.GetNewRoute().GetChoices() {
+			row.Choices = append(row.Choices, export.Choice{TTL: int(c.GetTtl()), Hops: p.GetNewRoute().OneOf(int(c.GetTtl()))})
+		}
 	} else if p.GetNewRoute() != nil {
 		row.New = &after
 	}

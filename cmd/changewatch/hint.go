@@ -14,7 +14,7 @@ func init() {
 type hintCmd struct {
 	remote
 	Link   []string `xor:"subject" required:"" help:"The two ends of a link." placeholder:"HOP,HOP"`
-	Hop    string   `xor:"subject" required:"" help:"A hop's address."`
+	Hop    string   `xor:"subject" required:"" help:"A hop's address, or a router or interface of the inventory."`
 	AS     asNumber `xor:"subject" required:"" name:"as" help:"An AS number."`
 	Prefix string   `xor:"subject" required:"" help:"A range of destinations."`
 }
@@ -22,7 +22,7 @@ type hintCmd struct {
 func (c *hintCmd) Run(ctx context.Context) error {
 	req := &api.HintRequest{Hops: c.Link, Asn: uint32(c.AS), Prefix: c.Prefix}
 	if c.Link != nil && len(c.Link) != 2 {
-		return errors.New("--link takes two addresses with a comma between")
+		return errors.New("--link takes two addresses or names with a comma between")
 	}
 	if c.Hop != "" {
 		req.Hops = []string{c.Hop}

@@ -4,17 +4,17 @@ import (
 	"context"
 	"errors"
 
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/cli/upload"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/show"
-	"changewatch.dev/changewatch/internal/upload"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 func init() { command("import", "Files", "Load traceroute files into a cluster.", &importCmd{}) }
 
 type importCmd struct {
 	remote
-	Files []string `arg:"" name:"file" sep:"none" help:"RIPE Atlas, scamper, mtr --json or Changewatch files, plain or compressed; - is standard input."`
+	Files []string `arg:"" name:"file" sep:"none" help:"RIPE Atlas, scamper, mtr --json, traceroute or Changewatch files, plain or compressed; - is standard input."`
 	VP    string   `name:"vp" help:"Take every trace as measured from this vantage point."`
 }
 

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"changewatch.dev/changewatch/internal/auth"
-	"changewatch.dev/changewatch/internal/durable"
+	"changewatch.dev/changewatch/internal/server/auth"
+	"changewatch.dev/changewatch/internal/store/durable"
 )
 
 func init() {

@@ -3,9 +3,8 @@ package main
 import (
 	"context"
 
-	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/listsync"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/server/listsync"
 )
 
 func init() {
@@ -23,7 +22,7 @@ type listInventoryCmd struct {
 }
 
 func (c *listInventoryCmd) Run(ctx context.Context) error {
-	return answer(ctx, &c.remote, c.api.ListInventory, &api.ListInventoryRequest{Search: c.Search}, show.Inventory)
+	return answer(ctx, &c.remote, c.api.Inventory, c.Search, show.Inventory)
 }
 
 type loadInventoryCmd struct {

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() {
@@ -31,17 +31,18 @@ func (c *listWindowsCmd) Run(ctx context.Context) error {
 
 type addWindowCmd struct {
 	remote
-	Name  string        `arg:"" help:"A name for it, such as that of the ticket."`
-	Start moment        `help:"When it begins, in RFC 3339. By default, now." placeholder:"TIME"`
-	End   moment        `help:"When it ends." placeholder:"TIME" xor:"end" required:""`
-	For   time.Duration `help:"How long it lasts, such as 2h." xor:"end" required:""`
-	Hop   []string      `help:"Addresses, prefixes, or routers of the inventory, that the work is on."`
-	AS    []asNumber    `name:"as" help:"ASes that the work is in."`
-	VP    []string      `name:"vp" help:"Vantage points that the work is at."`
+	Name             string        `arg:"" help:"A name for it, such as that of the ticket."`
+	Start            moment        `help:"When it begins, in RFC 3339. By default, now." placeholder:"TIME"`
+	End              moment        `help:"When it ends." placeholder:"TIME" xor:"end" required:""`
+	For              time.Duration `help:"How long it lasts, such as 2h." xor:"end" required:""`
+	Hop              []string      `help:"Addresses, prefixes, or routers or interfaces of the inventory, that the work is on."`
+	AS               []asNumber    `name:"as" help:"ASes that the work is in."`
+	VP               []string      `name:"vp" help:"Vantage points that the work is at."`
+	AllowUnreachable bool          `help:"The work will cut paths off, and that should wake no one either."`
 }
 
 func (c *addWindowCmd) Run(ctx context.Context) error {
-	req := &api.SetWindowRequest{Window: &api.Window{Name: c.Name, Start: c.Start.stamp, End: c.End.stamp, Hops: c.Hop, VantagePoints: c.VP}}
+	req := &api.SetWindowRequest{Window: &api.Window{Name: c.Name, Start: c.Start.stamp, End: c.End.stamp, Hops: c.Hop, VantagePoints: c.VP, AllowUnreachable: c.AllowUnreachable}}
 	if c.End.stamp == nil {
 		req.Length = durationpb.New(c.For)
 	}
@@ -67,13 +68,18 @@ type unreturnedCmd struct {
 }
 
 func (c *unreturnedCmd) Run(ctx context.Context) error {
-	for req, listed := (&api.ListUnreturnedRequest{Window: c.Name, Routes: c.Routes, PageSize: 10_000}), 0; ; {
-		page, err := c.api.ListUnreturned(ctx, req)
+	return c.listUnreturned(ctx, &api.ListUnreturnedRequest{Window: c.Name, Routes: c.Routes})
+}
+
+func (r *remote) listUnreturned(ctx context.Context, req *api.ListUnreturnedRequest) error {
+	req.PageSize = 10_000
+	for listed := 0; ; {
+		page, err := r.api.ListUnreturned(ctx, req)
 		if err != nil {
 			return err
 		}
 		for _, p := range page.GetPaths() {
-			if listed++; !c.JSON {
+			if listed++; !r.JSON {
 				show.Path(os.Stdout, p)
 			} else if err := show.Line(os.Stdout, page.GetAsOf(), p); err != nil {
 				return err

@@ -35,12 +35,9 @@ func newSite(t *testing.T) *site {
 	s.check(err)
 	t.Cleanup(func() { sink.Close() })
 	pairs := []string{"/var/lib/", "", "/etc/changewatch/", "", "raw: true", fmt.Sprintf("tunnel: %s\n  source: 240.0.0.1", sink.LocalAddr())}
-	var held []net.Listener
 	for i := range 3 {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		s.check(err)
-		held, s.servers = append(held, l), append(s.servers, l.Addr().String())
-		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7400", i+1), l.Addr().String())
+		s.servers = append(s.servers, servertest.FreeAddress(t))
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7400", i+1), s.servers[i])
 	}
 	s.local = strings.NewReplacer(pairs...)
 
@@ -48,7 +45,6 @@ func newSite(t *testing.T) *site {
 	for i, address := range s.servers {
 		s.copy("own/secrets/cluster.key", address+"/cluster.key")
 		s.write(address+"/changewatch.yaml", strings.Replace(s.yaml[0], "listen: 192.0.2.1", fmt.Sprint("listen: 192.0.2.", i+1), 1))
-		s.check(held[i].Close())
 		s.run(address, s.shell[1])
 	}
 	s.await(`(?s)(:\d+ +up .*){3}`, "changewatch status")

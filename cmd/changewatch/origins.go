@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"changewatch.dev/changewatch/internal/listsync"
+	"changewatch.dev/changewatch/internal/server/listsync"
 )
 
 func init() {

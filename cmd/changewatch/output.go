@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"changewatch.dev/changewatch/internal/durable"
+	"changewatch.dev/changewatch/internal/store/durable"
 )
 
 // writeFile has write fill a file, or standard output if path is "-".

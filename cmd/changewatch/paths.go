@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() {
@@ -18,11 +19,13 @@ func init() {
 // pathChoice holds the flags that say which paths to list.
 type pathChoice struct {
 	pathFilter
-	Event   uint64   `help:"The paths that this event accounts for." placeholder:"ID"`
-	Through string   `help:"The paths that cross this hop." placeholder:"HOP"`
-	ZonesOf []string `help:"The paths that crossed the zones of one change in a path's history." placeholder:"VP,DEST,TIME"`
-	State   []string `help:"Only paths in these states, such as changed,inferred_changed."`
-	At      moment   `help:"Go by the routes of this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
+	Event       eventID  `help:"The paths that this event accounts for." placeholder:"ID"`
+	Round       uint32   `help:"With --event: those of this round of a flap."`
+	Unreachable bool     `help:"Only paths that are refused, loop or go dark."`
+	Through     string   `help:"The paths that cross this hop, or a router or interface of the inventory." placeholder:"HOP"`
+	ZonesOf     []string `help:"The paths that crossed the zones of one change in a path's history." placeholder:"VP,DEST,TIME"`
+	State       []string `help:"Only paths in these states, such as changed,inferred_changed."`
+	At          moment   `help:"Go by the routes of this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
 }
 
 func (p pathChoice) request() (*api.ListPathsRequest, error) {
@@ -30,7 +33,10 @@ func (p pathChoice) request() (*api.ListPathsRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	req := &api.ListPathsRequest{EventId: p.Event, Through: p.Through, States: states, At: p.At.stamp, Filter: p.message()}
+	req := &api.ListPathsRequest{EventId: uint64(p.Event), Through: p.Through, States: states, At: p.At.stamp, Filter: p.message()}
+	if req.Round, req.Unreachable = p.Round, p.Unreachable; p.Round != 0 && p.Event == 0 {
+		return nil, errors.New("--round needs --event")
+	}
 	if p.ZonesOf != nil {
 		var at moment
 		if len(p.ZonesOf) != 3 {
@@ -47,9 +53,10 @@ func (p pathChoice) request() (*api.ListPathsRequest, error) {
 type pathsCmd struct {
 	remote
 	pathChoice
-	Routes bool `help:"Show each path's routes."`
-	Count  bool `help:"Only count the paths."`
-	Limit  int  `help:"Stop after this many paths."`
+	Routes  bool `help:"Show each path's routes."`
+	Count   bool `help:"Only count the paths."`
+	NotBack bool `help:"With --event alone: the paths that are not known to be back on their routes from before it."`
+	Limit   int  `help:"Stop after this many paths."`
 }
 
 func (c *pathsCmd) Run(ctx context.Context) error {
@@ -57,12 +64,34 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.NotBack {
+		if c.Event == 0 || c.Count || c.Limit > 0 || !reflect.DeepEqual(c.pathChoice, pathChoice{Event: c.Event}) {
+			return errors.New("--not-back needs --event, and takes no other flag but --routes")
+		}
+		return c.listUnreturned(ctx, &api.ListUnreturnedRequest{EventId: req.GetEventId(), Routes: c.Routes})
+	}
 	if c.Count {
-		return answer(ctx, &c.remote, c.api.CountPaths, req, func(w io.Writer, n *api.CountPathsResponse) { fmt.Fprintln(w, n.GetPaths()) })
+		count := c.api.CountPaths
+		if c.Unreachable || c.Event != 0 && c.Through != "" {
+			count = c.countListed
+		}
+		return answer(ctx, &c.remote, count, req, func(w io.Writer, n *api.CountPathsResponse) { fmt.Fprintln(w, n.GetPaths()) })
 	}
 	req.Routes = c.Routes
 	if c.Limit > 0 && c.Limit < 1000 {
 		req.PageSize = uint32(c.Limit)
 	}
 	return show.Paths(os.Stdout, c.api.Paths(ctx, req), c.Limit, c.JSON)
+}
+
+// countListed is for paths that no index counts. Reading millions of them takes longer than one call may.
+func (c *pathsCmd) countListed(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
+	count := &api.CountPathsResponse{}
+	for page, err := range c.api.Paths(ctx, req) {
+		if err != nil {
+			return nil, err
+		}
+		count.Add(page)
+	}
+	return count, nil
 }

@@ -13,13 +13,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"changewatch.dev/changewatch/internal/auth/enrol"
-	"changewatch.dev/changewatch/internal/config"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/packet"
 	"changewatch.dev/changewatch/internal/prober"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/spool"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/spool"
+	"changewatch.dev/changewatch/internal/server/auth/enrol"
+	"changewatch.dev/changewatch/internal/server/config"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 func init() { command("prober", "Run", "Probe from one vantage point.", &proberCmd{}) }

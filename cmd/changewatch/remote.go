@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
+	"slices"
 
+	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 // remote holds the flags of every command that is a client of the public API.
@@ -23,12 +26,30 @@ type remote struct {
 }
 
 // AfterApply is called by kong once the flags are read.
-func (r *remote) AfterApply() error {
+func (r *remote) AfterApply(line *kong.Context) error {
+	if err := noEmptyValue(line); err != nil {
+		return err
+	}
 	token, err := r.token(r.Servers)
 	if err == nil {
 		r.api, err = client.New(r.Servers, client.Options{Token: token})
 	}
 	return err
+}
+
+// noEmptyValue refuses what an unset shell variable leaves behind. An empty filter would match everything.
+func noEmptyValue(line *kong.Context) error {
+	for _, step := range line.Path {
+		if step.Flag == nil || step.Resolved || step.Flag.Group != nil || step.Flag.IsBool() {
+			continue
+		}
+		value := reflect.ValueOf(line.FlagValue(step.Flag))
+		texts, _ := value.Interface().([]string)
+		if k := value.Kind(); (k == reflect.String || k == reflect.Slice || k == reflect.Map) && value.Len() == 0 || slices.Contains(texts, "") {
+			return fmt.Errorf("--%s is empty: give it a value, or leave it out", step.Flag.Name)
+		}
+	}
+	return nil
 }
 
 // answer makes one call and prints its answer, with text unless JSON was asked for.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net"
 	"os"
 	"regexp"
 	"testing"
@@ -78,8 +77,5 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 func freeAddress(ts *testscript.TestScript, _ bool, args []string) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	ts.Check(err)
-	ts.Setenv(args[0], l.Addr().String())
-	ts.Check(l.Close())
+	ts.Setenv(args[0], servertest.FreeAddress(stageOf(ts)))
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
-	"changewatch.dev/changewatch/internal/config"
 	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/config"
+	"changewatch.dev/changewatch/internal/server/feed"
+	"changewatch.dev/changewatch/internal/server/heap"
 )
 
 func init() { command("server", "Run", "Run a server.", &serverCmd{}) }
@@ -37,24 +40,31 @@ func (f clusterFlags) config() server.Config {
 type serverCmd struct {
 	clusterFlags
 	faultFlags
-	Shards     int    `help:"How many shards the cluster has. It is fixed for life." default:"16"`
-	Strategy   string `help:"How probes are planned: changewatch, zones, dtrack or sweep." default:"changewatch"`
-	Budget     int    `help:"Probes a second for vantage points that have no budget set. By default, 300."`
-	HopCap     int    `help:"The most probes a second aimed at one hop by all vantage points together. By default, 1000."`
-	RetainDays int    `help:"For how many days the cluster keeps history. By default, as it was last set, or 30."`
-	Seed       uint64 `help:"Seeds the planner's sampling."`
-	TrustDisk  bool   `config:"-" help:"Take part without hearing from servers that are lost for good. If this disk is old, saved data may be lost."`
-	PageCert   string `help:"A certificate for browsers that ask for one of its names, in place of the cluster's own." placeholder:"FILE"`
-	PageKey    string `help:"That certificate's key." placeholder:"FILE"`
+	Shards     int          `help:"How many shards the cluster has. It is fixed for life." default:"16"`
+	Strategy   strategyFlag `help:"How probes are planned: changewatch, zones, dtrack or sweep." default:"changewatch"`
+	Budget     int          `help:"Probes a second for vantage points that have no budget set. By default, 300."`
+	HopCap     int          `help:"The most probes a second aimed at one router by all vantage points together. By default, 500."`
+	RetainDays int          `help:"For how many days the cluster keeps history. By default, as it was last set, or 30."`
+	Seed       uint64       `help:"Seeds the planner's sampling."`
+	TrustDisk  bool         `config:"-" help:"Take part without hearing from servers that are lost for good. If this disk is old, saved data may be lost."`
+	PageCert   string       `help:"A certificate for browsers that ask for one of its names, in place of the cluster's own." placeholder:"FILE"`
+	PageKey    string       `help:"That certificate's key." placeholder:"FILE"`
+
+	BMPListen     string   `group:"Router feeds" name:"bmp-listen" help:"Take BMP from routers at this address." placeholder:"HOST:PORT"`
+	BMPSources    []string `group:"Router feeds" name:"bmp-sources" help:"The addresses or prefixes that may send BMP." placeholder:"PREFIX"`
+	SyslogListen  string   `group:"Router feeds" help:"Take syslog from routers at this address, over UDP and TCP." placeholder:"HOST:PORT"`
+	SyslogSources []string `group:"Router feeds" help:"The addresses or prefixes that may send syslog." placeholder:"PREFIX"`
 	logFlags
 }
 
 func (c *serverCmd) serverConfig() server.Config {
 	cfg := c.config()
-	cfg.Shards, cfg.Strategy, cfg.Budget, cfg.HopCap = c.Shards, c.Strategy, c.Budget, c.HopCap
+	cfg.Shards, cfg.Strategy, cfg.Budget, cfg.HopCap = c.Shards, c.Strategy.Strategy, c.Budget, c.HopCap
 	cfg.RetainDays, cfg.Seed, cfg.TrustDisk = c.RetainDays, c.Seed, c.TrustDisk
 	cfg.Dial, cfg.WallClock = c.dial, c.wallClock
 	cfg.PageCert, cfg.PageKey, cfg.Alerts = c.PageCert, c.PageKey, c.file.Alerts
+	cfg.Feeds.BMP = feed.Inlet{Listen: c.BMPListen, Sources: c.BMPSources}
+	cfg.Feeds.Syslog = feed.Inlet{Listen: c.SyslogListen, Sources: c.SyslogSources}
 	return cfg
 }
 
@@ -65,9 +75,11 @@ func (c *serverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	heap.PreferHugePages()
 	if os.Getenv("GOGC") == "" {
-		go server.TuneCollector(ctx)
+		go heap.TuneCollector(ctx)
 	}
+	runtime.SetMutexProfileFraction(20) // so that /debug/pprof/mutex can say who held a lock
 	cfg := c.serverConfig()
 	cfg.Log = c.log()
 	s, err := server.Open(cfg)

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() { command("trace", "Operate", "Measure a path now, within the budget.", &traceCmd{}) }

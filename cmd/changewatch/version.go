@@ -6,7 +6,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/server"
 )
 

@@ -8,19 +8,20 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() { command("watch", "Ask", "Follow events as they open, grow and close.", &watchCmd{}) }
 
 type watchCmd struct {
 	remote
-	MinPaths uint32 `help:"Only events that moved at least this many paths."`
+	MinPaths   uint32 `help:"Only events that moved at least this many paths."`
+	Background bool   `help:"Also follow everyday changes at the edge."`
 }
 
 func (c *watchCmd) Run(ctx context.Context) error {
 	for cursor, shown := "", map[uint64]string{}; ; {
-		for update, err := range c.api.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor}) {
+		for update, err := range c.api.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor, Effects: true, NoBackground: !c.Background}) {
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -40,21 +41,21 @@ func (c *watchCmd) Run(ctx context.Context) error {
 	}
 }
 
-// print passes over an event whose line would read as its last did. shown holds those lines. A closed event
-// may come again with its final counts.
+// print passes over an event whose line would tell nothing new. shown holds the gist of each one's last line.
+// A closed event may come again with its final counts.
 func (c *watchCmd) print(w io.Writer, update *api.WatchEventsResponse, shown map[uint64]string) error {
 	for _, e := range update.GetEvents() {
-		last, line := shown[e.GetId()], show.Standing(e)
+		last, gist := shown[e.GetId()], show.Gist(e)
 		if e.GetTally().GetReported() < c.MinPaths && last == "" {
 			continue
 		}
-		shown[e.GetId()] = line
+		shown[e.GetId()] = gist
 		if c.JSON {
 			if err := show.Line(w, update.GetAsOf(), e); err != nil {
 				return err
 			}
-		} else if line != last {
-			fmt.Fprintf(w, "%s  %s\n", show.When(update.GetAsOf()), line)
+		} else if gist != last && (e.GetTally().GetReported() > 0 || e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN) {
+			fmt.Fprintf(w, "%s  %s\n", show.When(update.GetAsOf()), show.Standing(e))
 		}
 	}
 	return nil

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/show"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 func init() { command("why", "Ask", "Explain why a path is in its state.", &whyCmd{}) }

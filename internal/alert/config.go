@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/url"
 	"regexp"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // Defaults for a Config.
@@ -53,6 +54,8 @@ type Rule struct {
 	// MinPercent is of the tracked paths that pass the filters. With MinUnreachable, it is they that must be unreachable.
 	MinPercent     float64 `yaml:"min_percent"`
 	MinUnreachable uint32  `yaml:"min_unreachable"`
+	// MinWeight is a sum over the paths, each with its destination's weight. With MinUnreachable, only those count.
+	MinWeight float64 `yaml:"min_weight"`
 
 	// Severity and AlertLabels are labels for Alertmanager.
 	Severity    string            `yaml:"severity"`
@@ -106,12 +109,26 @@ func (r Rule) Least(tracked uint32) uint32 {
 	return max(1, r.MinPaths, r.MinUnreachable, r.share(tracked))
 }
 
-// LeastUnreachable is Least for the paths that no longer arrive. It is zero if the rule is not about those.
-func (r Rule) LeastUnreachable(tracked uint32) uint32 {
-	if r.MinUnreachable == 0 {
-		return 0
+// Extent is what an event did to the paths that pass a rule's filters, of which Tracked are.
+type Extent struct {
+	Tracked, Paths, Unreachable uint32
+	Weight, UnreachableWeight   float64
+}
+
+// Matches reports whether an event passes all the thresholds.
+func (r Rule) Matches(x Extent) bool {
+	if r.MinUnreachable > 0 {
+		return x.Paths >= r.MinPaths && x.Unreachable >= max(r.MinUnreachable, r.share(x.Tracked)) && x.UnreachableWeight >= r.MinWeight
 	}
-	return max(r.MinUnreachable, r.share(tracked))
+	return x.Paths >= r.Least(x.Tracked) && x.Weight >= r.MinWeight
+}
+
+// Pierces reports whether it matches for its unreachable paths, which planned work does not excuse.
+func (r Rule) Pierces(x Extent) bool {
+	if r.MinUnreachable == 0 {
+		x.Paths, x.Weight = x.Unreachable, x.UnreachableWeight
+	}
+	return r.Matches(x)
 }
 
 func (r Rule) share(tracked uint32) uint32 { return uint32(r.MinPercent / 100 * float64(tracked)) }
@@ -179,8 +196,11 @@ func (r Rule) check(receivers map[string]bool) error {
 	if !(r.MinPercent >= 0 && r.MinPercent <= 100) {
 		return errors.New("min_percent must be from 0 to 100")
 	}
-	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 {
-		return errors.New("set min_paths, min_percent or min_unreachable")
+	if !(r.MinWeight >= 0) || math.IsInf(r.MinWeight, 0) {
+		return errors.New("min_weight must be a number of zero or more")
+	}
+	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 && r.MinWeight == 0 {
+		return errors.New("set min_paths, min_percent, min_weight or min_unreachable")
 	}
 	if r.Prefix != "" {
 		if _, err := wire.ParsePrefix(r.Prefix); err != nil {

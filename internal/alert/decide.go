@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 const (
@@ -40,6 +40,7 @@ type Alert struct {
 	To          []string                 `cbor:"9,keyasint,omitempty"`
 	Told        told                     `cbor:"10,keyasint"`
 	Description Stored[*api.Description] `cbor:"11,keyasint"`
+	Hearing     Hearing                  `cbor:"12,keyasint,omitempty"`
 }
 
 type told struct {
@@ -60,12 +61,12 @@ type Look struct {
 // Sight is one event in a Look.
 type Sight struct {
 	Event *api.Event
-	// Rules are those that it matches.
-	Rules []string
+	// Rules are those that it matches, and Piercing those of them that its unreachable paths match.
+	Rules, Piercing []string
 	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
 	Description *api.Description
-	// Routers are the inventory's routers among its suspects.
-	Routers []string
+	// Names are what the inventory calls the routers and interfaces among its Places.
+	Names []string
 	// VantagePoints are those at which it moved paths. They are needed only while a window names some.
 	VantagePoints []string
 }
@@ -125,16 +126,17 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 
 func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
 	e, a := sight.Event, s.following(sight.Event.GetId())
-	planned := s.tag(sight)
+	s.tag(sight)
+	rules := s.unexcused(now, sight)
 	if a == nil || a.Closed != 0 {
-		if planned || len(sight.Rules) == 0 || sight.Description == nil || a != nil && e.GetRound() <= a.Round {
+		if len(rules) == 0 || sight.Description == nil || a != nil && e.GetRound() <= a.Round {
 			return
 		}
 		a = s.open(now, e, a)
 	}
 	a.follow(now, sight)
-	if !planned && sight.Description != nil {
-		s.widen(cfg, now, a, sight)
+	if len(rules) > 0 && sight.Description != nil {
+		s.widen(cfg, now, a, rules, sight.Description)
 	}
 	switch {
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED,
@@ -174,7 +176,7 @@ func (a *Alert) describe(d *api.Description) {
 	const top = 5
 	first := func(impacts []*api.Impact) []*api.Impact { return impacts[:min(top, len(impacts))] }
 	a.Description.Is = &api.Description{
-		AsOf: d.GetAsOf(), Event: d.GetEvent(), Sampled: d.GetSampled(), All: d.GetAll(),
+		AsOf: d.GetAsOf(), Event: d.GetEvent(), Sampled: d.GetSampled(), All: d.GetAll(), Recovery: d.GetRecovery(),
 		VantagePoints: first(d.GetVantagePoints()), Origins: first(d.GetOrigins()), Labels: first(d.GetLabels()),
 	}
 }
@@ -185,15 +187,20 @@ func (a *Alert) hold(cfg Config) time.Duration {
 }
 
 // widen adds the rules that match now, and announces the alert to the webhooks that they bring in.
-func (s *State) widen(cfg Config, now route.Time, a *Alert, sight *Sight) {
+func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *api.Description) {
 	var newcomers []string
 	for _, rule := range cfg.InForce() {
-		if !slices.Contains(sight.Rules, rule.Name) {
+		if !slices.Contains(rules, rule.Name) {
 			continue
 		}
 		if !slices.Contains(a.Rules, rule.Name) {
 			a.Rules = append(a.Rules, rule.Name)
-			a.describe(sight.Description)
+			a.describe(d)
+			for _, name := range cfg.alertmanagers() {
+				if rule.Tells(name) {
+					a.Hearing.owe(name)
+				}
+			}
 		}
 		for _, name := range cfg.webhooks() {
 			if rule.Tells(name) && !slices.Contains(a.To, name) {
@@ -206,9 +213,13 @@ func (s *State) widen(cfg Config, now route.Time, a *Alert, sight *Sight) {
 	}
 }
 
-func (c Config) webhooks() (names []string) {
+func (c Config) webhooks() []string { return c.receivers(true) }
+
+func (c Config) alertmanagers() []string { return c.receivers(false) }
+
+func (c Config) receivers(webhooks bool) (names []string) {
 	for _, r := range c.Receivers {
-		if r.Webhook != "" {
+		if (r.Webhook != "") == webhooks {
 			names = append(names, r.Name)
 		}
 	}
@@ -247,7 +258,12 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 			s.close(cfg, now, a)
 		}
 	}
-	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool { return a.Closed != 0 && s.Through.Sub(a.Closed) > keepAlerts })
+	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool {
+		if a.Hearing.owedToAny() {
+			return a.Closed != 0 && s.Through.Sub(a.Closed) > KeepLetters
+		}
+		return a.Closed != 0 && s.Through.Sub(a.Closed) > keepAlerts
+	})
 	s.ageWindows(now)
 	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
 		old := s.Through.Sub(wire.Time(l.Notice.Is.GetAt())) > KeepLetters

@@ -15,7 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 const (
@@ -106,8 +106,12 @@ func (w *world) look(s *State) *Look {
 			Origins: []*api.Impact{{Name: "AS64501", Paths: 7}}, Labels: []*api.Impact{{Name: "customer=a\nb", Paths: 5}},
 		}
 		for _, rule := range w.cfg.InForce() {
-			if e.Tally.Reported >= rule.Least(100_000_000) && w.broken[e.Id] >= rule.LeastUnreachable(100_000_000) {
+			x := Extent{Tracked: 100_000_000, Paths: e.Tally.Reported, Unreachable: w.broken[e.Id]}
+			if rule.Matches(x) {
 				sight.Rules = append(sight.Rules, rule.Name)
+			}
+			if rule.Pierces(x) {
+				sight.Piercing = append(sight.Piercing, rule.Name)
 			}
 		}
 	}
@@ -139,7 +143,7 @@ func TestAFailureAndItsRepairAreOneOpeningAndOneClosing(t *testing.T) {
 	w.run(3 * time.Hour)
 	closed := w.expect("pager", "opened 1", "closed 1")[1]
 
-	if want := "Event 1: 100,000 paths moved, about 300 of them unreachable, near 192.0.2.1 (core1 xe-0) AS64500"; opened.Summary != want {
+	if want := "Event 1: about 300 of 100,000 paths unreachable, near 192.0.2.1 (core1 xe-0) AS64500"; opened.Summary != want {
 		t.Errorf("the summary is %q, want %q", opened.Summary, want)
 	}
 	for _, want := range []string{"50,000 of 100,000 paths verified", "Origins: AS64501 (7)", `Labels: "customer=a\nb" (5)`} {
@@ -315,10 +319,10 @@ func TestAWindowEndsOnceAndCoversNoLaterRound(t *testing.T) {
 	w.run(time.Minute)
 	w.edit(conclude)
 	w.expect("pager")
+	w.end(e, undone)
 	w.run(sealAfter)
 	w.edit(conclude)
 	w.edit(conclude)
-	w.end(e, undone)
 	w.run(time.Minute)
 	w.again(e)
 	w.run(time.Minute)

@@ -6,14 +6,15 @@ package alert
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/codec"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/codec"
 )
 
 // format is the version of the stored State.
@@ -34,7 +35,12 @@ type State struct {
 type Letter struct {
 	Notice Stored[*api.Notice] `cbor:"1,keyasint"`
 	To     []string            `cbor:"2,keyasint"`
+	// Format says which fields a notice had when this one was posted. It is zero for those of release 0.1.0.
+	Format int `cbor:"3,keyasint,omitempty"`
 }
+
+// letterFormat must go up with each release that adds a field to a notice.
+const letterFormat = 2
 
 // Stored keeps a message of the public API in its own encoding, which is stable.
 type Stored[M proto.Message] struct{ Is M }
@@ -88,28 +94,59 @@ func (s *State) Accepted(receiver, id string) {
 	})
 }
 
-// List returns the alerts, newest first, and what each webhook is owed.
+// List returns the alerts, newest first, and what each receiver is owed.
 func (s *State) List(now route.Time) *api.ListAlertsResponse {
-	res, backlogs := &api.ListAlertsResponse{AsOf: wire.Stamp(now)}, map[string]*api.Backlog{}
+	res := &api.ListAlertsResponse{AsOf: wire.Stamp(now), Backlogs: s.backlogs()}
 	for _, a := range slices.Backward(s.Alerts) {
 		res.Alerts = append(res.Alerts, a.Message())
 	}
-	for _, l := range s.Outbox {
-		for _, name := range l.To {
-			if backlogs[name] == nil {
-				backlogs[name] = &api.Backlog{Receiver: name, Oldest: l.Notice.Is.GetAt()}
-				res.Backlogs = append(res.Backlogs, backlogs[name])
-			}
-			backlogs[name].Notices++
+	for _, w := range s.Windows {
+		if _, ends := w.Alarm(); now < ends {
+			res.NotBack = append(res.NotBack, w.Plan.Is)
 		}
 	}
 	return res
+}
+
+// Owes reports whether a receiver has yet to accept something.
+func (s *State) Owes(receiver string) bool {
+	return slices.ContainsFunc(s.backlogs(), func(b *api.Backlog) bool { return b.GetReceiver() == receiver })
+}
+
+func (s *State) backlogs() (all []*api.Backlog) {
+	byName := map[string]*api.Backlog{}
+	owe := func(name string, since route.Time) {
+		if byName[name] == nil {
+			byName[name] = &api.Backlog{Receiver: name, Oldest: wire.Stamp(since)}
+			all = append(all, byName[name])
+		}
+		byName[name].Notices++
+	}
+	unheard := func(h Hearing, since route.Time) {
+		for _, name := range slices.Sorted(maps.Keys(h)) {
+			if h.Owed(name) {
+				owe(name, since)
+			}
+		}
+	}
+	for _, l := range s.Outbox {
+		for _, name := range l.To {
+			owe(name, wire.Time(l.Notice.Is.GetAt()))
+		}
+	}
+	for _, a := range s.Alerts {
+		unheard(a.Hearing, a.Opened)
+	}
+	for _, w := range s.Windows {
+		unheard(w.Hearing, w.Raised)
+	}
+	return all
 }
 
 // post puts a notice in the outbox. Its id is made of what it is about and when it was decided.
 func (s *State) post(n *api.Notice, subject string, to []string) {
 	if len(to) > 0 {
 		n.Id = fmt.Sprintf("%s-%s-%d", subject, api.Name(n.GetKind()), wire.Time(n.GetAt()))
-		s.Outbox = append(s.Outbox, &Letter{Stored[*api.Notice]{n}, slices.Clone(to)})
+		s.Outbox = append(s.Outbox, &Letter{Stored[*api.Notice]{n}, slices.Clone(to), letterFormat})
 	}
 }

@@ -1,14 +1,18 @@
 package alert
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/show"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // Message returns the alert as clients and webhooks see it.
@@ -34,49 +38,36 @@ func (a *Alert) summary() string {
 	if a.Round > 1 {
 		head += fmt.Sprintf(" (it has happened %d times)", a.Round)
 	}
-	return head + ": " + harm(d) + place(e)
+	return head + ": " + show.Happened(withEffect(d))
 }
 
-func harm(d *api.Description) string {
-	all := d.GetAll()
-	if all.GetUnreachable() == 0 {
-		return show.Count(all.GetPaths(), "path") + " rerouted"
-	}
-	if all.GetUnreachable() == all.GetPaths() {
-		return show.Count(all.GetPaths(), "path") + " unreachable"
-	}
-	about := ""
-	if d.GetSampled() < all.GetPaths() {
-		about = "about "
-	}
-	return fmt.Sprintf("%s moved, %s%s of them unreachable", show.Count(all.GetPaths(), "path"), about, show.Number(all.GetUnreachable()))
-}
-
-func place(e *api.Event) string {
-	if len(e.GetSuspects()) == 0 {
-		return ""
-	}
-	return ", near " + show.Suspects(e, 1)
+// withEffect gives an effect to the event of an alert that was stored in format 1.
+func withEffect(d *api.Description) *api.Event {
+	e := proto.CloneOf(cmp.Or(d.GetEvent(), &api.Event{}))
+	e.Effect = cmp.Or(e.GetEffect(), digest.Effect(e.GetRound(), d.GetAll(), d.GetSampled()))
+	return e
 }
 
 func (a *Alert) details() string {
+	const roundsTold = 5
 	d := a.Description.Is
 	e, tally := d.GetEvent(), d.GetEvent().GetTally()
-	lines := []string{
-		"Began: " + show.When(e.GetBeganAt()),
-		"Suspects: " + show.Suspects(e, len(e.GetSuspects())),
-		fmt.Sprintf("Evidence: %s of %s verified by a probe, %s inferred; an estimated %s more not found yet",
-			show.Number(tally.GetStates()["changed"]), show.Count(tally.GetReported(), "path"),
-			show.Number(tally.GetStates()["inferred_changed"]), show.Number(tally.GetMissing())),
+	lines := []string{"Status: " + show.Course(e)}
+	if d.GetRecovery() != nil {
+		lines = append(lines, "All back: "+show.Back(d.GetRecovery(), tally.GetReported()))
 	}
+	if e.GetMaintenance() != "" {
+		lines = append(lines, "Began during maintenance: "+show.Text(e.GetMaintenance()))
+	}
+	lines = appendTop(lines, "Labels", d.GetLabels())
+	lines = appendTop(lines, "Origins", d.GetOrigins())
+	lines = appendTop(lines, fmt.Sprintf("Vantage points (%d)", tally.GetVantagePoints()), d.GetVantagePoints())
 	if all := d.GetAll(); all.GetTimed() > 0 {
 		lines = append(lines, fmt.Sprintf("Round trip: %.1f ms before, %.1f ms after (medians of %s)",
 			all.GetRttBeforeMs(), all.GetRttAfterMs(), show.Count(all.GetTimed(), "path")))
 	}
-	lines = appendTop(lines, "Origins", d.GetOrigins())
-	lines = appendTop(lines, "Labels", d.GetLabels())
-	lines = appendTop(lines, fmt.Sprintf("Vantage points (%d)", tally.GetVantagePoints()), d.GetVantagePoints())
-	return strings.Join(lines, "\n")
+	lines = append(lines, "Suspects: "+show.Suspects(e), "Evidence: "+show.Evidence(tally))
+	return strings.Join(append(lines, show.Rounds(e, roundsTold)...), "\n")
 }
 
 func appendTop(lines []string, heading string, impacts []*api.Impact) []string {
@@ -88,14 +79,4 @@ func appendTop(lines []string, heading string, impacts []*api.Impact) []string {
 		parts[i] = fmt.Sprintf("%s (%s)", show.Text(impact.GetName()), show.Number(impact.GetPaths()))
 	}
 	return append(lines, heading+": "+strings.Join(parts, ", "))
-}
-
-// Summary says in a line how a window ended.
-func (w *Window) Summary() string {
-	plan := w.Plan.Is
-	head := fmt.Sprintf("Maintenance %q has ended after %s: ", plan.GetName(), show.Count(len(plan.GetEventIds()), "event"))
-	if n := plan.GetAftermath().GetPaths(); n > 0 {
-		return head + show.Count(n, "path") + " did not come back"
-	}
-	return head + "every path is back"
 }

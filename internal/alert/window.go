@@ -14,8 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// longestWindow keeps a slip of the hand from silencing alerts for good.
 	longestWindow = 31 * 24 * time.Hour
 	mostWindows   = 1000
+	// alarmFor bounds the alert about paths that are not back, since the work may have been meant to move them.
+	alarmFor = 15 * time.Minute
 )
 
 var windowName = regexp.MustCompile(`^[^\pC]{1,128}$`)
@@ -34,6 +37,9 @@ type Window struct {
 	Plan Stored[*api.Window] `cbor:"1,keyasint"`
 	// Sealed says that it is over and has all its events, so that its aftermath can be counted.
 	Sealed bool `cbor:"2,keyasint,omitempty"`
+	// Raised is when paths were first found not to be back.
+	Raised  route.Time `cbor:"3,keyasint,omitempty"`
+	Hearing Hearing    `cbor:"4,keyasint,omitempty"`
 }
 
 func (w *Window) start() route.Time { return wire.Time(w.Plan.Is.GetStart()) }
@@ -102,19 +108,49 @@ func (s *State) Watching(now route.Time) (some bool, vantagePoints int) {
 	return some, vantagePoints
 }
 
+// MayCover reports whether a window that is still in force spans the start of an event's present round.
+func (s *State) MayCover(e *api.Event, now route.Time) bool {
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool { return w.spans(wire.Time(e.GetBeganAt())) && w.inForce(e, now) })
+}
+
+// inForce reports whether the window can still excuse an event. One that outlasts it is judged like any other.
+func (w *Window) inForce(e *api.Event, now route.Time) bool {
+	return cmp.Or(wire.Time(e.GetClosedAt()), now).Sub(w.end()) < sealAfter
+}
+
+func (w *Window) has(e *api.Event) bool {
+	_, tagged := slices.BinarySearch(w.Plan.Is.GetEventIds(), e.GetId())
+	return tagged && w.spans(wire.Time(e.GetBeganAt()))
+}
+
 // Covering returns the name of the window that covers an event's present round, or "".
 func (s *State) Covering(e *api.Event) string {
 	for _, w := range s.Windows {
-		if _, ok := slices.BinarySearch(w.Plan.Is.GetEventIds(), e.GetId()); ok && w.spans(wire.Time(e.GetBeganAt())) {
+		if w.has(e) {
 			return w.Plan.Is.GetName()
 		}
 	}
 	return ""
 }
 
-// tag notes the event in the windows that cover it, and reports whether any does.
+// unexcused returns the rules that an event matches and that no window silences.
+func (s *State) unexcused(now route.Time, sight *Sight) []string {
+	rules := sight.Rules
+	for _, w := range s.Windows {
+		if !w.has(sight.Event) || !w.inForce(sight.Event, now) {
+			continue
+		}
+		if w.Plan.Is.GetAllowUnreachable() {
+			return nil
+		}
+		rules = sight.Piercing
+	}
+	return rules
+}
+
+// tag notes the event in the windows that cover it.
 // An event that turns out to reach further than planned leaves its window, and so can raise an alert after all.
-func (s *State) tag(sight *Sight) bool {
+func (s *State) tag(sight *Sight) {
 	e := sight.Event
 	for _, w := range s.Windows {
 		if w.Sealed || !w.spans(wire.Time(e.GetBeganAt())) {
@@ -128,18 +164,24 @@ func (s *State) tag(sight *Sight) bool {
 			plan.EventIds = slices.Delete(plan.EventIds, i, i+1)
 		}
 	}
-	return s.Covering(e) != ""
+}
+
+// Places returns the hops at or next to an event's cause.
+func Places(e *api.Event) []*api.Suspect {
+	return slices.Concat(e.GetCause().GetEnds(), e.GetSuspects())
 }
 
 func (w *Window) covers(sight *Sight) bool {
 	plan := w.Plan.Is
 	for _, hop := range plan.GetHops() {
-		if slices.ContainsFunc(sight.Routers, func(router string) bool { return strings.EqualFold(router, hop) }) {
+		if slices.ContainsFunc(sight.Names, func(name string) bool { return strings.EqualFold(name, hop) }) {
 			return true
 		}
 	}
 	unnamed := func(vp string) bool { return !slices.Contains(plan.GetVantagePoints(), vp) }
-	return slices.ContainsFunc(sight.Event.GetSuspects(), w.names) || len(sight.VantagePoints) > 0 && !slices.ContainsFunc(sight.VantagePoints, unnamed)
+	namedAS := func(as uint32) bool { return slices.Contains(plan.GetAsns(), as) }
+	return slices.ContainsFunc(Places(sight.Event), w.names) || slices.ContainsFunc(sight.Event.GetCause().GetAsns(), namedAS) ||
+		len(sight.VantagePoints) > 0 && !slices.ContainsFunc(sight.VantagePoints, unnamed)
 }
 
 func (w *Window) names(suspect *api.Suspect) bool {
@@ -157,15 +199,50 @@ func (s *State) ageWindows(now route.Time) {
 	})
 }
 
-// Conclude stores a sealed window's aftermath, and tells every webhook of it, once.
+// AllBack reports whether the window is over, and every path that it moved has been seen to be back.
+func (w *Window) AllBack() bool { return w.cleared() != 0 }
+
+func (w *Window) cleared() route.Time {
+	if after := w.Plan.Is.GetAftermath(); after.GetPaths() == 0 {
+		return wire.Time(after.GetAt())
+	}
+	return 0
+}
+
+// Alarm returns when the alert about the window's paths starts and ends, or zeros if there is none.
+func (w *Window) Alarm() (starts, ends route.Time) {
+	if w.Raised == 0 {
+		return 0, 0
+	}
+	if ends = w.Raised.Add(alarmFor); w.AllBack() {
+		ends = min(ends, w.cleared())
+	}
+	return w.Raised, ends
+}
+
+// Conclude stores the latest count of a sealed window's aftermath. Every webhook hears of the first, and of the last path's return.
 func (s *State) Conclude(cfg Config, name string, aftermath *api.Aftermath) {
 	w := s.Window(name)
-	if w == nil || !w.Sealed || w.Plan.Is.GetAftermath() != nil {
+	if w == nil || !w.Sealed || w.AllBack() {
 		return
 	}
-	w.Plan.Is.Aftermath = aftermath
+	last, kind := w.Plan.Is.GetAftermath(), api.NoticeKind_NOTICE_KIND_WINDOW_ENDED
+	if last != nil && (last.GetPaths() == aftermath.GetPaths() || wire.Time(aftermath.GetAt()) < wire.Time(last.GetAt())) {
+		return
+	}
+	switch w.Plan.Is.Aftermath = aftermath; {
+	case last != nil && !w.AllBack():
+		return
+	case last != nil:
+		kind = api.NoticeKind_NOTICE_KIND_PATHS_BACK
+	case !w.AllBack():
+		w.Raised = wire.Time(aftermath.GetAt())
+		for _, name := range cfg.alertmanagers() {
+			w.Hearing.owe(name)
+		}
+	}
 	s.post(&api.Notice{
-		Kind: api.NoticeKind_NOTICE_KIND_WINDOW_ENDED, At: aftermath.GetAt(), Summary: w.Summary(), Url: w.Link(cfg), Window: w.Plan.Is,
+		Kind: kind, At: aftermath.GetAt(), Summary: show.Aftermath(w.Plan.Is), Url: w.Link(cfg), Window: w.Plan.Is,
 	}, fmt.Sprintf("window-%08x", crc32.ChecksumIEEE([]byte(name))), cfg.webhooks())
 }
 

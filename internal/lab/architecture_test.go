@@ -16,7 +16,11 @@ import (
 const module = "changewatch.dev/changewatch/"
 
 // deciders take inputs and a time, and return decisions. That is what lets the lab run the very code that servers do.
-var deciders = []string{"catalog", "detour", "event", "lead", "lease", "ledger", "plan", "probe", "route", "routeset", "shard"}
+var deciders = []string{
+	"plan", "plan/atlas", "plan/belief", "plan/cause", "plan/pace", "plan/pool", "plan/routes", "plan/watch",
+	"prober/lease", "prober/probe", "route", "route/detour", "server/lead",
+	"store/catalog", "store/event", "store/ledger", "store/routeset", "store/shard",
+}
 
 // source is the parsed files of each package, tests apart, by its path from the root of the repository.
 type source struct {

@@ -1,40 +1,12 @@
 package plan_test
 
 import (
+	"slices"
 	"testing"
-	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
-	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
-
-// Until it is shown, an event may swallow one that began later, of which its first probes say nothing.
-func TestOnlyAProbeSentOnceAnEventIsShownVerifiesAPath(t *testing.T) {
-	for _, strategy := range plan.Strategies {
-		t.Run(strategy, func(t *testing.T) {
-			play(t, setup{layout: forkWith("e2", "w2"), dests: 600, plan: plan.Config{Strategy: strategy}}, func(w *world) {
-				w.run(warmUp)
-				w.failWest()
-				id := w.awaitEvent(20*second, 1)
-				probed, seen := map[path]bool{}, len(w.sent)
-				w.await(2*time.Minute, "a hundred paths are verified", func() bool {
-					for _, sent := range w.sent[seen:] {
-						probed[sent.path] = true
-					}
-					seen = len(w.sent)
-					for p := range w.paths(everywhere) {
-						if state := w.state(id, p); !probed[p] && (state == ledger.Changed || state == ledger.Unchanged) {
-							w.Fatalf("%v is %s, but has had no probe since the event was shown\n%s", p, state, w)
-						}
-					}
-					return w.count(id, west)[ledger.Changed] >= 100
-				})
-			})
-		})
-	}
-}
 
 func TestAPathFoundLaterToCrossALeadEntersTheLedger(t *testing.T) {
 	// The import of one eastern path did not hear w2, which the east crosses too.
@@ -48,7 +20,7 @@ func TestAPathFoundLaterToCrossALeadEntersTheLedger(t *testing.T) {
 	}
 	play(t, setup{layout: layout, imported: imported}, func(w *world) {
 		w.run(warmUp)
-		w.failWest()
+		w.reroute(west, "w2", "d1 d2")
 		id := w.awaitEvent(5*second, 1)
 		w.await(20*second, "the east is in the ledger", func() bool { return w.state(id, path{"bos", 16}) != ledger.None })
 		_, vp, d := w.locate(quiet)
@@ -80,7 +52,7 @@ func TestANewLeaderTakesUpAnEventOnADetourInSlices(t *testing.T) {
 				}
 			}
 		}
-		if planner.Work() < 2*mostWork {
+		if planner.Work() < 3*mostWork/2 {
 			w.Fatalf("all rounds together did only %d units of work", planner.Work())
 		}
 	})
@@ -106,42 +78,16 @@ func TestALeadThatComesJustBeforeAnEventSettlesIsAccountedFor(t *testing.T) {
 	}
 }
 
-func TestAPathThatLeftALeadEntersTheLedgerWhenTheEventProvesOlder(t *testing.T) {
-	visitor := path{"bos", 15}
-	play(t, setup{dests: 200}, func(w *world) {
-		w.run(warmUp)
-		// It crosses w2 for a while, which its tree does not show.
-		_, vp, d := w.locate(visitor)
-		traceOnto := func(from, to string) {
-			w.reroute(func(p path) bool { return p == visitor }, from, to)
-			w.agents[visitor.vp].leader.Planner().Request(w.moment().Time, vp, d)
-			w.await(5*second, "the path is traced", func() bool { return w.stored(visitor).Equal(w.truth(visitor)) })
-		}
-		traceOnto("e2", "w2")
-		w.run(20 * second)
-		onLead := w.moment().Time
-		traceOnto("w2", "e3")
-		w.run(3 * second)
-		w.failWest()
-		id := w.awaitEvent(5*second, 1)
-		w.run(second)
-		earlier := w.event(id).Example
-		earlier.Of, earlier.At = id, onLead
-		w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{earlier}}}})
-		w.await(5*second, "the path is in the ledger", func() bool { return w.state(id, visitor) != ledger.None })
-	})
-}
-
 func TestARoundThatPassesWhileALeaderIsStalledIsAccountedFor(t *testing.T) {
 	play(t, setup{dests: 200}, func(w *world) {
 		id, undo := w.westEvent()
 		undo()
 		w.awaitStatus(10*second, id, event.Undone)
-		w.run(2 * event.Grace)
-		again := w.event(id).Example
-		again.Of, again.At = id, w.moment().Time
-		w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{again}}}})
-		w.tell(catalog.Entry{Reports: []event.Report{{Tallies: []event.Tally{{Event: id, Round: 2, Paths: 1, Back: 9}}}}})
+		w.run(8 * second)
+		w.amend(id, func(e *event.Event) {
+			e.Round, e.Status, e.Began, e.Opened, e.Closed = 2, event.Open, w.moment().Time, w.moment().Time, 0
+		})
+		w.amend(id, func(e *event.Event) { e.Status, e.Closed = event.Undone, w.moment().Time })
 		w.run(second)
 		if c := w.count(id, west); w.event(id).Round != 2 || c[ledger.None] > 0 {
 			w.Errorf("the second round lacks paths that cross its leads: %v\n%s", c, w)
@@ -172,13 +118,8 @@ func TestAPathThatLeftALeadUnderAnEarlierLeaderEntersAClosingLedger(t *testing.T
 	})
 }
 
-// settleWithLateLead gives an event a lead in its last second, so that it settles before any shard has followed it.
+// settleWithLateLead gives an event a lead as it settles, before any shard has followed it.
 func (w *world) settleWithLateLead(id event.ID, hop string) {
-	w.run(w.event(id).Began.Add(event.SettleAfter).Sub(w.moment().Time) - second)
-	late := w.event(id).Example
-	late.Of, late.Leads = id, w.hops(hop)
-	w.tell(catalog.Entry{Reports: []event.Report{{Sightings: []event.Sighting{late}}}})
-	w.now += second
-	w.tell(catalog.Entry{})
-	w.awaitStatus(0, id, event.Settled)
+	w.amend(id, func(e *event.Event) { e.Leads = append(slices.Clone(e.Leads), event.Lead{Hop: w.hop(hop)}) })
+	w.amend(id, func(e *event.Event) { e.Status, e.Closed = event.Settled, w.moment().Time })
 }

@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -9,18 +10,19 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // This file reads a world as its clients would.
 
 func (w *world) paths(rule func(path) bool) iter.Seq[path] {
 	return func(yield func(path) bool) {
-		for _, vp := range vantagePoints {
+		for _, vp := range w.vps {
 			for d := range w.cfg.dests {
 				if p := (path{vp, d}); rule(p) && !yield(p) {
 					return
@@ -28,6 +30,13 @@ func (w *world) paths(rule func(path) bool) iter.Seq[path] {
 			}
 		}
 	}
+}
+
+func (w *world) first(rule func(path) bool) (path, bool) {
+	for p := range w.paths(rule) {
+		return p, true
+	}
+	return path{}, false
 }
 
 // moved reports whether the path is off the layout's route.
@@ -115,22 +124,30 @@ func (w *world) reports(id event.ID, rule func(path) bool) bool {
 	return true
 }
 
+// awaitReach waits until the event reports all those paths and no others.
 func (w *world) awaitReach(limit time.Duration, id event.ID, rule func(path) bool) {
 	w.Helper()
-	w.await(limit, fmt.Sprintf("event %d reports the paths that it moved, and no others", id), func() bool { return w.reports(id, rule) })
+	w.awaitPaths(limit, id, func(p path) bool { return w.state(id, p).Reported() == rule(p) })
 }
 
 // awaitVerified waits until a probe has shown each of those paths changed.
 func (w *world) awaitVerified(limit time.Duration, id event.ID, rule func(path) bool) {
 	w.Helper()
-	w.await(limit, fmt.Sprintf("the paths are all changed in event %d", id), func() bool {
-		for p := range w.paths(rule) {
-			if w.state(id, p) != ledger.Changed {
-				return false
-			}
+	w.awaitPaths(limit, id, func(p path) bool { return !rule(p) || w.state(id, p) == ledger.Changed })
+}
+
+// awaitPaths waits until an event has every path right.
+func (w *world) awaitPaths(limit time.Duration, id event.ID, right func(path) bool) {
+	w.Helper()
+	for end := w.now + limit; ; w.run(2 * tick) {
+		p, wrong := w.first(func(p path) bool { return !right(p) })
+		if !wrong {
+			return
 		}
-		return true
-	})
+		if w.now >= end {
+			w.Fatalf("after %s, %v is %s in event %d\n%s\n%s\n%s", limit, p, w.state(id, p), id, w.why(p), w.story(p), w)
+		}
+	}
 }
 
 // served returns a path's old and new route in an event.
@@ -147,9 +164,9 @@ func (w *world) served(id event.ID, p path) (got shard.EventPath) {
 func (w *world) audit() {
 	w.Helper()
 	for _, e := range w.catalog.Events().All() {
-		for _, vp := range vantagePoints {
+		for _, vp := range w.vps {
 			account := w.account(e.ID, vp)
-			if account == nil || !e.Status.Live() {
+			if account == nil || e.Status != event.Open {
 				continue
 			}
 			if account.Count(ledger.Pending) > 0 && w.moment().Time.Sub(account.PendingSince) > ledger.Deadline {
@@ -157,28 +174,52 @@ func (w *world) audit() {
 			}
 			for d := range roaring.Values(account.Paths(ledger.Changed)) {
 				p := path{vp, numberOf(w.agents[vp].state.Table().Addr(routeset.Dest(d)))}
-				if at, ok := w.probedAway[p]; !ok || dawn.Add(at) < e.Began.Add(-event.Hindsight) {
-					w.Fatalf("event %d shows %v as changed, but no probe of it met the change\n%s", e.ID, p, w)
+				if at, ok := w.probedAway[p]; !ok || dawn.Add(at) < e.Began.Add(-shard.EarlySighting) {
+					w.Fatalf("event %d shows %v as changed, but no probe of it met the change\n%s\n%s", e.ID, p, w.story(p), w)
 				}
 			}
 		}
 	}
 }
 
-// String describes the events, for a test that has failed.
-func (w *world) String() string {
+// story tells of a path's latest orders and changes.
+func (w *world) story(p path) string {
+	var lines []string
+	for _, o := range w.started {
+		if o.path == p && o.Purpose != probe.Watch {
+			lines = append(lines, fmt.Sprintf("at %s, for %s: kind %d at %v", o.at, o.Purpose, o.Kind, o.TTLs))
+		}
+	}
+	lines = lines[max(len(lines)-8, 0):]
+	for _, step := range w.history(p) {
+		lines = append(lines, fmt.Sprintf("at %s, %s %d: %s", step.Trace.At.Sub(dawn), step.Fate, step.Event, w.spell(step.Trace.Route.Hops...)))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// spell names some hops.
+func (w *world) spell(hops ...route.Addr) string {
 	names := map[route.Addr]string{}
 	for name, hop := range w.routers {
 		names[hop] = name
 	}
+	var words []string
+	for _, hop := range hops {
+		words = append(words, cmp.Or(names[hop], hop.String()))
+	}
+	return strings.Join(words, " ")
+}
+
+// String describes the events, for a test that has failed.
+func (w *world) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "at %s:", w.now)
 	for _, e := range w.catalog.Events().All() {
 		fmt.Fprintf(&b, "\nevent %d, round %d, began at %s, %s; leads", e.ID, e.Round, e.Began.Sub(dawn), e.Status)
 		for _, l := range e.Leads[:min(len(e.Leads), 12)] {
-			fmt.Fprint(&b, " ", names[l.Hop])
+			fmt.Fprint(&b, " ", w.spell(l.Hop))
 		}
-		for _, vp := range vantagePoints {
+		for _, vp := range w.vps {
 			fmt.Fprintf(&b, "\n  %s:", vp)
 			for state, n := range w.account(e.ID, vp).Counts() {
 				if n > 0 {

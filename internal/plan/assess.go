@@ -2,267 +2,188 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
-	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
 )
 
 const (
-	// clearBelow is the chance under which a path is inferred not to have moved.
-	clearBelow = 0.1
-	// Within one origin, nothing is inferred of a destination from others until so many have moved.
-	patterned = 32
-	// An event of one origin samples the other origins behind its leads for so long, in case it is part of a wide one.
-	foreignFor = 5 * time.Second
-	// Paths are set aside as cold if they are less likely than coldBelow, and many.
-	coldBelow, manyCold = 0.004, 500
+	// A group is reported at reportAt. It is taken back only if its chance, with room for how little is known, is under retractAt.
+	reportAt  = 0.95
+	retractAt = 0.8
+	// doubtAt is the chance from which a path is shown as waiting for a probe.
+	doubtAt = 0.1
+	// Of an event's paths, errors above pressing need all the probes that they can get, and those under settled need none.
+	pressing = 0.002
+	settled  = 0.0003
 )
 
-// scratch is working memory that assessments share.
-type scratch struct {
-	// positions lists the paths being graded, with the cell and the twins of each.
-	positions []uint32
-	cells     []cell
-	keys      []twinKey
-	twins     twins
-	// lots is by cell.
-	lots    [cells]lot
-	weights []float32
+// candidate is a group with what a sample of it is worth: the errors that it is likely to put right.
+type candidate struct {
+	part  *part
+	group *group
+	worth float32
 }
 
-// lot is a search's paths in one cell.
-type lot struct {
-	odds
-	paths int32
-	// reported says that they are inferred to have moved, and kept that those already reported stay so.
-	reported, kept bool
-	// chilled says that they have been set aside as cold.
-	chilled bool
-	// draw is the chance of each to be picked.
-	draw float32
-}
+func byWorth(a, b candidate) int { return cmp.Compare(b.worth, a.worth) }
 
-// wrong is the chance that what is said of one of its paths is untrue.
-func (l *lot) wrong() float32 {
-	if l.reported {
-		return 1 - l.chance
+// assess judges every group, and picks the samples for the next while.
+func (q *inquiry) assess(now route.Time, while time.Duration) {
+	p := q.e.p
+	q.stale, q.assessed, q.expected, q.missing, q.wrong, q.e.untold = false, now, 0, 0, 0, true
+	var all []candidate
+	for _, t := range q.parts {
+		if t != nil {
+			room := int(float64(t.v.budget)*(while.Seconds()+otherAhead)) + 2
+			all = append(all, t.assess(room)...)
+			p.work += uint64(2 * len(t.groups))
+			p.pause()
+		}
 	}
-	return l.chance
-}
-
-// assessment sorts a search's paths that have not been seen to move by what is believed of them.
-type assessment struct {
-	likely, unsure *roaring.Bitmap
-	missing        float64
-}
-
-// assess works out what is believed now, tells the ledger, and picks the next paths to probe.
-func (s *search) assess(now route.Time) {
-	q, p := s.q, s.q.p
-	s.began = cmp.Or(s.began, now)
-	s.prepare(now)
-	idle := now.Sub(max(s.assessed, s.began))
-	s.assessed, s.version, s.dirty, s.widened, s.again = now, q.version, false, false, 0
-	p.pause()
-	s.grade(now)
-	p.pause()
-	a := s.sort(now)
-	p.pause()
-	s.publish(now, a)
-	p.pause()
-	s.choose(now, idle)
-}
-
-// grader finds the cells of a search's paths. They must come in tree order.
-type grader struct {
-	s       *search
-	readers [2]*reader
-	// diverted and astray go through the paths that are not on the tree's route.
-	diverted, astray cursor
-	buf              [route.MaxHops]route.Addr
-}
-
-// cursor answers questions about a bitmap's members in rising order.
-type cursor struct{ roaring.IntPeekable }
-
-func (c cursor) has(x uint32) bool {
-	if c.HasNext() && c.PeekNext() < x {
-		c.AdvanceIfNeeded(x)
-	}
-	return c.HasNext() && c.PeekNext() == x
-}
-
-func (s *search) grader() *grader {
-	return &grader{s: s, diverted: cursor{s.diverted.Iterator()}, astray: cursor{s.astray.Iterator()}}
-}
-
-func (g *grader) score(x uint32) (score, twinKey) {
-	s, pos, l := g.s, routeset.Pos(x), onRoute
-	var other []route.Addr
-	if g.astray.has(x) {
-		other, l = s.offTree(pos, g.buf[:0]), s.layerOf(pos)
-		s.q.p.work += 16
-	} else if g.diverted.has(x) {
-		l = diverted
-	}
-	r := &g.readers[l/diverted]
-	if *r == nil {
-		*r = s.reader(l, false)
-	}
-	sc := (*r).path(pos, other)
-	if s.q.event.Origin != 0 {
-		return sc, twinKey(mix(x)) // such an event is all about telling one origin's destinations apart
-	}
-	return sc, twinKey(mix(mix(uint32(s.origin(pos))) + sc.leads + uint32(l/diverted)))
-}
-
-// grade puts each path that has not been seen to move in its cell.
-func (s *search) grade(now route.Time) {
-	q, p, sc := s.q, s.q.p, &s.q.p.scratch
-	open := roaring.AndNot(&s.all, roaring.FastOr(&s.seen[moved], &s.cold, &s.overtaken))
-	if q.event.Origin != 0 && now.Sub(q.opened) > foreignFor {
-		open.And(s.admitted())
-	}
-	sc.positions, s.census, s.cost = sc.positions[:0], s.census[:0], int(open.GetCardinality())
-	if s.cost == 0 {
+	// Routers limit the samples more often than budgets do, so the best of all vantage points go first.
+	room := max(2*q.sent, int(q.rate()*(while.Seconds()+otherAhead))) + 4
+	if q.picked, q.sent = 0, 0; q.urgency() < settled && (q.model.Fresh().Stayed == 0 || now.Sub(q.Seen) > pursuit/2) || q.e.ebbing(now) {
 		return
 	}
-	s.scoreAll(open, min(mostDrawn*s.batch(), s.cost))
-	_, early, _ := q.epoch(now)
-	early = max(min(early, q.horizon()), q.settling.unsettled+1)
-	stays := cursor{s.seen[stayed].Iterator()}
-	for i, x := range sc.positions {
-		p.pauseAt(i, 8192)
-		pos, word := routeset.Pos(x), noWord
-		k := sc.twins.find(sc.keys[i]).kin()
-		if stays.has(x) {
-			k = s.kinOfStay(pos, k, early)
-		}
-		if p.uses(learnRates) {
-			word = q.word(s.tree.Dest(pos))
-		}
-		c := sc.cells[i] + cellOf(0, k, word, offSite)
-		if sc.lots[c].paths++; sc.lots[c].paths == 1 {
-			s.census = append(s.census, census{cell: c})
-		}
-		sc.cells[i] = c
+	if now.Sub(q.Seen) > pursuit {
+		room = 4
 	}
-	p.work += uint64(500 + 20*len(s.census))
-}
-
-// admitted returns the paths to the one origin that the event concerns.
-func (s *search) admitted() *roaring.Bitmap {
-	if dests := s.q.p.origins.dests[s.q.p.origins.byAS[s.q.event.Origin]]; s.own == nil || s.ownDests != len(dests) {
-		s.own, s.ownDests = positionsOf(s.tree, dests), len(dests)
-	}
-	return s.own
-}
-
-// scoreAll lists the open paths in the scratch with what their routes say, and fills the table of twins from the samples.
-// It leaves room there for spare sets more.
-func (s *search) scoreAll(open *roaring.Bitmap, spare int) {
-	p, sc, unsettled := s.q.p, &s.q.p.scratch, s.q.settling.unsettled
-	sampled := roaring.Or(&s.seen[moved], &s.seen[stayed])
-	sc.twins.reset(int(sampled.GetCardinality()) + spare)
-	all := values(sc.positions, roaring.Or(open, sampled))
-	sc.positions, sc.cells, sc.keys = all[:0], sc.cells[:0], sc.keys[:0]
-	g, samples, moves, wanted := s.grader(), cursor{sampled.Iterator()}, cursor{s.seen[moved].Iterator()}, cursor{open.Iterator()}
-	for i, x := range all {
-		p.pauseAt(i, 1024)
-		score, key := g.score(x)
-		if samples.has(x) {
-			switch {
-			case !p.uses(origins):
-			case moves.has(x):
-				sc.twins.add(key).shown |= twinMoved
-			case s.stays[routeset.Pos(x)].at > unsettled:
-				sc.twins.add(key).shown |= twinStayed
-			default:
-				sc.twins.add(key).shown |= twinStayedEarly
-			}
-			if !wanted.has(x) {
-				continue
+	slices.SortFunc(all, byWorth)
+	origins, legs := map[atlas.Origin]int{}, map[belief.Leg]int{}
+	for _, c := range all {
+		// A sample speaks for its origin and its leg, so only as many go out together as have been taken before.
+		g := c.group
+		_, near := q.model.Witness(g.row, g.class)
+		if origins[g.class.Origin] > near.Total() || legs[g.row.Leg] > 2*g.row.OnLeg().Total()+3 {
+			continue
+		}
+		if i, ok := c.part.openMember(g); ok {
+			origins[g.class.Origin]++
+			legs[g.row.Leg]++
+			c.part.picks = append(c.part.picks, i)
+			c.part.rouse()
+			if q.picked++; q.picked == room {
+				break
 			}
 		}
-		c := cellOf(levelOf(score), noKin, noWord, score.site)
-		if !p.uses(learnRates) {
-			c = cellOf(int(min(score.share, 1)*(levels-1)+0.5), noKin, noWord, offSite)
-		}
-		sc.positions, sc.cells, sc.keys = append(sc.positions, x), append(sc.cells, c), append(sc.keys, key)
 	}
-	p.work += 2 * uint64(len(all))
 }
 
-func (s *search) kinOfStay(pos routeset.Pos, twin kin, early route.Time) kin {
-	switch look := s.stays[pos]; {
-	case look.at < early && s.q.p.uses(recheck):
-		return stayedEarly
-	case twin&twinMoved != 0:
-		return stayedAlone
-	}
-	return stayedLate
+// urgency is the site's expected errors in all shards, as a share of the event.
+func (q *inquiry) urgency() float64 {
+	return q.wrong / max(q.share(), 1/float64(q.e.p.cfg.Shards)) / float64(q.e.size())
 }
 
-// sort decides which of the graded paths are reported.
-func (s *search) sort(now route.Time) assessment {
-	q, p, sc := s.q, s.q.p, &s.q.p.scratch
-	epoch, _, _ := q.epoch(now)
-	var a assessment
-	eclipsed := q.eclipsed(s.v)
-	for i, c := range s.census {
-		l := &sc.lots[c.cell]
-		s.census[i].paths, l.odds = l.paths, q.belief.odds(c.cell, epoch)
-		if !p.uses(learnRates) {
-			l.odds = ranked(c.cell)
-		}
-		l.reported = p.uses(infer) && l.flaw <= q.belief.bar && max(float32(l.paths), q.belief.cells[c.cell].paths) <= l.room &&
-			q.warrants(now, c.cell) && (!eclipsed || c.site() >= atFailure)
-		if !l.reported && l.chance > 0.95 && int(l.paths) > s.paths/200 && p.uses(infer) {
-			s.surprised = now // a few more samples will do, so the next assessment must come soon
-		}
-		// What has been reported is taken back only for a reason.
-		l.kept = p.uses(infer) && (l.flaw <= min(keepFactor*q.belief.bar, 1-leastChance) || l.chance > 0.9 || l.chance > 0.3 && q.belief.cells[c.cell].stayed == 0)
+// unproven reports whether a large site has had no roll call and hardly a sample. The other sites' must not speak for it.
+func (q *inquiry) unproven() bool {
+	return q.Implied && q.paths > manyPaths/30 && q.model.Fresh().Total() < 8
+}
+
+// tally adds a group's open members to the site's totals, and returns the chance that its standing is wrong.
+func (q *inquiry) tally(g *group) (wrong float64) {
+	open, chance := float64(g.open), float64(g.chance)
+	if q.expected += open * chance; g.standing == inferredMoved {
+		wrong = 1 - chance
+	} else {
+		wrong, q.missing = chance, q.missing+open*chance
 	}
-	var likely, unsure, cold []uint32
-	shown := cursor{s.shows(ledger.InferredChanged).Iterator()}
-	for i, x := range sc.positions {
-		switch l := &sc.lots[sc.cells[i]]; {
-		case (l.reported || l.kept && shown.has(x)) && q.admits(s.tree.Dest(routeset.Pos(x))):
-			likely = append(likely, x)
-		case l.chance >= clearBelow || !p.uses(infer):
-			unsure, a.missing = append(unsure, x), a.missing+float64(l.missing)
-		case l.chance < coldBelow && l.paths > manyCold:
-			cold, s.coldMissing = append(cold, x), s.coldMissing+float64(l.missing)
-			if !l.chilled {
-				l.chilled, s.coldCells = true, append(s.coldCells, sc.cells[i])
+	q.wrong += open * wrong
+	return wrong
+}
+
+// assess returns the part's best candidates, at most room of them.
+func (t *part) assess(room int) (best []candidate) {
+	q, p := t.q, t.e.p
+	restate, bar := false, float32(0)
+	t.picks = t.picks[:0]
+	for i := range t.groups {
+		g := &t.groups[i]
+		if i%4096 == 4095 {
+			p.pause()
+		}
+		if q.expected += float64(g.seen); g.open == 0 {
+			continue
+		}
+		if q.concluded {
+			q.tally(g)
+			continue
+		}
+		e, was := q.model.Estimate(g.row, g.class), g.standing
+		if n := g.row.FromSource(); g.row.Source <= sprayed && q.failed() {
+			// No check can show that a path would have crossed a link that is gone. The prediction stands until some disprove it.
+			e.Chance = n.Rate(0.98, 8)
+		} else if g.row.Source <= sprayed {
+			// They are reported only once some of their own kind have been seen to move.
+			e.Chance = min(e.Chance, max(n.Rate(0.5, 0.4), min(float64(n.Moved)/16, 1)))
+		}
+		if q.unproven() {
+			e.Chance = min(e.Chance, 0.5)
+		}
+		if g.inherited {
+			if w, near := q.model.Witness(g.row, g.class); w.Nearness < belief.SameLegAndAlike || near.Stayed == 0 {
+				e.Chance = max(e.Chance, reportAt)
 			}
+		}
+		switch g.chance, g.tried = float32(e.Chance), e.OnLeg >= 8; {
+		case e.Chance >= reportAt, was == inferredMoved && e.Chance+2/float64(e.Like+2) >= retractAt:
+			g.standing = inferredMoved
+		case e.Chance >= doubtAt, was == inDoubt && e.Chance >= doubtAt/2:
+			g.standing = inDoubt
 		default:
-			a.missing += float64(l.missing)
+			g.standing = inferredStayed
+		}
+		restate = restate || g.standing != was
+		open, wrong := float64(g.open), q.tally(g)
+		if t.v.offline {
+			continue
+		}
+		// Whole sources go their own way, so the others' samples are no reason to leave one out.
+		if n := float64(g.row.FromSource().Total()); n < 6 && q.model.Fresh().Stayed > 0 {
+			unknown := 0.2 / ((1 + n) * (1 + n))
+			wrong, q.wrong = wrong+unknown, q.wrong+open*unknown
+		}
+		// The first samples of a leg speak for all of it.
+		if n := float64(g.row.OnLeg().Total()); n < 8 {
+			open += float64(q.legPaths[g.row.Leg]) / (2 * (1 + n) * (1 + n))
+		}
+		// Each shard has its own favourites, or all would ask the same origins at once.
+		luck := 0.25 + float32(mix(mix(uint32(g.class.Origin), uint32(p.cfg.Shard)), 1)>>24)/340
+		if worth := float32(wrong*open) * luck; worth > bar {
+			if best = append(best, candidate{t, g, worth}); len(best) > 8*room {
+				slices.SortFunc(best, byWorth)
+				best, bar = best[:2*room], best[2*room].worth
+			}
 		}
 	}
-	a.likely, a.unsure = bitmapOf(likely, s.tree.Paths()), bitmapOf(unsure, s.tree.Paths())
-	a.likely.Or(roaring.And(&s.overtaken, s.shows(ledger.InferredChanged)))
-	s.cold.Or(bitmapOf(cold, s.tree.Paths()))
-	a.missing += s.coldMissing
-	return a
-}
-
-// warrants reports whether an event has shown enough of a pattern to infer anything of a cell. Most events of one origin
-// are background change to a few destinations, which is verified in seconds and has none.
-func (q *inquiry) warrants(now route.Time, c cell) bool {
-	pattern := q.notes.movedDests >= patterned
-	return q.event.Origin == 0 || c.site() >= atFailure && (pattern || q.private()) || now.Sub(q.opened) > patience/2 && (c.word() == destMoved || pattern)
-}
-
-// ranked gives the odds of a strategy that learns none. Its levels are shares of a zone.
-func ranked(c cell) odds {
-	if c.kin() >= stayedEarly {
-		return odds{flaw: 1}
+	if restate {
+		t.restate()
+	} else if t.q.assessed.Sub(t.q.Seen) < pursuit && len(t.dests) <= 8*t.v.budget {
+		t.idle = 0
+		t.rouse()
 	}
-	chance := float32(c.level()+1) / (levels + 1)
-	return odds{chance: chance, flaw: 1, missing: chance}
+	slices.SortFunc(best, byWorth)
+	return best[:min(len(best), 2*room)]
+}
+
+// openMember returns a member of a group that can be sampled.
+func (t *part) openMember(g *group) (int32, bool) {
+	found := int32(-1)
+	for i, tries := g.first, 0; i >= 0 && tries < 64; i, tries = t.next[i], tries+1 {
+		switch d := t.dests[i]; {
+		case t.v.busy[d] > 0 && t.marks[i].open():
+			return 0, false
+		case t.marks[i] < silent && t.e.p.mayProbe(t.v, d):
+			if !t.foreign(d) {
+				return i, true
+			}
+			found = i
+		case i == g.first && t.next[i] >= 0 && !t.marks[i].open():
+			// A settled head goes to the back of the queue, in effect: it is never needed again.
+			g.first = t.next[i]
+		}
+	}
+	return found, found >= 0
 }

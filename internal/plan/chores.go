@@ -1,153 +1,267 @@
 package plan
 
 import (
+	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/probe"
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
+// chores are the work that no event is doing: routes in doubt, and routes that stop short.
+type chores struct {
+	// mismatches wait for a trace, and doubted for whatever lifts their doubt.
+	mismatches []suspect
+	doubted    []routeset.Dest
+	listed     route.Time
+	// share is the part of the budget that they may take.
+	share float64
+	// short holds the routes that stop short, and tree the one in which they were last looked for.
+	short map[routeset.Dest]retrial
+	tree  *routeset.Tree
+	// stubborn holds the paths whose doubt a trace has not lifted, as at a router that has run out of replies.
+	stubborn map[routeset.Dest]retrial
+}
+
+// retrial is when to try a route again, and how long it has waited.
+type retrial struct {
+	due  route.Time
+	wait time.Duration
+}
+
 const (
-	maxMismatches   = 48
-	maxLessonTraces = 8
-	// tracesPerProbe of the budget is the most that mismatches may start.
-	tracesPerProbe = 0.015
-	tidyEvery      = 2 * time.Second
+	// A little of the budget keeps up with stale imports. After an undo there are many routes to put right.
+	calmChores, busyChores = 0.06, 0.4
+	mostMismatches         = 64
+	listEvery              = 2 * time.Second
 	// doubtPatience leaves an event time to claim a doubted path before it is probed by itself.
-	doubtPatience = 8 * time.Second
+	doubtPatience = 6 * time.Second
+	firstRetrial  = 4 * time.Second
+	lastRetrial   = 5 * time.Minute
 	refreezeEvery = 20 * time.Second
 )
 
-// mismatch is a path that disagreed with its stored route at a TTL, or somewhere if that is zero.
-type mismatch struct {
-	dest routeset.Dest
-	ttl  uint8
-}
+func (c *chores) add(s suspect) { c.mismatches = newest(append(c.mismatches, s), mostMismatches) }
 
-// suspect queues a trace. If the queue is full nothing is lost: the shard keeps the doubt, and tidy comes back to it.
-func (v *vantage) suspect(m mismatch) {
-	if len(v.mismatches) == maxMismatches {
-		pop(&v.mismatches)
-	}
-	v.mismatches = append(v.mismatches, m)
-}
+func stopsShort(s route.Stop) bool { return s.Broken() || s == route.TooLong }
 
-// nextMismatch paces the traces: in a large event's first seconds every other check disagrees, and tracing
-// them all would only silence the routers on the detour.
-func (p *Planner) nextMismatch(now route.Time, v *vantage) (task, bool) {
-	every := time.Duration(float64(time.Second) / max(1, float64(v.budget)*tracesPerProbe))
-	for len(v.mismatches) > 0 && v.nextTrace <= now {
-		// The newest is likeliest to be a sign of something that is still going on.
-		m := v.mismatches[len(v.mismatches)-1]
-		v.mismatches = v.mismatches[:len(v.mismatches)-1]
-		if v.busy[m.dest] == 0 && !p.outdated(v, m.dest) && p.mayRemap(now, v, m.dest) {
-			v.nextTrace = max(v.nextTrace, now.Add(-time.Second/2)).Add(every)
-			return p.traceTask(m.dest, m.ttl, probe.Triage), true
-		}
-	}
-	return task{}, false
-}
-
-// tidy queues the work that no event is doing: doubted routes, and routes left behind by an undo.
-func (p *Planner) tidy(now route.Time, v *vantage) {
-	if now.Sub(v.tidied) < tidyEvery {
+// noteEnd has a route that stops short tried again, ever less often. One that ends in a gap is left to the watch.
+func (c *chores) noteEnd(now route.Time, d routeset.Dest, stop route.Stop) {
+	if !stopsShort(stop) {
+		delete(c.short, d)
 		return
 	}
-	// Open events can keep the chores waiting for minutes, and the paths that the tree lacks must not wait behind them.
-	if p.refreeze(now, v); len(v.chores) > 0 {
+	wait := min(max(c.short[d].wait*5/4, firstRetrial), lastRetrial)
+	c.short[d] = retrial{now.Add(wait), wait}
+}
+
+// listChores finds the next few seconds' chores.
+func (p *Planner) listChores(now route.Time, v *vantage) {
+	c := &v.chores
+	c.listed, c.share, c.doubted = now, calmChores, c.doubted[:0]
+	p.findShort(now, v)
+	limit := v.budget * int(listEvery/time.Second)
+	// The detours of undone events are plainly wrong, so they go first.
+	for d, stack := range v.detours {
+		if stack[len(stack)-1].by.over {
+			c.doubted = append(c.doubted, d)
+		}
+	}
+	// An event's broken routes are tried again if they are few: they may have been traced while routers converged.
+	for d, r := range c.short {
+		if r.due <= now && (v.claimed(d) == 0 || len(c.short) <= limit/8) {
+			c.doubted = append(c.doubted, d)
+		}
+	}
+	slices.Sort(c.doubted)
+	p.rng.Shuffle(len(c.doubted), func(i, j int) { c.doubted[i], c.doubted[j] = c.doubted[j], c.doubted[i] })
+	c.doubted = c.doubted[:min(len(c.doubted), limit/8+1)]
+	doubted := p.doubted(now, v)
+	n, suspected := int(doubted.GetCardinality()), !roaring.AndNot(doubted, v.Contradicted()).IsEmpty()
+	if v.roomy() {
+		c.share = 1
+	} else if len(c.doubted) > 2 || n > 4*limit || suspected {
+		c.share = busyChores
+	}
+	for range min(n, limit/2+1) {
+		d := p.some(doubted)
+		c.doubted = append(c.doubted, d)
+		doubted.Remove(uint32(d))
+	}
+	p.work += uint64(len(v.detours) + len(c.stubborn) + n/16)
+}
+
+// doubted returns the paths in question that are the chores' to see to now.
+func (p *Planner) doubted(now route.Time, v *vantage) *roaring.Bitmap {
+	doubted := v.Doubted()
+	for d, r := range v.chores.stubborn {
+		if !doubted.Contains(uint32(d)) {
+			delete(v.chores.stubborn, d)
+		} else if r.due > now {
+			doubted.Remove(uint32(d))
+		}
+	}
+	doubted.AndNot(p.barred())
+	for _, a := range v.accounts {
+		if len(a.parts) == 0 || now.Sub(a.e.Began) > converging && a.reported.GetCardinality() <= uint64(v.budget) {
+			continue
+		}
+		theirs := roaring.New()
+		for _, t := range a.parts {
+			theirs.Or(&t.moved)
+		}
+		// While many are still to be traced, the hops that the other traces carried over can wait.
+		if theirs.AndNot(&a.traced); theirs.GetCardinality() > uint64(v.budget) {
+			theirs.Or(roaring.AndNot(&a.traced, v.Contradicted()))
+		} else if now.Sub(a.e.Began) > converging {
+			continue
+		}
+		doubted.AndNot(theirs)
+	}
+	return doubted
+}
+
+func (p *Planner) findShort(now route.Time, v *vantage) {
+	c, tree := &v.chores, v.Routes.Tree()
+	if c.tree == tree {
 		return
 	}
-	v.tidied = now
-	limit := v.budget * int(tidyEvery/time.Second)
-	wrong := v.Outdated().Clone()
-	for d := range v.restoring {
-		wrong.Add(uint32(d))
-	}
-	for _, x := range p.some(wrong, limit/4+1) {
-		// An event traces the paths that it reports, but not one that it took over as traced from its round before.
-		if d := routeset.Dest(x); p.owner(v, d) == nil || !p.outdated(v, d) {
-			v.chores = append(v.chores, p.restoreTask(v, d))
+	note := func(d routeset.Dest, stop route.Stop) {
+		if _, known := c.short[d]; !known && stopsShort(stop) {
+			c.noteEnd(now, d, stop)
 		}
 	}
-	for d := range v.Doubted() {
-		if len(v.chores) >= limit {
-			break
+	c.tree = tree
+	maps.DeleteFunc(c.short, func(d routeset.Dest, _ retrial) bool { return !v.Routes.Tracked().Contains(uint32(d)) })
+	for pos := range routeset.Pos(tree.Paths()) {
+		if stopsShort(tree.Stop(pos)) && !v.Routes.Hidden().Contains(uint32(pos)) {
+			note(tree.Dest(pos), tree.Stop(pos))
 		}
-		if doubt, _ := v.Doubt(d); !p.outdated(v, d) && now.Sub(doubt.At) > doubtPatience {
-			v.chores = append(v.chores, p.doubtTask(v, d, doubt))
-		}
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	for d := range routeset.Dests(v.Routes.Overlay()) {
+		r, _ := v.Routes.Route(d, buf[:0])
+		note(d, r.Stop)
 	}
 }
 
-func (p *Planner) nextChore(now route.Time, v *vantage, queue *[]task) (task, bool) {
-	for len(*queue) > 0 {
-		t := pop(queue)
-		if v.busy[t.dest] == 0 && p.mayAim(now, t.responder) {
+func (p *Planner) nextChore(now route.Time, v *vantage) (task, bool) {
+	c := &v.chores
+	if now.Sub(c.listed) >= listEvery {
+		p.listChores(now, v)
+	}
+	for refused := 0; refused < refusals && len(c.mismatches)+len(c.doubted) > 0; {
+		var t task
+		var hops []route.Addr
+		if len(c.mismatches) > 0 && (c.share == calmChores && p.rng.IntN(2) == 0 || len(c.doubted) == 0) {
+			s := c.mismatches[len(c.mismatches)-1]
+			c.mismatches = c.mismatches[:len(c.mismatches)-1]
+			r, _ := v.Routes.Route(s.dest, nil)
+			t, hops = traceTask(s.dest, s.ttl, probe.Routes), around(r, s.ttl)
+		} else {
+			var ok bool
+			if t, hops, ok = p.choreOf(now, v, pop(&c.doubted)); !ok {
+				continue
+			}
+		}
+		if !p.mayProbe(v, t.dest) {
+			continue
+		}
+		if p.book(now, pace.Idle, p.evenRate()/2, hops...) {
+			if t.kind != probe.Check {
+				t.done = v.noteProgress(t.dest)
+			}
 			return t, true
 		}
+		refused++
 	}
 	return task{}, false
 }
 
-// doubtTask repeats the probe that disagreed. After an undo most agree again, which clears the doubt for one probe.
-func (p *Planner) doubtTask(v *vantage, d routeset.Dest, doubt shard.Doubt) task {
-	r, _ := v.Routes.Route(d, nil)
-	return task{
-		kind: probe.Check, purpose: probe.Routes, ttls: [3]uint8{uint8(doubt.TTL), uint8(doubt.TTL)},
-		job: job{dest: d, responder: r.Expect(doubt.TTL), done: func(_ route.Time, f *shard.Finding) {
-			if _, still := v.Doubt(d); f != nil && still {
-				v.suspect(mismatch{d, uint8(doubt.TTL)})
-			}
-		}},
+// noteProgress has a path wait, ever longer, if its trace leaves the same hops in question.
+func (v *vantage) noteProgress(d routeset.Dest) func(route.Time, *shard.Finding) {
+	before := v.Question(d).TTLs
+	return func(now route.Time, f *shard.Finding) {
+		if c := &v.chores; f != nil && before != 0 && v.Question(d).TTLs == before {
+			wait := min(max(2*c.stubborn[d].wait, firstRetrial), lastRetrial)
+			c.stubborn[d] = retrial{now.Add(wait), wait}
+		}
 	}
 }
 
-// restoreTask traces a path that a closed event left with the wrong route.
-func (p *Planner) restoreTask(v *vantage, d routeset.Dest) task {
-	stored, _ := v.Routes.Route(d, nil)
-	before := v.restoring[d]
-	t := p.traceTask(d, 0, probe.Routes)
-	if zones := route.Diff(stored, before); len(zones) == 1 && len(before.Hops) > 0 && !stored.Stop.Broken() {
-		t = p.traceTask(d, tellingTTL(stored, before, zones[0]), probe.Routes)
-		t.responder = before.At(int(t.ttls[0]))
+// choreOf returns the least probing that can make a route current, and the hops that it asks.
+func (p *Planner) choreOf(now route.Time, v *vantage, d routeset.Dest) (task, []route.Addr, bool) {
+	r, _ := v.Routes.Route(d, nil)
+	remap := func(ttl int, likely route.Route) (task, []route.Addr, bool) {
+		return traceTask(d, ttl, probe.Routes), around(likely, ttl), true
 	}
-	t.done = func(_ route.Time, f *shard.Finding) {
-		if f != nil && p.changeOf(v, f) == nil && p.rng.IntN(4) == 0 {
-			delete(v.restoring, d) // a trace that tells nothing is tried a few times, not for ever
+	if was, ok := v.undone(d); ok {
+		if measured, _ := v.Routes.Times(d); now.Sub(measured) < doubtPatience {
+			return task{}, nil, false
+		}
+		if zones := route.Diff(r, was); len(zones) == 1 && !r.Stop.Broken() {
+			return remap(max(answering(r, zones[0].OldAt+1), 1), was)
+		}
+		return remap(0, was)
+	}
+	if retrial, ok := v.chores.short[d]; ok && retrial.due <= now {
+		v.chores.short[d] = retrial.postponed(now)
+		return remap(len(r.Hops), r)
+	}
+	q := v.Question(d)
+	if q.TTLs == 0 || q.Since > now || q.Contradicted && now.Sub(q.Since) < doubtPatience || p.expected(v, d) {
+		return task{}, nil, false
+	}
+	if bits.OnesCount64(uint64(q.TTLs)) > 4 {
+		return remap(0, r)
+	}
+	ttl := bits.TrailingZeros64(uint64(q.TTLs)) + 1
+	if q.Untraced || !r.Expect(ttl).Answers() {
+		return remap(ttl, r)
+	}
+	// After an undo most agree again, which lifts the doubt for one probe.
+	return checkTask(d, ttls{uint8(ttl), uint8(ttl)}, probe.Routes, func(now route.Time, f *shard.Finding) {
+		switch {
+		case f == nil:
+		case f.Verdict == shard.Confirmed && v.Question(d).TTLs != 0 && v.Question(d).TTLs != q.TTLs:
+			v.chores.doubted = slices.Insert(v.chores.doubted, 0, d)
+		case f.Verdict != shard.Confirmed && !p.forks.Explain(r, ttl, f.Result.Hop):
+			if !f.Result.Hop.Answers() {
+				p.pacer.Silent(now, p.router(r.Expect(ttl)))
+			}
+			v.chores.add(suspect{dest: d, ttl: min(ttl, len(r.Hops))})
+		}
+	}), []route.Addr{r.Expect(ttl)}, true
+}
+
+func (r retrial) postponed(now route.Time) retrial { return retrial{now.Add(r.wait), r.wait} }
+
+func (p *Planner) nextDiscovery(v *vantage) (task, bool) {
+	for range refusals {
+		if d := p.some(v.Routes.Unrouted()); p.mayProbe(v, d) {
+			return traceTask(d, 0, probe.Discover), true
 		}
 	}
-	return t
+	return task{}, false
 }
 
 // refreeze has the tree rebuilt when paths are missing from it, or so many have left it that it misleads.
 func (p *Planner) refreeze(now route.Time, v *vantage) {
+	planted := v.Routes.Tree().Paths()
 	routed := int(v.Routes.Tracked().GetCardinality() - v.Routes.Unrouted().GetCardinality())
-	missing, left := routed-v.tree.Paths(), int(v.Routes.Overlay().GetCardinality())
-	since := now.Sub(max(v.frozen, p.start))
-	grown := missing > v.tree.Paths()/4 || missing > 0 && since > refreezeEvery
-	if len(p.decisions.Refreeze) > 0 {
-		return // one at a time, since it holds up the log
-	}
-	if grown || left > routed/32+1000 && since > 30*refreezeEvery && len(v.restoring) == 0 && !p.crowded(v) {
-		v.frozen = now
+	missing, since := routed-planted, now.Sub(max(v.frozen, p.start))
+	grown := missing > planted/4 && since > time.Second || missing > 0 && since > refreezeEvery
+	drifted := since > 30*refreezeEvery && int(v.Routes.Overlay().GetCardinality())-len(v.detours) > routed/128+1000
+	// One at a time, since it holds up the log.
+	if (grown || drifted) && len(p.decisions.Refreeze) == 0 {
+		v.frozen, v.deck = now, nil
 		p.decisions.Refreeze = append(p.decisions.Refreeze, v.Name)
 	}
-}
-
-// crowded reports whether a large search is under way, which a new tree would set back.
-func (p *Planner) crowded(v *vantage) bool {
-	return slices.ContainsFunc(v.searches, func(s *search) bool { return s.paths > v.tree.Paths()/100 })
-}
-
-// tellingTTL returns a TTL in or after the zone at which both routes answer and differ, or zero.
-func tellingTTL(prev, next route.Route, z route.Zone) uint8 {
-	for ttl := z.OldAt + 1; ttl <= len(prev.Hops); ttl++ {
-		if was, is := prev.At(ttl), next.Expect(ttl); was != is && was.Answers() && is.Answers() {
-			return uint8(ttl)
-		}
-	}
-	return 0
 }

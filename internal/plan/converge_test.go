@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"changewatch.dev/changewatch/internal/event"
 )
 
 // The detour is as long as the old route, so every hop behind it answers as it did before the loop.
@@ -13,15 +11,25 @@ func TestLoopThatHealsOntoADetourIsNoUndo(t *testing.T) {
 	for _, s := range []setup{{dests: 40, budget: 30, shards: 1}, {dests: 100, budget: 20, shards: 3}} {
 		for lasts := second; lasts <= 4*second; lasts += second / 2 {
 			t.Run(fmt.Sprint(s.shards, " shards, ", lasts), func(t *testing.T) {
-				play(t, s, func(w *world) { w.loopThenDetour(lasts) })
+				play(t, s, func(w *world) { w.breakThenDetour("loop", lasts) })
 			})
 		}
 	}
 }
 
-func (w *world) loopThenDetour(lasts time.Duration) {
+func TestRefusalThatHealsOntoADetourIsOneEvent(t *testing.T) {
+	for _, s := range []setup{{dests: 50, budget: 100, shards: 3, noOrigins: true}, {dests: 50, budget: 100, shards: 3}, {dests: 100, budget: 100, shards: 1}} {
+		for lasts := second / 4; lasts <= 4*second; lasts += second / 4 {
+			t.Run(fmt.Sprint(s.shards, " shards, ", lasts), func(t *testing.T) {
+				play(t, s, func(w *world) { w.breakThenDetour("deny", lasts) })
+			})
+		}
+	}
+}
+
+func (w *world) breakThenDetour(fault string, lasts time.Duration) {
 	w.run(warmUp)
-	heal := w.reroute(everywhere, "w2", "loop")
+	heal := w.reroute(everywhere, "w2", fault)
 	w.run(lasts)
 	heal()
 	w.reroute(everywhere, "w1 w2", "d1 d2")
@@ -42,7 +50,7 @@ func TestFailureFurtherAlongIsASecondEvent(t *testing.T) {
 		first := w.awaitEvent(10*second, 1)
 		w.awaitVerified(30*second, first, west)
 		w.awaitTrueRoutes(time.Minute)
-		w.run(event.Hindsight)
+		w.run(8 * second)
 		w.reroute(everywhere, "x1", "z1 z2")
 		w.awaitReach(20*second, w.awaitEvent(20*second, 2), west)
 		w.wantEvents(2)

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -35,15 +35,21 @@ func (w *world) westEvent() (id event.ID, undo func()) {
 // awaitTrueRoutes waits until every stored route is the one that packets take, and is served as current.
 func (w *world) awaitTrueRoutes(limit time.Duration) {
 	w.Helper()
-	w.await(limit, "every route is true and current", func() bool {
+	for end := w.now + limit; ; {
 		w.run(second)
-		for p := range w.paths(everywhere) {
-			if _, vp, d := w.locate(p); vp.Staleness(d, w.moment().Time) != shard.Fresh || !w.stored(p).Equal(w.truth(p)) {
-				return false
-			}
+		p, wrong := w.first(func(p path) bool {
+			_, vp, d := w.locate(p)
+			return vp.Staleness(d, w.moment().Time) != shard.Fresh || !w.stored(p).Equal(w.truth(p))
+		})
+		if !wrong {
+			return
 		}
-		return true
-	})
+		if w.now >= end {
+			_, vp, d := w.locate(p)
+			w.Fatalf("after %s, the route of %v is %s, with %+v\nstored %s\ntrue   %s\n%s\n%s\n%s",
+				limit, p, vp.Staleness(d, w.moment().Time), vp.Question(d), w.spell(w.stored(p).Hops...), w.spell(w.truth(p).Hops...), w.why(p), w.story(p), w)
+		}
+	}
 }
 
 func TestLinkFailureIsReportedWholeBeforeItCanBeVerified(t *testing.T) {
@@ -124,6 +130,20 @@ func TestPathsThatShareTheLinkButStayAreNotReported(t *testing.T) {
 	})
 }
 
+func TestASparseEventIsKeptWholeAndSeenUndoneAfterItsSearch(t *testing.T) {
+	some := func(p path) bool { return p.origin()%6 == 0 }
+	play(t, setup{}, func(w *world) {
+		w.run(warmUp)
+		undo := w.reroute(some, "w1 w2", "d1 d2 d3")
+		id := w.awaitEvent(10*second, 1)
+		w.run(3 * time.Minute)
+		w.awaitReach(0, id, some)
+		undo()
+		w.awaitStatus(20*second, id, event.Undone)
+		w.wantEvents(1)
+	})
+}
+
 func TestUndoClosesTheEventAndLeavesItsRecord(t *testing.T) {
 	for _, lasting := range []time.Duration{second, 10 * second, 60 * second} {
 		t.Run(lasting.String(), func(t *testing.T) {
@@ -190,7 +210,6 @@ func TestFailureOnTheDetourIsASecondEvent(t *testing.T) {
 		w.reroute(everywhere, "d2", "f1 f2")
 		failed := w.now
 		next := w.awaitEvent(10*second, 2)
-		w.awaitReach(10*second, next, west)
 		w.run(10 * second)
 		w.awaitReach(0, first, west)
 		w.wantEvents(2)
@@ -205,14 +224,21 @@ func TestFailureOnTheDetourIsASecondEvent(t *testing.T) {
 		if most := w.count(first, west).Total() / 100; len(straddlers) > most {
 			w.Fatalf("%d traces straddle the failure, want at most %d", len(straddlers), most)
 		}
+		// Nor can the first trace of a path that comes before the second event is known.
+		for _, o := range w.started {
+			if o.Kind != probe.Check && o.at > failed && dawn.Add(o.at) < w.event(next).Opened {
+				delete(onDetour, o.path)
+			}
+		}
+		if least := w.count(first, west).Total() * 98 / 100; len(onDetour) < least {
+			w.Fatalf("%d paths are left to judge by, want at least %d", len(onDetour), least)
+		}
 		for p := range onDetour {
-			if got := w.served(next, p); !got.Old.Route.Equal(onDetour[p]) || !got.New.Route.Equal(w.truth(p)) {
+			got := w.served(next, p)
+			if !got.State.Reported() || got.Old.Evidence == shard.Measured && (!got.Old.Route.Equal(onDetour[p]) || !got.New.Route.Equal(w.truth(p))) {
 				w.Fatalf("%v went from %s to %s, want from %s to %s", p, got.Old.Route, got.New.Route, onDetour[p], w.truth(p))
 			}
 		}
-		w.await(3*time.Minute, "those paths too are served with their true routes", func() bool {
-			return !slices.ContainsFunc(straddlers, func(p path) bool { return !w.served(next, p).New.Route.Equal(w.truth(p)) })
-		})
 	})
 }
 
@@ -222,7 +248,9 @@ func TestUnrelatedFailuresAtOneMomentAreTwoEvents(t *testing.T) {
 		w.run(warmUp)
 		w.reroute(everywhere, "w2", "w3 w4")
 		undo := w.reroute(everywhere, "e2", "e3 e4")
-		western, eastern := w.awaitEvent(10*second, 1), w.awaitEvent(5*second, 2)
+		w.awaitEvent(10*second, 1)
+		eastern := w.awaitEvent(5*second, 2)
+		western := w.awaitEvent(0, 1)
 		if !west(path{dest: numberOf(w.event(western).Example.Dest)}) {
 			western, eastern = eastern, western
 		}

@@ -1,307 +1,299 @@
 package plan
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/detour"
-	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-const never route.Time = math.MaxInt64
-
-// inquiry is one shard's work on one round of an event.
+// inquiry is the shard's work on one site.
 type inquiry struct {
-	p     *Planner
-	event *event.Event
-	live  bool
-	slot  slot
+	cause.Site
+	e     *dossier
+	model *belief.Model
+	tells tells
+	// parts are by the vantage point's index, as far as they have been gathered. One without paths is nil.
+	parts []*part
+	// paths and groups count the parts' members and groups. legPaths counts the members on each leg.
+	paths, groups int
+	legPaths      map[belief.Leg]int
 
-	searches []*search // by vantage point; nil where no path is in question
-	// leads holds true for the hops that moved paths have left, and false for holes. The searches cover the first followed.
-	leads    map[route.Addr]bool
-	followed int
-	led      route.Time
-	// pursued holds the marks of its causes that have been followed, each with the size at which the event can afford
-	// the vantage points that were left out. beside holds the other addresses of their routers.
-	pursued map[event.Mark]int
-	beside  []route.Addr
-	// near holds addresses of the routers at both ends of those links, until the catalog has been told.
-	near []route.Addr
-	// crossed holds the borders among them.
-	crossed event.Marks
-	// entered holds the ASes whose origins are suspect, and thinned how sparsely the event's own origin is scouted.
-	entered []route.ASN
-	thinned int
+	// books holds, while it is gathered, the detours of other events as they were at its onset.
+	books map[event.ID]*detour.Excerpt
 
-	// fare is what each of its probes costs of a hop's allowance.
-	fare float32
+	// stale says that there are samples which have not been assessed.
+	stale bool
+	// movers are the other events that bear on its hop, while it is being gathered.
+	movers []*dossier
+	// regained is when the panel last found a path back at it.
+	regained route.Time
+	// lean says that it has shed the paths that stayed.
+	// concluded says that its samples are gone, and its groups keep their standings.
+	lean, concluded bool
+	assessed        route.Time
+	// expected is how many of its paths have moved, missing how many of those are not reported, and wrong the errors of both kinds.
+	expected, missing, wrong float64
+	// picked and sent count the latest assessment's picks, and those of them that went out.
+	picked, sent int
 
-	model    model
-	belief   belief
-	settling settling
-	notes    notes
-	panel    panel
-	roll     roll
-
-	// lessons counts the traces that hops and networks rest on, and reshaped those of them whose length changed.
-	lessons, reshaped int
-	hops              map[route.Addr]hopRecord
-	networks          map[route.ASN]hopRecord
-	// heard holds the hops that have answered on its paths since they moved.
-	heard map[route.Addr]bool
-	// questioned holds when a deviation last put each hop of a detour in question.
-	deviations []deviation
-	questioned map[route.Addr]route.Time
-	// staleness goes up with each adopted change that looks like a correction, and down with the others.
-	staleness int
-	// letDown is the recent share of the paths that it reported whose trace then showed some other change.
-	letDown    float32
-	distrusted map[route.Addr]bool
-	// sighted holds the zones that the catalog has been told of, and typical counts the changes that could have been.
-	sighted map[uint64]bool
-	typical int
-
-	// version goes up with everything that could change a search's assessment, and surprised is the last time that
-	// something unexpected was found. Pending paths must be deferred by deadline.
-	version                           uint64
-	opened, surprised, wake, deadline route.Time
-	// barDue is when the bar and the decisive leads may next be worked out.
-	barDue route.Time
-
-	update, told shard.EventUpdate
-	tally        event.Tally
-	tallied      route.Time
-	published    bool
+	// stays are the sampled paths that stayed, in the order in which they are due to be asked again.
+	stays    []stay
+	rechecks belief.Count
+	// throttle paces its verifying checks, since the guess at who will answer a moved path can be wrong for millions.
+	throttle pace.Throttle
+	// The times until which its rates of rechecks, of audits and of traces for lessons are spent.
+	rechecked, audited, taught route.Time
 }
 
-// hopRecord counts the event's traced paths by what they did with a hop.
-type hopRecord struct{ left, kept, joined int32 }
+// surprising is the chance below which a mismatch is likelier a stale import, or another event, than this one.
+const surprising = 0.2
 
-func newInquiry(p *Planner, e *event.Event, now route.Time) *inquiry {
-	blank := *e
-	blank.Leads, blank.Causes, blank.Notes = nil, nil, nil
-	return &inquiry{
-		p: p, event: &blank, live: true, opened: now, surprised: now, told: shard.EventUpdate{Leads: -1},
-		model: newModel(), belief: newBelief(), leads: map[route.Addr]bool{}, pursued: map[event.Mark]int{},
-		hops: map[route.Addr]hopRecord{}, networks: map[route.ASN]hopRecord{}, sighted: map[uint64]bool{},
-		distrusted: map[route.Addr]bool{}, questioned: map[route.Addr]route.Time{},
+func (p *Planner) newInquiry(e *dossier, site cause.Site) *inquiry {
+	q := &inquiry{Site: site, e: e, stale: true, tells: tells{joined: map[route.Addr]int{}, byLeg: map[belief.Leg][]*pattern{}}, legPaths: map[belief.Leg]int{}, books: map[event.ID]*detour.Excerpt{}}
+	first := site.First
+	if site.Restarted != 0 {
+		first = belief.Count{}
+	}
+	q.model = belief.New(e.word, first)
+	e.concluded = false
+	e.inquiries, p.sites[site.ID], p.sitesAt[site.Cell.Hop] = append(e.inquiries, q), q, append(p.sitesAt[site.Cell.Hop], q)
+	if d, ok := p.table.DestOf(site.Cell.Dest); ok && site.Cell.Dest.Answers() {
+		e.noteMoved(d)
+	}
+	return q
+}
+
+func (q *inquiry) update(site cause.Site) {
+	if site.Restarted > q.Restarted {
+		q.restart()
+	}
+	q.Site = site
+}
+
+// restart forgets every stay.
+func (q *inquiry) restart() {
+	if q.concluded {
+		return
+	}
+	q.model.Restart()
+	q.stale, q.stays = true, nil
+	for _, part := range q.parts {
+		if part != nil {
+			part.forgetStays()
+		}
 	}
 }
 
-// ledger returns the committed account of this round, or nil.
-func (q *inquiry) ledger() *shard.EventLedger {
-	if l := q.p.state.Event(q.event.ID); l != nil && l.Round == q.event.Round && !l.Closed {
-		return l
+// step gathers the paths, and assesses them when that is due. A large site takes several slices.
+func (q *inquiry) step(now route.Time) {
+	p := q.e.p
+	for len(q.parts) < len(p.vantages) && p.work < p.sliceEnd {
+		q.gather(now, p.vantages[len(q.parts)])
+		q.stale = true
+		p.pause()
+	}
+	if len(q.parts) < len(p.vantages) {
+		return
+	}
+	clear(q.books)
+	q.movers = nil
+	q.shed(now)
+	every := max(150*time.Millisecond, time.Duration(q.groups)*q.leisure(), min(now.Sub(max(q.Seen, q.Restarted))/100, 5*time.Second))
+	since := now.Sub(q.assessed)
+	if q.concluded {
+		every = max(every, 10*time.Second)
+	}
+	if q.assessed == 0 || p.work < p.sliceEnd && (q.stale && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
+		q.assess(now, every)
+	}
+	q.recheck(now)
+}
+
+// leisure is the wait between assessments, for each group. One takes about half a microsecond.
+func (q *inquiry) leisure() time.Duration {
+	const least, most = 3, 60
+	// An event's sites share one site's time, by their errors.
+	wait := least * max((q.e.wrong+1)/(q.wrong+1), 1)
+	if q.urgency() < pressing {
+		wait = max(wait, most/2)
+	}
+	return time.Duration(min(wait, most) * float64(time.Microsecond))
+}
+
+// failed reports whether the site's hop seems to have stopped answering altogether.
+func (q *inquiry) failed() bool {
+	fresh := q.model.Fresh()
+	return q.Cell.Wide() && !q.Cell.Past && q.First.Stayed == 0 && max(fresh.Moved, q.First.Moved) >= 4 && q.e.p.heard(q.Cell.Hop) <= max(q.Seen, q.Restarted)
+}
+
+// share is the part of the site's paths that this shard has. Until the pool has added them up, all may have as many.
+func (q *inquiry) share() float64 {
+	if q.paths > 2*q.Paths {
+		return 1 / float64(q.e.p.cfg.Shards)
+	}
+	return min(float64(q.paths)/float64(max(q.Paths, 1)), 1)
+}
+
+func (q *inquiry) rate() float64 { return q.e.p.rate(q.share()) }
+
+func (q *inquiry) part(v *vantage) *part {
+	if v.Index < len(q.parts) {
+		return q.parts[v.Index]
 	}
 	return nil
 }
 
-// admits reports whether the event can concern a destination.
-func (q *inquiry) admits(d routeset.Dest) bool {
-	return q.event.Origin == 0 || q.event.Admits(q.p.origins.asOf(d))
-}
-
-func (q *inquiry) learn(now route.Time, e *event.Event) {
-	was := q.event
-	q.event = e
-	for _, lead := range e.Leads[len(was.Leads):] {
-		q.leads[lead.Hop] = !lead.Hole
-		q.p.inquiries.byLead[lead.Hop] = append(q.p.inquiries.byLead[lead.Hop], q)
-	}
-	if e.Began < was.Began {
-		// Paths that had seemed to leave a lead before the event now left it afterwards.
-		for _, lead := range e.Leads[:q.followed] {
-			q.mentionDeparted(now, lead)
-		}
-	}
-	q.fare = q.p.fare(e.Loads)
-	if !slices.Equal(was.Counts, e.Counts) {
-		q.touch(now)
-	}
-	q.readNotes(now)
-	q.unsettle(now, e.Spread, e.Unsettled)
-	if slices.EqualFunc(was.Causes, e.Causes, slices.Equal) {
+// count takes in a sample, from this shard or another.
+func (q *inquiry) count(row *belief.Row, d routeset.Dest, at route.Time, moved, fair bool) {
+	if q.concluded {
 		return
 	}
-	q.p.inquiries.index(q, was.Causes, e.Causes)
-	q.touch(now)
-	for _, ch := range q.p.triage.recent {
-		if ch.placed || ch.unsteady && q.frail() || ch.key.At < e.Began.Add(-event.Hindsight) || !q.admits(ch.key.Dest) {
-			continue
+	if at < q.Restarted {
+		if fair = false; !moved {
+			return
 		}
-		if fit := ch.marks.Fit(e.Causes); fit == event.Whole && q.p.triage.latest[path{ch.v, ch.key.Dest}] == ch && (q.vouches(fit) && ch.key.At >= e.Began.Add(-resendAfter) || !q.p.corrects(ch)) {
-			q.ifSteady(now, ch, q.adopt)
-		}
+	}
+	q.model.Add(belief.Sample{Row: row, Class: q.e.p.atlas.Class(d), Moved: moved, Fair: fair})
+	if q.stale = true; moved {
+		q.e.noteMoved(d)
 	}
 }
 
-// touch says that the searches have something new to assess.
-func (q *inquiry) touch(now route.Time) {
-	q.version++
-	q.wake = min(q.wake, now)
+// concerns reports whether a change is a path's leaving the site.
+func (q *inquiry) concerns(c *change) bool {
+	p := q.e.p
+	return c.key.At >= q.Seen.Add(-earlySign) && c.old.Crosses(q.Cell.Hop) &&
+		q.Cell.Admits(c.v.Name, p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin) && q.Cell.Left(c.old, c.new) && !q.e.cutBefore(c)
 }
 
-// revisit has a vantage point's search assessed again, from the ledger if its tree was replaced.
-func (q *inquiry) revisit(now route.Time, v *vantage, replanted bool) {
-	if replanted {
-		if s := q.existing(v); s != nil {
-			s.close()
-			q.searches[v.Index] = nil
-			q.search(v).before = s.before
-			for _, d := range slices.AppendSeq(s.strays, routeset.Dests(s.dests(s.unlisted()))) {
-				q.search(v).list(d)
+// expects reports whether a change that concerns the site can be taken for its own without more ado.
+func (q *inquiry) expects(now route.Time, c *change) bool {
+	chance := q.model.Rate()
+	if part := q.part(c.v); part != nil {
+		if i, ok := part.find(c.dest); ok && part.marks[i].moved() {
+			return true
+		} else if ok {
+			chance = part.chance(i)
+		}
+	}
+	sign := unfamiliar
+	for _, z := range c.zones {
+		for _, hop := range z.Joined() {
+			if q.Cell.Has(z) {
+				sign = max(sign, q.familiarity(hop))
 			}
 		}
-		for _, lead := range q.event.Leads[:q.followed] {
-			q.followAt(v, lead)
+	}
+	if q.Dark != (c.new.Stop == route.Dark) && now.Sub(q.Seen) > converging/4 {
+		return chance >= 0.9 && !q.Dark
+	} else if q.Dark {
+		sign = typical
+	}
+	return q.believes(now, chance, sign)
+}
+
+// familiarity is how like the event's other moves a sign is.
+type familiarity uint8
+
+const (
+	unfamiliar familiarity = iota
+	// Some of the event's paths have joined a familiar hop, and a fair share of the site's a typical one.
+	familiar
+	typical
+)
+
+func (q *inquiry) familiarity(hop route.Addr) familiarity {
+	switch n := q.tells.joined[hop]; {
+	case n > 0 && 8*n >= q.tells.traces:
+		return typical
+	case q.e.joined[hop] > 0:
+		return familiar
+	}
+	return unfamiliar
+}
+
+// believes reports whether a sign of a move is the site's doing. Once routers have converged the site moves no more
+// paths, so one that it has every reason to think in place has been moved by something else.
+func (q *inquiry) believes(now route.Time, chance float64, sign familiarity) bool {
+	if now.Sub(q.Seen) < converging {
+		return sign >= familiar || chance >= surprising
+	}
+	return chance >= 0.9 || now.Sub(q.Seen) < pursuit && (chance >= surprising && sign >= familiar || chance >= 2*surprising || chance > 0 && sign == typical)
+}
+
+// take makes a traced change part of the site.
+func (q *inquiry) take(now route.Time, c *change) {
+	p, a := q.e.p, q.e.account(c.v)
+	clean := !a.foreign(c.dest)
+	q.e.take(c)
+	if part := q.part(c.v); part != nil {
+		if i, ok := part.find(c.dest); ok {
+			part.offHop.Add(uint32(c.dest))
+			part.record(now, i, c.key.At, traced, false)
 		}
 	}
-	if s := q.existing(v); s != nil {
-		s.dirty, q.wake = true, min(q.wake, now)
-	}
-}
-
-func (q *inquiry) existing(v *vantage) *search {
-	if v.Index >= len(q.searches) {
-		return nil
-	}
-	return q.searches[v.Index]
-}
-
-func (q *inquiry) search(v *vantage) *search {
-	if grow := v.Index + 1 - len(q.searches); grow > 0 {
-		q.searches = append(q.searches, make([]*search, grow)...)
-	}
-	if q.searches[v.Index] == nil {
-		q.searches[v.Index] = newSearch(q, v)
-		q.searches[v.Index].resume()
-	}
-	return q.searches[v.Index]
-}
-
-// traced reports whether the path has been traced since the event moved it.
-func (q *inquiry) traced(v *vantage, d routeset.Dest) bool {
-	s := q.existing(v)
-	if s == nil {
-		return false
-	}
-	_, ok := s.before[d]
-	return ok
-}
-
-// starving is how long an inquiry may be passed over for lack of time.
-const starving = 2 * time.Second
-
-// step assesses the searches that are due, and passes on what changed.
-func (q *inquiry) step(now route.Time) {
-	q.watchForUndo(now)
-	q.settleDeviations(now)
-	q.deferOverdue(now)
-	q.callRoll(now)
-	if now >= q.wake && (!q.p.spent() || now.Sub(q.wake) > starving && !q.p.late()) {
-		q.assessDue(now)
-	}
-	u := q.update
-	if len(u.Moves)+len(u.Detours) > 0 || u.Leads != q.told.Leads || u.Missing != q.told.Missing {
-		u.ID, u.Round, q.published = q.event.ID, q.event.Round, true
-		q.p.decisions.Events = append(q.p.decisions.Events, u)
-		q.update.Moves, q.update.Detours = nil, nil
-		q.told = q.update
-	}
-	q.report(now)
-}
-
-func (q *inquiry) assessDue(now route.Time) {
-	q.followCause(now)
-	q.refit(now)
-	var due []*search
-	for _, s := range q.searches {
-		if s != nil && s.due() <= now {
-			due = append(due, s)
-		}
-	}
-	slices.SortStableFunc(due, func(a, b *search) int { return cmp.Compare(a.assessed, b.assessed) })
-	if len(due) > 0 && now >= q.barDue {
-		q.barDue = now.Add(min(now.Sub(q.opened)/40, time.Second))
-		epoch, _, _ := q.epoch(now)
-		q.setBar(epoch)
-		q.markDecisive()
-	}
-	for i, s := range due {
-		if i == 0 || !q.p.spent() {
-			s.assess(now)
-			q.p.pause()
-		}
-	}
-	paths, missing, covered := 0, 0.0, true
-	q.wake = never
-	for _, s := range q.searches {
-		if s != nil {
-			paths, missing, covered = paths+s.paths, missing+s.missing, covered && !s.widened
-			q.wake = min(q.wake, s.due())
-		}
-	}
-	if covered && q.p.departures.whole() {
-		q.update.Leads = max(q.update.Leads, q.followed)
-	}
-	q.update.Missing, q.panel.paths = int(math.Round(missing)), paths
-}
-
-// report sends the catalog a tally when there is news.
-func (q *inquiry) report(now route.Time) {
-	if now.Sub(q.tallied) < 250*time.Millisecond {
+	a.followUp(c)
+	ttl := slices.Index(c.old.Hops, q.Cell.Hop) + 1
+	_, leg, _ := p.place(c.old, ttl)
+	if !clean || !q.tells.wants(leg) {
 		return
 	}
-	e := q.event
-	t := event.Tally{Event: e.ID, Round: e.Round, Paths: q.panel.paths, Missing: q.update.Missing, Stirred: q.panel.stirred, Spread: q.settling.spread, Unsettled: q.settling.unsettled, Notes: q.notes.out}
-	t.Back, t.Away = q.panel.count(now)
-	t.Counts = q.counts()
-	urgent := len(t.Notes)+len(q.near) > 0 || !slices.Equal(t.Counts, q.tally.Counts) || t.Back+t.Away > 0 || t.Stirred > e.Stirred.Add(time.Second) || t.Unsettled > e.Unsettled ||
-		now.Sub(e.Began) < memory && now.Sub(q.tallied) > 2*time.Second && t.Paths > 0
-	grown := math.Abs(float64(t.Paths-q.tally.Paths)) > 0.1*float64(q.tally.Paths) || t.Missing > 2*q.tally.Missing+t.Paths+leadFloor
-	if urgent || grown {
-		t.Dead, t.Within, t.Ends, q.near = q.dead(), q.within(), q.near, nil
-		q.p.report.Tallies = append(q.p.report.Tallies, t)
-		q.tally, q.tallied, q.notes.out = t, now, nil
+	z := c.zones[max(slices.IndexFunc(c.zones, q.Cell.Has), 0)]
+	lesson := pool.Lesson{Site: q.ID, Leg: leg, Change: *p.spellZone(c, z), Stale: q.e.Opened == 0 && p.looksStale(c, z)}
+	p.mail.next.Bulletin.Lessons = append(p.mail.next.Bulletin.Lessons, lesson)
+	q.study(&lesson)
+}
+
+// study learns from a trace, in this shard or another.
+func (q *inquiry) study(l *pool.Lesson) {
+	e, c := q.e, &l.Change
+	if e.lessons++; c.New.Stop == route.Unreachable {
+		e.refused++
+	}
+	for _, hop := range c.Left() {
+		e.left[hop]++
+	}
+	for _, hop := range c.Joined() {
+		e.joined[hop]++
+		q.tells.joined[hop]++
+	}
+	q.tells.traces++
+	if d, ok := e.p.table.DestOf(c.Dest); ok {
+		e.noteMoved(d)
+	}
+	// A loop or a silence is routers disagreeing for a moment, unless that is what the site does.
+	if c.New.Stop != route.Loop && (c.New.Stop != route.Dark || q.Dark) {
+		q.tells.learn(l.Leg, c, slices.Index(c.Old.Hops, q.Cell.Hop)+1)
 	}
 }
 
-// within returns a larger event, begun at about the same time, that expects most of the paths which this one has seen move.
-func (q *inquiry) within() event.ID {
-	const asked = 8
-	if len(q.panel.members) < 3 || q.p.state.Now().Sub(q.event.Began) > memory {
-		return 0
-	}
-	for _, o := range q.p.inquiries.large {
-		together := q.event.Began < max(o.event.Began, o.settling.unsettled).Add(event.Hindsight) && o.event.Began < max(q.event.Began, q.settling.unsettled).Add(event.Hindsight)
-		// However long routing seems to converge, something sizeable that begins well after is an event of its own.
-		late := q.event.Began.Sub(o.event.Began) > slowest && 10*q.event.Paths > o.event.Paths
-		if !o.live || o.event.Origin != 0 || o.event.Paths <= q.event.Paths || !together || late {
-			continue
-		}
-		expected, members := 0, q.panel.members[:min(len(q.panel.members), asked)]
-		for _, m := range members {
-			if s := o.existing(m.v); s != nil && s.likelihood(m.dest) > 0.5 {
-				expected++
+// refer has a path that differs sampled by a site that has not ruled it out, if there is one. That takes one probe, and triage a dozen.
+func (p *Planner) refer(now route.Time, o path, r route.Route) bool {
+	for _, hop := range r.Hops {
+		for _, q := range p.sitesAt[hop] {
+			t := q.part(o.v)
+			if t == nil || now.Sub(q.Seen) > pursuit {
+				continue
+			}
+			if i, ok := t.find(o.dest); ok && t.marks[i] == unasked && t.chance(i) >= doubtAt/4 {
+				t.referred = append(t.referred, i)
+				t.rouse()
+				return true
 			}
 		}
-		if 4*expected >= 3*len(members) {
-			return o.event.ID
-		}
 	}
-	return 0
+	return false
 }
 
-// guess predicts a path's route from the event's detours.
-func (q *inquiry) guess(before route.Route, ttl int, hop route.Addr) detour.Guess {
-	if l := q.ledger(); l != nil {
-		return l.Detours.Guess(before, ttl, hop)
-	}
-	return detour.Guess{}
+// expected reports whether an inquiry takes a path to be likely to have moved, and so will see to it.
+func (p *Planner) expected(v *vantage, d routeset.Dest) bool {
+	return slices.ContainsFunc(v.doubting, func(t *part) bool { return t.unsure.Contains(uint32(d)) && !t.mute.Contains(uint32(d)) })
 }

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"changewatch.dev/changewatch/internal/asn"
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
 )
 
 // path is a vantage point and the number of a destination.
@@ -53,6 +53,7 @@ func fork(p path) string {
 //	"*"     a router that never answers
 //	"p|q"   one of several routers, chosen packet by packet
 //	"drop"  a black hole
+//	"deny"  the router before has no route, and says so at any TTL that reaches it
 //	"loop"  back to the router before last
 type network struct {
 	layout  func(path) string
@@ -156,6 +157,8 @@ func (n *network) reach(p path, ttl int) route.Addr {
 		switch word {
 		case "drop":
 			return route.Silent
+		case "deny":
+			return n.hop(words[i-1])
 		case "loop":
 			return n.hop(words[i-2+(ttl-1-i)%2])
 		}
@@ -167,13 +170,15 @@ func (n *network) reach(p path, ttl int) route.Addr {
 }
 
 // answer returns the reply to a probe that ended at a hop, if there is one.
-func (n *network) answer(now time.Duration, p packet.Probe, hop route.Addr) (packet.Reply, bool) {
+func (n *network) answer(now time.Duration, on path, p packet.Probe, hop route.Addr) (packet.Reply, bool) {
 	if !hop.Answers() || n.rng.IntN(100) < n.lossPercent || !n.quotas[hop].allows(now) {
 		return packet.Reply{}, false
 	}
 	reply := packet.Reply{ID: p.ID, Dest: p.Dest, From: hop}
 	if hop == p.Dest {
 		reply.Kind = packet.Arrived
+	} else if i := slices.Index(n.words(on), "deny"); i > 0 && int(p.TTL) >= i {
+		reply.Kind = packet.Unreachable
 	}
 	return reply, true
 }

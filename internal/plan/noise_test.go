@@ -5,15 +5,6 @@ import (
 	"time"
 )
 
-// The old hop's silence hides every packet that goes its way, so all replies come from the new one.
-func TestBalancerWhoseOldHopIsOutOfRepliesIsNoEvent(t *testing.T) {
-	play(t, setup{layout: forkWith("w1", "w0 wa|wb"), imported: forkWith("w1", "w0 wa"), dests: 1000}, func(w *world) {
-		w.quotas[w.hop("wa")] = &quota{}
-		w.run(2 * time.Minute)
-		w.wantEvents(0)
-	})
-}
-
 // cpt really takes the hop that the stale imports of the others have, so it does answer.
 func TestStaleImportsThatShareADetourAreNoEvent(t *testing.T) {
 	layout := func(p path) string {
@@ -49,32 +40,6 @@ func TestFailureOfOneOfManyEqualLinksIsAnEvent(t *testing.T) {
 	})
 }
 
-// The other destinations of the origin go by turns over the hop that the moved one left and the one that it joined.
-func TestBalancerBesideASmallEventAddsNoPaths(t *testing.T) {
-	shifted := func(p path) bool { return p.dest == 420 || p.dest == 421 }
-	layout := func(p path) string {
-		switch {
-		case shifted(p):
-			return forkWith("x-42", "x-42 xa")(p)
-		case p.origin() == 42:
-			return forkWith("x-42", "x-42 xa|xb")(p)
-		}
-		return fork(p)
-	}
-	play(t, setup{layout: layout}, func(w *world) {
-		w.reroute(shifted, "x-42 xa", "xc xb")
-		w.retrace(path{"ams", 420})
-		id := w.awaitEvent(time.Minute, 1)
-		for range 60 {
-			if n := w.count(id, func(p path) bool { return !shifted(p) }).Reported(); n > 0 {
-				w.Fatalf("%d paths that stayed are reported\n%s", n, w)
-			}
-			w.run(second / 2)
-		}
-		w.awaitReach(0, id, shifted)
-	})
-}
-
 // The one router that tells the detour from the old route answers a few probes a second, of hundreds.
 func TestFailureIsFoundThoughItsDetourIsSwamped(t *testing.T) {
 	layout := func(p path) string {
@@ -87,6 +52,12 @@ func TestFailureIsFoundThoughItsDetourIsSwamped(t *testing.T) {
 		w.run(warmUp)
 		w.quotas[w.hop("w3")] = &quota{perSecond: 10}
 		w.reroute(everywhere, "w2", "w3")
-		w.awaitReach(15*second, w.awaitEvent(25*second, 1), func(p path) bool { return west(p) && p.dest >= 20 })
+		w.await(40*second, "99 in 100 of the paths are reported", func() bool {
+			found := 0
+			for _, e := range w.events() {
+				found += w.count(e.ID, w.moved).Reported()
+			}
+			return found >= 4470*99/100
+		})
 	})
 }

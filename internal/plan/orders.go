@@ -4,179 +4,244 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // A prober holds this many seconds of work. The watch can wait; the rest should reflect the latest replies.
 const (
-	watchAhead = 1.5
+	watchAhead = 1.0
 	otherAhead = 0.3
 )
 
-// Weights of the lanes that share a vantage point's budget, in probes.
+// The most of the budget that each kind of work may take. The watch makes better use of the rest.
 const (
-	mismatchWeight = 4
-	choreWeight    = 1.5
-	lessonWeight   = 6
+	suspectShare = 0.3
+	lessonShare  = 0.3
+	hintShare    = 0.2
+	surveyShare  = 0.4
+	// restShare is for verifying, new routes and chores together.
+	restShare = 0.5
+)
+
+// The weights of the lanes when they compete for a vantage point's budget, in probes.
+const (
+	suspectWeight  = 4
+	hintWeight     = 4
+	learnWeight    = 12
+	surveyWeight   = 6
+	routesWeight   = 1
+	verifyWeight   = 3
+	choreWeight    = 0.5
 	discoverWeight = 2
 )
 
 // lane is a source of tasks with a claim on the budget. Its next returns false when it has nothing more for now.
 type lane struct {
-	weight, spent float64
-	next          func() (task, bool)
+	weight float64
+	next   func() (task, bool)
+}
+
+// share holds some work to a part of the budget. It is the time until which that part is spent.
+type share route.Time
+
+func (s *share) limit(now route.Time, part float64, budget int, next func() (task, bool)) func() (task, bool) {
+	return func() (task, bool) {
+		if route.Time(*s) > now {
+			return task{}, false
+		}
+		t, ok := next()
+		if ok {
+			lasts := time.Duration(float64(t.cost()) / (part * float64(max(budget, 1))) * float64(time.Second))
+			*s = share(max(route.Time(*s), now.Add(-time.Second/2)).Add(lasts))
+		}
+		return t, ok
+	}
 }
 
 // Orders returns the next orders for a vantage point.
-func (p *Planner) Orders(now route.Time, vp *shard.VantagePoint, budget int, backlog probe.Backlog) []probe.Order {
+func (p *Planner) Orders(now route.Time, vp *shard.VantagePoint, budget int, backlog probe.Backlog) (orders []probe.Order) {
 	v := p.vantage(vp)
-	v.asked, v.budget = now, budget
-	var orders []probe.Order
-	room := int(float64(budget)*otherAhead) + 1 - backlog.Other
-	give := func(t task) int {
-		o, ok := p.order(now, v, t)
-		if !ok {
-			return 0
-		}
-		orders = append(orders, o)
-		room -= o.Cost()
-		return o.Cost()
+	if v.asked, v.budget = now, budget; p.drawn.at == 0 {
+		p.refresh(now)
 	}
-	for room > 0 && len(v.urgent) > 0 {
+	room := int(float64(budget)*otherAhead) + 1 - backlog.Other
+	give := func(t task) {
+		if o, ok := p.order(now, v, t); ok {
+			orders, room = append(orders, o), room-o.Cost()
+		}
+	}
+	// Urgent checks may run ahead of the others, since the prober serves them first.
+	for len(v.urgent) > 0 && room > -budget {
 		give(pop(&v.urgent))
 	}
 	for lanes := p.lanes(now, v); room > 0 && len(lanes) > 0; {
-		i := neediest(lanes)
+		i := p.draw(lanes)
 		if t, ok := lanes[i].next(); ok {
-			lanes[i].spent += float64(give(t))
+			give(t)
 		} else {
 			lanes = slices.Delete(lanes, i, i+1)
 		}
 	}
-	orders = p.watch(now, v, int(float64(budget)*watchAhead)-backlog.Watch, orders)
+	orders = p.watch(now, v, int(float64(budget)*watchAhead)+1-backlog.Watch, orders)
 	p.work += uint64(len(orders))
 	return orders
 }
 
-func (p *Planner) lanes(now route.Time, v *vantage) []lane {
-	var lanes []lane
-	add := func(weight, cost float64, next func() (task, bool)) {
-		// A random head start gives a lane of costly tasks its share even when each call has room for few.
-		lanes = append(lanes, lane{weight, p.rng.Float64() * cost, next})
+func (p *Planner) draw(lanes []lane) int {
+	total := 0.0
+	for _, l := range lanes {
+		total += l.weight
 	}
-	traceCost := float64(probe.Order{Kind: p.traceKind()}.Cost())
-	if len(v.mismatches) > 0 {
-		add(mismatchWeight, traceCost, func() (task, bool) { return p.nextMismatch(now, v) })
+	x := p.rng.Float64() * total
+	for i, l := range lanes {
+		if x -= l.weight; x < 0 {
+			return i
+		}
 	}
-	if len(v.chores) > 0 {
-		add(choreWeight, traceCost, func() (task, bool) {
-			return v.paced(now, func() (task, bool) { return p.nextChore(now, v, &v.chores) })
-		})
+	return 0
+}
+
+// perTrace turns a weight in probes into one in traces.
+var perTrace = 1 / float64(probe.Order{Kind: probe.Remap}.Cost())
+
+func (v *vantage) suspectShare(now route.Time) float64 {
+	if v.isPressed(now) {
+		return suspectShare / 2
 	}
-	if len(v.lessons) > 0 {
-		add(lessonWeight, traceCost, func() (task, bool) { return p.nextChore(now, v, &v.lessons) })
+	return suspectShare
+}
+
+// rest holds some routine work to its share, which is small while samples are pressing.
+func (v *vantage) rest(now route.Time, next func() (task, bool)) func() (task, bool) {
+	return v.forRest.limit(now, v.restShare(now), v.budget, next)
+}
+
+func (v *vantage) restShare(now route.Time) float64 {
+	switch {
+	case v.roomy():
+		return 1 - probe.WatchShare
+	case v.isPressed(now):
+		return restShare / 8
+	}
+	return restShare
+}
+
+// roomy reports whether there are so few paths that the watch's own share gets round them all in a minute.
+func (v *vantage) roomy() bool {
+	return float64(v.Routes.Tracked().GetCardinality()) <= 60*probe.WatchShare*float64(v.budget)
+}
+
+func (p *Planner) lanes(now route.Time, v *vantage) (lanes []lane) {
+	if len(v.suspects) > 0 {
+		lanes = append(lanes, lane{suspectWeight * perTrace, v.forSuspects.limit(now, v.suspectShare(now), v.budget, func() (task, bool) { return p.nextSuspect(now, v) })})
+	}
+	if len(v.hinted) > 0 {
+		lanes = append(lanes, lane{hintWeight * perTrace, v.forHints.limit(now, hintShare, v.budget, func() (task, bool) { return p.nextHinted(now, v) })})
 	}
 	if !v.Routes.Unrouted().IsEmpty() {
-		add(discoverWeight, traceCost, func() (task, bool) { return p.nextDiscovery(v) })
+		lanes = append(lanes, lane{discoverWeight * perTrace, func() (task, bool) { return p.nextDiscovery(v) }})
 	}
-	v.searches = slices.DeleteFunc(v.searches, func(s *search) bool {
-		s.queued = s.hasPicks()
-		return !s.queued
+	lanes = append(lanes, lane{choreWeight * perTrace * 4, v.rest(now, v.forChores.limit(now, v.chores.share, v.budget, func() (task, bool) { return p.nextChore(now, v) }))})
+	if now >= v.alarms {
+		v.alarms = now.Add(time.Second)
+		for _, a := range v.accounts {
+			if a.wake <= now {
+				a.rouse()
+			}
+		}
+	}
+	v.awake = slices.DeleteFunc(v.awake, func(a *account) bool {
+		if !a.e.over {
+			lanes = a.lanes(now, lanes)
+		}
+		return a.e.over || a.wake != 0
 	})
-	for _, s := range v.searches {
-		if s.q.ebbing(now) {
-			continue
-		}
-		if len(s.reach) > 0 {
-			add(s.reachWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.reach, probe.Reach) })
-		}
-		if len(s.explore) > 0 {
-			add(idleWeight, 1, func() (task, bool) {
-				return v.paced(now, func() (task, bool) { return s.nextCheck(now, &s.explore, probe.Reach) })
-			})
-		}
-		if len(s.survey.picks) > 0 {
-			add(surveyWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.survey.picks, probe.Reach) })
-		}
-		if len(s.verify) > 0 {
-			add(verifyWeight, 1, func() (task, bool) { return s.nextCheck(now, &s.verify, probe.Verify) })
-		}
-		if len(s.routes) > 0 {
-			add(s.routesWeight, traceCost, func() (task, bool) { return v.paced(now, func() (task, bool) { return s.nextTrace(now) }) })
-		}
-	}
 	return lanes
 }
 
-// tidyShare is the most of the budget that goes on routes, and on paths whose state is all but known. The watch makes better use of the rest.
-const tidyShare = 0.3
-
-// paced keeps such tasks to their share.
-func (v *vantage) paced(now route.Time, next func() (task, bool)) (task, bool) {
-	if v.tidyPaid > now {
-		return task{}, false
-	}
-	t, ok := next()
-	if ok {
-		cost := float64(probe.Order{Kind: t.kind}.Cost())
-		v.tidyPaid = max(v.tidyPaid, now.Add(-time.Second/2)).Add(time.Duration(cost / (tidyShare * float64(max(v.budget, 1))) * float64(time.Second)))
-	}
-	return t, ok
-}
-
-func neediest(lanes []lane) int {
-	best := 0
-	for i, l := range lanes {
-		if l.spent*lanes[best].weight < lanes[best].spent*l.weight {
-			best = i
-		}
-	}
-	return best
-}
-
 func (p *Planner) order(now route.Time, v *vantage, t task) (probe.Order, bool) {
-	o := probe.Order{Kind: t.kind, Purpose: t.purpose, Dest: p.table.Addr(t.dest), TTLs: t.ttls, Known: t.known}
-	if p.excluded(o.Dest) || !v.Routes.Tracked().Contains(uint32(t.dest)) {
+	o := probe.Order{Kind: t.kind, Purpose: t.purpose, Dest: p.table.Addr(t.dest), TTLs: t.ttls}
+	if !p.wanted(v, t.dest) {
 		if t.done != nil {
 			t.done(now, nil)
 		}
 		return o, false
 	}
-	if t.kind != probe.Check && o.Known == nil {
-		if r, ok := v.Routes.Route(t.dest, nil); ok {
-			o.Known = &r
-		} else {
-			o.Kind = probe.Trace
+	if t.kind != probe.Check {
+		r, known := v.Routes.Route(t.dest, nil)
+		if o.Known = &r; !known {
+			o.Kind, o.Known = probe.Trace, nil
 		}
+		for i, hop := range r.Hops {
+			if t.purpose != probe.Request && p.pacer.Rations(p.router(hop)) {
+				o.Spare.Add(i + 1)
+			}
+		}
+		o.Afresh = v.Question(t.dest).Fleeting
+		o.Spare &^= o.Afresh
 	}
-	p.spare(now, v, t.job, &o)
-	o.ID = v.newID()
-	v.track(now, o.ID, t.job)
+	o.ID = v.track(now, t.job)
 	return o, true
 }
 
-func (p *Planner) traceKind() probe.Kind {
-	if p.uses(remap) {
-		return probe.Remap
-	}
-	return probe.Trace
+func (p *Planner) router(hop route.Addr) routeset.HopID { return p.atlas.Router(p.atlas.ID(hop)) }
+
+// unseenRouter stands for the router, silent or not yet met, at some distance from a site.
+func unseenRouter(site uint32, offset int) routeset.HopID {
+	return routeset.HopID(mix(site, uint32(offset)) | 1<<31)
 }
 
-// traceTask measures a path that is thought to differ from its stored route at ttl.
-func (p *Planner) traceTask(d routeset.Dest, ttl uint8, purpose probe.Purpose) task {
-	t := task{job: job{dest: d}, kind: p.traceKind(), purpose: purpose, ttls: [3]uint8{ttl}}
+// rate is what a shard may send to one router in a second, if it has a share of the paths in question.
+// It leaves room for the addresses of a router that the atlas has not joined, and for the watch.
+func (p *Planner) rate(share float64) float64 {
+	return 0.75 * float64(p.cfg.HopCap) * (0.75*share + 0.25/float64(p.cfg.Shards))
+}
+
+func (p *Planner) evenRate() float64 { return p.rate(1 / float64(p.cfg.Shards)) }
+
+// book reserves a probe at each of some hops, if they all have room.
+func (p *Planner) book(now route.Time, u pace.Urgency, rate float64, hops ...route.Addr) bool {
+	var buf [route.MaxHops]routeset.HopID
+	routers := buf[:0]
+	for _, hop := range hops {
+		id := p.router(hop)
+		if routers = append(routers, id); !p.pacer.Free(now, id, u) {
+			return false
+		}
+	}
+	for _, id := range routers {
+		p.pacer.Book(now, id, 1, rate)
+	}
+	return true
+}
+
+// around returns the hops that a remap from a TTL is likely to ask, or all but the first few if that is zero.
+func around(r route.Route, ttl int) []route.Addr {
+	if ttl == 0 {
+		return r.Hops[min(len(r.Hops), 3):]
+	}
+	return r.Hops[min(max(ttl-3, 0), len(r.Hops)):min(ttl+2, len(r.Hops))]
+}
+
+// traceTask measures a path that is thought to differ from its stored route at a TTL, or anywhere if that is zero.
+func traceTask(d routeset.Dest, ttl int, purpose probe.Purpose) task {
+	t := task{job: job{dest: d}, kind: probe.Remap, purpose: purpose, ttls: ttls{uint8(ttl)}}
 	if ttl == 0 {
 		t.kind = probe.Trace
 	}
 	return t
 }
 
-func pop[T any](queue *[]T) T {
-	var zero T
-	first := (*queue)[0]
-	(*queue)[0], *queue = zero, (*queue)[1:]
-	return first
+func checkTask(d routeset.Dest, at ttls, purpose probe.Purpose, done func(route.Time, *shard.Finding)) task {
+	return task{job: job{dest: d, done: done}, purpose: purpose, ttls: at}
+}
+
+// Request has a path traced at once.
+func (p *Planner) Request(_ route.Time, vp *shard.VantagePoint, d routeset.Dest) {
+	v := p.vantage(vp)
+	v.urgent = slices.Insert(v.urgent, 0, traceTask(d, 0, probe.Request))
 }

@@ -1,118 +1,113 @@
 // Package plan decides what the vantage points of one shard probe next, and what the replies show.
 //
-// A watch looks for mismatches. Triage traces them and asks whether they spread. Each event then gets an
-// inquiry, made of one search for each vantage point, which samples the paths that might have moved and
-// infers the rest. All of it is soft state: a new leader rebuilds it from the routes and the ledger.
+// The watch meets a change, and triage traces it. The pool then has every shard call the roll of the hops that it left,
+// and makes a site of the one that explains most. Each site gets an inquiry, which samples the paths behind it and
+// infers the rest. All of it is soft state: a new leader rebuilds it from the routes, the ledgers and the pool.
 package plan
 
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
+
+// DefaultHopCap is the rate at which Juniper's line cards send time-exceeded replies, which cannot be configured.
+const DefaultHopCap = 500
 
 // Config sets up a planner.
 type Config struct {
-	Strategy      string
 	Seed          uint64
 	Shard, Shards int
 	// FirstOrder is the first order id that this planner may use.
 	FirstOrder probe.OrderID
-	// HopCap is the most probes a second that all vantage points together aim at one hop. Zero means DefaultHopCap.
+	// HopCap is the most probes a second that all vantage points together aim at one router. Zero means DefaultHopCap.
 	HopCap int
-	ASOf   func(route.Addr) route.ASN
 	// Pause, if set, is called every few milliseconds of work, at points where the shard may apply more results. Their
 	// findings come with the next Observe. It returns a monotonic time, or never if the planner is to be thrown away.
 	Pause func() time.Duration
-	// Off names Ideas to do without, to measure what they add.
-	Off []string
 }
 
 // Planner plans for one shard. The shard's state must not change during a call, except in Config.Pause.
 type Planner struct {
 	cfg   Config
-	ideas ideas
 	state *shard.State
 	table *routeset.Table
 	rng   *rand.Rand
 	start route.Time
 
-	vantages []*vantage
-	links    links
-	throttle throttle
-	origins  originIndex
-	owners   hopOwners
-	excluded func(route.Addr) bool
+	origins  *asn.Table
+	weights  *catalog.Weights
+	excluded exclusions
 
-	inquiries  inquiries
-	triage     triage
-	departures departures
-	scratch    scratch
+	vantages []*vantage
+	atlas    *atlas.Atlas
+	drawn    drawing
+	forks    atlas.Forks
+	pacer    pace.Pacer
+	hearings hearings
+
+	dossiers []*dossier // the live ones, by ID
+	ended    []*dossier // those lately undone
+	sites    map[cause.SiteID]*inquiry
+	sitesAt  map[route.Addr][]*inquiry
+	triage   triage
+	rolls    []*roll
+	mail     mail
 
 	decisions      shard.Decisions
-	report         event.Report
 	work, sliceEnd uint64
-	turn           int
-	// paused is the time of the last pause, and sliceBegan that of the first in this slice.
-	paused, sliceBegan time.Duration
+	tidied         route.Time
 }
 
-// slice bounds the work of one Decide to some fifteen milliseconds, since orders wait for it.
-// Where there is a clock, following leads and assessing each end after sliceTime too, however little they have counted.
-const (
-	slice     = 700_000
-	sliceTime = 30 * time.Millisecond
-)
+// slice bounds the work of one Decide to some tens of milliseconds, since orders wait for it.
+const slice = 400_000
 
 // New returns a planner that carries on from state.
-func New(cfg Config, state *shard.State, now route.Time) (*Planner, error) {
-	set, err := ideasOf(cfg.Strategy, cfg.Off)
-	if err != nil {
-		return nil, err
-	}
-	cfg.Shards = max(cfg.Shards, 1)
-	if cfg.ASOf == nil {
-		cfg.ASOf = func(route.Addr) route.ASN { return 0 }
-	}
+func New(cfg Config, state *shard.State, now route.Time) *Planner {
+	cfg.Shards, cfg.HopCap = max(cfg.Shards, 1), cmp.Or(cfg.HopCap, DefaultHopCap)
 	p := &Planner{
-		cfg: cfg, ideas: set, state: state, table: state.Table(), start: now,
-		rng:        rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
-		excluded:   func(route.Addr) bool { return false },
-		inquiries:  newInquiries(),
-		departures: departures{byHop: map[route.Addr][]departure{}},
-		triage:     triage{inherited: state.Undecided(), proofs: map[swap][]*trial{}, starved: map[swap]route.Time{}, byHop: map[route.Addr]*trial{}, latest: map[path]*change{}},
+		cfg: cfg, state: state, table: state.Table(), start: now,
+		rng:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
+		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
+		triage: triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
+		mail:   mail{tallied: map[event.ID]bool{}},
 	}
-	p.throttle = throttle{limit: float32(cmp.Or(cfg.HopCap, DefaultHopCap)) / float32(cfg.Shards), start: now, adapt: p.uses(backOff)}
-	return p, nil
+	p.atlas = atlas.Blank(p.table, p.asOf)
+	return p
 }
+
+// Describe gives the planner the operator's tables. It may be called with the same ones again.
+func (p *Planner) Describe(origins *asn.Table, weights *catalog.Weights) {
+	p.drawn.outdated = p.drawn.outdated || origins != p.origins
+	p.origins, p.weights = origins, weights
+}
+
+func (p *Planner) asOf(a route.Addr) route.ASN { return p.origins.Of(a) }
 
 // Observe takes in the results that an entry stored.
 func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 	for i := range findings {
-		p.pauseAt(i, 16)
+		if i%64 == 63 {
+			p.pause()
+		}
 		f := &findings[i]
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
-		if f.Result.Trace == nil {
-			p.noteReply(now, v, f, j.responder)
-			p.heardLead(now, f.Result.At, f.Result.Hop)
+		if f.Result.Trace != nil {
+			p.traced(now, v, f, j)
 		} else {
-			p.noteTrace(now, v, f)
-			p.noteOthers(v, f.Dest, f.Result.Trace)
-			p.account(now, v, f)
-		}
-		if c := p.changeOf(v, f); c != nil {
-			p.judge(now, v, c, j.via)
-		}
-		if q := p.owner(v, f.Dest); q != nil && (f.Verdict == shard.Confirmed || f.Change != nil) && q.traced(v, f.Dest) {
-			q.noteHeard(f)
+			p.hear(f.Result.Hop, f.Result.At)
 		}
 		switch {
 		case j.done != nil:
@@ -124,88 +119,95 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 	p.work += uint64(len(findings))
 }
 
-// Decide returns what the shard must commit and what the catalog must hear.
-func (p *Planner) Decide(now route.Time) (shard.Decisions, event.Report) {
+// Decide returns what the shard must commit.
+func (p *Planner) Decide(now route.Time) shard.Decisions {
 	p.refresh(now)
-	p.inquiries.large = slices.DeleteFunc(slices.Clone(p.inquiries.live), func(q *inquiry) bool { return q.panel.paths <= leadFloor })
+	p.sliceEnd = p.work + slice
 	p.runTriage(now)
-	p.tendDepartures(now)
-	p.followLeads(now)
-	// The last inquiries may find the slice spent. So those that have waited longest go first, except that
-	// every other time the largest do.
-	live := slices.Clone(p.inquiries.live)
-	// The two together take a slice and a half at most.
-	p.beginSlice(min(p.work, p.sliceEnd-slice/2) + slice)
-	p.turn++
-	slices.SortStableFunc(live, func(a, b *inquiry) int {
-		if p.turn%2 == 0 {
-			return cmp.Compare(b.event.Paths, a.event.Paths)
-		}
-		return cmp.Compare(a.wake, b.wake)
-	})
-	for _, q := range live {
-		q.step(now)
-		p.pause()
+	p.pursue(now)
+	if now.Sub(p.tidied) >= 10*time.Second {
+		p.tidy(now)
 	}
-	d, r := p.decisions, p.report
-	p.decisions, p.report = shard.Decisions{}, event.Report{}
-	r.Shard = p.cfg.Shard
-	return d, r
-}
-
-// Exclude sets which destinations must not be probed.
-func (p *Planner) Exclude(now route.Time, excluded func(route.Addr) bool) {
-	p.excluded = excluded
-	p.origins.barred, p.origins.vetted = nil, 0
-	for _, q := range p.inquiries.live {
-		q.touch(now)
-	}
+	d := p.decisions
+	p.decisions = shard.Decisions{}
+	return d
 }
 
 func (p *Planner) pause() {
 	if p.cfg.Pause != nil {
-		p.paused = p.cfg.Pause()
+		p.cfg.Pause()
 	}
 }
-
-// pauseAt pauses at every so many steps of a long loop, which then holds the shard for a millisecond or two at a time.
-func (p *Planner) pauseAt(step, every int) {
-	if step%every == every-1 {
-		p.pause()
-	}
-}
-
-func (p *Planner) beginSlice(end uint64) {
-	p.pause()
-	p.sliceEnd, p.sliceBegan = end, p.paused
-}
-
-func (p *Planner) late() bool { return p.paused-p.sliceBegan >= sliceTime }
-
-func (p *Planner) spent() bool { return p.work >= p.sliceEnd || p.late() }
 
 // Work counts the index and planning work done so far, in paths and nodes visited.
 func (p *Planner) Work() uint64 { return p.work }
 
+// drawing is what the atlas was drawn from.
+type drawing struct {
+	at           route.Time
+	paths, dests int
+	outdated     bool
+}
+
 // refresh notices what changed without a call: new vantage points and destinations, new trees, lost orders.
 func (p *Planner) refresh(now route.Time) {
-	p.origins.update(now, p)
+	paths := 0
 	for _, vp := range p.state.VPs() {
 		v := p.vantage(vp)
 		v.expire(now)
-		offline := now.Sub(max(v.asked, p.start)) > offlineAfter
-		replanted := v.tree != vp.Routes.Tree()
-		if replanted {
-			v.tree, v.round, p.links.stale = vp.Routes.Tree(), nil, true
-		}
-		if replanted || offline != v.offline {
+		v.absent = now.Sub(max(v.Heard, v.asked, p.start)) > absentAfter
+		if offline := now.Sub(max(v.asked, p.start)) > offlineAfter; offline != v.offline {
 			v.offline = offline
-			for _, q := range p.inquiries.live {
-				q.revisit(now, v, replanted)
-			}
+			v.touch()
 		}
-		p.tidy(now, v)
-		p.pause()
+		p.refreeze(now, v)
+		paths += vp.Routes.Tree().Paths()
 	}
-	p.links.update(now, p)
+	// During an import the trees are replaced all the time, so drawing waits for ten times as long as it takes.
+	was, age := p.drawn, now.Sub(p.drawn.at)
+	grown := 20*max(paths-was.paths, was.paths-paths) > was.paths
+	drifted := (paths != was.paths || p.table.Dests() != was.dests) && age > time.Minute || age > 30*time.Minute
+	if (was.outdated || grown || drifted) && age > time.Duration(was.paths)*time.Microsecond {
+		sets := make([]*routeset.Set, len(p.vantages))
+		for i, v := range p.vantages {
+			sets[i] = v.Routes
+		}
+		p.drawn = drawing{at: now, paths: paths, dests: p.table.Dests()}
+		p.atlas, p.work = atlas.Draw(p.table, sets, p.asOf, p.pause), p.work+uint64(paths)
+	}
+}
+
+// tidy lets go of what is no longer needed.
+func (p *Planner) tidy(now route.Time) {
+	p.tidied = now
+	p.forks.Forget(now, shard.VariesFor)
+	p.forgetEnded(now)
+	p.pacer.Forget(now)
+	clear(p.triage.traces)
+}
+
+// hearings holds when each hop last answered a probe, in quarter seconds from the planner's start.
+type hearings []uint32
+
+const hearingStep = 250 * time.Millisecond
+
+// hear notes a reply from a hop to a probe that was sent at a time.
+func (p *Planner) hear(hop route.Addr, at route.Time) {
+	id := p.atlas.ID(hop)
+	if id == 0 {
+		return
+	}
+	if grow := int(id) + 1 - len(p.hearings); grow > 0 {
+		p.hearings = append(p.hearings, make([]uint32, grow)...)
+	}
+	p.hearings[id] = max(p.hearings[id], 1+uint32(max(at.Sub(p.start), 0)/hearingStep))
+	p.pacer.Answered(at, p.atlas.Router(id))
+}
+
+// heard returns when a hop last answered in this term, or zero.
+func (p *Planner) heard(hop route.Addr) route.Time {
+	if id := p.atlas.ID(hop); int(id) < len(p.hearings) && p.hearings[id] > 0 {
+		return p.start.Add(time.Duration(p.hearings[id]-1) * hearingStep)
+	}
+	return 0
 }

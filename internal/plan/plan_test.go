@@ -2,18 +2,19 @@ package plan_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/plan"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 func TestStaleImportIsACorrection(t *testing.T) {
@@ -58,7 +59,7 @@ func TestNewLeaderCarriesOnFromTheLedger(t *testing.T) {
 				w.Fatalf("order %d of %s was carried out twice", o.ID, o.vp)
 			}
 			seen[key] = true
-			if o.ID >= probe.Term(2).FirstOrder() && o.Purpose == probe.Verify && verified[o.path] {
+			if o.ID >= probe.Term(2).FirstOrder() && o.Purpose == probe.Verify && o.Kind == probe.Check && verified[o.path] {
 				w.Fatalf("%v was verified again at %s", o.path, o.at)
 			}
 		}
@@ -92,7 +93,8 @@ func TestElectionAtAnyMomentLosesNoEventAndMakesNone(t *testing.T) {
 	}
 }
 
-// Every probe that tells these two routes apart ends at one router. The cap is on checks; traces pass by as they must.
+// Every probe that tells these two routes apart ends at one router. The cap is on an event's checks: traces pass by as
+// they must, and the watch is spread thin.
 func TestChecksAtOneHopStayUnderTheCap(t *testing.T) {
 	const limit, window = 30, 10 * second
 	for _, shards := range []int{1, 3} {
@@ -106,7 +108,7 @@ func TestChecksAtOneHopStayUnderTheCap(t *testing.T) {
 
 				checks := map[string]int{}
 				for _, o := range w.started {
-					if o.Kind == probe.Check && o.at >= window {
+					if o.Kind == probe.Check && o.Purpose != probe.Watch && o.at >= window {
 						checks[fmt.Sprintf("%s from %s on", w.reach(o.path, int(o.TTLs[0])), o.at.Truncate(window))]++
 					}
 				}
@@ -159,9 +161,9 @@ func TestWhyGivesTheGroundsOfEachState(t *testing.T) {
 		id, _ := w.westEvent()
 		w.await(5*second, "a path is verified", func() bool { return w.count(id, west)[ledger.Changed] > 0 })
 		for state, words := range map[ledger.State][]string{
-			ledger.None:            {"No open event"},
-			ledger.Changed:         {w.hop("w2").String(), " ranks ", "this very path showed that it moved"},
-			ledger.InferredChanged: {w.hop("w2").String(), " ranks ", "inferred to have moved", "were seen to move"},
+			ledger.None:            {"The watch checks"},
+			ledger.Changed:         {"crossed " + w.event(id).Leads[0].Hop.String(), "this very path showed that it moved"},
+			ledger.InferredChanged: {"crossed " + w.event(id).Leads[0].Hop.String(), "samples have moved", "inferred to have moved"},
 		} {
 			paths := slices.Collect(w.paths(func(p path) bool {
 				return w.state(id, p) == state && (state == ledger.Changed || !slices.ContainsFunc(w.started[len(w.started)-500:], func(o startedOrder) bool { return o.path == p }))
@@ -189,51 +191,6 @@ func TestRequestedTraceGoesAheadOfAnEvent(t *testing.T) {
 	})
 }
 
-// The method of Fazzion et al. (SIGCOMM 2016) probes the paths that intersect a change zone, those that cross more
-// of it first. We depart from it in deferring, with a reason, what the budget has not reached.
-func TestZonesStrategyRanksByShareOfTheZoneAndNeverInfers(t *testing.T) {
-	// The east crosses half of the west's zone, and stays.
-	play(t, setup{layout: forkWith("e2", "w2"), plan: plan.Config{Strategy: "zones"}}, func(w *world) {
-		east := func(p path) bool { return !west(p) }
-		w.run(warmUp)
-		w.failWest()
-		probed, seen := map[path]bool{}, len(w.sent)
-		id := w.awaitEvent(5*second, 1)
-		w.await(90*second, "every path is verified", func() bool {
-			whole, half := w.count(id, west), w.count(id, east)
-			for _, sent := range w.sent[seen:] {
-				probed[sent.path] = true
-			}
-			seen = len(w.sent)
-			for p := range w.paths(everywhere) {
-				if state := w.state(id, p); !probed[p] && (state == ledger.InferredChanged || state == ledger.InferredUnchanged) {
-					w.Fatalf("%v is %s, and was never probed\n%s", p, state, w)
-				}
-			}
-			if whole[ledger.Changed] < whole.Total()*9/10 && half[ledger.Unchanged] > half.Total()/10 {
-				w.Fatalf("paths that cross half of the zone did not wait for those that cross it all\n%s", w)
-			}
-			return whole[ledger.Changed] == whole.Total() && half[ledger.Unchanged] == half.Total()
-		})
-	})
-}
-
-// The claim of DTRACK (Cunha et al., SIGCOMM 2011): on one budget, checking with single probes and remapping what
-// changed finds more changes than tracing each path in turn. Ours weighs links, and predicts no route's lifetime.
-func TestDTRACKStrategyFindsMoreChangesThanASweep(t *testing.T) {
-	found := map[string]int{}
-	for _, strategy := range []string{"dtrack", "sweep"} {
-		w := newWorld(t, setup{plan: plan.Config{Strategy: strategy}})
-		w.run(warmUp)
-		w.reroute(func(p path) bool { return p.dest%30 == 0 }, "a1", "a2 a3")
-		w.run(60 * second)
-		found[strategy] = w.changesSince(0)
-	}
-	if found["dtrack"] <= found["sweep"] || found["sweep"] == 0 {
-		t.Errorf("changes found: %v", found)
-	}
-}
-
 func TestASeedReplaysEveryProbe(t *testing.T) {
 	record := func(seed uint64) []sentProbe {
 		w := newWorld(t, setup{shards: 2, plan: plan.Config{Seed: seed}})
@@ -251,13 +208,32 @@ func TestASeedReplaysEveryProbe(t *testing.T) {
 	}
 }
 
-func TestUnknownNamesAreRefusedWithTheChoices(t *testing.T) {
-	for want, cfg := range map[string]plan.Config{
-		`"zone": choose from changewatch, zones`: {Strategy: "zone"},
-		`"guess": choose from ` + plan.Ideas[0]:  {Off: []string{"guess"}},
-	} {
-		if _, err := plan.New(cfg, shard.New(), route.Time(1)); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want an error with %s", err, want)
+// Three paths are too few for an event that nobody has asked about.
+func TestHintGetsASinglePrefixReported(t *testing.T) {
+	shifted := func(p path) bool { return p.dest == 420 }
+	play(t, setup{dests: 20_000, budget: 20, shards: 3}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(shifted, "w2", "w3")
+		hinted := w.now
+		w.hint(event.Hint{Prefix: netip.PrefixFrom(path{dest: 420}.addr().IP(), 32).String()})
+		id := w.awaitEvent(10*second, 1)
+		w.awaitReach(hinted+10*second-w.now, id, shifted)
+	})
+}
+
+func TestANewLeaderLeavesAloneThePathsThatAProberHasInHand(t *testing.T) {
+	w := newWorld(t, setup{vps: 1, dests: 10})
+	state, vp, _ := w.locate(path{vp: "ams"})
+	planner, held := plan.New(plan.Config{}, state, dawn), path{dest: 3}.addr()
+	planner.Adopt(dawn, vp, []route.Addr{held})
+	probes := func(now route.Time) (found bool) {
+		planner.Decide(now)
+		for range 20 {
+			found = found || slices.ContainsFunc(planner.Orders(now, vp, 100, probe.Backlog{}), func(o probe.Order) bool { return o.Dest == held })
 		}
+		return found
+	}
+	if probes(dawn) || !probes(dawn.Add(3*second)) {
+		t.Error("the path is probed while it is in hand, or never again")
 	}
 }

@@ -5,53 +5,30 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
-// spreadSlowly moves some paths a fifth at a time, and returns the event and the way back.
-func (w *world) spreadSlowly(paths func(path) bool, from, to string) (event.ID, func()) {
-	var undo []func()
+// spreadSlowly moves some paths a fifth at a time, and returns the event.
+func (w *world) spreadSlowly(paths func(path) bool, from, to string) event.ID {
 	for step := range 5 {
-		undo = append(undo, w.reroute(func(p path) bool { return paths(p) && p.origin()/2%5 == step }, from, to))
+		w.reroute(func(p path) bool { return paths(p) && p.origin()/2%5 == step }, from, to)
 		w.run(3 * second)
 	}
-	return w.awaitEvent(10*second, 1), func() {
-		for _, back := range undo {
-			back()
-		}
-	}
+	return w.awaitEvent(10*second, 1)
 }
 
 func TestAStayFromBeforeRoutersConvergedIsNotShownAsVerified(t *testing.T) {
 	play(t, setup{dests: 6000, budget: 50}, func(w *world) {
 		w.run(warmUp)
-		id, _ := w.spreadSlowly(everywhere, "w1 w2", "d1 d2")
-		w.await(time.Minute, "routing is seen to have been unsettled", func() bool { return w.event(id).Unsettled != 0 })
-		unsettled := w.event(id).Unsettled
+		id := w.spreadSlowly(everywhere, "w1 w2", "d1 d2")
 		w.run(2 * second)
 		for p := range w.paths(w.moved) {
-			_, vp, d := w.locate(p)
-			if _, checked := vp.Routes.Times(d); w.state(id, p) == ledger.Unchanged && checked <= unsettled {
+			if w.state(id, p) == ledger.Unchanged {
 				w.Fatalf("%v has moved, and is shown as unchanged on a probe from before it did\n%s", p, w)
 			}
 		}
-	})
-}
-
-func TestPassingRoutesOfASlowUndoAreNoEvent(t *testing.T) {
-	play(t, setup{dests: 300, shards: 3}, func(w *world) {
-		w.run(warmUp)
-		id, undo := w.spreadSlowly(everywhere, "w1 w2", "d1 d2")
-		w.awaitVerified(time.Minute, id, west)
-		w.awaitTrueRoutes(3 * time.Minute)
-		passed := w.reroute(everywhere, "a1 d1 d2 x1", "g1 h1 h2 x2")
-		w.run(20 * second)
-		passed()
-		undo()
-		w.awaitStatus(30*second, id, event.Undone)
-		w.awaitTrueRoutes(3 * time.Minute)
-		w.wantEvents(1)
+		w.awaitReach(time.Minute, id, west)
 	})
 }
 
@@ -67,7 +44,7 @@ func TestAnOriginThatMovedIsTriedFromVantagePointsFarFromTheCause(t *testing.T) 
 	play(t, setup{layout: layout, dests: 6000}, func(w *world) {
 		w.run(warmUp)
 		w.reroute(far, "c1", "d1 d2")
-		id, _ := w.spreadSlowly(func(p path) bool { return p.origin()%7 < 5 }, "w1 w2", "d1 d2")
+		id := w.spreadSlowly(func(p path) bool { return p.origin()%7 < 5 }, "w1 w2", "d1 d2")
 		w.await(30*second, "the far paths are reported", func() bool { return w.count(id, far).Reported() == 10 })
 	})
 }

@@ -1,298 +1,241 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-const (
-	// steadyReplies in a row on the new route rule out a per-packet balancer, bar one time in ten million.
-	steadyReplies = 24
-	// balancerFlaps are more switches than converging routers make.
-	balancerFlaps = 3
-	// A trial that cannot finish in trialLife, for instance because its vantage point is away, does not spread.
-	trialLife   = 16 * time.Second
-	resendAfter = 2 * time.Second
-	// firstLeads is the most that an event starts with.
-	firstLeads = 6
-	// memory is how long a change that did not spread may still be claimed by an event.
-	memory = time.Minute
-)
-
-// triage holds the changes that no event explains yet.
+// triage finds out, for a few probes each, which mismatches are signs of something larger.
 type triage struct {
-	// varied holds when two hops were last seen to take turns, by the lesser of them.
-	varied    map[route.Addr]route.Time
+	// news holds the loose changes that may yet prove to be an event's, oldest first. Most loose ones are stale imports.
+	news []*change
+	// inherited are the changes that an earlier leader left undecided.
 	inherited []*shard.Change
-	trials    []*trial
-	// proofs holds the alone trials of each swap that have not failed.
-	proofs map[swap][]*trial
-	// starved holds until when a swap is not tried again, after a trial that drew too few replies.
-	starved map[swap]route.Time
-	byHop   map[route.Addr]*trial
-	// recent holds all the changes of the last minute, and latest the newest of each path.
-	recent []*change
-	swept  route.Time
-	latest map[path]*change
+	// traces holds when a mismatch at each hop was last sent to be traced.
+	traces map[route.Addr]route.Time
+	ran    route.Time
 }
 
+// suspect is a path that disagreed with its stored route at a TTL, or somewhere if that is zero.
+type suspect struct {
+	dest       routeset.Dest
+	ttl, tries int
+}
+
+const (
+	// mostSuspects wait for a trace. Nothing is lost beyond that: the shard keeps the doubt, and the chores come back to it.
+	mostSuspects = 16
+	// siftShare of the budget is the most mismatches whose likes are asked.
+	siftShare = 0.04
+	// traceGap spaces the traces of one hop's mismatches. In a large event's first seconds they all show the same.
+	traceGap = 400 * time.Millisecond
+)
+
+// path is one vantage point's to one destination.
 type path struct {
 	v    *vantage
 	dest routeset.Dest
 }
 
-// trial finds out whether a zone has moved other paths, and is no load balancing.
-type trial struct {
-	changes []*change // the first is on trial; the others left the same hop meanwhile
-	zone    route.Zone
-	tells   []tell
-	began   route.Time
-	waiting int
-	// moved counts other paths with the same change; steady counts replies from the new route.
-	moved, steady int
-	// stayed counts the other paths that are still on their stored route.
-	stayed int
-	// rounds counts the times that siblings were asked, and asked who was.
-	rounds int
-	asked  []path
-	// Of the paths through the hop that were drawn at random, so many moved.
-	drawn, drawnMoved int
-	// Of the paths to other origin ASes, so many moved and stayed.
-	foreignMoved, foreignStayed int
-	// kinStayed counts those to its own that stayed.
-	kinStayed int
-	repeats   []repeat
-	sent      route.Time
-	// again is the undone event that the change seems to repeat, and veteransStayed how many more of its paths stayed than moved.
-	again          event.ID
-	veteransStayed int
-	// witnesses are probed again when the siblings are split. One that is back on its old hop has recanted.
-	witnesses          []witness
-	examined, recanted bool
-	// outvoted says that the change looks like a stale import, unless nearly all paths have left the hop.
-	outvoted bool
-	// swamped says that the new hop has too few replies to prove anything, and that the old one is gone.
-	swamped bool
-	// split says that some sibling stayed.
-	split bool
-	// repeating counts the repeats of an open round that have had no reply. silences counts those of the rounds that are
-	// over, muffled the rounds with many such, and voids those with nothing else.
-	repeating, silences, muffled, voids int
-	// rested is what muffled was at lastAsked.
-	rested    int
-	lastAsked route.Time
-	// An alone trial asks no siblings. It only looks for a balancer, and then calls those who wait for it.
-	then        []func(now route.Time)
-	alone, over bool
-	// passed says that it has given up its first tell, where the new route has a balancer.
-	passed bool
-}
-
-// repeat is one more probe of the path on trial.
-type repeat struct {
-	at    route.Time
-	ttl   uint8
-	hop   route.Addr
-	onNew bool
-}
-
-func (t *triage) remember(now route.Time, ch *change) {
-	for len(t.recent) > 0 && now.Sub(t.recent[0].key.At) > memory {
-		old := pop(&t.recent)
-		old.earlier = nil
-		if t.latest[path{old.v, old.key.Dest}] == old {
-			delete(t.latest, path{old.v, old.key.Dest})
-		}
-	}
-	ch.earlier = t.latest[path{ch.v, ch.key.Dest}]
-	t.recent, t.latest[path{ch.v, ch.key.Dest}] = append(t.recent, ch), ch
-}
-
-// try puts a change on trial, or has it wait for the trial of its zone.
-func (p *Planner) try(now route.Time, ch *change) {
-	zones := p.zones(ch.old, ch.new)
-	if len(zones) == 0 || len(zones[0].Left()) == 0 {
-		p.fate(ch.key, shard.Balancing, 0)
+// suspect asks a few like paths whether they have left the hop too. Most mismatches are stale imports, whose likes have not.
+func (p *Planner) suspect(now route.Time, v *vantage, d routeset.Dest, r route.Route, ttl int, reply route.Addr) {
+	ttl = min(ttl, len(r.Hops))
+	hop, s := r.At(ttl), suspect{dest: d, ttl: ttl}
+	if v.outdated(d) || p.refer(now, path{v, d}, r) || p.expected(v, d) {
 		return
 	}
-	if p.endsLoneSilence(ch) {
-		p.fate(ch.key, shard.NotSpreading, 0)
+	if !reply.Answers() && r.Stop != route.Reached || p.excused(path{v, d}, r, hop, reply) {
+		v.chores.add(s)
 		return
 	}
-	hop := zones[0].Left()[0]
-	if t := p.triage.byHop[hop]; t != nil && !hop.Local() {
-		t.changes = append(t.changes, ch)
-		if fit := ch.marks.Fit([]event.Marks{t.changes[0].marks}); (fit == event.Whole || fit >= event.OneSide && ch.key.Dest == t.changes[0].key.Dest) && (ch.v != t.changes[0].v || ch.key.Dest != t.changes[0].key.Dest) {
-			t.moved++
-			t.count(p, ch.key.Dest, true)
-		}
+	if !reply.Answers() {
+		s.ttl = 0 // a remap would work back through the silence, a hop at a time
+	}
+	// More mismatches than stale imports give are a sign by themselves.
+	if !spend(&v.sifted, now, siftShare*float64(v.budget)) {
+		p.traceSoon(now, v, s, hop)
 		return
 	}
-	t := &trial{changes: []*change{ch}, zone: zones[0], tells: tellsOf(ch, zones[0]), began: now, outvoted: p.outvoted(ch, zones[0])}
-	if p.inquiries.shownElsewhere(ch) {
-		t.outvoted = false
-		t.moved = t.needs()
+	if !reply.Answers() && hop == p.table.Addr(d) {
+		ttl, hop = 0, route.Silent
 	}
-	if id, _ := p.table.HopID(hop); t.outvoted && !ch.v.heard.has(id) {
-		p.fate(ch.key, shard.NotSpreading, 0)
+	likes := p.likes(v, d, ttl, hop)
+	// One like path in twenty differs by chance. A route that we measured ourselves cannot be a stale import.
+	waiting, wanted := len(likes), 1
+	if imported, _ := v.Routes.Imported(d); imported {
+		wanted = min(len(likes), 2)
+	}
+	if len(likes) == 0 || reply.Answers() && reply != p.table.Addr(d) && p.atlas.Paths(p.atlas.ID(reply)) == 0 && p.heard(hop) != 0 && p.atlas.Paths(p.atlas.ID(hop)) >= manyPaths {
+		p.traceSoon(now, v, s, hop)
 		return
 	}
-	p.triage.trials, p.triage.byHop[hop] = append(p.triage.trials, t), t
-	if e := p.repeats(ch); e != nil {
-		p.askVeterans(t, e)
-	}
-	p.askSiblings(t, hop)
-}
-
-// tryAlone rules that a change is a return, and repeats its probe only to learn of a balancer.
-func (p *Planner) tryAlone(now route.Time, ch *change) {
-	ch.placed, ch.back = true, true
-	p.fate(ch.key, shard.Undo, 0)
-	p.seekBalancer(now, ch)
-}
-
-// check probes a TTL until it answers, three times at most.
-func (t *trial) check(v *vantage, d routeset.Dest, ttl uint8, got func(*shard.Finding)) {
-	t.ask(v, d, [3]uint8{ttl, ttl, ttl}, route.Silent, func(f *shard.Finding) {
-		if f != nil {
-			got(f)
-		}
-	})
-}
-
-// ask orders a check for the trial. The finding is nil if none came.
-func (t *trial) ask(v *vantage, d routeset.Dest, ttls [3]uint8, responder route.Addr, got func(*shard.Finding)) {
-	t.waiting++
-	v.urgent = append(v.urgent, task{
-		kind: probe.Check, purpose: probe.Triage, ttls: ttls,
-		job: job{dest: d, responder: responder, done: func(_ route.Time, f *shard.Finding) {
-			t.waiting--
-			got(f)
-		}},
-	})
-}
-
-func (p *Planner) runTriage(now route.Time) {
-	for _, c := range p.triage.inherited {
-		p.judge(now, p.vantage(p.state.VP(c.Key.VP)), c, nil)
-	}
-	p.triage.inherited = nil
-	p.sweep(now)
-	trials := p.triage.trials
-	p.triage.trials = nil
-	for _, t := range trials {
-		if p.advance(now, t); !t.over {
-			p.triage.trials = append(p.triage.trials, t)
-		}
-	}
-}
-
-// sweep rules on the changes that have waited too long behind other trials.
-func (p *Planner) sweep(now route.Time) {
-	if now.Sub(p.triage.swept) < resendAfter {
-		return
-	}
-	p.triage.swept = now
-	maps.DeleteFunc(p.triage.starved, func(_ swap, until route.Time) bool { return until < now })
-	maps.DeleteFunc(p.triage.proofs, func(_ swap, ts []*trial) bool { return len(ts) == 0 || now.Sub(ts[0].began) > memory })
-	for _, c := range p.state.Undecided() {
-		reported := func(t *trial) bool { return t.sent != 0 && t.changes[0].key == c.Key }
-		if now.Sub(max(c.Key.At, p.start)) > trialLife+2*resendAfter && !slices.ContainsFunc(p.triage.trials, reported) {
-			p.fate(c.Key, shard.NotSpreading, 0)
-		}
-	}
-}
-
-func (p *Planner) advance(now route.Time, t *trial) {
-	ch := t.changes[0]
-	p.passBalancer(t)
-	switch p.noteSwamped(t); {
-	case t.over:
-	case t.alone:
-		p.advanceAlone(now, t)
-	case ch.placed:
-		p.end(now, t)
-	case t.recanted && t.sent == 0:
-		p.fate(ch.key, shard.NotSpreading, 0)
-		t.moved = 0
-		p.end(now, t)
-	case t.split && !t.examined && t.rounds > 1 && t.spreads():
-		t.crossExamine()
-	case t.examined && t.waiting > 0 && t.sent == 0 && now.Sub(t.began) < trialLife:
-	case p.otherFlow(t):
-		for _, c := range t.changes {
-			if c.imported && !c.ownFlow {
-				c.placed = true
-				p.fate(c.key, shard.Correction, 0)
+	verdict := func(now route.Time, moved bool) {
+		if waiting--; moved {
+			if wanted--; wanted == 0 {
+				p.traceSoon(now, v, s, hop)
 			}
 		}
-		p.end(now, t)
-	case t.proven() && t.spreads() && (t.wide() || t.waiting == 0 || t.sent != 0):
-		// From here on only the catalog's answer ends the trial, so a zone that spreads is never dropped.
-		if ch.steady = true; now.Sub(t.sent) > resendAfter {
-			s := p.sighting(ch, t.zone)
-			s.Wide, s.Size = t.wide(), t.size(p)
-			s.Leads, s.Hole = p.leadsOf(t.zone, s.Size, firstLeads), p.holeOf(ch, t.zone, s.Size)
-			if t.veteransStayed > 0 {
-				s.Unlike = t.again
-			}
-			s.Near = p.aliases(append(t.zone.Left()[:min(len(t.zone.Left()), 4)], t.zone.Branch))
-			t.sent, p.report.Sightings = now, append(p.report.Sightings, s)
+		if waiting == 0 && wanted > 0 {
+			v.chores.add(s)
 		}
-	case t.moved > 0 && t.rounds == 1:
-		p.askSiblings(t, t.zone.Left()[0])
-		if t.moved > 1 {
-			p.askAgain(t)
-		}
-	case t.waiting > 0 && now.Sub(t.began) < trialLife:
-	case t.flaps() >= balancerFlaps:
-		p.balancing(t)
-		p.end(now, t)
-	case t.wavered() && t.flaps() > 0 && len(t.repeats) < 2*steadyReplies && now.Sub(t.began) < trialLife:
-		p.askAgain(t)
-	case !t.spreads() || t.silences >= maxSilences || now.Sub(t.began) >= trialLife || t.wavered() && !t.repeats[len(t.repeats)-1].onNew && len(t.repeats) > 2*steadyReplies:
-		p.fate(ch.key, shard.NotSpreading, 0)
-		p.end(now, t)
-	default:
-		p.askSoon(now, t)
 	}
-}
-
-// end closes a trial, and judges the changes that waited for it.
-func (p *Planner) end(now route.Time, t *trial) {
-	t.over = true
-	delete(p.triage.byHop, t.zone.Left()[0])
-	for _, ch := range t.changes[1:] {
-		if ch.placed {
+	for _, like := range likes {
+		r, _ := like.v.Routes.Route(like.dest, nil)
+		at := slices.Index(r.Hops, hop) + 1
+		if !hop.Answers() {
+			at = len(r.Hops)
+		}
+		if wanted <= 0 || !p.book(now, pace.Urgent, p.evenRate(), r.At(at), reply) {
+			verdict(now, true) // the router is busy, so something is afoot
 			continue
 		}
-		switch q, _ := p.inquiries.match(ch, nil); {
-		case q != nil:
-			q.ifSteady(now, ch, q.adopt)
-		case !t.spreads() || now.Sub(ch.key.At) > trialLife/2:
-			p.fate(ch.key, shard.NotSpreading, 0)
-		default:
-			p.try(now, ch)
+		like.v.urgent = append(like.v.urgent, checkTask(like.dest, onward(r, at), probe.Triage, func(now route.Time, f *shard.Finding) {
+			verdict(now, p.differs(r, f) && !p.excused(like, r, r.Expect(int(f.Result.TTL)), f.Result.Hop))
+		}))
+	}
+}
+
+func (p *Planner) traceSoon(now route.Time, v *vantage, s suspect, hop route.Addr) {
+	if hop.Answers() && now.Sub(p.triage.traces[hop]) < traceGap {
+		return
+	}
+	if p.triage.traces[hop] = now; len(v.suspects) == mostSuspects {
+		pop(&v.suspects)
+	}
+	v.suspects = append(v.suspects, s)
+}
+
+// nextSuspect takes the newest first, since it is likeliest to be a sign of something that is still going on.
+func (p *Planner) nextSuspect(now route.Time, v *vantage) (task, bool) {
+	for i, s := range slices.Backward(v.suspects) {
+		r, _ := v.Routes.Route(s.dest, nil)
+		switch {
+		case v.outdated(s.dest):
+			v.suspects = slices.Delete(v.suspects, i, i+1)
+		case v.busy[s.dest] == 0 && p.book(now, pace.Urgent, p.evenRate(), around(r, s.ttl)...):
+			v.suspects = slices.Delete(v.suspects, i, i+1)
+			t := traceTask(s.dest, s.ttl, probe.Triage)
+			t.spreads, t.done = true, p.retryIfUnheard(v, s)
+			return t, true
+		}
+	}
+	return task{}, false
+}
+
+// retryIfUnheard has a suspect traced once more if the hop in question gave the trace no reply.
+func (p *Planner) retryIfUnheard(v *vantage, s suspect) func(route.Time, *shard.Finding) {
+	return func(now route.Time, f *shard.Finding) {
+		if f != nil && f.Change == nil && f.Result.Missed.Has(s.ttl) && s.tries < 2 {
+			s.tries++
+			p.traceSoon(now, v, s, route.Silent)
 		}
 	}
 }
 
-// Assigned takes the catalog's answer to a report.
-func (p *Planner) Assigned(now route.Time, r event.Report, ids []event.ID) {
-	for i, s := range r.Sightings[:min(len(ids), len(r.Sightings))] {
-		d, _ := p.table.DestOf(s.Dest)
-		for _, t := range p.triage.trials {
-			if ch := t.changes[0]; !ch.placed && ch.key.VP == s.VP && ch.key.Dest == d && ch.since == s.At {
-				p.inquiries.promised = append(p.inquiries.promised, promise{ch, ids[i], now})
+// likes returns a few paths that cross a hop as one does: from its vantage point, and to its destination.
+// If the hop is silent, the destination itself has fallen silent.
+func (p *Planner) likes(v *vantage, d routeset.Dest, ttl int, hop route.Addr) (likes []path) {
+	var buf [route.MaxHops + 1]route.Addr
+	consider := func(o *vantage, d routeset.Dest, limit int) {
+		if len(likes) >= limit || o.absent || o.outdated(d) || !p.mayProbe(o, d) || slices.Contains(likes, path{o, d}) {
+			return
+		}
+		if r, _ := o.Routes.Route(d, buf[:0]); len(r.Hops) > 0 && (!hop.Answers() || r.Crosses(hop)) {
+			likes = append(likes, path{o, d})
+		}
+	}
+	for i, from := 0, p.rng.IntN(len(p.vantages)); i < min(len(p.vantages), 12); i++ {
+		if o := p.vantages[(from+i)%len(p.vantages)]; o != v {
+			consider(o, d, 2)
+		}
+	}
+	limit, class := max(len(likes)+2, 3), p.atlas.Class(d)
+	siblings := p.atlas.Dests(class.Origin)
+	for i, from := 0, p.rng.IntN(len(siblings)+1); i < min(len(siblings), 12); i++ {
+		if o := siblings[(from+i)%len(siblings)]; o != d && p.atlas.Class(o) == class && v.Routes.Has(o, ttl, hop) {
+			consider(v, o, limit)
+		}
+	}
+	// Neighbours in the tree share most of the route beyond the hop.
+	if pos, ok := v.Routes.Tree().Pos(d); ok {
+		for _, step := range []int{1, -1, 3, -3, 9, -9} {
+			if at := int(pos) + step; at >= 0 && at < v.Routes.Tree().Paths() {
+				consider(v, v.Routes.Tree().Dest(routeset.Pos(at)), limit)
 			}
 		}
 	}
-	p.keepPromises(now)
+	return likes
+}
+
+// votes counts the trees' routes to a destination, and if siblings is set to those routed like it, that cross the old
+// hop or any of the others. It reads the trees, which the change itself cannot have swayed yet.
+func (p *Planner) votes(d routeset.Dest, siblings bool, old route.Addr, others ...route.Addr) (votes pool.Votes) {
+	const most = 40
+	if len(p.vantages) == 0 {
+		return votes
+	}
+	class, dests := p.atlas.Class(d), []routeset.Dest{d}
+	if all := p.atlas.Dests(class.Origin); siblings && p.atlas.AS(old) != class.Origin.AS() {
+		for i, from := 0, p.rng.IntN(len(all)+1); i < min(len(all), most) && len(dests) < max(most/len(p.vantages), 6); i++ {
+			if o := all[(from+i)%len(all)]; o != d && p.atlas.Class(o) == class {
+				dests = append(dests, o)
+			}
+		}
+	}
+	ids := []routeset.HopID{p.atlas.ID(old)}
+	for _, hop := range others {
+		ids = append(ids, p.atlas.ID(hop))
+	}
+	nodes := make([][]routeset.Node, len(ids))
+	for _, v := range p.vantages {
+		tree, found := v.Routes.Tree(), 0
+		for i, id := range ids {
+			if nodes[i] = nil; p.atlas.Paths(id) > 0 && votes.Came < most {
+				nodes[i] = tree.FindID(id)
+			}
+			found += len(nodes[i])
+		}
+		for i := 0; i < len(dests) && found > 0; i++ {
+			pos, planted := tree.Pos(dests[i])
+			if crossed := slices.IndexFunc(nodes, func(of []routeset.Node) bool { return planted && below(tree, of, pos) }); crossed >= 0 {
+				votes.Came, votes.Old = votes.Came+1, votes.Old+1-min(crossed, 1)
+			}
+		}
+	}
+	p.work += uint64(len(dests) * len(p.vantages))
+	return votes
+}
+
+// below reports whether a path crosses any of a hop's nodes.
+func below(tree *routeset.Tree, nodes []routeset.Node, pos routeset.Pos) bool {
+	_, found := slices.BinarySearchFunc(nodes, pos, func(n routeset.Node, pos routeset.Pos) int {
+		if lo, hi := tree.Span(n); pos < lo {
+			return 1
+		} else if pos >= hi {
+			return -1
+		}
+		return 0
+	})
+	return found
+}
+
+// zoneVotes says how usual a zone's old way was among the like routes that came to its branch.
+func (p *Planner) zoneVotes(d routeset.Dest, z route.Zone) pool.Votes {
+	left := z.Left()
+	if len(left) == 0 || !z.Branch.Answers() || left[0] == p.table.Addr(d) {
+		return pool.Votes{}
+	}
+	// Whatever crosses the first new hop has come from the branch's router, by any of its addresses.
+	next := route.Silent
+	if len(z.New) > 0 && len(z.Old) > 0 && z.Old[0].Answers() && p.router(p.atlas.Before(p.atlas.ID(z.New[0]))) == p.router(z.Branch) {
+		next = z.New[0]
+	}
+	return p.votes(d, true, left[0], z.Branch, next)
 }

@@ -1,15 +1,19 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/plan/watch"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
+	// Nothing that others wait for is asked of a vantage point that is absent. The paths of one that is offline are deferred.
+	absentAfter  = 2500 * time.Millisecond
 	offlineAfter = 10 * time.Second
 	// jobLife leaves a prober time to start an order and carry it out.
 	jobLife = probe.OrderLife + 4*time.Second
@@ -18,48 +22,57 @@ const (
 // vantage is the planner's view of one vantage point.
 type vantage struct {
 	*shard.VantagePoint
-	tree    *routeset.Tree
-	asked   route.Time
-	offline bool
-	budget  int
+	asked           route.Time
+	absent, offline bool
+	budget          int
 
 	nextID probe.OrderID
 	jobs   map[probe.OrderID]job
 	issued []issue // oldest first
 	busy   map[routeset.Dest]int
 
-	// urgent tasks go first; mismatches wait for a trace; chores get a small share.
-	urgent     []task
-	mismatches []mismatch
-	nextTrace  route.Time
-	chores     []task
-	// lessons are traces of paths that moved unexpectedly.
-	lessons  []task
-	searches []*search // those with something to probe
+	// urgent tasks go first. suspects wait for a trace, and hinted for the hints' share.
+	urgent   []task
+	suspects []suspect
+	hinted   []task
+	chores   chores
+	// The shares that some kinds of work are held to.
+	forSuspects, forHints, forChores, forSurveys, forLessons, forRest share
 
-	// owners holds, for each destination, the slot of the first inquiry that reports its path.
-	owners []slot
-	// restoring holds the routes that paths had before an undone event, until they are traced again.
-	restoring map[routeset.Dest]route.Route
+	deck []watch.Pick
+	turn watch.Turn
+	// lately holds some paths that undone events had moved, since what has failed once often fails again.
+	lately []watch.Pick
 
-	// heard holds the hops that have answered its checks.
-	heard hopSet
-	// aimed remembers the hop of each recent watch order, by the low bits of its id.
-	aimed            [1 << 12]routeset.HopID
-	round            []watchPick
-	cursor           int
-	unrouted         []routeset.Dest
-	tidied, tidyPaid route.Time
-	frozen           route.Time
+	// loose holds its recent changes that no event has taken, oldest first.
+	loose []*change
+
+	accounts []*account
+	// awake lists those that may have something to probe, and alarms is when the others are next looked through.
+	awake  []*account
+	alarms route.Time
+	// doubting lists their parts that have doubts, which are few of the thousands that an hour brings.
+	doubting []*part
+	// claims counts, by destination, the live events that report its path.
+	claims []uint8
+	// detours holds, for each path that was traced off its route during an event, the routes that it had before.
+	detours                                  map[routeset.Dest][]former
+	frozen, sifted, routine, looked, pressed route.Time
+}
+
+// former is the route that an event took a path off.
+type former struct {
+	by   *dossier
+	from route.Route
 }
 
 // job is an order in flight.
 type job struct {
 	dest routeset.Dest
-	// responder is the hop that should answer a check's first probe.
-	responder route.Addr
-	// via is the inquiry that a trace serves.
-	via *inquiry
+	// spreads says of a trace that whatever it finds is likely to have moved other paths too.
+	spreads bool
+	// hinted says that someone wants to hear of it, however few those are.
+	hinted bool
 	// done gets the finding, or nil if none came.
 	done func(now route.Time, f *shard.Finding)
 }
@@ -69,10 +82,13 @@ type task struct {
 	job
 	kind    probe.Kind
 	purpose probe.Purpose
-	ttls    [3]uint8
-	// known overrides the stored route as what a trace expects.
-	known *route.Route
+	ttls    ttls
 }
+
+// ttls are those of a check, in the order in which they are tried.
+type ttls = [3]uint8
+
+func (t task) cost() int { return probe.Order{Kind: t.kind}.Cost() }
 
 type issue struct {
 	id probe.OrderID
@@ -81,34 +97,26 @@ type issue struct {
 
 func (p *Planner) vantage(vp *shard.VantagePoint) *vantage {
 	for len(p.vantages) <= vp.Index {
-		next := p.state.VPs()[len(p.vantages)]
 		p.vantages = append(p.vantages, &vantage{
-			VantagePoint: next, tree: next.Routes.Tree(), nextID: p.cfg.FirstOrder, cursor: -1,
-			jobs: map[probe.OrderID]job{}, busy: map[routeset.Dest]int{}, restoring: map[routeset.Dest]route.Route{},
+			VantagePoint: p.state.VPs()[len(p.vantages)], nextID: p.cfg.FirstOrder,
+			jobs: map[probe.OrderID]job{}, busy: map[routeset.Dest]int{}, detours: map[routeset.Dest][]former{},
+			chores: chores{short: map[routeset.Dest]retrial{}, stubborn: map[routeset.Dest]retrial{}},
 		})
-		p.recallRestoring(p.vantages[next.Index])
-		p.links.stale = true
-		for _, q := range p.inquiries.live {
-			q.revisit(p.start, p.vantages[next.Index], true)
-		}
 	}
 	return p.vantages[vp.Index]
 }
 
-func (v *vantage) aimOf(id probe.OrderID) *routeset.HopID {
-	return &v.aimed[id%probe.OrderID(len(v.aimed))]
-}
-
 func (v *vantage) newID() probe.OrderID {
-	*v.aimOf(v.nextID) = 0
 	v.nextID++
 	return v.nextID - 1
 }
 
-func (v *vantage) track(now route.Time, id probe.OrderID, j job) {
+func (v *vantage) track(now route.Time, j job) probe.OrderID {
+	id := v.newID()
 	v.jobs[id] = j
 	v.busy[j.dest]++
 	v.issued = append(v.issued, issue{id, now})
+	return id
 }
 
 func (v *vantage) finish(id probe.OrderID) (job, bool) {
@@ -125,9 +133,7 @@ func (v *vantage) finish(id probe.OrderID) (job, bool) {
 // expire gives up on orders that were lost.
 func (v *vantage) expire(now route.Time) {
 	for len(v.issued) > 0 && now.Sub(v.issued[0].at) > jobLife {
-		id := v.issued[0].id
-		v.issued = v.issued[1:]
-		if j, ok := v.finish(id); ok && j.done != nil {
+		if j, ok := v.finish(pop(&v.issued).id); ok && j.done != nil {
 			j.done(now, nil)
 		}
 	}
@@ -139,51 +145,68 @@ func (p *Planner) Adopt(now route.Time, vp *shard.VantagePoint, inHand []route.A
 	for _, addr := range inHand {
 		if d, ok := p.table.DestOf(addr); ok {
 			// No result will carry this id, so the hold ends by expiring: early, as those orders are under way.
-			v.track(now.Add(2*time.Second-jobLife), v.newID(), job{dest: d})
+			v.track(now.Add(2*time.Second-jobLife), job{dest: d})
 		}
 	}
 }
 
-// owner returns the inquiry that reports the path as moved, or nil.
-func (p *Planner) owner(v *vantage, d routeset.Dest) *inquiry {
-	if int(d) >= len(v.owners) {
-		return nil
-	}
-	return p.inquiries.slots[v.owners[d]]
-}
-
-func (v *vantage) claim(d routeset.Dest, s slot) {
-	if grow := int(d) + 1 - len(v.owners); grow > 0 {
-		v.owners = append(v.owners, make([]slot, grow)...)
-	}
-	if v.owners[d] == 0 {
-		v.owners[d] = s
+// touch has all its accounts written out again, and their paths gone through.
+func (v *vantage) touch() {
+	for _, a := range v.accounts {
+		a.touch()
+		for _, t := range a.parts {
+			t.idle = 0
+		}
 	}
 }
 
-func (v *vantage) release(d routeset.Dest, s slot) {
-	if int(d) < len(v.owners) && v.owners[d] == s {
-		v.owners[d] = 0
+func (v *vantage) claimed(d routeset.Dest) int {
+	if int(d) < len(v.claims) {
+		return int(v.claims[d])
 	}
+	return 0
 }
 
-// outdated reports whether the path's stored route is believed to be no longer its route.
-func (p *Planner) outdated(v *vantage, d routeset.Dest) bool {
-	if _, ok := v.restoring[d]; ok {
-		return true
-	}
-	q := p.owner(v, d)
-	return q != nil && !q.traced(v, d)
+func (v *vantage) stored(d routeset.Dest) route.Route {
+	r, _ := v.Routes.Route(d, nil)
+	return r
 }
 
 func (v *vantage) crosses(d routeset.Dest, hop route.Addr) bool {
-	var buf [route.MaxHops]route.Addr
+	var buf [route.MaxHops + 1]route.Addr
 	r, _ := v.Routes.Route(d, buf[:0])
 	return r.Crosses(hop)
 }
 
-// doubts reports whether some reply still contradicts the path's stored route.
-func (v *vantage) doubts(d routeset.Dest) bool {
-	_, ok := v.Doubt(d)
-	return ok
+// outdated reports whether a path is believed to be on another route than the stored one.
+func (v *vantage) outdated(d routeset.Dest) bool {
+	stack := v.detours[d]
+	return v.claimed(d) > len(stack) || len(stack) > 0 && stack[len(stack)-1].by.over
+}
+
+// undone returns the route that a path had before the events that it was last traced for, if those are over.
+func (v *vantage) undone(d routeset.Dest) (from route.Route, ok bool) {
+	for _, was := range slices.Backward(v.detours[d]) {
+		if !was.by.over {
+			break
+		}
+		from, ok = was.from, true
+	}
+	return from, ok
+}
+
+// believed returns a path's stored route, or the one before if that is the detour of an event that has been undone.
+func (v *vantage) believed(d routeset.Dest, buf []route.Addr) route.Route {
+	r, ok := v.undone(d)
+	if !ok {
+		r, _ = v.Routes.Route(d, buf)
+	}
+	return r
+}
+
+func pop[T any](queue *[]T) T {
+	var zero T
+	first := (*queue)[0]
+	(*queue)[0], *queue = zero, (*queue)[1:]
+	return first
 }

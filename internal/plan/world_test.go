@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/lead"
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/plan"
-	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/prober"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 var seeds = flag.Uint64("seeds", 2, "how many seeds each story is played with")
@@ -27,18 +27,20 @@ const tick = 50 * time.Millisecond
 
 var dawn = route.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 
-var vantagePoints = []route.VP{"ams", "bos", "cpt"}
+var vantagePoints = []route.VP{"ams", "bos", "cpt", "del", "eze", "fra", "gru", "hkg", "ist", "jnb", "kix", "lax"}
 
 // setup describes a world. The zero value is a fork with 3,000 destinations, 100 probes a second for each
-// vantage point, and one shard: an event in the west takes 15 seconds of probes to verify, at the very least.
+// of three vantage points, and one shard: an event in the west takes 15 seconds of probes to verify, at the very least.
 type setup struct {
 	layout func(path) string
 	// imported gives the routes that the shards start with, if they differ from the layout.
 	imported  func(path) string
 	otherFlow bool
+	// A new user has no routes to import, and no table of origins.
+	discovered, noOrigins bool
 
-	dests, budget, shards int
-	plan                  plan.Config
+	vps, dests, budget, shards int
+	plan                       plan.Config
 }
 
 // world is the product's own catalog, shards, leaders and probers around a hand-written network.
@@ -47,11 +49,13 @@ type world struct {
 	*network
 	*testing.T
 	cfg     setup
+	vps     []route.VP
 	now     time.Duration
 	catalog *catalog.State
 	members []*member
 	agents  map[route.VP]*agent
 
+	pool *lead.Pool
 	// sent lists every probe, and started every order that a prober began.
 	sent    []sentProbe
 	started []startedOrder
@@ -60,12 +64,14 @@ type world struct {
 }
 
 type member struct {
-	state    *shard.State
-	rows     *shard.MemRows
-	term     probe.Term
-	leader   *lead.Leader
-	report   event.Report
-	assigned []event.ID
+	state  *shard.State
+	rows   *shard.MemRows
+	term   probe.Term
+	leader *lead.Leader
+	report *lead.Report
+	news   *lead.News
+	// cutOff says that its calls to the pool fail.
+	cutOff bool
 }
 
 type agent struct {
@@ -104,12 +110,15 @@ func newWorld(t *testing.T, s setup) *world {
 	if s.layout == nil {
 		s.layout = fork
 	}
-	w := &world{T: t, cfg: s, catalog: catalog.New(), agents: map[route.VP]*agent{}, probedAway: map[path]time.Duration{}}
+	w := &world{T: t, cfg: s, vps: vantagePoints[:cmp.Or(s.vps, 3)], catalog: catalog.New(), agents: map[route.VP]*agent{}, probedAway: map[path]time.Duration{}}
 	w.network = &network{
 		layout: s.layout, routes: map[path][]string{}, routers: map[string]route.Addr{},
 		quotas: map[route.Addr]*quota{}, rng: rand.New(rand.NewPCG(s.plan.Seed, 0)),
 	}
-	w.tell(catalog.Entry{Origins: originTable(s.dests)})
+	if !s.noOrigins {
+		w.tell(catalog.Entry{Origins: originTable(s.dests)})
+	}
+	w.electPool()
 	for range s.shards {
 		m := &member{}
 		m.state, m.rows = shard.NewInMemory()
@@ -118,7 +127,7 @@ func newWorld(t *testing.T, s setup) *world {
 	if s.imported != nil {
 		w.layout = s.imported
 	}
-	for i, vp := range vantagePoints {
+	for i, vp := range w.vps {
 		w.addVantagePoint(vp, w.members[i%s.shards])
 	}
 	w.layout = s.layout
@@ -128,10 +137,15 @@ func newWorld(t *testing.T, s setup) *world {
 }
 
 func (w *world) addVantagePoint(vp route.VP, m *member) {
-	routes := routepack.NewEncoder(vp, !w.cfg.otherFlow)
+	routes, tracking := routepack.NewEncoder(vp, !w.cfg.otherFlow), &shard.Tracking{VPs: []route.VP{vp}}
 	for d := range w.cfg.dests {
-		routes.Add(path{vp, d}.addr(), w.truth(path{vp, d}), dawn.Add(-time.Minute))
+		if p := (path{vp, d}); w.cfg.discovered {
+			tracking.Add = append(tracking.Add, p.addr())
+		} else {
+			routes.Add(p.addr(), w.truth(p), dawn.Add(-time.Minute))
+		}
 	}
+	m.state.Do(&shard.Entry{Now: dawn, AddVPs: tracking.VPs, Tracking: tracking}, m.rows)
 	for _, pack := range routes.Packs() {
 		if out := m.state.Do(&shard.Entry{Now: dawn, Pack: pack}, m.rows); out.Refused != nil || len(out.Skipped) > 0 {
 			w.Fatalf("importing the routes of %s: %v, skipped %v", vp, out.Refused, out.Skipped)
@@ -152,16 +166,35 @@ func (w *world) elect() {
 		if err != nil {
 			w.Fatal(err)
 		}
-		m.leader, m.term, m.report = leader, cfg.Term, event.Report{}
+		m.leader, m.term, m.report = leader, cfg.Term, nil
 	}
+}
+
+func (w *world) hint(h event.Hint) { w.tell(catalog.Entry{Hints: []event.Hint{h}}) }
+
+func (w *world) cutOffPool(cut bool) {
+	for _, m := range w.members {
+		m.cutOff = cut
+	}
+}
+
+// electPool gives the catalog a new leader, which knows only the events.
+func (w *world) electPool() { w.pool = lead.NewPool(nil, w.cfg.shards, w.catalog, w.moment().Time) }
+
+// amend logs a decision that the pool would not make just then, and hands the catalog to a new leader.
+func (w *world) amend(id event.ID, edit func(*event.Event)) {
+	e := *w.event(id)
+	edit(&e)
+	w.tell(catalog.Entry{Events: []*event.Event{&e}})
+	w.electPool()
 }
 
 func (w *world) moment() lead.Now { return lead.Now{Time: dawn.Add(w.now), Mono: w.now} }
 
 // tell commits an entry to the catalog.
-func (w *world) tell(e catalog.Entry) catalog.Outcome {
+func (w *world) tell(e catalog.Entry) {
 	e.Now = w.moment().Time
-	return w.catalog.Do(&e)
+	w.catalog.Do(&e)
 }
 
 func (w *world) run(d time.Duration) {
@@ -186,7 +219,7 @@ func (w *world) await(limit time.Duration, what string, holds func() bool) {
 func (w *world) step() {
 	w.Helper()
 	calls := map[*member][]*probe.SyncRequest{}
-	for _, vp := range vantagePoints {
+	for _, vp := range w.vps {
 		a := w.agents[vp]
 		if a.away {
 			continue
@@ -200,12 +233,13 @@ func (w *world) step() {
 		w.lead(m, calls[m])
 	}
 	for _, m := range w.members {
-		if !m.report.Empty() {
-			m.assigned = w.tell(catalog.Entry{Reports: []event.Report{m.report}}).Events[0]
+		if m.news = nil; m.report != nil && !m.cutOff {
+			m.news = w.pool.Exchange(w.moment().Time, m.report)
 		}
 	}
-	if w.catalog.Due(w.moment().Time) {
-		w.tell(catalog.Entry{})
+	w.pool.Brief(w.catalog)
+	if e := w.pool.Decide(w.moment().Time); e != nil {
+		w.tell(*e)
 	}
 	if w.now += tick; w.now%(time.Second/2) == 0 {
 		w.audit()
@@ -227,22 +261,27 @@ func (w *world) probeFrom(vp route.VP, a *agent) {
 		if w.moved(on) {
 			w.probedAway[on] = w.now
 		}
-		if reply, ok := w.answer(w.now, p, hop); ok {
+		if reply, ok := w.answer(w.now, on, p, hop); ok {
 			a.replies = append(a.replies, reply)
 		}
 	}
 }
 
 func (w *world) lead(m *member, calls []*probe.SyncRequest) {
-	if !m.report.Empty() {
-		m.leader.Assigned(w.moment(), m.report, m.assigned)
+	if m.report != nil {
+		m.leader.Hear(w.moment(), m.report, m.news)
 	}
 	m.leader.Brief(w.catalog)
 	round := m.leader.Begin(w.moment(), calls)
-	if m.report = round.Report; round.Entry == nil {
+	if m.report = m.leader.Report(w.moment()); round.Entry == nil {
 		return
 	}
 	for i, reply := range m.leader.Finish(w.moment(), round, m.state.Do(round.Entry, m.rows)) {
 		w.agents[calls[i].VP].answer = &reply
 	}
+}
+
+func (w *world) request(p path) {
+	_, vp, d := w.locate(p)
+	w.agents[p.vp].leader.Planner().Request(w.moment().Time, vp, d)
 }

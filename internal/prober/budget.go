@@ -3,7 +3,7 @@ package prober
 import (
 	"time"
 
-	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/prober/lease"
 )
 
 // budget keeps the packets in any sliding second under a limit, and spreads them over it.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/gaissmai/bart"
 
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -28,6 +28,8 @@ type Config struct {
 	// Limit caps the budget that the cluster sets, unless it is zero.
 	Limit    int
 	GapLimit int
+	// Source is where the probes come from. If it is not set, they can go anywhere and cross no NAT.
+	Source packet.Source
 	// Step is how often the caller drains Next.
 	Step time.Duration
 	// Spooled holds an earlier run's unacknowledged batches, oldest first.
@@ -62,12 +64,15 @@ type Core struct {
 	spareJobs    []*job
 	spareTracers []*tracer
 
-	flights   flights
-	reviewed  lease.Mono
-	rtts      roundTrips
-	doorstep  doorstep
-	atlas     atlas
-	lastReply lease.Mono
+	flights  flights
+	reviewed lease.Mono
+	rtts     roundTrips
+	slow     stragglers
+	doorstep doorstep
+	atlas    atlas
+	aliases  aliases
+	forks    forks
+	sight    sight
 
 	outbox outbox
 }
@@ -115,7 +120,16 @@ func (c *Core) Next(now lease.Mono) (packet.Probe, bool) {
 		c.watchCredit = max(c.watchCredit-1, -probe.WatchShare)
 	}
 	c.watchCredit = min(c.watchCredit+probe.WatchShare, 2)
-	return c.launch(now, j), true
+	p := c.launch(now, j)
+	if c.sendsTo(p.Dest) {
+		c.sight.sent(now, p.Dest)
+	}
+	return p, true
+}
+
+// sendsTo reports whether the prober has a source address of dest's IP version.
+func (c *Core) sendsTo(dest route.Addr) bool {
+	return c.cfg.Source == packet.Source{} || c.cfg.Source.For(dest).Answers()
 }
 
 func (c *Core) maySend(now lease.Mono) bool { return c.problem == "" && c.holder.MaySend(now) }
@@ -123,6 +137,9 @@ func (c *Core) maySend(now lease.Mono) bool { return c.problem == "" && c.holder
 // pick chooses the job that gets the next packet.
 func (c *Core) pick(now lease.Mono) *job {
 	const rounding = 1e-9
+	if test, due := c.sight.test(now, c.permitted); due {
+		return c.start(now, test)
+	}
 	if c.watchCredit >= 1-probe.WatchShare-rounding {
 		if j := c.pickAmong(now, probe.Watch, probe.Watch); j != nil {
 			return j

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -116,6 +116,39 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+func TestALateReplyToACheckIsNotLost(t *testing.T) {
+	for _, c := range []struct {
+		ttls [3]uint8
+		rtt  time.Duration
+		// first says that even the first check of the destination hears the reply.
+		first bool
+	}{
+		{[3]uint8{9, 9, 9}, 250 * time.Millisecond, true},
+		{[3]uint8{9, 9, 9}, 800 * time.Millisecond, true},
+		{[3]uint8{9, 9}, 800 * time.Millisecond, true},
+		{[3]uint8{9}, 800 * time.Millisecond, false},
+		{[3]uint8{9, 3}, 2 * time.Second, false},
+	} {
+		w := newWorld(t, plain)
+		w.delays = func(p packet.Probe) []time.Duration {
+			if p.Dest == target && p.TTL == 9 {
+				return []time.Duration{c.rtt}
+			}
+			return []time.Duration{time.Millisecond}
+		}
+		w.checks(1000, probe.Watch, 1)
+		w.run(5 * time.Second)
+		for i := range 3 {
+			w.results, w.sent = nil, nil
+			w.order(probe.Order{TTLs: c.ttls})
+			w.run(4 * time.Second)
+			if r := w.results[0]; (i > 0 || c.first) && (r.Hop != target || r.Unanswered != 0) || i > 0 && len(w.sent) != 1 {
+				t.Errorf("TTLs %v at %v, check %d: got %+v in %d probes", c.ttls, c.rtt, i+1, r, len(w.sent))
+			}
+		}
+	}
+}
+
 func TestTimeoutFollowsRoundTrips(t *testing.T) {
 	for _, rtt := range []time.Duration{10 * time.Millisecond, 250 * time.Millisecond, 1200 * time.Millisecond} {
 		w := newWorld(t, plain)
@@ -150,7 +183,9 @@ func TestRepliesNeverLandOnAnotherProbe(t *testing.T) {
 		if r.Hop.Answers() && r.Hop != hopOf(r.Dest, r.TTL) || answered[r.Order] {
 			t.Fatalf("wrong or repeated result %+v", r)
 		}
-		answered[r.Order] = r.Hop.Answers()
+		if r.Order != 0 {
+			answered[r.Order] = r.Hop.Answers()
+		}
 	}
 	if len(answered) != int(w.lastID) || slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.ID == 0 }) {
 		t.Errorf("%d results for %d orders, or an ID of zero", len(answered), w.lastID)

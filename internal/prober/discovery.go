@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -94,7 +94,7 @@ func (t *tracer) planDiscovery() {
 	if l := t.atlas.marks[t.spotAt(t.last)]; t.thrifty && l.edge && !l.transit {
 		run = min(run, 2)
 	}
-	for d := 1; !t.ended && d <= min(run, route.MaxHops-t.last); d++ {
+	for d := 1; !t.ended && d <= min(run+t.namelessRun(), route.MaxHops-t.last); d++ {
 		if t.ask(t.last+d, max(t.discoveryTries()+1-d, 1)); t.hops[t.last+d].misses() == 0 {
 			break
 		}

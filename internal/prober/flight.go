@@ -3,8 +3,9 @@ package prober
 import (
 	"math"
 
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -19,9 +20,13 @@ type flight struct {
 	// job is the packet's own only while job.serial is the same, since jobs are reused.
 	job    *job
 	serial uint64
+	// found is the route that the job ended on, which is empty for a Check. It is nil if no order asked for the packet.
+	found *route.Route
 	// slot is the TTL, or farSlot; nth counts the job's packets from 1.
 	slot uint8
 	nth  uint16
+	// variant is not zero for a packet on another flow than the path's.
+	variant uint8
 	// An overdue packet has been counted as silence, but a reply to it is still welcome.
 	overdue, answered bool
 }
@@ -60,7 +65,7 @@ func (fs *flights) drop() {
 // find returns the unanswered packet that r answers, or nil.
 func (fs *flights) find(r packet.Reply) *flight {
 	i := int((uint64(r.ID) + idCount - 1 - fs.firstID) % idCount)
-	if r.ID == 0 || i >= fs.len() || fs.at(i).dest != r.Dest || fs.at(i).answered {
+	if r.ID == 0 || i >= fs.len() || !r.Concerns(fs.at(i).dest) || fs.at(i).answered {
 		return nil
 	}
 	return fs.at(i)
@@ -73,23 +78,65 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	if f == nil || !r.From.Answers() || at-f.sent > maxWait {
 		return false
 	}
-	f.answered, c.lastReply = true, at
+	if r.Kind == packet.Unreachable && r.From == c.cfg.Source.For(f.dest) {
+		return true // this host gave up on the packet, so it says nothing of the network
+	}
+	f.answered = true
 	rtt := max(at-f.sent, 0)
+	if rtt > c.rtts.timeout {
+		c.slow.add(f.dest, rtt)
+	}
 	c.rtts.add(rtt)
-	c.doorstep.saw(at, int(f.slot), r.From)
+	c.sight.heard(at, f.dest, f.ttl())
+	r.From = c.aliases.sender(f.dest, r)
+	if f.variant == 0 {
+		c.doorstep.saw(at, int(f.slot), r.From)
+	}
 	if !f.live() {
+		c.passOn(at, f, r.From)
 		return true
 	}
 	j := f.job
 	j.replies++
-	if j.tracer == nil {
-		j.at = f.at
+	switch {
+	case f.variant != 0:
+		j.reflow.heard(f, r.From, rtt)
+	case j.reflow != nil: // too late for the trace
+	case j.tracer != nil:
+		j.tracer.heard(f, r, rtt)
+	case r.From.Answers() && !c.forks.either(at, r.From):
+		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
 		c.finishCheck(j, f.slot, r.From)
 		return true
+	case f.nth == j.sent:
+		j.awaiting = false // this hop tells a Check nothing
 	}
-	j.tracer.heard(f, r, rtt)
 	c.stir(j)
 	return true
+}
+
+// passOn gives a result of its own to a reply that came after its order had ended, unless that order's result has it.
+// It may be the only sign that the route has changed.
+func (c *Core) passOn(at lease.Mono, f *flight, from route.Addr) {
+	if f.found != nil && f.variant == 0 && f.slot != farSlot && from.Answers() && from != f.found.Expect(int(f.slot)) && !c.forks.either(at, from) {
+		c.outbox.results = append(c.outbox.results, probe.Result{Dest: f.dest, At: f.at, TTL: f.slot, Hop: from})
+	}
+}
+
+// Unsent says that the packet which Next has just returned did not leave the host.
+func (c *Core) Unsent(now lease.Mono, why error) {
+	f := c.flights.at(c.flights.len() - 1)
+	f.job.unsent++
+	c.sight.refused(now, f.dest, why)
+}
+
+// SetSourceFault says why replies cannot come to a source address, or with nil that they can.
+func (c *Core) SetSourceFault(now lease.Mono, source route.Addr, why error) {
+	side := c.sight.side(source)
+	if why != nil || side.lost != nil {
+		side.cutAt = now
+	}
+	side.lost = why
 }
 
 // expire counts the packets that have waited long enough as silence.

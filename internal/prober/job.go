@@ -2,11 +2,12 @@ package prober
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -17,15 +18,22 @@ const longestBreak = 2 * time.Second
 type job struct {
 	order  probe.Order
 	tracer *tracer
+	// reflow takes over from the tracer if its trace needs the evidence of other flows.
+	reflow *reflow
 	// serial changes when the job ends, which disowns its packets.
 	serial uint64
+	// found outlasts the job in its flights.
+	found *route.Route
 	// place is the job's index in Core.jobs. stirred and queued say that Core's other lists hold it.
 	place                 int
 	over, stirred, queued bool
 
 	began, lastSent lease.Mono
 	at              route.Time
-	sent, replies   uint16
+	// patience is set if the destination's replies have been late before.
+	patience time.Duration
+	// sent includes the unsent packets, which the host refused.
+	sent, unsent, replies uint16
 	// awaiting says that a Check's latest packet is neither answered nor overdue.
 	awaiting bool
 }
@@ -34,22 +42,35 @@ func (j *job) wantsPacket() bool {
 	switch {
 	case j.over:
 		return false
+	case j.reflow != nil:
+		return j.reflow.wanted > 0
 	case j.tracer != nil:
 		return len(j.tracer.wanted) > 0
 	}
-	return !j.awaiting && int(j.sent) < len(j.order.TTLs) && j.order.TTLs[j.sent] != 0
+	return !j.awaiting && j.hasTTL()
 }
 
+// hasTTL reports whether a Check has a TTL left to try.
+func (j *job) hasTTL() bool { return int(j.sent) < len(j.order.TTLs) && j.order.TTLs[j.sent] != 0 }
+
 func (j *job) waitedOut(now lease.Mono, f *flight, usual time.Duration) bool {
-	if j.tracer != nil {
+	usual = max(usual, j.patience)
+	switch {
+	case j.tracer != nil && j.reflow == nil:
 		return j.tracer.waitedOut(now, f, usual)
+	case j.tracer == nil && j.sent > 1 && !j.hasTTL() && now-j.began < darkSpan:
+		return false // silence to several packets is taken for a black hole, so it must last as long as a trace's
 	}
 	return now-f.sent >= usual
 }
 
 func (j *job) missed(f *flight) {
-	if j.awaiting = false; j.tracer != nil {
+	switch j.awaiting = false; {
+	case f.variant != 0:
+		j.reflow.pending--
+	case j.tracer != nil:
 		j.tracer.hops[f.slot].pending--
+		j.tracer.missedAt = max(j.tracer.missedAt, f.sent)
 	}
 }
 
@@ -63,22 +84,29 @@ func takeSpare[T any](spares *[]*T) *T {
 	return v
 }
 
+var noRoute route.Route
+
 func (c *Core) start(now lease.Mono, o probe.Order) *job {
 	j := takeSpare(&c.spareJobs)
-	*j = job{order: o, serial: j.serial, place: len(c.jobs), began: now}
+	*j = job{order: o, serial: j.serial, place: len(c.jobs), began: now, patience: c.slow[o.Dest]}
 	c.jobs = append(c.jobs, j)
+	if o.ID != selfTest {
+		j.found = &noRoute
+	}
 	if o.Kind != probe.Check {
+		j.found = new(route.Route)
 		j.tracer = takeSpare(&c.spareTracers)
 		j.tracer.begin(o, c.cfg.GapLimit, &c.atlas)
+		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
 		if o.Purpose == probe.Discover {
 			c.atlas.used = now
 		} else if o.Purpose != probe.Request {
-			j.tracer.skip = c.doorstep.shared(now, j.tracer.known)
+			j.tracer.skip = min(c.doorstep.shared(now, j.tracer.known), bits.TrailingZeros64(uint64(o.Afresh)))
 		}
 		j.tracer.plan()
 		c.makeReady(j)
 	}
-	if c.cfg.Started != nil {
+	if c.cfg.Started != nil && o.ID != selfTest {
 		c.cfg.Started(o)
 	}
 	return j
@@ -88,13 +116,16 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.sent++
 	j.lastSent, j.at = now, c.holder.Now(now)
-	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, nth: j.sent}
-	if j.tracer != nil {
+	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, found: j.found, nth: j.sent}
+	switch {
+	case j.reflow != nil:
+		j.reflow.launch(&f)
+	case j.tracer != nil:
 		j.tracer.launch(&f)
-	} else {
+	default:
 		f.slot, j.awaiting = min(j.order.TTLs[j.sent-1], route.MaxHops), true
 	}
-	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f)}
+	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant}
 }
 
 func (c *Core) stir(j *job) {
@@ -123,7 +154,7 @@ func (c *Core) review(now lease.Mono) {
 	c.expire(now)
 	for _, j := range c.stirred {
 		if !j.over {
-			c.advance(j)
+			c.advance(now, j)
 		}
 		j.stirred = false
 		c.recycle(j)
@@ -131,11 +162,22 @@ func (c *Core) review(now lease.Mono) {
 	c.stirred = c.stirred[:0]
 }
 
-func (c *Core) advance(j *job) {
+func (c *Core) advance(now lease.Mono, j *job) {
+	if t := j.tracer; t != nil && j.reflow == nil && t.plan() {
+		if j.replies+j.unsent < j.sent && !t.asKnown() && !c.sight.heardThrough(j.began, t.silentAt()) {
+			c.end(j) // what it lacks may as well be the prober's own fault
+			return
+		}
+		c.aliases.learn(t.dest, &t.hops[t.last])
+		if !c.cfg.Source.Translated(t.dest) {
+			c.finishTrace(j, t.result())
+			return
+		}
+		j.reflow = c.forks.question(now, t)
+	}
 	switch {
-	case j.tracer != nil && j.tracer.plan():
-		trace := j.tracer.result(j.at, c.lastReply >= j.began)
-		c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed()})
+	case j.reflow != nil && j.reflow.plan(now):
+		c.finishTrace(j, j.reflow.trace)
 	case j.wantsPacket():
 		c.makeReady(j)
 	case j.tracer == nil && !j.awaiting:
@@ -147,7 +189,19 @@ func (c *Core) finishCheck(j *job, ttl uint8, hop route.Addr) {
 	c.finish(j, probe.Result{TTL: ttl, Hop: hop})
 }
 
+func (c *Core) finishTrace(j *job, trace *route.Trace) {
+	trace.At, *j.found = j.at, trace.Route
+	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed()})
+}
+
 func (c *Core) finish(j *job, r probe.Result) {
+	// Silence that the host itself caused would pass for a black hole. If it refuses this destination alone, it is one.
+	side := c.sight.side(j.order.Dest)
+	tainted := j.unsent > 0 && j.unsent < j.sent || side.cutOff(c.reviewed) || side.cutAt > j.began
+	if j.order.ID == selfTest || tainted && j.replies < j.sent && !r.Hop.Answers() {
+		c.end(j)
+		return
+	}
 	r.Order, r.Dest, r.At = j.order.ID, j.order.Dest, j.at
 	r.Unanswered = uint8(min(j.sent-j.replies, math.MaxUint8))
 	c.outbox.results = append(c.outbox.results, r)
@@ -172,7 +226,7 @@ func (c *Core) end(j *job) {
 		c.spareTracers = append(c.spareTracers, j.tracer)
 	}
 	j.serial++
-	j.over, j.tracer, j.order.Known = true, nil, nil
+	j.over, j.tracer, j.reflow, j.order.Known = true, nil, nil, nil
 	c.recycle(j)
 }
 

@@ -3,7 +3,8 @@ package prober
 import (
 	"time"
 
-	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -13,6 +14,8 @@ const (
 	// maxWait is how late a reply may come and still be matched to its probe.
 	maxWait = 3 * time.Second
 	rttBin  = 20 * time.Millisecond
+	// mostRemembered bounds each table by destination. A full one starts afresh.
+	mostRemembered = 1 << 16
 )
 
 // roundTrips learns how long replies take, so that silence is called as early as it safely can be.
@@ -42,6 +45,56 @@ func (r *roundTrips) add(rtt time.Duration) {
 			r.count += int(r.bins[i])
 		}
 	}
+}
+
+// stragglers holds, by destination, how long to wait for replies that have been slower than the usual timeout.
+// A few paths by satellite among thousands do not move a percentile.
+type stragglers map[route.Addr]time.Duration
+
+func (s *stragglers) add(dest route.Addr, rtt time.Duration) {
+	if *s == nil || len(*s) >= mostRemembered {
+		*s = stragglers{}
+	}
+	(*s)[dest] = min(max((*s)[dest], rtt*5/4), maxWait)
+}
+
+// aliases holds, by destination, the other address from which a trace got "port unreachable". Only a trace can tell
+// whether that is the destination's own or a firewall's, so a Check takes its word.
+type aliases map[route.Addr]alias
+
+type alias struct {
+	from    route.Addr
+	arrived bool
+}
+
+// learn takes the last hop of a trace.
+func (a *aliases) learn(dest route.Addr, last *hop) {
+	arrived := last.kind == packet.Arrived
+	if last.addr == dest || !arrived && (last.kind != packet.Unreachable || last.code != route.PortUnreachable(dest)) {
+		return
+	}
+	if *a == nil || len(*a) >= mostRemembered {
+		*a = aliases{}
+	}
+	(*a)[dest] = alias{last.addr, arrived}
+}
+
+func (a aliases) firewall(dest route.Addr) route.Addr {
+	if a[dest].arrived {
+		return route.Silent
+	}
+	return a[dest].from
+}
+
+// sender returns who sent a reply, as a route would name it.
+func (a aliases) sender(dest route.Addr, r packet.Reply) route.Addr {
+	switch {
+	case r.Kind == packet.Expired && r.From == dest:
+		return route.Silent // a middlebox has lent the destination's address to a router
+	case r.Kind == packet.Arrived && (!r.Dest.Answers() || a[dest] == alias{r.From, true}):
+		return dest
+	}
+	return r.From
 }
 
 // doorstep remembers the first hops while all paths share them. Routers ration their replies,

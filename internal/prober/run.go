@@ -11,12 +11,12 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/codec"
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/prober/spool"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/spool"
+	"changewatch.dev/changewatch/internal/store/codec"
 )
 
 // Options is what Run needs.
@@ -43,8 +43,8 @@ type process struct {
 	audit AuditRecord
 	born  time.Time
 	buf   []byte
-	// drained is when the sockets were last found empty.
-	drained lease.Mono
+	// drained is when the sockets were last found empty, and checked when the source addresses were looked for.
+	drained, checked lease.Mono
 
 	calling  bool
 	outcomes chan outcome
@@ -73,7 +73,7 @@ func Run(ctx context.Context, o Options) error {
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // it never fails
 	cfg := Config{
-		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Spooled: found.Batches,
+		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Source: o.Source, Spooled: found.Batches,
 		Process: probe.Process{Nonce: binary.BigEndian.Uint64(nonce[:]), Seat: disk.Seat()},
 	}
 	p := &process{
@@ -99,6 +99,7 @@ func (p *process) loop(ctx context.Context) {
 	ticker := time.NewTicker(DefaultStep)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
+		p.checkSources()
 		p.receive()
 		p.send()
 		if !p.calling && p.core.Due(p.now()) {
@@ -114,6 +115,19 @@ func (p *process) loop(ctx context.Context) {
 		p.conclude(<-p.outcomes)
 	} else {
 		p.writeAudit(true)
+	}
+}
+
+// checkSources notices a lost address well before a trace could take the silence for a black hole.
+func (p *process) checkSources() {
+	if p.now()-p.checked < darkSpan/3 {
+		return
+	}
+	p.checked = p.now()
+	for _, source := range []route.Addr{p.Source.V4, p.Source.V6} {
+		if source.Answers() {
+			p.core.SetSourceFault(p.checked, source, p.Conn.Holds(source))
+		}
 	}
 }
 
@@ -152,7 +166,7 @@ func (p *process) send() {
 		}
 		p.buf = p.Source.Append(p.buf[:0], next)
 		if err := p.Conn.Send(p.buf); err != nil {
-			p.complain("cannot send", err)
+			p.core.Unsent(p.now(), err)
 		}
 	}
 }
@@ -160,6 +174,9 @@ func (p *process) send() {
 // call spools and syncs in the background, so that neither a slow disk nor a slow leader holds up packets.
 func (p *process) call(ctx context.Context) {
 	req := p.core.Request(p.now())
+	if req.Warning != "" {
+		p.complain("the probes are in trouble", errors.New(req.Warning))
+	}
 	unacked := slices.Clone(p.core.Unacked())
 	p.calling, p.audit.Asked = true, time.Now().UnixNano()
 	go func() {
@@ -193,7 +210,7 @@ func (p *process) conclude(o outcome) {
 	case problem != "":
 		state = "stopped: " + problem
 	case o.reply.Epoch == 0:
-		state = "waiting: another prober holds this vantage point's lease"
+		state = "waiting: another prober holds this vantage point's lease, or its server is out of touch with the others"
 	case p.core.Paused():
 		state = "paused"
 	}

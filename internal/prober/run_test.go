@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/prober/spool"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/spool"
 )
 
 // site is the network and the cluster of a whole prober process. Its clock is synctest's.
@@ -63,6 +63,8 @@ func (s *site) Receive() (data []byte, age time.Duration) {
 	}
 	return data, 0
 }
+
+func (s *site) Holds(route.Addr) error { return nil }
 
 func (s *site) Close() error { return nil }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 

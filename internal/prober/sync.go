@@ -6,8 +6,9 @@ import (
 
 	"github.com/gaissmai/bart"
 
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 const (
@@ -66,6 +67,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	}
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
+	req.Warning, req.Blind = c.sight.verdict(now)
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}
@@ -132,6 +134,7 @@ func (c *Core) applyPolicy(now lease.Mono) {
 		c.excluded.Insert(prefix)
 	}
 	c.abandon(func(j *job) bool { return !c.permitted(j.order.Dest) })
+	c.sight.forget(func(dest route.Addr) bool { return !c.permitted(dest) })
 	if policy.Paused {
 		c.dropAll(now)
 	}

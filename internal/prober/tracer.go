@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -37,6 +37,8 @@ type hop struct {
 	code   uint8
 	rtt    time.Duration
 	labels []uint32
+	// nameless says that a router answered, but in the destination's name. It counts as silence, and needs no retry.
+	nameless bool
 	// nth is the place, among the trace's packets, of the one that addr answered.
 	nth uint16
 	// others are the further addresses that answered, and flips counts the replies that differed from the one before.
@@ -61,8 +63,11 @@ func (h *hop) misses() int { return int(h.sent) - int(h.pending) - int(h.replies
 // tracer carries out one Trace or Remap. After each reply or silence, plan works out afresh from all that is known
 // which TTLs are still in question, so packets go out side by side and no reply waits for another.
 type tracer struct {
-	style    style
-	purpose  probe.Purpose
+	style   style
+	purpose probe.Purpose
+	dest    route.Addr
+	// firewall has lately refused this destination's probes with "port unreachable".
+	firewall route.Addr
 	known    route.Route
 	spare    probe.TTLSet
 	tries    int
@@ -81,6 +86,11 @@ type tracer struct {
 	// changedBy is the place of the first packet that got another address than an earlier one of its TTL.
 	changedBy   uint16
 	lookedAgain bool
+	// missedAt is when the latest overdue packet was sent. controls counts the packets sent only to show that
+	// the prober can hear, since it last did.
+	sight    *sight
+	missedAt lease.Mono
+	controls int
 
 	// The latest plan.
 	wanted []uint8
@@ -91,15 +101,17 @@ type tracer struct {
 	stop  route.Stop
 	// carryRest says that the route goes on after last as the known one does.
 	carryRest bool
+	// witness is the first TTL whose silence would make the route dark, once it has missed a reply.
+	witness int
 }
 
 func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
-	*t = tracer{purpose: o.Purpose, tries: min(cmp.Or(int(o.Tries), fullTries), fullTries), gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
+	*t = tracer{purpose: o.Purpose, dest: o.Dest, tries: min(cmp.Or(int(o.Tries), fullTries), fullTries), gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
 	switch {
 	case o.Purpose == probe.Discover:
 		t.style, t.start, t.thrifty = discovery, a.guess(o.Known), a.paths >= firstPaths
-	case o.Known != nil && len(o.Known.Hops) > 0 && len(o.Known.Hops) <= route.MaxHops:
-		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 {
+	case o.Known != nil && len(o.Known.Hops) <= route.MaxHops:
+		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 		}
 	}
@@ -125,11 +137,15 @@ func (t *tracer) heard(f *flight, r packet.Reply, rtt time.Duration) {
 		h.pending--
 	}
 	t.slowest = max(t.slowest, rtt)
+	if !r.From.Answers() {
+		h.nameless = true
+		return
+	}
 	first := !h.answered()
 	h.replies++
 	switch {
 	case first:
-	case r.From == h.addr:
+	case r.From == h.addr, r.Kind == packet.Arrived && h.kind == packet.Arrived:
 		h.nth, h.rtt = max(h.nth, f.nth), min(h.rtt, rtt)
 		return
 	case f.nth < h.nth:
@@ -141,6 +157,34 @@ func (t *tracer) heard(f *flight, r packet.Reply, rtt time.Duration) {
 		t.changedBy = cmp.Or(t.changedBy, f.nth)
 	}
 	h.addr, h.kind, h.code, h.rtt, h.labels, h.nth = r.From, r.Kind, r.Code, rtt, r.Labels, f.nth
+}
+
+// forwards reports whether addr is a router on this path. Its "port unreachable" is then a firewall's, and no arrival.
+func (t *tracer) forwards(addr route.Addr) bool {
+	routers := t.known.Hops
+	if t.known.Stop == route.Unreachable && len(routers) > 0 {
+		routers = routers[:len(routers)-1]
+	}
+	return addr == t.firewall || slices.Contains(routers, addr) ||
+		slices.ContainsFunc(t.hops[:t.top+1], func(h hop) bool { return h.addr == addr && h.kind == packet.Expired })
+}
+
+// name returns the hop that the route has at a TTL which answered.
+func (t *tracer) name(ttl int) route.Addr {
+	if t.hops[ttl].kind == packet.Arrived {
+		return t.dest
+	}
+	return t.hops[ttl].addr
+}
+
+// namelessRun counts the TTLs from the last reply to the farthest nameless router. They are no part of a gap.
+func (t *tracer) namelessRun() int {
+	for ttl := t.top; ttl > t.last; ttl-- {
+		if t.hops[ttl].nameless {
+			return ttl - t.last
+		}
+	}
+	return 0
 }
 
 func appendNew(list []route.Addr, a route.Addr) []route.Addr {
@@ -156,12 +200,15 @@ func (t *tracer) waitedOut(now lease.Mono, f *flight, usual time.Duration) bool 
 	if int(f.slot) > t.last {
 		wait = max(wait, usual)
 	}
+	if first := t.hops[f.slot].firstSent; int(f.slot) == t.witness && now-first < darkSpan {
+		return false // its next packet is worth sending only once a ration has been refilled
+	}
 	return now-f.sent >= min(wait, maxWait)
 }
 
 // survey finds the end of the route so far, and places each reply on the known route.
 func (t *tracer) survey() {
-	t.last, t.ended, t.stop, t.carryRest = 0, false, route.Gap, false
+	t.last, t.ended, t.stop, t.carryRest, t.witness = 0, false, route.Gap, false, 0
 	pos, shift := 0, 0
 	for ttl := 1; ttl <= t.top && !t.ended; ttl++ {
 		h := &t.hops[ttl]
@@ -173,7 +220,10 @@ func (t *tracer) survey() {
 		if inside && h.flips > 1 && h.kind == packet.Expired && slices.Contains(h.others, usual) {
 			h.addr, h.others, h.labels = usual, appendNew(h.others, h.addr), nil
 		}
-		if h.pos = t.find(h.addr, pos, ttl-shift); h.pos > 0 {
+		if h.kind == packet.Arrived && h.addr != t.dest && t.forwards(h.addr) {
+			h.kind, h.code = packet.Unreachable, route.PortUnreachable(t.dest)
+		}
+		if h.pos = t.find(t.name(ttl), pos, ttl-shift); h.pos > 0 {
 			pos, shift = h.pos, ttl-h.pos
 		}
 		t.last = ttl
@@ -269,22 +319,37 @@ func (t *tracer) carries(lo, ttl int) bool {
 // missed returns the TTLs, up to the last reply, at which a packet went unanswered.
 func (t *tracer) missed() (ttls probe.TTLSet) {
 	for ttl := 1; ttl <= t.last; ttl++ {
-		if t.hops[ttl].misses() > 0 {
+		if t.hops[ttl].misses() > 0 && !t.hops[ttl].nameless {
 			ttls.Add(ttl)
 		}
 	}
 	return ttls
 }
 
-// result assembles the route. online says that the prober has had some reply since this trace began.
-func (t *tracer) result(at route.Time, online bool) *route.Trace {
+// silentAt is the time from which on the prober must have heard a reply, on any path, for the trace's silences to count.
+func (t *tracer) silentAt() lease.Mono {
+	if t.witness > 0 {
+		return min(t.missedAt, t.hops[t.witness].firstSent+darkSpan/2)
+	}
+	return t.missedAt
+}
+
+// asKnown reports whether the trace has found just the known route, so that none of its silences is news.
+func (t *tracer) asKnown() bool {
+	for ttl := 1; ttl <= t.last; ttl++ {
+		if t.hops[ttl].answered() && t.hops[ttl].pos != ttl {
+			return false
+		}
+	}
+	return t.last > 0 && (t.carryRest || t.last == len(t.known.Hops) && t.stop == t.known.Stop)
+}
+
+// result assembles the route.
+func (t *tracer) result() *route.Trace {
 	var rest []route.Addr
-	out := &route.Trace{At: at, Route: route.Route{Stop: t.stop, Code: t.hops[t.last].code}, Mixed: t.mixed()}
+	out := &route.Trace{Route: route.Route{Stop: t.stop, Code: t.hops[t.last].code}, Mixed: t.mixed()}
 	if t.carryRest {
 		rest, out.Route.Stop = t.known.Hops[t.hops[t.last].pos:], t.known.Stop
-	}
-	if t.last == 0 && !online {
-		out.Route.Stop = route.Gap // the fault may as well be the prober's own
 	}
 	hops, details := make([]route.Addr, t.last+len(rest)), make([]route.Detail, t.last+len(rest))
 	carry := func(ttl int, addr route.Addr) { hops[ttl-1], details[ttl-1].Carried = addr, addr.Answers() }
@@ -295,7 +360,7 @@ func (t *tracer) result(at route.Time, online bool) *route.Trace {
 			}
 		}
 		h := &t.hops[hi]
-		hops[hi-1], details[hi-1] = h.addr, route.Detail{RTT: h.rtt, Labels: h.labels}
+		hops[hi-1], details[hi-1] = t.name(hi), route.Detail{RTT: h.rtt, Labels: h.labels}
 	}
 	for i, addr := range rest {
 		carry(t.last+1+i, addr)

@@ -3,15 +3,15 @@ package prober
 import (
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
 const (
 	// fullTries leaves one hop in 15,000 wrongly silent at 4% loss.
 	fullTries = 3
-	// darkProbes must go unanswered, among at most darkWitnesses hops and the destination, for a route to be dark.
+	// darkProbes must go unanswered, among at most darkWitnesses hops, the destination included, for a route to be dark.
 	darkProbes, darkWitnesses = 6, 3
 	// darkSpan is the least time over which they are sent. A router that has used up its ration of replies is
 	// silent for the rest of that second, and a reply by satellite takes most of one.
@@ -33,10 +33,16 @@ func (t *tracer) plan() bool {
 	t.survey()
 	if t.style == discovery {
 		t.planDiscovery()
-		return !t.open
+	} else {
+		t.planRoute()
 	}
+	t.planControl()
+	return !t.open
+}
+
+func (t *tracer) planRoute() {
 	if t.style == local && t.last == 0 && t.planOpening() {
-		return false
+		return
 	}
 	for lo, hi := range t.stretches {
 		t.planStretch(lo, hi)
@@ -48,7 +54,21 @@ func (t *tracer) plan() bool {
 	if !t.open && t.takeSecondLook() {
 		t.planRepeats()
 	}
-	return !t.open
+}
+
+// planControl asks a hop that should answer, if nothing else has shown that the prober could hear when a reply failed
+// to come. That is needed at the end, and before a run of silence passes for deafness. A busy prober needs neither.
+func (t *tracer) planControl() {
+	switch quiet := t.silentAt() - t.sight.lastReply; {
+	case quiet <= 0:
+		t.controls = 0
+	case t.open && quiet < darkSpan/3, !t.open && t.asKnown():
+	case t.hops[max(t.last, 1)].pending > 0:
+		t.open = true
+	case t.controls < fullTries:
+		t.controls++
+		t.send(max(t.last, 1), 1)
+	}
 }
 
 // window is how many TTLs are explored at once in one direction: each one more saves time and may waste a packet.
@@ -64,7 +84,7 @@ func (t *tracer) send(slot, n int) {
 // ask keeps a slot in question until it answers or has been tried so often. It suits a hop that should answer.
 func (t *tracer) ask(slot, tries int) {
 	switch h := &t.hops[slot]; {
-	case h.answered():
+	case h.answered(), h.nameless:
 	case h.pending > 0:
 		t.open = true
 	case int(h.sent) < tries:
@@ -74,7 +94,7 @@ func (t *tracer) ask(slot, tries int) {
 
 // press is ask with retries side by side. It suits a hop that, once silent, will probably need them all.
 func (t *tracer) press(slot, tries int) {
-	if h := &t.hops[slot]; !h.answered() && h.misses() > 0 {
+	if h := &t.hops[slot]; !h.answered() && !h.nameless && h.misses() > 0 {
 		t.send(slot, min(tries-int(h.sent), 2*h.misses()-int(h.pending)))
 	}
 	t.ask(slot, tries)
@@ -189,7 +209,7 @@ func (t *tracer) planRest() {
 	if placed {
 		ahead = len(t.known.Hops) - t.hops[last].pos
 	}
-	if t.style == local && placed && last >= t.start && !t.known.Stop.Broken() && last+ahead <= route.MaxHops {
+	if t.style == local && placed && last+ahead <= route.MaxHops && t.backOnRoute(ahead) {
 		t.carryRest = true
 		return
 	}
@@ -205,11 +225,32 @@ func (t *tracer) planRest() {
 	if t.style == whole && last < t.skip && t.hops[t.skip+1].misses() == 0 {
 		return
 	}
-	sameEnd := placed && ahead == 0 && len(t.known.Hops) > 0
-	t.planRun(max(t.runLimit(sameEnd), t.planWitnesses(ahead)), ahead, sameEnd)
-	if sameEnd && t.known.Stop == route.Dark {
+	sameEnd := placed && ahead == 0 && (len(t.known.Hops) > 0 || t.known.Stop == route.Dark)
+	if sameEnd || t.known.Stop.Broken() && t.hops[last+1].misses() > 0 {
+		t.ask(farSlot, 1) // the route may have healed behind a run of silent hops
+	}
+	reach := t.planWitnesses(ahead)
+	if t.style == local && t.stop == route.Dark && t.known.Stop == route.Reached && placed && last >= t.start-1 {
+		return // the destination's silence is proof enough, and the order has said where the hole begins
+	}
+	t.planRun(max(t.runLimit(sameEnd)+t.namelessRun(), reach), ahead, sameEnd)
+	if sameEnd && t.known.Stop == route.Dark && !t.hops[farSlot].answered() {
 		t.stop = route.Dark
 	}
+}
+
+// backOnRoute reports whether a local trace whose last reply is on the known route may carry the hops ahead of it.
+// A reply at the start itself is not enough, since a black hole may begin just after it.
+func (t *tracer) backOnRoute(ahead int) bool {
+	if t.last < t.start || t.known.Stop.Broken() || ahead == 0 {
+		return false
+	}
+	for d := 1; d <= ahead && t.last == t.start; d++ {
+		if t.reliable(t.hops[t.last].pos+d) || t.known.Stop == route.Reached {
+			return false
+		}
+	}
+	return true
 }
 
 // runLimit is how many silent hops after the last reply end the trace.
@@ -251,10 +292,14 @@ func (t *tracer) planRun(length, ahead int, sameEnd bool) {
 // planWitnesses presses the hops that are known to answer beyond the last reply, once the first has not.
 // If they all stay silent the route is dark. It returns how far ahead they reach.
 func (t *tracer) planWitnesses(ahead int) (reach int) {
-	var space [darkWitnesses + 1]int
+	var space [darkWitnesses]int
 	witnesses := space[:0]
-	for d := 1; d <= ahead && len(witnesses) < darkWitnesses; d++ {
-		if t.reliable(t.hops[t.last].pos + d) {
+	most := darkWitnesses
+	if t.known.Stop == route.Reached {
+		most--
+	}
+	for d := 1; d <= ahead && len(witnesses) < most; d++ {
+		if t.reliable(t.hops[t.last].pos+d) && !t.hops[t.last+d].nameless {
 			witnesses, reach = append(witnesses, t.last+d), d
 		}
 	}
@@ -279,11 +324,21 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 		t.stop = route.Dark
 	}
 	if len(witnesses) > 0 {
-		if h := &t.hops[lead]; h.lastSent-h.firstSent < darkSpan {
-			t.ask(lead, int(h.sent)+1)
-		}
+		t.planVigil(witnesses[0])
 	}
 	return reach
+}
+
+// planVigil draws a witness's silence out over darkSpan.
+func (t *tracer) planVigil(witness int) {
+	h := &t.hops[witness]
+	if h.sent == 0 {
+		return
+	}
+	t.witness = witness
+	if h.lastSent-h.firstSent < darkSpan {
+		t.ask(witness, int(h.sent)+1)
+	}
 }
 
 // planRepeats sends the packets that are owed to hops which have answered already.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -32,7 +32,7 @@ func TestRoutes(t *testing.T) {
 		{"nothing known", probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, long, 13},
 		{"same route", trace(long), long, 13},
 		{"known silence is asked once", trace(path("A * C * * F Z")), path("A * C * * F Z"), 7},
-		{"known silent end", trace(path("A B C")), path("A B C"), 5},
+		{"known silent end", trace(path("A B C")), path("A B C"), 6},
 		{"known run of seven", trace(path("A B * * * * * * * C Z")), path("A B * * * * * * * C Z"), 11},
 		{"new run of seven before a live destination", trace(path("A B C Z")), path("A B * * * * * * * C Z"), 36},
 		{"one address twice is no loop", trace(path("A B C Z")), path("A B B C Z"), 9},
@@ -41,8 +41,12 @@ func TestRoutes(t *testing.T) {
 		{"black hole", trace(long), stopped("A B C D", route.Dark), 21},
 		{"black hole before a silent destination", trace(path("A B C D")), stopped("A B C", route.Dark), 16},
 		{"black hole on new ground", remap(long, 5), stopped("A B C D x", route.Dark), 21},
-		{"still dark", trace(stopped("A B", route.Dark)), stopped("A B", route.Dark), 10},
+		{"still dark", trace(stopped("A B", route.Dark)), stopped("A B", route.Dark), 11},
 		{"dark no more", remap(stopped("A B C D E F G H I", route.Dark), 10), long, 9},
+		{"black hole proved from its last hop", remap(long, 4), stopped("A B C D", route.Dark), 10},
+		{"black hole proved from the hop after", remap(long, 5), stopped("A B C D", route.Dark), 12},
+		{"destination lost", remap(long, 12), stopped("A B C D E F G H I J K L", route.Dark), 10},
+		{"destination lost behind silent hops", remap(path("A B * * Z"), 2), stopped("A B", route.Dark), 13},
 		{"remap no change", remap(long, 6), long, 3},
 		{"remap a swap", remap(long, 6), path("A B C D x y G H I J K L Z"), 7},
 		{"remap a longer detour", remap(long, 6), path("A B C D v w x y G H I J K L Z"), 10},
@@ -74,6 +78,63 @@ func TestRoutes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRoutesThatStoppedShortHeal(t *testing.T) {
+	for _, known := range []route.Route{
+		stopped("A B C", route.Unreachable), stopped("A B C C", route.Unreachable), stopped("A B C B C", route.Loop),
+		stopped("A B C", route.Dark), stopped("", route.Dark), stopped("A B C", route.Gap), stopped("A B C", route.TooLong),
+		stopped("A B C D Z", route.Unreachable),
+	} {
+		for _, truth := range []route.Route{path("A B C D Z"), path("A B C * * * * * * * D Z"), path("A B C D E")} {
+			for _, o := range []probe.Order{trace(known), remap(known, len(known.Hops)), remap(known, len(known.Hops)+1)} {
+				w := warmWorld(t)
+				w.answer = along(truth)
+				got := w.measure(o).Route
+				// A route that merely gave up was not known to be broken, so seeing further is no change.
+				if changed := len(route.Diff(known, got)) > 0; !got.Equal(truth) || changed != known.Stop.Broken() {
+					t.Errorf("kind %d from TTL %d of %v: got %v, a change: %t; want %v", o.Kind, o.TTLs[0], known, got, changed, truth)
+				}
+			}
+		}
+	}
+}
+
+func TestWhereARouteEnds(t *testing.T) {
+	known := path("A B C D E F G Z")
+	// from makes the replies to a range of TTLs come from another address.
+	from := func(first, last uint8, name string, kind packet.Kind) answerFunc {
+		return func(p packet.Probe) packet.Reply {
+			if p.TTL >= first && p.TTL <= last {
+				return packet.Reply{From: addr(name), Kind: kind}
+			}
+			return along(known)(p)
+		}
+	}
+	refused := stopped("A B C C", route.Unreachable)
+	refused.Code = 3
+	for name, c := range map[string]struct {
+		answer answerFunc
+		want   route.Route
+	}{
+		"arrival from another address":  {from(8, 64, "y", packet.Arrived), known},
+		"a firewall's port unreachable": {from(4, 64, "C", packet.Arrived), refused},
+		"the first hop borrows":         {from(1, 1, "Z", packet.Expired), path("* B C D E F G Z")},
+		"the last hops borrow":          {from(6, 7, "Z", packet.Expired), path("A B C D E * * Z")},
+		"every hop borrows":             {from(1, 7, "Z", packet.Expired), path("* * * * * * * Z")},
+	} {
+		for _, o := range []probe.Order{{Kind: probe.Trace, Purpose: probe.Discover}, {Kind: probe.Trace}, trace(c.want), remap(c.want, len(c.want.Hops))} {
+			w := warmWorld(t)
+			w.answer = c.answer
+			if got := w.measure(o); !got.Route.Equal(c.want) || got.Mixed {
+				t.Errorf("%s, %v of kind %d: got %v, want %v", name, o.Purpose, o.Kind, got.Route, c.want)
+			}
+			last := len(c.want.Hops)
+			if w.measure(probe.Order{TTLs: [3]uint8{uint8(last)}}); w.results[0].Hop != c.want.At(last) {
+				t.Errorf("%s: a check of the end gave %v", name, w.results[0].Hop)
+			}
+		}
 	}
 }
 
@@ -137,8 +198,11 @@ func TestSlowDestinationIsNotDark(t *testing.T) {
 func TestDeafProberReportsNoBlackHole(t *testing.T) {
 	w := warmWorld(t)
 	w.answer = along(route.Route{})
-	if got := w.measure(trace(path("A B C Z"))); !got.Route.Equal(route.Route{}) {
-		t.Errorf("got %v", got.Route)
+	w.results = nil
+	w.order(trace(path("A B C Z")))
+	w.run(30 * time.Second)
+	if len(w.results) > 0 || slices.ContainsFunc(w.core.jobs, func(j *job) bool { return j.tracer != nil }) {
+		t.Errorf("the trace is still under way, or gave %d results", len(w.results))
 	}
 }
 
@@ -295,14 +359,22 @@ func TestRandomChangesUnderLoss(t *testing.T) {
 
 // Nonsense from the network may give any route, but must give one that is well formed, and soon.
 func TestAnyRepliesEndTheTrace(t *testing.T) {
+	t.Run("a busy prober", func(t *testing.T) { anyRepliesEndTheTrace(t, true) })
+	t.Run("a prober that hears nothing else", func(t *testing.T) { anyRepliesEndTheTrace(t, false) })
+}
+
+func anyRepliesEndTheTrace(t *testing.T, busy bool) {
 	w := warmWorld(t)
+	w.busy = busy
+	results := 0
 	for range 3000 {
 		old, _, _ := randomChange(w.rand)
 		old.Stop = route.Stop(w.rand.IntN(6))
 		silence, ends, variety := w.rand.Float64(), w.rand.IntN(200)+2, 1+w.rand.IntN(1<<w.rand.IntN(12))
-		w.answer = func(packet.Probe) (r packet.Reply) {
+		answered := map[packet.Probe]bool{}
+		w.answer = func(p packet.Probe) (r packet.Reply) {
 			if w.rand.Float64() > silence {
-				r.From = numbered(w.rand.IntN(variety))
+				r.From, answered[p] = numbered(w.rand.IntN(variety)), true
 			}
 			if w.rand.IntN(ends) == 0 {
 				r.Kind = packet.Kind(w.rand.IntN(3))
@@ -311,10 +383,25 @@ func TestAnyRepliesEndTheTrace(t *testing.T) {
 		}
 		o := remap(old, w.rand.IntN(70))
 		o.Kind, o.Purpose = probe.Trace+probe.Kind(w.rand.IntN(2)), probe.Purpose(w.rand.IntN(int(probe.Purposes)))
-		got := w.measure(o)
-		hops := got.Route.Hops
-		if len(route.Trim(hops)) != len(hops) || len(hops) > route.MaxHops || len(got.Details) != len(hops) || got.probes > 400 {
+		began := w.now
+		got := w.attempt(o)
+		if got.probes > 400 {
+			t.Fatalf("got %v in %d probes", got.Trace, got.probes)
+		}
+		// Only a prober that may have been deaf ends a trace with no result.
+		if got.Trace == nil {
+			unanswered := slices.ContainsFunc(w.sent, func(p sentProbe) bool { return !answered[p.Probe] })
+			if busy || !unanswered && w.core.sight.deafUntil <= began {
+				t.Fatalf("no result after %d probes", got.probes)
+			}
+			continue
+		}
+		results++
+		if hops := got.Route.Hops; len(route.Trim(hops)) != len(hops) || len(hops) > route.MaxHops || len(got.Details) != len(hops) {
 			t.Fatalf("got %v in %d probes", got.Route, got.probes)
 		}
+	}
+	if results < 1500 {
+		t.Errorf("only %d traces had a result", results)
 	}
 }

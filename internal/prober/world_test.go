@@ -5,11 +5,12 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -83,7 +84,11 @@ type world struct {
 	rand *rand.Rand
 
 	answer answerFunc
+	// refuse says that the host does not let a packet out.
+	refuse func(packet.Probe) bool
 	loss   float64
+	// busy says that replies to other work keep coming, so that the prober never has to doubt its hearing.
+	busy bool
 	// delays gives the round trips of a reply's copies.
 	delays   func(packet.Probe) []time.Duration
 	sent     []sentProbe
@@ -145,6 +150,9 @@ func (w *world) run(d time.Duration) {
 
 func (w *world) step() {
 	w.now += DefaultStep
+	if w.busy {
+		w.core.sight.heard(w.now, numbered(0), 1)
+	}
 	w.arrivals = slices.DeleteFunc(w.arrivals, func(a arrival) bool {
 		if a.at <= w.now {
 			w.core.Receive(a.at, a.Reply)
@@ -156,6 +164,10 @@ func (w *world) step() {
 	}
 	for p, ok := w.core.Next(w.now); ok; p, ok = w.core.Next(w.now) {
 		w.sent = append(w.sent, sentProbe{p, w.now})
+		if w.refuse != nil && w.refuse(p) {
+			w.core.Unsent(w.now, syscall.EPERM)
+			continue
+		}
 		r := w.answer(p)
 		if !r.From.Answers() || w.rand.Float64() < w.loss {
 			continue
@@ -201,16 +213,33 @@ type measured struct {
 // measure carries out one order alone.
 func (w *world) measure(o probe.Order) measured {
 	w.t.Helper()
+	got := w.attempt(o)
+	if got.Trace == nil && o.Kind != probe.Check {
+		w.t.Fatalf("no result after %d probes", got.probes)
+	}
+	return got
+}
+
+// attempt is measure for an order that may end with no result.
+func (w *world) attempt(o probe.Order) measured {
+	w.t.Helper()
 	w.sent, w.results = nil, nil
 	w.order(o)
-	for limit := w.now + 30*time.Second; len(w.core.outbox.results)+len(w.results) == 0; w.step() {
+	own, begun := func(r probe.Result) bool { return r.Order == w.lastID }, false
+	for limit := w.now + 30*time.Second; !slices.ContainsFunc(w.core.outbox.results, own) && !slices.ContainsFunc(w.results, own); w.step() {
 		if w.now > limit {
-			w.t.Fatalf("no result after %d probes", len(w.sent))
+			w.t.Fatalf("no end after %d probes", len(w.sent))
 		}
+		underWay := slices.ContainsFunc(w.core.jobs, func(j *job) bool { return j.order.ID == w.lastID })
+		if begun && !underWay && o.Kind != probe.Check {
+			return measured{probes: len(w.sent)}
+		}
+		begun = begun || underWay
 	}
 	took := w.now - w.sent[0].at
 	w.sync()
-	return measured{w.results[0].Trace, len(w.sent), took, w.results[0].Missed}
+	r := w.results[slices.IndexFunc(w.results, own)]
+	return measured{r.Trace, len(w.sent), took, r.Missed}
 }
 
 func trace(known route.Route) probe.Order {

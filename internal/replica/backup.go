@@ -23,6 +23,7 @@ type backupHeader struct {
 	// Cluster is the id of any cluster restored from this backup, so old servers cannot join it.
 	Cluster uint64 `cbor:"3,keyasint"`
 	Shards  int    `cbor:"4,keyasint"`
+	Lineage uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 const (
@@ -40,7 +41,11 @@ func backupOrder(shards int) (ids []GroupID) {
 
 // Backup writes the whole cluster's data while it runs. It holds everything acknowledged before the call.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
-	return writeBackup(w, n.cfg.Shards, func(id GroupID, out io.Writer) error {
+	lineage, known := n.Lineage()
+	if !known {
+		return errors.New("this server has not joined a cluster yet")
+	}
+	return writeBackup(w, n.cfg.Shards, lineage, func(id GroupID, out io.Writer) error {
 		err := n.groups[id].backup(ctx, out)
 		if errors.Is(err, ErrNotHosted) {
 			return n.groups[id].fetchBackup(ctx, out)
@@ -49,12 +54,12 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	})
 }
 
-func writeBackup(w io.Writer, shards int, writeGroup func(GroupID, io.Writer) error) error {
+func writeBackup(w io.Writer, shards int, lineage uint64, writeGroup func(GroupID, io.Writer) error) error {
 	out, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	header := backupHeader{backupMagic, store.Format, rand.Uint64() | 1, shards}
+	header := backupHeader{backupMagic, store.Format, rand.Uint64() | 1, shards, lineage}
 	if err := store.WriteFrame(out, store.Encode(header)); err != nil {
 		return err
 	}
@@ -87,7 +92,7 @@ func (g *Group) fetchBackup(ctx context.Context, w io.Writer) error {
 	if !ok {
 		return errors.New("it has no leader")
 	}
-	body, err := g.node.call(ctx, bulkTraffic, leader, http.MethodGet, fmt.Sprintf("%s/%d", backupPath, g.id), nil)
+	body, err := g.node.call(ctx, bulkTraffic, g.node.way(leader), leader, http.MethodGet, fmt.Sprintf("%s/%d", backupPath, g.id), nil)
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,14 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -158,4 +162,39 @@ func BenchmarkRefillEmptyDisk(b *testing.B) {
 		})
 	}
 	c.check()
+}
+
+// BenchmarkCatalogReads has every server of a growing cluster read the catalog 200 times a second.
+func BenchmarkCatalogReads(b *testing.B) {
+	for _, size := range []int{3, 6, 12} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			names := strings.Split("abcdefghijkl"[:size], "")
+			c := newCluster(b, 1, names...)
+			c.replicas = 3
+			c.start(names...)
+			c.settle()
+			leader := c.servers()[c.servers()["a"].Status().Groups[replica.Catalog].Leader]
+			before := leader.ReceivedBytes()
+			var waited, reads atomic.Int64
+			for b.Loop() {
+				var readers sync.WaitGroup
+				for _, s := range c.servers() {
+					readers.Go(func() {
+						for range 1000 {
+							time.Sleep(mathrand.N(10 * time.Millisecond))
+							readers.Go(func() {
+								began := time.Now()
+								c.must(s.Group(replica.Catalog).Read(b.Context()))
+								waited.Add(int64(time.Since(began)))
+								reads.Add(1)
+							})
+						}
+					})
+				}
+				readers.Wait()
+			}
+			b.ReportMetric(float64(leader.ReceivedBytes()-before)/b.Elapsed().Seconds()/1000, "leader-kB/s")
+			b.ReportMetric(float64(waited.Load())/float64(reads.Load())/1e6, "read-ms")
+		})
+	}
 }

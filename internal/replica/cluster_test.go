@@ -1,9 +1,11 @@
 package replica_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -17,9 +19,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // patience bounds every wait, so that a hang fails. It is no measure of speed.
@@ -29,6 +31,8 @@ const patience = 90 * time.Second
 type list struct {
 	words []string
 	rows  kv.Reader
+	// applying is held to keep entries from being applied.
+	applying *sync.RWMutex
 }
 
 func (l *list) Load(rows kv.Reader) error {
@@ -38,6 +42,8 @@ func (l *list) Load(rows kv.Reader) error {
 }
 
 func (l *list) Apply(entry []byte, rows kv.Writer) (any, error) {
+	l.applying.RLock()
+	defer l.applying.RUnlock()
 	word, _, _ := strings.Cut(string(entry[:min(len(entry), 100)]), " ")
 	l.words = append(l.words, word)
 	rows.Set([]byte("entry "+word), entry)
@@ -67,6 +73,9 @@ type cluster struct {
 	disks    map[string]vfs.FS
 	dir      string
 	handlers map[string]*atomic.Pointer[http.Handler]
+	applying sync.RWMutex
+	// severed says which server's requests to which are lost without a word.
+	severed atomic.Pointer[func(from, to string) bool]
 
 	mu    sync.Mutex
 	up    map[string]*server
@@ -107,6 +116,10 @@ func (c *cluster) listen(name string) {
 	handler := &atomic.Pointer[http.Handler]{}
 	web := &http.Server{Protocols: cleartext(), HTTP2: replica.HTTP2(), ReadHeaderTimeout: patience}
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = severable{r.Body, r.Context(), func() bool {
+			severed := c.severed.Load()
+			return severed != nil && *severed != nil && (*severed)(r.Header.Get(replica.FromHeader), name)
+		}}
 		if h := handler.Load(); h != nil {
 			(*h).ServeHTTP(w, r)
 		} else {
@@ -116,6 +129,23 @@ func (c *cluster) listen(name string) {
 	go func() { _ = web.Serve(listener) }()
 	c.t.Cleanup(func() { _ = web.Close() })
 	c.peers[name], c.handlers[name], c.disks[name] = "http://"+listener.Addr().String(), handler, vfs.NewCrashableMem()
+}
+
+func (c *cluster) cut(severed func(from, to string) bool) { c.severed.Store(&severed) }
+
+// severable is a request's body that brings nothing while its link is cut.
+type severable struct {
+	io.ReadCloser
+	ctx context.Context
+	cut func() bool
+}
+
+func (s severable) Read(p []byte) (int, error) {
+	n, err := s.ReadCloser.Read(p)
+	for s.cut() && s.ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n, cmp.Or(s.ctx.Err(), err)
 }
 
 func (c *cluster) config(name string) replica.Config {
@@ -129,7 +159,7 @@ func (c *cluster) config(name string) replica.Config {
 func (c *cluster) open(name string) (*server, error) {
 	s, cfg := &server{}, c.config(name)
 	cfg.Machine = func(*replica.Group) (kv.Machine, replica.Observer) {
-		s.lists = append(s.lists, &list{})
+		s.lists = append(s.lists, &list{applying: &c.applying})
 		return s.lists[len(s.lists)-1], nil
 	}
 	var err error

@@ -28,6 +28,7 @@ type Group struct {
 	tasks    queue[*core.Task]
 	term     atomic.Uint64 // as last told to the observer
 	view     atomic.Pointer[view]
+	holders  holders
 	// arriving is those whom the core has not been told of yet, and readers the others, oldest first.
 	arriving atomic.Pointer[readers]
 	readers  []*readers
@@ -37,6 +38,9 @@ func newGroup(n *Node, id GroupID) *Group {
 	g := &Group{node: n, id: id, tasks: newQueue[*core.Task]()}
 	g.view.Store(&view{})
 	g.applier = core.Applier{Disk: n.disk, Observer: relay{g}, Lock: &g.lock}
+	if n.cfg.Locked != nil {
+		g.applier.Lock = &timedLock{RWMutex: &g.lock, report: n.cfg.Locked}
+	}
 	g.applier.Machine, g.observer = n.cfg.Machine(g)
 	return g
 }
@@ -79,7 +83,12 @@ type Proposal struct {
 func (g *Group) Propose(term uint64, entry []byte, tag any) (*Proposal, error) {
 	p := &Proposal{tag: tag, life: g.node.life, done: make(chan struct{})}
 	err := ErrNotLeader
-	if g.node.with(func(c *core.Node) { err = c.Propose(g.id, term, entry, p) }); err != nil {
+	g.node.inspect(func(c *core.Node) {
+		if err = c.Propose(g.id, term, entry, p); err == nil {
+			g.node.flushSoon()
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	return p, nil

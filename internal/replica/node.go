@@ -11,15 +11,19 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/reach"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 type (
@@ -77,13 +81,26 @@ type Config struct {
 	Client *http.Client
 	// Machine is called by Open once for each group. The Observer may be nil.
 	Machine func(*Group) (kv.Machine, Observer)
+	// Clock, if set, hears of the other servers' wall clocks before anything that they say can let this one take part.
+	Clock Clock
+	// Locked, if set, hears how long each change to a machine waited for its readers, and then kept them out.
+	Locked func(waited, held time.Duration)
 	// TrustDisk calls Trust once the other servers have had a few seconds to answer.
 	TrustDisk bool
+	// KeepLineage has Restore carry on the backup's Lineage.
+	KeepLineage bool
 
 	// The rest have defaults.
 	Log    *slog.Logger
 	Limits core.Limits
 	FS     vfs.FS
+}
+
+// Clock is a server's part in agreeing on the time.
+type Clock interface {
+	Wall() route.Time
+	// Hear takes the Wall of another member of a cluster of so many servers.
+	Hear(from roster.ID, wall route.Time, servers int)
 }
 
 func checkShards(shards int) error {
@@ -108,6 +125,11 @@ type Node struct {
 	groups      []*Group
 	writes      queue[*core.Write]
 	transports  [traffics]*http.Transport
+	relays      [traffics]*http.Transport // for what goes through a third server, which must not hold up that one's own
+	ways        atomic.Pointer[map[string]*way]
+	genesis     atomic.Pointer[roster.Genesis]
+	received    atomic.Uint64
+	started     time.Time
 	sends       chan struct{} // a token for each snapshot being sent
 	heavy       chan struct{} // and one for each heavy task that is running
 	checkpoints chan struct{} // and for each checkpoint being written
@@ -122,9 +144,15 @@ type Node struct {
 
 	mu        sync.Mutex // guards the rest, and each group's readers
 	core      *core.Node
+	reach     *reach.Map
 	links     map[linkKey]*link
 	addresses map[string]string
 	viewed    time.Time
+	lastRound time.Time
+	pacer     *time.Timer
+	// gathering is set while proposals wait for gatherer.
+	gathering bool
+	gatherer  *time.Timer
 }
 
 // Open starts a server's groups. It returns before they have leaders or have loaded their data.
@@ -137,14 +165,16 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, wake: make(chan struct{}, 1), sends: make(chan struct{}, snapshotsAtOnce), writes: newQueue[*core.Write](),
 		heavy: make(chan struct{}, (runtime.GOMAXPROCS(0)*5+7)/8), checkpoints: make(chan struct{}, (runtime.GOMAXPROCS(0)+7)/8),
-		links: map[linkKey]*link{}, addresses: map[string]string{},
+		links: map[linkKey]*link{}, addresses: map[string]string{}, reach: reach.New(roster.IDOf(cfg.Name)), started: time.Now(),
 	}
+	n.pacer, n.gatherer = time.AfterFunc(0, n.nudge), time.AfterFunc(0, n.nudge)
+	n.ways.Store(&map[string]*way{})
 	transport, ok := cfg.Client.Transport.(*http.Transport)
 	if !ok {
 		return nil, fmt.Errorf("the client's transport is a %T, not an *http.Transport", cfg.Client.Transport)
 	}
 	for i := range n.transports {
-		n.transports[i] = transport.Clone()
+		n.transports[i], n.relays[i] = clone(transport), clone(transport)
 	}
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.life, n.end = context.WithCancel(n.failed)
@@ -155,6 +185,7 @@ func Open(cfg Config) (*Node, error) {
 	if err := n.openCore(); err != nil {
 		return nil, errors.Join(cmp.Or(n.Err(), fmt.Errorf("%s: %w", cfg.Dir, err)), n.disk.Close())
 	}
+	n.genesis.Store(n.core.Genesis())
 	for id := range cfg.Shards + 1 {
 		n.groups = append(n.groups, newGroup(n, GroupID(id)))
 	}
@@ -195,10 +226,24 @@ func (n *Node) inspect(f func(*core.Node)) {
 	}
 }
 
-// with is inspect for an f that may give the core work.
+// with is inspect for an f that may give the core work. It hands that out at once: on a busy server,
+// waking another goroutine to do so can take longer than a packet does to cross the network.
 func (n *Node) with(f func(*core.Node)) {
-	n.inspect(f)
-	n.nudge()
+	n.inspect(func(c *core.Node) {
+		f(c)
+		n.flush(c)
+	})
+}
+
+// gatherFor is how long a proposal waits for those of other groups, with which it can share a packet and a sync.
+const gatherFor = 300 * time.Microsecond
+
+// flushSoon needs the core held.
+func (n *Node) flushSoon() {
+	if !n.gathering {
+		n.gathering = true
+		n.gatherer.Reset(gatherFor)
+	}
 }
 
 // nudge has the node's loop go round once more.
@@ -224,7 +269,7 @@ func (n *Node) run() {
 		select {
 		case <-n.wake:
 		case <-ticker.C:
-			n.inspect((*core.Node).Tick)
+			n.inspect(n.tick)
 		case <-trust:
 			n.Trust()
 		case <-n.life.Done():
@@ -238,7 +283,12 @@ func (n *Node) flush(c *core.Node) {
 	for _, g := range n.groups {
 		g.admit(c)
 	}
-	work := c.Flush()
+	if n.gathering {
+		n.gathering = false
+		n.gatherer.Stop()
+	}
+	work := n.flushPaced(c)
+	n.genesis.Store(c.Genesis())
 	if time.Since(n.viewed) >= viewEvery {
 		n.viewed = time.Now()
 		for _, g := range n.groups {
@@ -246,7 +296,7 @@ func (n *Node) flush(c *core.Node) {
 		}
 	}
 	for _, p := range work.Packets {
-		n.link(p.To, p.Lane).send(p)
+		n.dispatch(c, p)
 	}
 	n.writes.push(work.Writes...)
 	for _, t := range work.Tasks {
@@ -260,13 +310,31 @@ func (n *Node) flush(c *core.Node) {
 	}
 }
 
+// flushPaced lets a large catalog's leader confirm reads only so often.
+func (n *Node) flushPaced(c *core.Node) core.Work {
+	wait := roundEvery - time.Since(n.lastRound)
+	c.Pace(wait > 0)
+	work := c.Flush()
+	if work.Round && wait > 0 {
+		n.pacer.Reset(wait)
+	} else if work.Round {
+		n.lastRound = time.Now()
+	}
+	return work
+}
+
 func (n *Node) runWrites() {
 	for writes := range n.writes.batches(n.life) {
+		began := time.Now()
 		if err := core.Save(n.disk, writes); err != nil {
 			n.fail(err)
 			return
 		}
-		n.with(func(c *core.Node) { c.Written(writes) })
+		took := time.Since(began)
+		n.with(func(c *core.Node) {
+			n.reach.Synced(took)
+			c.Written(writes)
+		})
 	}
 }
 
@@ -280,21 +348,31 @@ func (n *Node) Status() Status {
 	return s
 }
 
+// Lineage returns a number that each restore changes, if this server knows its cluster yet.
+func (n *Node) Lineage() (lineage uint64, known bool) {
+	if genesis := n.genesis.Load(); genesis != nil {
+		return genesis.Lineage, true
+	}
+	return 0, false
+}
+
+// ReceivedBytes returns the size of all packets and beacons that have come.
+func (n *Node) ReceivedBytes() uint64 { return n.received.Load() }
+
 // DiskBytes returns the size of the server's data.
 func (n *Node) DiskBytes() uint64 { return n.disk.Bytes() }
 
 // Address returns the base URL at which this server reaches another, or "" if it knows none.
-func (n *Node) Address(name string) string {
-	address, given := n.cfg.Peers[name]
-	if !given {
-		n.inspect(func(c *core.Node) {
-			for _, s := range c.Roster().Servers {
-				n.addresses[s.Name] = s.Address
-			}
-			address = n.addresses[name]
-		})
-	}
+func (n *Node) Address(name string) (address string) {
+	n.inspect(func(c *core.Node) { address = n.address(c, name) })
 	return address
+}
+
+func (n *Node) address(c *core.Node, name string) string {
+	for _, s := range c.Roster().Servers {
+		n.addresses[s.Name] = s.Address
+	}
+	return strings.TrimSuffix(cmp.Or(n.cfg.Peers[name], n.addresses[name]), "/")
 }
 
 // Trust ends the wait for servers that have not answered since this one started. The operator vouches
@@ -320,8 +398,9 @@ func (n *Node) shutDown() error {
 	go func() {
 		n.inspect(nil) // no worker is started after this
 		n.workers.Wait()
-		for _, t := range n.transports {
-			t.CloseIdleConnections()
+		for kind := range traffics {
+			n.transports[kind].CloseIdleConnections()
+			n.relays[kind].CloseIdleConnections()
 		}
 		closed <- n.disk.Close()
 	}()

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/roster"
 )
 
 // Nothing that a reader calls takes the node's lock. Thousands of them would queue there ahead of Raft's packets and ticks.
@@ -12,6 +14,8 @@ import (
 const (
 	// viewEvery is how often, at most, readers' views are renewed.
 	viewEvery = 2 * time.Millisecond
+	// roundEvery spaces the rounds that confirm reads of a large cluster's catalog.
+	roundEvery = 8 * time.Millisecond
 	// readersKept bounds a group's requests under way.
 	readersKept = 1 << 15
 )
@@ -19,11 +23,15 @@ const (
 // view is what the core lately said of a group. It only steers calls: no answer rests on it.
 type view struct {
 	leader         string
+	holders        string
 	hosted, serves bool
 }
 
 func (g *Group) renewView(c *core.Node) {
 	v := view{leader: c.Name(c.Leader(g.id)), hosted: c.Hosts(g.id)}
+	if !v.hosted {
+		v.holders = g.holders.of(c, g.id)
+	}
 	if v.serves = v.hosted && !c.Lags(g.id); v != *g.view.Load() {
 		g.view.Store(new(v))
 	}
@@ -37,6 +45,26 @@ func (g *Group) Leader() (name string, ok bool) {
 
 // Hosted reports whether this server holds a copy of the group.
 func (g *Group) Hosted() bool { return g.view.Load().hosted }
+
+// Holders lists with commas the servers that hold the group if this one does not, the one that should lead first.
+func (g *Group) Holders() string { return g.view.Load().holders }
+
+// holders is worked out anew only when the roster changes.
+type holders struct {
+	roster *roster.Roster
+	names  string
+}
+
+func (h *holders) of(c *core.Node, id GroupID) string {
+	if r := c.Roster(); r != h.roster {
+		var names []string
+		for _, server := range r.Places[id] {
+			names = append(names, c.Name(server))
+		}
+		*h = holders{r, strings.Join(names, ",")}
+	}
+	return h.names
+}
 
 // Serves reports whether this server's copy is the one to read: it has one, and that does not lag far behind a leader's.
 func (g *Group) Serves() bool { return g.view.Load().serves }

@@ -115,6 +115,14 @@ func TestRestartWaitsForTheMissingServerUntilTrusted(t *testing.T) {
 	c.check()
 }
 
+func TestALargeCatalogIsReadAtEveryServer(t *testing.T) {
+	c := started(t, 1, "a", "b", "c", "d", "e", "f", "g")
+	for range 20 {
+		c.write(1)
+		c.check()
+	}
+}
+
 func TestServersComeAndGoUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, "a", "b", "c")
@@ -290,6 +298,7 @@ func TestEveryStoredFormatOpens(t *testing.T) {
 		_, err := vfs.Clone(vfs.Default, c.disks["a"], dir+"/data", "data/a")
 		c.must(err)
 		c.start("a")
+		c.settle()
 		c.check()
 		file, err := os.ReadFile(dir + "/backup")
 		c.must(err)

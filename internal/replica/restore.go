@@ -7,14 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
-	"changewatch.dev/changewatch/internal/codec"
 	"changewatch.dev/changewatch/internal/replica/disk"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/codec"
 )
 
 // Restore fills cfg.Dir, which must not exist or be empty, from a backup. That founds a new cluster of cfg.Peers.
@@ -48,8 +50,11 @@ func Restore(cfg Config, backup io.Reader) error {
 	if names, _ := cfg.FS.List(cfg.Dir); len(names) > 0 { // any other trouble shows when it is opened
 		return fmt.Errorf("%s is not empty: restore into a new directory", cfg.Dir)
 	}
-	genesis := &roster.Genesis{Cluster: header.Cluster, Roster: founders, Restored: true}
-	if err := withDisk(cfg, func(d *disk.Disk) error { return restoreGroups(d, from, cfg.Name, genesis) }); err != nil {
+	genesis := &roster.Genesis{Cluster: header.Cluster, Roster: founders, Restored: true, Lineage: header.Cluster}
+	if cfg.KeepLineage { // under another id, so that servers that were restored the other way cannot join it
+		genesis.Cluster, genesis.Lineage = header.Cluster^2, header.Lineage
+	}
+	if err := withDisk(cfg, disk.Open, func(d *disk.Disk) error { return restoreGroups(d, from, cfg.Name, genesis) }); err != nil {
 		return fmt.Errorf("%w; delete %s before trying again", err, cfg.Dir)
 	}
 	return nil
@@ -63,17 +68,14 @@ func readBackupHeader(from io.Reader) (header backupHeader, err error) {
 	if err != nil || header.Magic != backupMagic {
 		return header, errors.Join(errors.New("this is not a Changewatch backup"), err)
 	}
-	if header.Format != store.Format {
-		return header, fmt.Errorf("the backup has format %d, and this build reads format %d", header.Format, store.Format)
-	}
-	return header, nil
+	return header, store.CheckFormat("backup", header.Format)
 }
 
 // withDisk opens the data of a server that is not running, for use.
-func withDisk(cfg Config, use func(*disk.Disk) error) error {
+func withDisk(cfg Config, open func(vfs.FS, string, *slog.Logger, func(error)) (*disk.Disk, error), use func(*disk.Disk) error) error {
 	failed, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	d, err := disk.Open(cfg.FS, cfg.Dir, cfg.Log, fail)
+	d, err := open(cfg.FS, cfg.Dir, cfg.Log, fail)
 	if err != nil {
 		return err
 	}
@@ -105,13 +107,13 @@ func restoreGroups(d store.Disk, from io.Reader, name string, genesis *roster.Ge
 }
 
 // Salvage makes a backup from the directory of a stopped server, for when a majority is lost for good.
-// It lacks whatever only the others had. Of cfg it needs only Dir.
+// It lacks whatever only the others had, and changes nothing. Of cfg it needs only Dir.
 func Salvage(cfg Config, w io.Writer) error {
 	cfg = cfg.withDefaults()
 	if found, err := pebble.Peek(cfg.Dir, cfg.FS); err != nil || !found.Exists {
 		return errors.Join(fmt.Errorf("%s holds no server's data", cfg.Dir), err)
 	}
-	return withDisk(cfg, func(d *disk.Disk) error {
+	return withDisk(cfg, disk.OpenToRead, func(d *disk.Disk) error {
 		server, err := store.ReadServer(d)
 		if err != nil {
 			return err
@@ -121,7 +123,7 @@ func Salvage(cfg Config, w io.Writer) error {
 		}
 		view := d.View()
 		defer view.Close()
-		return writeBackup(w, len(server.Genesis.Roster.Places)-1, func(id GroupID, out io.Writer) error {
+		return writeBackup(w, len(server.Genesis.Roster.Places)-1, server.Genesis.Lineage, func(id GroupID, out io.Writer) error {
 			return store.Salvage(out, view, id)
 		})
 	})

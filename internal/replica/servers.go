@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,27 +31,24 @@ func (n *Node) SetReplicas(ctx context.Context, replicas int) error {
 	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r.WithReplicas(replicas) })
 }
 
+// changeRoster succeeds only once its own entry has committed.
 func (n *Node) changeRoster(ctx context.Context, change func(*roster.Roster) (*roster.Roster, error)) error {
-	var wanted *roster.Roster
-	var term uint64
+	var proposal store.Position
 	var refusal error
 	err := n.await(ctx, func(c *core.Node) bool {
-		term = c.Term(Catalog)
-		wanted, refusal = c.ChangeRoster(change)
+		proposal, refusal = c.ChangeRoster(change)
 		return !errors.Is(refusal, core.ErrChanging)
 	})
 	if err = errors.Join(err, refusal); err != nil {
 		return err
 	}
-	err = n.await(ctx, func(c *core.Node) bool {
-		if bytes.Equal(store.Encode(c.Roster()), store.Encode(wanted)) {
-			return true
-		}
-		if c.Term(Catalog) != term {
-			refusal = ErrUnknown
-			return true
-		}
-		return !c.ChangingRoster() // and a later change has followed it already
+	var committed bool
+	err = n.await(ctx, func(c *core.Node) (settled bool) {
+		settled, committed = c.Settled(proposal)
+		return settled || c.Term(Catalog) != proposal.Term
 	})
-	return errors.Join(err, refusal)
+	if err == nil && !committed {
+		return ErrUnknown
+	}
+	return err
 }

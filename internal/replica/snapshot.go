@@ -3,7 +3,6 @@ package replica
 import (
 	"bufio"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
@@ -29,7 +28,7 @@ func (n *Node) sendSnapshot(packet *core.Packet) {
 	err := n.post(to, snapshotPath, func(w *bufio.Writer) error {
 		view := n.disk.View()
 		defer view.Close()
-		if err := writePacket(w, packet); err != nil {
+		if err := writeParcel(w, &parcel{Packet: packet}); err != nil {
 			return err
 		}
 		return store.SendSnapshot(w, view, group)
@@ -42,11 +41,12 @@ func (n *Node) sendSnapshot(packet *core.Packet) {
 	n.with(func(c *core.Node) { c.SnapshotSent(packet, err == nil) })
 }
 
-func (n *Node) receiveSnapshot(from io.Reader) error {
-	packet, err := readPacket(from)
-	if err != nil {
-		return err
+func (n *Node) receiveSnapshot(from *bufio.Reader) error {
+	first, err := n.readParcel(from)
+	if err != nil || first.Packet == nil {
+		return errors.Join(errors.New("a snapshot must begin with its packet"), err)
 	}
+	packet := first.Packet
 	rows := store.Rows{Generation: store.Generation(rand.Uint64())}
 	var wanted bool
 	if n.with(func(c *core.Node) { rows.Group, wanted = c.WantsSnapshot(packet) }); !wanted {

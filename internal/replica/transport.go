@@ -9,24 +9,28 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"strings"
+	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/codec"
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
 const (
+	// Protocol is the version of all that servers say to each other. Those of two versions exchange nothing.
+	Protocol = "2"
 	// Path is where the Handler must be mounted.
-	Path = "/replica/"
+	Path = "/replica/v" + Protocol + "/"
+	// OtherProtocol is part of every release's refusal of a request in another version.
+	OtherProtocol = "of the protocol between servers"
 	// FromHeader names the server that sent a request.
 	FromHeader = "Changewatch-From"
 
-	packetsPath  = Path + "v1/packets"
-	snapshotPath = Path + "v1/snapshot"
-	backupPath   = Path + "v1/backup"
+	packetsPath  = Path + "packets"
+	snapshotPath = Path + "snapshot"
+	backupPath   = Path + "backup"
+	relayPath    = Path + "relay"
 
 	// linkBacklog is how many packets may wait for a link. More are lost, which Raft makes good.
 	linkBacklog = 1024
@@ -47,6 +51,7 @@ const (
 	urgentTraffic traffic = iota
 	logTraffic
 	bulkTraffic
+	callTraffic // other packages' requests, which come here only to be passed on
 	traffics
 )
 
@@ -59,16 +64,25 @@ func HTTP2() *http.HTTP2Config {
 	}
 }
 
+// clone also copies the list of protocols, which Clone leaves shared and each transport's first request appends to.
+func clone(t *http.Transport) *http.Transport {
+	if t = t.Clone(); t.TLSClientConfig != nil {
+		t.TLSClientConfig.NextProtos = slices.Clone(t.TLSClientConfig.NextProtos)
+	}
+	return t
+}
+
 // Handler serves the other servers. It believes them, so the HTTP server must admit no one else to Path.
 func (n *Node) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+packetsPath, n.serve(n.receivePackets))
 	mux.Handle("POST "+snapshotPath, n.serve(n.receiveSnapshot))
 	mux.HandleFunc("GET "+backupPath+"/{group}", n.serveBackup)
+	mux.HandleFunc(relayPath+"/{traffic}/{server}/{path...}", n.serveRelay)
 	return mux
 }
 
-func (n *Node) serve(receive func(io.Reader) error) http.HandlerFunc {
+func (n *Node) serve(receive func(*bufio.Reader) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		defer context.AfterFunc(n.life, func() { _ = r.Body.Close() })() // to end a read under way
 		if err := receive(bufio.NewReaderSize(r.Body, linkBuffer)); err != nil {
@@ -77,51 +91,74 @@ func (n *Node) serve(receive func(io.Reader) error) http.HandlerFunc {
 	}
 }
 
-func (n *Node) receivePackets(from io.Reader) error {
+func (n *Node) dispatch(c *core.Node, packet *core.Packet) {
+	p := &parcel{Packet: packet}
+	if packet.Report != nil && n.cfg.Clock != nil {
+		p.Wall = n.cfg.Clock.Wall()
+	}
+	n.linkFor(packet, n.way(c.Name(packet.To)).Via).send(p)
+}
+
+func (n *Node) receivePackets(from *bufio.Reader) error {
+	var said []store.Incarnation
 	for n.life.Err() == nil {
-		packet, err := readPacket(from)
+		p, err := n.readParcel(from)
 		if err != nil {
+			n.nudge()
 			return err
 		}
-		n.with(func(c *core.Node) { c.Receive(packet) })
+		if p.Packet != nil {
+			if p.Packet.Incarnations != nil {
+				said = p.Packet.Incarnations
+			}
+			p.Packet.Incarnations = said
+		}
+		if receive := func(c *core.Node) { n.receive(c, p) }; store.HasFrame(from) {
+			n.inspect(receive) // the answers to those behind it can share its packet
+		} else {
+			n.with(receive)
+		}
 	}
 	return ErrStopped
 }
 
-func readPacket(r io.Reader) (*core.Packet, error) {
-	frame, err := store.ReadFrame(r)
-	if err != nil {
-		return nil, err
+func (n *Node) receive(c *core.Node, p *parcel) {
+	if p.Beacon != nil {
+		n.reach.Hear(n.mono(), p.Beacon)
+		return
 	}
-	packet := &core.Packet{}
-	return packet, codec.Unmarshal(frame, packet)
-}
-
-func writePacket(w io.Writer, packet *core.Packet) error {
-	frame, err := codec.Marshal(packet)
-	if err != nil {
-		return err
+	c.Receive(p.Packet)
+	if p.Wall != 0 && n.cfg.Clock != nil {
+		if members := c.Roster().Staying(); slices.Contains(members, p.Packet.From) {
+			n.cfg.Clock.Hear(p.Packet.From, p.Wall, len(members))
+		}
 	}
-	return store.WriteFrame(w, frame)
 }
 
 // call makes one request of another server, and returns the body of a good response.
-func (n *Node) call(ctx context.Context, kind traffic, to, method, path string, body io.Reader) (io.ReadCloser, error) {
+func (n *Node) call(ctx context.Context, kind traffic, w *way, to, method, path string, body io.Reader) (io.ReadCloser, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	connecting := time.AfterFunc(connectLimit, func() { giveUp(errors.New("no connection could be made in time")) })
 	defer connecting.Stop()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connecting.Stop() }})
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.Address(to), "/")+path, body)
+	base, transport := w.prefix(to, kind), n.relays[kind]
+	if base == "" {
+		base, transport = n.Address(to), n.transports[kind]
+	}
+	request, err := http.NewRequestWithContext(ctx, method, base+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set(FromHeader, n.cfg.Name)
-	response, err := n.transports[kind].RoundTrip(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
 		reason, err := io.ReadAll(io.LimitReader(response.Body, 1000))
+		if bytes.Contains(reason, []byte(OtherProtocol)) {
+			n.inspect(func(c *core.Node) { c.OtherRelease(roster.IDOf(to)) })
+		}
 		return nil, errors.Join(fmt.Errorf("%s answered %s: %s", to, response.Status, bytes.TrimSpace(reason)), err, response.Body.Close())
 	}
 	return response.Body, nil
@@ -139,129 +176,11 @@ func (n *Node) post(to, path string, write func(*bufio.Writer) error) error {
 		w := bufio.NewWriterSize(pipe, linkBuffer)
 		pipe.CloseWithError(errors.Join(write(w), w.Flush()))
 	}()
-	response, err := n.call(ctx, bulkTraffic, to, http.MethodPost, path, body)
+	response, err := n.call(ctx, bulkTraffic, n.way(to), to, http.MethodPost, path, body)
 	if err == nil {
 		err = response.Close()
 	}
 	cancel()
 	<-written
 	return err
-}
-
-type linkKey struct {
-	to   roster.ID
-	lane int
-}
-
-// link carries one lane's packets to one server, in the body of one long request.
-// HTTP/2 takes turns between requests, so a group's large entries delay no other lane.
-type link struct {
-	node    *Node
-	to      string
-	kind    traffic
-	packets chan *core.Packet
-}
-
-func (n *Node) link(to roster.ID, lane int) *link {
-	key := linkKey{to, lane}
-	if n.links[key] == nil {
-		n.links[key] = &link{node: n, to: n.core.Name(to), kind: min(traffic(lane), logTraffic), packets: make(chan *core.Packet, linkBacklog)}
-		n.workers.Go(n.links[key].run)
-	}
-	return n.links[key]
-}
-
-func (l *link) send(p *core.Packet) {
-	select {
-	case l.packets <- p:
-	default:
-	}
-}
-
-func (l *link) run() {
-	var complained time.Time
-	for life := l.node.life; ; {
-		var first *core.Packet
-		select {
-		case first = <-l.packets:
-		case <-life.Done():
-			return
-		}
-		err := l.stream(first)
-		if l.kind == urgentTraffic && life.Err() == nil && time.Since(complained) > time.Minute {
-			complained = time.Now()
-			l.node.cfg.Log.Warn("cannot reach a server", "server", l.to, "error", err)
-		}
-		for len(l.packets) > 0 { // stale by now
-			<-l.packets
-		}
-		time.Sleep(redialAfter)
-	}
-}
-
-// feed is the body of a link's request. The request's own goroutine takes packets from it, which saves waking another.
-type feed struct {
-	*link
-	ctx   context.Context
-	end   context.CancelFunc
-	next  *core.Packet
-	ready bytes.Buffer
-	// due is when the next packets may leave.
-	due time.Time
-}
-
-func (f *feed) Read(p []byte) (int, error) {
-	if f.ready.Len() == 0 {
-		if err := f.fill(); err != nil {
-			return 0, err
-		}
-	}
-	return f.ready.Read(p)
-}
-
-// fill waits for a packet, and adds those that are waiting behind it.
-func (f *feed) fill() error {
-	if f.ready.Cap() > 8*linkBuffer {
-		f.ready = bytes.Buffer{}
-	}
-	time.Sleep(time.Until(f.due))
-	if f.next == nil {
-		select {
-		case f.next = <-f.packets:
-		case <-f.ctx.Done():
-			return f.ctx.Err()
-		}
-	}
-	if f.kind == urgentTraffic {
-		f.due = time.Now().Add(urgentEvery)
-	}
-	for f.next != nil && f.ready.Len() < linkBuffer {
-		if err := writePacket(&f.ready, f.next); err != nil {
-			return err
-		}
-		select {
-		case f.next = <-f.packets:
-		default:
-			f.next = nil
-		}
-	}
-	return nil
-}
-
-func (f *feed) Close() error {
-	f.end()
-	return nil
-}
-
-// stream sends packets until the request fails.
-func (l *link) stream(first *core.Packet) error {
-	f := &feed{link: l, next: first}
-	ctx, cancel := context.WithCancel(l.node.life)
-	defer cancel()
-	f.ctx, f.end = context.WithCancel(ctx)
-	response, err := l.node.call(ctx, l.kind, l.to, http.MethodPost, packetsPath, f)
-	if err != nil {
-		return err
-	}
-	return response.Close()
 }

@@ -30,3 +30,13 @@ func TestAddressesKeepTheNumbersThatTheyCameBy(t *testing.T) {
 		t.Error("the addresses are not listed by their numbers")
 	}
 }
+
+// Among so many, some are sure to share their 32 bits of hash.
+func TestIPv6AddressesThatHashAlikeAreToldApart(t *testing.T) {
+	var n route.Numbering
+	for i := range uint32(400_000) {
+		if got := n.Add(route.Addr{0: 0x20, 13: byte(i >> 16), byte(i >> 8), byte(i)}); got != i {
+			t.Fatalf("address %d got number %d", i, got)
+		}
+	}
+}

@@ -19,7 +19,7 @@ type Stop uint8
 const (
 	// Gap means that the trace gave up, or that its source does not say. The route may go on unseen.
 	Gap Stop = iota
-	// Reached means that the last hop is the destination.
+	// Reached means that the last hop is the destination, whichever of its addresses it answered from.
 	Reached
 	// Unreachable means that the last hop refused the packet; Route.Code has its ICMP code.
 	Unreachable
@@ -37,6 +37,14 @@ func (s Stop) String() string {
 
 // Broken reports whether packets are known not to arrive.
 func (s Stop) Broken() bool { return s == Unreachable || s == Loop || s == Dark }
+
+// PortUnreachable returns the ICMP code with which dest answers a UDP probe that has arrived.
+func PortUnreachable(dest Addr) uint8 {
+	if dest.IP().Is4() {
+		return 3
+	}
+	return 4
+}
 
 // Route is what one flow crosses. Hops[i] answered TTL i+1, and the last hop is never Silent.
 type Route struct {

@@ -61,7 +61,7 @@ func Diff(prev, next Route) []Zone {
 			continue
 		}
 		if ended && !endsDiffer(prev, next, len(a)-i, len(b)-j) {
-			return zones
+			return append(zones, turnabout(prev, next, len(a)-i == len(b)-j)...)
 		}
 		i, j = meet(a, b, z.OldAt, z.NewAt)
 		z.Old, z.New = a[z.OldAt:i], b[z.NewAt:j]
@@ -81,6 +81,20 @@ func endsDiffer(prev, next Route, prevRest, nextRest int) bool {
 		return s == Reached || s == Unreachable || s == Dark || s == Loop && prev.Stop != next.Stop
 	}
 	return prevRest > 0 && final(next.Stop) || nextRest > 0 && final(prev.Stop)
+}
+
+// turnabout returns a zone of the last hop alone, if that has begun or ceased to refuse packets.
+func turnabout(prev, next Route, level bool) []Zone {
+	i, j := len(prev.Hops), len(next.Hops)
+	refuses := prev.Stop == Unreachable || next.Stop == Unreachable
+	if !level || min(i, j) == 0 || !refuses || prev.Stop.Broken() == next.Stop.Broken() {
+		return nil
+	}
+	z := Zone{Old: prev.Hops[i-1:], New: next.Hops[j-1:], OldAt: i - 1, NewAt: j - 1}
+	if prev.At(i-1) == next.At(j-1) {
+		z.Branch = prev.At(i - 1)
+	}
+	return []Zone{z}
 }
 
 // meet finds the first answering hop of b[j:] that is also in a[i:]. If there is none it returns both lengths.

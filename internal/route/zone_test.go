@@ -36,6 +36,12 @@ func TestDiff(t *testing.T) {
 		{"never rejoins", "abc", "axy", "a[bc>xy]*"},
 		{"gone dark", "abcd.", "ab!", "b[cd>]*"},
 		{"lit again", "ab!", "abcd.", "b[>cd]*"},
+		{"refused", "abcd.", "abb#", "b[cd>b]*"},
+		{"forwarded again", "ab#", "abcd.", "b[>cd]*"},
+		{"forwarded again to a silent host", "ab#", "ab", "a[b>b]*"},
+		{"refused by the destination", "abc.", "abc#", "b[c>c]*"},
+		{"accepted again", "abc#", "abc.", "b[c>c]*"},
+		{"a refusal that is rationed", "ab#", "ab!", ""},
 		{"a repeat is no loop", "abbc.", "abbc.", ""},
 		{"a tunnel that grows keeps the zone at the tunnel", "abcdef.", "abxcdef.", "b[>x]c"},
 	} {

@@ -2,50 +2,44 @@ package server
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"net/http"
+	"strconv"
 	"time"
 
-	"changewatch.dev/changewatch/internal/link"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
-// clockWait is how long a starting server waits for its peers to tell the time.
-const clockWait = 300 * time.Millisecond
+func (r *replicas) tendClock() { r.clock.Tend(len(r.node.Status().Servers) == 1) }
 
-const askWallClock link.Method[struct{}, route.Time] = PeerPath + "v1/WallClock"
-
-func (s *Server) wallClockHere(context.Context, *struct{}) (*route.Time, error) {
-	return new(route.TimeOf(s.cfg.WallClock())), nil
+// onceTimed holds back work that logs entries unasked, until more than a new lone server's wall clock tells the time.
+func (r *replicas) onceTimed(ctx context.Context, work func(context.Context)) func() {
+	return func() {
+		for !r.clock.Set() && r.clock.Lone() && ctx.Err() == nil {
+			time.Sleep(leaderPoll)
+		}
+		work(ctx)
+	}
 }
 
-// startingTime is the wall clock, held back to the median of the servers' wall clocks if it is ahead of that.
-// Starting behind is put right by the first entry of any log. Starting ahead would move the cluster's clock for good.
-func startingTime(cfg Config, peers *link.Net) route.Time {
-	ctx, cancel := context.WithTimeout(context.Background(), clockWait)
-	defer cancel()
-	ahead := []time.Duration{0}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, peer := range cfg.Peers {
-		if peer == cfg.Advertise {
-			continue
+func (r *replicas) keepTime(ctx context.Context) {
+	for ticks := time.Tick(time.Second); ; r.tendClock() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
 		}
-		asking.Go(func() {
-			if theirs, err := askWallClock.Call(ctx, peers, peer, &struct{}{}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				ahead = append(ahead, route.TimeOf(cfg.WallClock()).Sub(*theirs))
+	}
+}
+
+// hearCallers comes before the gate, which needs the time. A caller can only confirm this server's wall clock, or fail to.
+func (r *replicas) hearCallers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if r.clock.Lone() {
+			if ms, _ := strconv.ParseInt(req.Header.Get(link.ClockHeader), 10, 64); ms > 0 {
+				r.clock.HearCaller(route.TimeOf(time.UnixMilli(ms)))
 			}
-		})
-	}
-	asking.Wait()
-	slices.Sort(ahead)
-	wall := route.TimeOf(cfg.WallClock())
-	// A lead this small may be no more than the time that the answers took.
-	if lead := ahead[len(ahead)/2]; lead > clockWait {
-		cfg.Log.Warn("this server's wall clock is ahead of its peers', so it goes by theirs", "ahead", lead)
-		return wall.Add(-lead)
-	}
-	return wall
+		}
+		next.ServeHTTP(w, req)
+	})
 }

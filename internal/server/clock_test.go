@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -10,26 +11,75 @@ import (
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
 
-func TestAServerThatStartsAheadDoesNotMoveTheClusterClock(t *testing.T) {
-	t.Parallel()
-	c := servertest.Start(t, 3, server.Config{})
-	c.Stop(2)
-	cfg := c.Config(2)
-	cfg.WallClock = func() time.Time { return time.Now().Add(24 * time.Hour) }
-	s, err := server.Open(cfg)
-	if err != nil {
-		t.Fatal(err)
+const tenDays = 10 * 24 * time.Hour
+
+func offBy(d time.Duration) func(*server.Config) {
+	return func(cfg *server.Config) { cfg.WallClock = func() time.Time { return time.Now().Add(d) } }
+}
+
+// distant makes each connection take as long as a handshake with another continent.
+func distant(cfg *server.Config) {
+	cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(400 * time.Millisecond)
+		return (&net.Dialer{}).DialContext(ctx, network, address)
 	}
-	ctx, stop := context.WithCancel(t.Context())
-	done := make(chan error)
-	go func() { done <- s.Run(ctx) }()
+}
+
+// wantRightTime has an entry dated, so that a wrong clock would last, and then asks each server for the time.
+func wantRightTime(t *testing.T, c *servertest.Cluster) {
+	t.Helper()
 	c.AwaitReady()
-	status, err := s.GetStatus(ctx, &api.GetStatusRequest{})
-	if off := time.Until(status.GetAsOf().AsTime()); err != nil || off.Abs() > time.Hour {
-		t.Errorf("its clock is off by %v (%v)", off, err)
+	for _, address := range c.Addresses {
+		ack, err := c.Dial(address).SetPaused(t.Context(), &api.SetPausedRequest{Paused: true})
+		if off := time.Until(ack.GetAsOf().AsTime()); err != nil || off.Abs() > time.Hour {
+			t.Fatalf("the clock of %s is off by %v (%v)", address, off, err)
+		}
 	}
-	stop()
-	if err := <-done; err != nil {
-		t.Error(err)
+}
+
+func TestOneWrongWallClockDoesNotMoveTheClusters(t *testing.T) {
+	for name, off := range map[string]time.Duration{"ahead": tenDays, "behind": -tenDays} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := servertest.Plan(t, 3, server.Config{Shards: 1})
+			c.Configure(0, offBy(off))
+			for i := range 3 { // the wrong one has nobody to ask, when the cluster is founded
+				c.Run(i)
+			}
+			wantRightTime(t, c)
+
+			c.Stop(0)
+			c.Configure(0, distant)
+			c.Run(0)
+			wantRightTime(t, c)
+
+			for i := range 3 {
+				c.Stop(i)
+			}
+			for i := range 3 { // and after all were down
+				c.Run(i)
+			}
+			wantRightTime(t, c)
+		})
 	}
+}
+
+func TestALoneServersWrongWallClockNeedsACallerToAgree(t *testing.T) {
+	t.Parallel()
+	c := servertest.Plan(t, 1, server.Config{Shards: 1})
+	c.Configure(0, offBy(tenDays))
+	for range 2 {
+		c.Run(0)
+		wantRightTime(t, c)
+		c.Stop(0)
+	}
+}
+
+func TestALoneServerDatesNothingBeforeItsFirstCaller(t *testing.T) {
+	t.Parallel()
+	c := servertest.Plan(t, 1, server.Config{Shards: 1})
+	c.Configure(0, offBy(tenDays))
+	c.Run(0)
+	time.Sleep(2 * time.Second) // it elects itself meanwhile
+	wantRightTime(t, c)
 }

@@ -12,7 +12,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/replica"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 type rosterChange struct {
@@ -34,13 +35,14 @@ func (s *Server) RemoveServer(ctx context.Context, req *api.RemoveServerRequest)
 }
 
 func (s *Server) changeRoster(ctx context.Context, change *rosterChange) (*api.Ack, error) {
-	if _, err := callLeader(ctx, s, &s.replicas.catalog.member, changeRoster, s.changeRosterHere, change); err != nil {
+	at, err := callLeader(ctx, s, &s.replicas.catalog.member, changeRoster, s.changeRosterHere, change)
+	if err != nil {
 		return nil, err
 	}
-	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
+	return &api.Ack{AsOf: wire.Stamp(*at)}, nil
 }
 
-func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ *struct{}, err error) {
+func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ *route.Time, err error) {
 	if change.Remove {
 		err = s.Node().RemoveServer(ctx, change.Address)
 	} else {
@@ -48,7 +50,7 @@ func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ 
 	}
 	switch {
 	case err == nil:
-		return &struct{}{}, nil
+		return new(s.replicas.Now()), nil
 	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, replica.ErrUnknown), errors.Is(err, replica.ErrStopped):
 		return nil, unavailable("%w", err)
 	}

@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
-	"changewatch.dev/changewatch/internal/auth"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/replica"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/server/auth"
+	"changewatch.dev/changewatch/internal/server/feed"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // DefaultListen is on loopback, so that nothing is exposed until an operator says so.
@@ -37,17 +38,22 @@ type Config struct {
 	Shards, Replicas int
 	// TrustDisk lets the server take part without its peers having shown it what it may have forgotten.
 	TrustDisk bool
+	// KeepCredentials has Restore leave in force the backup's tokens and enrolments, even those revoked since.
+	KeepCredentials bool
 
-	// Strategy, Seed and HopCap go to each shard's planner.
-	Strategy string
-	Seed     uint64
-	HopCap   int
+	// Strategy is nil but in the lab.
+	Strategy lead.Strategy
+	// Seed and HopCap go to each shard's planner.
+	Seed   uint64
+	HopCap int
 	// Budget is the probes a second of vantage points for which no operator has set one.
 	Budget int
 	// RetainDays is how long history and closed events are kept. Zero leaves the cluster's setting as it is.
 	RetainDays int
 	// Alerts can be replaced later, with SetAlerts.
 	Alerts alert.Config
+	// Feeds are where routers tell of their own changes.
+	Feeds feed.Config
 
 	// KeyFile holds the cluster's key. Without one the server speaks plain HTTP, takes no credentials and keeps to loopback.
 	KeyFile string
@@ -55,7 +61,7 @@ type Config struct {
 	PageCert, PageKey string
 
 	Dial link.DialFunc
-	// WallClock is read only to start the cluster clock, here or at a peer.
+	// WallClock is this server's opinion of the time, which counts only when others share it.
 	WallClock func() time.Time
 	Log       *slog.Logger
 
@@ -72,7 +78,6 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	c.Advertise = cmp.Or(c.Advertise, c.Listen)
 	c.Shards = cmp.Or(c.Shards, shard.DefaultCount)
-	c.Strategy = cmp.Or(c.Strategy, plan.Strategies[0])
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.WallClock == nil {
 		c.WallClock = time.Now
@@ -130,8 +135,6 @@ func (c Config) check() error {
 		return errors.New("a server needs a data directory")
 	case !slices.Contains(c.Peers, c.Advertise):
 		return fmt.Errorf("the peers (%s) must include this server's advertised address, %s", strings.Join(c.Peers, ", "), c.Advertise)
-	case !slices.Contains(plan.Strategies, c.Strategy):
-		return fmt.Errorf("there is no strategy %q: choose from %s", c.Strategy, strings.Join(plan.Strategies, ", "))
 	case c.Shards < 1 || c.Shards > replica.MaxShards:
 		return fmt.Errorf("a cluster has 1 to %d shards, not %d", replica.MaxShards, c.Shards)
 	case c.Replicas < 0 || c.RetainDays < 0 || c.HopCap < 0:
@@ -141,7 +144,7 @@ func (c Config) check() error {
 	case (c.PageCert == "") != (c.PageKey == "") || c.PageCert != "" && c.KeyFile == "":
 		return errors.New("a certificate for the page needs its key, and a cluster key")
 	}
-	return nil
+	return c.Feeds.Check()
 }
 
 // checkAddress accepts a host:port at which one server can reach another.

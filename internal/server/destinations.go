@@ -3,14 +3,15 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/codec"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // commonKey names the catalog's setting that holds the destinations of new vantage points, sorted.
@@ -19,7 +20,7 @@ const commonKey = "destinations"
 // UpdateDestinations adds and removes destinations.
 func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
 	vps, errVPs := parseEach(req.GetVantagePoints(), wire.ParseVP)
-	remove, errRemove := parseEach(req.GetRemove(), wire.ParseAddr)
+	remove, errRemove := parseEach(req.GetRemove(), wire.ParseDest)
 	add, labels, err := parseDestinations(req.GetAdd())
 	if err := cmp.Or(errVPs, errRemove, err); err != nil {
 		return nil, err
@@ -44,20 +45,41 @@ func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinat
 	if err := s.commitToShards(ctx, entries, nil); err != nil {
 		return nil, err
 	}
-	return s.commit(ctx, &catalog.Entry{Labels: labels})
+	entry := &catalog.Entry{Labels: labels}
+	if len(vps) == 0 {
+		entry.Removed = remove
+	}
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) {
+		entry.Returned = slices.DeleteFunc(slices.Clone(add), func(dest route.Addr) bool { return !c.Retired(dest) })
+	}); err != nil {
+		return nil, err
+	}
+	return s.commit(ctx, entry)
 }
 
 func parseDestinations(list []*api.Destination) (addrs []route.Addr, labels []catalog.Labelled, err error) {
 	for _, d := range list {
-		addr, err := wire.ParseAddr(d.GetAddress())
+		addr, err := wire.ParseDest(d.GetAddress())
 		if err != nil {
 			return nil, nil, invalid("%w", err)
+		}
+		if err := checkDestinationLabels(d.GetLabels()); err != nil {
+			return nil, nil, invalid("%s: %w", addr, err)
 		}
 		if addrs = append(addrs, addr); len(d.GetLabels()) > 0 {
 			labels = append(labels, catalog.Labelled{Dest: addr, Labels: d.GetLabels()})
 		}
 	}
 	return addrs, labels, nil
+}
+
+func checkDestinationLabels(labels map[string]string) error {
+	if text, given := labels[catalog.WeightLabel]; given {
+		if _, ok := catalog.ParseWeight(text); !ok {
+			return fmt.Errorf("the weight %.80q is not a plain number of zero or more", text)
+		}
+	}
+	return wire.CheckLabels(labels)
 }
 
 func (s *Server) editCommon(ctx context.Context, add, remove []route.Addr) error {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/lab/rival"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -20,7 +20,7 @@ func TestDeferredPathsAreListedWithTheirReasonsAndTakenUp(t *testing.T) {
 	} {
 		t.Run(strategy, func(t *testing.T) {
 			t.Parallel()
-			c, ctx := servertest.Start(t, 1, server.Config{Strategy: strategy}), t.Context()
+			c, ctx := servertest.Start(t, 1, server.Config{Strategy: must(rival.Named(strategy))}), t.Context()
 			network := c.Probe("ams", "fra")
 			const crossing, excluded = servertest.Dests / 2, 8
 			count := func(states ...api.PathState) int {
@@ -40,14 +40,15 @@ func TestDeferredPathsAreListedWithTheirReasonsAndTakenUp(t *testing.T) {
 				})
 			}
 
-			network.Away.Store(route.VP("fra"), true)
+			back := network.Away("fra")
+			defer back()
 			network.WestDown.Store(true)
 			must(c.Client.Hint(ctx, &api.HintRequest{Hops: []string{servertest.West}}))
 			await(crossing, reason.away)
 			explained("taken up when it returns")
 
 			must(c.Client.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: []string{"203.0.113.0/28"}}))
-			network.Away.Clear()
+			back()
 			await(crossing-excluded, api.PathState_PATH_STATE_CHANGED)
 			await(excluded, reason.excluded)
 			explained("destination is excluded")

@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // health answers 200 if check passes, and otherwise 503 with the reason, in a form that Connect clients can read.
@@ -21,6 +23,21 @@ func health(check func(context.Context) error) http.HandlerFunc {
 			return
 		}
 		fmt.Fprintln(w, "ok")
+	}
+}
+
+// namingHolders tells a client that asked about a path where its shard is, if that is not here.
+func (s *Server) namingHolders() connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			res, err := next(ctx, req)
+			if vp := link.VantagePointOf(req.Any()); vp != "" && err == nil {
+				if holders := s.replicas.shards[s.shardOf(route.VP(vp))].group.Holders(); holders != "" {
+					res.Header().Set(link.HoldersHeader, holders)
+				}
+			}
+			return res, err
+		}
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
-	"changewatch.dev/changewatch/internal/shard"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // recordsAtOnce is the most records in one entry. Applying more would hold up the shard's results.
@@ -79,6 +79,9 @@ func (s *Server) commitToShards(ctx context.Context, entries map[int][]shard.Ent
 		group.Go(func() error {
 			for _, e := range list {
 				out, err := s.commitToShard(ctx, index, e)
+				for err == nil && out.Unfinished {
+					out, err = s.commitToShard(ctx, index, shard.Entry{Tracking: &shard.Tracking{VPs: e.Tracking.VPs, Remove: e.Tracking.Remove}})
+				}
 				if err != nil {
 					return err
 				}

@@ -1,26 +1,29 @@
 package server
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/plan"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
 	// roundEvery spaces a shard's log entries. An entry costs far more than the results in it do.
+	// A server's shards keep one beat, so that their entries share packets and syncs of the disk.
 	roundEvery = 20 * time.Millisecond
 	// ordersWait is how long acknowledgements wait for the planner to add orders. Later ones go with the next reply.
 	ordersWait = 8 * time.Millisecond
+	// queuedCalls may wait for the beat without waking anyone.
+	queuedCalls = 256
 )
 
 // leader runs a lead.Leader for each term in which this server leads one shard.
@@ -37,12 +40,13 @@ type leader struct {
 
 // syncCall is a prober's call on its way through a round. Its channel is closed without a reply if the round fails.
 type syncCall struct {
+	term    *term
 	request *probe.SyncRequest
 	reply   chan probe.SyncReply
 }
 
 func newLeader(s *Server, sh *shardReplica) *leader {
-	return &leader{server: s, shard: sh, calls: make(chan *syncCall), tasks: make(chan task), turn: make(chan struct{}, 1)}
+	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: make(chan task), turn: make(chan struct{}, 1)}
 }
 
 // sync serves a prober's call.
@@ -58,7 +62,7 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	if err := lead.Check(s.replicas.Now(), req); err != nil {
 		return nil, invalid("%w", err)
 	}
-	call := &syncCall{req, make(chan probe.SyncReply, 1)}
+	call := &syncCall{term, req, make(chan probe.SyncReply, 1)}
 	if err := hand(ctx, l, term, l.calls, call); err != nil {
 		return nil, err
 	}
@@ -68,6 +72,8 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 			return nil, l.shard.notLeader()
 		}
 		return &reply, nil
+	case <-term.ctx.Done():
+		return nil, l.shard.notLeader()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -115,6 +121,8 @@ type office struct {
 	stored, planned, decided signal
 	// deciding is set while the planner is too busy to make orders.
 	deciding atomic.Bool
+	// turnBegan is when the planner last got a core.
+	turnBegan time.Time
 }
 
 type signal chan struct{}
@@ -138,7 +146,7 @@ func (l *leader) serve(t *term) (err error) {
 	}
 	l.current.Store(o.lead)
 	defer l.current.Store(nil)
-	planner.Go(o.plan)
+	planner.Go(o.keepPlanning)
 	for last := time.Now(); err == nil; {
 		calls := o.gather(last)
 		last = time.Now()
@@ -150,48 +158,41 @@ func (l *leader) serve(t *term) (err error) {
 	return err
 }
 
-func (o *office) takeOver() (err error) {
+func (o *office) takeOver() error {
 	r, cfg, t := o.server.replicas, o.server.cfg, o.term
-	for r.catalog.group.Read(t.ctx) != nil { // a server that has just joined may lead a shard before it holds the catalog
+	// A server that has just joined may lead a shard before it holds the catalog.
+	for _, err := r.FreshCatalog(t.ctx); err != nil; _, err = r.FreshCatalog(t.ctx) {
 		if !t.live() {
 			return t.ctx.Err()
 		}
 		time.Sleep(leaderPoll)
 	}
-	// The shard may not be taken while the catalog is held. So the leader starts from the origins alone, and is then briefed.
-	bare := catalog.New()
-	r.Catalog(func(c *catalog.State) { bare.Do(&catalog.Entry{Origins: c.Origins()}) })
-	ended := o.during(func() {
-		o.lead, err = lead.New(lead.Config{
-			Plan: plan.Config{Strategy: cfg.Strategy, Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
-			Term: probe.Term(t.number), Budget: cfg.Budget,
-		}, o.shard.state, bare, r.now())
-	})
-	if err = cmp.Or(ended, err); err == nil {
-		r.Catalog(o.lead.Brief)
+	if err := o.during(func() {
+		o.lead = lead.Unplanned(lead.Config{
+			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
+			Term: probe.Term(t.number), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
+		}, o.shard.state, r.now())
+	}); err != nil {
+		return err
 	}
-	return err
+	r.Catalog(o.lead.Brief)
+	return nil
 }
 
 // gather collects calls until the next round is due.
 func (o *office) gather(last time.Time) (calls []*syncCall) {
 	due := time.NewTimer(time.Until(last.Add(lead.DecideEvery)))
 	defer due.Stop()
-	for {
-		select {
-		case c := <-o.calls:
-			calls = append(calls, c)
-		case <-o.decided:
-		case <-o.term.ctx.Done():
-			return calls
-		case <-due.C:
-			return calls
-		}
-		due.Reset(time.Until(last.Add(roundEvery)))
-		if time.Since(last) >= roundEvery {
-			return o.waiting(calls)
-		}
+	select {
+	case c := <-o.calls:
+		calls = append(calls, c)
+	case <-o.decided:
+	case <-o.term.ctx.Done():
+	case <-due.C:
 	}
+	started := o.server.replicas.started
+	time.Sleep(time.Until(started.Add(last.Sub(started).Truncate(roundEvery) + roundEvery)))
+	return slices.DeleteFunc(o.waiting(calls), func(c *syncCall) bool { return !c.term.live() })
 }
 
 func (o *office) waiting(calls []*syncCall) []*syncCall {
@@ -199,6 +200,7 @@ func (o *office) waiting(calls []*syncCall) []*syncCall {
 		select {
 		case c := <-o.calls:
 			calls = append(calls, c)
+		case <-o.decided:
 		default:
 			return calls
 		}

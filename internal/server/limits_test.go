@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"testing"
@@ -23,6 +25,51 @@ func (l oneConn) Accept() (net.Conn, error) {
 }
 func (oneConn) Close() error   { return nil }
 func (oneConn) Addr() net.Addr { return &net.TCPAddr{} }
+
+// frozen is the connection of a process that is stopped until a time.
+type frozen struct {
+	net.Conn
+	from, until time.Time
+}
+
+func (f frozen) Read(p []byte) (int, error) {
+	if time.Now().After(f.from) {
+		time.Sleep(time.Until(f.until))
+	}
+	return f.Conn.Read(p)
+}
+
+func TestAnHTTP2ReaderMayPauseAsLongAsAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messages = 80
+		web := httpServer(t.Context(), Config{Log: slog.New(slog.DiscardHandler)}, newLimits().guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			for range messages {
+				_, _ = w.Write([]byte{'x'})
+				w.(http.Flusher).Flush()
+				time.Sleep(followEvery)
+			}
+		})))
+		defer web.Close()
+		near, far := net.Pipe()
+		listener := make(oneConn, 1)
+		listener <- far
+		close(listener)
+		go func() { _ = web.Serve(listener) }()
+		transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return frozen{near, time.Now().Add(time.Second), time.Now().Add(stallTimeout - time.Second)}, nil
+		}}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		defer transport.CloseIdleConnections()
+		res, err := (&http.Client{Transport: transport}).Get("http://server" + api.ChangewatchWatchEventsProcedure)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer res.Body.Close()
+		if got, err := io.ReadAll(res.Body); len(got) != messages || err != nil {
+			t.Errorf("it got %d of %d messages: %v", len(got), messages, err)
+		}
+	})
+}
 
 func TestAStalledClientLosesItsSlotAndAQuietStreamDoesNot(t *testing.T) {
 	const quietFor = 10 * stallTimeout

@@ -7,25 +7,27 @@ import (
 
 	"connectrpc.com/connect"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/codec"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/query"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // PeerPath begins the path of every call between servers, besides those under replica.Path.
 // They are believed, so nobody else may be admitted to either.
-const PeerPath = "/peer/"
+const PeerPath = "/peer/v" + replica.Protocol + "/"
 
 // The calls between servers.
 const (
-	forwardRead   link.Method[query.Call, query.Reply]        = PeerPath + "v1/Read"
-	commitCatalog link.Method[catalog.Entry, catalog.Outcome] = PeerPath + "v1/CommitCatalog"
-	commitShard   link.Method[shardEntry, imported]           = PeerPath + "v1/CommitShard"
-	askPlanner    link.Method[plannerQuestion, []string]      = PeerPath + "v1/AskPlanner"
-	changeRoster  link.Method[rosterChange, struct{}]         = PeerPath + "v1/ChangeRoster"
-	askLeadership link.Method[struct{}, leadership]           = PeerPath + "v1/Leadership"
+	forwardRead   link.Method[query.Call, query.Reply]   = PeerPath + "Read"
+	commitCatalog link.Method[catalog.Entry, committed]  = PeerPath + "CommitCatalog"
+	commitShard   link.Method[shardEntry, imported]      = PeerPath + "CommitShard"
+	askPlanner    link.Method[plannerQuestion, []string] = PeerPath + "AskPlanner"
+	changeRoster  link.Method[rosterChange, route.Time]  = PeerPath + "ChangeRoster"
+	askLeadership link.Method[struct{}, leadership]      = PeerPath + "Leadership"
 )
 
 const (
@@ -39,10 +41,11 @@ func (s *Server) peerRoutes() {
 	forwardRead.Handle(s.mux, most, s.Answer)
 	commitCatalog.Handle(s.mux, most, s.commitCatalogHere)
 	commitShard.Handle(s.mux, most, s.commitShardHere)
+	exchangeReport.Handle(s.mux, most, s.exchangeHere)
+	pushCounts.Handle(s.mux, most, s.pushCountsHere)
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
 	changeRoster.Handle(s.mux, most, s.changeRosterHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
-	askWallClock.Handle(s.mux, most, s.wallClockHere)
 }
 
 // atLeader calls try with a group's leader, and again with the next one if that refuses or is replaced.
@@ -142,15 +145,26 @@ func propose[Outcome any](ctx context.Context, m *member, t *term, entry any, th
 // Commit adds an entry to the catalog, wherever its leader is. The leader sets its Now.
 // If leadership changes meanwhile, the entry may be applied twice.
 func (s *Server) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
-	return callLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
+	out, err := callLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
+	if err != nil {
+		return nil, err
+	}
+	s.replicas.witness(out.At)
+	return &out.Outcome, nil
 }
 
-func (s *Server) commitCatalogHere(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+// committed has an entry's time, since a server with an empty disk passes writes on before its own logs have set its clock.
+type committed struct {
+	Outcome catalog.Outcome `cbor:"1,keyasint"`
+	At      route.Time      `cbor:"2,keyasint"`
+}
+
+func (s *Server) commitCatalogHere(ctx context.Context, e *catalog.Entry) (*committed, error) {
 	m := &s.replicas.catalog.member
 	t, stamped := m.term.Load(), *e
 	stamped.Now = s.replicas.Now()
 	out, err := propose[catalog.Outcome](ctx, m, t, &stamped, nil)
-	return &out, err
+	return &committed{out, stamped.Now}, err
 }
 
 // shardEntry is an operator's entry on its way to a shard's leader.
@@ -161,12 +175,18 @@ type shardEntry struct {
 
 // imported is the part of a shard.Outcome that a client hears of.
 type imported struct {
-	Stored  int                  `cbor:"1,keyasint,omitempty"`
-	Skipped map[shard.Reason]int `cbor:"2,keyasint,omitempty"`
+	Stored     int                  `cbor:"1,keyasint,omitempty"`
+	Skipped    map[shard.Reason]int `cbor:"2,keyasint,omitempty"`
+	Unfinished bool                 `cbor:"3,keyasint,omitempty"`
+	At         route.Time           `cbor:"4,keyasint"`
 }
 
 func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*imported, error) {
-	return callLeader(ctx, s, &s.replicas.shards[index].member, commitShard, s.commitShardHere, &shardEntry{index, e})
+	out, err := callLeader(ctx, s, &s.replicas.shards[index].member, commitShard, s.commitShardHere, &shardEntry{index, e})
+	if err == nil {
+		s.replicas.witness(out.At)
+	}
+	return out, err
 }
 
 func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*imported, error) {
@@ -194,5 +214,5 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	if out.Refused != nil {
 		return nil, refused("%w", out.Refused)
 	}
-	return &imported{out.Stored, out.Skipped}, err
+	return &imported{out.Stored, out.Skipped, out.Unfinished, stamped.Now}, err
 }

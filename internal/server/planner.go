@@ -8,12 +8,12 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/lead"
-	"changewatch.dev/changewatch/internal/probe"
-	"changewatch.dev/changewatch/internal/query"
-	"changewatch.dev/changewatch/internal/shard"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -44,24 +44,6 @@ func (s *Server) askPlannerHere(ctx context.Context, q *plannerQuestion) (*[]str
 			reasons = ld.Planner().Why(vp, d)
 		}
 	})
-}
-
-// ExplainPath says why a path is in its state.
-func (s *Server) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (*api.ExplainPathResponse, error) {
-	path, err := query.ParsePath(req.GetVantagePoint(), req.GetDestination())
-	if err != nil {
-		return nil, err
-	}
-	reasons, err := s.askPlanner(ctx, &plannerQuestion{Path: path})
-	if err != nil {
-		return nil, err
-	}
-	res, err := s.Service.ExplainPath(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	res.Reasons = *reasons
-	return res, nil
 }
 
 // Trace measures a path now, and waits for the result.

@@ -5,13 +5,11 @@ import (
 	"runtime"
 	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/lead"
+	"changewatch.dev/changewatch/internal/server/lead"
 )
 
-// reportsWaiting bounds the reports that wait for the catalog. The planner sends again what is dropped.
-const reportsWaiting = 32
+// turnLength is how long a planner keeps a core while others may be waiting for it.
+const turnLength = time.Millisecond
 
 // task is something to do on the planner's goroutine.
 type task struct {
@@ -31,12 +29,25 @@ func (l *leader) do(ctx context.Context, f func(*lead.Leader)) error {
 	return <-done
 }
 
-// plan runs the planner until the term ends.
+// keepPlanning runs one planner after another until the term ends. Results are saved between them too.
+func (o *office) keepPlanning() {
+	for o.term.live() {
+		_ = o.server.contain("planner", o.plan, "shard", o.shard.index)
+		select {
+		case <-o.term.ctx.Done():
+		case <-time.After(restartAfter):
+		}
+	}
+}
+
+// plan runs a new planner until the term ends, unless it is too soon to start one.
 func (o *office) plan() {
-	reports := make(chan event.Report, reportsWaiting)
-	defer close(reports)
-	go o.report(reports)
-	r, ticks := o.server.replicas, time.NewTicker(lead.DecideEvery/4)
+	r, started := o.server.replicas, false
+	if _ = o.planning(func() { started = o.lead.StartPlanner(r.now()) }); !started {
+		return
+	}
+	r.Catalog(o.lead.Brief)
+	answers, ticks := make(chan answer, 1), time.NewTicker(lead.DecideEvery/4)
 	defer ticks.Stop()
 	for {
 		var seat chan<- struct{}
@@ -47,51 +58,65 @@ func (o *office) plan() {
 		case <-o.term.ctx.Done():
 			return
 		case seat <- struct{}{}:
-			o.decide(reports)
+			o.decide()
+		case a := <-answers:
+			_ = o.planning(func() { o.lead.Hear(r.now(), a.sent, a.news) })
 		case task := <-o.tasks:
 			o.perform(task)
 		case <-o.stored:
 		case <-ticks.C:
 		}
-		_ = o.during(func() { o.lead.Plan(r.now()) }) // if the term is over, so is the loop
+		_ = o.planning(func() { o.lead.Plan(r.now()) }) // if the term is over, so is the loop
 		o.planned.raise()
+		o.report(answers)
 	}
 }
 
 // decide holds one of the server's seats for deciding.
-func (o *office) decide(reports chan<- event.Report) {
+func (o *office) decide() {
 	defer func() { <-o.server.deciders }()
 	o.deciding.Store(true)
 	defer o.deciding.Store(false)
-	var report event.Report
-	_ = o.during(func() { report = o.lead.Decide(o.server.replicas.now()) })
+	_ = o.planning(func() { o.lead.Decide(o.server.replicas.now()) })
 	if o.lead.Decided() {
 		o.decided.raise()
-	}
-	if !report.Empty() {
-		select {
-		case reports <- report:
-		default:
-		}
 	}
 }
 
 func (o *office) perform(t task) {
 	done := false
-	defer func() { // even if pause ends the goroutine
+	defer func() { // even if pause ends the goroutine, or the planner panics
 		if done {
 			t.done <- nil
 		} else {
 			t.done <- o.shard.notLeader()
 		}
 	}()
-	done = o.during(func() { t.run(o.lead) }) == nil
+	done = o.planning(func() { t.run(o.lead) }) == nil
 }
+
+// planning is during for the planner's goroutine, which first waits for one of the planners' cores.
+func (o *office) planning(f func()) error {
+	o.awaitTurn()
+	defer o.endTurn()
+	return o.during(f)
+}
+
+func (o *office) awaitTurn() {
+	o.server.planners <- struct{}{}
+	o.turnBegan = time.Now()
+}
+
+func (o *office) endTurn() { <-o.server.planners }
 
 // pause lets go of the shard for a moment, so that results are saved while the planner works.
 // Once the term is over the state may be another, so the planner's goroutine ends here.
 func (o *office) pause() time.Duration {
 	o.shard.group.RUnlock()
+	if time.Since(o.turnBegan) > turnLength {
+		o.endTurn()
+		o.awaitTurn()
+	}
 	o.shard.group.RLock()
 	if !o.term.live() {
 		runtime.Goexit()
@@ -99,23 +124,17 @@ func (o *office) pause() time.Duration {
 	return o.server.replicas.mono()
 }
 
-// report takes reports to the catalog in order, and its answers back to the planner.
-func (o *office) report(reports <-chan event.Report) {
-	for first := range reports {
-		entry := &catalog.Entry{Reports: []event.Report{first}}
-		for range len(reports) {
-			entry.Reports = append(entry.Reports, <-reports)
-		}
-		outcome, err := o.server.Commit(o.term.ctx, entry)
-		if err != nil {
-			continue
-		}
-		_ = o.do(o.term.ctx, func(current *lead.Leader) { // fails only once the term is over
-			for i, ids := range outcome.Events {
-				if current == o.lead {
-					current.Assigned(o.server.replicas.now(), entry.Reports[i], ids)
-				}
-			}
-		})
+// answer is how a call to the pool ended.
+type answer struct {
+	sent *lead.Report
+	news *lead.News
+}
+
+// report starts a call to the pool, if one is due.
+func (o *office) report(answers chan<- answer) {
+	var sent *lead.Report
+	_ = o.planning(func() { sent = o.lead.Report(o.server.replicas.now()) })
+	if sent != nil {
+		go func() { answers <- answer{sent, o.server.exchange(o.term.ctx, sent)} }()
 	}
 }

@@ -4,23 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/kv"
-	"changewatch.dev/changewatch/internal/lead"
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/server/clock"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // quorumWait is how long a call waits for a quorum before it is refused. It outlasts an election.
@@ -33,13 +36,15 @@ type replicas struct {
 	peers   *link.Net
 	streams *http.Client
 	started time.Time
-	clock   *lease.Clock
+	clock   *clock.Clock
 	catalog *catalogReplica
 	shards  []*shardReplica
 
 	// closing is held for reading by every query, so that none is in the rows when the disk closes.
 	closing sync.RWMutex
 	closed  bool
+	// catalogRows does the same for the catalog, which may be taken while a shard is held.
+	catalogRows latch
 }
 
 // member is this server's place in one Raft group. It implements replica.Observer.
@@ -55,7 +60,8 @@ type member struct {
 
 type catalogReplica struct {
 	member
-	state *catalog.State
+	state   *catalog.State
+	horizon horizon.Latest
 }
 
 type shardReplica struct {
@@ -65,6 +71,8 @@ type shardReplica struct {
 	// reached is the highest version that state has had. It is lower only once the shard has moved to other servers.
 	reached uint64
 	horizon horizon.Horizon
+	// freshAt is the latest route.Time at which state was found to be up to date.
+	freshAt atomic.Int64
 }
 
 // term is one spell as a group's leader. Its context ends with it.
@@ -76,17 +84,18 @@ type term struct {
 
 func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 
-func openReplicas(cfg Config, peers *link.Net) (*replicas, error) {
-	wall := startingTime(cfg, peers)
-	r := &replicas{
-		peers: peers, streams: streamClient(cfg), started: time.Now(),
-		clock: lease.NewClock(wall, 0), shards: make([]*shardReplica, cfg.Shards),
-	}
+func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration)) (*replicas, error) {
+	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), shards: make([]*shardReplica, cfg.Shards)}
+	r.clock = clock.New(r.mono, cfg.WallClock, cfg.Log)
 	rc := cfg.replicaConfig()
-	rc.Client, rc.Machine = r.streams, r.machine
+	rc.Client, rc.Machine, rc.Clock, rc.Locked = r.streams, r.machine, r.clock, locked
 	var err error
-	r.node, err = replica.Open(rc)
-	return r, err
+	if r.node, err = replica.Open(rc); err != nil {
+		return nil, err
+	}
+	peers.Way = r.node.Way
+	r.tendClock()
+	return r, nil
 }
 
 func (c Config) replicaConfig() replica.Config {
@@ -94,7 +103,10 @@ func (c Config) replicaConfig() replica.Config {
 	for _, address := range c.Peers {
 		urls[address] = net.URL(address, "")
 	}
-	return replica.Config{Dir: c.Dir, Name: c.Advertise, Peers: urls, Shards: c.Shards, Replicas: c.Replicas, TrustDisk: c.TrustDisk, Log: c.Log}
+	return replica.Config{
+		Dir: c.Dir, Name: c.Advertise, Peers: urls, Shards: c.Shards, Replicas: c.Replicas,
+		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log,
+	}
 }
 
 // streamClient carries Raft's streams, on connections that no query shares.
@@ -110,9 +122,10 @@ func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
 		c := &catalogReplica{state: catalog.New()}
 		c.join(r, g, func() { r.witness(c.state.Now()) })
 		r.catalog = c
-		return c.state, c
+		return catalogMachine{c.state, &r.catalogRows}, c
 	}
 	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New(), horizon: horizon.Horizon{Span: shard.UnheardAfter}}
+	s.state.Unwatched = true
 	s.join(r, g, func() { r.witness(s.state.Now()) })
 	r.shards[s.index] = s
 	return s.state, s
@@ -122,10 +135,11 @@ func (r *replicas) close() error {
 	r.closing.Lock()
 	r.closed = true
 	r.closing.Unlock()
+	r.catalogRows.shut()
 	err := r.node.Close()
 	r.catalog.Lead(0)
 	for _, s := range r.shards {
-		s.Lead(0)
+		s.member.Lead(0)
 	}
 	r.streams.CloseIdleConnections()
 	return err
@@ -141,8 +155,16 @@ func (s *shardReplica) Applied(outcome, tag any) {
 	if then, _ := tag.(onApply); then != nil {
 		then(outcome)
 	}
+	for _, chore := range outcome.(shard.Outcome).Chores {
+		go chore()
+	}
 	s.witness()
 	s.reached = max(s.reached, s.state.Version())
+}
+
+func (s *shardReplica) Lead(number uint64) {
+	s.state.Unwatched = number == 0
+	s.member.Lead(number)
 }
 
 func (m *member) Lead(number uint64) {
@@ -193,7 +215,7 @@ func (m *member) fresh(ctx context.Context) (route.Time, error) {
 
 func (r *replicas) mono() lease.Mono { return time.Since(r.started) }
 
-func (r *replicas) witness(t route.Time) { r.clock.Witness(r.mono(), t) }
+func (r *replicas) witness(t route.Time) { r.clock.Witness(t) }
 
 func (r *replicas) now() lead.Now {
 	mono := r.mono()
@@ -202,9 +224,20 @@ func (r *replicas) now() lead.Now {
 
 func (r *replicas) Now() route.Time { return r.now().Time }
 
+func (r *replicas) Lineage() (uint64, bool) { return r.node.Lineage() }
+
 func (r *replicas) Shards() int { return len(r.shards) }
 
-func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) { return r.catalog.fresh(ctx) }
+func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) {
+	asked := r.mono()
+	asOf, err := r.catalog.fresh(ctx)
+	if err == nil {
+		r.catalog.horizon.Note(asked)
+	}
+	return asOf, err
+}
+
+func (r *replicas) CatalogAge() time.Duration { return r.mono() - r.catalog.horizon.Moment() }
 
 func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error) {
 	s, asked := r.shards[index], r.mono()
@@ -214,6 +247,7 @@ func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error
 	asOf, err := s.fresh(ctx)
 	if err == nil {
 		s.read(func() { s.horizon.Note(asked, s.state.Now()) })
+		s.freshAt.Store(int64(asOf))
 	}
 	return asOf, err
 }
@@ -223,10 +257,10 @@ func (r *replicas) Judged(index int) route.Time {
 	return r.shards[index].horizon.Now(now.Mono, now.Time)
 }
 
-// watchHorizon reads a shard even while nobody asks about it, so that its first answer after a lull can be current.
-func (r *replicas) watchHorizon(ctx context.Context, index int) {
+// watchHorizon reads a group even while nobody asks about it, so that its first answer after a lull can be current.
+func watchHorizon(ctx context.Context, fresh func(context.Context) (route.Time, error)) {
 	for ticks := time.Tick(horizon.Every); ; {
-		_, _ = r.FreshShard(ctx, index) // without a quorum there is nothing to note
+		_, _ = fresh(ctx) // without a quorum there is nothing to note
 		select {
 		case <-ctx.Done():
 			return
@@ -260,6 +294,19 @@ func (r *replicas) Remote(index int) string {
 	}
 	name, _ := r.shards[index].group.Leader()
 	return name
+}
+
+// byCall puts together the shards that are not here and have the same leader, so that they can share a call. The others stand alone.
+func (r *replicas) byCall() (sets [][]int) {
+	led := map[string][]int{}
+	for i, s := range r.shards {
+		if leader, known := s.group.Leader(); known && !s.group.Hosted() {
+			led[leader] = append(led[leader], i)
+		} else {
+			sets = append(sets, []int{i})
+		}
+	}
+	return slices.AppendSeq(sets, maps.Values(led))
 }
 
 func (r *replicas) Helpers(index int) []string { return r.shards[index].group.Able() }

@@ -4,17 +4,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/asn"
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // commit is Commit for a client.
@@ -37,6 +38,8 @@ func (s *Server) SetVantagePoints(ctx context.Context, req *api.SetVantagePoints
 	switch {
 	case err != nil:
 		return nil, err
+	case wire.CheckLabels(req.GetLabels()) != nil:
+		return nil, invalid("%w", wire.CheckLabels(req.GetLabels()))
 	case req.GetBudget() > maxBudget:
 		return nil, invalid("a budget may be %d probes a second at most, not %d", maxBudget, req.GetBudget())
 	case len(vps) == 0 && (req.Budget == nil || len(req.GetLabels()) > 0):
@@ -88,7 +91,7 @@ func (s *Server) knownVantagePoints(ctx context.Context, names []string) ([]rout
 	for index, names := range s.byShard(vps) {
 		census, err := s.Census(ctx, index)
 		for _, name := range names {
-			if _, named := rules.VPs[name]; err == nil && !named && census.Find(name) == nil {
+			if _, named := rules.VPs[name]; err == nil && !named && census[0].Find(name) == nil {
 				return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no vantage point %q", name))
 			}
 		}
@@ -115,13 +118,21 @@ func (s *Server) SetPaused(ctx context.Context, req *api.SetPausedRequest) (*api
 }
 
 // ListExclusions returns the networks that get no probe.
-func (s *Server) ListExclusions(ctx context.Context, _ *api.ListExclusionsRequest) (*api.ListExclusionsResponse, error) {
+func (s *Server) ListExclusions(ctx context.Context, req *api.ListExclusionsRequest) (*api.ListExclusionsResponse, error) {
 	rules, asOf, err := s.rules(ctx)
 	if err != nil {
 		return nil, err
 	}
+	rest, err := wire.From(rules.Excluded, req.GetPageToken(), wire.ParsePrefix, netip.Prefix.Compare)
+	if err != nil {
+		return nil, err
+	}
 	res := &api.ListExclusionsResponse{AsOf: wire.Stamp(asOf)}
-	for _, prefix := range rules.Excluded {
+	for _, prefix := range rest {
+		if wire.Full(len(res.Prefixes), req.GetPageSize()) {
+			res.NextPageToken = prefix.String()
+			break
+		}
 		res.Prefixes = append(res.Prefixes, prefix.String())
 	}
 	return res, nil
@@ -155,11 +166,18 @@ func (s *Server) Hint(ctx context.Context, req *api.HintRequest) (*api.Ack, erro
 	if min(len(req.GetHops()), 1)+min(int(req.GetAsn()), 1)+min(len(req.GetPrefix()), 1) != 1 || len(req.GetHops()) > 2 {
 		return nil, invalid("a hint names one hop, the two ends of a link, an AS or a prefix")
 	}
-	hops, err := parseEach(req.GetHops(), wire.ParseAddr)
-	if err != nil {
-		return nil, err
+	if len(req.GetHops()) > 0 {
+		subjects, err := s.HintedHops(ctx, req.GetHops())
+		if err != nil {
+			return nil, err
+		}
+		entry := &catalog.Entry{}
+		for _, hops := range subjects {
+			entry.Hints = append(entry.Hints, event.Hint{Hops: hops})
+		}
+		return s.commit(ctx, entry)
 	}
-	hint := event.Hint{Hops: hops, AS: route.ASN(req.GetAsn())}
+	hint := event.Hint{AS: route.ASN(req.GetAsn())}
 	if req.GetPrefix() != "" {
 		prefix, err := wire.ParsePrefix(req.GetPrefix())
 		if err != nil {

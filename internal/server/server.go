@@ -8,20 +8,27 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/auth/gate"
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/metrics"
-	"changewatch.dev/changewatch/internal/oncall"
-	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/auth/gate"
+	"changewatch.dev/changewatch/internal/server/feed"
+	"changewatch.dev/changewatch/internal/server/fit"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/metrics"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/room"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/web"
 )
 
@@ -35,11 +42,17 @@ type Server struct {
 	peers    *link.Net
 	replicas *replicas
 	leaders  []*leader
-	// deciders bounds the planners that decide at once to a quarter of the cores. The rest are for results and reads.
-	deciders chan struct{}
-	limits   limits
-	gate     *gate.Gate
-	metrics  *metrics.Metrics
+	// pool and adder are set while this server leads the catalog.
+	pool  atomic.Pointer[lead.Pool]
+	adder atomic.Pointer[lead.Adder]
+	// planners bounds those that run at once to three eighths of the cores. They all get the same news together, and
+	// Go looks for what has come from the network only on an idle core. deciders keeps some of those cores for making orders.
+	planners, deciders chan struct{}
+	limits             limits
+	gate               *gate.Gate
+	feeds              *feed.Feeds
+	metrics            *metrics.Metrics
+	started            route.Time
 }
 
 var _ api.ChangewatchHandler = (*Server)(nil)
@@ -51,6 +64,8 @@ func Open(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits()}
+	s.started = route.TimeOf(time.Now())
+	s.planners = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+7)/8)
 	s.deciders = make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4)
 	s.Desk = oncall.New(s, func(read func(*catalog.State)) { s.replicas.Catalog(read) }, cfg.Log)
 	if err := s.SetAlerts(cfg.Alerts); err != nil {
@@ -61,7 +76,12 @@ func Open(cfg Config) (*Server, error) {
 			return nil, err
 		}
 	}
-	if s.replicas, err = openReplicas(cfg, s.peers); err != nil {
+	if s.feeds, err = feed.Open(cfg.Feeds, s, cfg.Log); err != nil {
+		return nil, errors.Join(err, s.listener.Close())
+	}
+	s.metrics = metrics.New(s, s.feeds.Collectors()...)
+	if s.replicas, err = openReplicas(cfg, s.peers, s.metrics.Locked); err != nil {
+		s.feeds.Close()
 		return nil, errors.Join(err, s.listener.Close())
 	}
 	s.Service = query.New(s.replicas)
@@ -82,20 +102,25 @@ func (s *Server) Node() *replica.Node { return s.replicas.node }
 func (s *Server) Metrics() *metrics.Metrics { return s.metrics }
 
 func (s *Server) routes() {
-	s.metrics = metrics.New(s)
+	s.peers.Calling = s.metrics.CalledPeer
 	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	path, public := api.NewChangewatchHandler(s, connect.WithInterceptors(s.metrics.Interceptor(), s.Annotations()),
+	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), retryable{}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
+	path, public := api.NewChangewatchHandler(s, interceptors,
 		json, connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
-	s.mux.Handle(path, s.limits.guard(public))
+	s.mux.Handle(path, s.limits.guard(room.New().Wrap(public)))
 	s.gate.Mount(s.mux, json)
 	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
-	s.mux.Handle(replica.Path+"v1/", s.replicas.node.Handler())
+	s.mux.HandleFunc("GET "+gate.ProfilesPath, pprof.Index)
+	s.mux.HandleFunc("GET "+gate.ProfilesPath+"profile", pprof.Profile)
+	s.mux.HandleFunc("GET "+gate.ProfilesPath+"trace", pprof.Trace)
+	s.mux.Handle(replica.Path, s.replicas.node.Handler())
 	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), s.gate.OwnOnly(s.sync)))
 	// Every call between servers has its protocol's version in its path.
-	for _, path := range []string{replica.Path, PeerPath} {
+	for _, path := range []string{"/replica/", "/peer/"} {
 		s.mux.Handle(path, health(func(context.Context) error {
-			return refused("%s runs release %s, which speaks only version 1 of the protocol between servers", s.cfg.Advertise, Version())
+			return refused("%s runs release %s, which speaks only version %s %s: stop every server, then start the new release on all of them",
+				s.cfg.Advertise, Version(), replica.Protocol, replica.OtherProtocol)
 		}))
 	}
 	link.Leader.Handle(s.mux, maxRequest, s.leaderOf)
@@ -116,13 +141,20 @@ func (s *Server) Run(ctx context.Context) error {
 	work, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	for _, l := range s.leaders {
-		workers.Go(func() { l.run(work) })
-		workers.Go(func() { s.replicas.watchHorizon(work, l.shard.index) })
+		workers.Go(s.replicas.onceTimed(work, l.run))
+		workers.Go(func() {
+			watchHorizon(work, func(ctx context.Context) (route.Time, error) { return s.replicas.FreshShard(ctx, l.shard.index) })
+		})
 	}
-	workers.Go(func() { s.keepHouse(work) })
-	workers.Go(func() { s.Attend(work) })
+	workers.Go(func() { watchHorizon(work, s.replicas.FreshCatalog) })
+	workers.Go(s.replicas.onceTimed(work, s.keepPool))
+	workers.Go(func() { s.keepCounting(work) })
+	workers.Go(s.replicas.onceTimed(work, s.keepHouse))
+	workers.Go(func() { s.replicas.keepTime(work) })
+	workers.Go(s.replicas.onceTimed(work, s.Attend))
+	workers.Go(func() { s.feeds.Run(work) })
 
-	web, served := s.httpServer(work), make(chan error, 1)
+	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.mux)))), make(chan error, 1)
 	workers.Go(func() {
 		if s.cfg.listenTLS != nil {
 			served <- web.ServeTLS(s.listener, "", "")
@@ -130,7 +162,7 @@ func (s *Server) Run(ctx context.Context) error {
 			served <- web.Serve(s.listener)
 		}
 	})
-	s.cfg.Log.Info("serving", "address", s.cfg.Advertise, "version", Version(), "strategy", s.cfg.Strategy)
+	s.cfg.Log.Info("serving", "address", s.cfg.Advertise, "version", Version(), "strategy", lead.NameOf(s.cfg.Strategy))
 
 	var err error
 	select {
@@ -142,20 +174,23 @@ func (s *Server) Run(ctx context.Context) error {
 	if closing := s.replicas.close(); err == nil {
 		err = closing
 	}
-	stopWork()
+	// In the other order, the calls in hand would be answered as if their callers had cancelled them.
 	err = errors.Join(err, web.Close())
+	stopWork()
 	workers.Wait()
 	s.peers.CloseIdleConnections()
 	return err
 }
 
-func (s *Server) httpServer(ctx context.Context) *http.Server {
+func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
 	web := &http.Server{
-		Handler: s.gate.Wrap(s.mux), TLSConfig: s.cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: handler, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelDebug),
+		ErrorLog:    slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
+	// A reader that pauses answers no pings. Peers and the Go client end a dead connection sooner, from their side.
+	web.HTTP2.SendPingTimeout, web.HTTP2.PingTimeout = stallTimeout, stallTimeout
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)
 	web.Protocols.SetUnencryptedHTTP2(true)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,10 +17,10 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
 
@@ -171,8 +172,19 @@ func TestOperatorsSteerTheProbing(t *testing.T) {
 		}
 	}
 
-	_, err := c.Client.SetPaused(ctx, &api.SetPausedRequest{Paused: true, VantagePoints: []string{"asm"}})
-	refusedWith(t, err, connect.CodeNotFound, `"asm"`)
+	// A misspelt name may pass only as the manual says: once its shard has taken half a second to answer.
+	var err error
+	misspelt := "asm"
+	servertest.Await(t, "a misspelt name to be refused", func() bool {
+		misspelt += "m"
+		asked := time.Now()
+		_, err = c.Client.SetPaused(ctx, &api.SetPausedRequest{Paused: true, VantagePoints: []string{misspelt}})
+		if took := time.Since(asked); err == nil && took < time.Second/2 {
+			t.Fatalf("%q was paused, after only %v", misspelt, took)
+		}
+		return err != nil
+	})
+	refusedWith(t, err, connect.CodeNotFound, strconv.Quote(misspelt))
 	must(c.Client.SetPaused(ctx, &api.SetPausedRequest{Paused: true}))
 	_, err = c.Client.Trace(ctx, trace)
 	refusedWith(t, err, connect.CodeFailedPrecondition, "paused")

@@ -12,16 +12,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/plan"
-	"changewatch.dev/changewatch/internal/probe"
-	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -29,8 +29,8 @@ const (
 	statusWait = time.Second
 	// idleAfter is how long a prober that is heard may deliver nothing before that is a problem.
 	idleAfter = 30 * time.Second
-	// discoveryCost is about how many probes it takes to discover one route.
-	discoveryCost = 5
+	// discoveryCost is how many probes it takes to discover one route, by the prober's BenchmarkDiscovery.
+	discoveryCost = 7.9
 )
 
 // leadership is what only the leader of a shard knows, for all that one server leads.
@@ -39,10 +39,12 @@ type leadership struct {
 	Ready   bool                     `cbor:"2,keyasint,omitempty"`
 	Work    map[int]uint64           `cbor:"3,keyasint,omitempty"`
 	Probers map[route.VP]lead.Prober `cbor:"4,keyasint,omitempty"`
+	Started route.Time               `cbor:"15,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	res := &leadership{Version: Version(), Ready: s.Node().Status().Ready, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
+	res.Started = s.started
 	for _, l := range s.leaders {
 		if ld := l.current.Load(); ld != nil {
 			res.Work[l.shard.index] = ld.Work()
@@ -74,15 +76,18 @@ func (s *Server) survey(ctx context.Context, wait time.Duration) *survey {
 		v.asOf, err = s.replicas.FreshCatalog(ctx)
 		return err
 	})
-	for i := range v.censuses {
-		group.Go(func() (err error) {
+	for _, shards := range s.replicas.byCall() {
+		group.Go(func() error {
 			// Reads of a copy that lags go to its leader, but this server is not ready until its own would do.
-			if sh := s.replicas.shards[i]; sh.group.Hosted() && !sh.group.Serves() {
+			if sh := s.replicas.shards[shards[0]]; sh.group.Hosted() && !sh.group.Serves() {
 				if _, err := sh.fresh(ctx); err != nil {
 					return err
 				}
 			}
-			v.censuses[i], err = s.Census(ctx, i)
+			censuses, err := s.Census(ctx, shards...)
+			for i, c := range censuses {
+				v.censuses[shards[i]] = c
+			}
 			return err
 		})
 	}
@@ -132,7 +137,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	s.askServers(ctx, v)
 	res := &api.GetStatusResponse{
 		AsOf: wire.Stamp(v.asOf), Server: s.cfg.Advertise, Version: Version(), Ready: v.node.Ready && v.refusal == nil,
-		Strategy: s.cfg.Strategy, Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused,
+		Strategy: lead.NameOf(s.cfg.Strategy), Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused,
 	}
 	if v.node.Advice != "" {
 		res.Problems = append(res.Problems, v.node.Advice)
@@ -142,7 +147,9 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	s.replicas.Catalog(func(c *catalog.State) {
 		for _, e := range c.Events().All() {
 			if e.Status == event.Open {
-				res.OpenEvents++
+				if res.OpenEvents++; e.Background {
+					res.OpenBackgroundEvents++
+				}
 			}
 		}
 	})
@@ -157,6 +164,7 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 		out := &api.Server{Address: server.Name, Leaving: server.Leaving}
 		if answer := v.servers[server.Name]; answer != nil {
 			out.Reachable, out.Version, out.CaughtUp = true, answer.Version, answer.Ready
+			out.StartedAt = wire.Stamp(answer.Started)
 		} else {
 			res.Problems = append(res.Problems, fmt.Sprintf("Server %s does not answer.", server.Name))
 		}
@@ -189,7 +197,7 @@ func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 		}
 		budget := float64(vp.GetBudget())
 		res.DiscoveryLeftS = max(res.DiscoveryLeftS, float64(vp.GetUnroutedPaths())*discoveryCost/(budget*(1-probe.WatchShare)))
-		if res.GetStrategy() == plan.Strategies[0] {
+		if res.GetStrategy() == lead.OwnStrategy {
 			res.RecheckBoundS = max(res.RecheckBoundS, float64(vp.GetPaths())/(budget*probe.WatchShare*plan.TurnShare))
 		}
 		if vp.GetProblem() != "" {
@@ -248,7 +256,9 @@ func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 	case v.rules.VPs[vp.Name].Removed:
 		return "it was removed, and is not probed until it is added again"
 	case vp.Heard == 0:
-		return ""
+		return prober.Problem
+	case !vp.Online && prober.Problem != "":
+		return prober.Problem + ", so its routes are not current"
 	case !vp.Online:
 		return fmt.Sprintf("it has not been heard for %v", v.asOf.Sub(vp.Heard).Round(time.Second))
 	case prober.Problem != "":

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/room"
 )
 
 // followEvery is how often a live stream looks for news.
@@ -33,10 +34,11 @@ func (s *Server) WatchEvents(ctx context.Context, req *api.WatchEventsRequest, o
 // follow sends what next returns until the client leaves, pausing unless it says that there is more.
 func follow[T any](ctx context.Context, out *connect.ServerStream[T], next func() (_ *T, more bool, _ error)) error {
 	for {
-		msg, more, err := next()
-		if err == nil {
-			err = out.Send(msg)
-		}
+		var more bool
+		err := room.Follow(ctx, func() (msg *T, err error) {
+			msg, more, err = next()
+			return msg, err
+		}, out.Send)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 //go:build ignore
 
 // Compares ways to find events in a series of traces: go run journal/atlas-events/main.go FILE...
+// It builds at commit 78dd322, whose grouping of sightings is gone.
 package main
 
 import (
@@ -13,10 +14,10 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/analyze"
-	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/formats/analyze"
 	"changewatch.dev/changewatch/internal/formats/traces"
 	"changewatch.dev/changewatch/internal/route"
+	event "changewatch.dev/changewatch/internal/store/catalog/format1"
 )
 
 type key struct {

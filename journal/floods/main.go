@@ -17,11 +17,11 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/formats/routepack"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 const (

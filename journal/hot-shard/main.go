@@ -18,7 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const shards = shard.DefaultCount

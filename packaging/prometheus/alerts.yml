@@ -39,6 +39,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The prober of {{ $labels.vp }} is heard but is not working. `changewatch vantage-points` says why."
+      - alert: ChangewatchPlannerPanicked
+        expr: increase(changewatch_panics_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A bug ended a {{ $labels.part }} on {{ $labels.instance }}, which started again. Its log has the stack."
       - alert: ChangewatchLeftPaused
         expr: max(changewatch_paused) == 1
         for: 1h

@@ -2,17 +2,19 @@
 import { render } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { api, explain, setToken, token } from "./api";
+import { destinationOf } from "./filter";
 import { clock, millis, span, when } from "./format";
 import { freshness, maxAge, useLive, type Live } from "./live";
 import type { GetStatusResponse } from "./messages";
 import { Card, Empty } from "./parts/ui";
+import { findPlace } from "./place";
 import { go, link, usePlace, type Place } from "./router";
 import { AlertsView, WindowView } from "./views/alerts";
 import { ClusterView } from "./views/cluster";
 import { EventView } from "./views/event";
 import { EventsView } from "./views/events";
 import { PathView } from "./views/path";
-import { destinationOf, SearchView } from "./views/search";
+import { SearchView } from "./views/search";
 
 function View({ place: { parts, params }, status }: { place: Place; status: Live<GetStatusResponse> }) {
   const [view = "events", first, second] = parts;
@@ -134,7 +136,7 @@ function App() {
     document.querySelector("main")?.focus({ preventScroll: true });
     scrollTo(0, 0);
   }, [where]);
-  useEffect(() => document.getElementById(place.params.show ?? "")?.scrollIntoView(), [place]);
+  useEffect(findPlace, [place]);
   return (
     <>
       <header class="bar">

@@ -1,6 +1,6 @@
 // Numbers, times and the API's terms, in words. Times are in UTC, as on the command line.
 import { timestampMs, type Timestamp } from "@bufbuild/protobuf/wkt";
-import { PathState, Staleness, Stop, type Event, type Route } from "./messages";
+import { PathState, Staleness, Stop, type Event, type Round, type Route } from "./messages";
 
 export const millis = (t: Timestamp | undefined) => (t ? timestampMs(t) : 0);
 
@@ -33,17 +33,27 @@ export function span(ms: number): string {
 
 export const ago = (t: Timestamp | undefined, now: Timestamp | undefined) =>
   t ? span(millis(now) - millis(t)) + " ago" : "never";
-export const lasted = (e: Event, now: Timestamp | undefined) => span(millis(e.closedAt ?? now) - millis(e.beganAt));
+export const lasted = (e: Event | Round, now: Timestamp | undefined) => span(millis(e.closedAt ?? now) - millis(e.beganAt));
+
+/** From when to when, with the date once if that is enough. */
+export function period({ beganAt, closedAt }: Event | Round): string {
+  const [from, to] = [when(beganAt), when(closedAt)];
+  return closedAt ? `${from} to ${to.startsWith(from.slice(0, 10)) ? to.slice(11) : to}` : `since ${from}`;
+}
+
+/** The rounds that moved any path that was asked about. */
+export const roundsHit = (e: Event) => e.rounds.filter((round) => round.paths !== 0);
+
 export const asName = (asn: number | undefined) => (asn ? `AS${asn}` : "");
 export const verified = (e: Event) => e.tally?.states["changed"] ?? 0;
 
 /** The ledger's states in the order they are shown, each with what it means. */
 export const states = {
   changed: "A probe on this path showed that it moved.",
-  inferred_changed: "Paths like it were probed and had moved. This one is not probed yet.",
+  inferred_changed: "Paths like it were probed and had moved. No probe of this very path has proved it yet.",
   pending: "Waiting for a probe or a verdict.",
   unchanged: "A probe on this path showed that it stayed.",
-  inferred_unchanged: "Paths like it were probed and had stayed. This one is not probed yet.",
+  inferred_unchanged: "Paths like it were probed and had stayed. No probe of this very path has proved it yet.",
   not_spreading: "The change moved none of the other paths that were sampled.",
   budget: "Its vantage point has no probes to spare yet.",
   no_answer: "Its probes drew no reply.",
@@ -58,11 +68,14 @@ export const stateName = (state: PathState) => (PathState[state] ?? "").toLowerC
 export const stateOf = (name: string) => PathState[name.toUpperCase() as keyof typeof PathState];
 export const words = (name: string | undefined) => (name ?? "").toLowerCase().replaceAll("_", " ");
 
+export const movedStates = [PathState.CHANGED, PathState.INFERRED_CHANGED];
+
 export const whyStale: Record<Staleness, string> = {
   [Staleness.UNSPECIFIED]: "",
   [Staleness.VANTAGE_POINT_UNHEARD]: "its vantage point has not been heard for 10 s",
   [Staleness.DOUBTED]: "a probe was answered by another hop",
   [Staleness.SUSPECTED]: "an event or its undo may have moved it, and no trace has settled that yet",
+  [Staleness.OUT_OF_TOUCH]: "its server has not heard of events for some seconds",
   [Staleness.PAST]: "this is an earlier route",
   [Staleness.NO_ROUTE]: "it has not been measured yet",
 };

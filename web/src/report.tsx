@@ -4,12 +4,18 @@ import { base64Decode } from "@bufbuild/protobuf/wire";
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { render } from "preact";
 import { count, millis, number, span, when } from "./format";
-import { DescriptionSchema, EventStatus, type Description, type Progress } from "./messages";
+import { DescriptionSchema, EventStatus, type Description, type Progress, type Round } from "./messages";
 import { RouteGraph } from "./parts/graph";
 import { ProgressChart } from "./parts/progress";
 import { Routes } from "./parts/routes";
-import { Figures, Headline, Impacts, Ledger, ledgerNote, sampleNote } from "./parts/summary";
+import { Figures, Headline, Impacts, Ledger, ledgerNote, roughly, sampleNote } from "./parts/summary";
 import { Card, Table } from "./parts/ui";
+
+function toll({ paths, effect }: Round): string {
+  if (paths === undefined) return "";
+  const lost = effect?.unreachable ? ` and left ${roughly(effect.sampled < effect.paths, effect.unreachable)} unreachable` : "";
+  return `, having moved ${count(paths, "path")}${lost}`;
+}
 
 function milestones(d: Description): [Timestamp, string][] {
   const e = d.event!;
@@ -17,12 +23,11 @@ function milestones(d: Description): [Timestamp, string][] {
   const reached = (value: (p: Progress) => number, share: number) =>
     d.progress.find((p) => p.round === e.round && paths > 0 && value(p) >= share * paths)?.at;
   const all: [Timestamp | undefined, string][] = [
-    [e.round > 1 ? e.firstSeen : undefined, "It happens for the first time."],
-    ...d.progress
-      .filter((p) => p.closed && p.round < e.round)
-      .map((p): [Timestamp | undefined, string] => [
-        p.at,
-        `Round ${p.round} is undone, having moved ${count(p.reported, "path")}.`,
+    ...e.rounds
+      .filter((r) => r.number < e.round)
+      .flatMap((r): [Timestamp | undefined, string][] => [
+        [r.beganAt, `Round ${r.number} begins.`],
+        [r.closedAt, `Round ${r.number} is undone${toll(r)}.`],
       ]),
     [e.beganAt, e.round > 1 ? `A probe shows the first sign of round ${e.round}.` : "A probe shows the first sign."],
     [e.openedAt, "The event is opened."],
@@ -48,18 +53,28 @@ function Report({ d }: { d: Description }) {
       <p class={e.closedAt ? "sub faint" : "banner warn"}>
         Written by Changewatch at {when(d.asOf)} UTC
         {e.closedAt ? "." : ", while the event was still open: its figures are not final."}{" "}
-        {e.round > 1 && "The figures are those of its latest round."} {sampleNote(d)}
+        {e.round > 1 && `The figures are those of round ${e.round}.`} {sampleNote(d)}
       </p>
       <Figures d={d} />
+      <div class="columns">
+        {groups.map(
+          ([head, rows]) =>
+            rows.length > 0 && (
+              <Card title={`Most affected, by ${head.replace(/^./, (c) => c.toLowerCase())}`}>
+                <Impacts d={d} head={head} rows={rows} />
+              </Card>
+            ),
+        )}
+      </div>
       <div class="columns">
         <Card title="What happened when">
           <Table
             rows={milestones(d)}
             keyOf={([, text]) => text}
             columns={[
-              { head: "UTC", cell: ([at]) => when(at) },
+              { head: "UTC", cell: ([at]) => when(at), plain: true },
               { head: "", cell: ([at]) => since(at), class: "num faint" },
-              { head: "What", cell: ([, text]) => text, class: "fill wrap" },
+              { head: "What", cell: ([, text]) => text, class: "fill wrap", plain: true },
             ]}
           />
         </Card>
@@ -73,16 +88,6 @@ function Report({ d }: { d: Description }) {
       <Card title="Routes before and after, by network">
         <RouteGraph likeliest={e.suspects[0]} graph={d.networks} />
       </Card>
-      <div class="columns">
-        {groups.map(
-          ([head, rows]) =>
-            rows.length > 0 && (
-              <Card title={`Most affected, by ${head.replace(/^./, (c) => c.toLowerCase())}`}>
-                <Impacts d={d} head={head} rows={rows} />
-              </Card>
-            ),
-        )}
-      </div>
       <Card title="Ledger" note={ledgerNote(e.tally!)}>
         <Ledger tally={e.tally!} />
       </Card>
@@ -93,7 +98,6 @@ function Report({ d }: { d: Description }) {
               ["Before", first.previous],
               ["After", first.route],
             ]}
-            zones={first.zones}
           />
         </Card>
       )}

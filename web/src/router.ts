@@ -42,5 +42,7 @@ export function usePlace(): Place {
 }
 
 export const eventLink = (id: bigint, params?: Params) => link(["event", id], params);
-export const pathLink = (vantagePoint: string, destination: string) => link(["path", vantagePoint, destination]);
+/** The params may name the event and round from which the path is opened. */
+export const pathLink = (vantagePoint: string, destination: string, params?: Params) =>
+  link(["path", vantagePoint, destination], params);
 export const searchLink = (q: string) => link(["search"], { q });

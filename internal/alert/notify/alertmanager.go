@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -46,20 +47,19 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg),
 			}
 			maps.Copy(p.Labels, rule.AlertLabels)
-			if a.Closed == a.Opened { // its event ended unseen, and Alertmanager tells nobody of an alert that arrives resolved
-				p.EndsAt = a.Closed.Add(2 * RepeatEvery).Std()
-			} else if a.Closed != 0 {
-				p.EndsAt = a.Closed.Std()
+			if a.Closed != 0 {
+				p.EndsAt = a.Hearing.End(r.Name, a.Closed, now).Std()
 			}
 			out = append(out, p)
 		}
 	}
 	for _, w := range s.Windows {
-		if after := w.Plan.Is.GetAftermath(); after.GetPaths() > 0 && now.Std().Sub(after.GetAt().AsTime()) < validFor {
+		starts, ends := w.Alarm()
+		if ends = w.Hearing.End(r.Name, ends, now); starts != 0 && now.Sub(ends) < validFor {
 			out = append(out, Posted{
 				Labels:      map[string]string{"alertname": "PathsNotBack", "window": w.Plan.Is.GetName(), "severity": "warning"},
-				Annotations: map[string]string{"summary": w.Summary()},
-				StartsAt:    after.GetAt().AsTime(), EndsAt: after.GetAt().AsTime().Add(validFor), GeneratorURL: w.Link(cfg),
+				Annotations: map[string]string{"summary": show.Aftermath(w.Plan.Is)},
+				StartsAt:    starts.Std(), EndsAt: ends.Std(), GeneratorURL: w.Link(cfg),
 			})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,8 +15,9 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/loopback"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 func file(t *testing.T, text string) string {
@@ -58,11 +58,11 @@ func TestFailuresAreFailuresAndTellNoSecret(t *testing.T) {
 		}
 	}))
 	r := load(t, alert.Receiver{Name: "a", Webhook: moved.URL + "/hunter22", SecretFile: file(t, exampleSecret)})
-	if err := r.Send(t.Context(), time.Now(), &api.Notice{}); !errors.Is(err, Refusal(http.StatusFound)) {
+	if err := r.Send(t.Context(), time.Now(), "id", &api.Notice{}); !errors.Is(err, Refusal(http.StatusFound)) {
 		t.Errorf("a redirect: %v", err)
 	}
 	moved.Close()
-	if err := r.Send(t.Context(), time.Now(), &api.Notice{}); err == nil || strings.Contains(err.Error(), "hunter22") {
+	if err := r.Send(t.Context(), time.Now(), "id", &api.Notice{}); err == nil || strings.Contains(err.Error(), "hunter22") {
 		t.Errorf("a closed port: %v", err)
 	}
 }
@@ -90,21 +90,21 @@ func startAlertmanager(t *testing.T) (address string, notifications <-chan heard
 		out <- h
 	}))
 	t.Cleanup(sink.Close)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	address, claim, err := loopback.Claim()
 	if err != nil {
 		t.Fatal(err)
 	}
-	free.Close()
+	t.Cleanup(func() { claim.Close() })
 	config := file(t, fmt.Sprintf(`
 route: {receiver: sink, group_by: [event], group_wait: 0s, group_interval: 1s}
 receivers: [{name: sink, webhook_configs: [{url: %q}]}]`, sink.URL))
 	cmd := exec.CommandContext(t.Context(), program, "--config.file", config, "--storage.path", t.TempDir(),
-		"--web.listen-address", free.Addr().String(), "--cluster.listen-address=")
+		"--web.listen-address", address, "--cluster.listen-address=")
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = cmd.Wait() }) // it is killed with the test's context
-	return "http://" + free.Addr().String(), out
+	return "http://" + address, out
 }
 
 func TestRealAlertmanagerTellsOfOneFiringAndOneResolution(t *testing.T) {

@@ -10,21 +10,22 @@ import (
 	"strconv"
 	"time"
 
-	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/wire"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // Send posts a notice to a webhook, signed as the Standard Webhooks specification has it.
 // now must be the wall clock, against which receivers refuse replays.
-func (r *Receiver) Send(ctx context.Context, now time.Time, n *api.Notice) error {
-	body, err := wire.CompactJSON(wire.JSON, n) // a notice that another build sends again must be the same
+func (r *Receiver) Send(ctx context.Context, now time.Time, id string, notice proto.Message) error {
+	body, err := wire.CompactJSON(wire.JSON, notice) // a notice that another build sends again must be the same
 	if err != nil {
 		return err
 	}
 	return r.post(ctx, r.Webhook, http.Header{
-		"Webhook-Id":        {n.GetId()},
+		"Webhook-Id":        {id},
 		"Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)},
-		"Webhook-Signature": {sign(r.key, n.GetId(), now, body)},
+		"Webhook-Signature": {sign(r.key, id, now, body)},
 	}, body)
 }
 

@@ -4,8 +4,8 @@ import (
 	"io"
 	"slices"
 
+	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
 )
 
 // bulkWriter writes packs. It takes one vantage point's routes together, and keeps no details of hops.

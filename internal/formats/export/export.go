@@ -31,6 +31,13 @@ type Path struct {
 	Old, New *route.Trace
 	// Predicted is the route that the path is expected to have taken, if it was not traced.
 	Predicted *route.Route
+	Choices   []Choice
+}
+
+// Choice says that a predicted route crosses one of several equal-cost hops at a TTL. The likeliest is first.
+type Choice struct {
+	TTL  int      `json:"ttl"`
+	Hops []string `json:"hops"`
 }
 
 // Writer streams rows. The output is complete only after Close, which leaves the underlying writer open.

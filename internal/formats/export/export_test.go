@@ -79,7 +79,7 @@ var (
 		At: 1700000000123, Route: route.Route{Hops: []route.Addr{route.Silent, dest}, Stop: route.Reached},
 		Details: []route.Detail{{}, {RTT: 1500 * time.Microsecond, Carried: true}},
 	}
-	samplePath = Path{Event: 3, VP: "a", Dest: dest, State: "inferred_changed", Old: &sample, Predicted: &sample.Route}
+	samplePath = Path{Event: 3, VP: "a", Dest: dest, State: "inferred_changed", Old: &sample, Predicted: &sample.Route, Choices: []Choice{{2, []string{"192.0.2.1", "192.0.2.2"}}}}
 )
 
 func TestAPredictionIsNotImported(t *testing.T) {
@@ -93,8 +93,8 @@ func TestCSV(t *testing.T) {
 	got := string(traceBytes(t, CSV, route.Record{VP: "a", Dest: dest, Trace: sample})) + string(pathBytes(t, CSV, samplePath))
 	want := `vantage_point,destination,measured_at,stop,code,mixed,own_flow,hops,rtts_ms,carried
 a,192.0.2.9,2023-11-14T22:13:20.123Z,reached,0,false,false,* 192.0.2.9,0 1.5,false true
-event,vantage_point,destination,state,old_measured_at,old_stop,old_hops,new_measured_at,new_stop,new_hops,predicted_stop,predicted_hops
-3,a,192.0.2.9,inferred_changed,2023-11-14T22:13:20.123Z,reached,* 192.0.2.9,,,,reached,* 192.0.2.9
+event,vantage_point,destination,state,old_measured_at,old_stop,old_hops,new_measured_at,new_stop,new_hops,predicted_stop,predicted_hops,predicted_choices
+3,a,192.0.2.9,inferred_changed,2023-11-14T22:13:20.123Z,reached,* 192.0.2.9,,,,reached,* 192.0.2.9,2=192.0.2.1|192.0.2.2
 `
 	if got != want {
 		t.Errorf("got\n%s", got)

@@ -26,6 +26,7 @@ type line struct {
 	Old       *trace   `json:"old,omitempty"`
 	New       *trace   `json:"new,omitempty"`
 	Predicted *trace   `json:"predicted,omitempty"`
+	Choices   []Choice `json:"predicted_choices,omitempty"`
 }
 
 type trace struct {
@@ -51,7 +52,7 @@ func lineOfRecord(r route.Record) line {
 func lineOfPath(p Path) line {
 	l := line{Version: version, Event: p.Event, VP: p.VP, Dest: p.Dest.String(), State: p.State, Old: traceOf(p.Old), New: traceOf(p.New)}
 	if p.Predicted != nil {
-		l.Predicted = traceOf(&route.Trace{Route: *p.Predicted})
+		l.Predicted, l.Choices = traceOf(&route.Trace{Route: *p.Predicted}), p.Choices
 	}
 	return l
 }

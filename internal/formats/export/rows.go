@@ -62,6 +62,7 @@ type pathRow struct {
 	NewHops       []string `parquet:"new_hops,list"`
 	PredictedStop string   `parquet:"predicted_stop,optional,dict"`
 	PredictedHops []string `parquet:"predicted_hops,list"`
+	Choices       []string `parquet:"predicted_choices,list"`
 }
 
 func rowOfPath(p Path) pathRow {
@@ -75,6 +76,9 @@ func rowOfPath(p Path) pathRow {
 	if r := p.Predicted; r != nil {
 		out.PredictedStop, out.PredictedHops = r.Stop.String(), names(r.Hops)
 	}
+	for _, c := range p.Choices {
+		out.Choices = append(out.Choices, strconv.Itoa(c.TTL)+"="+strings.Join(c.Hops, "|"))
+	}
 	return out
 }
 
@@ -83,7 +87,7 @@ func (r pathRow) cells() []string {
 		strconv.FormatUint(r.Event, 10), r.VP, r.Dest, r.State,
 		timeCell(r.OldAt), r.OldStop, listCell(r.OldHops),
 		timeCell(r.NewAt), r.NewStop, listCell(r.NewHops),
-		r.PredictedStop, listCell(r.PredictedHops),
+		r.PredictedStop, listCell(r.PredictedHops), listCell(r.Choices),
 	}
 }
 

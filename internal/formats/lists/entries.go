@@ -3,45 +3,42 @@ package lists
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
 
-	"changewatch.dev/changewatch/internal/asn"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
-
-// Entry is a range of addresses to leave alone. A single address is a prefix of full length.
-type Entry struct {
-	Prefix netip.Prefix
-	// Labels holds the row's other cells, by the names in the header, or as "column_2" and so on.
-	Labels map[string]string
-}
 
 // Destination is an address to trace to.
 type Destination struct {
 	Addr route.Addr
-	// Weight is 1 unless the list has a column of that name.
-	Weight float64
+	// Labels holds the row's other cells, by the names in the header, or as "column_2" and so on.
+	// If the list has a column of weights, every row has that label, as a plain number.
 	Labels map[string]string
 }
 
-// Exclusions reads a list of addresses and prefixes.
-func Exclusions(path string) ([]Entry, error) { return load(path, parseExclusions) }
+// Exclusions reads a list of addresses and prefixes. An address is a prefix of full length.
+func Exclusions(path string) ([]netip.Prefix, error) { return load(path, parseExclusions) }
 
 // Destinations reads a list of addresses and prefixes. A prefix stands for one address: the one written, if that has
 // host bits, and otherwise its first host. Where an address is repeated, its last row counts.
 func Destinations(path string) ([]Destination, error) { return load(path, parseDestinations) }
 
-func parseExclusions(data []byte) (entries []Entry, err error) {
+func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 	err = eachRow(data, func(r row) error {
-		prefix, err := r.onlyPrefix()
-		entries = append(entries, Entry{asn.Canonical(prefix), r.labels()})
-		return err
+		if _, err := parsePrefix(r.cell(r.key)); err != nil {
+			return err
+		}
+		prefix, err := r.onlyPrefix(true)
+		prefixes = append(prefixes, asn.Canonical(prefix))
+		return cmp.Or(r.secondAddress(holdsAddress), err)
 	})
-	return whole(entries, err)
+	return whole(prefixes, err)
 }
 
 func parseDestinations(data []byte) (dests []Destination, err error) {
@@ -58,74 +55,66 @@ func parseDestinations(data []byte) (dests []Destination, err error) {
 	return whole(dests, err)
 }
 
-func whole[T any](rows []T, err error) ([]T, error) {
-	if err != nil {
-		return nil, err
-	}
-	return rows, nil
-}
-
-// onlyPrefix refuses a row that may give its range in two cells. Taking the second for a label would leave addresses out.
-func (r row) onlyPrefix() (netip.Prefix, error) {
-	if i := r.column("mask", "netmask", "subnet_mask", "length", "prefix_length", "end", "end_ip"); r.cell(i) != "" {
-		return netip.Prefix{}, fmt.Errorf("the column %q is not read: write each range as one prefix, such as 192.0.2.0/24", r.header[i])
-	}
-	for i, cell := range r.cells {
-		if i != r.key && namedKey(r.header) < 0 && isPrefix(cell) {
-			return netip.Prefix{}, fmt.Errorf("%q is a second address: write one on each line, or head the right column \"address\"", cell)
-		}
-	}
-	if next := r.cell(r.key + 1); r.header == nil && next != "" && isPrefix(r.cell(r.key)+"/"+next) {
-		return netip.Prefix{}, fmt.Errorf("%q may be a prefix length: join it on with a slash, or name the columns in a header", next)
-	}
-	return parsePrefix(r.cell(r.key))
-}
-
 func (r row) destination() (Destination, error) {
-	prefix, err := r.onlyPrefix()
+	prefix, err := r.onlyPrefix(false)
+	if !prefix.IsValid() {
+		return Destination{}, err
+	}
+	if err := cmp.Or(r.secondAddress(beginsWithAddress), err, r.aligned()); err != nil {
+		return Destination{}, err
+	}
+	addr, err := wire.StandIn(prefix)
 	if err != nil {
 		return Destination{}, err
 	}
-	ip := prefix.Addr()
-	if prefix == prefix.Masked() && !prefix.IsSingleIP() {
-		ip = ip.Next()
-	}
-	if prefix.Bits() == 0 || ip.Unmap().IsUnspecified() || ip.IsMulticast() {
-		return Destination{}, fmt.Errorf("%q is not an address that can be traced to", r.cell(r.key))
-	}
-	column := r.column("weight")
-	weight, err := parseWeight(r.cell(column), r.separator)
-	if r.cell(column) != "" {
-		r.cells[column] = "" // It is no label.
-	}
-	return Destination{route.AddrOf(ip), weight, r.labels()}, err
+	labels, err := r.labels()
+	return Destination{addr, labels}, err
 }
 
-func (r row) labels() map[string]string {
-	var labels map[string]string
-	for i, cell := range r.cells {
-		if i == r.key || cell == "" {
+// beginsWithAddress lets a label mention an address, but not be one, nor be rows that an open quote swallowed.
+func beginsWithAddress(cell string) bool {
+	if !strings.ContainsAny(cell, ".:") {
+		return false
+	}
+	for line := range strings.Lines(cell) {
+		words := strings.FieldsFunc(line, func(r rune) bool { return blank(r) || strings.ContainsRune(`,;|-–/"`, r) })
+		if len(words) > 0 && isPrefix(words[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r row) labels() (labels map[string]string, err error) {
+	for i := range max(len(r.cells), len(r.header)) {
+		name, value := r.name(i), r.cell(i)
+		if name == catalog.WeightLabel {
+			if value, err = parseWeight(value, r.separator); err != nil {
+				return nil, err
+			}
+		}
+		if i == r.key || value == "" {
 			continue
 		}
 		if labels == nil {
 			labels = map[string]string{}
 		}
-		labels[cmp.Or(row{cells: r.header}.cell(i), "column_"+strconv.Itoa(i+1))] = cell
+		labels[cmp.Or(name, "column_"+strconv.Itoa(i+1))] = value
 	}
-	return labels
+	return labels, wire.CheckLabels(labels)
 }
 
 // thousands matches a mark that may group digits as well as start decimals.
 var thousands = regexp.MustCompile(`^[1-9]\d{0,2}[,.]\d{3}$`)
 
-func parseWeight(cell string, separator rune) (float64, error) {
+func parseWeight(cell string, separator rune) (string, error) {
 	// Points group digits only in the countries whose spreadsheets write semicolons.
 	if thousands.MatchString(cell) && (separator == ';' || strings.Contains(cell, ",")) {
-		return 0, fmt.Errorf("the weight %q can be read in two ways: write it with no thousands mark, or with another number of decimals", cell)
+		return "", fmt.Errorf("the weight %q can be read in two ways: write it with no thousands mark, or with another number of decimals", cell)
 	}
-	weight, err := strconv.ParseFloat(strings.Replace(cmp.Or(cell, "1"), ",", ".", 1), 64)
-	if err != nil || weight < 0 || math.IsNaN(weight) || math.IsInf(weight, 0) {
-		return 0, fmt.Errorf("the weight %q is not a plain number of zero or more", cell)
+	weight, ok := catalog.ParseWeight(strings.Replace(cmp.Or(cell, "1"), ",", ".", 1))
+	if !ok {
+		return "", fmt.Errorf("the weight %.80q is not a plain number of zero or more", cell)
 	}
-	return weight, nil
+	return strconv.FormatFloat(weight, 'g', -1, 64), nil
 }

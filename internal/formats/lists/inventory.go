@@ -1,10 +1,13 @@
 package lists
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // Interface names the router port that has an address.
@@ -35,19 +38,26 @@ func parseInventory(data []byte) (interfaces []Interface, err error) {
 	return whole(interfaces, err)
 }
 
+var routerNames = []string{"router", "router_name", "device", "device_name", "hostname", "host", "node"}
+
 func (r row) port() (Interface, error) {
 	prefix, err := parsePrefix(r.cell(r.key))
 	if err != nil {
 		return Interface{}, err
 	}
 	router, name, site := 1, 2, 3
+	read := []int{r.column("mask", "netmask", "subnet_mask")} // which says no more than a prefix length does
 	if r.header != nil {
-		router = r.column("router", "router_name", "device", "hostname", "host", "node")
+		router = r.column(routerNames...)
 		name = r.column("interface", "interface_name", "ifname", "port")
 		site = r.column("site", "site_name", "location", "pop")
+		read = append(read, router) // which may be named by its loopback address
+	} else if _, err := r.onlyPrefix(false); err != nil {
+		return Interface{}, err
 	}
-	if router < 0 || r.header == nil && r.key != 0 {
+	if router < 0 || r.header == nil && (r.key != 0 || slices.ContainsFunc(r.cells[min(4, len(r.cells)):], filled)) {
 		return Interface{}, errors.New("cannot tell which column names the router: use the header address,router,interface,site")
 	}
-	return Interface{route.AddrOf(prefix.Addr()), r.cell(router), r.cell(name), r.cell(site)}, nil
+	port := Interface{route.AddrOf(prefix.Addr()), r.cell(router), r.cell(name), r.cell(site)}
+	return port, cmp.Or(r.secondAddress(beginsWithAddress, read...), r.aligned(), wire.CheckNames(port.Router, port.Name, port.Site))
 }

@@ -2,6 +2,7 @@ package lists
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -10,8 +11,8 @@ import (
 
 	"github.com/oschwald/maxminddb-golang/v2"
 
-	"changewatch.dev/changewatch/internal/asn"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
 )
 
 // maxmindMarker starts the metadata of a MaxMind database.
@@ -38,30 +39,63 @@ func parseOrigins(data []byte) (*asn.Table, error) {
 	return table, nil
 }
 
+var originNames = []string{"autonomous_system_number", "asn", "as", "as_number", "origin_as", "origin_asn", "origin"}
+
 func addOrigin(table *asn.Table, r row) error {
-	text, next := r.cell(r.key), r.key+1
+	text, length := r.cell(r.key), -1
 	prefix, err := parsePrefix(text)
-	if err != nil {
+	if err = cmp.Or(err, r.secondAddress(isPrefix)); err != nil {
 		return err
 	}
 	if !strings.Contains(text, "/") {
-		if prefix, err = parsePrefix(text + "/" + r.cell(next)); err != nil {
-			return fmt.Errorf("%q is not a prefix length for %s", r.cell(next), text)
+		length = r.key + 1
+		for i, name := range r.header {
+			if i != r.key && extentName.MatchString(name) {
+				length = i
+			}
 		}
-		next++
+		if prefix, err = parsePrefix(text + "/" + r.cell(length)); err != nil {
+			return fmt.Errorf("%.80q is not a prefix length for %s", r.cell(length), text)
+		}
 	}
-	if named := r.column("autonomous_system_number", "asn", "as", "origin"); named >= 0 {
-		next = named
-	} else if r.header != nil && strings.Contains(r.header[min(next, len(r.header)-1)], "geoname") {
-		return errors.New("this table holds places, not AS numbers")
+	column, err := r.originColumn(length)
+	if err != nil {
+		return err
 	}
 	// CAIDA writes a set of origins so too, but its tables have no header.
-	if r.header != nil && groupedDigits.MatchString(r.cell(next)) {
-		return fmt.Errorf("%q may be one AS number or several: write it with no thousands mark, or put a set in braces", r.cell(next))
+	if r.header != nil && groupedDigits.MatchString(r.cell(column)) {
+		return fmt.Errorf("%q may be one AS number or several: write it with no thousands mark, or put a set in braces", r.cell(column))
 	}
-	origin, err := parseASN(r.cell(next))
+	origin, err := parseASN(r.cell(column))
 	table.Add(prefix, origin)
 	return err
+}
+
+// originColumn returns the column that is named so or, with no header, the only one that can hold an AS number.
+func (r row) originColumn(length int) (int, error) {
+	found := r.column(originNames...)
+	if r.header != nil {
+		if found < 0 || found == length {
+			return 0, errors.New(`cannot tell which columns hold the prefix and its AS number: head them "prefix" and "asn"`)
+		}
+		return found, nil
+	}
+	for i, cell := range r.cells {
+		if i == r.key || i == length {
+			continue
+		}
+		if _, err := parseASN(cell); err != nil {
+			continue
+		}
+		if found >= 0 {
+			return 0, fmt.Errorf(`both %.80q and %.80q may be the AS number: add a header that names the columns, with "prefix" and "asn" among them`, r.cell(found), cell)
+		}
+		found = i
+	}
+	if found < 0 {
+		found = max(r.key, length) + 1
+	}
+	return found, nil
 }
 
 var groupedDigits = regexp.MustCompile(`^\d{1,3}(,\d{3})+$`)
@@ -74,7 +108,7 @@ func parseASN(cell string) (route.ASN, error) {
 	}
 	n, err := strconv.ParseUint(first, 10, 32)
 	if err != nil {
-		return 0, fmt.Errorf("%q is not an AS number", cell)
+		return 0, fmt.Errorf("%.80q is not an AS number", cell)
 	}
 	return route.ASN(n), nil
 }

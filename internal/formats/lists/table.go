@@ -1,54 +1,13 @@
-// Package lists reads the tables that operators keep: destinations, exclusions, an inventory, and prefix-to-AS tables.
-// Each function takes a path, or "-" for standard input, and accepts the whole file or none of it.
 package lists
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/csv"
-	"errors"
 	"fmt"
-	"io"
-	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
-	"changewatch.dev/changewatch/internal/formats/input"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
-
-// maxBytes is some twenty times the size of a full routing table.
-const maxBytes = 512 << 20
-
-// load parses the decompressed content of a file, and puts the file's name on any error.
-func load[T any](path string, parse func([]byte) (T, error)) (result T, err error) {
-	file, name, err := input.Open(path)
-	if err != nil {
-		return result, err
-	}
-	defer func() {
-		_ = file.Close()
-		if err != nil {
-			err = fmt.Errorf("%s: %w", name, err)
-		}
-	}()
-	plain, err := input.Decompress(file)
-	if err != nil {
-		return result, err
-	}
-	data, err := io.ReadAll(io.LimitReader(plain, maxBytes+1))
-	if err != nil {
-		return result, err
-	}
-	if len(data) > maxBytes {
-		return result, fmt.Errorf("a list may be at most %d MiB", maxBytes>>20)
-	}
-	if len(data) == 0 {
-		return result, errors.New("the file is empty: if the list is meant to be, put a # comment in it")
-	}
-	return parse(data)
-}
 
 // row is one line of a table that is keyed by an address or prefix.
 type row struct {
@@ -67,6 +26,9 @@ func (r row) cell(i int) string {
 	return r.cells[i]
 }
 
+// name returns a column's name, or "".
+func (r row) name(i int) string { return row{cells: r.header}.cell(i) }
+
 // column returns the first of the named columns that the table has, or -1.
 func (r row) column(names ...string) int {
 	for _, name := range names {
@@ -77,6 +39,14 @@ func (r row) column(names ...string) int {
 	return -1
 }
 
+// aligned refuses a row whose cells may have slipped from under their names.
+func (r row) aligned() error {
+	if len(r.header) > 1 && slices.ContainsFunc(r.cells[min(len(r.header), len(r.cells)):], filled) {
+		return fmt.Errorf("the row has more cells than the header's %d: put quotes around a cell that holds %q", len(r.header), r.separator)
+	}
+	return nil
+}
+
 var keyNames = []string{"destination", "dest", "dst", "target", "address", "ip_address", "ip", "addr", "prefix", "network", "cidr", "subnet"}
 
 // namedKey returns the column whose name says that it holds the address, or -1.
@@ -84,154 +54,98 @@ func namedKey(header []string) int { return row{header: header}.column(keyNames.
 
 // eachRow visits the rows of a table. What stands above the first address is a title, then perhaps a header.
 func eachRow(data []byte, visit func(row) error) error {
-	lines, err := uncommented(data)
+	s, err := readSheet(data)
 	if err != nil {
 		return err
 	}
 	var header []string
-	key, title, sep := -1, 0, separator(lines)
-	err = eachRecord(lines, sep, func(line int, cells []string) error {
+	key, title := -1, 0
+	err = s.eachRecord(func(line int, cells []string) error {
 		switch {
-		case !slices.ContainsFunc(cells, filled):
-			return nil
-		case !utf8.ValidString(strings.Join(cells, "")):
-			return errors.New("the text is not UTF-8: save the file as UTF-8")
-		case key < 0 && !slices.ContainsFunc(cells, meantAsAddress) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
+		case key < 0 && !meantAsRow(cells) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
 			header, title = columnNames(cells), cmp.Or(title, line)
 			return nil
 		case key < 0:
-			header, key = findKey(header, cells)
-		case header != nil && slices.Equal(header, columnNames(cells)):
+			if header = s.headerOf(header, line, cells); repeatedName(header) != "" {
+				return fmt.Errorf("two columns are headed %q", repeatedName(header))
+			}
+			key = findKey(header, cells)
+		case header != nil && !isPrefix(row{cells: cells}.cell(key)) && slices.Equal(header, columnNames(cells)):
 			return nil // Files that were joined repeat their header.
 		}
-		return visit(row{cells, header, key, sep})
+		return visit(row{cells, header, key, s.separator})
 	})
 	if err == nil && key < 0 && title > 0 && namedKey(header) < 0 {
 		return fmt.Errorf("line %d: the file has text, but no IP address or prefix", title)
 	}
-	return err
+	return cmp.Or(err, s.rowsAmongRemarks(key))
 }
 
-// findKey picks the address column from the first row, and drops a header that is only a title.
-func findKey(header, first []string) ([]string, int) {
-	if key := namedKey(header); key >= 0 {
-		return header, key
+// headerOf returns the header of the first row: the line above it unless that is only a title, or else a comment
+// that names its columns.
+func (s *sheet) headerOf(above []string, line int, first []string) []string {
+	if namedKey(above) >= 0 || len(above) > 1 && slices.Contains(above, "weight") || len(above) == len(first) && !slices.Contains(above[1:], "") && slices.ContainsFunc(above, filled) {
+		return above
 	}
-	key := slices.IndexFunc(first, isPrefix)
-	if key < 0 {
-		key = slices.IndexFunc(first, meantAsAddress)
+	for _, r := range slices.Backward(s.remarks) {
+		if r.line > line {
+			continue
+		}
+		cells := split(r.text, s.separator)
+		names := row{header: columnNames(cells)}
+		if len(cells) < max(2, len(first)) || meantAsRow(cells) {
+			continue
+		}
+		if isPrefix(row{cells: first}.cell(namedKey(names.header))) ||
+			len(cells) == len(first) && s.separator != ' ' && names.column(slices.Concat(keyNames, routerNames, originNames, []string{"weight"})...) >= 0 {
+			return names.header
+		}
 	}
-	if len(header) != len(first) || slices.Contains(header, "") {
-		header = nil
-	}
-	return header, key
+	return nil
 }
 
-func filled(cell string) bool { return cell != "" }
+// rowsAmongRemarks refuses a comment that may be a row whose first cell begins with the comment's mark, as "#1042" does.
+func (s *sheet) rowsAmongRemarks(key int) error {
+	for _, r := range s.remarks {
+		cells := split(r.text, s.separator)
+		if key < 0 {
+			key = slices.IndexFunc(cells, isPrefix)
+		}
+		if key > 0 && !strings.HasPrefix(r.text, " ") && isPrefix(row{cells: cells}.cell(key)) {
+			return fmt.Errorf("line %d: this may be a row or a comment: put its first cell in quotes, or a space after the comment's mark", r.line)
+		}
+	}
+	return nil
+}
 
-var wordBreaks = strings.NewReplacer("-", " ", "_", " ")
+// findKey picks the address column from the first row.
+func findKey(header, first []string) int {
+	for _, name := range keyNames {
+		if key := slices.Index(header, name); isPrefix(row{cells: first}.cell(key)) {
+			return key
+		}
+	}
+	for _, key := range []int{namedKey(header), slices.IndexFunc(first, isPrefix), slices.IndexFunc(first, meantAsAddress)} {
+		if key >= 0 {
+			return key
+		}
+	}
+	return 0
+}
+
+func repeatedName(header []string) string {
+	for i, name := range header {
+		if name != "" && slices.Contains(header[:i], name) {
+			return name
+		}
+	}
+	return ""
+}
 
 func columnNames(cells []string) []string {
 	names := make([]string, len(cells))
 	for i, cell := range cells {
-		names[i] = strings.Join(strings.Fields(wordBreaks.Replace(strings.ToLower(cell))), "_")
+		names[i] = wire.LabelName(cell)
 	}
 	return names
-}
-
-// addressLike also matches mistyped addresses and host names, which must be errors even on the first line.
-var addressLike = regexp.MustCompile(`^(\d+\.\d+[./]\S*|\d{1,3}/\d+|\d+(\.\d+){3}.*|[[:xdigit:]:]*::\S*|([[:xdigit:]]+:){3}\S*|[\w-]+(\.[\w-]+)*\.[A-Za-z]{2,})$`)
-
-func meantAsAddress(cell string) bool { return isPrefix(cell) || addressLike.MatchString(cell) }
-
-func isPrefix(cell string) bool {
-	_, err := parsePrefix(cell)
-	return err == nil
-}
-
-// parsePrefix takes an address as a prefix of full length. It keeps host bits.
-func parsePrefix(cell string) (netip.Prefix, error) {
-	if cell == "" {
-		return netip.Prefix{}, errors.New("the row has no IP address or prefix")
-	}
-	if !strings.Contains(cell, "/") {
-		if ip, err := netip.ParseAddr(cell); err == nil {
-			return netip.PrefixFrom(ip, ip.BitLen()), nil
-		}
-	} else if prefix, err := netip.ParsePrefix(cell); err == nil {
-		return prefix, nil
-	}
-	return netip.Prefix{}, fmt.Errorf("%q is not an IP address or a prefix such as 192.0.2.0/24", cell)
-}
-
-// comment matches a line up to its comment. Within a row a # must stand alone, so "Customer #5" is a label.
-var comment = regexp.MustCompile(`^(\s*(?:[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)?)#|^((?:[^"]|"[^"]*")*?)\s#(?:\s|$)`)
-
-var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-
-// uncommented returns every line, so that numbers stay right, less its comment.
-func uncommented(data []byte) ([]string, error) {
-	text, err := io.ReadAll(input.Text(bytes.NewReader(data)))
-	if err != nil {
-		return nil, err
-	}
-	lines := strings.Split(lineEnds.Replace(string(text)), "\n")
-	for i, line := range lines {
-		if strings.Contains(line, "#") {
-			if m := comment.FindStringSubmatch(line); m != nil {
-				lines[i] = m[1] + m[2]
-			}
-		}
-	}
-	return lines, nil
-}
-
-// separator returns whatever first sets an address apart from other cells.
-func separator(lines []string) rune {
-	for _, line := range lines {
-		candidates := "\t;,| "
-		if strings.HasPrefix(line, ";") {
-			candidates = ";" // With any other separator, the line is a comment.
-		}
-		for _, sep := range candidates {
-			cells := strings.Split(strings.Trim(line, " "), string(sep))
-			if len(cells) > 1 && slices.ContainsFunc(cells, func(c string) bool { return isPrefix(strings.Trim(strings.TrimSpace(c), `"`)) }) {
-				return sep
-			}
-		}
-	}
-	return ','
-}
-
-// eachRecord splits lines into trimmed cells, and puts the line number on any error.
-func eachRecord(lines []string, sep rune, visit func(line int, cells []string) error) error {
-	for i, line := range lines {
-		switch {
-		case sep != ';' && strings.HasPrefix(line, ";"):
-			lines[i] = ""
-		case sep == ' ':
-			lines[i] = strings.Join(strings.Fields(line), " ")
-		default:
-			lines[i] = strings.TrimRight(line, " ")
-		}
-	}
-	reader := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = sep, -1, sep != '\t'
-	for {
-		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if broken, ok := errors.AsType[*csv.ParseError](err); ok {
-			return fmt.Errorf("line %d: %w", broken.StartLine, broken.Err)
-		} else if err != nil {
-			return err
-		}
-		for i, cell := range cells {
-			cells[i] = strings.TrimSpace(cell)
-		}
-		line, _ := reader.FieldPos(0)
-		if err := visit(line, cells); err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-	}
 }

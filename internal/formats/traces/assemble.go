@@ -12,23 +12,37 @@ import (
 // maxReplies bounds the quadratic work at one TTL. Real tools send a handful of probes.
 const maxReplies = 256
 
+// measurement is one run of a tool, in any format.
+type measurement struct {
+	dest    route.Addr
+	at      route.Time
+	replies []reply
+	// probed is the highest TTL that the file lists, answered or not.
+	probed int
+	// portless says that the probes were not UDP, so that "port unreachable" is a refusal like any other.
+	portless bool
+	// parallel says that the tool asks several TTLs at once, and so may list the destination more than once.
+	parallel bool
+}
+
 // reply is one answer to one probe, in any format.
 type reply struct {
 	ttl    int
 	from   route.Addr
 	millis float64
 	labels []uint32
-	// refused marks an ICMP destination-unreachable message, which has a code.
-	refused bool
-	code    uint8
+	says   saying
+	// code is that of a refusal.
+	code uint8
 }
 
 // assemble makes a trace of the replies, which may be in any order.
-func assemble(dest route.Addr, at route.Time, replies []reply) route.Trace {
-	replies = slices.DeleteFunc(replies, func(r reply) bool { return r.ttl < 1 || !r.from.Answers() })
+func (m measurement) assemble() route.Trace {
+	replies := slices.DeleteFunc(m.replies, func(r reply) bool { return r.ttl < 1 || !r.from.Answers() })
 	slices.SortStableFunc(replies, func(a, b reply) int { return cmp.Compare(a.ttl, b.ttl) })
+	replies = m.untilEnd(replies)
 	kept := slices.IndexFunc(replies, func(r reply) bool { return r.ttl > route.MaxHops })
-	trace := route.Trace{At: at}
+	trace := route.Trace{At: m.at}
 	if kept >= 0 {
 		replies, trace.Route.Stop = replies[:kept], route.TooLong
 	}
@@ -47,12 +61,13 @@ func assemble(dest route.Addr, at route.Time, replies []reply) route.Trace {
 		trace.Route.Hops[ttl-1], trace.Details[ttl-1] = summarise(atHop)
 	}
 	if kept < 0 {
-		trace.Route.Stop, trace.Route.Code = ending(dest, trace.Route.Hops, atHop)
+		trace.Route.Stop, trace.Route.Code = ending(trace.Route.Hops, atHop)
 	}
 	return trace
 }
 
-// summarise picks the address that answered one TTL most often, the earliest if several did, and its fastest reply.
+// summarise picks the destination if a probe arrived, or else the address that answered one TTL most often,
+// the earliest if several did, and its fastest reply.
 func summarise(replies []reply) (hop route.Addr, detail route.Detail) {
 	most := 0
 	for _, r := range replies {
@@ -64,6 +79,9 @@ func summarise(replies []reply) (hop route.Addr, detail route.Detail) {
 			if other.from == r.from {
 				n++
 			}
+		}
+		if r.says == arrived {
+			n += len(replies)
 		}
 		if n > most {
 			hop, most = r.from, n
@@ -92,36 +110,4 @@ func duration(millis float64) time.Duration {
 		return 0
 	}
 	return time.Duration(math.Round(millis * float64(time.Millisecond)))
-}
-
-// ending says why a route ends, given the replies at its last TTL.
-func ending(dest route.Addr, hops []route.Addr, replies []reply) (route.Stop, uint8) {
-	last := hops[len(hops)-1]
-	for _, r := range replies {
-		if r.from == last && r.refused && (last != dest || r.code != portUnreachable(dest)) {
-			return route.Unreachable, r.code
-		}
-	}
-	if last == dest {
-		return route.Reached, 0
-	}
-	// One return to an address can be a balancer's doing, and A A is no return at all.
-	visits := 0
-	for _, h := range slices.Compact(slices.DeleteFunc(slices.Clone(hops), func(h route.Addr) bool { return !h.Answers() })) {
-		if h == last {
-			visits++
-		}
-	}
-	if visits >= 3 {
-		return route.Loop, 0
-	}
-	return route.Gap, 0
-}
-
-// portUnreachable is the code with which a destination ends a UDP trace.
-func portUnreachable(dest route.Addr) uint8 {
-	if dest.IP().Is4() {
-		return 3
-	}
-	return 4
 }

@@ -13,6 +13,7 @@ type atlasResult struct {
 	Type      string  `json:"type"`
 	Probe     *number `json:"prb_id"`
 	Dest      string  `json:"dst_addr"`
+	Protocol  string  `json:"proto"`
 	Timestamp number  `json:"timestamp"`
 	Hops      []struct {
 		TTL     number       `json:"hop"`
@@ -56,8 +57,9 @@ func (a *atlasResult) record(wellTyped bool) (route.Record, error) {
 	if err != nil {
 		return route.Record{}, err
 	}
-	replies := make([]reply, 0, 3*len(a.Hops))
+	m := measurement{dest: dest, at: at, replies: make([]reply, 0, 3*len(a.Hops)), portless: portless(a.Protocol)}
 	for _, hop := range a.Hops {
+		m.probed = max(m.probed, int(hop.TTL))
 		for _, r := range hop.Replies {
 			// A late reply is listed under the TTL at which it came, not the one that it answers.
 			if r.From == "" || r.Late != nil || r.Duplicate || hop.TTL == atlasLastResort {
@@ -67,12 +69,12 @@ func (a *atlasResult) record(wellTyped bool) (route.Record, error) {
 			if err != nil {
 				return route.Record{}, skip(Malformed)
 			}
-			code, refused := atlasCode(r.Err, dest)
-			replies = append(replies, reply{int(hop.TTL), from, float64(r.RTT), r.labels(), refused, code})
+			says, code := atlasError(r.Err, dest)
+			m.replies = append(m.replies, reply{int(hop.TTL), from, float64(r.RTT), r.labels(), says, code})
 		}
 	}
 	vp := route.VP(strconv.FormatFloat(float64(*a.Probe), 'f', -1, 64))
-	return route.Record{VP: vp, Dest: dest, Trace: assemble(dest, at, replies)}, nil
+	return route.Record{VP: vp, Dest: dest, Trace: m.assemble()}, nil
 }
 
 func (a *atlasResult) isTrace() bool {
@@ -97,17 +99,47 @@ var (
 	atlasCodes6 = map[string]uint8{"N": 0, "A": 1, "h": 2, "H": 3, "p": 4}
 )
 
-func atlasCode(raw json.RawMessage, dest route.Addr) (code uint8, refused bool) {
+func atlasError(raw json.RawMessage, dest route.Addr) (saying, uint8) {
 	if raw == nil {
-		return 0, false
+		return untold, 0
 	}
 	text, codes := strings.Trim(string(raw), `"`), atlasCodes6
 	if n := number(0); text != "null" && n.UnmarshalJSON(raw) == nil {
-		return uint8(n), true
+		return refused, uint8(n)
 	}
 	if dest.IP().Is4() {
 		codes = atlasCodes4
 	}
-	code, refused = codes[text]
-	return code, refused
+	if code, ok := codes[text]; ok {
+		return refused, code
+	}
+	return untold, 0
+}
+
+// decodeMessage reads a line of the Atlas stream: a pair of a type and a payload.
+func decodeMessage(text []byte) ([]route.Record, error) {
+	var pair []json.RawMessage
+	if err := json.Unmarshal(text, &pair); err != nil {
+		return nil, err
+	}
+	var kind string
+	if len(pair) != 2 || json.Unmarshal(pair[0], &kind) != nil {
+		return nil, skip(Unrecognised)
+	}
+	return decodePayload(kind, pair[1])
+}
+
+func decodePayload(kind string, payload []byte) ([]route.Record, error) {
+	switch {
+	case !strings.HasPrefix(kind, "atlas_"):
+		return nil, skip(Unrecognised)
+	case kind != "atlas_result":
+		return nil, nil // news of the subscription
+	}
+	var a atlasResult
+	err := json.Unmarshal(payload, &a)
+	if a.Probe == nil {
+		return nil, skip(Malformed)
+	}
+	return one(a.record(err == nil))
 }

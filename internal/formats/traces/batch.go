@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"changewatch.dev/changewatch/internal/formats/input"
 	"changewatch.dev/changewatch/internal/route"
@@ -31,18 +32,18 @@ func newBatch() *batch { return &batch{done: make(chan struct{}), skipped: map[R
 
 // produce cuts src into batches and starts to decode each. The capacity of out bounds the memory in use.
 func produce(ctx context.Context, src Source, out chan<- *batch) {
-	b := newBatch()
+	b, saved := newBatch(), src.Saved
 	send := func() error {
 		select {
 		case out <- b:
-			go b.decode(src.Saved)
-			b = newBatch()
+			go b.decode(saved)
+			b, saved = newBatch(), after(saved, len(b.objects))
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	err := withJSON(ctx, src.Content, func(text io.Reader) error {
+	err := withText(ctx, src.Content, func(text io.Reader) error {
 		return split(text, func(o object) error {
 			b.objects, b.size = append(b.objects, o), b.size+len(o.text)
 			if b.size < batchBytes {
@@ -55,8 +56,17 @@ func produce(ctx context.Context, src Source, out chan<- *batch) {
 	_ = send() // It fails only when nobody is listening.
 }
 
-// withJSON hands read the content as JSON text.
-func withJSON(ctx context.Context, content io.Reader, read func(io.Reader) error) error {
+// after dates the nth record of a file that was saved at a time, so that undated traces of one path keep their order.
+// It never dates one ahead of the present, which a cluster would refuse.
+func after(saved route.Time, nth int) route.Time {
+	if saved == 0 {
+		return 0
+	}
+	return max(saved, min(saved.Add(time.Duration(nth)*time.Millisecond), route.TimeOf(time.Now())))
+}
+
+// withText hands read the content as text.
+func withText(ctx context.Context, content io.Reader, read func(io.Reader) error) error {
 	plain, err := input.Decompress(content)
 	if err != nil {
 		return err
@@ -73,8 +83,12 @@ func withJSON(ctx context.Context, content io.Reader, read func(io.Reader) error
 
 func (b *batch) decode(saved route.Time) {
 	defer close(b.done)
-	for _, o := range b.objects {
-		records, err := decode(o.text, saved)
+	for i, o := range b.objects {
+		decode := decodeJSON
+		if o.printed {
+			decode = decodePrinted
+		}
+		records, err := decode(o.text, after(saved, i))
 		if reason, ok := errors.AsType[skip](err); ok {
 			b.skipped[Reason(reason)]++
 		} else if err != nil {

@@ -78,7 +78,7 @@ func TestPublishedCounts(t *testing.T) {
 		{"scamper/*tracelb*.jsonl", 0, 0, 0, 0, skips{Multipath: 2}},
 		{"scamper/tracelb-v4.warts", 0, 0, 0, 0, skips{Multipath: 1}},
 		{"scamper/ping-v4.warts", 0, 0, 0, 0, skips{NotATrace: 1}},
-		{"mtr/report-address-target.json", 1, 10, 0, 0, nil},
+		{"mtr/report-address-target.json", 1, 9, 0, 0, nil}, // Its tenth row has only a name.
 		{"mtr/hops-dialect.json", 1, 12, 0, 0, nil},
 	} {
 		t.Run(want.files, func(t *testing.T) {
@@ -123,7 +123,7 @@ func TestPublishedEndings(t *testing.T) {
 		{"atlas/msm6017*", route.Unreachable, 1, 336},
 		{"scamper/converted-from-iris.jsonl.gz", route.Reached, 0, 0},
 		{"scamper/trace-v?.jsonl", route.Reached, 0, 2},
-		{"mtr/*", route.Reached, 0, 2},
+		{"mtr/*", route.Reached, 0, 1},
 	} {
 		records, _ := sample(t, want.files)
 		count := 0

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"strconv"
+	"strings"
 
 	"changewatch.dev/changewatch/internal/formats/export"
 	"changewatch.dev/changewatch/internal/route"
@@ -16,8 +17,11 @@ type skip Reason
 
 func (s skip) Error() string { return string(s) }
 
-// decode returns the traces in one JSON object.
-func decode(text []byte, saved route.Time) ([]route.Record, error) {
+// decodeJSON returns the traces in one JSON record.
+func decodeJSON(text []byte, saved route.Time) ([]route.Record, error) {
+	if text[0] == '[' {
+		return decodeMessage(text)
+	}
 	// Atlas files are by far the largest, so they are tried first and decoded only once.
 	var atlas atlasResult
 	err := json.Unmarshal(text, &atlas)
@@ -40,6 +44,12 @@ func decode(text []byte, saved route.Time) ([]route.Record, error) {
 		return nil, skip(Malformed)
 	case has("msm_id"):
 		return nil, skip(NoSource)
+	case has("type") && has("payload"):
+		return decodePayload(atlas.Type, keys["payload"])
+	case has("Metadata") && has("Tracelb"):
+		return nil, skip(Multipath)
+	case has("Metadata") && has("Trace"):
+		return one(decodeScamper("trace", keys["Trace"]))
 	case has("TracerouteCallerVersion"), has("list_name") && !has("dst"):
 		return nil, nil // M-Lab's heading and scamper's cycle marks are not measurements.
 	case has("type") && has("dst"):
@@ -85,6 +95,11 @@ func unixTime(sec, usec number) (route.Time, error) {
 		return 0, skip(NoTime)
 	}
 	return route.Time(math.Round(float64(sec)*1000)) + route.Time(usec/1000), nil
+}
+
+// portless reports whether a protocol or method is known not to be UDP.
+func portless(method string) bool {
+	return method != "" && !strings.HasPrefix(strings.ToLower(method), "udp")
 }
 
 func destination(text string) (route.Addr, error) {

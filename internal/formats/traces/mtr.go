@@ -8,9 +8,6 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// mtrMaxTTL is where mtr gives up unless told otherwise.
-const mtrMaxTTL = 30
-
 // mtrReport is the output of mtr --json. Some wrappers flatten it, and call the hubs hops.
 type mtrReport struct {
 	Report struct {
@@ -45,6 +42,11 @@ func (h mtrHub) addr() route.Addr {
 	return addr
 }
 
+func (h mtrHub) named(name string) bool {
+	own, _, _ := strings.Cut(h.Host, " ")
+	return strings.EqualFold(strings.TrimSuffix(own, "."), strings.TrimSuffix(name, "."))
+}
+
 func decodeMTR(text []byte, saved route.Time) (route.Record, error) {
 	var m mtrReport
 	if json.Unmarshal(text, &m) != nil {
@@ -59,11 +61,10 @@ func decodeMTR(text []byte, saved route.Time) (route.Record, error) {
 		}
 	}
 	dest, _ := route.ParseAddr(ends.Dest)
-	// A report that falls short ends in a row of "???". So a last row that answered is the destination,
-	// and either can supply the address where the other has only a name.
-	if n := len(hubs) - 1; n >= 0 && hubs[n].Host != "???" && replies[n].ttl < mtrMaxTTL {
-		dest = cmp.Or(dest, replies[n].from)
-		replies[n].from = cmp.Or(replies[n].from, dest)
+	// mtr also stops at a router that refuses, at its highest TTL and where there is no route. So the last row is
+	// the target only if it says so.
+	if n := len(hubs) - 1; n >= 0 && !dest.Answers() && hubs[n].named(ends.Dest) {
+		dest = replies[n].from
 	}
 	if !dest.Answers() {
 		return route.Record{}, skip(NoDestination)
@@ -71,5 +72,5 @@ func decodeMTR(text []byte, saved route.Time) (route.Record, error) {
 	if saved == 0 {
 		return route.Record{}, skip(NoTime)
 	}
-	return route.Record{VP: route.VP(ends.Source), Dest: dest, Trace: assemble(dest, saved, replies)}, nil
+	return route.Record{VP: route.VP(ends.Source), Dest: dest, Trace: measurement{dest: dest, at: saved, replies: replies, parallel: true}.assemble()}, nil
 }

@@ -1,5 +1,5 @@
 // Package traces reads traceroute files as a stream of records: RIPE Atlas, scamper JSON and warts,
-// mtr --json, and Changewatch's own JSON lines. Format and compression are told from the content.
+// mtr --json, the text that traceroute prints, and Changewatch's own JSON lines. Format and compression are told from the content.
 package traces
 
 import (
@@ -74,7 +74,7 @@ type Source struct {
 	// Name stands in error messages.
 	Name    string
 	Content io.Reader
-	// Saved dates the traces of mtr, which records no time.
+	// Saved dates the traces of mtr and traceroute, which record no time.
 	Saved route.Time
 }
 
@@ -109,7 +109,7 @@ func (r *Reader) Read(ctx context.Context, src Source, yield func(route.Record) 
 	return nil
 }
 
-var errUnknownFormat = errors.New("not RIPE Atlas, scamper, mtr --json or a Changewatch export")
+var errUnknownFormat = errors.New("not RIPE Atlas, scamper, mtr --json, the output of traceroute or a Changewatch export")
 
 func (r *Reader) deliver(b *batch, yield func(route.Record) error) error {
 	if r.Skipped == nil {

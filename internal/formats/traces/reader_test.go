@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -55,26 +56,52 @@ func readOne(t *testing.T, text string) route.Record {
 
 func TestRoutes(t *testing.T) {
 	edit := func(text string, pairs ...string) string { return strings.NewReplacer(pairs...).Replace(text) }
+	// Hop 9 is the destination, and hop 0 is silent.
+	names := strings.NewReplacer("10.0.0.9", "192.0.2.9", `"from":"10.0.0.0"`, `"x":"*"`)
+	// scamperOf takes a hop and an ICMP type for each TTL.
+	scamperOf := func(method string, replies ...string) string {
+		for i, r := range replies {
+			hop, kind, _ := strings.Cut(r, " ")
+			replies[i] = names.Replace(fmt.Sprintf(`{"addr":"10.0.0.%s","probe_ttl":%d,"icmp_type":%s,"icmp_code":3}`, hop, i+1, kind))
+		}
+		return `{"type":"trace","method":"` + method + `","src":"10.0.0.7","dst":"192.0.2.9","start":{"sec":1},"hops":[` + strings.Join(replies, ",") + `]}`
+	}
 	atlasOf := func(hops ...int) string {
 		var rows []string
 		for i, h := range hops {
-			rows = append(rows, fmt.Sprintf(`{"hop":%d,"result":[{"from":"10.0.0.%d"}]}`, i+1, h))
+			rows = append(rows, names.Replace(fmt.Sprintf(`{"hop":%d,"result":[{"from":"10.0.0.%d"}]}`, i+1, h)))
 		}
 		return `{"prb_id":"7","dst_addr":"192.0.2.9","timestamp":1,"result":[` + strings.Join(rows, ",") + `]}`
 	}
 	for name, c := range map[string]struct{ text, want string }{
-		"atlas":               {atlasLine, "7 10.0.0.1 * 192.0.2.9 (reached) 0"},
-		"hop 255":             {edit(atlasLine, `"hop":3`, `"hop":255`), "7 10.0.0.1 (gap) 0"},
-		"past the limit":      {edit(atlasLine, `"hop":3`, `"hop":65`), "7 10.0.0.1 (too_long) 0"},
-		"filtered host":       {edit(atlasLine, `"rtt":9`, `"err":10`), "7 10.0.0.1 * 192.0.2.9 (unreachable) 10"},
-		"closed port":         {edit(atlasLine, `"rtt":9`, `"err":"p"`), "7 10.0.0.1 * 192.0.2.9 (reached) 0"},
-		"repeat":              {atlasOf(1, 2, 2, 2), "7 10.0.0.1 10.0.0.2 10.0.0.2 10.0.0.2 (gap) 0"},
-		"loop":                {atlasOf(2, 3, 2, 3, 2), "7 10.0.0.2 10.0.0.3 10.0.0.2 10.0.0.3 10.0.0.2 (loop) 0"},
-		"scamper":             {scamperLine, "10.0.0.7 10.0.0.1 * 198.51.100.1 (unreachable) 13"},
-		"mtr":                 {mtrLine, "box 10.0.0.1 * 192.0.2.9 (reached) 0"},
-		"old mtr":             {edit(mtrLine, `:1,`, `:"1",`, `:2,`, `:"2",`, `:3,`, `:"3",`), "box 10.0.0.1 * 192.0.2.9 (reached) 0"},
-		"mtr to a name":       {edit(mtrLine, `"dst":"192.0.2.9"`, `"dst":"example.org"`), "box 10.0.0.1 * 192.0.2.9 (reached) 0"},
-		"mtr that fell short": {edit(mtrLine, `"host":"192.0.2.9"`, `"host":"???"`), "box 10.0.0.1 (gap) 0"},
+		"atlas":                           {atlasLine, "7 10.0.0.1 * 192.0.2.9 (reached) 0"},
+		"hop 255":                         {edit(atlasLine, `"hop":3`, `"hop":255`), "7 10.0.0.1 (gap) 0"},
+		"past the limit":                  {edit(atlasLine, `"hop":3`, `"hop":65`), "7 10.0.0.1 (too_long) 0"},
+		"filtered host":                   {edit(atlasLine, `"rtt":9`, `"err":10`), "7 10.0.0.1 * 192.0.2.9 (unreachable) 10"},
+		"closed port":                     {edit(atlasLine, `"rtt":9`, `"err":"p"`), "7 10.0.0.1 * 192.0.2.9 (reached) 0"},
+		"repeat":                          {atlasOf(1, 2, 2, 2), "7 10.0.0.1 10.0.0.2 10.0.0.2 10.0.0.2 (gap) 0"},
+		"loop":                            {atlasOf(2, 3, 2, 3, 2), "7 10.0.0.2 10.0.0.3 10.0.0.2 10.0.0.3 10.0.0.2 (loop) 0"},
+		"scamper":                         {scamperLine, "10.0.0.7 10.0.0.1 * 198.51.100.1 (unreachable) 13"},
+		"M-Lab":                           {`{"Metadata":{"UUID":"x"},"CycleStart":{},"Trace":` + scamperLine + `,"CycleStop":{}}`, "10.0.0.7 10.0.0.1 * 198.51.100.1 (unreachable) 13"},
+		"mtr":                             {mtrLine, "box 10.0.0.1 * 192.0.2.9 (reached) 0"},
+		"old mtr":                         {edit(mtrLine, `:1,`, `:"1",`, `:2,`, `:"2",`, `:3,`, `:"3",`), "box 10.0.0.1 * 192.0.2.9 (reached) 0"},
+		"mtr to a name":                   {edit(mtrLine, `"dst":"192.0.2.9"`, `"dst":"example.org"`, `"host":"192.0.2.9"`, `"host":"example.org (192.0.2.9)"`), "box 10.0.0.1 * 192.0.2.9 (reached) 0"},
+		"mtr that ends in a name":         {edit(mtrLine, `"host":"192.0.2.9"`, `"host":"edge.example.org"`), "box 10.0.0.1 (gap) 0"},
+		"mtr that was refused":            {edit(mtrLine, `"host":"192.0.2.9"`, `"host":"10.0.0.3"`), "box 10.0.0.1 * 10.0.0.3 (gap) 0"},
+		"mtr lists it twice":              {edit(mtrLine, `"???"`, `"192.0.2.9"`), "box 10.0.0.1 192.0.2.9 (reached) 0"},
+		"a reply past the destination":    {atlasOf(1, 2, 9, 3), "7 10.0.0.1 10.0.0.2 192.0.2.9 (reached) 0"},
+		"the first hop borrows":           {atlasOf(9, 2, 9), "7 * 10.0.0.2 192.0.2.9 (reached) 0"},
+		"and is all that does":            {atlasOf(9, 2), "7 * 10.0.0.2 (gap) 0"},
+		"the last hops borrow":            {atlasOf(1, 9, 9, 9), "7 10.0.0.1 * * 192.0.2.9 (reached) 0"},
+		"a borrower, then routers":        {atlasOf(1, 9, 2, 3, 4), "7 10.0.0.1 * 10.0.0.2 10.0.0.3 10.0.0.4 (gap) 0"},
+		"a borrower, then silence":        {atlasOf(1, 9, 0, 0, 0, 0, 0), "7 10.0.0.1 (gap) 0"},
+		"closed port at another address":  {edit(atlasLine, `"192.0.2.9","rtt":9`, `"10.0.0.8","err":"p"`), "7 10.0.0.1 * 192.0.2.9 (reached) 0"},
+		"closed port without UDP":         {edit(atlasLine, `"rtt":9`, `"err":"p"`, `"prb_id"`, `"proto":"ICMP","prb_id"`), "7 10.0.0.1 * 192.0.2.9 (unreachable) 3"},
+		"echo reply from another address": {scamperOf("icmp-echo", "1 11", "8 0"), "10.0.0.7 10.0.0.1 192.0.2.9 (reached) 0"},
+		"scamper -N":                      {scamperOf("udp-paris", "1 11", "9 3", "9 3", "9 3", "9 3"), "10.0.0.7 10.0.0.1 192.0.2.9 (reached) 0"},
+		"scamper -N refused":              {scamperOf("udp-paris", "1 11", "1 3", "1 3"), "10.0.0.7 10.0.0.1 10.0.0.1 (unreachable) 3"},
+		"scamper stops at a borrower":     {scamperOf("icmp-echo", "1 11", "9 11"), "10.0.0.7 10.0.0.1 (gap) 0"},
+		"mtr that fell short":             {edit(mtrLine, `"host":"192.0.2.9"`, `"host":"???"`), "box 10.0.0.1 (gap) 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := readOne(t, c.text)
@@ -121,18 +148,20 @@ func TestLayoutsGiveOneResult(t *testing.T) {
 	_ = json.Indent(&indented, []byte(array), "", "\t")
 	wide, _ := binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune("\ufeff"+lines)))
 	for name, text := range map[string]string{
-		"lines":       lines,
-		"array":       array,
-		"indented":    strings.ReplaceAll(indented.String(), "\n", "\r\n"),
-		"two arrays":  "[" + atlasLine + "][]\n[" + atlasLine + "]",
-		"results":     `{"meta":{"results":[1]},"probes":[1,[2]],"results" : ` + array + `,"next":[null]}`,
-		"info":        `{"info":` + array + `}`,
-		"data frame":  strings.NewReplacer(`:7,`, `:7.0,`, `"hop":3`, `"hop":"3"`, "1700000000", "1700000000000", `"rtt":9`, `"rtt":9,"late":null,"err":null`).Replace(lines),
-		"marked":      "\ufeff" + lines,
-		"UTF-16":      string(wide),
-		"joined gzip": gzipped(atlasLine) + gzipped(atlasLine),
-		"zstd":        packed(func(w io.Writer) (*zstd.Encoder, error) { return zstd.NewWriter(w) }, lines),
-		"xz":          packed(xz.NewWriter, lines),
+		"lines":              lines,
+		"array":              array,
+		"indented":           strings.ReplaceAll(indented.String(), "\n", "\r\n"),
+		"two arrays":         "[" + atlasLine + "][]\n[" + atlasLine + "]",
+		"results":            `{"meta":{"results":[1]},"probes":[1,[2]],"results" : ` + array + `,"next":[null]}`,
+		"stream":             `["atlas_subscribed", {"msm": [1]}]` + strings.Repeat("\n"+`[ "atlas_result", `+atlasLine+"]", 2) + `["atlas_error","x"]`,
+		"stream in an array": `[["atlas_result",` + atlasLine + `],{"type":"atlas_result","payload":` + atlasLine + `}]`,
+		"info":               `{"info":` + array + `}`,
+		"data frame":         strings.NewReplacer(`:7,`, `:7.0,`, `"hop":3`, `"hop":"3"`, "1700000000", "1700000000000", `"rtt":9`, `"rtt":9,"late":null,"err":null`).Replace(lines),
+		"marked":             "\ufeff" + lines,
+		"UTF-16":             string(wide),
+		"joined gzip":        gzipped(atlasLine) + gzipped(atlasLine),
+		"zstd":               packed(func(w io.Writer) (*zstd.Encoder, error) { return zstd.NewWriter(w) }, lines),
+		"xz":                 packed(xz.NewWriter, lines),
 	} {
 		for _, content := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
 			if got, _, err := read(content); err != nil || !reflect.DeepEqual(got, want) {
@@ -151,9 +180,11 @@ func TestSkipsAreCounted(t *testing.T) {
 		strings.Replace(scamperLine, `"src"`, `"x"`, 1),
 		strings.Replace(scamperLine, `"trace"`, `"tracelb"`, 1),
 		`{"hello":1}`,
+		`{"Metadata":{},"Tracelb":{}}`,
+		`{"report":{"mtr":{"src":"box","dst":"example.org"},"hubs":[{"count":1,"host":"10.0.0.1"}]}}`,
 		atlasLine,
 	}, "\n")
-	want := map[Reason]int{NotATrace: 1, NoDestination: 1, NoTime: 1, Malformed: 1, NoSource: 1, Multipath: 1, Unrecognised: 1}
+	want := map[Reason]int{NotATrace: 1, NoDestination: 2, NoTime: 1, Malformed: 1, NoSource: 1, Multipath: 2, Unrecognised: 1}
 	if _, reader, err := read(strings.NewReader(text)); err != nil || reader.Traces != 1 || !maps.Equal(reader.Skipped, want) {
 		t.Errorf("%d traces, skipped %v, error %v", reader.Traces, reader.Skipped, err)
 	}
@@ -172,7 +203,7 @@ func TestBrokenFiles(t *testing.T) {
 		"open array":     {"[" + good, 1, "line 2, column 1: the file ends in the middle of a list"},
 		"syntax":         {good + good + `{"a":tru}`, 2, "line 3, column 9: broken JSON"},
 		"unclosed hubs":  {"{\"report\": {\n\"mtr\": {},\n\"hubs\": [\n}\n}\n", 0, "line 4, column 1: broken JSON"},
-		"text":           {"traceroute to example.org", 0, "line 1, column 1: unexpected 't': not RIPE Atlas"},
+		"text":           {"Dear all,\n1 thing\n", 0, "line 1, column 1: not RIPE Atlas"},
 		"other JSON":     {`{"name":"x"}`, 0, "line 1: not RIPE Atlas"},
 		"newer export":   {good + `{"changewatch":2}`, 1, "line 2, column 1: this export has layout 2"},
 		"cut gzip":       {whole[:len(whole)-4], 1, "line 2, column 1: the compressed data is cut short"},
@@ -246,15 +277,23 @@ func TestOrderIsKeptAcrossBatches(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	for _, seed := range []string{atlasLine, scamperLine, mtrLine, exportLine, `{"info":[` + atlasLine + `]}`} {
+	for _, seed := range []string{atlasLine, scamperLine, mtrLine, exportLine, `{"info":[` + atlasLine + `]}`,
+		`["atlas_result",` + atlasLine + `]`, `{"Metadata":{},"Trace":` + scamperLine + `}`} {
 		f.Add(seed)
 	}
+	for _, c := range printedTraces {
+		f.Add(c.text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if !strings.HasPrefix(text, "{") && !strings.HasPrefix(text, "[") {
+		if text == "" || text[0] < ' ' || text[0] > '~' || text[0] == 'B' || text[0] == '(' {
 			t.Skip("the decompressors and the warts converter are not ours")
 		}
-		records, _, _ := read(strings.NewReader(text))
+		var records []route.Record
+		_ = (&Reader{VP: "vp"}).Read(t.Context(), Source{"f", strings.NewReader(text), 1234}, collect(&records))
 		for _, r := range records {
+			if hops := r.Trace.Route.Hops; !strings.Contains(text, "changewatch") && r.Trace.Route.Stop == route.Reached && slices.Index(hops, r.Dest) != len(hops)-1 {
+				t.Fatalf("the destination is not the last hop of %+v", r)
+			}
 			hops, details := r.Trace.Route.Hops, r.Trace.Details
 			if r.VP == "" || !r.Dest.Answers() || r.Trace.At <= 0 || len(hops) > route.MaxHops ||
 				len(route.Trim(hops)) != len(hops) || details != nil && len(details) != len(hops) {

@@ -11,13 +11,14 @@ type scamperTrace struct {
 	Source string      `json:"src"`
 	Dest   string      `json:"dst"`
 	Stop   string      `json:"stop_reason"`
+	Method string      `json:"method"`
 	Start  scamperTime `json:"start"`
 	Hops   []struct {
 		From       string      `json:"addr"`
 		TTL        number      `json:"probe_ttl"`
 		Sent       scamperTime `json:"tx"`
 		RTT        number      `json:"rtt"`
-		Type       number      `json:"icmp_type"`
+		Type       *number     `json:"icmp_type"`
 		Code       number      `json:"icmp_code"`
 		Extensions []struct {
 			MPLS []struct {
@@ -63,13 +64,16 @@ func (t *scamperTrace) record() (rec route.Record, err error) {
 	if err != nil {
 		return rec, err
 	}
-	unreachable := number(1)
+	sayings := icmp6Sayings
 	if rec.Dest.IP().Is4() {
-		unreachable = 3
+		sayings = icmp4Sayings
 	}
 	replies := make([]reply, len(t.Hops))
 	for i, h := range t.Hops {
-		replies[i] = reply{ttl: int(h.TTL), millis: float64(h.RTT), refused: h.Type == unreachable, code: uint8(h.Code)}
+		replies[i] = reply{ttl: int(h.TTL), millis: float64(h.RTT), code: uint8(h.Code)}
+		if h.Type != nil {
+			replies[i].says = sayings[*h.Type]
+		}
 		if replies[i].from, err = route.ParseAddr(h.From); err != nil {
 			return rec, skip(Malformed)
 		}
@@ -79,12 +83,18 @@ func (t *scamperTrace) record() (rec route.Record, err error) {
 			}
 		}
 	}
-	rec.Trace = assemble(rec.Dest, at, replies)
+	rec.Trace = measurement{dest: rec.Dest, at: at, replies: replies, portless: portless(t.Method), parallel: true}.assemble()
 	// COMPLETED is not believed: converted files say it of traces that never reached their destination.
 	if r := &rec.Trace.Route; r.Stop == route.Gap {
 		r.Stop = scamperStops[t.Stop]
 	}
 	return rec, nil
 }
+
+// What each ICMP type says. A TCP reply has none.
+var (
+	icmp4Sayings = map[number]saying{0: arrived, 3: refused, 11: expired}
+	icmp6Sayings = map[number]saying{129: arrived, 1: refused, 3: expired}
+)
 
 var scamperStops = map[string]route.Stop{"LOOP": route.Loop, "HOPLIMIT": route.TooLong}

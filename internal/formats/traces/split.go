@@ -27,10 +27,11 @@ func (p place) fail(err error) error {
 	return fmt.Errorf("line %d, column %d: %w", p.line, p.column, err)
 }
 
-// object is the text of one JSON object, not yet checked.
+// object is the text of one record, not yet checked. It is JSON unless it is printed.
 type object struct {
-	text []byte
-	at   place
+	text    []byte
+	at      place
+	printed bool
 }
 
 // locate adds the place to an error from decoding o.
@@ -55,9 +56,17 @@ type splitter struct {
 }
 
 // split emits each record of r. Records may follow one another, stand in an array,
-// or stand in an array that an outer object calls "results" or "info".
+// or stand in an array that an outer object calls "results" or "info". An array that starts with a string is a record.
 func split(r io.Reader, emit func(object) error) error {
 	s := splitter{bufio.NewReaderSize(r, 64<<10), place{1, 1}, emit}
+	head, err := s.in.Peek(headSize)
+	if err != nil {
+		// The error was handed out once, and must come again where the text ends.
+		s.in = bufio.NewReader(io.MultiReader(bytes.NewReader(head), failing{err}))
+	}
+	if !startsJSON.Match(head) {
+		return splitPrinted(s.in, emit)
+	}
 	for {
 		c, err := s.peek()
 		switch {
@@ -70,7 +79,7 @@ func split(r io.Reader, emit func(object) error) error {
 		case c == '[':
 			err = s.array()
 		case c == '{':
-			err = s.object(true)
+			err = s.object(object{at: s.at}, true)
 		default:
 			err = s.at.fail(fmt.Errorf("unexpected %q: %w", c, errUnknownFormat))
 		}
@@ -79,6 +88,15 @@ func split(r io.Reader, emit func(object) error) error {
 		}
 	}
 }
+
+// startsJSON tells JSON from a prompt such as "[root@host ~]#" or "{master}", in the first headSize bytes.
+var startsJSON = regexp.MustCompile(`^[\s,]*($|\{\s*("|}|$)|\[\s*([\[\]{"]|$))`)
+
+const headSize = 256
+
+type failing struct{ err error }
+
+func (f failing) Read([]byte) (int, error) { return 0, f.err }
 
 // peek returns the next byte that is not white space or a comma between records.
 func (s *splitter) peek() (byte, error) {
@@ -103,7 +121,11 @@ func (s *splitter) take(n int) []byte {
 }
 
 func (s *splitter) array() error {
+	start := s.at
 	s.take(1)
+	if c, _ := s.peek(); c == '"' {
+		return s.object(object{text: []byte{'['}, at: start}, false)
+	}
 	for {
 		c, err := s.peek()
 		switch {
@@ -112,19 +134,19 @@ func (s *splitter) array() error {
 		case c == ']':
 			s.take(1)
 			return nil
-		case c != '{':
+		case c != '{' && c != '[':
 			return s.at.fail(fmt.Errorf("unexpected %q in a list of records", c))
 		}
-		if err := s.object(false); err != nil {
+		if err := s.object(object{at: s.at}, false); err != nil {
 			return err
 		}
 	}
 }
 
-// object emits the object that starts here or, if it wraps a list of records, those.
-func (s *splitter) object(outermost bool) error {
-	o, wrapper := object{at: s.at}, false
-	for scan := (brackets{}); ; {
+// object emits the record that o begins or, if it wraps a list of records, those. At most its opening bracket has been taken.
+func (s *splitter) object(o object, outermost bool) error {
+	wrapper := false
+	for scan := (brackets{depth: len(o.text)}); ; {
 		if _, err := s.in.Peek(1); err != nil {
 			return s.unclosed(o, cutShort(err, "a record"))
 		}

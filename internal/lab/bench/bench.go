@@ -16,9 +16,9 @@ import (
 	"changewatch.dev/changewatch/internal/lab/score"
 	"changewatch.dev/changewatch/internal/lab/sim"
 	"changewatch.dev/changewatch/internal/lab/stage"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 const (
@@ -53,7 +53,8 @@ func Run(ctx context.Context, cfg stage.Config, out score.Output) (*score.Result
 	result, err := r.perform(ctx)
 	if err == nil {
 		// Only the explanation names those paths, and a run on a real cluster cannot be replayed.
-		out.Explain = out.Explain || result.UnaccountedPaths+result.FalseVerified > 0
+		out.Explain = out.Explain || result.UnaccountedPaths+result.FalseVerified+result.WrongCurrent+result.RevisedAnswers+
+			result.FalseUnchanged+result.FalseUndone > 0
 		err = out.Save(ctx, r.scorer, cfg.Progress, nil)
 	}
 	if err != nil {
@@ -124,8 +125,8 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	product := auditor{score.Over(view{r.Client, r.Others, r.readers.clients}, r.Net), len(r.Net.VPs) + len(r.Others)}
-	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock}, r.Net, product)
 	r.canaries, r.faults = newCanaries(r.Stage), &faultLog{stage: r.Stage}
+	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock, Deaf: r.faults.deaf}, r.Net, product)
 	return nil
 }
 

@@ -72,6 +72,16 @@ var silencing = []scenario.FaultKind{
 	scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Pause, scenario.Partition, scenario.OneWay,
 }
 
+// unsaved is how long before a fault a prober may have heard a reply that it had not yet got acknowledged.
+const unsaved = 3 * time.Second
+
+// deaf reports whether a fault on a vantage point's prober may have cost it the reply to a probe sent at a time.
+func (l *faultLog) deaf(vp int, at time.Duration) bool {
+	sent := l.stage.Zero.Add(at)
+	probe := promise.Span{From: promise.WallOf(sent), To: promise.WallOf(sent.Add(unsaved))}
+	return overlaps(probe, l.spans(vp, now(), scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Pause, scenario.FullDisk, scenario.Duplicate))
+}
+
 // testify tells the witnesses when their vantage points were surely silent. A twin may have spoken for one.
 func (l *faultLog) testify(witnesses []*promise.Witness, end promise.Wall) {
 	for vp, w := range witnesses {

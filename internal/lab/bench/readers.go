@@ -15,7 +15,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/promise"
 	"changewatch.dev/changewatch/internal/lab/stage"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 const (

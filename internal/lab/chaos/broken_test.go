@@ -24,7 +24,7 @@ var brokenBuilds = []struct {
 	},
 	{
 		"reading without a quorum", "replica/core/read.go",
-		"r.wanted = r.asked + 1", "r.wanted = r.asked + 1; n.work.Reads = append(n.work.Reads, Readable{id, r.wanted})",
+		"return r.wanted, nil", "n.work.Reads = append(n.work.Reads, Readable{id, r.wanted}); return r.wanted, nil",
 		Plain, string(Ordered),
 	},
 	{
@@ -33,12 +33,22 @@ var brokenBuilds = []struct {
 		Plain, string(Ordered),
 	},
 	{
-		"a budget reset on restart", "lease/holder.go",
+		"reading a snapshot's rows ahead of its state", "replica/core/checkpoint.go",
+		"g.reads.askAgain()", "",
+		Plain, "with rows of entry",
+	},
+	{
+		"leaving doubts out of a checkpoint", "store/shard/checkpoint.go",
+		"if v.notes.unsaved {", "if false {",
+		Product, "other doubts or counts",
+	},
+	{
+		"a budget reset on restart", "prober/lease/holder.go",
 		"now+Quiet", "now",
 		Product, string(Budget),
 	},
 	{
-		"a zone lost in failover", "shard/change.go",
+		"a zone lost in failover", "store/shard/change.go",
 		"changes = append(changes, w.Change)", "_ = w",
 		Product, "has no fate",
 	},
@@ -46,6 +56,21 @@ var brokenBuilds = []struct {
 		"trusting the cluster clock across a restart", "replica/horizon/horizon.go",
 		"max(clock, h.marks[0].log.Add(h.Span))", "clock",
 		Product, string(Fresh),
+	},
+	{
+		"taking an event for complete while a shard is behind", "server/query/tally.go",
+		"if t.Behind > 0 {", "if false {",
+		Product, "with every shard caught up",
+	},
+	{
+		"pushing counts only when an event is revised", "server/query/push.go",
+		"changed[l.ID] = true", "_ = l",
+		Product, "its ledgers have had",
+	},
+	{
+		"serving doubted routes as current", "server/query/watermark.go",
+		"case stale != shard.Fresh:", "case stale == shard.Unheard:",
+		Product, string(WrongCurrent),
 	},
 	{
 		"voting with an old disk", "replica/core/recover.go",
@@ -86,7 +111,10 @@ func TestBrokenBuildsFailTheScripts(t *testing.T) {
 		t.Skip("it compiles the simulation several times")
 	}
 	for script, b := range map[string]struct{ file, sound, broken string }{
-		"TestAForgottenVoteIsNotCastAgain": {"replica/core/recover.go", "m.GetTerm() > g.votedUpTo && ", ""},
+		"TestAForgottenVoteIsNotCastAgain":                           {"replica/core/recover.go", "m.GetTerm() > g.votedUpTo && ", ""},
+		"TestAShardLeaderThatLosesTheCatalogYields":                  {"replica/core/leader.go", "g.lacksCatalog(outOfTouchTicks)", "false"},
+		"TestWithoutTheCatalogNothingIsProbedOrCurrentUntilItIsBack": {"server/lead/sync.go", " || l.adrift(now) {", " {"},
+		"TestAnEventIsNotCompleteWhileAShardIsBehind":                {"server/query/tally.go", "if t.Behind > 0 {", "if false {"},
 		// Once it has been up for a while, a server hears of a restart only from the one that restarted.
 		"TestAForgottenAcknowledgementIsNotCounted": {
 			"replica/core/packet.go", "n.learn(packet.Incarnations)",
@@ -96,6 +124,42 @@ func TestBrokenBuildsFailTheScripts(t *testing.T) {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			if output := testWith(t, overlay(t, b.file, b.sound, b.broken), "^"+script+"$"); !strings.Contains(string(output), "broken at") {
+				t.Errorf("it was not caught:\n%s", output)
+			}
+		})
+	}
+}
+
+func TestEachScoreCatchesItsPlantedBreach(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the simulation several times")
+	}
+	const listing, listed = "server/query/paths.go", "api.PathState(move.State),"
+	for name, b := range map[string]struct {
+		score               Promise
+		file, sound, broken string
+	}{
+		"a closed round that shows other states as time passes": {
+			RevisedAnswers, listing, listed, "api.PathState(int(move.State) + int(min(l.Event.Closed, 1))*int(s.Now().Sub(0).Seconds())/10%2),",
+		},
+		"changed paths that are shown as inferred later on": {
+			RevisedAnswers, listing, listed, "api.PathState(int(move.State) + 2*min(int(s.Now().Sub(l.Event.Began).Seconds())/30, 1)),",
+		},
+		"moved paths shown as unchanged": {FalseUnchanged, listing, listed, "api.PathState_PATH_STATE_UNCHANGED,"},
+		"events undone by age": {
+			FalseUndone, "store/catalog/catalog.go", "s.countedAt = cmp.Or(",
+			`for _, old := range s.events.All() {
+				if e := *old; e.Closed == 0 && s.now.Sub(e.Began) > 20*time.Second {
+					e.Status, e.Closed = event.Undone, s.now
+					s.events.Put(&e)
+				}
+			}
+			s.countedAt = cmp.Or(`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if output := testWith(t, overlay(t, b.file, b.sound, b.broken), "^TestAFailureAndItsUndoBreakNoScore$"); !strings.Contains(string(output), string(b.score)) {
 				t.Errorf("it was not caught:\n%s", output)
 			}
 		})

@@ -17,9 +17,9 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // Workload is what the replicated groups are used for.
@@ -44,6 +44,14 @@ const (
 	Fresh     Promise = "5: nothing stale is served as current"
 	Agreement Promise = "replicas agree, with one leader a term"
 	Recovers  Promise = "the cluster recovers by itself"
+)
+
+// The scores of a scenario that compare answers with the true routes.
+const (
+	WrongCurrent   Promise = "wrong_current"
+	RevisedAnswers Promise = "revised_answers"
+	FalseUnchanged Promise = "false_unchanged"
+	FalseUndone    Promise = "false_undone"
 )
 
 const (
@@ -73,6 +81,8 @@ type workload interface {
 	strike()
 	// unfinished says what has yet to be put right after the faults, or returns "".
 	unfinished() (Promise, string)
+	// encore goes on once all has been put right, and reports whether it did anything.
+	encore() bool
 	// audit returns a check for each replica, to be run after a read that begins now.
 	audit() func(*replica)
 }
@@ -91,6 +101,8 @@ type sim struct {
 	net              network
 	logs             []*agreedLog
 	storm            storm
+	// suspended holds the planners that are in the middle of a call.
+	suspended map[*office]func()
 }
 
 // Run plays one seed, and tells what happens to story unless that is nil.
@@ -100,6 +112,7 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 		if cause := recover(); cause != nil {
 			s.breach(Recovers, "a process crashed: %v\n%s", cause, debug.Stack())
 		}
+		s.release()
 		result = s.result
 		result.Digest = s.digest.Sum64() ^ s.rand.Uint64()
 	}()
@@ -107,7 +120,7 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 	s.rage()
 	s.runFor(stormLasts)
 	s.calm()
-	if s.awaitRecovery() {
+	if s.awaitRecovery() && (!s.workload.encore() || s.awaitRecovery()) {
 		s.auditReplicas()
 	}
 	return s.result
@@ -115,7 +128,7 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 
 func newSim(w Workload, seed uint64, shards int, story io.Writer) *sim {
 	s := &sim{
-		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: shards,
+		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: shards, suspended: map[*office]func(){},
 		result: Result{Broken: map[Promise]string{}, Counts: map[string]int{}},
 	}
 	s.net = network{sim: s, latency: pick(s, 200*time.Microsecond, 2*time.Millisecond, 40*time.Millisecond)}

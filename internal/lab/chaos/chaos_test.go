@@ -40,7 +40,7 @@ func TestSeeds(t *testing.T) {
 			for _, what := range slices.Sorted(maps.Keys(totals)) {
 				t.Logf("%10d %s", totals[what], what)
 			}
-			for _, what := range []string{"acknowledgements", "reads", "replicas audited", "snapshots", "old disks", "empty disks", "servers removed"} {
+			for _, what := range []string{"acknowledgements", "reads", "replicas audited", "snapshots", "old disks", "empty disks", "servers removed", "cut links"} {
 				if totals[what] == 0 && count >= usual[w] && !t.Failed() {
 					t.Errorf("the runs had no %s", what)
 				}

@@ -23,7 +23,7 @@ type storm struct {
 func (s *sim) rage() {
 	s.storm.gap = pick(s, 700*time.Millisecond, 2*time.Second, 6*time.Second)
 	for _, fault := range []func(){
-		s.kill, s.kill, s.blackout, s.stopGently, s.pause, s.partition, s.partition, s.tangle, s.slowDown,
+		s.kill, s.kill, s.blackout, s.stopGently, s.pause, s.partition, s.partition, s.tangle, s.cutLink, s.slowDown,
 		s.loseDisk, s.loseDisk, s.ambush, s.stepClock, s.workload.strike, s.workload.strike,
 	} {
 		if s.chance(0.6) {
@@ -126,6 +126,23 @@ func (s *sim) partition() {
 		c.inside = append(c.inside, &s.victim().host)
 	}
 	s.cutOff(c, s.awhile())
+}
+
+// cutLink parts two servers, for long enough that an event may come and go. Every other link works.
+func (s *sim) cutLink() {
+	one, other := s.victim(), pick(s, s.servers...)
+	if leaders := s.leaders(roster.Catalog); len(leaders) > 0 && s.chance(0.5) {
+		one = leaders[0].server
+	}
+	if one != other {
+		s.count("cut links")
+		s.part(one, other, s.upTo(2*longestFault))
+	}
+}
+
+func (s *sim) part(one, other *server, lasts time.Duration) {
+	s.say("%s and %s cannot reach each other for %v", one.name, other.name, lasts)
+	s.net.sever(&cut{inside: []*host{&one.host}, only: &other.host, out: true, in: true}, lasts)
 }
 
 // tangle breaks some links between servers in one direction, so that who can reach whom follows no pattern.

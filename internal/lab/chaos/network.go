@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/codec"
 	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/store/codec"
 )
 
 // host is a place on the network.
@@ -28,13 +28,18 @@ type network struct {
 
 // cut loses what some hosts send to the rest, and perhaps what they are sent.
 type cut struct {
-	inside  []*host
+	inside []*host
+	// only, if set, is the one host outside that is cut off from them.
+	only    *host
 	out, in bool
 }
 
 func (n *network) open(from, to *host) bool {
 	return !slices.ContainsFunc(n.cuts, func(c *cut) bool {
 		fromInside, toInside := slices.Contains(c.inside, from), slices.Contains(c.inside, to)
+		if c.only != nil && c.only != from && c.only != to {
+			return false
+		}
 		return c.out && fromInside && !toInside || c.in && toInside && !fromInside
 	})
 }
@@ -69,8 +74,7 @@ func (n *network) send(from, to *host, receive func()) {
 // post sends a message, and perhaps a copy that has been through the real encoding.
 func post[T any](n *network, from, to *host, message *T, receive func(*T)) {
 	if n.chance(n.repeats) {
-		again := new(T)
-		check(codec.Unmarshal(encode(message), again))
+		again := recoded(message)
 		n.send(from, to, func() { receive(again) })
 	}
 	n.send(from, to, func() { receive(message) })

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // staleAfter is the bound of promise 5.
@@ -139,3 +139,5 @@ func (p *plain) audit() func(*replica) {
 		}
 	}
 }
+
+func (*plain) encore() bool { return false }

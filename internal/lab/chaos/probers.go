@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/prober"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -58,6 +58,7 @@ func (s *station) start() {
 	l.core = prober.New(prober.Config{
 		VP: s.vp.name, Process: probe.Process{Nonce: p.rand.Uint64(), Seat: s.name}, Step: proberStep,
 		Spooled: slices.Clone(s.spool), Acked: func(b probe.Batch) { p.acknowledged(s.vp, b) },
+		Started: func(o probe.Order) { p.truth.begun[order{s.vp.name, o.ID}] = true },
 	})
 	s.running = &l.process
 	p.every(&l.process, proberStep, l.step)
@@ -88,6 +89,7 @@ func (l *proberLife) step() {
 func (l *proberLife) call() {
 	p, request, made := l.product, new(l.core.Request(l.mono())), l.product.now
 	l.calling, l.spool = request, slices.Clone(l.core.Unacked())
+	l.vp.noteLate(request.Batches)
 	tryAnother := func() {
 		if l.calling == request {
 			l.calling, l.server = nil, l.server+1
@@ -99,8 +101,8 @@ func (l *proberLife) call() {
 		p.after(&l.process, 2*p.net.latency, tryAnother)
 	}
 	post(&p.net, &l.host, &to.host, request, func(got *probe.SyncRequest) {
-		answer := func(reply *probe.SyncReply) { post(&p.net, &to.host, &l.host, reply, l.accept) }
-		if p.sync(to.life.replicas[l.vp.group], call{got, answer}) {
+		respond := func(reply *probe.SyncReply) { post(&p.net, &to.host, &l.host, reply, l.accept) }
+		if p.sync(to.life.replicas[l.vp.group], call{got, respond}) {
 			l.vp.heard = max(l.vp.heard, made)
 		} else {
 			p.net.send(&to.host, &l.host, tryAnother)
@@ -118,8 +120,12 @@ func (l *proberLife) accept(reply *probe.SyncReply) {
 	l.core.Accept(l.mono(), reply)
 }
 
-// strike causes a fault at a prober.
+// strike causes a fault at a prober, or has the operator pause them all.
 func (p *product) strike() {
+	if p.chance(0.1) {
+		p.pauseProbing(p.upTo(2 * longestFault))
+		return
+	}
 	vp := pick(p.sim, p.vps...)
 	if len(vp.stations) == 0 {
 		return

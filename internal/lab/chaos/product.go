@@ -4,16 +4,16 @@ import (
 	"fmt"
 	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/kv"
-	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/plan"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // budget is each vantage point's probes a second.
@@ -25,8 +25,12 @@ type product struct {
 	world    world
 	vps      []*vantagePoint
 	offices  map[*replica]*office
+	pools    map[*replica]*hub
+	truth    truth
+	pausing  pausing
 	imported int
 	changes  []shard.ChangeKey
+	answers  map[replicaAt]uint32
 }
 
 // office is one term as a shard's leader.
@@ -38,6 +42,9 @@ type office struct {
 	busy   bool
 	// stalled is until when the planner is busy, and takes no part in the rounds.
 	stalled time.Duration
+	// chores wait for the planner. While it is in one, yield suspends it.
+	chores []func()
+	yield  func(time.Duration) bool
 }
 
 type call struct {
@@ -65,36 +72,49 @@ func (l *life) catalog() *catalog.State {
 func (l *life) clocks() lead.Now { return lead.Now{Time: l.clock.Now(l.mono()), Mono: l.mono()} }
 
 func (p *product) begin() {
-	p.offices = map[*replica]*office{}
+	p.start()
+	p.stir()
+}
+
+// start starts the probers and the readers.
+func (p *product) start() {
+	p.offices, p.pools = map[*replica]*office{}, map[*replica]*hub{}
 	for number := 0; len(p.vps) < vantagePoints; number++ {
 		name := route.VP(fmt.Sprint("vp", number))
 		if index := shard.Of(name, p.shards); index == len(p.vps)%p.shards {
 			vp := &vantagePoint{name: name, number: len(p.vps), group: roster.Group(index + 1)}
+			vp.late = map[probe.BatchID][]probe.Result{}
 			p.vps = append(p.vps, vp)
 			p.load(vp)
 		}
 	}
-	p.stir()
-	p.every(nil, 250*time.Millisecond, func() {
-		for _, r := range p.leaders(roster.Catalog) {
-			if now := r.clocks().Time; r.catalog().Due(now) {
-				r.propose(r.term, encode(&catalog.Entry{Now: now}), func(any, bool) {})
-			}
-		}
-	})
+	p.truth = newTruth()
 	p.every(nil, 70*time.Millisecond, p.query)
+	p.every(nil, 700*time.Millisecond, p.queryEvents)
 	p.every(nil, horizon.Every, p.noteHorizons)
 }
 
 func (p *product) noteHorizons() {
 	for _, server := range p.servers {
 		if l := server.life; l != nil && l.pausedUntil <= p.now {
+			l.readCatalog(func() {})
 			for _, r := range l.replicas[1:] {
-				asked := l.mono()
-				r.read(func() { r.horizon.Note(asked, r.shard().Now()) })
+				asked := l.clocks()
+				r.read(func() {
+					r.horizon.Note(asked.Mono, r.shard().Now())
+					r.freshAt = asked.Time
+				})
 			}
 		}
 	}
+}
+
+func (l *life) readCatalog(then func()) {
+	asked := l.mono()
+	l.replicas[roster.Catalog].read(func() {
+		l.catalogRead.Note(asked)
+		then()
+	})
 }
 
 // load imports a vantage point's routes, again and again until that is acknowledged, and then starts its prober.
@@ -121,17 +141,28 @@ func (p *product) load(vp *vantagePoint) {
 func (p *product) applied(r *replica, outcome any, isNew bool) {
 	if r.id == roster.Catalog {
 		r.clock.Witness(r.mono(), r.catalog().Now())
+		if isNew {
+			p.noteEvents(r.catalog())
+		}
 		return
 	}
 	r.clock.Witness(r.mono(), r.shard().Now())
+	p.compareReplica(r)
 	if out, _ := outcome.(shard.Outcome); isNew {
 		p.stored(out)
+		p.noteReports(r.shard())
+		p.noteCounts(r.id, r.shard())
 	}
 }
 
 func (p *product) lead(r *replica, term uint64) {
 	delete(p.offices, r)
-	if term == 0 || r.id == roster.Catalog {
+	delete(p.pools, r)
+	if term == 0 {
+		return
+	}
+	if r.id == roster.Catalog {
+		p.startPool(r, term)
 		return
 	}
 	o := &office{replica: r, term: term}
@@ -142,7 +173,7 @@ func (p *product) lead(r *replica, term uint64) {
 			return
 		}
 		p.after(&r.process, time.Second, takeOver)
-		r.replicas[roster.Catalog].read(func() {
+		r.readCatalog(func() {
 			if p.offices[r] == o && o.leader == nil {
 				p.takeOver(o)
 			}
@@ -154,10 +185,11 @@ func (p *product) lead(r *replica, term uint64) {
 func (p *product) takeOver(o *office) {
 	var err error
 	o.leader, err = lead.New(lead.Config{
-		Plan: plan.Config{Strategy: plan.Strategies[0], Seed: p.rand.Uint64(), Shard: int(o.id) - 1, Shards: p.shards},
-		Term: probe.Term(o.term), Budget: budget,
+		Plan: plan.Config{Seed: p.rand.Uint64(), Shard: int(o.id) - 1, Shards: p.shards, Pause: o.pause},
+		Term: probe.Term(o.term), Budget: budget, CatalogCurrent: o.catalogRead.Moment,
 	}, o.shard(), o.catalog(), o.clocks())
 	check(err)
+	p.pushLater(o, &query.Counter{Shard: int(o.id) - 1, Term: o.term})
 	var turn func()
 	turn = func() {
 		if p.offices[o.replica] == o {
@@ -177,21 +209,6 @@ func (p *product) sync(r *replica, c call) bool {
 	}
 	o.calls = append(o.calls, c)
 	return true
-}
-
-// plan gives the planner its turn. Now and then it falls behind by up to a second, while results go on being saved.
-func (p *product) plan(o *office) {
-	if o.mono() < o.stalled {
-		return
-	}
-	o.leader.Brief(o.catalog())
-	o.leader.Plan(o.clocks())
-	if report := o.leader.Decide(o.clocks()); !report.Empty() {
-		p.report(o, report)
-	}
-	if p.rand.IntN(40) == 0 {
-		o.stalled = o.mono() + time.Duration(p.rand.IntN(1000))*time.Millisecond
-	}
 }
 
 func (p *product) round(o *office) {
@@ -214,31 +231,13 @@ func (p *product) round(o *office) {
 			o.busy = false
 			o.leader.Stored(round, out)
 			replies := o.leader.Acknowledge(o.clocks(), round)
-			if o.mono() >= o.stalled {
-				o.leader.Plan(o.clocks())
+			if o.idle() {
+				p.assign(o, func() { o.leader.Plan(o.clocks()) })
 			}
 			o.leader.Deliver(round, replies)
 			for i, reply := range replies {
 				calls[i].reply(&reply)
 			}
 		}
-	})
-}
-
-func (p *product) report(o *office, report event.Report) {
-	to := p.serverOf(o.node.Leader(roster.Catalog))
-	if to == nil {
-		return
-	}
-	post(&p.net, &o.host, &to.host, &report, func(got *event.Report) {
-		r := to.life.replicas[roster.Catalog]
-		r.propose(r.term, encode(&catalog.Entry{Now: r.clocks().Time, Reports: []event.Report{*got}}), func(outcome any, known bool) {
-			out, _ := outcome.(catalog.Outcome)
-			p.net.send(&to.host, &o.host, func() {
-				if known && !o.dead && p.offices[o.replica] == o {
-					o.leader.Assigned(o.clocks(), report, out.Events[0])
-				}
-			})
-		})
 	})
 }

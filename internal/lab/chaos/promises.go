@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // record is what the network, the probers and the readers saw of one vantage point.
@@ -22,8 +23,10 @@ type record struct {
 	// heard is when the latest call that reached a leader was made.
 	heard  time.Duration
 	acked  []probe.Batch
-	stored map[probe.OrderID]int
-	paths  [destinations]pathRecord
+	stored map[resultKey]int
+	// late holds the results without an order, by batch. Probes of one burst can give equal ones.
+	late  map[probe.BatchID][]probe.Result
+	paths [destinations]pathRecord
 }
 
 type pathRecord struct {
@@ -41,6 +44,9 @@ type ackedTrace struct {
 func (p *product) probed(from *proberLife) {
 	vp := from.vp
 	p.count("probes")
+	if at := p.pausing.acked; at != 0 && p.now-at > staleAfter {
+		p.breach(Fresh, "%s still probes, and was paused at %v", vp.name, at)
+	}
 	for len(vp.probes) > 0 && p.now-vp.probes[0] >= time.Second {
 		vp.probes = vp.probes[1:]
 	}
@@ -56,7 +62,8 @@ func (p *product) acknowledged(vp *vantagePoint, b probe.Batch) {
 	p.count("acknowledgements")
 	vp.acked = append(vp.acked, b)
 	for _, result := range b.Results {
-		if vp.stored[result.Order] == 0 {
+		p.noteResult(vp.name, result)
+		if vp.stored[keyOf(result)] == 0 {
 			p.breach(Saved, "%s was told that the result of order %x is saved, but no replica has stored it", vp.name, result.Order)
 		}
 		if t := result.Trace; t != nil && !t.Mixed && t.Route.Stop == route.Reached {
@@ -72,14 +79,47 @@ func (p *product) acknowledged(vp *vantagePoint, b probe.Batch) {
 	}
 }
 
+// resultKey names a result by its order or, if it is a late reply and has none, by its probe.
+type resultKey struct {
+	order probe.OrderID
+	late  probe.Result
+}
+
+func keyOf(r probe.Result) resultKey {
+	if r.Order == 0 {
+		return resultKey{late: r}
+	}
+	return resultKey{order: r.Order}
+}
+
+func (r *record) noteLate(batches []probe.Batch) {
+	for _, b := range batches {
+		if late := slices.DeleteFunc(slices.Clone(b.Results), func(r probe.Result) bool { return r.Order != 0 }); len(late) > 0 {
+			r.late[b.ID()] = late
+		}
+	}
+}
+
+// made returns how many results with one key the probers have sent.
+func (r *record) made(result probe.Result) (n int) {
+	for _, late := range r.late {
+		for _, o := range late {
+			if o == result {
+				n++
+			}
+		}
+	}
+	return max(n, 1)
+}
+
 // stored notes the outcome of an entry, the first time that any replica applies it.
 func (p *product) stored(out shard.Outcome) {
 	for _, f := range out.Findings {
 		vp := p.vps[slices.IndexFunc(p.vps, func(vp *vantagePoint) bool { return vp.name == f.VP.Name })]
 		if vp.stored == nil {
-			vp.stored = map[probe.OrderID]int{}
+			vp.stored = map[resultKey]int{}
 		}
-		if vp.stored[f.Result.Order]++; vp.stored[f.Result.Order] > 1 {
+		if vp.stored[keyOf(f.Result)]++; vp.stored[keyOf(f.Result)] > vp.made(f.Result) {
 			p.breach(Saved, "the result of order %x of %s was stored twice", f.Result.Order, vp.name)
 		}
 		if f.Change != nil {
@@ -123,9 +163,12 @@ func (p *product) query() {
 				p.breach(missed(began, t.ackedAt), "%s lacked the route from %s to %d acknowledged at %v", r.name, vp.name, d, t.ackedAt)
 			}
 		}
-		if held.Staleness(dest, r.horizon.Now(r.mono(), r.clocks().Time)) != shard.Fresh {
+		if !answer(r.service().GetRoute, &api.GetRouteRequest{VantagePoint: string(vp.name), Destination: destination(d).String()}).GetCurrent() {
+			p.count("routes served as not current")
 			return
 		}
+		stored, _ := held.Routes.Route(dest, nil)
+		p.judgeCurrent(r.shard(), began, vp, d, route.Trace{Route: stored, At: measured})
 		if p.count("routes served as current"); p.now-vp.heard > staleAfter {
 			p.breach(Fresh, "%s served a route of %s as current, which was last heard at %v", r.name, vp.name, vp.heard)
 		}
@@ -134,6 +177,9 @@ func (p *product) query() {
 
 // unfinished checks promise 4, and that nothing stays deferred for a fault that is over.
 func (p *product) unfinished() (Promise, string) {
+	if p.pausing.asked && !p.pausing.over {
+		return Recovers, "probing is still paused"
+	}
 	for _, vp := range p.vps {
 		leaders := p.leaders(vp.group)
 		if len(leaders) != 1 || p.imported < len(p.vps) || len(vp.probes) == 0 || p.now-vp.probes[len(vp.probes)-1] > 5*time.Second {
@@ -179,7 +225,7 @@ func (p *product) unaccounted(r *replica, vp *vantagePoint) string {
 }
 
 func (p *product) unaccountedIn(state *shard.State, vp *shard.VantagePoint, e *event.Event) string {
-	book, err := state.Ledger(e.ID)
+	book, err := state.Ledger(e.ID, 0)
 	check(err)
 	var account *ledger.Account
 	if book != nil {
@@ -198,6 +244,12 @@ func (p *product) unaccountedIn(state *shard.State, vp *shard.VantagePoint, e *e
 	if !e.Status.Live() {
 		return ""
 	}
+	return unfollowed(state, vp, e)
+}
+
+// unfollowed names a path that crossed one of a live event's leads and has no state in it, or returns "".
+func unfollowed(state *shard.State, vp *shard.VantagePoint, e *event.Event) string {
+	account := state.Event(e.ID).Account(vp)
 	for _, lead := range e.Leads {
 		crossed, err := state.ThroughAt(vp, e.Began-1, lead.Hop)
 		check(err)

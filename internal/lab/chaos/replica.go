@@ -5,11 +5,12 @@ import (
 	"hash/crc32"
 	"sync"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/replica/roster"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // agreedLog is what a group's replicas have applied, taken from whichever applied each entry first.
@@ -30,10 +31,13 @@ type replica struct {
 	isNew   bool // the entry being applied
 	term    uint64
 	horizon horizon.Horizon
+	freshAt route.Time
 
 	tasks               []*core.Task
 	busy, checkpointing bool
 	readers             []reader
+	// inRows counts the entries whose rows are on the disk. After a load, the machine may have had fewer.
+	inRows int
 }
 
 type reader struct {
@@ -70,6 +74,9 @@ func (r *replica) release(ticket uint64) {
 	for len(r.readers) > 0 && r.readers[0].ticket <= ticket {
 		next := r.readers[0]
 		if r.readers = r.readers[1:]; r.node.Hosts(r.id) {
+			if r.entries < r.inRows {
+				r.sim.breach(Agreement, "%s let %v be read at entry %d, with rows of entry %d", r.name, r.id, r.entries, r.inRows)
+			}
 			next.then()
 		}
 	}
@@ -110,7 +117,7 @@ func (r *replica) work() {
 	})
 }
 
-var progressKey = []byte("\xffchaos")
+var progressKey, inRowsKey = []byte("\xffchaos"), []byte("\xffchaos rows")
 
 // Load implements kv.Machine.
 func (r *replica) Load(rows kv.Reader) error {
@@ -119,6 +126,10 @@ func (r *replica) Load(rows kv.Reader) error {
 	if r.entries, r.sum = 0, 0; saved != nil {
 		r.entries, r.sum = int(binary.BigEndian.Uint32(saved)), binary.BigEndian.Uint32(saved[4:])
 	}
+	saved, err = rows.Get(inRowsKey)
+	check(err)
+	inRows, _ := binary.Uvarint(saved)
+	r.inRows = int(inRows)
 	defer r.sim.workload.applied(r, nil, false)
 	return r.machine.Load(rows)
 }
@@ -134,6 +145,8 @@ func (r *replica) Apply(entry []byte, rows kv.Writer) (any, error) {
 		r.sim.breach(Agreement, "%s applied another entry %d of %v than was applied before", r.name, r.entries+1, r.id)
 	}
 	r.entries++
+	r.inRows = max(r.inRows, r.entries)
+	rows.Set(inRowsKey, binary.AppendUvarint(nil, uint64(r.inRows)))
 	return r.machine.Apply(entry, rows)
 }
 

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/replica/core"
+	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/route"
@@ -45,6 +46,8 @@ type life struct {
 	replicas []*replica
 	born     time.Duration
 	clock    *lease.Clock
+	// catalogRead is when its copy of the catalog was last up to date.
+	catalogRead horizon.Latest
 
 	// slowUntil is when the last write that a fault has slowed will end.
 	slowUntil       time.Duration

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -58,10 +58,29 @@ func (w world) answer(vp int, p packet.Probe) packet.Reply {
 // stir schedules the routing changes, all within the storm.
 func (p *product) stir() {
 	for range 1 + p.rand.IntN(3) {
-		p.after(nil, 3*time.Second+p.upTo(stormLasts-3*time.Second), func() {
-			p.world.linkDown = !p.world.linkDown
-			p.say("the core link is down: %v", p.world.linkDown)
-		})
+		at := 3*time.Second + p.upTo(stormLasts-3*time.Second)
+		if p.after(nil, at, p.flip); p.chance(0.25) {
+			p.after(&p.storm.process, at+p.upTo(3*time.Second), p.stallPlanner)
+		}
 	}
-	p.after(nil, p.upTo(stormLasts), func() { p.world.wandered = true })
+	p.after(nil, p.upTo(stormLasts), func() {
+		p.world.wandered = true
+		p.truth.shift()
+	})
+}
+
+func (p *product) flip() {
+	p.world.linkDown, p.truth.flipped = !p.world.linkDown, p.now
+	p.truth.shift()
+	p.say("the core link is down: %v", p.world.linkDown)
+}
+
+// encore brings a failed link back, so that what the storm left of its event is closed, and read for long after.
+func (p *product) encore() bool {
+	down := p.world.linkDown
+	if down {
+		p.flip()
+	}
+	p.runFor(2 * staleAfter)
+	return down
 }

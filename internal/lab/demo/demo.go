@@ -6,13 +6,14 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/lab/stage"
-	"changewatch.dev/changewatch/internal/show"
 )
 
 // Scenario is the one that plays when no other is named.
@@ -81,6 +82,20 @@ func run(ctx context.Context, cfg stage.Config, o Options) error {
 	return errors.Join(s.Err(), context.Cause(ctx))
 }
 
+// pages returns the page of a server that no fault can hit or, if there is none, those of all.
+func pages(servers []string, faults []scenario.Fault) string {
+	var all []string
+	for i, server := range servers {
+		all = append(all, "http://"+server+"/")
+		if !slices.ContainsFunc(faults, func(f scenario.Fault) bool {
+			return !f.Target.HitsProbers() && (f.Target.Kind != scenario.Server || f.Target.N == i)
+		}) {
+			return all[i]
+		}
+	}
+	return strings.Join(all, " or, while that server is down, ")
+}
+
 // invitation lists commands to try, about a path that the first event moves.
 func invitation(s *stage.Stage, program string) string {
 	vp, dest := 0, uint32(0)
@@ -90,7 +105,7 @@ func invitation(s *stage.Stage, program string) string {
 	}
 	path := fmt.Sprintf("%s %s", s.Net.VPs[vp].Name, s.Net.Dests[dest])
 	var b strings.Builder
-	fmt.Fprintf(&b, "\nThe web page is at http://%s/\n\nTry these in another terminal:\n\n", s.Servers[0])
+	fmt.Fprintf(&b, "\nThe web page is at %s\n\nTry these in another terminal:\n\n", pages(s.Servers, s.Faults()))
 	fmt.Fprintf(&b, "  export CHANGEWATCH_SERVERS=%s\n", strings.Join(s.Servers, ","))
 	for _, command := range []string{"status", "events", "event 1", "paths --event 1 --state changed", "history " + path, "why " + path} {
 		fmt.Fprintf(&b, "  %s %s\n", program, command)

@@ -2,12 +2,11 @@ package demo
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/lab/stage"
-	"changewatch.dev/changewatch/internal/show"
 )
 
 // narrator says what the cluster has found, as any client learns it.
@@ -46,7 +45,7 @@ func (n *narrator) tell(e *api.Event) {
 		}
 		return
 	case !known:
-		n.Sayf("cluster: event %d opens near %s", e.Id, suspects(e))
+		n.Sayf("cluster: event %d opens %s", e.Id, show.Where(e))
 		last = telling{at: now.at - time.Hour}
 		n.told[e.Id] = last
 	}
@@ -61,12 +60,4 @@ func (n *narrator) tell(e *api.Event) {
 func (t telling) worthSaying(last telling) bool {
 	since, found := t.at-last.at, max(t.reported, last.reported)-min(t.reported, last.reported)
 	return found > last.reported/20 && since >= time.Second || (found > 0 || t.verified != last.verified) && since >= 8*time.Second
-}
-
-func suspects(e *api.Event) string {
-	var addresses []string
-	for _, s := range e.Suspects[:min(2, len(e.Suspects))] {
-		addresses = append(addresses, s.Address)
-	}
-	return strings.Join(addresses, " and ")
 }

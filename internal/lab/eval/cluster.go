@@ -2,19 +2,21 @@ package eval
 
 import (
 	"fmt"
+	"time"
 
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/lead"
-	"changewatch.dev/changewatch/internal/probe"
-	"changewatch.dev/changewatch/internal/query"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // cluster is the catalog and the shards, each with one replica that never fails.
 type cluster struct {
 	catalog *catalog.State
+	pool    *lead.Pool
+	decided route.Time
 	members []*member
 }
 
@@ -24,9 +26,11 @@ type member struct {
 	rows   *shard.MemRows
 	leader *lead.Leader
 	vps    []*vantagePoint
-	// The shard leaves a report for the catalog to take, and the catalog leaves the events that it assigned.
-	report   event.Report
-	assigned []event.ID
+	// took is the wall time of each of its last steps.
+	took [cycle]time.Duration
+	// The shard leaves a report for the pool to take, and the pool leaves its news.
+	report *lead.Report
+	news   *lead.News
 }
 
 // api returns the code that answers a cluster's clients. It may be asked only between steps.
@@ -40,8 +44,8 @@ func (c *cluster) api(clock func() route.Time) *query.Service {
 
 // step is one round of the leader, which begins at one moment and has committed at another.
 func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
-	if !m.report.Empty() {
-		m.leader.Assigned(begun, m.report, m.assigned)
+	if m.report != nil {
+		m.leader.Hear(begun, m.report, m.news)
 	}
 	var callers []*vantagePoint
 	var calls []*probe.SyncRequest
@@ -56,7 +60,7 @@ func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
 	}
 	m.leader.Brief(cat)
 	round := m.leader.Begin(begun, calls)
-	m.report = round.Report
+	m.report = m.leader.Report(begun)
 	if round.Entry == nil {
 		return nil
 	}
@@ -68,17 +72,17 @@ func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
 }
 
 func (c *cluster) stepCatalog(now route.Time) {
-	entry := &catalog.Entry{Now: now}
-	var reporters []*member
 	for _, m := range c.members {
-		if !m.report.Empty() {
-			reporters, entry.Reports = append(reporters, m), append(entry.Reports, m.report)
+		if m.report != nil {
+			m.news = c.pool.Exchange(now, m.report)
 		}
 	}
-	if len(reporters) == 0 && !c.catalog.Due(now) {
+	if now.Sub(c.decided) < lead.DecideEvery {
 		return
 	}
-	for i, ids := range c.catalog.Do(entry).Events {
-		reporters[i].assigned = ids
+	c.decided = now
+	c.pool.Brief(c.catalog)
+	if entry := c.pool.Decide(now); entry != nil {
+		c.catalog.Do(entry)
 	}
 }

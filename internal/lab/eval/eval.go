@@ -2,28 +2,32 @@
 //
 // The shards, the catalog, the leaders with their planners, the probers and the code that answers queries are the
 // product's own. Only what lies between them is replaced: each step, the probers send and call, then the shards
-// commit and answer, then the catalog hears from the shards. Within a phase nothing is shared, so the scores do
+// commit and answer, then the catalog hears from the shards. Work that runs side by side shares nothing, so the scores do
 // not depend on the number of cores.
 package eval
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/score"
-	"changewatch.dev/changewatch/internal/lead"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/lead"
 )
 
 const (
 	// step is the tick of virtual time. It is also how long a prober waits for its leader's answer,
 	// and a shard for the catalog's.
 	step = 50 * time.Millisecond
+	// cycle is after how many steps a leader's kinds of work repeat.
+	cycle = int(lead.ExchangeEvery / step)
 	// commitDelay is how far into a step a shard's entry is committed.
 	commitDelay = 10 * time.Millisecond
 	// progressEvery is in wall time.
@@ -35,10 +39,9 @@ var zero = route.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 
 // Config says how to run a scenario.
 type Config struct {
-	Strategy string
-	// Without names the planner's ideas to switch off.
-	Without []string
-	Shards  int
+	// Strategy is nil for the product's own.
+	Strategy lead.Strategy
+	Shards   int
 	// HopCap is zero for the default.
 	HopCap int
 	// Purposes keeps count of what probes were for, which Run.Notes shows.
@@ -57,7 +60,7 @@ type Run struct {
 	wire    *network.Wire
 	cluster *cluster
 	vps     []*vantagePoint
-	// now is on the scenario's clock.
+	// now is on the scenario's clock. Probers may be a step ahead of it, and never read it.
 	now time.Duration
 }
 
@@ -72,7 +75,7 @@ func Play(ctx context.Context, net *network.Network, cfg Config) (*Run, error) {
 	fmt.Fprintf(cfg.Progress, "loaded in %.1f s\n", loaded.Seconds())
 
 	clock := func() time.Duration { return r.now }
-	r.Scorer = score.New(score.Config{Strategy: cfg.Strategy, Start: zero, Clock: clock}, net, score.Over(r.cluster.api(r.clusterTime), net))
+	r.Scorer = score.New(score.Config{Strategy: lead.NameOf(cfg.Strategy), Start: zero, Clock: clock, Virtual: true}, net, score.Over(r.cluster.api(r.clusterTime), net))
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
@@ -86,9 +89,9 @@ func Play(ctx context.Context, net *network.Network, cfg Config) (*Run, error) {
 
 func (r *Run) clusterTime() route.Time { return zero.Add(r.now) }
 
-// moment returns both of a process's clocks, a little after now.
-func (r *Run) moment(after time.Duration) lead.Now {
-	return lead.Now{Time: zero.Add(r.now + after), Mono: r.now + after + r.net.Scenario.Start.Warmup}
+// moment returns both of a process's clocks at a time on the scenario's.
+func (r *Run) moment(at time.Duration) lead.Now {
+	return lead.Now{Time: zero.Add(at), Mono: at + r.net.Scenario.Start.Warmup}
 }
 
 func (r *Run) play(ctx context.Context) error {
@@ -96,21 +99,9 @@ func (r *Run) play(ctx context.Context) error {
 	report := func() {
 		fmt.Fprintf(r.cfg.Progress, "%.0f of %.0f s, at %.1f times real time\n", r.now.Seconds(), end.Seconds(), (r.now-from).Seconds()/time.Since(began).Seconds())
 	}
-	reported, polled := began, r.now
-	for {
-		if r.now-polled >= score.PollEvery || r.now >= end {
-			if err := r.Scorer.Poll(ctx); err != nil {
-				return err
-			}
-			polled = r.now
-		}
-		if r.now >= end {
-			break
-		}
-		if err := r.step(); err != nil {
-			return err
-		}
-		if err := ctx.Err(); err != nil {
+	cores.Each(len(r.vps), func(vp int) { r.vps[vp].step(r, r.now) })
+	for reported := began; r.now < end; {
+		if err := cmp.Or(r.step(ctx), ctx.Err()); err != nil {
 			return err
 		}
 		if time.Since(reported) >= progressEvery {
@@ -123,19 +114,49 @@ func (r *Run) play(ctx context.Context) error {
 	return nil
 }
 
-func (r *Run) step() error {
-	cores.Each(len(r.vps), func(vp int) { r.vps[vp].step(r) })
-	members := r.cluster.members
-	err := cores.Try(1+len(members), func(i int) error {
+// step ends the step whose probes have been sent, and sends those of the next. A prober goes ahead as soon as
+// the wire and its own shard allow, so that cores have work while the slowest shard, the catalog or the scorer is busy.
+func (r *Run) step(ctx context.Context) error {
+	now, members := r.now, slices.Clone(r.cluster.members)
+	// The slowest of the last like step start first, so that no core is left with one at the end.
+	turn := int((now+r.net.Scenario.Start.Warmup)/step) % cycle
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(b.took[turn], a.took[turn]) })
+	settled, answered := make(chan struct{}), make(chan *vantagePoint, len(r.vps))
+	var stepped atomic.Int64
+	return cores.Try(1+len(members)+len(r.vps), func(i int) error {
 		if i == 0 {
 			r.wire.Settle()
+			close(settled)
 			return nil
 		}
-		return members[i-1].step(r.cluster.catalog, r.moment(0), r.moment(commitDelay))
+		if i > len(members) {
+			<-settled
+			if v := <-answered; now+step < r.net.Scenario.Duration {
+				v.step(r, now+step)
+			}
+			return nil
+		}
+		m, began := members[i-1], time.Now()
+		err := m.step(r.cluster.catalog, r.moment(now), r.moment(now+commitDelay))
+		m.took[turn] = time.Since(began)
+		for _, v := range m.vps {
+			answered <- v
+		}
+		if int(stepped.Add(1)) < len(members) {
+			return err
+		}
+		return cmp.Or(err, r.endStep(ctx))
 	})
-	r.cluster.stepCatalog(r.moment(2 * commitDelay).Time)
+}
+
+// endStep runs once every shard has committed.
+func (r *Run) endStep(ctx context.Context) error {
+	r.cluster.stepCatalog(r.moment(r.now + 2*commitDelay).Time)
 	r.now += step
-	return err
+	if s := &r.net.Scenario; (r.now+s.Start.Warmup)%score.PollEvery == 0 || r.now >= s.Duration {
+		return r.Scorer.Poll(ctx)
+	}
+	return nil
 }
 
 // loadRatio returns the busiest shard's work over the mean.

@@ -4,15 +4,14 @@ import (
 	"fmt"
 	"time"
 
-	"changewatch.dev/changewatch/internal/asn"
-	"changewatch.dev/changewatch/internal/catalog"
 	"changewatch.dev/changewatch/internal/lab/cores"
-	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/lead"
+	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // importAge is how long before the warm-up the imported routes were measured.
@@ -29,6 +28,7 @@ func (r *Run) load() error {
 	}
 	c := &cluster{catalog: catalog.New()}
 	c.catalog.Do(&catalog.Entry{Now: r.clusterTime(), Origins: origins})
+	c.pool = lead.NewPool(r.cfg.Strategy, r.cfg.Shards, c.catalog, r.clusterTime())
 	for range r.cfg.Shards {
 		m := &member{}
 		m.state, m.rows = shard.NewInMemory()
@@ -41,49 +41,33 @@ func (r *Run) load() error {
 	}
 	r.cluster = c
 
-	imports := make([][]*shard.Entry, len(r.vps))
-	cores.Each(len(r.vps), func(vp int) { imports[vp] = r.importOf(vp) })
+	imports := r.net.Imports(r.clusterTime().Add(-importAge))
 	return cores.Try(len(c.members), func(i int) (err error) {
 		m := c.members[i]
 		for _, v := range m.vps {
-			for _, entry := range imports[v.index] {
-				if err := m.store(entry); err != nil {
-					return fmt.Errorf("importing the routes of %s: %w", r.net.VPs[v.index].Name, err)
-				}
+			name := r.net.VPs[v.index].Name
+			if err := m.load(r.clusterTime(), name, imports[v.index]); err != nil {
+				return fmt.Errorf("importing the routes of %s: %w", name, err)
 			}
-			imports[v.index] = nil
+			imports[v.index] = network.Imported{}
 		}
-		planner := plan.Config{Strategy: r.cfg.Strategy, Seed: r.net.Scenario.Seed, Shard: i, Shards: len(c.members), Off: r.cfg.Without, HopCap: r.cfg.HopCap}
-		m.leader, err = lead.New(lead.Config{Plan: planner, Term: 1, Budget: r.net.Scenario.Budget}, m.state, c.catalog, r.moment(0))
+		planner := plan.Config{Seed: r.net.Scenario.Seed, Shard: i, Shards: len(c.members), HopCap: r.cfg.HopCap}
+		m.leader, err = lead.New(lead.Config{Plan: planner, Strategy: r.cfg.Strategy, Term: 1, Budget: r.net.Scenario.Budget}, m.state, c.catalog, r.moment(r.now))
 		return err
 	})
 }
 
-func (m *member) store(entry *shard.Entry) error {
-	out := m.state.Do(entry, m.rows)
-	if len(out.Skipped) > 0 {
-		return fmt.Errorf("some were skipped: %v", out.Skipped)
-	}
-	return out.Refused
-}
-
-// importOf returns the entries that give a shard the paths of one vantage point.
-func (r *Run) importOf(vp int) []*shard.Entry {
-	name, now := r.net.VPs[vp].Name, r.clusterTime()
-	encoder, unrouted := routepack.NewEncoder(name, true), &shard.Tracking{VPs: []route.VP{name}}
-	buf := make([]route.Addr, route.MaxHops)
-	for i, dest := range r.net.Dests {
-		switch known, exists := r.net.Import(vp, i, buf); {
-		case !exists:
-		case r.net.Scenario.Start.Routes == scenario.RoutesNone || len(known.Hops) == 0:
-			unrouted.Add = append(unrouted.Add, dest)
-		default:
-			encoder.Add(dest, known, now.Add(-importAge))
+func (m *member) load(now route.Time, vp route.VP, paths network.Imported) error {
+	for _, pack := range paths.Packs {
+		out := m.state.Do(&shard.Entry{Now: now, Pack: pack}, m.rows)
+		if len(out.Skipped) > 0 {
+			return fmt.Errorf("some were skipped: %v", out.Skipped)
+		}
+		if out.Refused != nil {
+			return out.Refused
 		}
 	}
-	var entries []*shard.Entry
-	for _, pack := range encoder.Packs() {
-		entries = append(entries, &shard.Entry{Now: now, Pack: pack})
-	}
-	return append(entries, &shard.Entry{Now: now, AddVPs: unrouted.VPs, Tracking: unrouted})
+	vps := []route.VP{vp}
+	m.state.Do(&shard.Entry{Now: now, AddVPs: vps, Tracking: &shard.Tracking{VPs: vps, Add: paths.Unrouted}}, m.rows)
+	return nil
 }

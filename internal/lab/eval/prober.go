@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/lab/network"
-	"changewatch.dev/changewatch/internal/probe"
 	"changewatch.dev/changewatch/internal/prober"
+	"changewatch.dev/changewatch/internal/prober/probe"
 )
 
 // vantagePoint is a prober, and what is on its way to and from it.
@@ -43,9 +43,9 @@ func (r *Run) newVantagePoint(index int) *vantagePoint {
 
 func arrival(e *network.Exchange) time.Duration { return e.At + e.RTT }
 
-func (v *vantagePoint) step(r *Run) {
-	now := r.moment(0).Mono
-	v.receive(r)
+func (v *vantagePoint) step(r *Run, at time.Duration) {
+	now := r.moment(at).Mono
+	v.receive(r, at)
 	if v.reply != nil {
 		v.core.Accept(now, v.reply)
 		v.reply = nil
@@ -55,9 +55,9 @@ func (v *vantagePoint) step(r *Run) {
 		if !known {
 			panic(fmt.Sprintf("a probe was sent to %s, which nobody asked to track", p.Dest))
 		}
-		r.wire.Send(v.index, network.Probe{At: r.now, Dest: dest, TTL: p.TTL, ID: p.ID})
-		if v.spent != nil && r.now >= 0 {
-			v.spent[r.now/time.Second][v.purposes[dest]]++
+		r.wire.Send(v.index, network.Probe{At: at, Dest: dest, TTL: p.TTL, ID: p.ID})
+		if v.spent != nil && at >= 0 {
+			v.spent[at/time.Second][v.purposes[dest]]++
 		}
 	}
 	if v.core.Due(now) {
@@ -65,8 +65,8 @@ func (v *vantagePoint) step(r *Run) {
 	}
 }
 
-// receive hands the prober the replies that have arrived by now.
-func (v *vantagePoint) receive(r *Run) {
+// receive hands the prober the replies that have arrived by a time.
+func (v *vantagePoint) receive(r *Run, at time.Duration) {
 	for _, e := range r.wire.Receive(v.index) {
 		if e.Outcome == network.Answered {
 			v.flying = append(v.flying, e)
@@ -76,8 +76,8 @@ func (v *vantagePoint) receive(r *Run) {
 		}
 	}
 	n := 0
-	for ; n < len(v.flying) && arrival(&v.flying[n]) <= r.now; n++ {
-		v.core.Receive(r.moment(arrival(&v.flying[n])-r.now).Mono, r.net.Packet(&v.flying[n]))
+	for ; n < len(v.flying) && arrival(&v.flying[n]) <= at; n++ {
+		v.core.Receive(r.moment(arrival(&v.flying[n])).Mono, r.net.Packet(&v.flying[n]))
 	}
 	v.flying = slices.Delete(v.flying, 0, n)
 }

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 
-var update = flag.Bool("update", false, "rewrite internal/packet's fixtures with this kernel's replies")
+var update = flag.Bool("update", false, "rewrite internal/prober/packet's fixtures with this kernel's replies")
 
 func needLab(t *testing.T) context.Context {
 	t.Helper()
@@ -120,7 +120,7 @@ func TestKernelAnswersOurProbesAsItDoesScampers(t *testing.T) {
 	}
 	flowLabelPicksTheBranch(t, n)
 	if *update {
-		check(t, os.WriteFile("../../packet/testdata/linux.txt", []byte(strings.Join(fixtures, "")), 0o600))
+		check(t, os.WriteFile("../../prober/packet/testdata/linux.txt", []byte(strings.Join(fixtures, "")), 0o600))
 	}
 }
 

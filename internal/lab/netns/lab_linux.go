@@ -15,7 +15,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/auth"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/server/auth"
 )
 
 const (
@@ -134,6 +135,9 @@ func (l *lab) await(ctx context.Context, what string, check func() error) error 
 			return nil
 		}
 		if time.Sleep(250 * time.Millisecond); ctx.Err() != nil || time.Since(began) > patience {
+			if d, ok := errors.AsType[disagreement](err); ok {
+				l.tellOf(ctx, d.Path)
+			}
 			return fmt.Errorf("%s: %w", what, err)
 		}
 	}
@@ -226,7 +230,23 @@ func compare(what string, got, want Routes) error {
 	maps.Copy(all, want)
 	maps.DeleteFunc(all, func(p Path, _ []string) bool { return slices.Equal(got[p], want[p]) })
 	for p := range all {
-		return fmt.Errorf("the %s of %d paths differs, such as %s to %s: Changewatch has %v, and scamper %v", what, len(all), p.VP, p.Dest, got[p], want[p])
+		return disagreement{p, fmt.Errorf("the %s of %d paths differs, such as %s to %s: Changewatch has %v, and scamper %v", what, len(all), p.VP, p.Dest, got[p], want[p])}
 	}
 	return nil
+}
+
+// disagreement is an error about a path.
+type disagreement struct {
+	Path
+	error
+}
+
+// tellOf writes what the cluster will say of a path, to explain a failure.
+func (l *lab) tellOf(ctx context.Context, p Path) {
+	events, _ := l.api.ListEvents(ctx, &api.ListEventsRequest{})
+	show.Events(l.out, events)
+	history, _ := l.api.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.VP, Destination: p.Dest.String()})
+	show.History(l.out, history)
+	why, _ := l.api.ExplainPath(ctx, &api.ExplainPathRequest{VantagePoint: p.VP, Destination: p.Dest.String()})
+	show.Why(l.out, why)
 }

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 )
 
 // Path names a vantage point and a destination.

@@ -9,7 +9,7 @@ import (
 	"os/exec"
 	"strings"
 
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 )
 
 // The network. A provider runs OSPF, with two equal ways from its edge to its border.

@@ -20,6 +20,7 @@ type internet struct {
 	upstream []asID
 	dests    []destination
 	destsOf  [][]int32
+	groups   []group
 	addrs    []route.Addr
 	space    *addressSpace
 	ifaces   []host
@@ -47,6 +48,7 @@ func generate(n *Network) (*internet, error) {
 	if err := g.number(n); err != nil {
 		return nil, err
 	}
+	g.splitOrigins(spec.SplitOrigins)
 	g.calm = g.newWorld()
 	n.background = g.addChurn(spec.Noise.Churn, s.Duration)
 	if err := g.chooseEvents(n); err != nil {
@@ -83,7 +85,7 @@ func (g *internet) warm() {
 	cores.Each(len(g.dests), func(dest int) {
 		for _, m := range moments {
 			t := g.tripAt(m, 0, dest)
-			t.place.routesIn(t.world, g.dests[dest].as)
+			t.place.routesIn(t.world, g.dests[dest].group)
 		}
 	})
 	cores.Each(len(g.routers), func(r int) {

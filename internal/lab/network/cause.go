@@ -52,7 +52,7 @@ func (g *internet) linksOf(c *change) (links []link) {
 }
 
 // cause returns the addresses that rightly locate an episode.
-func (g *internet) cause(e *episode) (addrs []route.Addr) {
+func (g *internet) cause(e *episode) []route.Addr {
 	own := map[iface]bool{}
 	for _, l := range g.linksOf(e.change) {
 		for _, r := range [2]routerID{l.a, l.b} {
@@ -61,6 +61,27 @@ func (g *internet) cause(e *episode) (addrs []route.Addr) {
 			}
 		}
 	}
+	return g.namesOf(e, own)
+}
+
+// ends returns the addresses that rightly name each end of an episode's link, if it has one.
+func (g *internet) ends(e *episode) (ends [][]route.Addr) {
+	if e.router != noRouter || e.pair[0] != noAS {
+		return nil
+	}
+	l := g.linksOf(e.change)[0]
+	for _, r := range [2]routerID{l.a, l.b} {
+		own := map[iface]bool{l.into(r): true}
+		for _, other := range g.linksOf(&change{router: r, pair: e.pair}) {
+			own[other.into(r)] = true
+		}
+		ends = append(ends, g.namesOf(e, own))
+	}
+	return ends
+}
+
+// namesOf returns the addresses of some interfaces, and of the hops next to them where an episode's paths cannot see them.
+func (g *internet) namesOf(e *episode, own map[iface]bool) (addrs []route.Addr) {
 	all := maps.Clone(own)
 	paths, _ := e.Affected.sample(10_000)
 	var out trail

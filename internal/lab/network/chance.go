@@ -22,6 +22,8 @@ const (
 	saltSample
 	saltEvent
 	saltSwitch
+	saltGroups
+	saltPolicy
 )
 
 // mix is the finaliser of SplitMix64.

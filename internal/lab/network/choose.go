@@ -85,6 +85,7 @@ func (g *internet) assess(chosen []*candidate) {
 	}
 	cores.Each(len(episodes), func(i int) {
 		episodes[i].What, episodes[i].Cause = g.describe(episodes[i].change), g.cause(episodes[i])
+		episodes[i].Ends = g.ends(episodes[i])
 	})
 }
 

@@ -30,11 +30,11 @@ func (m *move) routerOf(d *destination) routerID {
 	return m.router
 }
 
-func (m *move) routesIn(w *world, origin asID) *rib {
+func (m *move) routesIn(w *world, to groupID) *rib {
 	if m == nil || m.withheld == noAS {
-		return w.routesTo(origin)
+		return w.routesTo(to)
 	}
-	return m.ribs.get(w.table, func() *rib { return w.announce(origin, m.withheld) })
+	return m.ribs.get(w.table, func() *rib { return w.announce(to, m.withheld) })
 }
 
 // addChurn draws background changes from the warm-up to the end, spaced so that they change paths at the rate asked for.
@@ -72,18 +72,11 @@ func (g *internet) addChurn(perPathAndDay float64, end time.Duration) (touches [
 }
 
 func (g *internet) drawMove(d dice, origin asID) func(*move) {
-	s := &g.systems[origin]
-	var providers []asID
-	for _, n := range s.sessions {
-		if n.rel == provider && g.systems[n.as].connected {
-			providers = append(providers, n.as)
-		}
-	}
-	if len(providers) > 1 && d.chance(0.5) {
+	if providers := g.providersOf(origin); len(providers) > 1 && d.chance(0.5) {
 		withheld := pick(d, providers)
 		return func(m *move) { m.withheld = withheld }
 	}
-	router := pick(d, s.edge)
+	router := pick(d, g.systems[origin].edge)
 	return func(m *move) { m.router = router }
 }
 

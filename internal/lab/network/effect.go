@@ -47,10 +47,11 @@ func (e *effect) reach() (vps [wholeScope + 1][]int, origins [wholeScope + 1][]a
 	return vps, origins
 }
 
-// routing is what, besides the last AS and the flow, decides the two routes to a destination.
+// routing is what, besides the last router and the flow, decides the two routes to a destination.
 type routing struct {
 	before, after *world
 	place         *move
+	group         groupID
 }
 
 func (e *effect) routingOf(dest int) routing {
@@ -64,7 +65,7 @@ func (e *effect) routingOf(dest int) routing {
 		}
 		return w
 	}
-	return routing{fold(e.without), fold(e.with), d.placeAt(e.at)}
+	return routing{fold(e.without), fold(e.with), d.placeAt(e.at), d.group}
 }
 
 func (e *effect) moves(r routing, vp, dest int) bool {
@@ -166,17 +167,18 @@ func (e *effect) moved(vps []int, origins []asID) [][]uint32 {
 // and the change lies on no shortest path between them.
 func (e *effect) mayMove(r routing, vp, dest int) bool {
 	t, origin, c := e.trip(r.before, r.place, vp, dest), e.dests[dest].as, e.change
-	sameRoutes := r.place.routesIn(r.before, origin) == r.place.routesIn(r.after, origin)
+	sameRoutes := r.place.routesIn(r.before, r.group) == r.place.routesIn(r.after, r.group)
 	for at := t.from.router; ; {
 		a := e.asOf(at)
 		within := len(c.pivots) > 0 && c.scope[0] == a
 		if a == origin {
 			return within
 		}
-		x := t.plan(r.before, at)
+		p := t.policyAt(at)
+		x := t.plan(r.before, at, p)
 		y := x
 		if !sameRoutes || r.before.views[a] != r.after.views[a] {
-			y = t.plan(r.after, at)
+			y = t.plan(r.after, at, p)
 		}
 		if x.out == nil || y.out == nil {
 			return x.out != y.out

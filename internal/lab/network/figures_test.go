@@ -153,11 +153,14 @@ func BenchmarkBuild(b *testing.B) {
 }
 
 func BenchmarkImport(b *testing.B) {
-	n, buf, i := build(b, scenario.Default()), make([]route.Addr, route.MaxHops), 0
+	s := scenario.Default()
+	s.Network.VantagePoints = 25 * runtime.GOMAXPROCS(0)
+	n := build(b, s)
+	n.Warm()
 	for b.Loop() {
-		n.Import(i/len(n.Dests)%len(n.VPs), i%len(n.Dests), buf)
-		i++
+		n.Imports(1)
 	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*25*len(n.Dests)), "ns/path/core")
 }
 
 // BenchmarkWire sends steps of 50 ms at the full rate to random destinations, on all cores.

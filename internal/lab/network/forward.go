@@ -14,8 +14,28 @@ type leg struct {
 	paths tree
 }
 
-// plan picks the nearest exit of the best sessions. Every router on the way to it would pick the same.
-func (t *trip) plan(w *world, r routerID) leg {
+// policy says how a source-routed router orders the next ASes for one source. It is 0 for any other router.
+type policy uint64
+
+// policyAt returns the policy for a packet that enters an AS at r. It holds all the way across, as in a tunnel.
+func (t *trip) policyAt(r routerID) policy {
+	if t.net.routers[r].traits&sourceRouted == 0 {
+		return 0
+	}
+	return policy(hash(t.net.seed, saltPolicy, uint64(r), uint64(t.from.gateway)) | 1)
+}
+
+// dislike is less than 1<<15 and depends on no other neighbour, so that losing one moves only the sources that used it.
+func (p policy) dislike(next asID) uint64 {
+	if p == 0 {
+		return 0
+	}
+	return mix(uint64(p)^uint64(next)) >> 49
+}
+
+// plan picks the nearest exit of the best sessions, or of the one that a policy prefers.
+// Every router on the way to it would pick the same.
+func (t *trip) plan(w *world, r routerID, p policy) leg {
 	a, d := t.net.asOf(r), &t.net.dests[t.dest]
 	s, v := &t.net.systems[a], w.views[a]
 	l := leg{system: s, igp: v.igp, to: noRouter}
@@ -24,13 +44,14 @@ func (t *trip) plan(w *world, r routerID) leg {
 		return l
 	}
 	best, distances := uint64(1<<64-1), v.towards(r-s.first)
-	for _, session := range t.place.routesIn(w, d.as).choiceOf(a, s.slot) {
-		if session == noSession {
-			break
+	for nth, session := range t.place.routesIn(w, d.group).choiceOf(a, s.slot) {
+		if session == noSession || nth == runnerUp && p == 0 {
+			continue
 		}
+		dislike := p.dislike(v.neighbours[session].as)
 		for i := range v.neighbours[session].exits {
 			e := &v.neighbours[session].exits[i]
-			cost := uint64(distances[e.from].distance)<<32 | uint64(e.arrive)
+			cost := dislike<<48 | uint64(distances[e.from].distance)<<32 | uint64(e.arrive)
 			if e.arrive.link() == t.avoid {
 				cost |= 1 << 63
 			}
@@ -43,10 +64,10 @@ func (t *trip) plan(w *world, r routerID) leg {
 }
 
 // planned is plan for the nth leg of a walk, with the paths filled in.
-func (t *trip) planned(w *world, r routerID, nth int, out *trail) *leg {
-	recent, key := &out.recent[nth%len(out.recent)], legKey{w, t.place, r, t.net.dests[t.dest].as, t.avoid}
+func (t *trip) planned(w *world, r routerID, p policy, nth int, out *trail) *leg {
+	recent, key := &out.recent[nth%len(out.recent)], legKey{w, t.place, r, t.net.dests[t.dest].group, t.avoid, p}
 	if recent.legKey != key || recent.out == nil {
-		if recent.legKey, recent.leg = key, t.plan(w, r); recent.to != noRouter {
+		if recent.legKey, recent.leg = key, t.plan(w, r, p); recent.to != noRouter {
 			recent.paths = recent.towards(recent.to)
 		}
 	}
@@ -62,10 +83,14 @@ func (t *trip) walk(ttl int, out *trail) {
 		l      *leg
 		legs   int
 		inside bool
+		p      policy
 	)
 	for out.count < maxSteps {
+		if !inside {
+			p = t.policyAt(here.router)
+		}
 		if known := t.worldOf(here.router); known != w || !inside {
-			w, l = known, t.planned(known, here.router, legs, out)
+			w, l = known, t.planned(known, here.router, p, legs, out)
 			legs++
 		}
 		r := here.router - l.system.first

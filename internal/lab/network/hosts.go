@@ -20,6 +20,7 @@ type source struct {
 type destination struct {
 	router routerID
 	as     asID
+	group  groupID
 	v6     bool
 	silent bool
 	// moves holds its background changes in time order.
@@ -40,6 +41,9 @@ func (g *internet) addNoise(noise scenario.Noise) {
 			if d.chance(s.float64) {
 				g.routers[r].traits |= s.trait
 			}
+		}
+		if unit(hash(g.seed, saltPolicy, uint64(r), 0)) < noise.SourceRouted {
+			g.routers[r].traits |= sourceRouted
 		}
 	}
 	for a := range g.systems {
@@ -145,6 +149,7 @@ func (g *internet) number(n *Network) error {
 	for i, addr := range n.Dests {
 		d := byAddr[addr]
 		g.dests[i], g.destsOf[d.as] = d, append(g.destsOf[d.as], int32(i))
+		n.Prefixes = append(n.Prefixes, Prefix{ownPrefix(n.Dests, i), g.systems[d.as].asn})
 	}
 	for a := range g.systems {
 		for _, p := range g.space.prefixes(asID(a)) {
@@ -152,6 +157,7 @@ func (g *internet) number(n *Network) error {
 		}
 	}
 	slices.SortFunc(n.Prefixes, func(p, q Prefix) int { return p.Prefix.Compare(q.Prefix) })
+	n.Prefixes = slices.Compact(n.Prefixes)
 	return nil
 }
 

@@ -76,6 +76,9 @@ type Occurrence struct {
 	Affected Paths
 	// Cause holds the addresses of the true link or router, and of the hops next to it where it is hidden.
 	Cause []route.Addr
+	// Ends is empty unless the cause is a link. Then it holds, for each of its two routers, all the router's addresses,
+	// and those of the hops next to it where it is hidden.
+	Ends [][]route.Addr
 }
 
 // Converged returns when the last router has switched.
@@ -145,6 +148,8 @@ type fabric interface {
 	// would if it ever answered, or noRouter. Per-packet balancers go by the nonce.
 	answer(vp int, p *Probe, nonce uint64) (Reply, routerID)
 	truth(m moment, vp, dest int) Truth
+	// crossable returns the answering hops that some flow of a path could cross, once the moment has converged.
+	crossable(m moment, vp, dest int) []route.Addr
 	imported(vp, dest int, buf []route.Addr) (route.Route, bool)
 	stale() Paths
 	// limited says for each router whether it rations its replies.
@@ -246,6 +251,21 @@ func (n *Network) Before(o *Occurrence, vp, dest int) Truth {
 
 // After returns the route of a path when o has converged.
 func (n *Network) After(o *Occurrence, vp, dest int) Truth { return n.fabric.truth(after(o), vp, dest) }
+
+// CrossableAt returns the answering hops that some flow of a path could cross, once all that has begun by t has converged.
+func (n *Network) CrossableAt(t time.Duration, vp, dest int) []route.Addr {
+	return n.fabric.crossable(moment{at: t}, vp, dest)
+}
+
+// CrossableBefore is CrossableAt for the moment of Before.
+func (n *Network) CrossableBefore(o *Occurrence, vp, dest int) []route.Addr {
+	return n.fabric.crossable(before(o), vp, dest)
+}
+
+// CrossableAfter is CrossableAt for the moment of After.
+func (n *Network) CrossableAfter(o *Occurrence, vp, dest int) []route.Addr {
+	return n.fabric.crossable(after(o), vp, dest)
+}
 
 func before(o *Occurrence) moment { return moment{at: o.Converged(), settled: true, without: o} }
 func after(o *Occurrence) moment  { return moment{at: o.Converged(), settled: true, with: o} }

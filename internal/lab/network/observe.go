@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 

@@ -92,6 +92,11 @@ func (v *partView) truth(m moment, vp, dest int) Truth {
 	return v.fabric.truth(m, v.vp(vp), dest)
 }
 
+func (v *partView) crossable(m moment, vp, dest int) []route.Addr {
+	m.with, m.without = v.whole[m.with], v.whole[m.without]
+	return v.fabric.crossable(m, v.vp(vp), dest)
+}
+
 func (v *partView) imported(vp, dest int, buf []route.Addr) (route.Route, bool) {
 	return v.fabric.imported(v.vp(vp), dest, buf)
 }

@@ -19,7 +19,9 @@ type plain struct {
 	links   [][]link
 	borders [][]link
 	// next holds each AS's best neighbours.
-	next      map[asID][]asID
+	next map[asID][]asID
+	// second holds each AS's best neighbour of the same relation with a longer route.
+	second    map[asID]asID
 	distances map[routerID]map[routerID]int
 }
 
@@ -91,12 +93,22 @@ func (p *plain) converge(origin asID) {
 		neighbours[a] = p.neighbours(asID(a))
 	}
 	best := map[asID]plainRoute{origin: {customer, []asID{origin}}}
-	p.next = map[asID][]asID{}
+	p.next, p.second = map[asID][]asID{}, map[asID]asID{}
+	only, at := map[asID]asID{}, origin
+	for _, up := range p.g.groups[p.g.dests[p.dest].group].via {
+		if !slices.ContainsFunc(neighbours[at], func(n session) bool { return n.as == up }) {
+			break
+		}
+		only[at], at = up, up
+	}
 	for changed := true; changed; {
 		changed = false
 		for a := range asID(len(neighbours)) {
 			var heard []plainRoute
 			for _, n := range neighbours[a] {
+				if up, steered := only[n.as]; steered && n.rel == customer && up != a {
+					continue
+				}
 				// A neighbour passes on its customers' routes to all, and the others only to its customers.
 				if r, ok := best[n.as]; ok && a != origin && !slices.Contains(r.path, a) && (r.from == customer || n.rel == provider) {
 					heard = append(heard, plainRoute{n.rel, append([]asID{a}, r.path...)})
@@ -107,10 +119,14 @@ func (p *plain) converge(origin asID) {
 			}
 			slices.SortStableFunc(heard, order)
 			var next []asID
-			for _, r := range heard[:min(len(heard), len(noChoice))] {
+			for _, r := range heard[:min(len(heard), runnerUp)] {
 				if order(r, heard[0]) == 0 {
 					next = append(next, r.path[1])
 				}
+			}
+			p.second[a] = noAS
+			if i := slices.IndexFunc(heard, func(r plainRoute) bool { return order(r, heard[0]) > 0 }); i >= 0 && heard[i].from == heard[0].from {
+				p.second[a] = heard[i].path[1]
 			}
 			if len(heard) > 0 {
 				changed = changed || !slices.Equal(best[a].path, heard[0].path) || !slices.Equal(p.next[a], next)
@@ -141,19 +157,21 @@ func (p *plain) distancesTo(root routerID) map[routerID]int {
 }
 
 // target returns the router of r's AS that r sends the packet towards, and the link that leaves from there.
-func (p *plain) target(r routerID) (to routerID, out *link) {
+func (p *plain) target(r routerID, rule policy) (to routerID, out *link) {
 	a, from := p.g.asOf(r), p.distancesTo(r)
 	if _, ok := from[p.router]; ok {
 		return p.router, nil
 	}
 	to = noRouter
+	dislike := func(l link) uint64 { return rule.dislike(p.g.asOf(l.a) + p.g.asOf(l.b) - a) }
 	for _, l := range p.borders[a] {
 		border := l.a
 		if p.g.asOf(border) != a {
 			border = l.b
 		}
-		if distance, ok := from[border]; ok && slices.Contains(p.next[a], p.g.asOf(l.other(border))) &&
-			(out == nil || cmp.Or(cmp.Compare(distance, from[to]), cmp.Compare(l.id, out.id)) < 0) {
+		next := p.g.asOf(l.other(border))
+		if distance, ok := from[border]; ok && (slices.Contains(p.next[a], next) || rule != 0 && p.second[a] == next) &&
+			(out == nil || cmp.Or(cmp.Compare(dislike(l), dislike(*out)), cmp.Compare(distance, from[to]), cmp.Compare(l.id, out.id)) < 0) {
 			to, out = border, new(l)
 		}
 	}
@@ -161,8 +179,8 @@ func (p *plain) target(r routerID) (to routerID, out *link) {
 }
 
 // choices returns the links over which r may forward a flow, or why it does not.
-func (p *plain) choices(r routerID, flow uint64) ([]link, ending) {
-	to, out := p.target(r)
+func (p *plain) choices(r routerID, flow uint64, rule policy) ([]link, ending) {
+	to, out := p.target(r, rule)
 	switch {
 	case to == noRouter:
 		return nil, refused
@@ -188,9 +206,13 @@ func (p *plain) choices(r routerID, flow uint64) ([]link, ending) {
 // traces returns every list of hops that a loss-free trace can show, as sorted text.
 func (p *plain) traces(vp int) (all []string) {
 	g, d := p.g, &p.g.dests[p.dest]
-	var visit func(r routerID, arrive iface, inside bool, hops []route.Addr)
-	visit = func(r routerID, arrive iface, inside bool, hops []route.Addr) {
-		links, end := p.choices(r, g.trip(nil, nil, vp, p.dest).flow)
+	var visit func(r routerID, arrive iface, inside bool, rule policy, hops []route.Addr)
+	visit = func(r routerID, arrive iface, inside bool, rule policy, hops []route.Addr) {
+		t := g.trip(nil, nil, vp, p.dest)
+		if !inside {
+			rule = t.policyAt(r)
+		}
+		links, end := p.choices(r, t.flow, rule)
 		hop := g.addrOf(arrive, d.v6)
 		if g.routers[r].traits&silent != 0 {
 			hop = route.Silent
@@ -205,10 +227,10 @@ func (p *plain) traces(vp int) (all []string) {
 			all = append(all, route.Route{Hops: route.Trim(hops)}.String())
 		}
 		for _, l := range links {
-			visit(l.other(r), l.into(l.other(r)), l.weight > 0, hops)
+			visit(l.other(r), l.into(l.other(r)), l.weight > 0, rule, hops)
 		}
 	}
-	visit(g.sources[vp].router, g.sources[vp].gateway, false, nil)
+	visit(g.sources[vp].router, g.sources[vp].gateway, false, 0, nil)
 	slices.Sort(all)
 	return slices.Compact(all)
 }

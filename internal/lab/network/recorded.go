@@ -12,7 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/formats/traces"
 	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -139,6 +139,8 @@ func (r *recording) traceAt(m moment, p path) route.Trace {
 	}
 	return route.Trace{}
 }
+
+func (r *recording) crossable(m moment, vp, dest int) []route.Addr { return r.truth(m, vp, dest).Hops }
 
 func (r *recording) truth(m moment, vp, dest int) Truth {
 	return Truth{Route: r.traceAt(m, path{vp, dest}).Route.Clone()}

@@ -2,6 +2,7 @@ package network
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ func tiny(seed uint64) scenario.Scenario {
 func overlapping(seed uint64) scenario.Scenario {
 	s, d := tiny(seed), newDice(seed, 0, 0)
 	s.Network.Noise.Churn, s.Network.Noise.HiddenTunnels, s.Network.Noise.PerPacketBalancers = 200, 0.3, 0.03
+	s.Network.Noise.SourceRouted = 0.2
 	for i, k := range d.Perm(len(generatedKinds) + 3) {
 		e := scenario.DefaultEvent()
 		e.ID, e.Kind, e.Size = fmt.Sprint("e", i), generatedKinds[k%len(generatedKinds)], d.between(5, 50)
@@ -78,6 +80,32 @@ func checkAgainstPlain(t *testing.T, n *Network, o *Occurrence, dest int) {
 		differ := !slices.ContainsFunc(is, func(r string) bool { return slices.Contains(was, r) })
 		if o.Affected.Has(vp, dest) != differ {
 			t.Fatalf("%s %s takes path %d-%d from\n%q to\n%q, but affected is %t", o.Event.Kind, o.Event.ID, vp, dest, was, is, !differ)
+		}
+	}
+}
+
+func TestCrossableHopsAreThoseOfAllFlows(t *testing.T) {
+	n := build(t, overlapping(2))
+	g := n.fabric.(*internet)
+	for i, o := range n.Occurrences {
+		for dest := range n.Dests {
+			vp, crossed := (i+dest)%len(n.VPs), map[route.Addr]bool{}
+			trip := g.tripAt(after(o), vp, dest)
+			for flow := range uint64(300) {
+				var out trail
+				trip.flow, trip.spray = mix(flow), mix(^flow)
+				trip.walk(route.MaxHops, &out)
+				for _, hop := range g.routeOf(&out, dest, nil).Hops {
+					crossed[hop] = true
+				}
+			}
+			crossable := map[route.Addr]bool{route.Silent: true, n.Dests[dest]: true}
+			for _, hop := range n.CrossableAfter(o, vp, dest) {
+				crossable[hop] = true
+			}
+			if crossed[route.Silent], crossed[n.Dests[dest]] = true, true; !maps.Equal(crossed, crossable) {
+				t.Fatalf("with %s, the flows of path %d-%d cross %v, not %v", o.Event.ID, vp, dest, crossed, crossable)
+			}
 		}
 	}
 }

@@ -38,8 +38,8 @@ func TestAddressesAreDistinctUnroutableAndInTheTable(t *testing.T) {
 	n := build(t, overlapping(5))
 	g, owners, seen := n.fabric.(*internet), new(bart.Table[route.ASN]), map[route.Addr]bool{}
 	for _, p := range n.Prefixes {
-		if owners.OverlapsPrefix(p.Prefix) || p.Prefix != p.Prefix.Masked() {
-			t.Fatalf("%s overlaps another prefix or is not aligned", p.Prefix)
+		if as, inside := owners.LookupPrefix(p.Prefix); inside && as != p.AS || p.Prefix != p.Prefix.Masked() {
+			t.Fatalf("%s lies in another AS's prefix or is not aligned", p.Prefix)
 		}
 		owners.Insert(p.Prefix, p.AS)
 	}

@@ -33,6 +33,8 @@ const (
 	rationed
 	perFlow
 	perPacket
+	// sourceRouted picks the next AS for the packets that enter its own there, by their source.
+	sourceRouted
 )
 
 type router struct {

@@ -73,8 +73,9 @@ type legKey struct {
 	world  *world
 	place  *move
 	router routerID
-	origin asID
+	group  groupID
 	avoid  linkID
+	policy policy
 }
 
 var trails = sync.Pool{New: func() any { return new(trail) }}

@@ -12,7 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 

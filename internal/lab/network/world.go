@@ -21,7 +21,7 @@ type world struct {
 	table *table
 }
 
-// table holds the routes to each origin, worked out on first use.
+// table holds the routes to each group, worked out on first use.
 type table struct {
 	ribs []atomic.Pointer[rib]
 	// parent is the world before cause, the last change to a session. Both are nil at first.
@@ -68,7 +68,7 @@ type supplier struct {
 }
 
 func (g *internet) newWorld() *world {
-	w := &world{net: g, views: make([]*view, len(g.systems)), table: &table{ribs: make([]atomic.Pointer[rib], len(g.systems))}}
+	w := &world{net: g, views: make([]*view, len(g.systems)), table: &table{ribs: make([]atomic.Pointer[rib], len(g.groups))}}
 	cores.Each(len(g.systems), func(a int) { w.views[a] = w.newView(asID(a), w.newIGP(asID(a))) })
 	return w
 }
@@ -95,7 +95,7 @@ func (w *world) derive(c *change) *world {
 			return &next
 		}
 	}
-	next.table = &table{make([]atomic.Pointer[rib], len(w.views)), w, c}
+	next.table = &table{make([]atomic.Pointer[rib], len(w.net.groups)), w, c}
 	return &next
 }
 
@@ -191,21 +191,26 @@ func (w *world) ended(a, b asID) bool {
 	return len(w.silenced) > 0 && slices.Contains(w.silenced, pairOf(a, b))
 }
 
-// routesTo returns the routes to an origin. Where a change leaves them alone they are the parent's, the very same.
-func (w *world) routesTo(origin asID) *rib {
+// talks reports whether a's session with its provider b is up.
+func (w *world) talks(a, b asID) bool {
+	return !w.ended(a, b) && slices.ContainsFunc(w.views[a].outward, func(l listener) bool { return l.as == b })
+}
+
+// routesTo returns the routes to a group. Where a change leaves them alone they are the parent's, the very same.
+func (w *world) routesTo(to groupID) *rib {
 	t := w.table
-	if r := t.ribs[origin].Load(); r != nil {
+	if r := t.ribs[to].Load(); r != nil {
 		return r
 	}
-	return lazy(&t.ribs[origin], func() *rib {
+	return lazy(&t.ribs[to], func() *rib {
 		if t.parent == nil {
-			return w.announce(origin, noAS)
+			return w.announce(to, noAS)
 		}
-		old := t.parent.routesTo(origin)
-		if !t.parent.mayAlter(t.cause, old, origin) {
+		old := t.parent.routesTo(to)
+		if !t.parent.mayAlter(t.cause, old, w.net.groups[to].origin) {
 			return old
 		}
-		if r := w.announce(origin, noAS); !r.equal(old) {
+		if r := w.announce(to, noAS); !r.equal(old) {
 			return r
 		}
 		return old

@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 

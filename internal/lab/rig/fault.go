@@ -13,7 +13,7 @@ import (
 )
 
 // Inflict begins a fault on the targets, and returns what ends it. Duplicate is not among its kinds:
-// that is only another process, added and started like the first.
+// that is only another process, added and started like the first. CutLink parts the last target from the others.
 func (r *Rig) Inflict(f scenario.Fault, targets []*Process) (end func() error, err error) {
 	each := func(do func(*Process) error) func() error {
 		return func() error {
@@ -40,11 +40,15 @@ func (r *Rig) Inflict(f scenario.Fault, targets []*Process) (end func() error, e
 		return each((*Process).freeDisk), each((*Process).fillDisk)()
 	case scenario.ClockJump:
 		return each(settingClock(0)), each(settingClock(f.By))()
-	case scenario.Partition, scenario.OneWay:
+	case scenario.Partition, scenario.OneWay, scenario.CutLink:
 		if r.net == nil {
 			return nil, errors.New("a partition needs a rig with proxies")
 		}
-		return r.net.cut(targets, f.Kind == scenario.OneWay), nil
+		c := &cut{side: targets, oneWay: f.Kind == scenario.OneWay}
+		if last := len(targets) - 1; f.Kind == scenario.CutLink {
+			c.side, c.only = targets[:last], targets[last]
+		}
+		return r.net.cut(c), nil
 	}
 	return nil, fmt.Errorf("the rig cannot inflict %q", f.Kind)
 }

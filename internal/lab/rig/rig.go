@@ -4,17 +4,14 @@ package rig
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-)
 
-// Outgoing connections get ports from 32768 up by Linux's default, but some systems are set to start at ephemeralPorts.
-const firstPort, ephemeralPorts = 10000, 16384
+	"changewatch.dev/changewatch/internal/loopback"
+)
 
 // Rig owns a set of processes, their ports and their directories.
 type Rig struct {
@@ -24,7 +21,7 @@ type Rig struct {
 
 	mu        sync.Mutex
 	processes []*Process
-	claims    []net.PacketConn
+	claims    []io.Closer
 	failures  []error
 	closed    bool
 }
@@ -85,26 +82,15 @@ func (r *Rig) Admit(addresses []string) {
 }
 
 // FreeAddress returns a loopback address for a TCP listener, which stays free while that process is down.
-// Its port lies below those that the kernel gives to outgoing connections, and other rigs keep off it
-// because this one holds the UDP port of the same number.
 func (r *Rig) FreeAddress() (string, error) {
-	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(ephemeralPorts-firstPort))
-		claim, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		l, err := net.Listen("tcp", address)
-		if err != nil {
-			claim.Close()
-			continue
-		}
-		r.mu.Lock()
-		r.claims = append(r.claims, claim)
-		r.mu.Unlock()
-		return address, l.Close()
+	address, claim, err := loopback.Claim()
+	if err != nil {
+		return "", err
 	}
-	return "", errors.New("found no free port on 127.0.0.1")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.claims = append(r.claims, claim)
+	return address, nil
 }
 
 // Err reports the processes that ended though no fault gave them cause.

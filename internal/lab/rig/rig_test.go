@@ -66,6 +66,34 @@ func TestCutsHoldBytesBackUntilTheyHeal(t *testing.T) {
 	}
 }
 
+func TestACutLinkLeavesEveryOtherLinkAlone(t *testing.T) {
+	r := newRig(t)
+	var servers []*Process
+	var listeners []net.Listener
+	for _, name := range []string{"a", "b", "c"} {
+		address := must(r.FreeAddress())
+		l := must(net.Listen("tcp", address))
+		defer l.Close()
+		servers, listeners = append(servers, must(r.Add(Spec{Name: name, Machine: true, Address: address}))), append(listeners, l)
+	}
+	var links [3][2]net.Conn
+	for i, caller := range servers {
+		socks := must(proxy.SOCKS5("tcp", caller.Args[len(caller.Args)-1], nil, nil))
+		links[i] = [2]net.Conn{must(socks.Dial("tcp", servers[(i+1)%3].Address)), must(listeners[(i+1)%3].Accept())}
+		defer links[i][0].Close()
+		defer links[i][1].Close()
+	}
+	heal := must(r.Inflict(scenario.Fault{Kind: scenario.CutLink}, servers[:2]))
+	for i, wait := range []time.Duration{50 * time.Millisecond, time.Minute, time.Minute} {
+		if there, back := arrives(links[i][0], links[i][1], wait), arrives(links[i][1], links[i][0], wait); there != (i > 0) || back != (i > 0) {
+			t.Errorf("from %s to the next, bytes got there: %t, and back: %t", servers[i].Name, there, back)
+		}
+	}
+	if err := heal(); err != nil || !arrives(links[0][0], links[0][1], time.Minute) {
+		t.Errorf("the link did not heal: %v", err)
+	}
+}
+
 // shell adds a process that runs script, with its data directory as $2, and returns the lines that it sends to its tap.
 func shell(r *Rig, script string) (*Process, <-chan string) {
 	lines := make(chan string, 1000)

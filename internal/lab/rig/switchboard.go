@@ -23,7 +23,9 @@ type switchboard struct {
 
 // cut stops what one side sends to everyone else and, unless it is one-way, what they send to it.
 type cut struct {
-	side   []*Process
+	side []*Process
+	// only, if set, is the one process that the side is cut off from.
+	only   *Process
 	oneWay bool
 }
 
@@ -57,8 +59,7 @@ func (s *switchboard) attach(p *Process) (string, error) {
 	return l.Addr().String(), nil
 }
 
-func (s *switchboard) cut(side []*Process, oneWay bool) (heal func() error) {
-	c := &cut{side, oneWay}
+func (s *switchboard) cut(c *cut) (heal func() error) {
 	s.update(func() { s.cuts = append(s.cuts, c) })
 	return func() error {
 		s.update(func() { s.cuts = slices.DeleteFunc(s.cuts, func(o *cut) bool { return o == c }) })
@@ -86,7 +87,7 @@ func (s *switchboard) update(change func()) {
 func (s *switchboard) await(from, to *Process) {
 	blocks := func(c *cut) bool {
 		sends, hears := slices.Contains(c.side, from), slices.Contains(c.side, to)
-		return sends && !hears || hears && !sends && !c.oneWay
+		return (sends && !hears || hears && !sends && !c.oneWay) && (c.only == nil || c.only == from || c.only == to)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

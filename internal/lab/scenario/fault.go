@@ -16,6 +16,7 @@ const (
 	Pause     FaultKind = "pause"
 	Partition FaultKind = "partition"
 	OneWay    FaultKind = "one_way"
+	CutLink   FaultKind = "cut_link"
 	Wipe      FaultKind = "wipe"
 	Rollback  FaultKind = "rollback"
 	FullDisk  FaultKind = "full_disk"

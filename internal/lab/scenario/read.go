@@ -137,9 +137,10 @@ func (p *parser) network(n *yaml.Node) error {
 			net.Recorded = append(net.Recorded, "")
 			return scalar(&net.Recorded[len(net.Recorded)-1], p.path)(n)
 		}),
-		"recorded_at": moment(&net.RecordedAt),
-		"ipv6":        share(&net.IPv6),
-		"noise":       p.noise,
+		"recorded_at":   moment(&net.RecordedAt),
+		"ipv6":          share(&net.IPv6),
+		"split_origins": share(&net.SplitOrigins),
+		"noise":         p.noise,
 	}.read(n)
 	switch {
 	case err != nil:
@@ -166,6 +167,7 @@ func (p *parser) noise(n *yaml.Node) error {
 		"loss":                 share(&noise.Loss),
 		"per_flow_balancers":   share(&noise.PerFlowBalancers),
 		"per_packet_balancers": share(&noise.PerPacketBalancers),
+		"source_routed":        share(&noise.SourceRouted),
 		"hidden_tunnels":       share(&noise.HiddenTunnels),
 		"churn":                number(&noise.Churn, 1000),
 	}.read(n)
@@ -268,7 +270,7 @@ func (p *parser) fault(n *yaml.Node) error {
 	f := Fault{At: 30 * time.Second, Kind: Kill, Target: Target{Kind: Leader}, For: Never, By: -30 * time.Second}
 	err := keys{
 		"at":     span(&f.At, 0),
-		"kind":   oneOf(&f.Kind, Kill, Pause, Partition, OneWay, Wipe, Rollback, FullDisk, ClockJump, Duplicate),
+		"kind":   oneOf(&f.Kind, Kill, Pause, Partition, OneWay, CutLink, Wipe, Rollback, FullDisk, ClockJump, Duplicate),
 		"target": scalar(&f.Target, parseTarget),
 		"for":    span(&f.For, 0),
 		"by":     scalar(&f.By, time.ParseDuration),
@@ -288,6 +290,8 @@ func (p *parser) faultMistake(f Fault) (key, why string) {
 		return "target", fmt.Sprintf("the probers are numbered 0 to %d", p.Network.VantagePoints-1)
 	case f.Kind == Duplicate && !t.HitsProbers():
 		return "target", "only a prober can be duplicated"
+	case f.Kind == CutLink && (p.Cluster.Servers < 2 || t.Kind == AllServers || t.Kind == Majority && p.Cluster.Servers < 3):
+		return "target", "cut_link needs a server that is not among its targets"
 	}
 	return "", ""
 }

@@ -45,7 +45,9 @@ type Network struct {
 	// RecordedAt is zero if the newest traces are wanted.
 	RecordedAt time.Time
 	IPv6       float64
-	Noise      Noise
+	// SplitOrigins is the chance that two prefixes of one origin take different AS paths from a vantage point.
+	SplitOrigins float64
+	Noise        Noise
 }
 
 // Noise is what makes measuring hard. All but ICMPRate and Churn are shares.
@@ -57,6 +59,7 @@ type Noise struct {
 	Loss               float64
 	PerFlowBalancers   float64
 	PerPacketBalancers float64
+	SourceRouted       float64
 	HiddenTunnels      float64
 	// Churn is in lasting changes for each path and day.
 	Churn float64
@@ -149,10 +152,10 @@ func Default() Scenario {
 	return Scenario{
 		Name: "core-link", Seed: 1, Duration: 300 * time.Second, Budget: 300,
 		Network: Network{
-			Routers: 200_000, VantagePoints: 400, Destinations: 250_000, Placement: Provider,
+			Routers: 200_000, VantagePoints: 400, Destinations: 250_000, Placement: Provider, SplitOrigins: 0.2,
 			Noise: Noise{
 				SilentRouters: 0.08, SilentDestinations: 0.3, RateLimitedRouters: 0.3, ICMPRate: 100, Loss: 0.01,
-				PerFlowBalancers: 0.25, PerPacketBalancers: 0.01, HiddenTunnels: 0.1, Churn: 0.2,
+				PerFlowBalancers: 0.25, PerPacketBalancers: 0.01, SourceRouted: 0.02, HiddenTunnels: 0.1, Churn: 0.2,
 			},
 		},
 		Start:   Start{Routes: RoutesKnown, Stale: 0.02},

@@ -207,6 +207,36 @@ func (s *Seed) UnmarshalText(text []byte) error {
 	return err
 }
 
+// Seeds is a list of seeds and ranges of them as a command-line flag, such as 1,2,10-19.
+type Seeds []uint64
+
+// UnmarshalText adds to the list.
+func (s *Seeds) UnmarshalText(text []byte) error {
+	const most = 10_000
+	for item := range strings.SplitSeq(string(text), ",") {
+		item = strings.TrimSpace(item)
+		from, to, isRange := strings.Cut(item, "-")
+		if !isRange || from == "" {
+			from, to = item, item
+		}
+		first, err := ParseSeed(from)
+		if err != nil {
+			return err
+		}
+		last, err := ParseSeed(to)
+		if err != nil {
+			return err
+		}
+		if last < first || last-first >= most {
+			return fmt.Errorf("the range %s must rise, and hold at most %d seeds", item, most)
+		}
+		for i := range last - first + 1 {
+			*s = append(*s, first+i)
+		}
+	}
+	return nil
+}
+
 // ParseSeed reads any 64-bit value: signed or not, decimal or with 0x.
 func ParseSeed(s string) (uint64, error) {
 	digits, base := strings.ReplaceAll(s, "_", ""), 10

@@ -3,6 +3,8 @@ package score
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -10,11 +12,11 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 // API is the part of the public API that scoring needs. A client.Client has it, and so has the code that serves one.
@@ -84,6 +86,9 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 			told := Event{ID: event.ID(e.GetId()), Round: int(e.GetRound()), Status: statuses[e.GetStatus()], Began: timeOf(e.GetBeganAt())}
 			for _, suspect := range e.GetSuspects() {
 				told.Suspects = append(told.Suspects, addrOf(suspect.GetAddress()))
+			}
+			for _, end := range e.GetCause().GetEnds() {
+				told.Ends = append(told.Ends, addrOf(end.GetAddress()))
 			}
 			events = append(events, told)
 		}
@@ -179,26 +184,22 @@ func (p *overAPI) states(a *client.Account) States {
 	return states
 }
 
-func (p *overAPI) Ledger(ctx context.Context, id event.ID) (Ledger, error) {
+func (p *overAPI) Ledger(ctx context.Context, id event.ID, round int) (Ledger, error) {
 	// The leads are read first, so that the accounts are at least as new.
-	about, err := p.api.GetEvent(ctx, &api.GetEventRequest{Id: uint64(id)})
+	about, err := p.api.GetEvent(ctx, &api.GetEventRequest{Id: uint64(id), Round: uint32(round)})
 	if err != nil {
 		return Ledger{}, err
 	}
-	var members client.Members
-	if err := p.follow(ctx, &members, &api.MembershipRequest{EventId: uint64(id), NoNumberings: true}, func(*api.MembershipUpdate) {}); err != nil {
-		return Ledger{}, err
+	if about.GetEvent().GetId() != uint64(id) || int(about.GetEvent().GetRound()) != round {
+		return Ledger{}, nil // merged meanwhile
 	}
-	e, tally := members.Events[uint64(id)], about.GetEvent().GetTally()
-	if e == nil || about.GetEvent().GetId() != uint64(id) || about.GetEvent().GetRound() != e.Event.GetRound() {
-		return Ledger{}, nil // merged or reopened meanwhile
-	}
-	whole := Ledger{Round: int(e.Event.GetRound()), Paths: map[int]States{}, Missing: int(tally.GetMissing())}
+	tally := about.GetEvent().GetTally()
+	whole := Ledger{Round: round, Missing: int(tally.GetMissing()), Partial: tally.GetShardsBehind() > 0}
 	for _, lead := range about.GetLeads() {
 		whole.Leads = append(whole.Leads, addrOf(lead))
 	}
-	for vp, account := range e.Accounts {
-		whole.Paths[p.vpOf[vp]] = p.states(account)
+	if whole.Paths, err = p.accounts(ctx, id, round); err != nil || whole.Paths == nil {
+		return Ledger{}, err
 	}
 	if since := tally.GetPendingSince(); since != nil && timeOf(about.GetAsOf()).Sub(timeOf(since)) > ledger.Deadline {
 		whole.Overdue = int(tally.GetStates()[ledger.Pending.String()])
@@ -206,28 +207,82 @@ func (p *overAPI) Ledger(ctx context.Context, id event.ID) (Ledger, error) {
 	return whole, nil
 }
 
-func (p *overAPI) Routes(ctx context.Context, id event.ID, paths []Path) ([]Routes, error) {
-	req := &api.ListPathsRequest{EventId: uint64(id), Routes: true, PageSize: pageSize}
-	place := map[Path]int{}
-	for i, path := range paths {
-		req.Only = append(req.Only, &api.PathKey{VantagePoint: string(p.vps[path.VP].Name), Destination: p.dests[path.Dest].String()})
-		place[path] = i
+// accounts returns a round's paths, or nil if its event was merged meanwhile.
+func (p *overAPI) accounts(ctx context.Context, id event.ID, round int) (map[int]States, error) {
+	var members client.Members
+	if err := p.follow(ctx, &members, &api.MembershipRequest{EventId: uint64(id), NoNumberings: true}, func(*api.MembershipUpdate) {}); err != nil {
+		return nil, err
 	}
-	routes := make([]Routes, len(paths))
-	for {
+	e, paths := members.Events[uint64(id)], map[int]States{}
+	if e == nil || e.Event.GetStatus() == api.EventStatus_EVENT_STATUS_MERGED {
+		return nil, nil
+	}
+	if int(e.Event.GetRound()) == round {
+		for vp, account := range e.Accounts {
+			paths[p.vpOf[vp]] = p.states(account)
+		}
+		return paths, nil
+	}
+	// Membership follows the latest round alone.
+	each := make([]States, len(p.vps))
+	err := cores.Try(len(each), func(vp int) (err error) {
+		each[vp], err = p.sets(ctx, vp, &api.ListPathsRequest{EventId: uint64(id), Round: uint32(round)})
+		return err
+	})
+	return maps.Collect(slices.All(each)), err
+}
+
+// sets returns the paths of a vantage point that a request picks. Outside an event they have the state None.
+func (p *overAPI) sets(ctx context.Context, vp int, req *api.ListPathsRequest) (States, error) {
+	req.Filter, req.Sets = &api.PathFilter{VantagePoint: string(p.vps[vp].Name)}, true
+	counts, err := p.api.CountPaths(ctx, req)
+	states := States{}
+	for _, account := range counts.GetAccounts() {
+		for _, set := range account.GetSets() {
+			paths := roaring.New()
+			if err := paths.UnmarshalBinary(set.GetDestinations()); err != nil {
+				return nil, fmt.Errorf("a set of paths of %s: %w", p.vps[vp].Name, err)
+			}
+			states[ledger.State(set.GetState())] = p.renumber(account.GetShard(), paths)
+		}
+	}
+	return states, err
+}
+
+func (p *overAPI) Routes(ctx context.Context, id event.ID, round int, paths []Path) ([]Routes, error) {
+	return listed(ctx, p, &api.ListPathsRequest{EventId: uint64(id), Round: uint32(round)}, paths, func(path *api.Path) Routes {
+		return Routes{servedOf(path.GetOldRoute()), servedOf(path.GetNewRoute())}
+	})
+}
+
+func (p *overAPI) Current(ctx context.Context, paths []Path) ([]Standing, error) {
+	return listed(ctx, p, &api.ListPathsRequest{}, paths, func(path *api.Path) Standing {
+		return Standing{routeOf(path.GetRoute()), path.GetCurrent(), timeOf(path.GetRoute().GetMeasuredAt()), timeOf(path.GetCheckedAt())}
+	})
+}
+
+// listed asks for some paths with their routes, and returns what read makes of each, in order.
+func listed[T any](ctx context.Context, p *overAPI, req *api.ListPathsRequest, paths []Path, read func(*api.Path) T) ([]T, error) {
+	req.Routes, req.PageSize = true, pageSize
+	found := make(map[Path]T, len(paths))
+	for _, path := range paths {
+		req.Only = append(req.Only, &api.PathKey{VantagePoint: string(p.vps[path.VP].Name), Destination: p.dests[path.Dest].String()})
+	}
+	for more := true; more; more = req.PageToken != "" {
 		page, err := p.api.ListPaths(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		for _, path := range page.GetPaths() {
-			if i, ok := place[Path{p.vpOf[path.GetVantagePoint()], p.destOf[path.GetDestination()]}]; ok {
-				routes[i] = Routes{routeOf(path.GetOldRoute()), routeOf(path.GetNewRoute()), path.GetNewRoute().GetPredicted()}
-			}
+			found[Path{p.vpOf[path.GetVantagePoint()], p.destOf[path.GetDestination()]}] = read(path)
 		}
-		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" {
-			return routes, nil
-		}
+		req.PageToken = page.GetNextPageToken()
 	}
+	all := make([]T, len(paths))
+	for i, path := range paths {
+		all[i] = found[path]
+	}
+	return all, nil
 }
 
 func (p *overAPI) History(ctx context.Context, vp int, since route.Time) ([]Change, error) {
@@ -263,20 +318,11 @@ func (p *overAPI) History(ctx context.Context, vp int, since route.Time) ([]Chan
 func (p *overAPI) Through(ctx context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {
 	sets := make([]*roaring.Bitmap, len(hops))
 	for i, hop := range hops {
-		filter := &api.PathFilter{VantagePoint: string(p.vps[vp].Name)}
-		counts, err := p.api.CountPaths(ctx, &api.ListPathsRequest{Through: hop.String(), Filter: filter, Sets: true})
+		states, err := p.sets(ctx, vp, &api.ListPathsRequest{Through: hop.String()})
 		if err != nil {
 			return nil, err
 		}
-		sets[i] = roaring.New()
-		for _, account := range counts.GetAccounts() {
-			for _, set := range account.GetSets() {
-				if err := sets[i].UnmarshalBinary(set.GetDestinations()); err != nil {
-					return nil, fmt.Errorf("the paths through %s: %w", hop, err)
-				}
-				sets[i] = p.renumber(account.GetShard(), sets[i])
-			}
-		}
+		sets[i] = states.of(ledger.None)
 	}
 	return sets, nil
 }
@@ -307,6 +353,22 @@ func routeOf(r *api.Route) *route.Route {
 	out := &route.Route{Hops: make([]route.Addr, len(r.GetHops())), Stop: route.Stop(max(r.GetStop(), 1) - 1), Code: uint8(r.GetIcmpCode())}
 	for i, hop := range r.GetHops() {
 		out.Hops[i] = addrOf(hop)
+	}
+	return out
+}
+
+func servedOf(r *api.Route) *Served {
+	if r == nil {
+		return nil
+	}
+	out := &Served{Route: *routeOf(r), Predicted: r.GetPredicted()}
+	for _, c := range r.GetChoices() {
+		if out.Choices == nil {
+			out.Choices = map[int][]route.Addr{}
+		}
+		for _, hop := range c.GetOthers() {
+			out.Choices[int(c.GetTtl())] = append(out.Choices[int(c.GetTtl())], addrOf(hop))
+		}
 	}
 	return out
 }

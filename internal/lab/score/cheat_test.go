@@ -13,6 +13,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/lab/network"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 func is(score *float64, want float64) bool { return score != nil && math.Abs(*score-want) < 1e-9 }
@@ -30,14 +31,15 @@ func TestHonestPlayWinsEveryScore(t *testing.T) {
 	for name, ok := range map[string]bool{
 		"times":        is(e.Detect, noticed) && is(e.Reach, noticed) && is(e.Reach95, noticed) && is(e.Routes, noticed) && is(e.Undo, noticed),
 		"verified_s":   e.Verified != nil && *e.Verified >= e.Floor && *e.Verified <= noticed+float64(e.BusiestVantagePoint)/300,
-		"shares":       e.Recall120 == 1 && is(e.Precision120, 1) && e.Verified120 == 1 && e.Routes120 == 1,
+		"shares":       e.Recall120 == 1 && is(e.Precision120, 1) && e.Verified120 == 1 && e.Routes120 == 1 && e.RouteSets120 == 1,
 		"left out":     0 < e.Scored && e.Scored < e.Affected,
 		"deferred":     len(e.Deferred120) == 1 && e.Deferred120["inferred_unchanged"] > 0,
 		"grouping":     e.Duplicates == 0 && e.Located && r.ReportedEvents == 1 && r.FalseEvents == 0 && r.BackgroundEvents == 0,
 		"completeness": is(r.CompletenessError, 0),
 		"summary":      is(r.ReachedShare, 1) && is(r.ReachMedian, noticed),
 		"probes":       r.Probes == e.Affected+300 && r.MaxProbesPerSecond == 300,
-		"promises":     r.Err() == nil && r.Checked.ZonePaths > e.Affected,
+		"promises":     r.Err() == nil && r.Checked.ZonePaths > e.Affected && r.FalseUnchanged+r.FalseUndone == 0,
+		"current":      r.NotCurrent > 0 && r.NotCurrent < r.Checked.Routes,
 	} {
 		if !ok {
 			t.Errorf("wrong %s:\n%s", name, show(r))
@@ -50,10 +52,11 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var unmoved, stale network.Paths
+	var unmoved, stale, padded network.Paths
 	for vp, affected := range net.Occurrences[0].Affected {
 		unmoved = append(unmoved, roaring.Flip(roaring.Or(affected, net.Stale()[vp]), 0, uint64(len(net.Dests))))
 		stale = append(stale, net.Stale()[vp])
+		padded = append(padded, roaring.Or(stale[vp], roaring.BitmapOf(unmoved[vp].Minimum())))
 	}
 	for _, c := range []struct {
 		name   string
@@ -64,6 +67,7 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		{"reports every intersecting path", cheats{reportAll: true}, false, func(r *Result, e EventScore) bool {
 			return e.Recall120 == 1 && *e.Precision120 < 0.95 && e.Reach == nil && e.Reach95 == nil && is(r.ReachedShare, 0) && r.ReachMedian == nil
 		}},
+		{"mends its routes late", cheats{mendRoutes: 22 * time.Second}, false, func(_ *Result, e EventScore) bool { return is(e.Routes, 12) && e.Routes120 == 1 }},
 		{"never closes the event", cheats{neverClose: true}, false, func(_ *Result, e EventScore) bool { return e.Undo == nil }},
 		{"calls unprobed paths verified", cheats{skipProbes: true}, true, func(r *Result, e EventScore) bool {
 			return r.FalseVerified == e.Affected && e.Verified == nil && e.Verified120 == 0
@@ -78,12 +82,16 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		{"drops a path that was on a lead at the end", cheats{joined: 20 * time.Second}, true, func(r *Result, _ EventScore) bool { return r.UnaccountedPaths == 1 }},
 		{"accounts for a later one by rule", cheats{joined: 40 * time.Second}, false, func(r *Result, _ EventScore) bool { return r.UnaccountedPaths == 0 }},
 		{"drops a later one", cheats{joined: 40 * time.Second, forgetLate: true}, true, func(r *Result, _ EventScore) bool { return r.UnaccountedPaths > 0 }},
+		{"drops one across a hop that it calls no lead", cheats{joined: 40 * time.Second, forgetLate: true, unlisted: true}, true, func(r *Result, _ EventScore) bool {
+			return r.UnaccountedPaths > 0
+		}},
+		{"serves a stale import that it reports as current", cheats{alsoReport: stale, trustStale: true}, true, func(r *Result, _ EventScore) bool { return r.WrongCurrent > 0 }},
 		{"leaves zones pending", cheats{neverDecide: true}, true, func(r *Result, e EventScore) bool { return r.UnaccountedPaths >= e.Affected }},
 		{"sends 301 in a second", cheats{burst: 301}, true, func(r *Result, _ EventScore) bool { return r.MaxProbesPerSecond == 301 }},
 		{"leaves out a hop that answers", cheats{wrongRoutes: true}, false, func(_ *Result, e EventScore) bool { return e.Routes == nil && e.Routes120 == 0 }},
 		{"names the wrong suspect", cheats{wrongSuspect: true}, false, func(_ *Result, e EventScore) bool { return !e.Located }},
-		{"is right early but not throughout", cheats{lapse: 20 * time.Second}, false, func(_ *Result, e EventScore) bool {
-			return is(e.Reach, 10+PollEvery.Seconds())
+		{"is right early but not throughout", cheats{lapse: 15 * time.Second}, false, func(_ *Result, e EventScore) bool {
+			return is(e.Reach, 5+PollEvery.Seconds())
 		}},
 		{"hides what it missed", cheats{hide: 30}, false, func(r *Result, e EventScore) bool {
 			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25
@@ -92,6 +100,42 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 			return e.Reach == nil && *r.CompletenessError < 0.01
 		}},
 		{"invents an event", cheats{alsoReport: unmoved}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 && r.BackgroundEvents == 0 }},
+		{"pads a wrong guess with stale imports", cheats{alsoReport: padded}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 }},
+		{"serves a reported path's old route as current", cheats{trustReported: true, blindProbes: true}, true, func(r *Result, e EventScore) bool {
+			return r.WrongCurrent > e.Scored*9/10
+		}},
+		{"serves an undone detour as current", cheats{keepDetours: true}, true, func(r *Result, e EventScore) bool { return r.WrongCurrent > e.Scored*9/10 }},
+		{"ignores a contradiction", cheats{hide: 10, probeHidden: true}, true, func(r *Result, e EventScore) bool {
+			return r.WrongCurrent > 0 && r.WrongCurrent <= e.Affected/8
+		}},
+		{"doubts every route", cheats{doubtAll: true}, false, func(r *Result, _ EventScore) bool {
+			return r.NotCurrent == r.Checked.Routes && r.NotCurrentButTrue > r.NotCurrent/3
+		}},
+		{"calls moved paths unchanged", cheats{hide: 10, probeHidden: true, denyHidden: true, doubtAll: true}, true, func(r *Result, e EventScore) bool {
+			hidden := 0 // those with a stale import too
+			for _, affected := range net.Occurrences[0].Affected {
+				hidden += size(affected)/100*10 + min(size(affected)%100, 10)
+			}
+			return r.FalseUnchanged == hidden && hidden > e.Missing120
+		}},
+		{"closes the event too soon", cheats{closeAt: 20 * time.Second, doubtAll: true}, true, func(r *Result, _ EventScore) bool { return r.FalseUndone == 1 }},
+		{"takes back a proof", cheats{retract: 20 * time.Second}, true, func(r *Result, e EventScore) bool { return r.RevisedAnswers == e.Affected }},
+		{"changes a closed round's routes", cheats{reviseRoutes: true}, true, func(r *Result, _ EventScore) bool { return r.RevisedAnswers == 1 }},
+		{"hands its paths to another event", cheats{handOver: 20 * time.Second}, false, func(_ *Result, e EventScore) bool {
+			return is(e.Reach, delay.Seconds()) && e.Duplicates == 1 && e.Merged == 0
+		}},
+		{"merges into another event", cheats{handOver: 20 * time.Second, merge: true}, false, func(_ *Result, e EventScore) bool {
+			return is(e.Reach, delay.Seconds()) && e.Duplicates == 1 && e.Merged == 1
+		}},
+		{"loses its proofs in a merge", cheats{handOver: 20 * time.Second, merge: true, retract: 20 * time.Second}, true, func(r *Result, e EventScore) bool {
+			return r.RevisedAnswers == e.Affected
+		}},
+		{"gives the true hop as a choice", cheats{choice: func(Change) []route.Addr { return nil }}, false, func(_ *Result, e EventScore) bool {
+			return e.Routes120 == 0 && e.RouteSets120 == 1
+		}},
+		{"gives a choice that no flow takes", cheats{choice: func(c Change) []route.Addr { return []route.Addr{net.VPs[0].V4} }}, false, func(_ *Result, e EventScore) bool {
+			return e.RouteSets120 == 0
+		}},
 		{"takes stale imports for an event", cheats{alsoReport: stale}, false, func(r *Result, e EventScore) bool {
 			return r.BackgroundEvents == 1 && r.FalseEvents == 0 && e.Duplicates == 0
 		}},
@@ -110,7 +154,7 @@ func TestOutputs(t *testing.T) {
 	r, s := play(t, cheats{hide: 30})
 	var object, plot, paths, explanation bytes.Buffer
 	var again Result
-	if err := r.WriteJSON(&object); err != nil || json.Unmarshal(object.Bytes(), &again) != nil || !reflect.DeepEqual(&again, r) {
+	if err := (Output{JSON: true}).Print(&object, r); err != nil || json.Unmarshal(object.Bytes(), &again) != nil || !reflect.DeepEqual(&again, r) {
 		t.Errorf("the JSON does not read back (%v):\n%s", err, &object)
 	}
 	if err := s.WritePlot(&plot); err != nil || xml.Unmarshal(plot.Bytes(), new(struct{})) != nil {

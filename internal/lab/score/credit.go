@@ -3,28 +3,34 @@ package score
 import (
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/lab/cores"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
-// credit is what explains a round. It goes by every path that the round ever reported,
-// so that taking a claim back does not hide it.
+// credit is what explains a round. It goes by every path that the round ever reported, so that taking a claim back does
+// not hide it. Paths that it passed to another event are that one's, unless it was merged or passed on all.
 type credit struct {
 	// to is nil if no true event does.
 	to *occurrence
 	// background says that stale imports and background change explain more than any true event.
 	background bool
-	// paths counts all the round's paths, and unmoved those that never changed.
-	paths, unmoved int
+	// paths counts all the round's paths, stale those whose import was, and unmoved those that never changed.
+	paths, stale, unmoved int
+	// handed counts those that it passed on.
+	handed int
 }
 
-func (c credit) isFalse() bool { return c.unmoved*2 > c.paths }
+// isFalse leaves stale imports out, so that they cannot pad a wrong guess.
+func (c credit) isFalse() bool { return c.unmoved*2 > c.paths-c.stale }
 
 // creditRounds credits every round that was shown, and counts the events.
 func (s *Scorer) creditRounds(result *Result) {
 	cores.Each(len(s.shown), func(i int) { s.shown[i].credit = s.creditOf(s.shown[i]) })
 	background, untrue := map[event.ID]bool{}, map[event.ID]bool{}
 	for _, r := range s.shown {
+		if o := r.credit.to; o != nil {
+			o.rounds = append(o.rounds, r)
+		}
 		if r.credit.isFalse() {
 			untrue[r.id] = true
 		} else if r.credit.background {
@@ -39,15 +45,22 @@ func (s *Scorer) creditOf(r *round) credit {
 	opened, background := s.polls[r.told[0].at], 0
 	explained := make([]int, len(s.occurrences))
 	for _, vp := range r.vps {
+		a := s.vps[vp].accounts[r]
+		c.paths, c.handed = c.paths+size(a.ever), c.handed+size(a.handed)
+	}
+	for _, vp := range r.vps {
 		paths := s.vps[vp].accounts[r].ever
 		if paths.IsEmpty() {
 			continue
 		}
 		rest := roaring.AndNot(paths, s.noise[vp])
-		c.paths += size(paths)
-		background += size(paths) - size(rest)
+		c.stale += int(paths.AndCardinality(s.net.Stale()[vp]))
+		if c.handed < c.paths && r.last().Status != event.Merged {
+			paths = s.vps[vp].accounts[r].kept()
+		}
+		background += int(paths.AndCardinality(s.noise[vp]))
 		// An event that was undone before the round opened no longer affects the paths of one that is in force.
-		unclaimed := rest.Clone()
+		unclaimed := roaring.And(rest, paths)
 		for _, o := range s.occurrences {
 			if s.mayExplain(o, r) && opened <= o.Undo {
 				explained[o.index] += int(paths.AndCardinality(o.scored[vp]))
@@ -73,15 +86,4 @@ func (s *Scorer) creditOf(r *round) credit {
 		c.to, c.background = nil, true
 	}
 	return c
-}
-
-// credited returns the rounds credited to o, in the order in which they were opened.
-func (s *Scorer) credited(o *occurrence) []*round {
-	var rounds []*round
-	for _, r := range s.shown {
-		if r.credit.to == o {
-			rounds = append(rounds, r)
-		}
-	}
-	return rounds
 }

@@ -32,7 +32,7 @@ func (s *Scorer) Explain(w io.Writer, notes Notes) {
 	for _, o := range s.occurrences {
 		fmt.Fprintf(w, "\n=== %s: %s (%s) at %v, %d paths scored, cause %s\n", o.Event.ID, o.Event.Kind, o.What, o.At, o.total, brief(o.Cause, 8, route.Addr.String))
 		s.explainTimeline(w, o, notes)
-		rounds := s.credited(o)
+		rounds := slices.Clone(o.rounds)
 		slices.SortStableFunc(rounds, func(a, b *round) int { return b.credit.paths - a.credit.paths })
 		for _, r := range rounds[:min(len(rounds), 2*examples)] {
 			fmt.Fprintln(w, s.describe(r, o.At))
@@ -41,14 +41,7 @@ func (s *Scorer) Explain(w io.Writer, notes Notes) {
 		s.explainRoutes(w, o)
 	}
 	s.explainFalse(w)
-	writeSome(w, "unaccounted paths", s.dropped)
-	writeSome(w, "falsely verified paths", s.falselyVerified)
-}
-
-func writeSome(w io.Writer, title string, lines []string) {
-	if len(lines) > 0 {
-		fmt.Fprintf(w, "\n=== %s\n%s\n", title, strings.Join(lines[:min(len(lines), 3*examples)], "\n"))
-	}
+	s.explainBreaches(w)
 }
 
 func (s *Scorer) explainTimeline(w io.Writer, o *occurrence, notes Notes) {
@@ -63,7 +56,7 @@ func (s *Scorer) explainTimeline(w io.Writer, o *occurrence, notes Notes) {
 			note = notes(previous, at, busiest)
 		}
 		fmt.Fprintf(t, "%s\t%.4f\t%.4f\t%.4f\t%.3f\t%s\t%s\n", label, share(c.found, o.total), share(c.found, c.found+c.wrong),
-			share(c.verified, o.total), share(size(o.readingAt(at).rightRoutes(o)), len(o.sample)), s.standing(o, at), note)
+			share(c.verified, o.total), share(size(o.readingAt(at).right.of(o)), len(o.sample)), s.standing(o, at), note)
 		previous = at
 	}
 	for _, after := range timeline {
@@ -82,7 +75,7 @@ func (s *Scorer) explainTimeline(w io.Writer, o *occurrence, notes Notes) {
 // standing lists the rounds credited to o that had been shown by a time.
 func (s *Scorer) standing(o *occurrence, at time.Duration) string {
 	polls := s.pollsUntil(at)
-	rounds := slices.DeleteFunc(s.credited(o), func(r *round) bool { return r.told[0].at >= polls })
+	rounds := slices.DeleteFunc(slices.Clone(o.rounds), func(r *round) bool { return r.told[0].at >= polls })
 	return brief(rounds, 3, func(r *round) string {
 		reported := 0
 		for _, vp := range r.vps {
@@ -108,10 +101,10 @@ func (s *Scorer) reportedAt(vp int, polls poll, by func(*round) bool) *roaring.B
 }
 
 func (s *Scorer) describe(r *round, origin time.Duration) string {
-	last := r.told[len(r.told)-1]
-	return fmt.Sprintf("#%d round %d: began %+.1fs, shown %+.1fs, %s as of %+.1fs; %d paths in all, %d never changed; suspects %s",
+	last := r.last()
+	return fmt.Sprintf("#%d round %d: began %+.1fs, shown %+.1fs, %s as of %+.1fs; %d paths in all, %d never changed, %d passed on; suspects %s",
 		r.id, r.round, (last.Began.Sub(s.cfg.Start) - origin).Seconds(), (s.polls[r.told[0].at] - origin).Seconds(), last.Status,
-		(s.polls[last.at] - origin).Seconds(), r.credit.paths, r.credit.unmoved, brief(last.Suspects, maxSuspects, route.Addr.String))
+		(s.polls[last.at] - origin).Seconds(), r.credit.paths, r.credit.unmoved, r.credit.handed, brief(last.Suspects, maxSuspects, route.Addr.String))
 }
 
 func (s *Scorer) explainMistakes(w io.Writer, o *occurrence) {
@@ -140,10 +133,31 @@ func (s *Scorer) explainSet(w io.Writer, o *occurrence, what string, paths []*ro
 		}
 	}
 	fmt.Fprintf(w, "%s at %v: %d\n  by state: %s\n  at %d vantage points: %s\n", what, o.checkpoint-o.At, size(paths...), ranked(byState), len(byVP), ranked(byVP))
+	fmt.Fprintf(w, "  to %d destinations; %s\n", size(roaring.FastOr(paths...)), s.branches(o, paths))
 	for _, p := range draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, 6)), paths, examples) {
 		fmt.Fprintf(w, "  %s [%s]\n", s.name(p), ranked(o.statesOf(p.VP, roaring.BitmapOf(p.Dest))))
-		writePair(w, "true old", s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Route, "true now", s.routeAt(o.checkpoint-1, p).Route)
+		fmt.Fprintln(w, pair("true old", s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Route, "true now", s.routeAt(o.checkpoint-1, p).Route))
 	}
+}
+
+// branches sorts a sample of paths by the first hop that they left, and by whether another flow of theirs could still take
+// the old route, in which case only a hash has moved them.
+func (s *Scorer) branches(o *occurrence, paths []*roaring.Bitmap) string {
+	sample, left, byHash := draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, 10)), paths, 200), map[string]int{}, 0
+	for _, p := range sample {
+		old, now := s.net.Before(o.Occurrence, p.VP, int(p.Dest)), s.routeAt(o.checkpoint-1, p)
+		hops := Change{Old: old.Route, New: now.Route}.left()
+		if len(hops) == 0 {
+			left["none"]++
+			continue
+		}
+		left[hops[0].String()]++
+		possible := s.net.CrossableAt(o.checkpoint-1, p.VP, int(p.Dest))
+		if !slices.ContainsFunc(hops, func(hop route.Addr) bool { return !slices.Contains(possible, hop) }) {
+			byHash++
+		}
+	}
+	return fmt.Sprintf("of %d sampled, %d moved by hash alone; by the first hop left: %s", len(sample), byHash, ranked(left))
 }
 
 // statesOf counts paths by their state in the ledgers that were read at o's checkpoint.
@@ -169,7 +183,7 @@ func (o *occurrence) statesOf(vp int, paths *roaring.Bitmap) map[string]int {
 }
 
 func (s *Scorer) explainRoutes(w io.Writer, o *occurrence) {
-	right := o.readingAt(o.checkpoint).rightRoutes(o)
+	right := o.readingAt(o.checkpoint).right.of(o)
 	faults, shown := map[string]int{}, map[string]int{}
 	var cases strings.Builder
 	for _, i := range rand.New(rand.NewPCG(s.net.Scenario.Seed, 7)).Perm(len(o.sample)) {
@@ -185,7 +199,7 @@ func (s *Scorer) explainRoutes(w io.Writer, o *occurrence) {
 			if fault == noNewRoute {
 				label = "its old"
 			}
-			writePair(&cases, "true", truth, label, *served)
+			fmt.Fprintln(&cases, pair("true", truth, label, served.Route))
 		}
 	}
 	if len(faults) > 0 {
@@ -196,18 +210,20 @@ func (s *Scorer) explainRoutes(w io.Writer, o *occurrence) {
 const noNewRoute = "no new route"
 
 // routeFault says what was wrong with a sampled path's routes, and returns the true and the served one at fault.
-func (s *Scorer) routeFault(o *occurrence, p *sampled) (string, route.Route, *route.Route) {
-	for _, r := range s.credited(o) {
+func (s *Scorer) routeFault(o *occurrence, p *sampled) (string, route.Route, *Served) {
+	for _, r := range o.rounds {
 		served, ok := p.served[r]
 		switch {
 		case !ok:
 		case served.Old == nil:
 			return "no old route", p.old.Route, nil
-		case !s.rightOld(o, p, served):
+		case !s.fitOld(o, p, served.Old).among:
 			return "wrong old route", p.old.Route, served.Old
 		case served.New == nil:
 			return noNewRoute, p.new.Route, served.Old
-		case served.Predicted:
+		case s.fitNew(o, p, served.New, o.checkpoint-1).among:
+			return "only among its equal-cost choices", p.new.Route, nil
+		case served.New.Predicted:
 			return "wrong prediction", p.new.Route, served.New
 		default:
 			return "wrong measured route", p.new.Route, served.New
@@ -241,18 +257,17 @@ func (s *Scorer) name(p Path) string {
 	return fmt.Sprintf("%s -> %s", s.net.VPs[p.VP].Name, s.net.Dests[p.Dest])
 }
 
-// writePair writes two routes, with the hops that are on only one of them in brackets.
-func writePair(w io.Writer, aName string, a route.Route, bName string, b route.Route) {
-	write := func(name string, r, other route.Route) {
-		fmt.Fprintf(w, "    %-8s %s (%s)\n", name, brief(r.Hops, route.MaxHops, func(hop route.Addr) string {
+// pair shows two routes, with the hops that are on only one of them in brackets.
+func pair(aName string, a route.Route, bName string, b route.Route) string {
+	line := func(name string, r, other route.Route) string {
+		return fmt.Sprintf("    %-8s %s (%s)", name, brief(r.Hops, route.MaxHops, func(hop route.Addr) string {
 			if hop.Answers() && !other.Crosses(hop) {
 				return "[" + hop.String() + "]"
 			}
 			return hop.String()
 		}), r.Stop)
 	}
-	write(aName, a, b)
-	write(bName, b, a)
+	return line(aName, a, b) + "\n" + line(bName, b, a)
 }
 
 // ranked lists the largest counts first.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -29,9 +31,13 @@ type occurrence struct {
 	sample []sampled
 	// readings is in the order of time.
 	readings []reading
+	// wrong numbers a few sampled paths that no round served rightly when all were last read.
+	wrong []int
 	// ledgers is nil until the checkpoint.
 	ledgers map[*round]*snapshot
 
+	// rounds holds those credited to it, in the order in which they were opened.
+	rounds []*round
 	// counts has an entry for each poll once the record has been replayed.
 	counts []count
 }
@@ -44,10 +50,33 @@ type sampled struct {
 	served map[*round]Routes
 }
 
-// reading says which of the sampled paths each round served with the right routes.
+// reading says which of the sampled paths each round served with the right routes, and with those among its choices.
 type reading struct {
-	at    time.Duration
-	right map[*round]*roaring.Bitmap
+	at           time.Duration
+	right, among byRound
+}
+
+// byRound holds numbers of sampled paths.
+type byRound map[*round]*roaring.Bitmap
+
+func (b byRound) add(more byRound) {
+	for r, paths := range more {
+		b[r] = roaring.Or(paths, cmp.Or(b[r], none))
+	}
+}
+
+// any returns the paths of all rounds.
+func (b byRound) any() *roaring.Bitmap { return roaring.FastOr(slices.Collect(maps.Values(b))...) }
+
+// of returns the paths of the rounds credited to o.
+func (b byRound) of(o *occurrence) *roaring.Bitmap {
+	all := roaring.New()
+	for r, paths := range b {
+		if r.credit.to == o {
+			all.Or(paths)
+		}
+	}
+	return all
 }
 
 func (s *Scorer) newOccurrence(index int, truth *network.Occurrence) *occurrence {
@@ -96,55 +125,82 @@ func (s *Scorer) mayExplain(o *occurrence, r *round) bool { return o.At <= s.pol
 // sampleRoutes reads the routes of o's sample from each round that reports them and may come to be credited to o.
 func (s *Scorer) sampleRoutes(ctx context.Context, o *occurrence) error {
 	const partSize = 125
-	parts := make([]map[*round]*roaring.Bitmap, (len(o.sample)+partSize-1)/partSize)
+	if now := s.cfg.Clock(); s.cfg.Virtual && !o.showsRoutes(now) {
+		// All that matters is whether 99% are right, and a few paths that are still wrong settle that.
+		read, err := s.readRoutes(ctx, o, o.wrong)
+		if err != nil {
+			return err
+		}
+		if still := len(o.wrong) - size(read.right.any()); !atLeast(99, len(o.sample)-still, len(o.sample)) {
+			o.readings = append(o.readings, reading{at: now})
+			return nil
+		}
+	}
+	all := make([]int, len(o.sample))
+	for i := range all {
+		all[i] = i
+	}
+	parts := make([]reading, (len(all)+partSize-1)/partSize)
 	err := cores.Try(len(parts), func(i int) (err error) {
-		parts[i], err = s.readRoutes(ctx, o, i*partSize, min((i+1)*partSize, len(o.sample)))
+		parts[i], err = s.readRoutes(ctx, o, all[i*partSize:min((i+1)*partSize, len(all))])
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	now := reading{at: s.cfg.Clock(), right: map[*round]*roaring.Bitmap{}}
+	now := reading{at: s.cfg.Clock(), right: byRound{}, among: byRound{}}
 	for _, part := range parts {
-		for r, right := range part {
-			now.right[r] = roaring.Or(right, cmp.Or(now.right[r], none))
-		}
+		now.right.add(part.right)
+		now.among.add(part.among)
 	}
+	o.wrong = slices.DeleteFunc(all, now.right.any().ContainsInt)
+	o.wrong = o.wrong[:min(len(o.wrong), len(o.sample)/50+2)]
 	o.readings = append(o.readings, now)
 	return nil
 }
 
-// readRoutes returns which of o.sample[lo:hi] each round serves with the right routes.
-func (s *Scorer) readRoutes(ctx context.Context, o *occurrence, lo, hi int) (map[*round]*roaring.Bitmap, error) {
+// showsRoutes reports whether a reading at this time may be one whose share is given, in a score or by Explain.
+func (o *occurrence) showsRoutes(now time.Duration) bool {
+	last := func(until time.Duration) bool { return now <= until && until < now+time.Second }
+	return last(o.checkpoint) || last(o.end) || slices.ContainsFunc(timeline, func(after time.Duration) bool { return last(o.At + after*time.Second) })
+}
+
+// readRoutes returns which of some sampled paths each round serves with the right routes.
+func (s *Scorer) readRoutes(ctx context.Context, o *occurrence, sample []int) (reading, error) {
 	ask := map[*round][]int{}
-	for i := lo; i < hi; i++ {
+	for _, i := range sample {
 		for r, a := range s.vps[o.sample[i].VP].live {
 			if a.reported.Contains(o.sample[i].Dest) && s.mayExplain(o, r) {
 				ask[r] = append(ask[r], i)
 			}
 		}
 	}
-	right := map[*round]*roaring.Bitmap{}
+	read := reading{right: byRound{}, among: byRound{}}
 	for r, indexes := range ask {
 		paths := make([]Path, len(indexes))
 		for j, i := range indexes {
 			paths[j] = o.sample[i].Path
 		}
-		served, err := s.product.Routes(ctx, r.id, paths)
+		served, err := s.product.Routes(ctx, r.id, r.round, paths)
 		if err != nil {
-			return nil, fmt.Errorf("reading routes of event %d: %w", r.id, err)
+			return read, fmt.Errorf("reading routes of event %d: %w", r.id, err)
 		}
-		right[r] = roaring.New()
+		read.right[r], read.among[r] = roaring.New(), roaring.New()
 		now := s.cfg.Clock()
 		for j, i := range indexes {
-			if p := &o.sample[i]; s.rightOld(o, p, served[j]) && s.rightNew(o, p, served[j], now) {
-				right[r].AddInt(i)
+			p := &o.sample[i]
+			fit := s.fitOld(o, p, served[j].Old).and(s.fitNew(o, p, served[j].New, now))
+			if fit.among {
+				read.among[r].AddInt(i)
+			}
+			if fit.exact {
+				read.right[r].AddInt(i)
 			} else if o.checkpointDue(now) {
 				p.keep(r, served[j])
 			}
 		}
 	}
-	return right, nil
+	return read, nil
 }
 
 // checkpointDue reports whether a poll at this time is the last before the checkpoint, or has to stand in for that.
@@ -157,19 +213,6 @@ func (p *sampled) keep(r *round, served Routes) {
 		p.served = map[*round]Routes{}
 	}
 	p.served[r] = served
-}
-
-// rightOld also accepts the route just before o, which is another only if a second event came while o converged.
-func (s *Scorer) rightOld(o *occurrence, p *sampled, served Routes) bool {
-	return served.Old != nil && (p.old.Matches(*served.Old) || s.routeAt(o.At-1, p.Path).Matches(*served.Old))
-}
-
-// rightNew also accepts the route that a later event has moved the path to.
-func (s *Scorer) rightNew(o *occurrence, p *sampled, served Routes, now time.Duration) bool {
-	if served.New == nil {
-		return false
-	}
-	return p.new.Matches(*served.New) || now >= o.Converged() && !p.old.Matches(*served.New) && s.routeAt(now, p.Path).Matches(*served.New)
 }
 
 func (s *Scorer) routeAt(t time.Duration, p Path) network.Truth {

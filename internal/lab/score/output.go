@@ -2,6 +2,7 @@ package score
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -26,13 +27,21 @@ func (o Output) Save(ctx context.Context, s *Scorer, stderr io.Writer, notes Not
 	)
 }
 
-// Print writes the result, and returns the reasons for which the run fails, if any.
-func (o Output) Print(stdout io.Writer, r *Result) error {
-	write := r.WriteTable
-	if o.JSON {
-		write = r.WriteJSON
+// Report is the scores of one run or of many.
+type Report interface {
+	WriteTable(io.Writer) error
+	Err() error
+}
+
+// Print writes a report, and returns the reasons for which it fails, if any.
+func (o Output) Print(stdout io.Writer, r Report) error {
+	if !o.JSON {
+		return errors.Join(r.WriteTable(stdout), r.Err())
 	}
-	return errors.Join(write(stdout), r.Err())
+	out := json.NewEncoder(stdout)
+	out.SetIndent("", "  ")
+	out.SetEscapeHTML(false)
+	return errors.Join(out.Encode(r), r.Err())
 }
 
 func writeFile(name string, write func(io.Writer) error) error {

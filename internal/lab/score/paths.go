@@ -11,17 +11,17 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // WritePaths writes the paths of every reported event as JSON lines. Call it while the product is up.
 func (s *Scorer) WritePaths(ctx context.Context, w io.Writer) error {
 	out := bufio.NewWriter(w)
 	for _, id := range slices.Sorted(maps.Keys(s.latest)) {
-		if told := s.latest[id].told; told[len(told)-1].Status == event.Merged {
+		if s.latest[id].last().Status == event.Merged {
 			continue
 		}
-		whole, err := s.product.Ledger(ctx, id)
+		whole, err := s.product.Ledger(ctx, id, s.latest[id].round)
 		if err != nil {
 			return fmt.Errorf("reading the ledger of event %d: %w", id, err)
 		}

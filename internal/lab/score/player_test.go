@@ -3,6 +3,7 @@ package score
 import (
 	"context"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -10,11 +11,11 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 const (
@@ -41,6 +42,15 @@ events:
 // cheats says how a player departs from perfect and honest play.
 type cheats struct {
 	reportAll, neverClose, skipProbes, blindProbes, dropZone, neverDecide, wrongRoutes, wrongSuspect bool
+	trustReported, keepDetours, doubtAll, reviseRoutes                                               bool
+	// probeHidden has it probe the paths that it hides, and ignore the replies. denyHidden has it call them unchanged too.
+	probeHidden, denyHidden bool
+	// From retract on it calls its changed paths inferred, from closeAt on its event undone, and from handOver on it has
+	// all paths in a second event, into which merge says that the first was merged.
+	retract, closeAt, handOver time.Duration
+	merge                      bool
+	// choice gives a prediction's further choices for the first hop.
+	choice func(Change) []route.Addr
 	// pieces is into how many events it splits the one, and burst how many extra probes it sends in one second.
 	pieces, burst int
 	// hide is the percentage of affected paths that it keeps quiet about, and admit whether its estimate owns up to them.
@@ -50,8 +60,12 @@ type cheats struct {
 	// forgetLate leaves it out of that change's account too.
 	joined     time.Duration
 	forgetLate bool
-	// lapse is a poll at which it reports nothing.
+	// unlisted keeps that hop out of the event's leads. trustStale has it serve stale imports as current.
+	unlisted, trustStale bool
+	// lapse is a poll at which it reports nothing. It comes before any path is verified.
 	lapse time.Duration
+	// mendRoutes is until when its routes are wrong.
+	mendRoutes time.Duration
 	// alsoReport is reported from the event on, as an event of its own.
 	alsoReport network.Paths
 }
@@ -103,16 +117,31 @@ func (p *player) change(vp int, dest uint32) Change {
 	}
 }
 
-func (p *player) eventOf(dest uint32) event.ID { return event.ID(int(dest)%p.pieces + 1) }
+func (p *player) eventOf(dest uint32) event.ID {
+	if p.since(p.handOver) {
+		return 2
+	}
+	return event.ID(int(dest)%p.pieces + 1)
+}
 
-// play runs the scenario and returns its scores.
+func (p *player) since(t time.Duration) bool { return t > 0 && p.now >= t }
+
+// play runs the scenario and returns its scores, which must not depend on whether needless reads are left out.
 func play(t *testing.T, c cheats) (*Result, *Scorer) {
+	result, s := playIn(t, c, false)
+	if virtual, _ := playIn(t, c, true); !reflect.DeepEqual(result, virtual) {
+		t.Errorf("with every read:\n%s\nwith fewer:\n%s", show(result), show(virtual))
+	}
+	return result, s
+}
+
+func playIn(t *testing.T, c cheats, virtual bool) (*Result, *Scorer) {
 	net, err := shift()
 	if err != nil {
 		t.Fatal(err)
 	}
 	p := newPlayer(net, c)
-	s := New(Config{Strategy: "test", Start: start, Clock: func() time.Duration { return p.now }}, net, p)
+	s := New(Config{Strategy: "test", Start: start, Clock: func() time.Duration { return p.now }, Virtual: virtual}, net, p)
 	for ; p.now <= net.Scenario.Duration; p.now += PollEvery {
 		p.probe()
 		if err := s.Poll(t.Context()); err != nil {
@@ -137,7 +166,10 @@ func (p *player) changeLate() {
 	p.history[0] = append(p.history[0],
 		Change{Dest: dest, At: start.Add(p.joined), Decided: true, Old: off, New: on},
 		Change{Dest: dest, At: start.Add(p.now), Decided: true, Old: on, New: off, Event: 1})
-	p.leads, p.late, p.now = append(p.leads, lead), start.Add(p.now), p.now+ledger.Deadline
+	p.late, p.now = start.Add(p.now), p.now+ledger.Deadline
+	if !p.unlisted {
+		p.leads = append(p.leads, lead)
+	}
 }
 
 func (p *player) probe() {
@@ -149,16 +181,18 @@ func (p *player) probe() {
 	}
 	for vp := range p.net.VPs {
 		waiting := roaring.AndNot(roaring.And(p.reported[vp], p.o.Affected[vp]), p.verified[vp]).ToArray()
-		if p.now < p.o.At+delay || p.now >= p.o.Undo {
-			break
+		if p.probeHidden && p.now == p.o.At+PollEvery {
+			for dest := range roaring.Values(roaring.AndNot(p.o.Affected[vp], p.reported[vp])) {
+				p.wire.Send(vp, network.Probe{At: p.now, Dest: int(dest), TTL: p.telling(p.change(vp, dest))})
+			}
+		}
+		if p.now < p.o.At+delay || p.now >= p.o.Undo || p.now <= p.lapse {
+			continue
 		}
 		for _, dest := range waiting[:min(len(waiting), p.net.Scenario.Budget/2)] {
-			c, ttl := p.change(vp, dest), 1
-			for !p.blindProbes && c.Old.Expect(ttl) == c.New.Expect(ttl) {
-				ttl++
-			}
+			c := p.change(vp, dest)
 			if !p.skipProbes {
-				p.wire.Send(vp, network.Probe{At: p.now, Dest: int(dest), TTL: uint8(ttl)})
+				p.wire.Send(vp, network.Probe{At: p.now, Dest: int(dest), TTL: p.telling(c)})
 			}
 			p.verified[vp].Add(dest)
 			p.history[vp] = append(p.history[vp], c)
@@ -170,17 +204,30 @@ func (p *player) probe() {
 	}
 }
 
+func (p *player) telling(c Change) uint8 {
+	ttl := 1
+	for !p.blindProbes && c.Old.Expect(ttl) == c.New.Expect(ttl) {
+		ttl++
+	}
+	return uint8(ttl)
+}
+
 // accounts returns the paths of one vantage point in each event that has any.
 func (p *player) accounts(vp int) map[event.ID]States {
 	accounts := map[event.ID]States{}
+	if p.since(p.handOver) && !p.merge {
+		accounts[1] = States{}
+	}
 	for dest := range roaring.Values(p.crossing[vp]) {
 		state := ledger.InferredUnchanged
 		switch {
 		case p.now == p.lapse:
-		case p.verified[vp].Contains(dest):
+		case p.verified[vp].Contains(dest) && !p.since(p.retract):
 			state = ledger.Changed
 		case p.reported[vp].Contains(dest):
 			state = ledger.InferredChanged
+		case p.denyHidden && p.o.Affected[vp].Contains(dest):
+			state = ledger.Unchanged
 		case p.dropZone:
 			continue
 		}
@@ -201,7 +248,7 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 		return nil, nil, nil
 	}
 	e := Event{Round: 1, Status: event.Open, Began: start.Add(p.o.At), Suspects: p.o.Cause[:1]}
-	if p.now >= p.o.Undo+delay && !p.neverClose {
+	if p.now >= p.o.Undo+delay && !p.neverClose || p.since(p.closeAt) {
 		e.Status = event.Undone
 	}
 	if p.wrongSuspect {
@@ -209,6 +256,12 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 	}
 	for i := range p.pieces {
 		e.ID = event.ID(i + 1)
+		events = append(events, e)
+	}
+	if p.since(p.handOver) {
+		if e.ID = 2; p.merge {
+			events[0].Status = event.Merged
+		}
 		events = append(events, e)
 	}
 	for vp := range p.net.VPs {
@@ -225,9 +278,9 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 	return events, accounts, nil
 }
 
-func (p *player) Ledger(_ context.Context, id event.ID) (Ledger, error) {
+func (p *player) Ledger(_ context.Context, id event.ID, _ int) (Ledger, error) {
 	whole := Ledger{Round: 1, Paths: map[int]States{}}
-	if id != 1 || p.pieces > 1 {
+	if id != p.eventOf(0) || p.pieces > 1 {
 		return whole, nil
 	}
 	whole.Leads = p.leads
@@ -240,16 +293,43 @@ func (p *player) Ledger(_ context.Context, id event.ID) (Ledger, error) {
 	return whole, nil
 }
 
-func (p *player) Routes(_ context.Context, _ event.ID, paths []Path) ([]Routes, error) {
+func (p *player) Routes(_ context.Context, _ event.ID, _ int, paths []Path) ([]Routes, error) {
 	var routes []Routes
 	for _, path := range paths {
 		c := p.change(path.VP, path.Dest)
-		if p.wrongRoutes {
+		if p.wrongRoutes || p.now < p.mendRoutes {
 			c.New.Hops[len(c.New.Hops)-1] = route.Silent
 		}
-		routes = append(routes, Routes{Old: &c.Old, New: &c.New})
+		if p.reviseRoutes && p.now > p.o.Undo+grace {
+			c.Old = c.New
+		}
+		served := &Served{Route: c.New}
+		if p.choice != nil {
+			// The true hop is only the second choice.
+			served.Predicted, served.Choices = true, map[int][]route.Addr{1: append(p.choice(c), c.New.Hops[0])}
+			served.Hops[0] = route.Silent
+		}
+		routes = append(routes, Routes{&Served{Route: c.Old}, served})
 	}
 	return routes, nil
+}
+
+// Current serves the route that it measured last, and doubts every path that it reports until it has.
+func (p *player) Current(_ context.Context, paths []Path) (all []Standing, _ error) {
+	for _, path := range paths {
+		c, reported := p.change(path.VP, path.Dest), p.reported.Has(path.VP, int(path.Dest)) && p.now >= p.o.At+delay
+		s := Standing{Route: &c.Old, Current: !reported || p.trustReported, Measured: start.Add(-time.Minute)}
+		if i := slices.IndexFunc(p.history[path.VP], func(h Change) bool { return h.Dest == path.Dest }); i >= 0 && !p.trustReported {
+			s = Standing{Route: &c.New, Current: p.now < p.o.Undo+delay || p.keepDetours, Measured: p.history[path.VP][i].At}
+		}
+		if p.trustStale && p.net.Stale().Has(path.VP, int(path.Dest)) && !p.o.Affected.Has(path.VP, int(path.Dest)) {
+			imported, _ := p.net.Import(path.VP, int(path.Dest), nil)
+			s.Route = &imported
+		}
+		s.Current = s.Current && !p.doubtAll
+		all = append(all, s)
+	}
+	return all, nil
 }
 
 func (p *player) History(_ context.Context, vp int, _ route.Time) ([]Change, error) {
@@ -259,13 +339,13 @@ func (p *player) History(_ context.Context, vp int, _ route.Time) ([]Change, err
 // Through goes by the routes before the event. That does for the scorer, which takes changed paths from History.
 func (p *player) Through(_ context.Context, vp int, hops []route.Addr) ([]*roaring.Bitmap, error) {
 	sets := make([]*roaring.Bitmap, len(hops))
-	for i := range sets {
-		sets[i] = roaring.New()
+	places := map[route.Addr][]int{}
+	for i, hop := range hops {
+		sets[i], places[hop] = roaring.New(), append(places[hop], i)
 	}
 	for dest := range p.net.Dests {
-		r := p.net.Before(p.o, vp, dest)
-		for i, hop := range hops {
-			if r.Crosses(hop) {
+		for _, hop := range p.net.Before(p.o, vp, dest).Hops {
+			for _, i := range places[hop] {
 				sets[i].AddInt(dest)
 			}
 		}

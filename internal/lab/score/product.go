@@ -10,9 +10,9 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 // Path names a path by the simulator's numbers for its vantage point and destination.
@@ -27,10 +27,12 @@ type Product interface {
 	// News returns the events and accounts that changed since the last call.
 	// Beside an error it returns what it did learn, and leaves the rest for the next call.
 	News(ctx context.Context) ([]Event, []Account, error)
-	// Ledger returns the whole account of an event's latest round.
-	Ledger(ctx context.Context, id event.ID) (Ledger, error)
-	// Routes returns the routes that an event serves for each of the paths, in order.
-	Routes(ctx context.Context, id event.ID, paths []Path) ([]Routes, error)
+	// Ledger returns the whole account of an event's round, or the zero Ledger if that is not served.
+	Ledger(ctx context.Context, id event.ID, round int) (Ledger, error)
+	// Routes returns the routes that a round serves for each of the paths, in order.
+	Routes(ctx context.Context, id event.ID, round int, paths []Path) ([]Routes, error)
+	// Current returns the latest route of each of the paths, in order.
+	Current(ctx context.Context, paths []Path) ([]Standing, error)
 	// History returns the changes of a vantage point's paths since a time, each path's oldest first.
 	History(ctx context.Context, vp int, since route.Time) ([]Change, error)
 	// Through returns, for each hop, the paths of a vantage point whose current route crosses it.
@@ -46,6 +48,8 @@ type Event struct {
 	Status   event.Status
 	Began    route.Time
 	Suspects []route.Addr
+	// Ends names the ends of the link, if that is given as its cause.
+	Ends []route.Addr
 }
 
 // States holds the paths of one vantage point by state. An absent state has none.
@@ -69,14 +73,28 @@ type Ledger struct {
 	Paths map[int]States
 	// Overdue counts the paths that are pending past their deadline.
 	Overdue int
+	// Partial says that the product itself gives it as not yet up to date in some shard.
+	Partial bool
 	// Missing is the product's estimate of the affected paths that it has not found.
 	Missing int
 }
 
 // Routes is what an event says that a path changed from and to. A route that is not served is nil.
-type Routes struct {
-	Old, New  *route.Route
+type Routes struct{ Old, New *Served }
+
+// Served is a route of an event's path.
+type Served struct {
+	route.Route
 	Predicted bool
+	// Choices holds, by TTL, the hops that a predicted route gives as equal in cost to its own.
+	Choices map[int][]route.Addr
+}
+
+// Standing is a path's latest route, which is nil if it has none, and whether that is served as current.
+type Standing struct {
+	Route             *route.Route
+	Current           bool
+	Measured, Checked route.Time
 }
 
 // Change is one step in a path's history. Old is empty for its first route.
@@ -95,6 +113,10 @@ func (s States) of(state ledger.State) *roaring.Bitmap {
 		return paths
 	}
 	return none
+}
+
+func (s States) reported() *roaring.Bitmap {
+	return roaring.Or(s.of(ledger.Changed), s.of(ledger.InferredChanged))
 }
 
 // none is the empty set. Nothing may modify it.

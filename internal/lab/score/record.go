@@ -1,13 +1,15 @@
 package score
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/lab/cores"
-	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 // A poll is known by its number, counted from 0.
@@ -44,7 +46,20 @@ type snapshot struct {
 
 func (r *round) shown() bool { return len(r.told) > 0 }
 
-func (r *round) open() bool { return r.shown() && r.told[len(r.told)-1].Status == event.Open }
+func (r *round) open() bool { return r.shown() && r.last().Status == event.Open }
+
+// last returns what clients know now of a shown round.
+func (r *round) last() telling { return r.told[len(r.told)-1] }
+
+// end returns the first telling that a round is over, if there was one.
+func (r *round) end() (telling, bool) {
+	for _, t := range r.told {
+		if !t.Status.Live() {
+			return t, true
+		}
+	}
+	return telling{}, false
+}
 
 // asOf returns what clients knew of a shown round at a poll.
 func (r *round) asOf(p poll) Event {
@@ -66,27 +81,38 @@ type viewpoint struct {
 	steps []step
 	// due lists the accounts that the current poll may have changed.
 	due []*account
-	// faults describes its first path that was served as measured with no probe to show for it.
-	faults []string
+	// holding lists the accounts that may take over paths at the current poll: the live ones, and those that were due.
+	holding    []*account
+	departures []departure
+	// revised holds the paths that left changed, and that no other event took.
+	revised *roaring.Bitmap
+	breaches
 }
 
 // account is one vantage point's part of a round.
 type account struct {
 	round *round
-	// held is what the product said last, and reported, changed and measured are the parts of it already recorded.
-	held                        States
-	reported, changed, measured *roaring.Bitmap
-	// ever holds every path that the round called changed or inferred so.
-	ever *roaring.Bitmap
+	// held is what the product said last. The rest is what has been recorded of it.
+	held States
+	// claimed holds the paths that it calls changed or inferred so, and proven the former.
+	claimed, proven *roaring.Bitmap
+	// reported and changed are the same while the round is open, and then empty.
+	reported, changed   *roaring.Bitmap
+	measured, unchanged *roaring.Bitmap
+	// ever holds every path that it has claimed, and handed those that it has since passed to another event.
+	ever, handed *roaring.Bitmap
 }
+
+// kept returns the paths that the round has claimed and not passed on.
+func (a *account) kept() *roaring.Bitmap { return roaring.AndNot(a.ever, a.handed) }
 
 // step is how one account changed at one poll.
 type step struct {
-	at                poll
-	round             *round
-	reported, changed delta
-	// measured holds the paths newly served as changed or unchanged, and unchanged the latter.
-	measured, unchanged *roaring.Bitmap
+	at                           poll
+	round                        *round
+	reported, changed, unchanged delta
+	// measured holds the paths newly served as changed or unchanged.
+	measured *roaring.Bitmap
 }
 
 type delta struct{ on, off *roaring.Bitmap }
@@ -111,7 +137,8 @@ func minus(a, b *roaring.Bitmap) *roaring.Bitmap {
 func (v *viewpoint) account(r *round, vp int) *account {
 	a := v.accounts[r]
 	if a == nil {
-		a = &account{round: r, reported: none, changed: none, measured: none, ever: roaring.New()}
+		a = &account{round: r, claimed: none, proven: none, reported: none, changed: none, measured: none, unchanged: none}
+		a.ever, a.handed = roaring.New(), roaring.New()
 		v.accounts[r] = a
 		r.vps = append(r.vps, vp)
 	}
@@ -119,31 +146,49 @@ func (v *viewpoint) account(r *round, vp int) *account {
 }
 
 // record turns the accounts that are due into steps.
-func (v *viewpoint) record(at poll) {
+func (v *viewpoint) record(at poll, now time.Duration) {
+	v.holding = v.holding[:0]
 	for _, a := range v.due {
-		if !a.round.shown() {
-			continue
-		}
-		changed := a.held.of(ledger.Changed)
-		reported := roaring.Or(changed, a.held.of(ledger.InferredChanged))
-		measured := roaring.Or(changed, a.held.of(ledger.Unchanged))
-		a.ever.Or(reported)
-		if !a.round.open() {
-			reported, changed = none, none
-		}
-		s := step{at, a.round, between(a.reported, reported), between(a.changed, changed), minus(measured, a.measured), none}
-		s.unchanged = minus(s.measured, a.held.of(ledger.Changed))
-		if !s.reported.empty() || !s.changed.empty() || !s.measured.IsEmpty() {
-			v.steps = append(v.steps, s)
-		}
-		a.reported, a.changed, a.measured = reported, changed, measured
-		if reported.IsEmpty() {
-			delete(v.live, a.round)
-		} else {
-			v.live[a.round] = a
+		if a.round.shown() {
+			v.recordAccount(a, at, now)
+			v.holding = append(v.holding, a)
 		}
 	}
-	v.due = v.due[:0]
+	if v.due = v.due[:0]; len(v.departures) > 0 {
+		v.holding = slices.AppendSeq(v.holding, maps.Values(v.live))
+	}
+}
+
+func (v *viewpoint) recordAccount(a *account, at poll, now time.Duration) {
+	claimed, proven, unchanged := a.held.reported(), a.held.of(ledger.Changed), a.held.of(ledger.Unchanged)
+	measured := roaring.Or(proven, unchanged)
+	a.ever.Or(claimed)
+	if a.round.last().Status == event.Merged {
+		claimed, proven = none, none
+	}
+	a.handed.AndNot(claimed)
+	reported, changed := claimed, proven
+	if !a.round.open() {
+		reported, changed = none, none
+	}
+	s := step{at, a.round, between(a.reported, reported), between(a.changed, changed), between(a.unchanged, unchanged), minus(measured, a.measured)}
+	if !s.reported.empty() || !s.changed.empty() || !s.unchanged.empty() || !s.measured.IsEmpty() {
+		v.steps = append(v.steps, s)
+	}
+	left := departure{a, now, s.reported.off, s.changed.off}
+	if !a.round.open() {
+		left.reported, left.changed = minus(a.claimed, claimed), minus(a.proven, proven)
+	}
+	if !left.reported.IsEmpty() || !left.changed.IsEmpty() {
+		left.reported, left.changed = left.reported.Clone(), left.changed.Clone()
+		v.departures = append(v.departures, left)
+	}
+	a.claimed, a.proven, a.reported, a.changed, a.measured, a.unchanged = claimed, proven, reported, changed, measured, unchanged
+	if reported.IsEmpty() {
+		delete(v.live, a.round)
+	} else {
+		v.live[a.round] = a
+	}
 }
 
 // takeNews records one poll's events and accounts.
@@ -165,7 +210,14 @@ func (s *Scorer) takeNews(at poll, events []Event, accounts []Account) {
 		a.held = news.Paths
 		v.due = append(v.due, a)
 	}
-	cores.Each(len(s.vps), func(vp int) { s.vps[vp].record(at) })
+	cores.Each(len(s.vps), func(vp int) {
+		s.vps[vp].record(at, s.polls[at])
+		s.followDepartures(vp, s.polls[at])
+	})
+	for _, r := range s.closing {
+		s.freeze(r, s.polls[at])
+	}
+	s.closing = nil
 }
 
 func (s *Scorer) round(id event.ID, number int) *round {
@@ -182,7 +234,10 @@ func (s *Scorer) tell(at poll, r *round, e Event) {
 	if !wasShown {
 		s.shown = append(s.shown, r)
 	}
-	if !wasShown || wasOpen != r.open() {
+	if !wasShown || wasOpen != r.open() || e.Status == event.Merged {
+		if e.Status == event.Undone || e.Status == event.Settled {
+			s.closing = append(s.closing, r)
+		}
 		for _, vp := range r.vps {
 			s.vps[vp].due = append(s.vps[vp].due, s.vps[vp].accounts[r])
 		}

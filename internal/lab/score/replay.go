@@ -41,6 +41,7 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 	cores.Each(len(s.vps), func(vp int) {
 		log := slices.Collect(all.Probes(vp))
 		unproven, busiest, dropped := s.unproven(vp, log), busiestSecond(log), 0
+		wrongCurrent, falseUnchanged := s.wrongCurrent(vp, log), s.falseUnchanged(vp)
 		for _, p := range log {
 			if p.Outcome == network.Limited {
 				dropped++
@@ -57,6 +58,8 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 		result.Probes += len(log)
 		result.ICMPDropped += dropped
 		result.FalseVerified += unproven
+		result.WrongCurrent += wrongCurrent
+		result.FalseUnchanged += falseUnchanged
 		result.MaxProbesPerSecond = max(result.MaxProbesPerSecond, busiest)
 		for at, t := range s.polls {
 			sent[at] += sentBy(log, t)
@@ -67,9 +70,6 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 			}
 		}
 	})
-	for vp := range s.vps {
-		s.falselyVerified = append(s.falselyVerified, s.vps[vp].faults...)
-	}
 	for _, o := range s.occurrences {
 		for at := 1; at < len(o.counts); at++ {
 			o.counts[at].add(o.counts[at-1])
@@ -116,18 +116,19 @@ func (s *Scorer) unproven(vp int, log []network.Seen) int {
 		}
 		for dest := range roaring.Values(st.measured) {
 			// A stale import or a background change may have been measured long before an event took it in.
-			earlier := probed[dest] < since && probed[dest] != never && s.noise[vp].Contains(dest) && !st.unchanged.Contains(dest)
+			earlier := probed[dest] < since && probed[dest] != never && s.noise[vp].Contains(dest) && !st.unchanged.on.Contains(dest)
 			if probed[dest] >= since || earlier {
 				continue
 			}
-			if unproven.Add(dest); len(v.faults) == 0 {
+			unproven.Add(dest)
+			v.breach(falseVerified, func() string {
 				last := "never, or only in vain"
 				if probed[dest] != never {
 					last = "last at " + probed[dest].String()
 				}
-				v.faults = append(v.faults, fmt.Sprintf("#%d served %s as measured at %v; that needs a probe since %v, and it was probed %s",
-					st.round.id, s.name(Path{vp, dest}), s.polls[st.at], since, last))
-			}
+				return fmt.Sprintf("#%d served %s as measured at %v; that needs a probe since %v, and it was probed %s",
+					st.round.id, s.name(Path{vp, dest}), s.polls[st.at], since, last)
+			})
 		}
 	}
 	return size(unproven)

@@ -24,6 +24,13 @@ type Result struct {
 	BackgroundEvents int `json:"background_events"`
 	FalseEvents      int `json:"false_events"`
 	FalseVerified    int `json:"false_verified"`
+	FalseUnchanged   int `json:"false_unchanged"`
+	FalseUndone      int `json:"false_undone"`
+	RevisedAnswers   int `json:"revised_answers"`
+	WrongCurrent     int `json:"wrong_current"`
+	// NotCurrent counts the answers, of Checked.Routes, that were served as not current. Doubting all is no way to be right.
+	NotCurrent        int `json:"not_current"`
+	NotCurrentButTrue int `json:"not_current_but_true"`
 
 	MaxProbesPerSecond int `json:"max_probes_per_second"`
 	Probes             int `json:"probes"`
@@ -48,6 +55,7 @@ type Checked struct {
 	Acks      int `json:"acks"`
 	Reads     int `json:"reads"`
 	ZonePaths int `json:"zone_paths"`
+	Routes    int `json:"routes"`
 }
 
 // Machines holds the scores that only a real cluster has. The Scorer leaves them to its caller.
@@ -77,6 +85,8 @@ type EventScore struct {
 	Kind   string  `json:"kind"`
 	Size   int     `json:"size"`
 	At     float64 `json:"at_s"`
+	// UndoAt is nil unless it is undone before the end.
+	UndoAt *float64 `json:"undo_at_s"`
 
 	Affected            int `json:"affected"`
 	BusiestVantagePoint int `json:"busiest_vantage_point"`
@@ -95,6 +105,7 @@ type EventScore struct {
 	Precision120 *float64           `json:"precision_120"`
 	Verified120  float64            `json:"verified_120"`
 	Routes120    float64            `json:"routes_120"`
+	RouteSets120 float64            `json:"route_sets_120"`
 	Deferred120  map[string]float64 `json:"deferred_120"`
 	// RoutesSample is how many paths Routes and Routes120 rest on.
 	RoutesSample int `json:"routes_sample"`
@@ -105,8 +116,12 @@ type EventScore struct {
 	// CompletenessError120 is how far the completeness that the product claimed lay from Recall120.
 	CompletenessError120 *float64 `json:"completeness_error_120"`
 
-	Duplicates    int     `json:"duplicates"`
-	Located       bool    `json:"located"`
+	Duplicates int `json:"duplicates"`
+	// Merged counts the duplicates that the product later merged into another event.
+	Merged  int  `json:"merged"`
+	Located bool `json:"located"`
+	// BothEnds is nil unless the cause is a link.
+	BothEnds      *bool   `json:"both_ends"`
 	ProbesPerPath float64 `json:"probes_per_path"`
 }
 
@@ -125,6 +140,10 @@ func (r *Result) Err() error {
 		{"unaccounted_paths", &r.UnaccountedPaths},
 		{"false_verified", &r.FalseVerified},
 		{"stale_answers", r.StaleAnswers},
+		{"wrong_current", &r.WrongCurrent},
+		{"revised_answers", &r.RevisedAnswers},
+		{"false_unchanged", &r.FalseUnchanged},
+		{"false_undone", &r.FalseUndone},
 	} {
 		if broken.count != nil && *broken.count > 0 {
 			errs = append(errs, fmt.Errorf("a promise was broken: %s is %d", broken.score, *broken.count))

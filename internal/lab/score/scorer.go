@@ -7,10 +7,12 @@ import (
 	"sort"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // PollEvery is how often Poll must be called.
@@ -28,6 +30,10 @@ type Config struct {
 	// Start is the cluster time at which the scenario's clock starts.
 	Start route.Time
 	Clock Clock
+	// Virtual says that time stands still during a poll, and that none is late. Reads that could change no score are then left out.
+	Virtual bool
+	// Deaf reports whether a fault may have kept the reply to a probe sent at that time from the product. It may be nil.
+	Deaf func(vp int, at time.Duration) bool
 }
 
 // Scorer follows one run. It is not goroutine-safe.
@@ -44,12 +50,17 @@ type Scorer struct {
 	latest      map[event.ID]*round
 	// shown lists the rounds that clients were told of, in that order.
 	shown []*round
+	// closing lists the rounds that the current poll showed as closed.
+	closing []*round
 	// routesAt is when routes were last sampled.
 	routesAt time.Duration
 	// noise holds the paths that were stale or touched by background change by the last poll.
 	noise network.Paths
-	// dropped and falselyVerified describe some of the paths behind unaccounted_paths and false_verified.
-	dropped, falselyVerified []string
+	fresh freshness
+	// frozen holds the closed rounds that must not change, of which frozenOthers have no path of a true event.
+	frozen       []*frozen
+	frozenOthers int
+	breaches
 }
 
 // New returns a Scorer for a run that has not started yet.
@@ -61,11 +72,12 @@ func New(cfg Config, net *network.Network, product Product) *Scorer {
 		latest: map[event.ID]*round{},
 	}
 	for vp := range s.vps {
-		s.vps[vp] = viewpoint{accounts: map[*round]*account{}, live: map[*round]*account{}}
+		s.vps[vp] = viewpoint{accounts: map[*round]*account{}, live: map[*round]*account{}, revised: roaring.New()}
 	}
 	for i, o := range net.Occurrences {
 		s.occurrences = append(s.occurrences, s.newOccurrence(i, o))
 	}
+	s.fresh = s.newFreshness()
 	return s
 }
 
@@ -83,6 +95,7 @@ func (s *Scorer) Poll(ctx context.Context) error {
 	sampleDue := now-s.routesAt > time.Second-PollEvery/2
 	if sampleDue {
 		s.routesAt = now
+		errs = append(errs, s.sampleCurrent(ctx), s.rereadFrozen(ctx, false))
 	}
 	for _, o := range s.occurrences {
 		if now < o.At || now > o.end {
@@ -127,7 +140,7 @@ func (s *Scorer) touches(o *occurrence, r *round) bool {
 }
 
 func (s *Scorer) readLedger(ctx context.Context, r *round) error {
-	whole, err := s.product.Ledger(ctx, r.id)
+	whole, err := s.product.Ledger(ctx, r.id, r.round)
 	if err != nil {
 		return fmt.Errorf("reading the ledger of event %d: %w", r.id, err)
 	}
@@ -151,6 +164,11 @@ func (s *Scorer) Finish(ctx context.Context, log *network.Log) (*Result, error) 
 	if err := s.auditZones(ctx, result); err != nil {
 		return nil, err
 	}
+	if err := s.rereadFrozen(ctx, true); err != nil {
+		return nil, err
+	}
+	result.FalseUndone, result.RevisedAnswers = s.falseUndone(), s.revisedAnswers()
+	result.Checked.Routes, result.NotCurrent, result.NotCurrentButTrue = s.fresh.answers, s.fresh.notCurrent, s.fresh.needlessly
 	return result, nil
 }
 

@@ -5,11 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 // maxSuspects is how many addresses an event may name and still count as located.
@@ -48,6 +46,9 @@ func (s *Scorer) scoreOf(o *occurrence, sent []int) EventScore {
 	e := EventScore{
 		ID: o.Event.ID, Repeat: o.Repeat, Kind: string(o.Event.Kind), Size: o.Event.Size, At: o.At.Seconds(),
 		Affected: size(o.Affected...), Scored: o.total, RoutesSample: len(o.sample),
+	}
+	if o.Undo < s.net.Scenario.Duration {
+		e.UndoAt = new(o.Undo.Seconds())
 	}
 	held := make([]int, len(o.Affected))
 	for vp, paths := range o.Affected {
@@ -119,17 +120,6 @@ func floor(held []int, budget int) float64 {
 	return 0
 }
 
-// rightRoutes returns the sampled paths that some round credited to o served with the right routes.
-func (r reading) rightRoutes(o *occurrence) *roaring.Bitmap {
-	all := roaring.New()
-	for served, right := range r.right {
-		if served.credit.to == o {
-			all.Or(right)
-		}
-	}
-	return all
-}
-
 // readingAt returns the latest reading at or before t, or an empty one.
 func (o *occurrence) readingAt(t time.Duration) (latest reading) {
 	for _, r := range o.readings {
@@ -147,8 +137,9 @@ func (s *Scorer) scoreRoutes(o *occurrence, e *EventScore) {
 			times = append(times, r.at)
 		}
 	}
-	e.Routes = spanStart(times, o.At, func(i int) bool { return atLeast(99, size(o.readings[i].rightRoutes(o)), len(o.sample)) })
-	e.Routes120 = share(size(o.readingAt(o.checkpoint).rightRoutes(o)), len(o.sample))
+	e.Routes = spanStart(times, o.At, func(i int) bool { return atLeast(99, size(o.readings[i].right.of(o)), len(o.sample)) })
+	e.Routes120 = share(size(o.readingAt(o.checkpoint).right.of(o)), len(o.sample))
+	e.RouteSets120 = share(size(o.readingAt(o.checkpoint).among.of(o)), len(o.sample))
 }
 
 // countAt returns o's count as of the latest poll at or before t.
@@ -192,17 +183,36 @@ func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 
 func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {
 	var largest *round
-	events := map[event.ID]bool{}
-	for _, r := range s.credited(o) {
+	events, merged := map[event.ID]bool{}, 0
+	// What a round passed on, in a merge too, is no longer its own.
+	held := func(r *round) int { return r.credit.paths - r.credit.handed }
+	for _, r := range o.rounds {
 		events[r.id] = true
-		if largest == nil || r.credit.paths > largest.credit.paths {
+		if r.last().Status == event.Merged {
+			merged++
+		}
+		if largest == nil || held(r) > held(largest) {
 			largest = r
 		}
+	}
+	if len(o.Ends) > 0 {
+		e.BothEnds = new(false)
 	}
 	if largest == nil {
 		return
 	}
-	suspects := largest.asOf(s.pollsUntil(o.end) - 1).Suspects
-	e.Duplicates = len(events) - 1
+	told := largest.asOf(s.pollsUntil(o.end) - 1)
+	suspects := told.Suspects
+	e.Duplicates, e.Merged = len(events)-1, merged
 	e.Located = len(suspects) <= maxSuspects && slices.ContainsFunc(suspects, func(a route.Addr) bool { return slices.Contains(o.Cause, a) })
+	if e.BothEnds != nil {
+		*e.BothEnds = e.Located && namesBoth(o.Ends, slices.Concat(suspects, told.Ends[:min(len(told.Ends), 2)]))
+	}
+}
+
+// namesBoth reports whether two of the addresses name one end of a link each.
+func namesBoth(ends [][]route.Addr, named []route.Addr) bool {
+	return slices.ContainsFunc(named, func(a route.Addr) bool {
+		return slices.Contains(ends[0], a) && slices.ContainsFunc(named, func(b route.Addr) bool { return b != a && slices.Contains(ends[1], b) })
+	})
 }

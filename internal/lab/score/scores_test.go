@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/ledger"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 func TestFloorIsJustEnough(t *testing.T) {

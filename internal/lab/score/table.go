@@ -1,7 +1,6 @@
 package score
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"reflect"
@@ -9,26 +8,19 @@ import (
 	"text/tabwriter"
 )
 
-// WriteJSON writes the result as one JSON object.
-func (r *Result) WriteJSON(w io.Writer) error {
-	out := json.NewEncoder(w)
-	out.SetIndent("", "  ")
-	return out.Encode(r)
-}
-
 // WriteTable writes the result for a person to read. A dash is a miss.
 func (r *Result) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(t, "%s, seed %d, strategy %s, %d probes a second\n\n", r.Scenario, r.Seed, r.Strategy, r.Budget)
 	if len(r.Events) > 0 {
-		fmt.Fprintln(t, "\t\t\tseconds\t\t\t\t\t\t\tat 120 s\t\t\t\t\t\t\t")
+		fmt.Fprintln(t, "\t\t\tseconds\t\t\t\t\t\t\tat 120 s\t\t\t\t\t\t\t\t")
 		fmt.Fprintln(t, "event\taffected\tbusiest\tdetect\treach95\treach\tverified\tfloor\troutes\tundo\t"+
-			"recall\tprecision\tverified\troutes\tmissing (claimed)\tduplicates\tlocated\tprobes/path")
+			"recall\tprecision\tverified\troutes\tsets\tmissing (claimed)\tduplicates\tlocated\tprobes/path")
 		for _, e := range r.Events {
-			fmt.Fprintf(t, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%.1f\t%s\t%s\t%.4f\t%s\t%.4f\t%.4f\t%d (%s)\t%d\t%t\t%.2f\n",
-				e.label(), e.Affected, e.BusiestVantagePoint, seconds(e.Detect), seconds(e.Reach95), seconds(e.Reach),
+			fmt.Fprintf(t, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%.1f\t%s\t%s\t%.4f\t%s\t%.4f\t%.4f\t%.4f\t%d (%s)\t%d\t%s\t%.2f\n",
+				e.Label(), e.Affected, e.BusiestVantagePoint, seconds(e.Detect), seconds(e.Reach95), seconds(e.Reach),
 				seconds(e.Verified), e.Floor, seconds(e.Routes), seconds(e.Undo), e.Recall120, orDash("%.4f", e.Precision120),
-				e.Verified120, e.Routes120, e.Missing120, orDash("%d", e.MissingEstimate120), e.Duplicates, e.Located, e.ProbesPerPath)
+				e.Verified120, e.Routes120, e.RouteSets120, e.Missing120, orDash("%d", e.MissingEstimate120), e.Duplicates, e.place(), e.ProbesPerPath)
 		}
 		fmt.Fprintln(t)
 	}
@@ -54,11 +46,22 @@ func writeFields(w io.Writer, prefix string, v reflect.Value) {
 	}
 }
 
-func (e EventScore) label() string {
+// Label is the event's id, and the number of a repeat.
+func (e EventScore) Label() string {
 	if e.Repeat == 0 {
 		return e.ID
 	}
 	return fmt.Sprintf("%s/%d", e.ID, e.Repeat+1)
+}
+
+func (e EventScore) place() string {
+	switch {
+	case !e.Located:
+		return "no"
+	case e.BothEnds != nil && !*e.BothEnds:
+		return "one end"
+	}
+	return "yes"
 }
 
 func seconds(s *float64) string { return orDash("%.1f", s) }

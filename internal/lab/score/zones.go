@@ -12,10 +12,10 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/event"
 	"changewatch.dev/changewatch/internal/lab/cores"
-	"changewatch.dev/changewatch/internal/ledger"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 const (
@@ -32,6 +32,8 @@ type detection struct {
 	// only is the vantage point at which a local hop means something, or -1.
 	only int
 }
+
+func (d detection) isLead() bool { return slices.Contains(d.round.ledger.Leads, d.hop) }
 
 // located is a change, with its vantage point.
 type located struct {
@@ -50,8 +52,10 @@ type findings struct {
 // Zones and their paths come from the served histories; the ledgers are only checked against them.
 type audit struct {
 	*Scorer
-	now    time.Duration
-	rounds map[event.ID][]*round
+	now time.Duration
+	// rounds holds each event's in order.
+	rounds  map[event.ID][]*round
+	audited map[*round]bool
 	// What all vantage points found, in an order that depends on no map.
 	detections     []detection
 	detected       map[detection]located
@@ -59,7 +63,10 @@ type audit struct {
 }
 
 func (s *Scorer) auditZones(ctx context.Context, result *Result) error {
-	a := &audit{Scorer: s, now: s.cfg.Clock(), rounds: map[event.ID][]*round{}, detected: map[detection]located{}}
+	a := &audit{Scorer: s, now: s.cfg.Clock(), rounds: map[event.ID][]*round{}, audited: map[*round]bool{}, detected: map[detection]located{}}
+	for _, r := range s.shown {
+		a.rounds[r.id] = append(a.rounds[r.id], r)
+	}
 	overdue, err := a.readLedgers(ctx)
 	if err != nil {
 		return err
@@ -73,18 +80,19 @@ func (s *Scorer) auditZones(ctx context.Context, result *Result) error {
 	for _, v := range verdicts {
 		result.Checked.ZonePaths += v.checked
 		result.UnaccountedPaths += v.dropped
-		s.dropped = append(s.dropped, v.examples...)
+		for _, example := range v.examples {
+			s.breach(unaccountedPaths, func() string { return example })
+		}
 	}
 	return err
 }
 
 // readLedgers picks the rounds to audit, and returns how many of their paths are pending past the deadline.
-// An earlier round's ledger is no longer served, so it is audited as it was read at its checkpoint.
 func (a *audit) readLedgers(ctx context.Context) (overdue int, err error) {
 	others := auditedEvents
 	for _, i := range rand.New(rand.NewPCG(a.net.Scenario.Seed, 4)).Perm(len(a.shown)) {
 		r := a.shown[i]
-		if r.told[len(r.told)-1].Status == event.Merged {
+		if r.last().Status == event.Merged {
 			continue
 		}
 		if r.credit.to == nil {
@@ -92,17 +100,17 @@ func (a *audit) readLedgers(ctx context.Context) (overdue int, err error) {
 				continue
 			}
 		}
-		if a.latest[r.id] == r {
-			if err := a.readLedger(ctx, r); err != nil {
-				return 0, err
-			}
-			if r.ledger != nil && r.ledger.Overdue > 0 {
-				overdue += r.ledger.Overdue
-				a.dropped = append(a.dropped, fmt.Sprintf("#%d has %d paths pending past the deadline", r.id, r.ledger.Overdue))
-			}
+		if err := a.readLedger(ctx, r); err != nil {
+			return 0, err
+		}
+		if r.ledger != nil && r.ledger.Overdue > 0 {
+			overdue += r.ledger.Overdue
+			a.breach(unaccountedPaths, func() string {
+				return fmt.Sprintf("#%d has %d paths pending past the deadline", r.id, r.ledger.Overdue)
+			})
 		}
 		if r.ledger != nil {
-			a.rounds[r.id] = append(a.rounds[r.id], r)
+			a.audited[r] = true
 		}
 	}
 	return overdue, nil
@@ -110,21 +118,24 @@ func (a *audit) readLedgers(ctx context.Context) (overdue int, err error) {
 
 // roundOf returns the audited round that must account for a change by now, or nil.
 func (a *audit) roundOf(c Change) *round {
+	// The change belongs to the latest round that had begun, whether or not that one is audited.
+	var own *round
 	for _, r := range a.rounds[c.Event] {
-		if c.At >= r.told[0].Began && c.At.Sub(a.cfg.Start)+ledger.Deadline <= r.ledger.at {
-			return r
+		if c.At >= r.told[0].Began {
+			own = r
 		}
 	}
-	return nil
+	if own == nil || !a.audited[own] || c.At.Sub(a.cfg.Start)+ledger.Deadline > own.ledger.at {
+		return nil
+	}
+	return own
 }
 
 // closed returns when a round was seen to be over, if it is. A path may be traced onto its detour later still. The ledger
 // must then hold the paths that crossed the hop at the end, and that change's own account those that crossed it at its time.
 func (a *audit) closed(r *round) route.Time {
-	for _, t := range r.told {
-		if !t.Status.Live() {
-			return a.cfg.Start.Add(a.polls[t.at])
-		}
+	if end, over := r.end(); over {
+		return a.cfg.Start.Add(a.polls[end.at])
 	}
 	return math.MaxInt64
 }
@@ -152,6 +163,21 @@ func (a *audit) findZones(ctx context.Context) error {
 		return cmp.Or(cmp.Compare(x.round.id, y.round.id), x.round.round-y.round.round, x.hop.Compare(y.hop), x.only-y.only)
 	})
 	a.drawn = pick(rand.New(rand.NewPCG(a.net.Scenario.Seed, 5)), a.drawn, auditedChanges)
+	// The paths across a hop that is no lead are not in the ledger, so the change that first left it must account for them.
+	type changeKey struct {
+		Path
+		at route.Time
+	}
+	seen := map[changeKey]bool{}
+	a.detections = slices.DeleteFunc(a.detections, func(d detection) bool {
+		if d.isLead() {
+			return false
+		}
+		if c := a.detected[d]; !seen[changeKey{c.path(), c.At}] {
+			seen[changeKey{c.path(), c.At}], a.drawn = true, append(a.drawn, c)
+		}
+		return true
+	})
 	return nil
 }
 
@@ -181,7 +207,7 @@ func (a *audit) find(vp int, history []Change) findings {
 			if hop.Local() {
 				d.only = vp
 			}
-			if first, ok := f.detections[d]; (!ok || c.At < first.At) && slices.Contains(r.ledger.Leads, hop) {
+			if first, ok := f.detections[d]; (!ok || c.At < first.At) && (r.credit.to != nil || d.isLead()) {
 				f.detections[d] = located{c, vp}
 			}
 		}

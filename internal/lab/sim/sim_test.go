@@ -13,7 +13,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/packet"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
 )
 

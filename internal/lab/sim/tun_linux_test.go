@@ -39,7 +39,10 @@ func TestStockToolsTraceThroughTUN(t *testing.T) {
 	serve(t, n, device)
 	check := func(vp, dest int, hopsOf func([]byte) []string, command ...string) {
 		t.Run(strings.Join(command, " "), func(t *testing.T) {
-			t.Parallel()
+			// On a fresh machine two scampers race to make /var/empty, and the loser exits.
+			if command[0] != "scamper" {
+				t.Parallel()
+			}
 			out, err := host.Run(t.Context(), "", append(command, n.Dests[dest].String())...)
 			must(t, err)
 			same := func(got string, want route.Addr) bool { return got == want.String() }

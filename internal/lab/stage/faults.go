@@ -64,6 +64,9 @@ func (s *Stage) strike(ctx context.Context, number int, f scenario.Fault, tell f
 	for _, i := range b.VPs {
 		targets = append(targets, s.probers[i])
 	}
+	if f.Kind == scenario.CutLink {
+		targets = append(targets, s.ServerProcesses[s.farEnd(ctx, b.Servers)])
+	}
 	inflict := func() (func() error, error) { return s.rig.Inflict(f, targets) }
 	if f.Kind == scenario.Duplicate {
 		inflict = func() (func() error, error) { return s.duplicate(number, b.VPs) }
@@ -145,6 +148,23 @@ func (s *Stage) aim(ctx context.Context, number int, f scenario.Fault) Blow {
 		b.VPs = order[:int(math.Ceil(t.Share*float64(vps)))]
 	}
 	return b
+}
+
+// farEnd picks the server that a cut link parts from the targets. The one that leads most shards has most to lose.
+func (s *Stage) farEnd(ctx context.Context, targets []int) int {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, _ := s.Client.GetStatus(ctx, &api.GetStatusRequest{}) // with no answer, the first will do
+	leads := make([]int, len(s.Servers))
+	for _, sh := range status.GetShards() {
+		if server := slices.Index(s.Servers, sh.Leader); server >= 0 {
+			leads[server]++
+		}
+	}
+	for _, server := range targets {
+		leads[server] = -1
+	}
+	return slices.Index(leads, slices.Max(leads))
 }
 
 // latestAffected returns the paths of the latest event to begin by t, or none.

@@ -3,15 +3,12 @@ package stage
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
+	"changewatch.dev/changewatch/internal/lab/network"
 )
 
 const (
@@ -21,34 +18,8 @@ const (
 	importers = 16
 )
 
-// pack measures every path as the scenario's import has it. That is the simulator's work, so it is not timed.
-func (s *Stage) pack() [][][]byte {
-	n := s.Net
-	packs := make([][][]byte, len(n.VPs))
-	if n.Scenario.Start.Routes == scenario.RoutesNone {
-		return packs
-	}
-	at := route.TimeOf(time.Now().Add(-importAge))
-	var g errgroup.Group
-	g.SetLimit(runtime.GOMAXPROCS(0))
-	for vp := range n.VPs {
-		g.Go(func() error {
-			e, buf := routepack.NewEncoder(n.VPs[vp].Name, true), make([]route.Addr, 0, route.MaxHops)
-			for dest, addr := range n.Dests {
-				if r, ok := n.Import(vp, dest, buf); ok {
-					e.Add(addr, r, at)
-				}
-			}
-			packs[vp] = e.Packs()
-			return nil
-		})
-	}
-	_ = g.Wait() // nothing above fails
-	return packs
-}
-
 // load tells the cluster, through its public API, all that a real one could know at the start.
-func (s *Stage) load(ctx context.Context, packs [][][]byte) error {
+func (s *Stage) load(ctx context.Context, imports []network.Imported) error {
 	n := s.Net
 	origins := &api.SetOriginsRequest{}
 	for _, p := range n.Prefixes {
@@ -64,17 +35,11 @@ func (s *Stage) load(ctx context.Context, packs [][][]byte) error {
 	if _, err := s.Client.SetVantagePoints(ctx, vps); err != nil {
 		return fmt.Errorf("adding the vantage points: %w", err)
 	}
-	var dests []*api.Destination
-	if n.Scenario.Start.Routes == scenario.RoutesNone {
-		for _, d := range n.Dests {
-			dests = append(dests, &api.Destination{Address: d.String()})
-		}
-	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(importers)
 	for vp, name := range vps.Names {
 		g.Go(func() error {
-			if err := s.loadOne(ctx, name, packs[vp], dests); err != nil {
+			if err := s.loadOne(ctx, name, imports[vp]); err != nil {
 				return fmt.Errorf("loading the paths of %s: %w", name, err)
 			}
 			return nil
@@ -83,11 +48,15 @@ func (s *Stage) load(ctx context.Context, packs [][][]byte) error {
 	return g.Wait()
 }
 
-func (s *Stage) loadOne(ctx context.Context, vp string, packs [][]byte, dests []*api.Destination) error {
-	for _, pack := range packs {
+func (s *Stage) loadOne(ctx context.Context, vp string, paths network.Imported) error {
+	for _, pack := range paths.Packs {
 		if _, err := s.Client.Import(ctx, &api.ImportRequest{Bulk: pack}); err != nil {
 			return err
 		}
+	}
+	var dests []*api.Destination
+	for _, d := range paths.Unrouted {
+		dests = append(dests, &api.Destination{Address: d.String()})
 	}
 	if len(dests) == 0 {
 		return nil

@@ -21,7 +21,8 @@ import (
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/rig"
 	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/lease"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 const (
@@ -79,7 +80,7 @@ type Stage struct {
 // Open starts everything but the probers, and loads the routes. The caller must Close the stage unless it fails.
 func Open(ctx context.Context, cfg Config) (*Stage, error) {
 	partitions := slices.ContainsFunc(cfg.Scenario.Faults, func(f scenario.Fault) bool {
-		return f.Kind == scenario.Partition || f.Kind == scenario.OneWay
+		return f.Kind == scenario.Partition || f.Kind == scenario.OneWay || f.Kind == scenario.CutLink
 	})
 	r, err := rig.New(cfg.Binary, cfg.Dir, partitions)
 	if err != nil {
@@ -112,8 +113,8 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	for _, warning := range s.Net.Warnings {
 		s.Sayf("warning: %s", warning)
 	}
-	packs := s.pack()
-	s.Net.Stale() // it takes every core for a while, which must not be once the clock runs
+	imports := s.Net.Imports(route.TimeOf(time.Now().Add(-importAge))) // the simulator's work, so it is not timed
+	s.Net.Stale()                                                      // it takes every core for a while, which must not be once the clock runs
 	if _, err := s.AwaitReady(ctx); err != nil {
 		return err
 	}
@@ -122,7 +123,7 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	}
 	s.Sayf("loading %d vantage points with %d destinations each", len(s.Net.VPs), len(s.Net.Dests))
 	began := time.Now()
-	err = s.load(ctx, packs)
+	err = s.load(ctx, imports)
 	s.Load = time.Since(began)
 	return err
 }

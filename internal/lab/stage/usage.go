@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"changewatch.dev/changewatch/internal/auth"
 	"changewatch.dev/changewatch/internal/lab/rig"
-	"changewatch.dev/changewatch/internal/link"
+	"changewatch.dev/changewatch/internal/server/auth"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 // scrapeEvery is how often servers that are not the stage's own are asked for their metrics.

@@ -5,15 +5,16 @@ import (
 	"fmt"
 	"iter"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/catalog"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/query"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // BenchmarkAPI asks about a core link's paths as a client does, over HTTP. Only Raft is left out.
@@ -23,8 +24,7 @@ func BenchmarkAPI(b *testing.B) {
 			f := newFleet(b, vps)
 			f.load(f.pack())
 			cat, began := catalog.New(), start.Add(2*time.Hour)
-			cat.Do(&catalog.Entry{Now: began, Reports: []event.Report{{Sightings: []event.Sighting{{At: began}}}}})
-			cat.Do(&catalog.Entry{Now: began.Add(time.Minute)})
+			cat.Do(&catalog.Entry{Now: began, Events: []*event.Event{{ID: 1, Round: 1, Status: event.Open, FirstSeen: began, Began: began, Opened: began}}})
 			c, e := f.serve(cat), cat.Events().Get(1)
 
 			hop, crossing := f.busiestCause()
@@ -39,6 +39,13 @@ func BenchmarkAPI(b *testing.B) {
 			f.timePages("spelt-out", speltOut(b.Context(), c))
 			f.each(func(m *member) { m.traceAffected(e) })
 			f.timePages("measured", c.Paths(b.Context(), &api.ListPathsRequest{EventId: 1, Routes: true}))
+			f.timePage("open-page-s", c)
+			f.each(func(m *member) { m.undo(e) })
+			closed := *e
+			closed.Status, closed.Closed = event.Undone, began.Add(time.Minute)
+			cat.Do(&catalog.Entry{Now: closed.Closed, Events: []*event.Event{&closed}})
+			f.timePage("closed-page-s", c)
+			f.timePages("closed", c.Paths(b.Context(), &api.ListPathsRequest{EventId: 1, Routes: true}))
 		})
 	}
 }
@@ -93,4 +100,17 @@ func (f *fleet) timePages(name string, pages iter.Seq2[*api.ListPathsResponse, e
 	if f.b.ReportMetric(float64(paths), "paths"); paths != affected {
 		f.b.Errorf("%s: %d of %d paths came with a route", name, paths, affected)
 	}
+}
+
+// timePage reports the median time of the first hundred pages, each asked for by itself.
+func (f *fleet) timePage(name string, c *client.Client) {
+	var took []time.Duration
+	req := &api.ListPathsRequest{EventId: 1, Routes: true}
+	for more := true; more && len(took) < 100; more = req.GetPageToken() != "" {
+		began := time.Now()
+		req.PageToken = must(c.ListPaths(f.b.Context(), req)).GetNextPageToken()
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took)
+	f.reportTime(name, took[len(took)/2])
 }

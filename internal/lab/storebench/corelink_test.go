@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/detour"
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const resultsPerBatch = 45
@@ -34,7 +34,9 @@ func BenchmarkCoreLink(b *testing.B) {
 	hop, crossing := f.busiestCause()
 	b.ReportMetric(float64(crossing), "paths-through-hop")
 	f.measureCount("count-s", hop)
+	f.reportLongest("load-entry-s")
 	f.each(func(m *member) { m.infer(e) })
+	f.reportLongest("infer-entry-s")
 	f.measureStream("predicted", e)
 
 	quiet := heap()
@@ -55,6 +57,10 @@ func BenchmarkCoreLink(b *testing.B) {
 	}
 	pause, _ = f.checkpoint()
 	f.reportTime("checkpoint-moved-pause-s", pause)
+	f.reportLongest("trace-entry-s")
+	f.reportTime("freeze-s", f.each(func(m *member) { m.undo(e) }))
+	f.reportLongest("freeze-entry-s")
+	f.measureStream("frozen", e)
 	vps, took := f.sum(func(m *member) int {
 		for _, vp := range m.VPs() {
 			vp.Routes.Refreeze()
@@ -62,6 +68,20 @@ func BenchmarkCoreLink(b *testing.B) {
 		return len(slices.DeleteFunc(slices.Clone(m.vps), func(vp int) bool { return f.net.Occurrences[0].Affected[vp].IsEmpty() }))
 	})
 	f.reportTime("core-s/refreeze", took*cores/time.Duration(vps))
+	f.each(func(m *member) {
+		for m.apply(shard.Entry{Tracking: &shard.Tracking{Remove: f.net.Dests[:1]}}).Unfinished {
+		}
+	})
+	f.reportLongest("remove-entry-s")
+}
+
+// undo closes an event, and applies entries until it has left memory.
+func (m *member) undo(e *event.Event) {
+	closed := e.Began.Add(time.Minute)
+	m.apply(shard.Entry{Now: closed, Decisions: &shard.Decisions{Events: []shard.EventUpdate{{ID: e.ID, Round: e.Round, Close: event.Undone}}}})
+	for m.Event(e.ID) != nil {
+		m.apply(shard.Entry{Now: closed.Add(15 * time.Minute)})
+	}
 }
 
 func (f *fleet) measureLoad() {
@@ -137,13 +157,13 @@ func (m *member) affected(vp int) (indexes []uint32, dests []routeset.Dest) {
 
 // infer reports every affected path, with the detours of one in a hundred.
 func (m *member) infer(e *event.Event) {
-	net, u := m.fleet.net, shard.EventUpdate{ID: e.ID, Round: e.Round}
+	net, u := m.fleet.net, shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began}
 	for _, vp := range m.vps {
 		indexes, dests := m.affected(vp)
 		u.Moves = append(u.Moves, shard.Move{VP: net.VPs[vp].Name, To: ledger.InferredChanged, Paths: routeset.Bitmap(dests)})
 		for i := 0; i < len(dests); i += 100 {
 			old, _ := m.vp(vp).Routes.Route(dests[i], nil)
-			if d, ok := detour.Of(old, net.After(net.Occurrences[0], vp, int(indexes[i])).Route); ok {
+			if d, ok := detour.Traced(net.VPs[vp].Name, old, net.After(net.Occurrences[0], vp, int(indexes[i])).Route, nil); ok {
 				u.Detours = append(u.Detours, d)
 			}
 		}
@@ -168,13 +188,19 @@ func (m *member) traceAffected(e *event.Event) (changes int) {
 	return changes
 }
 
-// settle gives every change that was found a fate, and counts them.
+// settle gives every change that was found at one vantage point a fate, attaches those of an event, and counts them.
 func (m *member) settle(findings []shard.Finding, kind shard.FateKind, id event.ID) int {
 	var d shard.Decisions
+	var moved []routeset.Dest
 	for _, found := range findings {
 		if found.Change != nil {
 			d.Fates = append(d.Fates, shard.Fate{Change: found.Change.Key, Kind: kind, Event: id})
+			moved = append(moved, found.Dest)
 		}
+	}
+	if kind == shard.InEvent && len(moved) > 0 {
+		move := shard.Move{VP: findings[0].VP.Name, To: ledger.Changed, Paths: routeset.Bitmap(moved)}
+		d.Events = []shard.EventUpdate{{ID: id, Round: 1, Moves: []shard.Move{move}}}
 	}
 	m.apply(shard.Entry{Decisions: &d})
 	return len(d.Fates)
@@ -183,7 +209,7 @@ func (m *member) settle(findings []shard.Finding, kind shard.FateKind, id event.
 // measureStream reads all of an event's paths with old and new routes, a page at a time.
 func (f *fleet) measureStream(name string, e *event.Event) {
 	n, took := f.sum(func(m *member) (withRoutes int) {
-		view := shard.EventView{Event: e, Ledger: m.Event(e.ID), Lookup: func(event.ID) *event.Event { return e }}
+		view := shard.EventView{Ledger: must(m.Ledger(e.ID, e.Round))}
 		for vp, acc := range view.Ledger.Accounts() {
 			for page := range slices.Chunk(slices.Collect(routeset.Dests(acc.In())), 10_000) {
 				check(m.EventPaths(view, vp, page, func(p shard.EventPath) {

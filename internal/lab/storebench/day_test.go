@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/event"
-	"changewatch.dev/changewatch/internal/ledger"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -35,7 +35,7 @@ func measureDay(b *testing.B, vps, remapped int) {
 	f.checkpoint()
 	f.report("heap-before-MiB", heap()-empty, 1<<20)
 	before := f.tableBytes()
-	changes, took := f.sum(func(m *member) int { return m.runDay(0) })
+	changes, took := f.sum(func(m *member) int { return m.runDay() })
 	b.ReportMetric(float64(changes), "changes")
 	f.reportTime("day-s", took)
 	f.report("disk-B/change", f.tableBytes()-before, changes)
@@ -47,33 +47,23 @@ func measureDay(b *testing.B, vps, remapped int) {
 	f.reportTime("restart-s", f.restart())
 }
 
-// BenchmarkMonths runs 90 such days at 8 vantage points, and logs how memory, disk and start-up level off.
-func BenchmarkMonths(b *testing.B) {
-	f := newFleet(b, 8)
-	empty := heap()
-	f.load(f.pack())
-	for n := range 90 {
-		f.each(func(m *member) { m.runDay(n) })
-		if f.checkpoint(); n == 0 || n%15 == 14 {
-			b.Logf("day %d: heap %d MiB, live rows %d MiB, table files %d MiB, restart %v",
-				n+1, (heap()-empty)>>20, (f.rowBytes('c')+f.rowBytes('d'))>>20, f.tableBytes()>>20, f.restart().Round(time.Millisecond))
-		}
-	}
-}
-
-func (m *member) runDay(n int) (changes int) {
-	for i := n * eventsPerDay; i < (n+1)*eventsPerDay && len(m.vps) > 0; i++ {
+func (m *member) runDay() (changes int) {
+	for i := 0; i < eventsPerDay && len(m.vps) > 0; i++ {
 		now := start.Add(time.Duration(i) * (day / eventsPerDay))
 		d := shard.Decisions{Events: []shard.EventUpdate{m.openEvent(event.ID(i + 1)), {ID: event.ID(i), Round: 1, Close: event.Undone}}}
 		for _, vp := range m.vps {
 			changes += m.churn(vp, now)
-			if routes := m.vp(vp).Routes; int(routes.Overlay().GetCardinality()) > routes.Tree().Paths()/refreezeShare {
+			if drifted(m.vp(vp).Routes) {
 				d.Refreeze = append(d.Refreeze, m.vp(vp).Name)
 			}
 		}
 		m.apply(shard.Entry{Decisions: &d})
 	}
 	return changes
+}
+
+func drifted(routes *routeset.Set) bool {
+	return int(routes.Overlay().GetCardinality()) > routes.Tree().Paths()/refreezeShare
 }
 
 // openEvent reports the paths through a hop of some path. They are not traced: the core link measures that.
@@ -92,21 +82,29 @@ func (m *member) churn(vp int, now route.Time) int {
 	var results []probe.Result
 	for len(results) < changesPerEvent {
 		i := m.random.IntN(len(m.fleet.net.Dests))
-		r, _ := m.fleet.net.Import(vp, i, nil)
-		at := len(r.Hops) - 2 - m.random.IntN(3)
-		if at < 0 || !r.Hops[at].Answers() {
+		r, at, ok := m.rerouted(vp, i)
+		if !ok {
 			continue
-		}
-		// A hop has two stand-ins, so the routes do not drift ever further from a real network's.
-		d, _ := m.Table().DestOf(m.fleet.net.Dests[i])
-		r.Hops = slices.Clone(r.Hops)
-		if r.Hops[at][12] = 1; m.crosses(vp, d, r.Hops[at]) {
-			r.Hops[at][12] = 2
 		}
 		when := now.Add(time.Duration(len(results)) * time.Second).Add(time.Duration(m.random.IntN(1000)) * time.Millisecond)
 		results = append(results, probe.Result{Dest: m.fleet.net.Dests[i], At: when, Trace: m.measured(r, when, at-m.fleet.remapped, at+m.fleet.remapped)})
 	}
 	return m.settle(m.save(vp, now, results), shard.NotSpreading, 0)
+}
+
+// rerouted returns a path's route with the hop at an index replaced, unless the one that it picked is silent.
+func (m *member) rerouted(vp, dest int) (r route.Route, at int, ok bool) {
+	r, _ = m.fleet.net.Import(vp, dest, nil)
+	if at = len(r.Hops) - 2 - m.random.IntN(3); at < 0 || !r.Hops[at].Answers() {
+		return r, at, false
+	}
+	// A hop has two stand-ins, so the routes do not drift ever further from a real network's.
+	d, _ := m.Table().DestOf(m.fleet.net.Dests[dest])
+	r.Hops = slices.Clone(r.Hops)
+	if r.Hops[at][12] = 1; m.crosses(vp, d, r.Hops[at]) {
+		r.Hops[at][12] = 2
+	}
+	return r, at, true
 }
 
 func (m *member) crosses(vp int, d routeset.Dest, hop route.Addr) bool {

@@ -13,18 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"changewatch.dev/changewatch/internal/codec"
-	"changewatch.dev/changewatch/internal/kv"
+	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/scenario"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/disk"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/routepack"
-	"changewatch.dev/changewatch/internal/routeset"
-	"changewatch.dev/changewatch/internal/shard"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -53,6 +53,8 @@ type member struct {
 	vps    []int
 	seq    uint64
 	random *rand.Rand
+	// longest is the longest that any entry has taken to apply.
+	longest time.Duration
 }
 
 func must[T any](v T, err error) T {
@@ -125,15 +127,23 @@ func (m *member) write(batch store.Batch, work func(kv.Writer)) {
 
 func (m *member) apply(e shard.Entry) (out shard.Outcome) {
 	data := must(codec.Marshal(e))
+	began := time.Now()
 	m.write(m.fleet.disk.Batch(), func(w kv.Writer) { out = must(m.Apply(data, w)).(shard.Outcome) })
+	m.longest = max(m.longest, time.Since(began))
+	for _, chore := range out.Chores { // a server does them beside its entries
+		chore()
+	}
 	check(out.Refused)
 	return out
 }
 
-func (m *member) save(vp int, now route.Time, results []probe.Result) []shard.Finding {
+func (m *member) batch(vp int, results []probe.Result) shard.Save {
 	m.seq++
-	batch := probe.Batch{Epoch: 1, Seq: m.seq, Results: results}
-	return m.apply(shard.Entry{Now: now, Saves: []shard.Save{{VP: m.fleet.net.VPs[vp].Name, Batch: batch}}}).Findings
+	return shard.Save{VP: m.fleet.net.VPs[vp].Name, Batch: probe.Batch{Epoch: 1, Seq: m.seq, Results: results}}
+}
+
+func (m *member) save(vp int, now route.Time, results []probe.Result) []shard.Finding {
+	return m.apply(shard.Entry{Now: now, Saves: []shard.Save{m.batch(vp, results)}}).Findings
 }
 
 func (m *member) vp(index int) *shard.VantagePoint { return m.VP(m.fleet.net.VPs[index].Name) }
@@ -246,4 +256,13 @@ func (m *member) measured(r route.Route, at route.Time, first, last int) *route.
 		}
 	}
 	return t
+}
+
+// reportLongest reports the longest entry since it was last called.
+func (f *fleet) reportLongest(name string) {
+	var longest time.Duration
+	for _, m := range f.shards {
+		longest, m.longest = max(longest, m.longest), 0
+	}
+	f.reportTime(name, longest)
 }

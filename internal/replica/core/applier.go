@@ -6,9 +6,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // Task is one step for a group's Applier: entries, a change of leadership, a checkpoint or a load.

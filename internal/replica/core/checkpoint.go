@@ -6,10 +6,10 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"changewatch.dev/changewatch/internal/codec"
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // slowFollowerKeeps is how many times longer entries are kept for a follower that is fetching them.
@@ -157,6 +157,7 @@ func (g *group) install(snapshot *pb.Snapshot) {
 	g.replace(s.Generation, s.Checkpoint)
 	g.know(s.Checkpoint.Members)
 	g.node.cfg.Log.Info("received a snapshot", "group", g.id, "index", s.Checkpoint.At.Index)
+	g.reads.askAgain()
 }
 
 // replace swaps the group's rows for another generation, and empties the log.

@@ -12,8 +12,9 @@ import (
 // Raft is ticked only while it leads. Its own election timer draws on the system's randomness; ours
 // follows the seed, and lets successors stand one after another, so that votes are seldom split.
 const (
-	forgetTicks   = 7  // of silence, after which a follower will vote for another
-	electionTicks = 10 // of silence, after which the first successor stands
+	forgetTicks   = 5  // of silence, after which a follower will vote for another
+	electionTicks = 7  // of silence, after which the first successor stands
+	ballotTicks   = 10 // that an election is given at least
 	rankTicks     = 3  // between one successor and the next
 	quorumTicks   = 15 // a leader that hears no majority for this long steps down
 	// backlogLimit is how many entries a server may have left to apply and still lead.
@@ -46,7 +47,7 @@ func (g *group) awaitElection() {
 	if g.raft.BasicStatus().Lead != raft.None {
 		return
 	}
-	g.silent, g.patience = 0, electionTicks+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
+	g.silent, g.patience = 0, ballotTicks+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
 	g.failed++
 }
 
@@ -74,7 +75,7 @@ func (g *group) tickFollower() {
 		patience = electionTicks + g.rank()*rankTicks
 	}
 	if !slices.Equal(g.members.Voters, []roster.ID{g.node.id}) && !g.able() {
-		patience += 2 * electionTicks
+		patience += 2 * ballotTicks
 	}
 	if g.silent >= patience {
 		g.stand()

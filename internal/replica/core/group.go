@@ -6,9 +6,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // group is this server's part in one Raft group. Every server has one for every group;
@@ -173,6 +173,8 @@ func (g *group) send(m *pb.Message) {
 		}
 	case m.GetType() == pb.MsgSnap:
 		g.node.work.Snapshots = append(g.node.work.Snapshots, g.node.packet(to.id, Packet{Messages: []Message{message}}))
+	case m.GetType() == pb.MsgHeartbeat && len(m.GetContext()) > 0 && g.wide():
+		to.round = &message
 	case m.GetType() != pb.MsgApp || g.onlyCommits(m):
 		g.vouch(m)
 		to.urgent = append(to.urgent, message)

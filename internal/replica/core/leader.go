@@ -119,6 +119,9 @@ func (g *group) tickLeader() {
 
 // able reports whether this server should lead the group. A leader that lags in applying holds up every server's reads.
 func (g *group) able() bool {
+	if g.lacksCatalog(outOfTouchTicks) {
+		return false // it would go by old rules and events
+	}
 	return g.node.able() && !g.node.stalled(g.applying) && g.loading == 0 && g.ballot.Commit <= g.applied+backlogLimit
 }
 

@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // MaxEntry is the size limit of one entry.

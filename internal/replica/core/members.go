@@ -7,10 +7,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"changewatch.dev/changewatch/internal/codec"
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // A change of a group's members is an entry of type EntryConfChangeV2, with the new voters as its context.
@@ -77,33 +77,45 @@ func (g *group) know(m *roster.Members) {
 	g.node.cfg.Log.Debug("members", "group", g.id, "index", m.Index, "voters", names(m.Voters), "outgoing", names(m.Outgoing), "learners", names(m.Learners))
 }
 
-// ChangeRoster proposes what change makes of the roster. It shows in Roster once it has committed.
-func (n *Node) ChangeRoster(change func(*roster.Roster) (*roster.Roster, error)) (*roster.Roster, error) {
+// ChangeRoster proposes what change makes of the roster, and returns the entry's place for Settled.
+func (n *Node) ChangeRoster(change func(*roster.Roster) (*roster.Roster, error)) (store.Position, error) {
 	if n.Term(roster.Catalog) == 0 {
-		return nil, ErrNotLeader
+		return store.Position{}, ErrNotLeader
 	}
 	g := n.groups[roster.Catalog]
 	if g.changePending() || g.members.Changing() {
-		return nil, ErrChanging
+		return store.Position{}, ErrChanging
 	}
 	next, err := change(g.members.Roster)
-	if err == nil {
-		g.proposeChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: store.Encode(next)})
+	if err == nil && !g.proposeChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: store.Encode(next)}) {
+		err = ErrChanging
 	}
-	return next, err
+	return g.log.last(), err
 }
 
-// ChangingRoster reports whether the catalog's leader has yet to apply the last change that it proposed.
-func (n *Node) ChangingRoster() bool { return n.groups[roster.Catalog].changePending() }
+// Settled reports whether the catalog has committed some entry at a proposal's place, and whether that is surely the proposal.
+func (n *Node) Settled(proposal store.Position) (settled, committed bool) {
+	g := n.groups[roster.Catalog]
+	if g.handed < proposal.Index {
+		return false, false
+	}
+	term, _ := g.log.Term(proposal.Index) // zero once it has left the log
+	return true, term == proposal.Term
+}
 
 func (g *group) changePending() bool { return g.applied < max(g.changeAt, g.members.Index) }
 
-func (g *group) proposeChange(change pb.ConfChangeI) {
+// proposeChange reports whether the change went into the log. While Raft may have an earlier one unapplied,
+// as a new leader may, it puts an empty entry in its place without a word.
+func (g *group) proposeChange(change pb.ConfChangeI) bool {
 	g.drain()
-	if g.raft.ProposeConfChange(change) == nil {
-		g.drain()
-		g.changeAt = g.log.last().Index
+	before := g.log.last()
+	if g.raft.ProposeConfChange(change) != nil {
+		return false
 	}
+	g.drain()
+	g.changeAt = g.log.last().Index
+	return g.changeAt > before.Index && g.log.cache[len(g.log.cache)-1].GetType() != pb.EntryNormal
 }
 
 // forgetLeavers takes a server off the roster once no group has it.
@@ -132,7 +144,7 @@ func (g *group) reshape() {
 	} else if id, ok := first(m.Learners, g.keepingUp); ok {
 		g.changeVoters(append(slices.Clone(m.Voters), id), single(pb.ConfChangeAddNode, id))
 	} else if id, ok := g.firstToGo(unwanted); ok && len(m.Learners) == 0 {
-		rest := slices.DeleteFunc(slices.Clone(m.Voters), func(other roster.ID) bool { return other == id })
+		rest := without(m.Voters, id)
 		g.changeVoters(rest, single(pb.ConfChangeRemoveNode, id))
 	}
 }

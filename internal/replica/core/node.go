@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // TickEvery is how often Tick should be called. Missed ticks should be skipped, not made up for:
@@ -59,7 +59,7 @@ type Limits struct {
 }
 
 // DefaultLimits suit a real server.
-var DefaultLimits = Limits{CheckpointBytes: 32 << 20, CheckpointTicks: 3000, KeepTicks: 900, CacheBytes: 2 << 20, MessageBytes: 1 << 20}
+var DefaultLimits = Limits{CheckpointBytes: 8 << 20, CheckpointTicks: 3000, KeepTicks: 900, CacheBytes: 2 << 20, MessageBytes: 1 << 20}
 
 // Node is one server's share of every group. It is not safe for concurrent use.
 // A method that cannot read the disk, or finds it impossible, panics with a Failure.
@@ -72,12 +72,16 @@ type Node struct {
 
 	founders     *roster.Roster
 	genesis      *roster.Genesis // nil until the cluster is founded or found
+	hold         *hold           // in place of genesis, while the disk may not be used
 	incarnations incarnations
 	unsaved      bool // genesis or incarnations changed since they were last written
 	groups       []*group
 	peers        []*peer
 
 	stopping     bool
+	slow         bool
+	pacing       bool
+	trusted      bool // during a hold
 	lastHandover int
 	writing      []int // when each unfinished write was issued
 	work         Work
@@ -107,7 +111,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		}
 		n.incarnations = saved.Incarnations
 		if saved.Genesis != nil {
-			if err := n.begin(saved.Genesis); err != nil {
+			if err := n.resume(saved); err != nil {
 				return nil, err
 			}
 		}
@@ -119,8 +123,8 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 
 // begin opens the groups, once the cluster is known.
 func (n *Node) begin(genesis *roster.Genesis) error {
-	if shards := len(genesis.Roster.Places) - 1; shards != n.cfg.Shards {
-		return fmt.Errorf("the cluster has %d shards, but this server was started with %d", shards, n.cfg.Shards)
+	if err := n.checkShards(genesis); err != nil {
+		return err
 	}
 	n.genesis, n.unsaved = genesis, true
 	n.save()
@@ -135,8 +139,26 @@ func (n *Node) begin(genesis *roster.Genesis) error {
 	return nil
 }
 
+func (n *Node) checkShards(genesis *roster.Genesis) error {
+	if shards := len(genesis.Roster.Places) - 1; shards != n.cfg.Shards {
+		return fmt.Errorf("the cluster has %d shards, but this server was started with %d", shards, n.cfg.Shards)
+	}
+	return nil
+}
+
+// Genesis returns how the cluster began, or nil if that is not known yet.
+func (n *Node) Genesis() *roster.Genesis {
+	if n.hold != nil {
+		return n.hold.genesis
+	}
+	return n.genesis
+}
+
 // Roster returns the newest roster heard of.
 func (n *Node) Roster() *roster.Roster {
+	if n.hold != nil {
+		return n.hold.roster
+	}
 	if n.genesis == nil {
 		return n.founders
 	}
@@ -193,8 +215,16 @@ func (n *Node) HandingOver() bool {
 	return slices.ContainsFunc(n.groups, func(g *group) bool { return g.handover != nil })
 }
 
+// SetSlow says whether this server responds so much more slowly than the others that they should lead in its place.
+func (n *Node) SetSlow(slow bool) {
+	if slow && !n.slow {
+		n.cfg.Log.Warn("this server is much slower than the others, so it hands over what it leads")
+	}
+	n.slow = slow
+}
+
 // able reports whether this server should lead anything.
-func (n *Node) able() bool { return !n.stopping && !n.stalled(n.writing) }
+func (n *Node) able() bool { return !n.stopping && !n.slow && !n.stalled(n.writing) }
 
 // stalled reports whether the oldest of some unfinished work, given by when it was issued, has taken too long.
 func (n *Node) stalled(issued []int) bool { return len(issued) > 0 && n.now-issued[0] >= stalledAfter }

@@ -27,6 +27,16 @@ type Packet struct {
 	Lane int `cbor:"-"`
 }
 
+// EntryBytes returns the size of the log entries in it.
+func (p *Packet) EntryBytes() (size int) {
+	for _, m := range p.Messages {
+		for _, e := range m.Raft.GetEntries() {
+			size += cost(e)
+		}
+	}
+	return size
+}
+
 // Message is one group's Raft message.
 type Message struct {
 	_     struct{} `cbor:",toarray"`
@@ -55,12 +65,13 @@ type peer struct {
 
 	urgent  []Message
 	appends []Message
+	round   *Message // the wide group's latest heartbeat for readers, whose answer also serves those before
 
 	heard     int     // when its last report came
 	report    *Report // its last report
 	answer    *Report // its last report from disk
 	answering bool    // our answer to it waits for the disk
-	foreign   bool    // it belongs to another cluster
+	misfit    string  // why it cannot be in one cluster with this server
 }
 
 // meet adds a roster's servers to the peers. None is ever dropped: one that has left may still be asked for its vote.
@@ -94,10 +105,10 @@ func (n *Node) Name(id roster.ID) string {
 
 // Cluster returns the cluster's id, or zero if it is not known yet.
 func (n *Node) Cluster() uint64 {
-	if n.genesis == nil {
-		return 0
+	if genesis := n.Genesis(); genesis != nil {
+		return genesis.Cluster
 	}
-	return n.genesis.Cluster
+	return 0
 }
 
 func (n *Node) packet(to roster.ID, p Packet) *Packet {
@@ -109,6 +120,10 @@ func (n *Node) send(to roster.ID, p Packet) { n.work.Packets = append(n.work.Pac
 
 // post packs the messages that wait for a peer. All groups' heartbeats share one packet.
 func (n *Node) post(p *peer) {
+	n.work.Round = n.work.Round || p.round != nil
+	if p.round != nil && !n.pacing {
+		p.urgent, p.round = append(p.urgent, *p.round), nil
+	}
 	if len(p.urgent) > 0 {
 		n.send(p.id, Packet{Messages: p.urgent})
 	}
@@ -146,11 +161,20 @@ func (n *Node) Receive(packet *Packet) {
 // admit learns a packet's incarnations. It returns the sender, or nil if the packet must be ignored.
 func (n *Node) admit(packet *Packet) *peer {
 	from := n.peer(packet.From)
-	if from == nil || packet.To != n.id {
+	if packet.To != n.id {
 		return nil
 	}
-	from.foreign = packet.Cluster != 0 && n.genesis != nil && packet.Cluster != n.Cluster()
-	if from.foreign {
+	if packet.Cluster != 0 && n.Cluster() != 0 && packet.Cluster != n.Cluster() {
+		if n.refuseClaim(packet); from != nil {
+			n.setMisfit(from, "belongs to another cluster than this server's data does. Check the addresses and the data directories of both.")
+		}
+		return nil
+	}
+	if from == nil {
+		return nil
+	}
+	if from.misfit = ""; n.hold != nil {
+		n.weigh(packet)
 		return nil
 	}
 	n.learn(packet.Incarnations)

@@ -17,6 +17,8 @@ const (
 	readRetryTicks = 2
 	// lagLimit is how many entries a copy may have left to apply and still be read: half a second of a busy shard's.
 	lagLimit = 25
+	// outOfTouchTicks outlasts an election. Others are told in half the time, so that when all have lost the catalog none yields.
+	outOfTouchTicks = 20
 )
 
 // reads batches a group's readers into numbered rounds of Raft's ReadIndex.
@@ -26,9 +28,20 @@ type reads struct {
 	askedAt                 int
 	askedOf                 roster.ID
 	waiting                 []answeredRound // for the applier
+	// served is the latest round released. Some reader has waited since owedSince, if wanted is above that.
+	served    uint64
+	owedSince int
 }
 
 type answeredRound struct{ round, index uint64 }
+
+// askAgain voids the rounds under way. A snapshot's rows are as new as its sender's, and may name what its checkpoint
+// does not have yet. Only an index that is asked for afterwards is sure to cover them.
+func (r *reads) askAgain() {
+	if r.waiting, r.answered = nil, r.asked; r.wanted > r.served {
+		r.wanted = r.asked + 1
+	}
+}
 
 // Read asks for a group's machine to be brought up to date. The ticket will come in a Readable,
 // or be passed by one, once a majority has been heard. Before the cluster is found it returns ErrNotHosted.
@@ -37,6 +50,9 @@ func (n *Node) Read(id roster.Group) (ticket uint64, err error) {
 		return 0, ErrNotHosted
 	}
 	r := &n.groups[id].reads
+	if r.wanted <= r.served {
+		r.owedSince = n.now
+	}
 	r.wanted = r.asked + 1
 	return r.wanted, nil
 }
@@ -60,6 +76,13 @@ func (g *group) askIndex() {
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(g.readPrefix(), r.asked))
 	}
 }
+
+// wide reports whether this is the catalog of a large cluster. Raft sends every member a heartbeat for each
+// request of each member, so its leader's work would grow with the square of the cluster.
+func (g *group) wide() bool { return g.id == roster.Catalog && len(g.members.Voters) > 5 }
+
+// Pace says whether Flush should keep back the heartbeats that confirm a wide group's reads, so that later reads share them.
+func (n *Node) Pace(on bool) { n.pacing = on }
 
 // vouch adds this server's term to its own request for an index, in a field that Raft leaves unused there.
 func (g *group) vouch(m *pb.Message) {
@@ -92,7 +115,7 @@ func (n *Node) Lags(id roster.Group) bool {
 		return false
 	}
 	g := n.groups[id]
-	return !g.recovered || g.behind(lagLimit)
+	return !g.recovered || n.slow || g.behind(lagLimit)
 }
 
 // readPrefix tells this run's rounds from an earlier run's.
@@ -115,5 +138,13 @@ func (g *group) gotIndexes(states []raft.ReadState) {
 func (g *group) releaseReads() {
 	for r := &g.reads; len(r.waiting) > 0 && g.loading == 0 && r.waiting[0].index <= g.applied; r.waiting = r.waiting[1:] {
 		g.node.work.Reads = append(g.node.work.Reads, Readable{g.id, r.waiting[0].round})
+		r.served, r.owedSince = r.waiting[0].round, g.node.now
 	}
+}
+
+// lacksCatalog reports whether, for a shard, readers here have waited so many ticks for the catalog:
+// its leader cannot be reached, or the copy here lags.
+func (g *group) lacksCatalog(ticks int) bool {
+	r := &g.node.groups[roster.Catalog].reads
+	return g.id != roster.Catalog && r.wanted > r.served && g.node.now-r.owedSince >= ticks && g.node.Hosts(roster.Catalog)
 }

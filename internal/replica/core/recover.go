@@ -73,7 +73,7 @@ func (n *Node) learn(theirs incarnations) {
 			continue
 		}
 		if p := n.peer(i.Server); p != nil {
-			p.urgent, p.appends, p.report = nil, nil, nil
+			p.urgent, p.appends, p.round, p.report = nil, nil, nil, nil
 		}
 		for _, g := range n.groups {
 			g.discount(i.Server)
@@ -158,6 +158,11 @@ func (n *Node) answerOf(id roster.ID) *Report {
 // Trust ends the wait for servers that have not answered. The operator vouches that this
 // server's disk is the one it last ran with; if it is not, acknowledged data may be lost.
 func (n *Node) Trust() {
+	// A server that shows itself to be of another cluster or release is not lost.
+	if h := n.hold; h != nil && n.misfit() == nil {
+		h.outdated, h.strangers, n.trusted = nil, nil, true
+		n.endHold()
+	}
 	for _, g := range n.groups {
 		if s := g.survey(); !g.recovered {
 			n.cfg.Log.Warn("trusting this disk", "group", g.id, "unheard", n.names(s.missing))
@@ -167,7 +172,7 @@ func (n *Node) Trust() {
 }
 
 func (n *Node) recover() {
-	if n.genesis == nil {
+	if n.Genesis() == nil {
 		n.found()
 	}
 	for _, g := range n.groups {

@@ -52,7 +52,7 @@ func (n *Node) report() *Report {
 		r.Groups[i] = GroupReport{
 			Term: g.ballot.Term, Last: g.log.last(), Applied: g.applied, Known: g.record.Known,
 			Proposed: g.log.proposedAfter(g.record.Known.Index),
-			Whole:    g.whole(), Leading: g.leading != 0, Able: g.whole() && g.able(),
+			Whole:    g.whole(), Leading: g.leading != 0, Able: g.whole() && g.able() && !g.lacksCatalog(outOfTouchTicks/2),
 		}
 		r.Busy = r.Busy || g.phase() == CatchingUp
 	}

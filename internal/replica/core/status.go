@@ -65,6 +65,9 @@ func (n *Node) Status() Status {
 	if n.genesis == nil {
 		missing, s.Groups = n.unheardFounders(), WaitingGroups(n.cfg.Shards)
 	}
+	if n.hold != nil {
+		missing = slices.Concat(n.hold.strangers, n.hold.outdated)
+	}
 	for _, g := range n.groups {
 		s.Groups = append(s.Groups, g.status())
 		if !g.recovered {
@@ -159,10 +162,11 @@ func (n *Node) advice(s Status) string {
 	}
 	behind := count(func(g GroupStatus) bool { return g.Phase == CatchingUp || g.Phase == Waiting })
 	leaderless := count(func(g GroupStatus) bool { return g.Leader == "" })
-	foreign := slices.IndexFunc(n.peers, func(p *peer) bool { return p.foreign })
-	switch {
-	case foreign >= 0 && waiting != "":
-		return fmt.Sprintf("%s belongs to another cluster than this server's data does. Check the addresses and the data directories of both.", n.peers[foreign].name)
+	switch misfit := n.misfit(); {
+	case misfit != nil && waiting != "":
+		return misfit.name + " " + misfit.misfit
+	case n.hold != nil:
+		return n.holdAdvice()
 	case n.genesis == nil && waiting != "":
 		return fmt.Sprintf("This server has no data, and has not heard from %s. A new cluster starts once all its servers are up. To join a running one, add this server to it.", waiting)
 	case n.genesis == nil:

@@ -1,9 +1,9 @@
 package core
 
 import (
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // Work is what the node wants done. Its parts may be done at the same time, and take as long as they need.
@@ -18,6 +18,8 @@ type Work struct {
 	Tasks []*Task
 	// Reads have become safe.
 	Reads []Readable
+	// Round means that heartbeats were waiting which Pace keeps back, if it is on.
+	Round bool
 }
 
 // Write is a change to the disk, and what waits for it.

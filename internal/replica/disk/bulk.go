@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -15,8 +16,12 @@ import (
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
-// ingestFrom is the size from which a bulk write goes round the write-ahead log.
-const ingestFrom = 2 << 20
+const (
+	// ingestFrom is the size from which a bulk write goes round the write-ahead log.
+	ingestFrom = 2 << 20
+	// flushWait bounds its wait for a flush, since under heavy writes one is always running.
+	flushWait = 3 * time.Second
+)
 
 // Bulk implements store.Disk. A large one is written as a table file and handed to Pebble whole,
 // so the Raft log's syncs do not wait behind it.
@@ -84,11 +89,22 @@ func (b *bulk) ingest() (err error) {
 	if err := errors.Join(b.fill(table), table.Close()); err != nil {
 		return err
 	}
+	d.ingesting.Lock()
+	defer d.ingesting.Unlock()
+	d.awaitFlushes()
 	// The table is durable at once, so the writes before it must be too.
 	if err := d.db.LogData(nil, pebble.Sync); err != nil {
 		return err
 	}
 	return d.db.Ingest(context.Background(), []string{path})
+}
+
+// awaitFlushes waits until Pebble has just the one memtable. A table that overlaps a memtable joins their queue,
+// and starts a new one. A few in a row would fill the queue, and that stops every write until it is flushed.
+func (d *Disk) awaitFlushes() {
+	for began := time.Now(); d.db.Metrics().MemTable.Count > 1 && time.Since(began) < flushWait; {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // fill writes the changes in key order. A table's range deletions do not cover its own rows.

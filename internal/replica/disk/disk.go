@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,20 +26,42 @@ type Disk struct {
 	db      *pebble.DB
 	options *pebble.Options
 	dir     string
+	files   *receiptFS
 	fail    func(error)
 	tables  atomic.Uint64 // how many were made for ingestion
+	// ingesting is held from the wait for a flush until a table is handed over.
+	ingesting sync.Mutex
 
 	mu     sync.Mutex
 	closed bool
 	users  sync.WaitGroup
 }
 
-// Open opens the database in dir, or makes one. Every failure after that goes to fail, which must stop
-// the server: Pebble cannot go on after a failed write, so calls under way may never return.
+// Open opens the database in dir, or makes one. It refuses a damaged one, and leaves that as it is.
+// Every later failure goes to fail, which must stop the server: Pebble cannot go on after a failed write,
+// so calls under way may never return.
 func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, error) {
+	return openWith(fs, dir, log, fail, (*Disk).openToWrite)
+}
+
+// OpenToRead is Open for a database that must not be changed. Of a damaged one it shows what it can, with a warning.
+func OpenToRead(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, error) {
+	return openWith(fs, dir, log, fail, func(d *Disk) (err error) {
+		d.options.ReadOnly = true
+		if d.db, err = pebble.Open(dir, d.options); err != nil {
+			return err
+		}
+		if _, err := verify(fs, dir); err != nil {
+			log.Warn("the directory is damaged, so data that was acknowledged may be missing", "cause", err)
+		}
+		return nil
+	})
+}
+
+func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB func(*Disk) error) (*Disk, error) {
 	opened := make(chan error, 1)
 	var open atomic.Bool
-	d := &Disk{dir: dir}
+	d := &Disk{dir: dir, files: &receiptFS{FS: fs, dir: dir}}
 	d.fail = func(err error) {
 		if !open.Load() {
 			select {
@@ -49,7 +72,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 		fail(Explain(dir, err))
 	}
 	d.options = &pebble.Options{
-		FS: fs, Logger: logger{log, d.fail},
+		FS: d.files, Logger: logger{log, d.fail},
 		// The first format in which a damaged write-ahead log can be told from one cut short by a crash.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		// Pebble takes the memtables, of which it keeps two or three, out of the cache's size.
@@ -64,24 +87,61 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, err
 		},
 	}
 	d.options.EnsureDefaults()
-	go func() { opened <- d.open() }()
+	go func() {
+		var err error
+		defer func() { opened <- err }()
+		defer catch(&err)
+		err = openDB(d)
+	}()
 	if err := <-opened; err != nil {
 		return nil, Explain(dir, err)
 	}
+	d.reader = reader{d, d.db}
 	open.Store(true)
 	return d, nil
 }
 
-func (d *Disk) open() (err error) {
-	defer catch(&err)
-	if d.db, err = pebble.Open(d.dir, d.options); err != nil {
+func (d *Disk) openToWrite() (err error) {
+	fs := d.files.FS
+	if err := makeDir(fs, d.dir); err != nil {
 		return err
 	}
-	d.reader = reader{d, d.db}
-	if err := d.options.FS.RemoveAll(d.stagingDir()); err != nil {
+	// A running server's files change, and would seem damaged.
+	if d.options.Lock, err = pebble.LockDirectory(d.dir, fs); err != nil {
 		return err
 	}
-	return d.options.FS.MkdirAll(d.stagingDir(), 0o750)
+	if d.files.receipts, err = verify(fs, d.dir); err == nil {
+		d.db, err = pebble.Open(d.dir, d.options)
+	}
+	if err != nil {
+		return errors.Join(err, d.release())
+	}
+	if err := fs.RemoveAll(d.stagingDir()); err != nil {
+		return err
+	}
+	return fs.MkdirAll(d.stagingDir(), 0o750)
+}
+
+// makeDir makes a directory that outlasts a power loss. Pebble does so only for one that it has made itself.
+func makeDir(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) || fs.PathDir(dir) == dir {
+		return nil // any trouble shows when it is locked
+	}
+	if err := makeDir(fs, fs.PathDir(dir)); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	return syncDir(fs, fs.PathDir(dir))
+}
+
+func (d *Disk) release() error {
+	err := d.files.close()
+	if d.options.Lock != nil {
+		err = errors.Join(err, d.options.Lock.Close())
+	}
+	return err
 }
 
 // Explain adds to a storage error what the operator should do.
@@ -89,8 +149,9 @@ func Explain(dir string, err error) error {
 	if errors.Is(err, syscall.EAGAIN) { // from locking the directory
 		return fmt.Errorf("%s is in use by a running server", dir)
 	}
-	if pebble.IsCorruptionError(err) {
-		return fmt.Errorf("a file in %s is damaged: %w. Move that directory aside and start this server again: it will copy its data from the others", dir, err)
+	if isDamage(err) {
+		return fmt.Errorf("the data in %s is damaged: %w. If the cluster has other servers, move that directory aside and start this one again: "+
+			"it will copy its data from them. If not, restore a backup, or make one of what can still be read with `changewatch salvage`", dir, err)
 	}
 	return fmt.Errorf("cannot use the data in %s: %w. If the disk is full or failing, put that right and start this server again: nothing that was acknowledged is lost", dir, err)
 }
@@ -101,7 +162,7 @@ func (d *Disk) Close() error {
 	d.closed = true
 	d.mu.Unlock()
 	d.users.Wait()
-	return d.db.Close()
+	return errors.Join(d.db.Close(), d.release())
 }
 
 // Bytes returns the size of the database's files.

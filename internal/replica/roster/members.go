@@ -33,6 +33,9 @@ type Genesis struct {
 	Roster  *Roster `cbor:"2,keyasint"`
 	// Restored is set if the cluster began from a backup, so that no group may begin empty.
 	Restored bool `cbor:"3,keyasint,omitempty"`
+	// Lineage is zero until a restore starts a new one. Credentials hold only within theirs,
+	// since a backup cannot know which were revoked after it.
+	Lineage uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Members returns a group's first configuration.

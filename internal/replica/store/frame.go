@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -57,6 +58,12 @@ func ReadFrame(r io.Reader) ([]byte, error) {
 		return nil, errors.New("the data is damaged: wrong checksum")
 	}
 	return data, nil
+}
+
+// HasFrame reports whether ReadFrame would return without waiting.
+func HasFrame(r *bufio.Reader) bool {
+	header, _ := r.Peek(min(r.Buffered(), 8)) // what is buffered is there
+	return len(header) == 8 && int64(r.Buffered()-8) >= int64(binary.BigEndian.Uint32(header))
 }
 
 // checksum covers the length too, so that a run of zeros is not an empty frame.

@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // Ballot is Raft's hard state.

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // Rows names one generation of one group's rows.

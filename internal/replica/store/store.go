@@ -15,13 +15,22 @@ import (
 	"errors"
 	"fmt"
 
-	"changewatch.dev/changewatch/internal/codec"
-	"changewatch.dev/changewatch/internal/kv"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
-// Format is the version of this layout, of snapshots and of backups.
-const Format = 1
+// Format is the version of all that a disk or a backup holds, the machines' rows and entries included.
+// This layout is the same in every one so far, and each machine reads its own earlier rows.
+const Format = 2
+
+// CheckFormat refuses what a later release stored.
+func CheckFormat(what string, format int) error {
+	if format < 1 || format > Format {
+		return fmt.Errorf("the %s has format %d, and this build reads formats 1 to %d", what, format, Format)
+	}
+	return nil
+}
 
 // Disk is an ordered key-value store. A crash keeps the batches up to some point
 // at or after the last one that was synced.
@@ -105,13 +114,13 @@ func groupKey(kind byte, g roster.Group) []byte {
 // ReadServer returns the disk's Server record, or nil if the disk is empty.
 func ReadServer(r kv.Reader) (*Server, error) {
 	s, err := read[Server](r, serverKey)
-	if s != nil && s.Format != Format {
-		return nil, fmt.Errorf("the data has format %d, and this build reads format %d", s.Format, Format)
+	if s == nil {
+		return nil, err
 	}
-	if s != nil && s.Restoring {
+	if s.Restoring {
 		return nil, errors.New("a restore into this directory did not finish: delete it and restore again")
 	}
-	return s, err
+	return s, CheckFormat("data", s.Format)
 }
 
 // Write stores s.

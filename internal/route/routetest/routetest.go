@@ -15,7 +15,8 @@ func Hop(letter byte) route.Addr {
 	return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, letter}))
 }
 
-// Route reads a letter for each hop. A final '.' says that it reached its destination, and '!' that it went dark.
+// Route reads a letter for each hop. A final '.' says that it reached its destination, '!' that it went dark,
+// and '#' that it was refused.
 func Route(letters string) route.Route {
 	var r route.Route
 	for _, c := range []byte(letters) {
@@ -24,6 +25,8 @@ func Route(letters string) route.Route {
 			r.Stop = route.Reached
 		case '!':
 			r.Stop = route.Dark
+		case '#':
+			r.Stop = route.Unreachable
 		default:
 			r.Hops = append(r.Hops, Hop(c))
 		}

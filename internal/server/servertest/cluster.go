@@ -7,13 +7,15 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
-	"changewatch.dev/changewatch/internal/auth"
+	"changewatch.dev/changewatch/internal/loopback"
 	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/auth"
 )
 
 // patience bounds a wait that should take a few seconds. It only keeps a broken test from hanging.
@@ -50,7 +52,10 @@ func Start(t TB, n int, base server.Config) *Cluster {
 // Plan gives n servers their addresses and directories, and starts none. Unless base says, there are 4 shards.
 func Plan(t TB, n int, base server.Config) *Cluster {
 	c := &Cluster{t: t}
-	base.Shards, base.Log = cmp.Or(base.Shards, 4), cmp.Or(base.Log, slog.New(slog.DiscardHandler))
+	base.Shards = cmp.Or(base.Shards, 4)
+	if base.Log == nil {
+		base.Log = failOnPanic(t)
+	}
 	for range n {
 		c.add(base)
 	}
@@ -61,8 +66,21 @@ func Plan(t TB, n int, base server.Config) *Cluster {
 	return c
 }
 
+// failOnPanic returns a log that fails the test if a server has had a panic, which it would otherwise outlive unseen.
+func failOnPanic(t TB) *slog.Logger {
+	var logged strings.Builder
+	t.Cleanup(func() {
+		for line := range strings.Lines(logged.String()) {
+			if strings.Contains(line, " panic=") {
+				t.Fatalf("%s", strings.ReplaceAll(line, `\n`, "\n"))
+			}
+		}
+	})
+	return slog.New(slog.NewTextHandler(&logged, &slog.HandlerOptions{Level: slog.LevelError}))
+}
+
 func (c *Cluster) add(cfg server.Config) int {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", FreeAddress(c.t))
 	c.check(err)
 	i := len(c.configs)
 	cfg.Dir, cfg.Listener, cfg.Listen = c.t.TempDir(), listener, listener.Addr().String()
@@ -81,6 +99,9 @@ func (c *Cluster) Join() int {
 
 // Config returns how a server is set up.
 func (c *Cluster) Config(i int) server.Config { return c.configs[i] }
+
+// Configure changes how a server is set up, from its next start.
+func (c *Cluster) Configure(i int, change func(*server.Config)) { change(&c.configs[i]) }
 
 // Run starts a server that is not running.
 func (c *Cluster) Run(i int) {
@@ -128,6 +149,16 @@ func (c *Cluster) check(err error) {
 	if err != nil {
 		c.t.Fatalf("test cluster: %v", err)
 	}
+}
+
+// FreeAddress returns a loopback address that nothing else takes until the test ends, even while no one listens on it.
+func FreeAddress(t TB) string {
+	address, claim, err := loopback.Claim()
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	t.Cleanup(func() { claim.Close() })
+	return address
 }
 
 // Await waits until done returns true.

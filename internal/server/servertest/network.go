@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/lease"
-	"changewatch.dev/changewatch/internal/link"
-	"changewatch.dev/changewatch/internal/probe"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/wire"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // The toy network has Dests destinations. Paths to the even ones cross West, or Bypass while that is down.
@@ -31,8 +31,16 @@ type Network struct {
 	WestDown atomic.Bool
 	// Orders counts the orders carried out.
 	Orders atomic.Int64
-	// Away holds the vantage points whose probers make no calls, and Mute those that call but carry out no orders.
-	Away, Mute sync.Map
+	// Mute holds the vantage points whose probers call, but carry out no orders.
+	Mute sync.Map
+	// turns holds a lock for each vantage point, which its prober has from a call until the orders are carried out.
+	turns map[route.VP]*sync.Mutex
+}
+
+// Away stops a vantage point's prober until back is called. It measures nothing once Away has returned.
+func (n *Network) Away(vp route.VP) (back func()) {
+	n.turns[vp].Lock()
+	return sync.OnceFunc(n.turns[vp].Unlock)
 }
 
 // Dest returns the address of a destination.
@@ -51,16 +59,31 @@ func (n *Network) route(dest route.Addr) route.Route {
 	return route.Route{Hops: []route.Addr{addr("10.0.0.1"), addr("198.51.100.1"), addr(core), addr(edge), dest}, Stop: route.Reached}
 }
 
+// timed gives each hop 4 ms more than the one before, and Bypass 2 ms on top.
+func timed(r route.Route, at route.Time) route.Trace {
+	t, rtt := route.Trace{Route: r, At: at}, time.Duration(0)
+	for _, hop := range r.Hops {
+		if rtt += 4 * time.Millisecond; hop == addr(Bypass) {
+			rtt += 2 * time.Millisecond
+		}
+		t.Details = append(t.Details, route.Detail{RTT: rtt})
+	}
+	return t
+}
+
 // Probe imports the routes of the vantage points, and serves their orders until the test ends.
 func (c *Cluster) Probe(vps ...route.VP) *Network {
-	n := &Network{}
+	n := &Network{turns: map[route.VP]*sync.Mutex{}}
+	for _, vp := range vps {
+		n.turns[vp] = &sync.Mutex{}
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var probers sync.WaitGroup
 	c.t.Cleanup(func() { cancel(); probers.Wait() })
 	for _, vp := range vps {
 		req := &api.ImportRequest{}
 		for i := range Dests {
-			trace := route.Trace{Route: n.route(addr(Dest(i))), At: route.TimeOf(time.Now().Add(-time.Hour))}
+			trace := timed(n.route(addr(Dest(i))), route.TimeOf(time.Now().Add(-time.Hour)))
 			req.Records = append(req.Records, wire.Record(route.Record{VP: vp, Dest: addr(Dest(i)), Trace: trace, OwnFlow: true}))
 		}
 		_, err := c.Client.Import(ctx, req)
@@ -78,25 +101,28 @@ func (c *Cluster) Probe(vps ...route.VP) *Network {
 func (n *Network) serve(ctx context.Context, vp route.VP, line *link.Prober) {
 	start, holder := time.Now(), lease.NewHolder(vp, probe.Process{Nonce: 1}, 0)
 	var unsaved []probe.Batch
-	for seq := uint64(1); ctx.Err() == nil; time.Sleep(probe.SyncEvery) {
-		if _, away := n.Away.Load(vp); away {
-			continue
-		}
+	seq := uint64(1)
+	call := func() {
+		n.turns[vp].Lock()
+		defer n.turns[vp].Unlock()
 		req := holder.Request(time.Since(start))
 		req.Batches, req.InHand = unsaved, &probe.InHand{}
 		reply, err := line.Sync(ctx, &req)
 		if err != nil {
-			continue
+			return
 		}
 		unsaved = slices.DeleteFunc(unsaved, func(b probe.Batch) bool { return slices.Contains(reply.Acked, b.ID()) })
 		if _, mute := n.Mute.Load(vp); !holder.Accept(time.Since(start), reply) || mute || len(reply.Orders) == 0 {
-			continue
+			return
 		}
 		batch := probe.Batch{Epoch: holder.Epoch(), Seq: seq}
 		for _, o := range reply.Orders {
 			batch.Results = append(batch.Results, n.carryOut(o, holder.Now(time.Since(start))))
 		}
 		unsaved, seq = append(unsaved, batch), seq+1
+	}
+	for ; ctx.Err() == nil; time.Sleep(probe.SyncEvery) {
+		call()
 	}
 }
 
@@ -106,7 +132,7 @@ func (n *Network) carryOut(o probe.Order, now route.Time) probe.Result {
 	if o.Kind == probe.Check {
 		result.TTL, result.Hop = o.TTLs[0], r.Expect(int(o.TTLs[0]))
 	} else {
-		result.Trace = &route.Trace{Route: r, At: now}
+		result.Trace = new(timed(r, now))
 	}
 	return result
 }

@@ -1,54 +1,81 @@
 // Events as a table, and on a timeline.
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
-import { ago, count, lasted, millis, number, percent, short, verified, when } from "../format";
-import type { Event, ListEventsResponse } from "../messages";
-import { eventLink } from "../router";
+import { count, lasted, millis, number, percent, period, roundsHit, short, verified } from "../format";
+import type { Event } from "../messages";
+import { eventLink, type Params } from "../router";
 import { Rule, scale, TimeAxis } from "./axis";
-import { Near } from "./summary";
-import { Empty, EventBadges, Meter, Sized, statusName, Table } from "./ui";
+import { Harmed, Where } from "./summary";
+import { EventBadges, Sized, statusName, Table, type Column } from "./ui";
 
 const size = (e: Event) => e.tally?.reported ?? 0;
 
-export function EventTable({ events, asOf }: { events: Event[]; asOf?: Timestamp }) {
+/** The params that open an event, or one of its paths, at the last round that moved any path that was asked about. */
+export function lastHit(e: Event): Params {
+  const round = roundsHit(e).at(-1)?.number ?? e.round;
+  return { round: round === e.round ? undefined : String(round) };
+}
+
+/** How many rounds a row lists before it folds the others away. */
+const roundsShown = 3;
+
+function Times({ event, counted }: { event: Event; counted: boolean }) {
+  const rounds = roundsHit(event).toReversed();
+  const lines = rounds.map((r) => (
+    <div>
+      {period(r)}
+      {counted && rounds.length > 1 && <span class="faint">, {count(r.paths ?? 0, "path")}</span>}
+    </div>
+  ));
+  return (
+    <>
+      {lines.length ? lines.slice(0, roundsShown) : period(event)}
+      {lines.length > roundsShown && (
+        <details>
+          <summary>{count(lines.length - roundsShown, "earlier round")}</summary>
+          {lines.slice(roundsShown)}
+        </details>
+      )}
+    </>
+  );
+}
+
+/** With only, the events were listed under that filter, and each leads to the paths that it picks. */
+export function EventTable({ events, asOf, only }: { events: Event[]; asOf?: Timestamp; only?: string }) {
+  const href = (e: Event) => eventLink(e.id, only ? { only, ...lastHit(e), show: "paths" } : {});
+  const whole: Column<Event>[] = [
+    { head: "Lasted", cell: (e) => lasted(e, asOf), class: "num" },
+    { head: "Verified", cell: (e) => percent(verified(e), size(e)), class: "num" },
+  ];
   return (
     <Table
       rows={events}
       keyOf={(e) => e.id}
       columns={[
-        { head: "Event", cell: (e) => <a href={eventLink(e.id)}>Event {String(e.id)}</a> },
-        { head: "Status", cell: (e) => <EventBadges event={e} /> },
-        { head: "Near", cell: (e) => <Near event={e} />, class: "fill wrap" },
-        { head: "Paths", cell: (e) => <b>{number(size(e))}</b>, class: "num" },
-        { head: "Vantage points", cell: (e) => e.tally?.vantagePoints, class: "num" },
+        { head: "Event", cell: (e) => <a href={href(e)}>Event {String(e.id)}</a>, plain: true },
+        { head: "Status", cell: (e) => <EventBadges event={e} />, plain: true },
+        { head: "Effect", cell: (e) => <Harmed effect={e.effect} />, plain: true },
+        { head: "Paths", cell: (e) => <b>{number((only && roundsHit(e).at(-1)?.paths) || size(e))}</b>, class: "num" },
         {
-          head: "Verified",
+          head: "Where",
           cell: (e) => (
-            <span class="gauge">
-              <Meter part={verified(e)} whole={size(e)} /> {percent(verified(e), size(e))}
-            </span>
+            <>
+              <Where event={e} />
+              <div class="faint">
+                {!only && !!e.effect?.hit.length && `Hits ${e.effect.hit.map((share) => share.name).join(", ")}`}
+              </div>
+            </>
           ),
+          class: "fill wrap",
+          plain: true,
         },
-        { head: "Began (UTC)", cell: (e) => when(e.beganAt) },
-        { head: "Lasted", cell: (e) => lasted(e, asOf), class: "num" },
+        { head: "When (UTC)", cell: (e) => <Times event={e} counted={!!only} />, plain: true },
+        ...(only ? [] : whole),
       ]}
     />
   );
 }
 
-/** Says what a lack of events is worth. */
-export function NoEvents({ list: { coverage: c, asOf } }: { list: ListEventsResponse }) {
-  if (!c) return <Empty>No events.</Empty>;
-  if (!c.paths) return <Empty>No tracked path matches, so nothing could have been seen.</Empty>;
-  return (
-    <Empty>
-      No events. Of the {count(c.paths, "path")} that match, {number(c.checkedLastMinute)} were checked in the last minute,{" "}
-      {number(c.checkedLastHour)} in the last hour and {number(c.checkedLastDay)} in the last day. Oldest check:{" "}
-      {ago(c.oldestCheck, asOf)}.
-    </Empty>
-  );
-}
-
-/** Each event is a bar from its beginning to its end, the higher the more paths it moved. */
+/** Each round of an event is a bar from its beginning to its end, the higher the more paths it moved. */
 export function Timeline({ events, from, to }: { events: Event[]; from: number; to: number }) {
   const decades = Math.max(3, ...events.map((e) => Math.ceil(Math.log10(size(e) + 1))));
   const draw = (width: number) => {
@@ -64,11 +91,14 @@ export function Timeline({ events, from, to }: { events: Event[]; from: number; 
         {events
           .toSorted((a, b) => size(a) - size(b))
           .map((e, rank) => {
-            const [level, start, end] = [Math.log10(Math.max(1, size(e))), at(millis(e.beganAt)), at(millis(e.closedAt) || to)];
+            const [level, end] = [Math.log10(Math.max(1, size(e))), at(millis(e.closedAt) || to)];
+            const rounds = (e.rounds.length ? e.rounds : [e]).filter(
+              (r) => (millis(r.closedAt) || to) >= from && millis(r.beganAt) <= to,
+            );
             return (
               <a key={e.id} href={eventLink(e.id)} tabindex={-1} class={`bar ${e.maintenance ? "planned" : statusName(e)}`}>
                 <title>{`Event ${e.id}, ${statusName(e)}: ${count(size(e), "path")}`}</title>
-                {e.round > 1 && <line class="earlier" x1={at(millis(e.firstSeen))} x2={start} y1={y(level)} y2={y(level)} />}
+                {e.round > 1 && <line class="earlier" x1={at(millis(e.firstSeen))} x2={end} y1={y(level)} y2={y(level)} />}
                 {rank === events.length - 1 && (
                   <text
                     x={Math.max(end, left + 180)}
@@ -76,7 +106,15 @@ export function Timeline({ events, from, to }: { events: Event[]; from: number; 
                     text-anchor="end"
                   >{`Event ${e.id}: ${count(size(e), "path")}`}</text>
                 )}
-                <line x1={start} x2={end} y1={y(level)} y2={y(level)} stroke-width={4 + level} />
+                {rounds.map((r) => (
+                  <line
+                    x1={at(millis(r.beganAt))}
+                    x2={at(millis(r.closedAt) || to)}
+                    y1={y(level)}
+                    y2={y(level)}
+                    stroke-width={4 + level}
+                  />
+                ))}
               </a>
             );
           })}

@@ -2,7 +2,7 @@
 import { ConnectError } from "@connectrpc/connect";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { api, explain, type PathQuery } from "../api";
-import { short, stateName, words } from "../format";
+import { number, stateName, words } from "../format";
 import { Stop, type Path, type Route } from "../messages";
 
 /** A spreadsheet would run a cell that begins like a formula. */
@@ -11,37 +11,47 @@ function cell(text: string): string {
   return /[",\n\r]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
 }
 
+const header = "vantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence,predicted_choices";
+
 function row(p: Path, hopTable: string[]): string {
-  const route = (r?: Route) => (r ? [r.hopRefs.map((ref) => hopTable[ref]).join(" "), words(Stop[r.stop])] : ["", ""]);
+  const hops = (refs: number[], between: string) => refs.map((ref) => hopTable[ref]).join(between);
+  const route = (r?: Route) => (r ? [hops(r.hopRefs, " "), words(Stop[r.stop])] : ["", ""]);
   const evidence = !p.newRoute ? "" : p.newRoute.predicted ? "predicted" : "measured";
-  return (
-    [p.vantagePoint, p.destination, stateName(p.state), ...route(p.oldRoute), ...route(p.newRoute), evidence]
-      .map(cell)
-      .join(",") + "\r\n"
-  );
+  const choices =
+    p.newRoute?.choices.map((c) => `${c.ttl}=${hops([p.newRoute!.hopRefs[c.ttl - 1]!, ...c.otherRefs], "|")}`).join(" ") ?? "";
+  const cells = [
+    p.vantagePoint,
+    p.destination,
+    stateName(p.state),
+    ...route(p.oldRoute),
+    ...route(p.newRoute),
+    evidence,
+    choices,
+  ];
+  return cells.map(cell).join(",") + "\r\n";
 }
 
 /** Each page becomes a Blob at once, which the browser may keep on disk. */
 export async function pathsAsCSV(query: PathQuery, signal: AbortSignal, progress: (text: string) => void): Promise<Blob> {
-  const parts = [new Blob(["\ufeffvantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence\r\n"])];
+  const parts = [new Blob([`\ufeff${header}\r\n`])];
   let rows = 0;
   for await (const page of api.streamPaths({ ...query, routes: true, compact: true }, { signal })) {
     parts.push(new Blob([page.paths.map((p) => row(p, page.hopTable)).join("")]));
-    progress(short((rows += page.paths.length)));
+    progress(number((rows += page.paths.length)));
   }
   return new Blob(parts, { type: "text/csv" });
 }
 
 type Maker = (signal: AbortSignal, progress: (text: string) => void) => Promise<Blob>;
 
-/** Saves a file only once it is whole. Pressed again meanwhile, it cancels. */
+/** Saves a file only once it is whole. The second half of a double click does nothing, wherever it lands. */
 export function Download({ label, name, make }: { label: string; name: string; make: Maker }) {
   const job = useRef<AbortController | undefined>(undefined);
   const [progress, setProgress] = useState<string>();
   const [failure, setFailure] = useState<string>();
   useEffect(() => () => job.current?.abort(), []);
-  const press = async () => {
-    if (job.current) return job.current.abort();
+  const press = async (click: MouseEvent) => {
+    if (job.current || click.detail > 1) return;
     const { signal } = (job.current = new AbortController());
     setProgress("");
     setFailure(undefined);
@@ -62,8 +72,13 @@ export function Download({ label, name, make }: { label: string; name: string; m
           {failure}
         </span>
       )}
-      <button type="button" onClick={press}>
-        {progress === undefined ? label : `Cancel ${progress}`}
+      {progress !== undefined && (
+        <button type="button" onClick={(click) => click.detail > 1 || job.current?.abort()}>
+          Cancel
+        </button>
+      )}
+      <button type="button" onClick={press} aria-disabled={progress !== undefined}>
+        {progress === undefined ? label : `Saving… ${progress}`}
       </button>
     </>
   );

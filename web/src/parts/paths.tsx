@@ -1,38 +1,43 @@
 // A table of paths. It holds one page at a time, so it is as quick with millions as with ten.
 import type { CallOptions } from "@connectrpc/connect";
+import type { ComponentChildren } from "preact";
 import { api, type PathQuery } from "../api";
-import { ago, broken, count, ending, stateName, whyStale } from "../format";
+import { ago, broken, count, ending, number, stateName, whyStale } from "../format";
 import { useLive } from "../live";
-import type { ListPathsResponse, Path } from "../messages";
+import type { ListPathsResponse, Path, Route } from "../messages";
 import { go, pathLink, varied, type Params } from "../router";
 import { Await } from "./loading";
 import { Swap } from "./routes";
 import { Badge, Empty, StateLabel, Table, type Column } from "./ui";
 
 const pageSize = 25;
+const largestPage = 10_000;
 
-type Lister = (page: { pageSize: number; pageToken: string }, call: CallOptions) => Promise<ListPathsResponse>;
+type Lister = (page: { pageSize: number; pageToken: string; routes: boolean }, call: CallOptions) => Promise<ListPathsResponse>;
 
-/** A server may send a short page, or an empty one, before the last. */
-async function fullPage(list: Lister, pageToken: string, call: CallOptions) {
-  const page = await list({ pageSize, pageToken }, call);
-  while (page.paths.length < pageSize && page.nextPageToken) {
-    const more = await list({ pageSize: pageSize - page.paths.length, pageToken: page.nextPageToken }, call);
+/** Reads so many paths. A server may send a short page, or an empty one, before the last. */
+async function read(list: Lister, paths: number, pageToken: string, routes: boolean, call: CallOptions) {
+  const ask = (size: number, pageToken: string) => list({ pageSize: Math.min(size, largestPage), pageToken, routes }, call);
+  const page = await ask(paths, pageToken);
+  while (page.paths.length < paths && page.nextPageToken) {
+    const more = await ask(paths - page.paths.length, page.nextPageToken);
     page.paths.push(...more.paths);
     page.nextPageToken = more.nextPageToken;
   }
   return page;
 }
 
-const ends: Column<Path>[] = [
-  { head: "Vantage point", cell: (p) => p.vantagePoint },
+/** The params say from which event and round a path is opened. */
+const ends = (from?: (p: Path) => Params | undefined): Column<Path>[] => [
+  { head: "Vantage point", cell: (p) => p.vantagePoint, plain: true },
   {
     head: "Destination",
     cell: (p) => (
-      <a href={pathLink(p.vantagePoint, p.destination)}>
+      <a href={pathLink(p.vantagePoint, p.destination, from?.(p))}>
         <code>{p.destination}</code>
       </a>
     ),
+    plain: true,
   },
 ];
 
@@ -47,78 +52,101 @@ function Move({ path: { oldRoute, newRoute } }: { path: Path }) {
   );
 }
 
-const moves: Column<Path>[] = [
-  ...ends,
-  { head: "State", cell: (p) => <StateLabel state={stateName(p.state)} /> },
-  {
-    head: "New route",
-    cell: ({ newRoute: r }) =>
-      r && <span class={`evidence ${r.predicted ? "predicted" : "measured"}`}>{r.predicted ? "predicted" : "measured"}</span>,
-  },
-  { head: "Hops left → hops joined", cell: (p) => <Move path={p} />, class: "fill" },
-];
+const keyOf = (p: Path) => [p.vantagePoint, p.destination];
 
-const latest = (page: ListPathsResponse): Column<Path>[] => [
-  ...ends,
-  { head: "Hops", cell: (p) => p.route?.hops.length, class: "num" },
-  { head: "Route", cell: (p) => p.route && <span class={broken(p.route) ? "bad" : ""}>{ending(p.route)}</span> },
-  { head: "Checked", cell: (p) => ago(p.checkedAt, page.asOf) },
-  { head: "Current", cell: (p) => (p.current ? "yes" : <span class="warn">no: {whyStale[p.staleness]}</span>), class: "fill" },
-];
+/** Paths with what an event did to them. */
+export function Moves({ page, from }: { page: ListPathsResponse; from?: Params }) {
+  const evidence = (r: Route) => (r.predicted ? "predicted" : "measured");
+  return (
+    <Table
+      rows={page.paths}
+      keyOf={keyOf}
+      columns={[
+        ...ends(() => from),
+        { head: "State", cell: (p) => <StateLabel state={stateName(p.state)} />, plain: true },
+        { head: "New route", cell: ({ newRoute: r }) => r && <span class={`evidence ${evidence(r)}`}>{evidence(r)}</span> },
+        { head: "Hops left → hops joined", cell: (p) => <Move path={p} />, class: "fill", plain: true },
+      ]}
+    />
+  );
+}
 
-// Tokens lead only forwards, so the way back is remembered for as long as the page stays loaded.
-const previous = new Map<string, string>();
+/** Paths as they are now. Any further columns come after their ends. */
+export function Latest({
+  page,
+  further = [],
+  from,
+}: {
+  page: ListPathsResponse;
+  further?: Column<Path>[];
+  from?: (p: Path) => Params | undefined;
+}) {
+  return (
+    <Table
+      rows={page.paths}
+      keyOf={keyOf}
+      columns={[
+        ...ends(from),
+        ...further,
+        { head: "Hops", cell: (p) => p.route?.hops.length, class: "num" },
+        {
+          head: "Route",
+          cell: (p) => p.route && <span class={broken(p.route) ? "bad" : ""}>{ending(p.route)}</span>,
+          plain: true,
+        },
+        { head: "Checked", cell: (p) => ago(p.checkedAt, page.asOf) },
+        {
+          head: "Current",
+          cell: (p) => (p.current ? "yes" : <span class="warn">no: {whyStale[p.staleness]}</span>),
+          class: "fill",
+        },
+      ]}
+    />
+  );
+}
 
-/** The page's token is kept in the address, under the name param. */
-export function PagedPaths(props: { id: string; list: Lister; params: Params; param?: string; total?: number; moved: boolean }) {
-  const param = props.param ?? "page";
-  const token = props.params[param] ?? "";
-  const live = useLive(props.id + token, 3000, (call) => fullPage(props.list, token, call));
-  const [next, back] = [live.data?.nextPageToken, previous.get(props.id + token)];
-  const turn = (label: string, to: string | undefined, remember?: boolean) => (
-    <button
-      type="button"
-      aria-disabled={to === undefined}
-      onClick={() => {
-        if (to === undefined) return;
-        if (remember) previous.set(props.id + to, token);
-        go(varied({ [param]: to }));
-      }}
-    >
+interface Paging {
+  /** It changes with the question. */
+  id: string;
+  params: Params;
+  /** The id of the card that holds the table, and the name under which its page is kept in the address. */
+  name: string;
+  show: (page: ListPathsResponse) => ComponentChildren;
+}
+
+/** The address holds the number of rows before the page, and the page's token. */
+export function PagedPaths({ id, params, name, show, list, total }: Paging & { list: Lister; total?: number }) {
+  const [, before = "0", token = ""] = /^(\d+)\.(.+)$/s.exec(params[name] ?? "") ?? [];
+  const skipped = Number(before);
+  const live = useLive(id + token, 3000, (call) => read(list, pageSize, token, true, call));
+  const turnTo = (rows: number, token: string) => go(varied({ [name]: token && `${rows}.${token}`, show: name }));
+  // Tokens lead only forwards, so the way back is counted out from the first row.
+  const back = async (rows: number) => turnTo(rows, rows > 0 ? (await read(list, rows, "", false, {})).nextPageToken : "");
+  const turn = (label: string, possible: string | undefined, act: () => void) => (
+    <button type="button" aria-disabled={!possible} onClick={() => possible && act()}>
       {label}
     </button>
   );
+  const [shown, next] = [live.data?.paths.length, live.data?.nextPageToken];
+  const range = shown && (token || next) ? `${number(skipped + 1)} to ${number(skipped + shown)}` : "";
   return (
     <>
       <div class={token || next ? "paged" : ""}>
-        <Await
-          live={live}
-          show={(page) =>
-            page.paths.length ? (
-              <Table
-                rows={page.paths}
-                columns={props.moved ? moves : latest(page)}
-                keyOf={(p) => [p.vantagePoint, p.destination]}
-              />
-            ) : (
-              <Empty>No path matches.</Empty>
-            )
-          }
-        />
+        <Await live={live} show={(page) => (page.paths.length ? show(page) : <Empty>No path matches.</Empty>)} />
       </div>
       <p class="pager">
-        <span class="faint">{props.total !== undefined && count(props.total, "path")}</span>
-        {turn("First", token ? "" : undefined)}
-        {turn("Previous", back)}
-        {turn("Next", next || undefined, true)}
+        <span class="faint">{[range, total !== undefined && count(total, "path")].filter(Boolean).join(" of ")}</span>
+        {turn("First", token, () => turnTo(0, ""))}
+        {turn("Previous", token, () => back(skipped - pageSize).catch(() => turnTo(0, "")))}
+        {turn("Next", next, () => turnTo(skipped + pageSize, next!))}
       </p>
     </>
   );
 }
 
-export function PathTable({ query, params, param }: { query: PathQuery; params: Params; param?: string }) {
-  const id = JSON.stringify({ ...query, eventId: String(query.eventId) });
-  const total = useLive(id, 4000, (call) => api.countPaths(query, call));
-  const list: Lister = (page, call) => api.listPaths({ ...query, ...page, routes: true }, call);
-  return <PagedPaths {...{ id, list, params, param }} total={total.data?.paths} moved={!!query.eventId} />;
+/** The paths that a query picks. Working out the query may itself take a call. */
+export function PathTable({ query, ...paging }: Paging & { query: (call: CallOptions) => PathQuery | Promise<PathQuery> }) {
+  const total = useLive(paging.id, 4000, async (call) => api.countPaths(await query(call), call));
+  const list: Lister = async (page, call) => api.listPaths({ ...(await query(call)), ...page }, call);
+  return <PagedPaths {...paging} list={list} total={total.data?.paths} />;
 }

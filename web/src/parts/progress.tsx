@@ -8,7 +8,7 @@ type Point = Pick<Progress, "round" | "reported" | "verified"> & { at: number };
 
 function pointsOf(d: Description): Point[] {
   const e = d.event!;
-  const points: Point[] = d.progress.map((p) => ({ ...p, at: millis(p.at) }));
+  const points: Point[] = d.progress.filter((p) => p.round <= d.event!.round).map((p) => ({ ...p, at: millis(p.at) }));
   const at = Math.max(millis(e.closedAt ?? d.asOf), points.at(-1)?.at ?? 0);
   return [...points, { at, round: e.round, reported: e.tally?.reported ?? 0, verified: verified(e) }];
 }

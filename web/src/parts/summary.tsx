@@ -1,8 +1,18 @@
 // What is said of an event both on its page and in its post-mortem.
-import { asName, count, lasted, number, percent, short, stateNames, states, verified, when } from "../format";
-import type { Description, Event, Impact, Suspect, Tally } from "../messages";
+import { asName, count, lasted, number, percent, period, short, stateNames, states, verified } from "../format";
+import {
+  CauseKind,
+  Harm,
+  type Description,
+  type Effect,
+  type Event,
+  type Impact,
+  type Recovery,
+  type Suspect,
+  type Tally,
+} from "../messages";
 import { timeToFind } from "./progress";
-import { Empty, EventBadges, Maybe, Meter, Stat, StateLabel, Table } from "./ui";
+import { Badge, Empty, EventBadges, Maybe, Meter, Stat, StateLabel, Table } from "./ui";
 
 export const estimated = (d: Description) => d.sampled < (d.all?.paths ?? 0);
 
@@ -17,40 +27,59 @@ const Address = ({ suspect: s, hrefOf }: { suspect: Suspect; hrefOf?: HrefOf }) 
   </Maybe>
 );
 
-/** The likeliest suspect. */
-export function Near({
-  event: {
-    suspects: [s],
-  },
-  hrefOf,
-}: {
-  event: Event;
-  hrefOf?: HrefOf;
-}) {
-  return s ? (
+const causeNames: Record<CauseKind, string> = {
+  [CauseKind.UNSPECIFIED]: "Near",
+  [CauseKind.LINK]: "Link",
+  [CauseKind.ROUTER]: "Router",
+  [CauseKind.BORDER]: "Border",
+  [CauseKind.ORIGIN]: "Routes to",
+  [CauseKind.BALANCER]: "An equal-cost set changed at",
+};
+
+/** The cause, or failing that the likeliest suspect. */
+export function Where({ event: { cause, suspects }, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
+  const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
+  const ends = cause ? cause.ends : suspects.slice(0, 1);
+  const networks = [...new Set(cause?.asns.length ? cause.asns : ends.map((s) => s.asn))].filter(Boolean).map(asName);
+  if (!ends.length && !networks.length) return <>No suspect yet</>;
+  return (
     <span class="suspects">
-      <Address suspect={s} hrefOf={hrefOf} /> {s.name} <span class="faint">{asName(s.asn)}</span>
+      {causeNames[kind] ?? "Near"}{" "}
+      {ends.map((s, i) => (
+        <>
+          {i > 0 && (kind === CauseKind.ROUTER ? ", " : " – ")}
+          {s.name} <Address suspect={s} hrefOf={hrefOf} />
+        </>
+      ))}{" "}
+      <span class={ends.length ? "faint" : ""}>{networks.join(" – ")}</span>
     </span>
-  ) : (
-    <>no suspect yet</>
   );
 }
 
+/** The worst that an event did. */
+export function Harmed({ effect: e }: { effect?: Effect }) {
+  if (!e?.harm) return null;
+  if (e.harm === Harm.UNREACHABLE) return <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>;
+  return e.harm === Harm.SLOWER ? <Badge tone="warn">slower, {delay(e)}</Badge> : <Badge tone="info">rerouted</Badge>;
+}
+
+export const roughly = (estimate: boolean, n: number) => (estimate && n ? "≈" : "") + number(n);
+
 export function Headline({ d, prefix, hrefOf }: { d: Description; prefix: string; hrefOf?: HrefOf }) {
   const e = d.event!;
+  const others = e.suspects.filter((s, i) => (e.cause ? !e.cause.ends.some((end) => end.address === s.address) : i > 0));
   return (
     <div>
       <h1>
         {prefix} {String(e.id)} <EventBadges event={e} />
       </h1>
+      <p class="headline">{e.headline}</p>
       <p class="sub spaced">
-        <span>
-          Near <Near event={e} hrefOf={hrefOf} />
-        </span>
-        {e.suspects.length > 1 && (
+        <Where event={e} hrefOf={hrefOf} />
+        {others.length > 0 && (
           <span class="suspects faint">
             Other suspects:{" "}
-            {e.suspects.slice(1).map((s) => (
+            {others.map((s) => (
               <>
                 <Address suspect={s} hrefOf={hrefOf} />{" "}
               </>
@@ -62,22 +91,38 @@ export function Headline({ d, prefix, hrefOf }: { d: Description; prefix: string
   );
 }
 
-export function Figures({ d }: { d: Description }) {
+/** With hrefOf, a count leads to its paths. */
+export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string) => string }) {
   const [e, all] = [d.event!, d.all!];
   const tally = e.tally!;
   const found = timeToFind(d);
   return (
     <dl class="stats">
-      <Stat label="Paths moved" hint={`at ${count(tally.vantagePoints, "vantage point")}`}>
-        {number(tally.reported)}
-      </Stat>
       <Stat
         label="Unreachable"
         tone={all.unreachable ? "bad" : undefined}
         hint={all.unknown ? `${short(all.unknown)} new routes not known yet` : "of the paths moved"}
       >
-        {all.unreachable && estimated(d) ? "≈" + number(all.unreachable) : number(all.unreachable)}
+        <Maybe href={all.unreachable ? hrefOf?.("unreachable") : undefined}>{roughly(estimated(d), all.unreachable)}</Maybe>
       </Stat>
+      <Stat label="Paths moved" hint={`at ${count(tally.vantagePoints, "vantage point")}`}>
+        {number(tally.reported)}
+      </Stat>
+      <Stat
+        label="Round trip"
+        tone={e.effect?.harm === Harm.SLOWER ? "warn" : undefined}
+        hint={
+          all.timed
+            ? `${all.rttBeforeMs.toFixed(1)} → ${all.rttAfterMs.toFixed(1)} ms, ${count(all.timed, "path")}`
+            : "too few paths timed before"
+        }
+      >
+        {all.timed ? delay(all) : "–"}
+      </Stat>
+      <Stat label={e.closedAt ? "Lasted" : "Open for"} hint={`${period(e)} UTC`}>
+        {lasted(e, d.asOf)}
+      </Stat>
+      {d.recovery && <CameBack recovery={d.recovery} href={hrefOf?.("unreturned")} />}
       <Stat label="Verified" hint={`${number(verified(e))} by a probe, ${number(tally.reported - verified(e))} inferred`}>
         {percent(verified(e), tally.reported)}
       </Stat>
@@ -93,25 +138,41 @@ export function Figures({ d }: { d: Description }) {
       >
         {percent(tally.completeness, 1)}
       </Stat>
-      <Stat
-        label="Round trip"
-        hint={
-          all.timed
-            ? `${all.rttBeforeMs.toFixed(1)} → ${all.rttAfterMs.toFixed(1)} ms, ${count(all.timed, "path")}`
-            : "too few paths timed before"
-        }
-      >
-        {all.timed ? delay(all) : "–"}
-      </Stat>
-      <Stat label={e.closedAt ? "Lasted" : "Open for"} hint={`from ${when(e.beganAt)} UTC`}>
-        {lasted(e, d.asOf)}
-      </Stat>
     </dl>
   );
 }
 
-function delay(i: Impact): string {
-  const more = i.rttAfterMs - i.rttBeforeMs;
+function CameBack({ recovery: r, href }: { recovery: Recovery; href?: string }) {
+  const paths = r.back + r.away + r.unsure;
+  const some = (n: number, what: string) => n > 0 && `${roughly(r.sampled < paths, n)} ${what}`;
+  const rest = [some(r.away, "on another route"), some(r.unsure, "not checked yet")].filter(Boolean).join(", ");
+  const all = r.sampled < paths ? "every sampled path" : "every path";
+  return (
+    <Stat label="Came back" tone={r.away ? "bad" : r.unsure ? "warn" : "good"} hint={<Maybe href={href}>{rest || all}</Maybe>}>
+      {percent(r.back, paths)}
+    </Stat>
+  );
+}
+
+/** With hrefOf, a round leads to its own page. */
+export function Rounds({ d, hrefOf }: { d: Description; hrefOf?: (round: number) => string }) {
+  return (
+    <Table
+      rows={d.event!.rounds.toReversed()}
+      keyOf={(r) => r.number}
+      columns={[
+        { head: "Round", cell: (r) => <Maybe href={hrefOf?.(r.number)}>Round {r.number}</Maybe>, plain: true },
+        { head: "When (UTC)", cell: period, class: "fill", plain: true },
+        { head: "Effect", cell: (r) => <Harmed effect={r.effect} />, plain: true },
+        { head: "Lasted", cell: (r) => lasted(r, d.asOf), class: "num" },
+        { head: "Paths", cell: (r) => (r.paths === undefined ? "–" : number(r.paths)), class: "num" },
+      ]}
+    />
+  );
+}
+
+function delay(i: Impact | Effect): string {
+  const more = Math.round(10 * (i.rttAfterMs - i.rttBeforeMs)) / 10;
   return `${more < 0 ? "−" : "+"}${Math.abs(more).toFixed(1)} ms`;
 }
 
@@ -134,12 +195,19 @@ export function Impacts({
       rows={rows}
       keyOf={(i) => i.name}
       columns={[
-        { head, cell: (i) => <Maybe href={hrefOf?.(i.name)}>{i.name}</Maybe>, class: "wrap" },
+        { head, cell: (i) => <Maybe href={hrefOf?.(i.name)}>{i.name}</Maybe>, class: "wrap", plain: true },
         { head: "Paths", cell: (i) => number(i.paths), class: "num" },
-        { head: "", cell: (i) => <Meter part={i.paths} whole={rows[0]!.paths} />, class: "fill" },
+        ...(rows.some((i) => i.weight && i.weight !== i.paths)
+          ? [{ head: "Weight", cell: (i: Impact) => number(i.weight), class: "num" }]
+          : []),
+        {
+          head: "",
+          cell: (i) => <Meter part={i.weight || i.paths} whole={rows[0]!.weight || rows[0]!.paths} />,
+          class: "fill wide",
+        },
         {
           head: "Unreachable",
-          cell: (i) => (i.unreachable ? <b class="bad">{(estimated(d) ? "≈" : "") + number(i.unreachable)}</b> : "–"),
+          cell: (i) => (i.unreachable ? <b class="bad">{roughly(estimated(d), i.unreachable)}</b> : "–"),
           class: "num",
         },
         { head: "ms before", cell: (i) => ms(i, i.rttBeforeMs), class: "num" },
@@ -170,9 +238,10 @@ export function Ledger({ tally, hrefOf }: { tally: Tally; hrefOf?: (state: strin
                 <StateLabel state={state} />
               </Maybe>
             ),
+            plain: true,
           },
           { head: "Paths", cell: (state) => number(tally.states[state]!), class: "num" },
-          { head: "Why", cell: (state) => states[state], class: "wrap faint" },
+          { head: "Why", cell: (state) => states[state], class: "wrap faint", plain: true },
         ]}
       />
     </>
@@ -181,3 +250,7 @@ export function Ledger({ tally, hrefOf }: { tally: Tally; hrefOf?: (state: strin
 
 export const ledgerNote = (tally: Tally) =>
   `Each of the ${count(tally.total, "path")} that crossed the change is in exactly one state.`;
+
+export const evidenceNote =
+  "A path is verified, and its state is changed, once one probe on it has shown that it moved. " +
+  "Its new route is measured once it has been traced hop by hop, and predicted from other paths' traces until then.";

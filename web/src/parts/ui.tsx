@@ -7,13 +7,14 @@ import { EventStatus, type Event } from "../messages";
 type Children = { children?: ComponentChildren };
 
 export function Card({
+  id,
   title,
   tools,
   note,
   children,
-}: Children & { title: string; tools?: ComponentChildren; note?: ComponentChildren }) {
+}: Children & { id?: string; title: string; tools?: ComponentChildren; note?: ComponentChildren }) {
   return (
-    <section class="card" aria-label={title}>
+    <section id={id} class="card" aria-label={title}>
       <header>
         <h2>{title}</h2>
         {tools && <div class="tools">{tools}</div>}
@@ -52,6 +53,7 @@ export function EventBadges({ event }: { event: Event }) {
     <span class="badges">
       <Badge tone={tones[event.status] ?? "plain"}>{statusName(event)}</Badge>
       {event.round > 1 && <Badge tone="warn">{event.round} times</Badge>}
+      {event.background && <Badge tone="plain">background</Badge>}
       {event.maintenance && <Badge tone="info">maintenance: {event.maintenance}</Badge>}
     </span>
   );
@@ -84,13 +86,15 @@ export interface Column<Row> {
   head: string;
   cell: (row: Row) => ComponentChildren;
   class?: string;
+  /** On a narrow screen each cell follows its heading, unless it speaks for itself. */
+  plain?: boolean;
 }
 
 /** Rows need a key that lasts, so that the focus stays put while a table is refreshed. */
 export function Table<Row>({ rows, columns, keyOf }: { rows: Row[]; columns: Column<Row>[]; keyOf: (row: Row) => unknown }) {
   return (
     <div class="scroll">
-      <table>
+      <table class="list">
         <thead>
           <tr>
             {columns.map((c) => (
@@ -104,7 +108,9 @@ export function Table<Row>({ rows, columns, keyOf }: { rows: Row[]; columns: Col
           {rows.map((row) => (
             <tr key={String(keyOf(row))}>
               {columns.map((c) => (
-                <td class={c.class}>{c.cell(row)}</td>
+                <td class={c.class} data-head={c.plain ? undefined : c.head || undefined}>
+                  {c.cell(row)}
+                </td>
               ))}
             </tr>
           ))}

@@ -4,7 +4,7 @@ import { ago, asName, count, millis, when } from "../format";
 import { useLive } from "../live";
 import type { Alert, Window } from "../messages";
 import { Await } from "../parts/loading";
-import { PagedPaths } from "../parts/paths";
+import { Moves, PagedPaths } from "../parts/paths";
 import { Badge, Card, Empty, Table } from "../parts/ui";
 import { eventLink, link, type Params } from "../router";
 
@@ -16,14 +16,21 @@ export function AlertsView() {
       <h1>Alerts</h1>
       {alerts.data?.backlogs.map((b) => (
         <p class="banner warn">
-          Webhook {b.receiver} has not accepted {count(b.notices, "notice")}, the oldest from {ago(b.oldest, alerts.data?.asOf)}.
+          Receiver {b.receiver} has not accepted {count(b.notices, "notice")}, the oldest from {ago(b.oldest, alerts.data?.asOf)}.
         </p>
       ))}
       <Card title="Firing, or closed in the last hour">
         <Await
           live={alerts}
           show={(list) =>
-            list.alerts.length ? list.alerts.map((a) => <OneAlert key={a.id} a={a} />) : <Empty>No alerts.</Empty>
+            list.alerts.length + list.notBack.length ? (
+              [
+                ...list.notBack.map((w) => <NotBack key={w.name} w={w} />),
+                ...list.alerts.map((a) => <OneAlert key={a.id} a={a} />),
+              ]
+            ) : (
+              <Empty>No alerts.</Empty>
+            )
           }
         />
       </Card>
@@ -58,8 +65,21 @@ function OneAlert({ a }: { a: Alert }) {
   );
 }
 
+function NotBack({ w }: { w: Window }) {
+  return (
+    <article class="alert">
+      <h3>
+        <Badge tone="bad">firing</Badge>{" "}
+        <a href={link(["window", w.name])}>
+          {count(w.aftermath?.paths ?? 0, "path")} not back after maintenance {w.name}
+        </a>
+      </h3>
+    </article>
+  );
+}
+
 function WindowState({ w, asOf }: { w: Window; asOf?: Timestamp }) {
-  if (w.aftermath?.paths) return <Badge tone="bad">{count(w.aftermath.paths, "path")} not back at its end</Badge>;
+  if (w.aftermath?.paths) return <Badge tone="bad">{count(w.aftermath.paths, "path")} not back</Badge>;
   if (w.aftermath) return <Badge tone="good">every path came back</Badge>;
   return (
     <Badge tone="info">{millis(asOf) < millis(w.start) ? "planned" : millis(asOf) < millis(w.end) ? "going on" : "ended"}</Badge>
@@ -103,12 +123,13 @@ export function WindowView({ name, params }: { name: string; params: Params }) {
           <Windows rows={[w]} asOf={data?.asOf} />
         </Card>
       )}
-      <Card title="Paths that have not come back">
+      <Card id="paths" title="Paths that have not come back">
         <PagedPaths
           id={name}
           params={params}
-          moved
-          list={(page, call) => api.listUnreturned({ ...page, window: name, routes: true }, call)}
+          name="paths"
+          show={(page) => <Moves page={page} />}
+          list={(page, call) => api.listUnreturned({ ...page, window: name }, call)}
         />
       </Card>
     </>

@@ -1,6 +1,6 @@
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { api } from "../api";
-import { ago, count, number, percent, short, sum } from "../format";
+import { ago, count, millis, number, percent, short, sum, when } from "../format";
 import { useLive, type Live } from "../live";
 import type { GetStatusResponse, Server, VantagePoint } from "../messages";
 import { Await } from "../parts/loading";
@@ -55,6 +55,18 @@ function ServerState({ server: s }: { server: Server }) {
   );
 }
 
+/** A restart stands out for this long. */
+const lately = 3_600_000;
+
+function Started({ server: { startedAt }, asOf }: { server: Server; asOf?: Timestamp }) {
+  const recent = startedAt && millis(asOf) - millis(startedAt) < lately;
+  return (
+    <>
+      {when(startedAt)} {recent && <Badge tone="warn">{ago(startedAt, asOf)}</Badge>}
+    </>
+  );
+}
+
 function Servers({ status: s }: { status: GetStatusResponse }) {
   const held = s.replicas ? `Each shard is on ${count(s.replicas, "server")}` : "Every server holds every shard";
   return (
@@ -63,8 +75,9 @@ function Servers({ status: s }: { status: GetStatusResponse }) {
         rows={s.servers}
         keyOf={(server) => server.address}
         columns={[
-          { head: "Address", cell: (server) => <code>{server.address}</code> },
-          { head: "State", cell: (server) => <ServerState server={server} /> },
+          { head: "Address", cell: (server) => <code>{server.address}</code>, plain: true },
+          { head: "State", cell: (server) => <ServerState server={server} />, plain: true },
+          { head: "Started (UTC)", cell: (server) => <Started server={server} asOf={s.asOf} />, class: "wrap" },
           {
             head: "Shards led",
             cell: (server) => s.shards.filter((shard) => shard.leader === server.address).length,
@@ -93,7 +106,7 @@ function Shards({ status: { shards } }: { status: GetStatusResponse }) {
           { head: "Replicas", cell: (s) => <span title={s.replicas.join(", ")}>{s.replicas.length}</span>, class: "num" },
           { head: "Probers", cell: (s) => (s.available ? s.vantagePoints : "–"), class: "num" },
           { head: "Paths", cell: (s) => (s.available ? short(s.paths) : "–"), class: "num" },
-          { head: "Planning work", cell: (s) => <Meter part={Number(s.work)} whole={most} />, class: "fill" },
+          { head: "Planning work", cell: (s) => <Meter part={Number(s.work)} whole={most} />, class: "fill wide" },
         ]}
       />
     </Card>
@@ -114,7 +127,7 @@ function Spending({ probers }: { probers: VantagePoint[] }) {
         { head: "Purpose", cell: ([purpose]) => purpose },
         { head: "Packets", cell: ([, n]) => number(n), class: "num" },
         { head: "Share", cell: ([, n]) => percent(n, total), class: "num" },
-        { head: "", cell: ([, n]) => <Meter part={n} whole={total} />, class: "fill" },
+        { head: "", cell: ([, n]) => <Meter part={n} whole={total} />, class: "fill wide" },
       ]}
     />
   );
@@ -138,8 +151,8 @@ export function VantagePointTable({ rows, asOf }: { rows: VantagePoint[]; asOf?:
       rows={rows.toSorted((a, b) => well(a) - well(b))}
       keyOf={(vp) => vp.name}
       columns={[
-        { head: "Vantage point", cell: (vp) => <a href={searchLink(vp.name)}>{vp.name}</a> },
-        { head: "State", cell: (vp) => <ProberState vp={vp} /> },
+        { head: "Vantage point", cell: (vp) => <a href={searchLink(vp.name)}>{vp.name}</a>, plain: true },
+        { head: "State", cell: (vp) => <ProberState vp={vp} />, plain: true },
         { head: "Shard", cell: (vp) => vp.shard, class: "num" },
         { head: "Paths", cell: (vp) => number(vp.paths), class: "num" },
         { head: "Budget", cell: (vp) => `${number(vp.budget)}/s`, class: "num" },

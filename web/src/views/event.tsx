@@ -1,50 +1,90 @@
-import { api, type PathQuery } from "../api";
-import { stateNames, stateOf, words } from "../format";
+import { useState } from "preact/hooks";
+import { api } from "../api";
 import { useLive } from "../live";
-import { NodeKind, PathState, type Description, type GraphNode } from "../messages";
-import { Download, pathsAsCSV } from "../parts/export";
+import { NodeKind, type Description, type GraphNode } from "../messages";
+import { EventPaths, roundOf } from "../parts/eventpaths";
+import { Download } from "../parts/export";
 import { RouteGraph } from "../parts/graph";
 import { Await } from "../parts/loading";
-import { PathTable } from "../parts/paths";
 import { ProgressChart } from "../parts/progress";
-import { Figures, Headline, Impacts, Ledger, ledgerNote, sampleNote } from "../parts/summary";
+import { Figures, Headline, Impacts, Ledger, ledgerNote, Rounds, sampleNote } from "../parts/summary";
 import { Card, Choice } from "../parts/ui";
-import { go, searchLink, varied, type Params } from "../router";
-import { filterOf } from "./search";
+import { eventLink, go, searchLink, varied, type Params } from "../router";
 
 export function EventView({ id, params }: { id: bigint; params: Params }) {
   const live = useLive(String(id), 2000, (call) => api.describeEvent({ id }, call));
-  return <Await live={live} show={(d) => <Described d={d} asked={id} params={params} />} />;
+  const show = (latest: Description) => {
+    const [e, round] = [latest.event!, roundOf(params)];
+    const view = { latest, asked: id, params };
+    return (
+      <>
+        {round && round !== e.round ? <Earlier {...view} /> : <Described {...view} d={latest} />}
+        <EventPaths event={e} params={params} />
+      </>
+    );
+  };
+  return <Await live={live} show={show} />;
+}
+
+interface View {
+  latest: Description;
+  asked: bigint;
+  params: Params;
+}
+
+/** An earlier round of a flap. The latest stands in until it comes, so that the table of paths keeps its place. */
+function Earlier(view: View) {
+  const [id, round] = [view.latest.event!.id, roundOf(view.params)];
+  const live = useLive(`${id}/${round}`, 4000, (call) => api.describeEvent({ id, round }, call));
+  return <Described {...view} d={live.data ?? view.latest} />;
 }
 
 /** A link that narrows the table of paths, and leads to it. */
-const narrowed = (params: Params) => varied({ ...params, page: "", show: "paths" });
+const narrowed = (params: Params) => varied({ ...params, paths: "", show: "paths" });
 
 function nodeLink(n: GraphNode) {
+  if (n.kind === NodeKind.UNREACHABLE) return narrowed({ state: "unreachable" });
   if (!n.id) return undefined;
-  return n.kind === NodeKind.HOP || n.kind === NodeKind.NETWORK ? searchLink(n.id) : narrowed({ only: n.id });
+  return n.kind === NodeKind.NETWORK ? searchLink(n.id) : narrowed({ only: n.id });
 }
 
-function Described({ d, asked, params }: { d: Description; asked: bigint; params: Params }) {
-  const e = d.event!;
+function Described({ d, latest, asked, params }: View & { d: Description }) {
+  const [e, rounds] = [d.event!, latest.event!.round];
+  const round = e.round === rounds ? "" : String(e.round);
   const report = async (signal: AbortSignal) =>
-    new Blob([(await api.getReport({ id: e.id }, { signal })).html], { type: "text/html" });
-  const groups = {
-    origins: ["Origin AS", d.origins],
-    labels: ["Label", d.labels],
-    "": ["Vantage point", d.vantagePoints],
-  } as const;
-  const who = params.who === "origins" || params.who === "labels" ? params.who : "";
+    new Blob([(await api.getReport({ id: e.id, round: e.round }, { signal })).html], { type: "text/html" });
+  const inState = (state: string) => narrowed({ state, round });
   return (
     <>
       <div class="top">
         <Headline d={d} prefix="Event" hrefOf={searchLink} />
         <div class="tools">
+          <Copy text={`${e.headline}\n${new URL(eventLink(e.id, { round }), location.href).href}`} />
           <Download label="Save post-mortem" name={`event-${e.id}.html`} make={report} />
         </div>
       </div>
-      {e.id !== asked && <p class="note">Event {String(asked)} proved to be part of this one.</p>}
-      <Figures d={d} />
+      {e.id !== asked && <p class="banner info">Event {String(asked)} proved to be part of this one.</p>}
+      {round && (
+        <p class="banner info">
+          This is round {round} of {rounds}. <a href={varied({ round: "", paths: "", show: "" })}>Latest round</a>
+        </p>
+      )}
+      <Figures d={d} hrefOf={inState} />
+      <div class="columns">
+        <Who d={d} params={params} />
+        <div>
+          {latest.event!.rounds.length > 1 && (
+            <Card title="Rounds" note={`The figures on this page are those of round ${e.round}.`}>
+              <div class="capped">
+                <Rounds d={latest} hrefOf={(round) => varied({ round: String(round), paths: "", show: "" })} />
+              </div>
+            </Card>
+          )}
+          <Card title="Found and verified">
+            <ProgressChart description={latest} />
+          </Card>
+        </div>
+      </div>
       <Card
         title="Routes before and after"
         note={sampleNote(d)}
@@ -62,77 +102,57 @@ function Described({ d, asked, params }: { d: Description; asked: bigint; params
       >
         <RouteGraph likeliest={e.suspects[0]} graph={params.level === "as" ? d.networks : d.routers} hrefOf={nodeLink} />
       </Card>
-      <div class="columns">
-        <div>
-          <Card title="Found and verified">
-            <ProgressChart description={d} />
-          </Card>
-          <Card title="Ledger" note={ledgerNote(e.tally!)}>
-            <Ledger tally={e.tally!} hrefOf={(state) => narrowed({ state })} />
-          </Card>
-        </div>
-        <Card
-          title="Who is affected"
-          note="Round-trip times are medians, to the farthest hop past the change that was timed both before and after."
-          tools={
-            <Choice
-              label="Group by"
-              value={who}
-              options={[
-                ["", "Vantage points"],
-                ["origins", "Origins"],
-                ["labels", "Labels"],
-              ]}
-              pick={(who) => go(varied({ who, show: "" }))}
-            />
-          }
-        >
-          <Impacts d={d} head={groups[who][0]} rows={groups[who][1]} hrefOf={(only) => narrowed({ only })} />
-        </Card>
-      </div>
-      <Paths id={e.id} params={params} />
+      <Card title="Ledger" note={ledgerNote(e.tally!)}>
+        <Ledger tally={e.tally!} hrefOf={inState} />
+      </Card>
     </>
   );
 }
 
-function Paths({ id, params }: { id: bigint; params: Params }) {
-  const state = stateNames.find((name) => name === params.state);
-  const states = state ? [stateOf(state)] : params.state === "all" ? [] : [PathState.CHANGED, PathState.INFERRED_CHANGED];
-  const query: PathQuery = { eventId: id, states, filter: filterOf(params.only ?? "") };
-  const set = (change: Params) => go(varied({ ...change, page: "" }));
-  const tools = (
-    <>
-      <input
-        key={params.only}
-        type="search"
-        aria-label="Narrow the paths"
-        placeholder="Vantage point, prefix, AS or label"
-        defaultValue={params.only}
-        onKeyDown={(key) => key.key === "Enter" && set({ only: key.currentTarget.value.trim() })}
-      />
-      <select aria-label="State" value={params.state ?? ""} onChange={(event) => set({ state: event.currentTarget.value })}>
-        <option value="">moved</option>
-        <option value="all">every state</option>
-        {stateNames.map((name) => (
-          <option value={name}>{words(name)}</option>
-        ))}
-      </select>
-      <Download label="Export CSV" name={`event-${id}.csv`} make={(signal, progress) => pathsAsCSV(query, signal, progress)} />
-    </>
-  );
+/** The clipboard's own interface is closed to pages that are served without TLS. */
+function Copy({ text }: { text: string }) {
+  const [copied, setCopied] = useState("");
+  const copy = () => {
+    const fill = (event: ClipboardEvent) => {
+      event.clipboardData?.setData("text/plain", text);
+      event.preventDefault();
+      setCopied(text);
+    };
+    addEventListener("copy", fill);
+    document.execCommand("copy");
+    removeEventListener("copy", fill);
+  };
   return (
-    <div id="paths">
-      <Card
-        title="Paths"
-        tools={tools}
-        note={
-          <>
-            For millions of paths, or for Parquet: <code>{`changewatch export event ${id} -o event-${id}.parquet`}</code>
-          </>
-        }
-      >
-        <PathTable query={query} params={params} />
-      </Card>
-    </div>
+    <button type="button" onClick={copy}>
+      {copied === text ? "Copied" : "Copy for a ticket"}
+    </button>
+  );
+}
+
+/** It opens on the grouping that says most about customers. */
+function Who({ d, params }: { d: Description; params: Params }) {
+  const groups = [
+    { name: "labels", label: "Labels", head: "Label", rows: d.labels },
+    { name: "origins", label: "Origins", head: "Origin AS", rows: d.origins },
+    { name: "vantage-points", label: "Vantage points", head: "Vantage point", rows: d.vantagePoints },
+  ];
+  const group = groups.find((g) => g.name === params.who) ?? groups.find((g) => g.rows.length) ?? groups.at(-1)!;
+  return (
+    <Card
+      title="Who is hit"
+      note="Round-trip times are medians, to the farthest hop past the change that was timed both before and after."
+      tools={
+        <Choice
+          label="Group by"
+          value={group.name}
+          options={groups.map((g) => [g.name, g.label])}
+          pick={(who) => go(varied({ who, show: "" }))}
+        />
+      }
+    >
+      <div class="capped">
+        <Impacts d={d} head={group.head} rows={group.rows} hrefOf={(only) => narrowed({ only })} />
+      </div>
+    </Card>
   );
 }

@@ -3,28 +3,35 @@ import type { CallOptions } from "@connectrpc/connect";
 import { api } from "../api";
 import { iso, millis, number, short, span } from "../format";
 import { clusterNow, useLive } from "../live";
-import { EventStatus, type GetStatusResponse } from "../messages";
-import { EventTable, NoEvents, Timeline } from "../parts/eventlist";
+import { EventStatus, type Event, type GetStatusResponse } from "../messages";
+import { EventTable, Timeline } from "../parts/eventlist";
 import { Await } from "../parts/loading";
-import { Card, Choice, Stat } from "../parts/ui";
-import { go, varied, type Params } from "../router";
+import { Card, Choice, Empty, Stat } from "../parts/ui";
+import { go, link, varied, type Params } from "../router";
 
 const minute = 60_000;
 const ranges: Record<string, number> = { "5m": 5, "15m": 15, "1h": 60, "6h": 360, "24h": 1440, "7d": 10080, "30d": 43200 };
 const pageSize = 200;
 const large = 1000;
 
-/** Lists the newest events, and the large ones too, which a crowd of small ones must not push out of sight. */
-async function listEvents(params: Params, length: number, until: number | undefined, call: CallOptions) {
-  const minPaths = Math.max(0, parseInt(params.min ?? "") || 0);
-  const req = {
+/** Working out what an event did takes the server a while, so it is asked only for the newest few. */
+const effectsOf = 25;
+
+function question(params: Params, length: number, until: number | undefined) {
+  return {
     since: timestampFromMs((until ?? clusterNow()) - length),
     until: until ? timestampFromMs(until) : undefined,
     statuses: params.status === "open" ? [EventStatus.OPEN] : [],
+    minPaths: Math.max(0, parseInt(params.min ?? "") || 0),
+    noBackground: !params.background,
     pageSize,
   };
-  const list = await api.listEvents({ ...req, minPaths }, call);
-  if (list.nextPageToken && minPaths < large) {
+}
+
+/** Lists the newest events, and the large ones too, which a crowd of small ones must not push out of sight. */
+async function listEvents(req: ReturnType<typeof question>, call: CallOptions) {
+  const list = await api.listEvents(req, call);
+  if (list.nextPageToken && req.minPaths < large) {
     list.events.push(...(await api.listEvents({ ...req, minPaths: large, pageToken: list.nextPageToken }, call)).events);
   }
   return list;
@@ -33,7 +40,11 @@ async function listEvents(params: Params, length: number, until: number | undefi
 export function EventsView({ params, status }: { params: Params; status?: GetStatusResponse }) {
   const range = Object.hasOwn(ranges, params.range ?? "") ? params.range! : "15m";
   const [length, until] = [ranges[range]! * minute, Date.parse(params.until ?? "") || undefined];
-  const live = useLive(JSON.stringify(params), 1000, (call) => listEvents(params, length, until, call));
+  const live = useLive(JSON.stringify(params), 1000, (call) => listEvents(question(params, length, until), call));
+  const effects = useLive(JSON.stringify(params), 3000, (call) =>
+    api.listEvents({ ...question(params, length, until), effects: true, pageSize: effectsOf }, call),
+  );
+  const withEffect = (e: Event) => ({ ...e, effect: effects.data?.events.find(({ id }) => id === e.id)?.effect });
   const end = until ?? (millis(live.data?.asOf) || clusterNow());
   const set = (name: string) => (value: string) => go(varied({ [name]: value }));
   const shift = (by: string) =>
@@ -71,6 +82,15 @@ export function EventsView({ params, status }: { params: Params; status?: GetSta
         tools={
           <>
             <Choice
+              label="Kind"
+              value={params.background ?? ""}
+              options={[
+                ["", "Incidents"],
+                ["yes", "Background too"],
+              ]}
+              pick={set("background")}
+            />
+            <Choice
               label="Status"
               value={params.status ?? ""}
               options={[
@@ -90,7 +110,9 @@ export function EventsView({ params, status }: { params: Params; status?: GetSta
       >
         <Await
           live={live}
-          show={(list) => (list.events.length ? <EventTable events={list.events} asOf={list.asOf} /> : <NoEvents list={list} />)}
+          show={(list) =>
+            list.events.length ? <EventTable events={list.events.map(withEffect)} asOf={list.asOf} /> : <Empty>No events.</Empty>
+          }
         />
       </Card>
     </>
@@ -105,8 +127,15 @@ export function Overview({ status: s }: { status: GetStatusResponse }) {
   const total = (text: string) => (s.shards.every((shard) => shard.available) ? text : "–");
   return (
     <dl class="stats">
-      <Stat label="Open events" hint="of any size">
-        {total(number(s.openEvents))}
+      <Stat
+        label="Open events"
+        hint={
+          <a href={link(["events"], { background: "yes", status: "open" })}>
+            and {total(number(s.openBackgroundEvents))} in the background
+          </a>
+        }
+      >
+        {total(number(s.openEvents - s.openBackgroundEvents))}
       </Stat>
       <Stat
         label="Paths watched"

@@ -2,11 +2,22 @@ import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { ConnectError } from "@connectrpc/connect";
 import { useState } from "preact/hooks";
 import { api, explain } from "../api";
-import { ago, broken, ending, iso, millis, stateName, states, when, whyStale, words } from "../format";
+import { ago, broken, ending, iso, millis, movedStates, period, stateName, states, when, whyStale, words } from "../format";
 import { useLive } from "../live";
-import { Fate, type Change, type ExplainPathResponse, type GetHistoryResponse, type GetRouteResponse } from "../messages";
+import {
+  Fate,
+  type Change,
+  type Event,
+  type ExplainPathResponse,
+  type GetHistoryResponse,
+  type GetRouteResponse,
+  type Path,
+  type Route,
+} from "../messages";
+import { roundOf } from "../parts/eventpaths";
 import { Await } from "../parts/loading";
-import { Routes, Swap } from "../parts/routes";
+import { differ, Routes, Swap } from "../parts/routes";
+import { evidenceNote } from "../parts/summary";
 import { Badge, Card, Empty, StateLabel, Table } from "../parts/ui";
 import { eventLink, go, searchLink, varied, type Params } from "../router";
 
@@ -17,6 +28,8 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
   const why = useLive(id, 2000, (call) => api.explainPath(path, call));
   const history = useLive(id, 2000, (call) => api.getHistory({ ...path, limit: 200 }, call));
   const now = why.data?.route;
+  const event = eventOf(params, why.data, history.data);
+  const comparing = history.data && history.data.changes.length > 1 && (!event || params.a);
   return (
     <>
       <div class="top">
@@ -29,25 +42,84 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
         </div>
         <TraceNow path={path} />
       </div>
+      {event && <InEvent path={path} id={event} round={roundOf(params)} now={now} />}
       <div class="columns">
         <Card
           title="Latest route"
-          note="Measured: it answered this trace. Carried: taken from an earlier trace. Predicted: taken from another path's detour."
+          note="Measured: it answered this trace. Carried: taken from an earlier trace. Predicted: taken from other paths' traces."
         >
-          <Await live={why} show={(e) => <Latest now={e.route!} />} />
+          <Await
+            live={why}
+            show={(e) => <Latest now={e.route!} predict={!event || e.route!.eventIds.some((id) => id !== event)} />}
+          />
         </Card>
         <div>
           <Card title="Why it is in this state">
             <Await live={why} show={(e) => <Reasons e={e} />} />
           </Card>
           <Card title="History" note={history.data?.truncated && "There are older rows: use changewatch history."}>
-            <Await live={history} show={(h) => <History history={h} params={params} />} />
+            <Await live={history} show={(h) => <History history={h} params={params} comparing={!!comparing} />} />
           </Card>
         </div>
       </div>
-      {history.data && history.data.changes.length > 1 && <Comparison path={path} times={chosen(history.data, params)} />}
+      {comparing && <Comparison path={path} times={chosen(history.data!, params)} />}
     </>
   );
+}
+
+/** The event from which the path was opened, or else the last that moved it. */
+function eventOf(params: Params, why?: ExplainPathResponse, history?: GetHistoryResponse): bigint | undefined {
+  if (/^\d{1,18}$/.test(params.event ?? "")) return BigInt(params.event!);
+  return why?.route?.eventIds.at(-1) ?? (history?.changes.at(-1)?.eventId || undefined);
+}
+
+/** What one round of an event did to the path, whatever has happened since. */
+function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: number; now?: GetRouteResponse }) {
+  const live = useLive(JSON.stringify([path, String(id), round]), 2000, async (call) => {
+    const [{ event }, page] = await Promise.all([
+      api.getEvent({ id, round }, call),
+      api.listPaths({ eventId: id, round, only: [path], routes: true, details: true }, call),
+    ]);
+    return { asOf: page.asOf, event: event!, found: page.paths[0] };
+  });
+  const heading = (side: string, r: Route) => `${side}: ${r.predicted ? "predicted" : `measured ${when(r.measuredAt)} UTC`}`;
+  return (
+    <Card title={`In event ${live.data?.event.id ?? id}`} note={live.data?.found?.newRoute?.predicted && evidenceNote}>
+      <Await
+        live={live}
+        show={({ event, found }) => (
+          <>
+            <p class="lead">
+              <a href={eventLink(event.id, { round: round ? String(round) : "" })}>Event {String(event.id)}</a>
+              {event.rounds.length > 1 || event.round > 1 ? `, round ${event.round}` : ""}, {period(event)} UTC.{" "}
+              {found ? outcome(event, found, now) : "This path was no part of it."}
+            </p>
+            {found?.oldRoute && found.newRoute && (
+              <Routes
+                sides={[
+                  [heading("Before", found.oldRoute), found.oldRoute],
+                  [heading("After", found.newRoute), found.newRoute],
+                ]}
+                hrefOf={searchLink}
+              />
+            )}
+          </>
+        )}
+      />
+    </Card>
+  );
+}
+
+function outcome(event: Event, p: Path, now?: GetRouteResponse): string {
+  if (!movedStates.includes(p.state)) return states[stateName(p.state)];
+  const moved = p.newRoute
+    ? broken(p.newRoute)
+      ? "It cut this path off."
+      : "It moved this path."
+    : "It moved this path, to a route that is not known yet.";
+  if (!event.closedAt || !now?.route || !p.oldRoute) return moved;
+  if (!now.current) return `${moved} Whether the path is back is not known yet.`;
+  return `${moved} The path is ${differ(p.oldRoute, now.route) ? "not " : ""}back on its old route.`;
 }
 
 function standing(r: GetRouteResponse): string {
@@ -81,11 +153,11 @@ function TraceNow({ path }: { path: Key }) {
   );
 }
 
-function Latest({ now: { route, predicted } }: { now: GetRouteResponse }) {
+function Latest({ now: { route, predicted }, predict }: { now: GetRouteResponse; predict: boolean }) {
   if (!route) return <Empty>This path has not been measured yet.</Empty>;
   return (
     <>
-      {predicted && <Routes sides={[["Predicted now", predicted]]} hrefOf={searchLink} />}
+      {predict && predicted && <Routes sides={[["Predicted now", predicted]]} hrefOf={searchLink} />}
       <Routes sides={[[`Measured ${when(route.measuredAt)} UTC`, route]]} hrefOf={searchLink} />
     </>
   );
@@ -131,7 +203,7 @@ function Difference({ c }: { c: Change }) {
   );
 }
 
-function History({ history, params }: { history: GetHistoryResponse; params: Params }) {
+function History({ history, params, comparing }: { history: GetHistoryResponse; params: Params; comparing: boolean }) {
   if (!history.changes.length) return <Empty>No route has been measured.</Empty>;
   const times = chosen(history, params);
   const pick = (side: 0 | 1) => (c: Change) => (
@@ -139,8 +211,8 @@ function History({ history, params }: { history: GetHistoryResponse; params: Par
       type="radio"
       name={`side${side}`}
       aria-label={`Compare as ${"AB"[side]}: ${when(c.route?.measuredAt)}`}
-      checked={timeOf(c) === times[side]}
-      onChange={() => go(varied({ a: iso(times[0]), b: iso(times[1]), ["ab"[side]!]: iso(timeOf(c)) }))}
+      checked={comparing && timeOf(c) === times[side]}
+      onChange={() => go(varied({ a: iso(times[0]), b: iso(times[1]), ["ab"[side]!]: iso(timeOf(c)), show: "compare" }))}
     />
   );
   return (
@@ -154,9 +226,9 @@ function History({ history, params }: { history: GetHistoryResponse; params: Par
               { head: "B", cell: pick(1) },
             ]
           : []),
-        { head: "Measured (UTC)", cell: (c) => when(c.route?.measuredAt) },
+        { head: "Measured (UTC)", cell: (c) => when(c.route?.measuredAt), plain: true },
         { head: "Cause", cell: (c) => <Cause c={c} /> },
-        { head: "Change", cell: (c) => <Difference c={c} />, class: "wrap fill" },
+        { head: "Change", cell: (c) => <Difference c={c} />, class: "wrap fill", plain: true },
       ]}
     />
   );
@@ -166,16 +238,15 @@ function Comparison({ path, times }: { path: Key; times: [number, number] }) {
   const [from, to] = times.map(timestampFromMs);
   const live = useLive(JSON.stringify([path, times]), 4000, (call) => api.diffRoutes({ ...path, from, to }, call));
   return (
-    <Card title="Side by side" note={live.data?.zones.length === 0 && "The routes do not differ."}>
+    <Card id="compare" title="Side by side" note={live.data?.zones.length === 0 && "The routes do not differ."}>
       <Await
         live={live}
-        show={({ oldRoute: a, newRoute: b, zones }) => (
+        show={({ oldRoute: a, newRoute: b }) => (
           <Routes
             sides={[
               [`A: ${when(a!.measuredAt)} UTC`, a!],
               [`B: ${when(b!.measuredAt)} UTC`, b!],
             ]}
-            zones={zones}
             hrefOf={searchLink}
           />
         )}

@@ -1,38 +1,22 @@
+import type { CallOptions } from "@connectrpc/connect";
 import { api, type Filter } from "../api";
+import { filterOf, isAddress } from "../filter";
+import { ago, count, millis, movedStates, number, period, roundsHit } from "../format";
 import { useLive } from "../live";
-import type { Suspect } from "../messages";
-import { EventTable, NoEvents } from "../parts/eventlist";
+import type { Event, ListEventsResponse, ListPathsResponse, Path, Suspect } from "../messages";
+import { EventTable, lastHit } from "../parts/eventlist";
+import { roundOf } from "../parts/eventpaths";
 import { Await } from "../parts/loading";
-import { PathTable } from "../parts/paths";
-import { Card, Empty, Table } from "../parts/ui";
-import { link, pathLink, searchLink, type Params } from "../router";
+import { Latest, PathTable } from "../parts/paths";
+import { Badge, Card, Empty, Table } from "../parts/ui";
+import { pathLink, searchLink, varied, type Params } from "../router";
 import { VantagePointTable } from "./cluster";
 
-const isAddress = (text: string) => /^(\d+\.\d+\.\d+\.\d+|[\da-f]*:[\da-f]*:[\da-f:.]*)$/i.test(text);
-
-/** Reads what a person typed as an AS, an address or prefix, a label, or else a vantage point. */
-export function filterOf(text: string): Filter {
-  const asn = Number(/^as ?(\d+)$/i.exec(text)?.[1]);
-  if (asn > 0 && asn < 2 ** 32) return { asn };
-  if (isAddress(text.split("/")[0]!)) return { prefix: text };
-  const [, key, value] = /^([^=]+)=(.+)$/s.exec(text) ?? [];
-  return key && value ? { labels: { [key]: value } } : { vantagePoint: text };
-}
-
-/** Where a search leads: straight to an event or a path if it names one. */
-export function destinationOf(text: string): string {
-  const id = /^(?:#|event )(\d+)$/i.exec(text)?.[1];
-  const [, vantagePoint, address] = /^(.+?)\s+(\S+)$/.exec(text) ?? [];
-  return id
-    ? link(["event", id])
-    : vantagePoint && address && isAddress(address)
-      ? pathLink(vantagePoint, address)
-      : searchLink(text);
-}
+const eventsShown = 20;
 
 export function SearchView({ params }: { params: Params }) {
   const q = params.q ?? "";
-  const filter = filterOf(/^\d+$/.test(q) ? `AS${q}` : q);
+  const filter = filterOf(q);
   return (
     <>
       <h1>
@@ -44,46 +28,166 @@ export function SearchView({ params }: { params: Params }) {
         <ByName name={q} params={params} />
       ) : (
         <>
+          <Matching q={q} filter={filter} params={params} way="to" />
           {filter.asn && <Suspected id={q} test={(s) => s.asn === filter.asn} />}
           {isAddress(q) && <Suspected id={q} test={(s) => s.address === q.toLowerCase()} />}
-          {isAddress(q) && (
-            <Card title="Paths through it">
-              <PathTable query={{ through: q }} params={params} param="through" />
-            </Card>
-          )}
-          <Matching filter={filter} params={params} way="to" />
+          {isAddress(q) && <Through hop={q} params={params} />}
         </>
       )}
     </>
   );
 }
 
-function Matching({ filter, params, way }: { filter: Filter; params: Params; way: string }) {
-  const events = useLive(JSON.stringify(filter), 4000, (call) => api.listEvents({ filter, pageSize: 20 }, call));
+function Through({ hop, params }: { hop: string; params: Params }) {
+  return (
+    <Card id="through" title="Paths through it">
+      <PathTable
+        id={hop}
+        name="through"
+        query={() => ({ through: hop })}
+        params={params}
+        show={(page) => <Latest page={page} />}
+      />
+    </Card>
+  );
+}
+
+interface Search {
+  q: string;
+  filter: Filter;
+  way: "to" | "from";
+}
+
+/** Lists a page of events. With their effects, a server may send a short one before the last. */
+async function listHits(filter: Filter, pageToken: string, call: CallOptions) {
+  const list = await api.listEvents({ filter, effects: true, pageSize: eventsShown, pageToken }, call);
+  while (!list.events.length && list.nextPageToken) {
+    const more = await api.listEvents({ filter, effects: true, pageSize: eventsShown, pageToken: list.nextPageToken }, call);
+    Object.assign(list, { events: more.events, nextPageToken: more.nextPageToken, coverage: more.coverage ?? list.coverage });
+  }
+  return list;
+}
+
+function Matching({ params, ...search }: Search & { params: Params }) {
+  const { q, filter, way } = search;
+  const live = useLive(q + params.events, 4000, (call) => listHits(filter, params.events ?? "", call));
+  const { events = [], nextPageToken, asOf, coverage } = live.data ?? {};
+  const page = (label: string, events: string) => <a href={varied({ events, show: "" })}>{label}</a>;
   return (
     <>
-      <Card
-        title={`Events that moved paths ${way} it`}
-        note={events.data?.events.length ? "Only the paths that match are counted." : ""}
-      >
-        <Await
-          live={events}
-          show={(list) => (list.events.length ? <EventTable events={list.events} asOf={list.asOf} /> : <NoEvents list={list} />)}
-        />
-      </Card>
-      <Card title={`Paths ${way} it`}>
-        <PathTable query={{ filter }} params={params} />
-      </Card>
+      <Await live={live} show={(list) => !params.events && <Verdict {...search} list={list} />} />
+      {(events.length > 0 || params.events) && (
+        <Card
+          title={`Events that moved paths ${way} it`}
+          note={
+            <>
+              Only the paths that match are counted.{" "}
+              {nextPageToken && <>The list goes on: {page("Older events", nextPageToken)}.</>}{" "}
+              {params.events && page("Newest events", "")}
+            </>
+          }
+        >
+          <EventTable events={events} asOf={asOf} only={q} />
+        </Card>
+      )}
+      {coverage?.paths !== 0 && (
+        <Card
+          id="paths"
+          title={`Paths ${way} it`}
+          note={events.length > 0 && "A path is marked with the events above whose last round to hit it moved that path."}
+        >
+          <PathTable
+            id={q}
+            name="paths"
+            query={() => ({ filter })}
+            params={params}
+            show={(page) => <Marked page={page} events={events} />}
+          />
+        </Card>
+      )}
     </>
   );
 }
 
+/** A plain yes or no, with the times, or with what the no is worth. */
+function Verdict({ q, way, list: { events, nextPageToken, coverage: c, asOf } }: Search & { list: ListEventsResponse }) {
+  const hits = events.flatMap((event) => roundsHit(event).map((round) => ({ event, round })));
+  const last = hits.toSorted((a, b) => millis(a.round.beganAt) - millis(b.round.beganAt));
+  const latest = last.findLast((hit) => !hit.round.closedAt) ?? last.at(-1);
+  if (latest) {
+    const { event, round } = latest;
+    const lost = event.effect?.round === round.number && event.effect.unreachable;
+    return (
+      <p class={`banner verdict ${round.closedAt ? "warn" : "bad"}`}>
+        <b>{round.closedAt ? "Yes, earlier." : "Yes, now."}</b> Event {String(event.id)} moved {count(round.paths ?? 0, "path")}{" "}
+        {way} {q}
+        {lost ? ` and cut off ${event.effect!.sampled < event.effect!.paths ? "about " : ""}${number(lost)}` : ""},{" "}
+        {round.closedAt && "from "}
+        {period(round)} UTC.{" "}
+        {(hits.length > 1 || nextPageToken) &&
+          `It has been hit ${nextPageToken ? "at least " : ""}${count(hits.length, "time")}.`}
+      </p>
+    );
+  }
+  if (!c?.paths) {
+    return (
+      <p class="banner verdict plain">
+        <b>Not tracked.</b> No path leads {way} {q}.{" "}
+        {c?.nearest && (
+          <>
+            Its network is watched through <a href={searchLink(c.nearest)}>{c.nearest}</a>.
+          </>
+        )}
+      </p>
+    );
+  }
+  return (
+    <p class="banner verdict good">
+      <b>No.</b> No event has moved a path {way} {q}. Of its {count(c.paths, "path")}, {number(c.checkedLastMinute)} were checked
+      in the last minute, {number(c.checkedLastHour)} in the last hour and {number(c.checkedLastDay)} in the last day. Oldest
+      check: {ago(c.oldestCheck, asOf)}.
+    </p>
+  );
+}
+
+/** A page of paths, each with those of the events that moved it. */
+function Marked({ page, events }: { page: ListPathsResponse; events: Event[] }) {
+  const only = page.paths.map(({ vantagePoint, destination }) => ({ vantagePoint, destination }));
+  const asked = events.map((e) => ({ event: String(e.id), ...lastHit(e) }));
+  const { data } = useLive(JSON.stringify([only, asked]), 4000, async (call) => {
+    const lists = asked.map((from) =>
+      api.listPaths({ eventId: BigInt(from.event), round: roundOf(from), only, states: movedStates }, call),
+    );
+    return { asOf: page.asOf, moved: await Promise.all(lists) };
+  });
+  const movers = (p: Path) =>
+    asked.filter((_, i) =>
+      data?.moved[i]?.paths.some((m) => m.vantagePoint === p.vantagePoint && m.destination === p.destination),
+    );
+  const marks = (p: Path) =>
+    movers(p).map((from) => (
+      <a href={pathLink(p.vantagePoint, p.destination, from)}>
+        <Badge tone="warn">moved in event {from.event}</Badge>
+      </a>
+    ));
+  const column = { head: "Moved", cell: (p: Path) => <span class="badges">{marks(p)}</span>, plain: true };
+  return <Latest page={page} further={events.length ? [column] : []} from={(p) => movers(p)[0]} />;
+}
+
+/** How many of the newest incidents are looked through for a suspect. */
+const recent = 1000;
+
 function Suspected({ id, test }: { id: string; test: (s: Suspect) => boolean }) {
-  const { data } = useLive(id, 4000, (call) => api.listEvents({ pageSize: 1000 }, call));
-  const events = data?.events.filter((e) => e.suspects.some(test)).slice(0, 20);
+  const { data } = useLive(id, 4000, (call) => api.listEvents({ pageSize: recent, noBackground: true }, call));
+  const events = data?.events.filter((e) => [...e.suspects, ...(e.cause?.ends ?? [])].some(test));
   return events?.length ? (
-    <Card title="Recent events in which it is a suspect">
-      <EventTable events={events} asOf={data?.asOf} />
+    <Card
+      title="Events in which it is a suspect"
+      note={data?.nextPageToken && `Only the newest ${number(recent)} incidents were looked through.`}
+    >
+      <div class="capped">
+        <EventTable events={events} asOf={data?.asOf} />
+      </div>
     </Card>
   ) : null;
 }
@@ -95,12 +199,12 @@ function ByName({ name, params }: { name: string; params: Params }) {
   const exact = like.filter((vp) => vp.name === name);
   return (
     <>
+      {exact.length > 0 && <Matching q={name} filter={{ vantagePoint: name }} params={params} way="from" />}
       {like.length > 0 && (
         <Card title="Vantage points">
           <VantagePointTable rows={exact.length ? exact : like} asOf={all.data?.asOf} />
         </Card>
       )}
-      {exact.length > 0 && <Matching filter={{ vantagePoint: name }} params={params} way="from" />}
       {ports.length > 0 && (
         <Card title="Inventory">
           <Table
@@ -122,6 +226,8 @@ function ByName({ name, params }: { name: string; params: Params }) {
           />
         </Card>
       )}
+      {ports.length > 0 && <Suspected id={name} test={(s) => ports.some((p) => p.address === s.address)} />}
+      {ports.some((p) => p.router === name) && <Through hop={name} params={params} />}
       {like.length + ports.length === 0 && (
         <Await live={all} show={() => <Empty>No vantage point or router has such a name.</Empty>} />
       )}

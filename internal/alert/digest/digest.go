@@ -1,0 +1,155 @@
+// Package digest sums up an event of any size from an even sample of its paths: who is hit and how badly,
+// and its old and new routes as one graph.
+package digest
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// leastTimed keeps one or two paths from speaking for all. Routes that were imported in bulk have no times.
+const leastTimed = 5
+
+// Directory says what is known of addresses.
+type Directory struct {
+	Origin func(route.Addr) route.ASN
+	Labels func(route.Addr) map[string]string
+	Name   func(route.Addr) string
+}
+
+// Sample is some of an event's reported paths, each as likely to be in it as any other.
+type Sample []move
+
+// move is one path's change. Unless it is known, it has no new route and no zones.
+type move struct {
+	vp       route.VP
+	dest     route.Addr
+	old, new route.Trace
+	known    bool
+	zones    []route.Zone
+}
+
+// Read takes in paths that were listed with their details.
+func Read(paths []*api.Path) (Sample, error) {
+	sample := make(Sample, len(paths))
+	for i, p := range paths {
+		m := move{vp: route.VP(p.GetVantagePoint()), known: p.GetOldRoute() != nil && p.GetNewRoute() != nil}
+		var err error
+		if m.dest, err = route.ParseAddr(p.GetDestination()); err != nil {
+			return nil, err
+		}
+		if m.old, err = wire.ParseTrace(p.GetOldRoute()); err != nil {
+			return nil, err
+		}
+		if m.known {
+			if m.new, err = wire.ParseTrace(p.GetNewRoute()); err != nil {
+				return nil, err
+			}
+			m.zones = route.Diff(m.old.Route, m.new.Route)
+		}
+		sample[i] = m
+	}
+	return sample, nil
+}
+
+// Describe joins an event's exact counts with what the sample shows.
+func (s Sample) Describe(res *api.GetEventResponse, dir Directory) *api.Description {
+	e := res.GetEvent()
+	all := s.Impact(e.GetTally().GetReported())
+	all.Weight = res.GetWeight()
+	return &api.Description{
+		AsOf: res.GetAsOf(), Event: e, Sampled: uint32(len(s)), All: all,
+		VantagePoints: s.impacts(res.GetTopVantagePoints(), func(m move) []string { return []string{string(m.vp)} }),
+		Origins:       s.impacts(res.GetTopOrigins(), func(m move) []string { return []string{asName(dir.Origin(m.dest))} }),
+		Labels: s.impacts(res.GetTopLabels(), func(m move) (names []string) {
+			for key, value := range dir.Labels(m.dest) {
+				names = append(names, key+"="+value)
+			}
+			return names
+		}),
+		Routers:  s.graph(res, dir, api.NodeKind_NODE_KIND_HOP),
+		Networks: s.graph(res, dir, api.NodeKind_NODE_KIND_NETWORK),
+	}
+}
+
+func asName(as route.ASN) string { return fmt.Sprint("AS", as) }
+
+func (s Sample) impacts(shares []*api.Share, namesOf func(move) []string) []*api.Impact {
+	groups := map[string]Sample{}
+	for _, m := range s {
+		for _, name := range namesOf(m) {
+			groups[name] = append(groups[name], m)
+		}
+	}
+	out := make([]*api.Impact, len(shares))
+	for i, share := range shares {
+		out[i] = groups[share.GetName()].Impact(share.GetPaths())
+		out[i].Name, out[i].Weight = share.GetName(), share.GetWeight()
+	}
+	return out
+}
+
+// Impact scales the sample up to the paths that it stands for.
+func (s Sample) Impact(paths uint32) *api.Impact {
+	if len(s) == 0 {
+		return &api.Impact{Paths: paths, Unknown: paths}
+	}
+	var broken, unknown int
+	var before, after []time.Duration
+	for _, m := range s {
+		switch {
+		case !m.known:
+			unknown++
+		case m.broken():
+			broken++
+		default:
+			if was, is := m.delays(); was > 0 {
+				before, after = append(before, was), append(after, is)
+			}
+		}
+	}
+	if len(before) < min(leastTimed, len(s)) {
+		before, after = nil, nil
+	}
+	out := &api.Impact{Paths: paths, Unreachable: s.scale(broken, paths), Timed: uint32(len(before))}
+	out.Unknown, out.RttBeforeMs, out.RttAfterMs = s.scale(broken+unknown, paths)-out.Unreachable, median(before), median(after)
+	return out
+}
+
+func (s Sample) scale(n int, paths uint32) uint32 {
+	return uint32(math.Round(float64(n) * float64(paths) / float64(len(s))))
+}
+
+func (m move) broken() bool {
+	return m.known && m.new.Route.Stop.Broken() && !m.old.Route.Stop.Broken()
+}
+
+// delays returns the round-trip times to the farthest hop past the change that both traces timed, or zeros.
+// That is seldom the destination, since a new trace mostly stops where it meets the old route again.
+func (m move) delays() (before, after time.Duration) {
+	if len(m.zones) == 0 || len(m.old.Details) == 0 {
+		return 0, 0
+	}
+	last := m.zones[len(m.zones)-1]
+	for j := len(m.new.Details) - 1; j >= last.NewAt+len(last.New); j-- {
+		i := slices.Index(m.old.Route.Hops, m.new.Route.Hops[j])
+		if i >= 0 && m.old.Details[i].RTT > 0 && m.new.Details[j].RTT > 0 {
+			return m.old.Details[i].RTT, m.new.Details[j].RTT
+		}
+	}
+	return 0, 0
+}
+
+func median(times []time.Duration) float64 {
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return float64(times[len(times)/2]) / float64(time.Millisecond)
+}

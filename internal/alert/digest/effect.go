@@ -1,0 +1,57 @@
+package digest
+
+import (
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// Paths are slower if their round trip grows by both of these. Less is what any reroute does.
+	slowerBy   = 1.2
+	slowerByMs = 5
+	// mostHit is how many names fit in a headline.
+	mostHit = 3
+)
+
+// Effect sums up a round from its impact, of which so many paths were read, and from the first ranking that names anyone.
+func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Share) *api.Effect {
+	x := &api.Effect{
+		Round: round, Paths: all.GetPaths(), Unreachable: all.GetUnreachable(), Unknown: all.GetUnknown(), Sampled: sampled,
+		RttBeforeMs: all.GetRttBeforeMs(), RttAfterMs: all.GetRttAfterMs(),
+	}
+	for _, shares := range rankings {
+		if len(x.Hit) == 0 {
+			x.Hit = shares[:min(mostHit, len(shares))]
+		}
+	}
+	switch {
+	case x.Unreachable > 0:
+		x.Harm = api.Harm_HARM_UNREACHABLE
+	case 2*x.Unknown > x.Paths || x.Paths == 0: // they may yet prove to be unreachable
+	case x.RttAfterMs >= max(slowerBy*x.RttBeforeMs, x.RttBeforeMs+slowerByMs):
+		x.Harm = api.Harm_HARM_SLOWER
+	default:
+		x.Harm = api.Harm_HARM_REROUTED
+	}
+	return x
+}
+
+// EffectOf is Effect for an event whose ranking is at hand.
+func (s Sample) EffectOf(res *api.GetEventResponse) *api.Effect {
+	e := res.GetEvent()
+	return Effect(e.GetRound(), s.Impact(e.GetTally().GetReported()), uint32(len(s)), res.GetTopLabels(), res.GetTopOrigins(), res.GetTopVantagePoints())
+}
+
+// UnreachableShare returns how much of the sample's weight no longer arrives.
+func (s Sample) UnreachableShare(weight func(route.Addr) float64) float64 {
+	var all, broken float64
+	for _, m := range s {
+		if all += weight(m.dest); m.broken() {
+			broken += weight(m.dest)
+		}
+	}
+	if broken == 0 {
+		return 0
+	}
+	return broken / all
+}

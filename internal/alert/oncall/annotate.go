@@ -1,0 +1,81 @@
+package oncall
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// annotator adds to answers what operators have said: the names of hops, and which events were planned.
+type annotator struct {
+	inventory inventory
+	alerts    *alert.State
+	headlines bool
+}
+
+// annotator leaves out what it cannot decode. The calls that are about those settings report the failure.
+func (d *Desk) annotator() (a annotator) {
+	var names, alerts []byte
+	d.peek(func(c *catalog.State) { names, alerts = c.Setting(inventoryKey), c.Setting(alertsKey) })
+	a.inventory, _ = d.inventory.of(names, decodeInventory)
+	a.alerts, _ = d.alerts.of(alerts, alert.Decode)
+	return a
+}
+
+func (a annotator) annotate(answer any) {
+	switch m := answer.(type) {
+	case interface{ GetEvents() []*api.Event }:
+		a.events(m.GetEvents()...)
+	case *api.GetEventResponse:
+		a.events(m.GetEvent())
+	case *api.GetRouteResponse:
+		a.routes(m.GetRoute(), m.GetPredicted())
+	case *api.ExplainPathResponse:
+		a.annotate(m.GetRoute())
+	case *api.DiffRoutesResponse:
+		a.routes(m.GetOldRoute(), m.GetNewRoute())
+	case interface{ GetChanges() []*api.Change }:
+		for _, c := range m.GetChanges() {
+			a.routes(c.GetRoute())
+		}
+	case *api.ListPathsResponse:
+		for _, p := range m.GetPaths() {
+			a.routes(p.GetRoute(), p.GetOldRoute(), p.GetNewRoute())
+		}
+	}
+}
+
+func (a annotator) events(events ...*api.Event) {
+	for _, e := range events {
+		if a.alerts != nil {
+			e.Maintenance = a.alerts.Covering(e)
+		}
+		for _, s := range slices.Concat(e.GetSuspects(), e.GetCause().GetEnds()) {
+			s.Name = a.name(s.GetAddress())
+		}
+		if a.headlines {
+			e.Headline = show.Headline(e)
+		}
+	}
+}
+
+// routes names the hops of routes that have details, unless they are compact.
+func (a annotator) routes(routes ...*api.Route) {
+	for _, r := range routes {
+		for i := range min(len(r.GetHops()), len(r.GetDetails())) {
+			r.Details[i].Name = a.name(r.Hops[i])
+		}
+	}
+}
+
+func (a annotator) name(address string) string {
+	if len(a.inventory.Ports) == 0 || address == "*" {
+		return ""
+	}
+	addr, _ := route.ParseAddr(address)
+	return a.inventory.name(addr)
+}

@@ -1,0 +1,80 @@
+package oncall
+
+import (
+	"context"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/report"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+const (
+	// sampleSize puts a share within about two points of the truth, 19 times in 20.
+	sampleSize = 2000
+	// ranked is how many vantage points, origins and labels a description lists.
+	ranked = 15
+)
+
+// DescribeEvent sums an event up.
+func (d *Desk) DescribeEvent(ctx context.Context, req *api.DescribeEventRequest) (*api.Description, error) {
+	_, description, err := d.describe(ctx, req)
+	return description, err
+}
+
+// GetReport returns an event's post-mortem page.
+func (d *Desk) GetReport(ctx context.Context, req *api.DescribeEventRequest) (*api.Report, error) {
+	counts, description, err := d.describe(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	html, err := report.Page(counts, description)
+	return &api.Report{AsOf: description.GetAsOf(), Html: html}, err
+}
+
+func (d *Desk) describe(ctx context.Context, req *api.DescribeEventRequest) (*api.GetEventResponse, *api.Description, error) {
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: req.GetId(), Round: req.GetRound(), Top: ranked, Effect: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	sample, err := d.assess(ctx, res, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	var origins *asn.Table
+	var progress []byte
+	d.peek(func(c *catalog.State) {
+		origins, progress = c.Origins(), c.Setting(progressKey(res.GetEvent().GetId()))
+	})
+	notes := d.annotator()
+	notes.headlines = true
+	notes.annotate(res)
+	out := sample.Describe(res, digest.Directory{
+		Origin: origins.Of,
+		Name:   notes.inventory.name,
+		Labels: func(dest route.Addr) (labels map[string]string) {
+			d.peek(func(c *catalog.State) { labels = c.Labels(dest) })
+			return labels
+		},
+	})
+	course, err := decodeCourse(progress)
+	out.Example, out.Progress = res.GetExample(), course.messages()
+	out.Recovery, out.MergedFrom = res.GetRecovery(), res.GetMergedFrom()
+	return res, out, err
+}
+
+// sample reads about sampleSize of an event's reported paths. The event's tally must count those that pass the filter.
+func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter) (digest.Sample, []*api.Path, error) {
+	var paths []*api.Path
+	err := d.eachPath(ctx, &api.ListPathsRequest{
+		EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: filter, Details: true,
+		OneIn: (e.GetTally().GetReported() + sampleSize/2) / sampleSize,
+	}, func(p *api.Path) { paths = append(paths, p) })
+	if err != nil {
+		return nil, nil, err
+	}
+	sample, err := digest.Read(paths)
+	return sample, paths, err
+}

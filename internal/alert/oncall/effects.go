@@ -1,0 +1,192 @@
+package oncall
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+)
+
+const (
+	// An answer starts on no further event after effectsWithin, and works on effectsAtOnce side by side.
+	effectsWithin = time.Second
+	effectsAtOnce = 4
+	// An effect is kept while its event's counts stand still, since new routes and labels may still come.
+	// That of a large event is kept for a moment even while they move, and scaled to them.
+	keepOpenEffect    = 10 * time.Second
+	keepClosedEffect  = 5 * time.Minute
+	keepMovingEffect  = 3 * time.Second
+	mostEffectsKept   = 4096
+	rankedInHeadlines = 3
+	roundsAssessed    = 10
+)
+
+// effectKey names the paths that an effect is about.
+type effectKey struct {
+	event  uint64
+	round  uint32
+	filter string
+	// bare says that who is hit is left out.
+	bare bool
+}
+
+// standing is the counts by which an effect is known to be out of date.
+type standing struct {
+	reported, verified uint32
+	closed             bool
+}
+
+type keptEffect struct {
+	at time.Time
+	standing
+	*api.Effect
+}
+
+// effects remembers the effects of listed events, since pages and streams ask for them again and again.
+type effects struct {
+	mu   sync.Mutex
+	kept map[effectKey]keptEffect
+}
+
+func (c *effects) get(key effectKey, now standing) *api.Effect {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k, found := c.kept[key]
+	switch age := time.Since(k.at); {
+	case !found || k.closed != now.closed:
+	case k.standing == now && (age < keepOpenEffect || now.closed && age < keepClosedEffect):
+		return scaled(k.Effect, now.reported)
+	case age < keepMovingEffect && k.reported > sampleSize && max(k.reported, now.reported)/5*4 < min(k.reported, now.reported):
+		return scaled(k.Effect, now.reported)
+	}
+	return nil
+}
+
+func (c *effects) put(key effectKey, now standing, x *api.Effect) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.kept == nil || len(c.kept) >= mostEffectsKept {
+		c.kept = map[effectKey]keptEffect{}
+	}
+	c.kept[key] = keptEffect{time.Now(), now, x}
+}
+
+// scaled returns a copy of an effect for another number of paths.
+func scaled(x *api.Effect, paths uint32) *api.Effect {
+	out := proto.CloneOf(x)
+	scale := func(n uint32) uint32 {
+		return uint32((uint64(n)*uint64(paths) + uint64(x.GetPaths()) - 1) / uint64(max(x.GetPaths(), 1)))
+	}
+	if paths != x.GetPaths() && x.GetPaths() > 0 {
+		out.Unreachable, out.Unknown = scale(x.GetUnreachable()), scale(x.GetUnknown())
+	}
+	out.Paths = paths
+	return out
+}
+
+// addEffects fills in the effects of as many listed events as it has time for, and returns their number.
+func (d *Desk) addEffects(ctx context.Context, events []*api.Event, filter *api.PathFilter) (int, error) {
+	var group errgroup.Group
+	group.SetLimit(effectsAtOnce)
+	n := 0
+	for began := time.Now(); n < len(events) && (n == 0 || time.Since(began) < effectsWithin); n++ {
+		if e := events[n]; e.GetMergedInto() == 0 {
+			group.Go(func() error { return d.addEffect(ctx, e, filter) })
+		}
+	}
+	return n, group.Wait()
+}
+
+func keyOf(e *api.Event, filter *api.PathFilter) effectKey {
+	spelt, _ := proto.MarshalOptions{Deterministic: true}.Marshal(filter) // it was decoded a moment ago
+	return effectKey{event: e.GetId(), round: e.GetRound(), filter: string(spelt)}
+}
+
+func (d *Desk) addEffect(ctx context.Context, e *api.Event, filter *api.PathFilter) error {
+	key := keyOf(e, filter)
+	now := standing{e.GetTally().GetReported(), e.GetTally().GetStates()["changed"], e.GetClosedAt() != nil}
+	for _, r := range slices.Backward(e.GetRounds()) {
+		if r.GetPaths() > 0 {
+			if r.GetNumber() != key.round {
+				key.round, now = r.GetNumber(), standing{reported: r.GetPaths(), closed: true}
+			}
+			break
+		}
+	}
+	if e.Effect = d.effects.get(key, now); e.Effect != nil || now.reported == 0 {
+		return nil
+	}
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: key.event, Round: key.round, Filter: filter, Top: rankedInHeadlines})
+	var sample digest.Sample
+	if err == nil {
+		sample, _, err = d.sample(ctx, res.GetEvent(), filter)
+	}
+	if connect.CodeOf(err) == connect.CodeNotFound || err == nil && res.GetMergedFrom() != 0 {
+		return nil // it has been merged or forgotten since it was listed
+	} else if err != nil {
+		return err
+	}
+	x := sample.EffectOf(res)
+	d.effects.put(key, now, x)
+	e.Effect = scaled(x, now.reported)
+	return nil
+}
+
+// assess fills in a ranked event's effect and, if it is closed, its recovery. It returns the sample that they rest on.
+func (d *Desk) assess(ctx context.Context, res *api.GetEventResponse, filter *api.PathFilter) (digest.Sample, error) {
+	e := res.GetEvent()
+	sample, paths, err := d.sample(ctx, e, filter)
+	if err != nil {
+		return nil, err
+	}
+	if e.Effect = sample.EffectOf(res); e.GetClosedAt() != nil && len(paths) > 0 {
+		if res.Recovery, err = d.recovery(ctx, e, paths); err != nil {
+			return nil, err
+		}
+	}
+	return sample, d.assessRounds(ctx, e, filter)
+}
+
+// assessRounds says what each of a flap's latest rounds did, lest a mild one hide an earlier that cut paths off.
+func (d *Desk) assessRounds(ctx context.Context, e *api.Event, filter *api.PathFilter) error {
+	var group errgroup.Group
+	group.SetLimit(effectsAtOnce)
+	for _, r := range e.GetRounds()[max(len(e.GetRounds())-roundsAssessed, 0):] {
+		switch {
+		case e.GetRound() < 2 || r.GetPaths() == 0:
+		case r.GetNumber() == e.GetRound():
+			r.Effect = proto.CloneOf(e.GetEffect())
+			r.Effect.Hit = nil
+		default:
+			group.Go(func() (err error) {
+				r.Effect, err = d.pastEffect(ctx, &api.Event{Id: e.GetId(), Round: r.GetNumber(), Tally: &api.Tally{Reported: r.GetPaths()}}, filter)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (d *Desk) pastEffect(ctx context.Context, then *api.Event, filter *api.PathFilter) (*api.Effect, error) {
+	key, now := keyOf(then, filter), standing{reported: then.GetTally().GetReported(), closed: true}
+	key.bare = true
+	if x := d.effects.get(key, now); x != nil {
+		return x, nil
+	}
+	sample, _, err := d.sample(ctx, then, filter)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, nil // it has just been forgotten
+	} else if err != nil {
+		return nil, err
+	}
+	x := sample.EffectOf(&api.GetEventResponse{Event: then})
+	d.effects.put(key, now, x)
+	return proto.CloneOf(x), nil
+}

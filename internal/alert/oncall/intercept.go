@@ -1,0 +1,106 @@
+package oncall
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// Interceptor returns what puts the public API in an operator's terms: it takes the inventory's names for addresses,
+// and adds names, maintenance windows and effects to answers.
+func (d *Desk) Interceptor() connect.Interceptor { return interceptor{d} }
+
+type interceptor struct{ desk *Desk }
+
+func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := i.desk.resolve(ctx, req.Any()); err != nil {
+			return nil, err
+		}
+		top := 0
+		if ask, ok := req.Any().(*api.GetEventRequest); ok && ask.GetEffect() {
+			top, ask.Top = int(ask.GetTop()), max(ask.GetTop(), rankedInHeadlines)
+		}
+		res, err := next(ctx, req)
+		if err == nil {
+			err = i.desk.complete(ctx, req.Any(), res.Any())
+		}
+		if err != nil {
+			return nil, err
+		}
+		if e, ok := res.Any().(*api.GetEventResponse); ok && e.GetEvent().GetEffect() != nil {
+			for _, shares := range []*[]*api.Share{&e.TopVantagePoints, &e.TopOrigins, &e.TopLabels} {
+				*shares = (*shares)[:min(top, len(*shares))]
+			}
+		}
+		return res, nil
+	}
+}
+
+func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return next(ctx, &stream{StreamingHandlerConn: conn, ctx: ctx, desk: i.desk})
+	}
+}
+
+func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+type stream struct {
+	connect.StreamingHandlerConn
+	ctx     context.Context
+	desk    *Desk
+	request any
+}
+
+func (s *stream) Receive(m any) error {
+	if err := s.StreamingHandlerConn.Receive(m); err != nil || s.request != nil {
+		return err
+	}
+	s.request = m
+	return s.desk.resolve(s.ctx, m)
+}
+
+func (s *stream) Send(m any) error {
+	if err := s.desk.complete(s.ctx, s.request, m); err != nil {
+		return err
+	}
+	return s.StreamingHandlerConn.Send(m)
+}
+
+// complete adds to an answer what its request asks of the Desk.
+func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
+	headlines := false
+	switch req := request.(type) {
+	case *api.GetEventRequest:
+		if headlines = req.GetEffect(); headlines {
+			_, err = d.assess(ctx, answer.(*api.GetEventResponse), req.GetFilter())
+		}
+	case *api.ListEventsRequest:
+		if headlines = req.GetEffects(); headlines {
+			page := answer.(*api.ListEventsResponse)
+			var n int
+			n, err = d.addEffects(ctx, page.GetEvents(), req.GetFilter())
+			wire.CutEvents(page, n)
+		}
+	case *api.WatchEventsRequest:
+		news := answer.(*api.WatchEventsResponse)
+		news.Events = slices.DeleteFunc(news.Events, func(e *api.Event) bool { return e.GetBackground() && req.GetNoBackground() })
+		if headlines = req.GetEffects(); headlines {
+			// A stream cannot wait, so in a flood it is the smallest events that go without.
+			largest := slices.SortedFunc(slices.Values(news.Events), func(a, b *api.Event) int {
+				return int(b.GetTally().GetReported()) - int(a.GetTally().GetReported())
+			})
+			_, err = d.addEffects(ctx, largest, nil)
+		}
+	}
+	a := d.annotator()
+	a.headlines = headlines
+	a.annotate(answer)
+	return err
+}

@@ -1,0 +1,130 @@
+package oncall
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+const inventoryFormat = 1
+
+type inventory struct {
+	Format int                 `cbor:"1,keyasint"`
+	Ports  map[route.Addr]port `cbor:"2,keyasint"`
+	// sorted holds the keys of Ports. It is not stored.
+	sorted []route.Addr
+}
+
+type port struct {
+	_                  struct{} `cbor:",toarray"`
+	Router, Name, Site string
+}
+
+func decodeInventory(data []byte) (inv inventory, err error) {
+	if len(data) == 0 {
+		return inv, nil
+	}
+	if err = codec.Unmarshal(data, &inv); err == nil && inv.Format != inventoryFormat {
+		err = fmt.Errorf("the inventory is stored in format %d, and this program reads format %d", inv.Format, inventoryFormat)
+	}
+	inv.sorted = slices.SortedFunc(maps.Keys(inv.Ports), route.Addr.Compare)
+	return inv, err
+}
+
+func (inv inventory) name(addr route.Addr) string { return inv.Ports[addr].String() }
+
+// String returns "router interface at site", or as much of it as is known.
+func (p port) String() string {
+	name := strings.TrimSpace(p.Router + " " + p.Name)
+	if name == "" || p.Site == "" {
+		return name + p.Site
+	}
+	return name + " at " + p.Site
+}
+
+func (d *Desk) readInventory(ctx context.Context) (inventory, route.Time, error) {
+	data, now, err := d.setting(ctx, inventoryKey)
+	if err != nil {
+		return inventory{}, 0, err
+	}
+	inv, err := d.inventory.of(data, decodeInventory)
+	return inv, now, err
+}
+
+// InventorySince returns the interfaces in no order with the inventory's version, or nil if that is still the one given.
+func (d *Desk) InventorySince(ctx context.Context, version []byte) (iter.Seq[*api.Interface], []byte, error) {
+	data, _, err := d.setting(ctx, inventoryKey)
+	if err != nil || bytes.Equal(data, version) {
+		return nil, version, err
+	}
+	inv, err := d.inventory.of(data, decodeInventory)
+	return func(yield func(*api.Interface) bool) {
+		for addr, p := range inv.Ports {
+			if !yield(&api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site}) {
+				return
+			}
+		}
+	}, data, err
+}
+
+// SetInventory replaces the names of hops.
+func (d *Desk) SetInventory(ctx context.Context, req *api.SetInventoryRequest) (*api.Ack, error) {
+	inv := inventory{Format: inventoryFormat, Ports: map[route.Addr]port{}}
+	for i, in := range req.GetInterfaces() {
+		addr, err := wire.ParseAddr(in.GetAddress())
+		if err != nil {
+			return nil, refuse(connect.CodeInvalidArgument, "interface %d: %w", i+1, err)
+		}
+		if err := wire.CheckNames(in.GetRouter(), in.GetName(), in.GetSite()); err != nil {
+			return nil, refuse(connect.CodeInvalidArgument, "%s: %w", addr, err)
+		}
+		inv.Ports[addr] = port{Router: in.GetRouter(), Name: in.GetName(), Site: in.GetSite()}
+	}
+	return acked(d.change(ctx, inventoryKey, func(route.Time, []byte) ([]byte, error) { return codec.Marshal(inv) }))
+}
+
+func acked(at route.Time, err error) (*api.Ack, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &api.Ack{AsOf: wire.Stamp(at)}, nil
+}
+
+// ListInventory returns the named interfaces.
+func (d *Desk) ListInventory(ctx context.Context, req *api.ListInventoryRequest) (*api.ListInventoryResponse, error) {
+	inv, now, err := d.readInventory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rest, err := wire.From(inv.sorted, req.GetPageToken(), wire.ParseAddr, route.Addr.Compare)
+	if err != nil {
+		return nil, err
+	}
+	res, search := &api.ListInventoryResponse{AsOf: wire.Stamp(now)}, strings.ToLower(req.GetSearch())
+	for _, addr := range rest {
+		p := inv.Ports[addr]
+		if !strings.Contains(strings.ToLower(p.String()), search) {
+			continue
+		}
+		if wire.Full(len(res.Interfaces), req.GetPageSize()) {
+			res.NextPageToken = addr.String()
+			break
+		}
+		res.Interfaces = append(res.Interfaces, &api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site})
+		if len(res.Interfaces) == int(req.GetLimit()) {
+			break
+		}
+	}
+	return res, nil
+}

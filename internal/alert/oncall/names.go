@@ -1,0 +1,152 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// called reports whether a name is the port's router or the port itself: "core1", "core1 et-0/0/1", "core1:et-0/0/1",
+// or as answers show it.
+func (p port) called(name string) bool {
+	if p.Router == "" || len(name) < len(p.Router) || !strings.EqualFold(name[:len(p.Router)], p.Router) {
+		return false
+	}
+	rest := name[len(p.Router):]
+	return rest == "" || (rest[0] == ' ' || rest[0] == ':') && strings.EqualFold(rest[1:], p.Name) || strings.EqualFold(name, p.String())
+}
+
+// addresses returns, in order, those that a name stands for.
+func (inv inventory) addresses(name string) (addrs []route.Addr) {
+	for addr, p := range inv.Ports {
+		if p.called(name) {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.SortFunc(addrs, route.Addr.Compare)
+	return addrs
+}
+
+// resolver puts addresses in place of names. It reads the inventory only once it meets one.
+type resolver struct {
+	ctx  context.Context
+	desk *Desk
+	err  error
+}
+
+// resolve replaces the inventory's names in a request. What is not one is left for the call to refuse.
+func (d *Desk) resolve(ctx context.Context, request any) error {
+	r := &resolver{ctx: ctx, desk: d}
+	switch req := request.(type) {
+	case *api.ListPathsRequest:
+		if addrs := r.named(req.GetThrough()); addrs != nil {
+			// A private address is nobody's but one vantage point's, and must not make a router's name useless.
+			if public := slices.DeleteFunc(slices.Clone(addrs), route.Addr.Local); len(public) > 0 && req.GetFilter().GetVantagePoint() == "" {
+				addrs = public
+			}
+			req.Through = strings.Join(wire.Addrs(addrs), ",")
+		}
+		r.filter(req.GetFilter())
+	case *api.ListEventsRequest:
+		r.filter(req.GetFilter())
+	case *api.GetEventRequest:
+		r.filter(req.GetFilter())
+	case *api.GetRouteRequest:
+		r.one(&req.Destination)
+	case *api.GetHistoryRequest:
+		r.one(&req.Destination)
+	case *api.DiffRoutesRequest:
+		r.one(&req.Destination)
+	case *api.ExplainPathRequest:
+		r.one(&req.Destination)
+	case *api.TraceRequest:
+		r.one(&req.Destination)
+	case *api.UpdateExclusionsRequest:
+		req.Add = r.each(req.GetAdd())
+	}
+	return r.err
+}
+
+// named returns nil unless the text is a name of the inventory.
+func (r *resolver) named(text string) []route.Addr {
+	if _, err := wire.ParsePrefix(text); err == nil || text == "" || r.err != nil {
+		return nil
+	}
+	inv, _, err := r.desk.readInventory(r.ctx)
+	r.err = err
+	return inv.addresses(text)
+}
+
+func (r *resolver) filter(f *api.PathFilter) {
+	if f != nil {
+		r.one(&f.Prefix)
+	}
+}
+
+func (r *resolver) one(text *string) {
+	switch addrs := r.named(*text); len(addrs) {
+	case 0:
+	case 1:
+		*text = addrs[0].String()
+	default:
+		r.err = refuse(connect.CodeInvalidArgument, "%q has %d addresses, such as %s: name one, or its interface", *text, len(addrs), addrs[0])
+	}
+}
+
+func (r *resolver) each(texts []string) (all []string) {
+	for _, text := range texts {
+		if addrs := r.named(text); addrs != nil {
+			all = append(all, wire.Addrs(addrs)...)
+		} else {
+			all = append(all, text)
+		}
+	}
+	return all
+}
+
+// HintedHops returns what to probe for a hint that names a hop or the two ends of a link: single hops, or pairs.
+func (d *Desk) HintedHops(ctx context.Context, texts []string) (subjects [][]route.Addr, err error) {
+	r, ends := &resolver{ctx: ctx, desk: d}, make([][]route.Addr, len(texts))
+	for i, text := range texts {
+		if ends[i] = r.named(text); ends[i] == nil {
+			addr, err := wire.ParseAddr(text)
+			if err != nil {
+				return nil, cmp.Or(r.err, refuse(connect.CodeInvalidArgument, "%q is neither an address nor a name in the inventory", text))
+			}
+			ends[i] = []route.Addr{addr}
+		}
+	}
+	if len(ends) == 1 {
+		return slices.Collect(slices.Chunk(ends[0], 1)), nil
+	}
+	for _, a := range ends[0] {
+		for _, b := range ends[1] {
+			if len(ends[0])*len(ends[1]) == 1 {
+				subjects = append(subjects, []route.Addr{a, b})
+			} else if facing(a, b) { // each end answers the probes that come over the link
+				subjects = append(subjects, []route.Addr{a}, []route.Addr{b})
+			}
+		}
+	}
+	if len(subjects) == 0 {
+		return nil, refuse(connect.CodeInvalidArgument, "no interfaces of %q and %q share a subnet: name the two interfaces, or their addresses", texts[0], texts[1])
+	}
+	return subjects, nil
+}
+
+// facing reports whether two addresses are numbered as the ends of a link are.
+func facing(a, b route.Addr) bool {
+	within := func(bits int) bool { return netip.PrefixFrom(a.IP(), bits).Contains(b.IP()) }
+	if a.IP().Is4() {
+		return a != b && (within(31) || within(30) && a[15]&3+b[15]&3 == 3 && a[15]&3 != 0 && b[15]&3 != 0)
+	}
+	return a != b && within(64)
+}

@@ -1,0 +1,170 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+const (
+	courseFormat = 1
+	// An event's course is recorded once it has leastRecorded paths, in mostPoints at most.
+	leastRecorded = 50
+	mostPoints    = 200
+	// mostCourses bounds the catalog's share of this at a few MiB. The smallest events' courses go first.
+	mostCourses = 2000
+	// mostWrites is how many events get a point in one tick. The largest go first.
+	mostWrites = 16
+	pruneEvery = time.Minute
+)
+
+// course is an event's counts over time. Ledgers know only the present, so it cannot be worked out later.
+type course struct {
+	Format int     `cbor:"1,keyasint"`
+	Points []point `cbor:"2,keyasint"`
+}
+
+type point struct {
+	_                         struct{} `cbor:",toarray"`
+	At                        route.Time
+	Round, Reported, Verified uint32
+	Closed                    bool
+}
+
+func progressKey(id uint64) string { return fmt.Sprint(progressKeys, id) }
+
+func decodeCourse(data []byte) (c course, err error) {
+	if c.Format = courseFormat; len(data) == 0 {
+		return c, nil
+	}
+	if err = codec.Unmarshal(data, &c); err == nil && c.Format != courseFormat {
+		err = fmt.Errorf("an event's progress is stored in format %d, and this program reads format %d", c.Format, courseFormat)
+	}
+	return c, err
+}
+
+func (c course) messages() (out []*api.Progress) {
+	for _, p := range c.Points {
+		out = append(out, &api.Progress{At: wire.Stamp(p.At), Round: p.Round, Reported: p.Reported, Verified: p.Verified, Closed: p.Closed})
+	}
+	return out
+}
+
+// add notes where an event stands, and reports whether that differed enough from the last point to be kept.
+func (c *course) add(now route.Time, e *api.Event) bool {
+	t := e.GetTally()
+	p := point{At: now, Round: e.GetRound(), Reported: t.GetReported(), Verified: t.GetStates()["changed"], Closed: e.GetClosedAt() != nil}
+	var last point
+	if n := len(c.Points); n > 0 {
+		last = c.Points[n-1]
+	}
+	apart := func(a, b uint32) bool {
+		return a != b && (max(a, b)-min(a, b) >= p.Reported/100 || p.Verified == p.Reported)
+	}
+	if p.Round != last.Round {
+		last = point{At: max(last.At, wire.Time(e.GetBeganAt())), Round: p.Round}
+		c.Points = append(c.Points, last)
+	} else if last.Closed || !p.Closed && !apart(p.Reported, last.Reported) && !apart(p.Verified, last.Verified) {
+		return false
+	}
+	p.At = max(last.At, cmp.Or(wire.Time(e.GetClosedAt()), now))
+	for c.Points = append(c.Points, p); len(c.Points) > mostPoints; {
+		c.thin()
+	}
+	return true
+}
+
+// thin drops the point whose loss changes the area under the curves least.
+func (c *course) thin() {
+	least, cost := 1, -1.0
+	for i := 1; i < len(c.Points)-1; i++ {
+		a, b, z := c.Points[i-1], c.Points[i], c.Points[i+1]
+		bend := func(y func(point) uint32) float64 {
+			area := float64(b.At-a.At)*(float64(y(z))-float64(y(a))) - float64(z.At-a.At)*(float64(y(b))-float64(y(a)))
+			return max(area, -area)
+		}
+		loss := bend(func(p point) uint32 { return p.Reported }) + bend(func(p point) uint32 { return p.Verified })
+		if cost < 0 || loss < cost {
+			least, cost = i, loss
+		}
+	}
+	c.Points = slices.Delete(c.Points, least, least+1)
+}
+
+// recorder adds to the courses of the events that are going on.
+type recorder struct {
+	*Desk
+	pruned time.Time
+}
+
+func (r *recorder) step(ctx context.Context) error {
+	now, err := r.host.ReadCatalog(ctx, func(*catalog.State) {})
+	if err != nil {
+		return err
+	}
+	events, err := r.allEvents(ctx, &api.ListEventsRequest{Since: wire.Stamp(now.Add(-time.Minute)), MinPaths: leastRecorded})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(events, func(a, b *api.Event) int { return cmp.Compare(b.GetTally().GetReported(), a.GetTally().GetReported()) })
+	var swaps []*catalog.Swap
+	for _, e := range events {
+		swap := &catalog.Swap{Key: progressKey(e.GetId())}
+		r.peek(func(c *catalog.State) { swap.Old = c.Setting(swap.Key) })
+		if c, err := decodeCourse(swap.Old); err == nil && len(swaps) < mostWrites && c.add(now, e) {
+			swap.New, _ = codec.Marshal(c) // plain data always encodes
+			swaps = append(swaps, swap)
+		}
+	}
+	if time.Since(r.pruned) > pruneEvery {
+		r.peek(func(c *catalog.State) { swaps, r.pruned = append(swaps, surplus(c)...), time.Now() })
+	}
+	// A swap that misses costs one point of a chart, so it is not tried again.
+	var writes errgroup.Group
+	writes.SetLimit(mostWrites)
+	for _, swap := range swaps {
+		writes.Go(func() error {
+			_, err := r.host.Commit(ctx, &catalog.Entry{Swap: swap})
+			return err
+		})
+	}
+	return writes.Wait()
+}
+
+// surplus returns swaps that delete the courses of events that are gone, and of the smallest if there are too many.
+func surplus(c *catalog.State) (swaps []*catalog.Swap) {
+	type held struct {
+		swap  *catalog.Swap
+		paths int
+	}
+	var closed []held
+	for key, value := range c.Settings(progressKeys) {
+		id, _ := strconv.ParseUint(strings.TrimPrefix(key, progressKeys), 10, 64)
+		swap := &catalog.Swap{Key: key, Old: value}
+		if e, err := c.Event(event.ID(id)); err != nil {
+			continue // it is looked at again next time
+		} else if e == nil || e.Status == event.Merged {
+			swaps = append(swaps, swap)
+		} else if e.Closed != 0 && c.Now().Sub(e.Closed) > 2*time.Minute {
+			closed = append(closed, held{swap, e.Paths})
+		}
+	}
+	slices.SortFunc(closed, func(a, b held) int { return b.paths - a.paths })
+	for _, h := range closed[min(mostCourses, len(closed)):] {
+		swaps = append(swaps, h.swap)
+	}
+	return swaps
+}

@@ -1,0 +1,156 @@
+package oncall
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// whereabouts says whether a path is on its route from before an event.
+type whereabouts uint8
+
+const (
+	unsure whereabouts = iota
+	back
+	away
+)
+
+// locate compares paths' old routes with those they have now, which become their new routes where they are known.
+// over is when the paths' event was undone, or zero.
+func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (map[*api.Path]whereabouts, error) {
+	found := map[*api.Path]whereabouts{}
+	for some := range slices.Chunk(paths, mostNamed) {
+		req, byName := &api.ListPathsRequest{Routes: true}, map[place]*api.Path{}
+		for _, p := range some {
+			req.Only = append(req.Only, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+			byName[placeOf(p)] = p
+		}
+		if vp := some[0].GetVantagePoint(); !slices.ContainsFunc(some, func(p *api.Path) bool { return p.GetVantagePoint() != vp }) {
+			req.Filter = &api.PathFilter{VantagePoint: vp} // which spares the other shards
+		}
+		err := d.eachPath(ctx, req, func(now *api.Path) {
+			p := byName[placeOf(now)]
+			if p == nil || p.GetOldRoute() == nil || !telling(now, p.GetOldRoute(), over) {
+				return
+			}
+			if p.NewRoute, found[p] = now.GetRoute(), away; sameWay(p.GetOldRoute(), p.GetNewRoute()) {
+				found[p] = back
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// telling reports whether a path's stored route says where it went after an event.
+func telling(now *api.Path, old *api.Route, over route.Time) bool {
+	measured := wire.Time(now.GetRoute().GetMeasuredAt())
+	if over != 0 {
+		return now.GetCurrent() || measured > over
+	}
+	// While its event lasts, the stored route of a path that was never traced is still the old one.
+	return now.GetCurrent() && measured > wire.Time(old.GetMeasuredAt())
+}
+
+func sameWay(a, b *api.Route) bool {
+	before, errBefore := wire.ParseTrace(a)
+	after, errAfter := wire.ParseTrace(b)
+	return a != nil && b != nil && errBefore == nil && errAfter == nil &&
+		before.Route.Stop.Broken() == after.Route.Stop.Broken() && len(route.Diff(before.Route, after.Route)) == 0
+}
+
+func undoneAt(e *api.Event) route.Time {
+	if e.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE {
+		return 0
+	}
+	return wire.Time(e.GetClosedAt())
+}
+
+// historiesAtOnce is how many paths' histories are read side by side.
+const historiesAtOnce = 16
+
+// afterEvent is locate for one event's paths. One that came back counts as back, whatever has moved it since.
+func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) (map[*api.Path]whereabouts, error) {
+	detours := make([]*api.Route, len(paths))
+	for i, p := range paths {
+		detours[i] = p.GetNewRoute()
+	}
+	found, err := d.locate(ctx, paths, undoneAt(e))
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(historiesAtOnce)
+	wasBack := make([]bool, len(paths))
+	for i, p := range paths {
+		if found[p] != away || undoneAt(e) == 0 && sameWay(detours[i], p.GetNewRoute()) {
+			continue
+		}
+		group.Go(func() error {
+			h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Since: e.GetBeganAt()})
+			wasBack[i] = slices.ContainsFunc(h.GetChanges(), func(c *api.Change) bool { return showsReturn(c, p.GetOldRoute(), undoneAt(e)) })
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				return nil
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	for i, p := range paths {
+		if wasBack[i] {
+			found[p] = back
+		}
+	}
+	return found, err
+}
+
+// showsReturn reports whether a change took a path back to its old route, or after an undo found it there.
+func showsReturn(c *api.Change, old *api.Route, over route.Time) bool {
+	if !sameWay(c.GetPrevious(), old) {
+		return sameWay(c.GetRoute(), old)
+	}
+	return over != 0 && wire.Time(c.GetRoute().GetMeasuredAt()) > over && c.GetFate() == api.Fate_FATE_IN_EVENT
+}
+
+// recovery scales what became of a sample of an event's paths to all of them.
+func (d *Desk) recovery(ctx context.Context, e *api.Event, sample []*api.Path) (*api.Recovery, error) {
+	found, err := d.afterEvent(ctx, e, sample)
+	var counts [away + 1]uint64
+	for _, p := range sample {
+		counts[found[p]]++
+	}
+	paths := e.GetTally().GetReported()
+	scale := func(n uint64) uint32 {
+		return uint32((n*uint64(paths) + uint64(len(sample)) - 1) / uint64(len(sample)))
+	}
+	r := &api.Recovery{Sampled: uint32(len(sample)), Away: scale(counts[away])}
+	r.Unsure = scale(counts[away]+counts[unsure]) - r.Away
+	r.Back = paths - r.Away - r.Unsure
+	return r, err
+}
+
+// unreturnedOfEvent sifts one page of an event's paths.
+func (d *Desk) unreturnedOfEvent(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: req.GetEventId()})
+	if err != nil {
+		return nil, err
+	}
+	e := res.GetEvent()
+	page, err := d.host.ListPaths(ctx, &api.ListPathsRequest{
+		EventId: e.GetId(), Round: e.GetRound(), States: reported, Routes: true, PageSize: min(req.GetPageSize(), sampleSize), PageToken: req.GetPageToken(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	found, err := d.afterEvent(ctx, e, page.GetPaths())
+	page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p] == back })
+	return page, err
+}

@@ -1,0 +1,77 @@
+package oncall
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// movedOn is a cluster some time after an event that took paths from hop 2 to hop 3 and was undone at 20.
+type movedOn struct{ Host }
+
+var afterwards = map[string]struct {
+	history []*api.Change
+	now     *api.Route
+	current bool
+}{
+	// back
+	"203.0.113.1": {nil, via("2", 25), true},
+	// never traced
+	"203.0.113.2": {nil, via("2", 1), true},
+	// back, then moved
+	"203.0.113.3": {[]*api.Change{{Previous: via("3", 11), Route: via("2", 25)}}, via("4", 40), true},
+	// never traced, then hit
+	"203.0.113.4": {[]*api.Change{{Previous: via("2", 1), Route: via("4", 40), Fate: api.Fate_FATE_IN_EVENT}}, via("4", 40), true},
+	// stuck
+	"203.0.113.5": {[]*api.Change{{Previous: via("2", 1), Route: via("3", 11), Fate: api.Fate_FATE_IN_EVENT}}, via("3", 30), true},
+	// in doubt
+	"203.0.113.6": {nil, via("3", 11), false},
+}
+
+func undoneEvent() *api.Event {
+	return &api.Event{Id: 1, Status: api.EventStatus_EVENT_STATUS_UNDONE, ClosedAt: wire.Stamp(20), Tally: &api.Tally{Reported: 600}}
+}
+
+func (movedOn) ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	return &api.ListEventsResponse{Events: []*api.Event{undoneEvent()}}, nil
+}
+
+func (movedOn) GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error) {
+	return &api.GetEventResponse{TopVantagePoints: []*api.Share{{Name: "ams"}}}, nil
+}
+
+func (movedOn) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	res := &api.ListPathsResponse{}
+	for dest, p := range afterwards {
+		path := &api.Path{Destination: dest, Route: p.now, Current: &p.current}
+		if req.GetEventId() != 0 {
+			path = &api.Path{Destination: dest, OldRoute: via("2", 1), NewRoute: via("3", 11)}
+		}
+		res.Paths = append(res.Paths, path)
+	}
+	return res, nil
+}
+
+func (movedOn) GetHistory(_ context.Context, req *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	return &api.GetHistoryResponse{Changes: afterwards[req.GetDestination()].history}, nil
+}
+
+func TestALaterEventDoesNotUndoARecovery(t *testing.T) {
+	res := &api.GetEventResponse{Event: undoneEvent()}
+	_, err := (&Desk{host: movedOn{}}).assess(t.Context(), res, nil)
+	got := res.GetRecovery()
+	if want := (&api.Recovery{Back: 400, Away: 100, Unsure: 100, Sampled: 6}); err != nil || !proto.Equal(got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
+	}
+}
+
+func TestAWindowCountsThePathsThatAnUndoLeftBehind(t *testing.T) {
+	got, err := (&Desk{host: movedOn{}}).aftermath(t.Context(), &api.Window{EventIds: []uint64{1}})
+	if err != nil || got.GetPaths() != 1 || got.GetExamples()[0].GetDestination() != "203.0.113.5" {
+		t.Errorf("got %v and %v", got, err)
+	}
+}

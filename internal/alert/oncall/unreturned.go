@@ -1,0 +1,164 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// place is a path in the order of a listing. The zero place comes before all.
+type place struct{ vp, dest string }
+
+func placeOf(p *api.Path) place { return place{p.GetVantagePoint(), p.GetDestination()} }
+
+// ListUnreturned returns a page of the paths that maintenance, or one event, has left on other routes.
+func (d *Desk) ListUnreturned(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
+	list := d.unreturnedOfWindow
+	switch {
+	case req.GetPageSize() > mostNamed:
+		return nil, refuse(connect.CodeInvalidArgument, "at most %d can be listed at once, not %d", mostNamed, req.GetPageSize())
+	case req.GetEventId() != 0 && req.GetWindow() != "":
+		return nil, refuse(connect.CodeInvalidArgument, "name a window or an event, but not both")
+	case req.GetEventId() != 0:
+		list = d.unreturnedOfEvent
+	}
+	page, err := list(ctx, req)
+	for _, p := range page.GetPaths() {
+		if !req.GetRoutes() {
+			p.OldRoute, p.NewRoute = nil, nil
+		}
+	}
+	return page, err
+}
+
+func (d *Desk) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
+	state, now, err := d.readAlerts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w, res, from := state.Window(req.GetWindow()), &api.ListPathsResponse{AsOf: wire.Stamp(now)}, place{}
+	if w == nil {
+		return nil, noWindow(req.GetWindow())
+	} else if w.AllBack() { // whatever moves them now is another matter
+		return res, nil
+	}
+	if at, ok := wire.ParsePlace(req.GetPageToken()); ok {
+		from = place{string(at.VP), at.Dest.String()}
+	} else if req.GetPageToken() != "" {
+		return nil, refuse(connect.CodeInvalidArgument, "the page token did not come from this kind of call")
+	}
+	err = d.eachUnreturned(ctx, w.Plan.Is, from, func(p *api.Path) bool {
+		if len(res.Paths) == int(cmp.Or(req.GetPageSize(), 1000)) {
+			res.NextPageToken = wire.PlaceOf(p).Token()
+			return false
+		}
+		res.Paths = append(res.Paths, p)
+		return true
+	})
+	return res, err
+}
+
+// mostNamed is how many paths one call may name or list.
+const mostNamed = 10_000
+
+// eachUnreturned visits the paths that a window's events moved and that are not known to be back, from a place on.
+//
+// That an event is still open does not settle it. After 30 minutes a detour becomes the normal route, and the way back
+// is then an event of its own. So each path's route before its first event is compared with its latest.
+func (d *Desk) eachUnreturned(ctx context.Context, w *api.Window, from place, visit func(*api.Path) bool) error {
+	events, err := d.lasting(ctx, w)
+	if err != nil {
+		return err
+	}
+	for _, vp := range slices.Sorted(maps.Keys(events)) {
+		if vp < from.vp {
+			continue
+		}
+		moved, err := d.moved(ctx, vp, events[vp])
+		if err != nil {
+			return err
+		}
+		paths := slices.SortedFunc(maps.Values(moved), func(a, b *api.Path) int { return cmp.Compare(a.GetDestination(), b.GetDestination()) })
+		paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return vp == from.vp && p.GetDestination() < from.dest })
+		for some := range slices.Chunk(paths, 1000) {
+			if _, err := d.locate(ctx, some, 0); err != nil {
+				return err
+			}
+			for _, p := range some {
+				if !sameWay(p.GetOldRoute(), p.GetNewRoute()) && !visit(p) {
+					return nil
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// lasting returns, for each vantage point, the window's events that may have left paths there on other routes, oldest first.
+func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Event, error) {
+	events, err := d.allEvents(ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), MinPaths: 1})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(events, func(a, b *api.Event) int { return cmp.Compare(wire.Time(a.GetBeganAt()), wire.Time(b.GetBeganAt())) })
+	byVP := map[string][]*api.Event{}
+	for _, e := range events {
+		if _, covered := slices.BinarySearch(w.GetEventIds(), e.GetId()); !covered || w.GetEnd() != nil && wire.Time(e.GetBeganAt()) >= wire.Time(w.GetEnd()) {
+			continue
+		}
+		if whole, err := d.whollyUndone(ctx, e); err != nil {
+			return nil, err
+		} else if whole {
+			continue
+		}
+		names, err := d.vantagePointsOf(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		for _, vp := range names {
+			byVP[vp] = append(byVP[vp], e)
+		}
+	}
+	return byVP, nil
+}
+
+// whollyUndone spares reading all the paths of an undone event, unless a sample shows that some stayed away.
+func (d *Desk) whollyUndone(ctx context.Context, e *api.Event) (bool, error) {
+	if undoneAt(e) == 0 {
+		return false, nil
+	}
+	res := &api.GetEventResponse{Event: e}
+	_, err := d.assess(ctx, res, nil)
+	return res.GetRecovery().GetAway() == 0, err
+}
+
+// moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
+func (d *Desk) moved(ctx context.Context, vp string, events []*api.Event) (map[string]*api.Path, error) {
+	paths := map[string]*api.Path{}
+	for _, e := range events {
+		req := &api.ListPathsRequest{EventId: e.GetId(), States: reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
+		var its []*api.Path
+		err := d.eachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
+		if err == nil && undoneAt(e) != 0 { // its paths are back unless they are seen not to be
+			var found map[*api.Path]whereabouts
+			found, err = d.afterEvent(ctx, e, its)
+			its = slices.DeleteFunc(its, func(p *api.Path) bool { return found[p] != away })
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range its {
+			if first := paths[p.GetDestination()]; first != nil {
+				p.OldRoute = first.GetOldRoute()
+			}
+			paths[p.GetDestination()] = p
+		}
+	}
+	return paths, nil
+}

@@ -1,0 +1,283 @@
+package oncall
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+const (
+	// describeEvery spaces the descriptions of an event that goes on, since each reads all its paths.
+	describeEvery = 10 * time.Second
+	// recountEvery spaces the counts of the tracked paths that pass a rule's filters.
+	recountEvery = time.Minute
+)
+
+// ListAlerts returns the alerts that fire or have lately closed.
+func (d *Desk) ListAlerts(ctx context.Context, _ *api.ListAlertsRequest) (*api.ListAlertsResponse, error) {
+	state, now, err := d.readAlerts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state.List(now), nil
+}
+
+// watcher shows the state of alerts what events are doing. It holds nothing but answers that are dear to get again.
+type watcher struct {
+	*Desk
+	// known has the answers of the last look, and asked those of the one in hand.
+	known, asked map[question]answer
+}
+
+// question is about an event's round, a rule, or both.
+type question struct {
+	setup  *setup
+	rule   string
+	event  uint64
+	round  uint32
+	closed bool
+	// vantagePoints is set to ask for their names, and weight for that of the paths.
+	vantagePoints uint32
+	weight        bool
+}
+
+type answer struct {
+	at    route.Time
+	value any
+}
+
+// looking is one look in the making.
+type looking struct {
+	*watcher
+	ctx    context.Context
+	cfg    *setup
+	state  *alert.State
+	now    route.Time
+	sights map[uint64]*alert.Sight
+	merged map[uint64]uint64
+}
+
+func (w *watcher) step(ctx context.Context) error {
+	state, now, err := w.readAlerts(ctx)
+	if err != nil {
+		return err
+	}
+	w.known, w.asked = w.asked, map[question]answer{}
+	l := &looking{w, ctx, w.setup.Load(), state, now, map[uint64]*alert.Sight{}, map[uint64]uint64{}}
+	for _, part := range []func() error{l.matching, l.followed, l.planned, l.describe} {
+		if err := part(); err != nil {
+			return err
+		}
+	}
+	look := &alert.Look{At: now, Merged: l.merged}
+	for _, id := range slices.Sorted(maps.Keys(l.sights)) {
+		look.Events = append(look.Events, l.sights[id])
+	}
+	var abandoned []*alert.Letter
+	_, err = w.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
+		abandoned = s.Advance(l.cfg.Config, look)
+		return nil
+	})
+	for _, letter := range abandoned {
+		w.log.Error("giving up on a notice that was never accepted", "id", letter.Notice.Is.GetId(), "receivers", letter.To, "after", alert.KeepLetters)
+	}
+	return err
+}
+
+// remember returns the last answer to a question if that is younger than life, and otherwise asks.
+func remember[T any](l *looking, q question, life time.Duration, ask func() (T, error)) (T, error) {
+	q.setup = l.cfg
+	a, ok := l.known[q]
+	if !ok || l.now.Sub(a.at) >= life {
+		value, err := ask()
+		if err != nil {
+			return value, err
+		}
+		a = answer{l.now, value}
+	}
+	l.asked[q] = a
+	return a.value.(T), nil
+}
+
+func about(e *api.Event, rule string) question {
+	return question{rule: rule, event: e.GetId(), round: e.GetRound(), closed: e.GetClosedAt() != nil}
+}
+
+func (l *looking) sight(e *api.Event) *alert.Sight {
+	if l.sights[e.GetId()] == nil {
+		l.sights[e.GetId()] = &alert.Sight{Event: e}
+	}
+	return l.sights[e.GetId()]
+}
+
+// matching finds the events that each rule matches.
+func (l *looking) matching() error {
+	for _, rule := range l.cfg.InForce() {
+		// A rule may name a vantage point that has not come yet, or has gone.
+		if err := l.match(rule); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *looking) match(rule alert.Rule) error {
+	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.state.Since(l.now)), Filter: rule.Filter(), MinPaths: rule.Least(0)})
+	if err != nil {
+		return err
+	}
+	for _, e := range events {
+		if !l.cfg.Ripe(e, l.now.Std()) {
+			continue
+		}
+		x, err := l.extent(rule, e)
+		if err != nil {
+			return err
+		}
+		if !rule.Matches(x) {
+			continue
+		}
+		s := l.sight(e)
+		if s.Rules = append(s.Rules, rule.Name); rule.Pierces(x) {
+			s.Piercing = append(s.Piercing, rule.Name)
+		}
+	}
+	return nil
+}
+
+// extent measures an event for a rule, but only as far as can matter.
+func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err error) {
+	x.Paths = e.GetTally().GetReported()
+	if rule.MinPercent > 0 {
+		x.Tracked, err = remember(l, question{rule: rule.Name}, recountEvery, func() (uint32, error) {
+			tracked, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
+			return tracked.GetPaths(), err
+		})
+	}
+	if err != nil || x.Paths < rule.Least(x.Tracked) {
+		return x, err
+	}
+	if rule.MinWeight > 0 {
+		q := about(e, rule.Name)
+		q.weight = true
+		x.Weight, err = remember(l, q, describeEvery, func() (float64, error) {
+			res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Filter: rule.Filter(), Top: 1})
+			return res.GetWeight(), err
+		})
+	}
+	if err != nil || x.Weight < rule.MinWeight || rule.MinUnreachable == 0 && !l.state.MayCover(e, l.now) {
+		return x, err
+	}
+	harm, err := remember(l, about(e, rule.Name), describeEvery, func() (alert.Extent, error) {
+		var weights *catalog.Weights
+		l.peek(func(c *catalog.State) { weights = c.Weights() })
+		sample, _, err := l.sample(l.ctx, e, rule.Filter())
+		return alert.Extent{Unreachable: sample.Impact(x.Paths).GetUnreachable(), UnreachableWeight: x.Weight * sample.UnreachableShare(weights.Of)}, err
+	})
+	x.Unreachable, x.UnreachableWeight = harm.Unreachable, harm.UnreachableWeight
+	return x, err
+}
+
+// followed adds the events of the alerts that fire.
+func (l *looking) followed() error {
+	for _, a := range l.state.Alerts {
+		if a.Closed != 0 {
+			continue
+		}
+		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: a.Event})
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if l.sight(res.GetEvent()); res.GetEvent().GetId() != a.Event {
+			l.merged[a.Event] = res.GetEvent().GetId()
+		}
+	}
+	return nil
+}
+
+// planned adds every event while a window is open, with what a window needs to know of it.
+func (l *looking) planned() error {
+	watching, vantagePoints := l.state.Watching(l.now)
+	if !watching {
+		return nil
+	}
+	inv, _, err := l.readInventory(l.ctx)
+	if err != nil {
+		return err
+	}
+	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.state.Since(l.now))})
+	if err != nil {
+		return err
+	}
+	for _, e := range events {
+		s := l.sight(e)
+		for _, suspect := range alert.Places(s.Event) {
+			addr, _ := route.ParseAddr(suspect.GetAddress())
+			if p := inv.Ports[addr]; p.Router != "" {
+				s.Names = append(s.Names, p.Router, p.Router+" "+p.Name, p.Router+":"+p.Name, p.String())
+			}
+		}
+		if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
+			if s.VantagePoints, err = l.vantagePoints(e); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *looking) vantagePoints(e *api.Event) ([]string, error) {
+	q := about(e, "")
+	q.vantagePoints = e.GetTally().GetVantagePoints()
+	return remember(l, q, recountEvery, func() ([]string, error) { return l.vantagePointsOf(l.ctx, e) })
+}
+
+// vantagePointsOf returns those at which an event moved paths.
+func (d *Desk) vantagePointsOf(ctx context.Context, e *api.Event) (names []string, err error) {
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Top: e.GetTally().GetVantagePoints() + 1})
+	for _, share := range res.GetTopVantagePoints() {
+		names = append(names, share.GetName())
+	}
+	return names, err
+}
+
+// describe adds descriptions where an alert may need one.
+func (l *looking) describe() error {
+	for id, s := range l.sights {
+		e := s.Event
+		firing := slices.ContainsFunc(l.state.Alerts, func(a *alert.Alert) bool { return a.Closed == 0 && (a.Event == id || l.merged[a.Event] == id) })
+		if len(s.Rules) == 0 && !firing || !l.cfg.Ripe(e, l.now.Std()) {
+			continue
+		}
+		life := describeEvery
+		if e.GetClosedAt() != nil {
+			life = recountEvery
+		}
+		d, err := remember(l, about(e, ""), life, func() (*api.Description, error) {
+			return l.DescribeEvent(l.ctx, &api.DescribeEventRequest{Id: id})
+		})
+		if connect.CodeOf(err) == connect.CodeNotFound { // it is forming anew
+			continue
+		} else if err != nil {
+			return err
+		}
+		if about(d.GetEvent(), "") != about(e, "") { // it has moved on meanwhile, and the next look will catch up
+			delete(l.sights, id)
+			continue
+		}
+		s.Description = proto.CloneOf(d)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package oncall
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// SetWindow plans maintenance.
+func (d *Desk) SetWindow(ctx context.Context, req *api.SetWindowRequest) (*api.Ack, error) {
+	inv, _, err := d.readInventory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, hop := range req.GetWindow().GetHops() {
+		if _, err := wire.ParsePrefix(hop); err != nil && inv.addresses(hop) == nil {
+			return nil, refuse(connect.CodeInvalidArgument, "%q is not an address, a prefix or a router of the inventory", hop)
+		}
+	}
+	for _, name := range req.GetWindow().GetVantagePoints() {
+		if _, err := wire.ParseVP(name); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if _, err := d.host.CountPaths(ctx, &api.ListPathsRequest{Filter: &api.PathFilter{VantagePoint: name}}); err != nil {
+			return nil, err
+		}
+	}
+	return acked(d.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+		if err := s.SetWindow(now, req); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		return nil
+	}))
+}
+
+// EndWindow ends maintenance now, or cancels it.
+func (d *Desk) EndWindow(ctx context.Context, req *api.EndWindowRequest) (*api.Ack, error) {
+	found := false
+	return acked(d.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+		if w := s.Window(req.GetName()); w != nil {
+			found = true
+			s.EndWindow(now, w)
+		} else if !found {
+			return noWindow(req.GetName())
+		}
+		return nil
+	}))
+}
+
+func noWindow(name string) error {
+	return refuse(connect.CodeNotFound, "there is no maintenance window %q", name)
+}
+
+// ListWindows returns the maintenance that is planned, going on or lately over.
+func (d *Desk) ListWindows(ctx context.Context, _ *api.ListWindowsRequest) (*api.ListWindowsResponse, error) {
+	state, now, err := d.readAlerts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ListWindowsResponse{AsOf: wire.Stamp(now)}
+	for _, w := range state.Windows {
+		res.Windows = append(res.Windows, w.Plan.Is)
+	}
+	return res, nil
+}
+
+// reckoner counts the aftermath of the windows that are over, and again until their paths are all back.
+type reckoner struct {
+	*Desk
+	// due keeps the counting of each window to a twentieth of the time.
+	due map[string]time.Time
+}
+
+func (r *reckoner) step(ctx context.Context) error {
+	state, _, err := r.readAlerts(ctx)
+	if err != nil {
+		return err
+	}
+	due := map[string]time.Time{}
+	defer func() { r.due = due }()
+	for _, w := range state.Windows {
+		name, began := w.Plan.Is.GetName(), time.Now()
+		if due[name] = r.due[name]; !w.Sealed || w.AllBack() || began.Before(due[name]) {
+			continue
+		}
+		aftermath, err := r.aftermath(ctx, w.Plan.Is)
+		if err != nil {
+			return err
+		}
+		due[name] = began.Add(20 * time.Since(began))
+		_, err = r.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+			aftermath.At = wire.Stamp(now)
+			s.Conclude(r.setup.Load().Config, name, aftermath)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Desk) aftermath(ctx context.Context, w *api.Window) (*api.Aftermath, error) {
+	const examples = 20
+	out := &api.Aftermath{}
+	err := d.eachUnreturned(ctx, w, place{}, func(p *api.Path) bool {
+		if out.Paths++; len(out.Examples) < examples {
+			out.Examples = append(out.Examples, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+		}
+		return true
+	})
+	return out, err
+}

@@ -1,0 +1,94 @@
+package show
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// Status writes the state of the cluster.
+func Status(w io.Writer, s *api.GetStatusResponse) {
+	t := newTable(w)
+	t.row("Cluster", either(s.GetReady(), "ready", "NOT READY")+", as seen by "+s.GetServer())
+	t.row("Probing", either(s.GetPaused(), "PAUSED", "on")+", strategy "+s.GetStrategy())
+	// The totals leave out the shards that did not answer, and would read as lost data.
+	if slices.ContainsFunc(s.GetShards(), func(shard *api.Shard) bool { return !shard.GetAvailable() }) {
+		t.row("Paths", "not known until every shard answers")
+	} else {
+		totals(t, s)
+	}
+	t.row("Shards", fmt.Sprintf("%d, each on %s", len(s.GetShards()), either(s.GetReplicas() == 0, "every server",
+		fmt.Sprintf("%d servers; saved data survives the loss of a minority of those", s.GetReplicas()))))
+	for _, p := range s.GetProblems() {
+		t.row("Problem", p)
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+	Servers(w, s)
+}
+
+func totals(t table, s *api.GetStatusResponse) {
+	seconds := func(n float64) string { return span(time.Duration(n * float64(time.Second))) }
+	t.row("Vantage points", fmt.Sprintf("%d of %d online", s.GetVantagePointsOnline(), s.GetVantagePoints()))
+	t.row("Paths", Number(s.GetPaths()))
+	if s.GetUnroutedPaths() > 0 {
+		t.row("Discovery", fmt.Sprintf("%s to go, about %s", Count(s.GetUnroutedPaths(), "path"), seconds(s.GetDiscoveryLeftS())))
+	}
+	if s.GetRecheckBoundS() > 0 {
+		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS())+
+			either(s.GetPaused() || s.GetVantagePointsOnline() < s.GetVantagePoints(), ", but only while its vantage point probes", ""))
+	}
+	open := Number(s.GetOpenEvents())
+	if n := s.GetOpenBackgroundEvents(); n > 0 {
+		open += ", " + Number(n) + " of them background"
+	}
+	t.row("Open events", open)
+}
+
+// Servers writes the servers, with the shards that each holds and leads.
+func Servers(w io.Writer, s *api.GetStatusResponse) {
+	t := newTable(w, "SERVER", "STATE", "VERSION", "HOLDS", "LEADS")
+	for _, server := range s.GetServers() {
+		holds, leads := 0, 0
+		for _, shard := range s.GetShards() {
+			if slices.Contains(shard.GetReplicas(), server.GetAddress()) {
+				holds++
+			}
+			if shard.GetLeader() == server.GetAddress() {
+				leads++
+			}
+		}
+		state := either(server.GetReachable(), either(server.GetCaughtUp(), "up", "catching up"), "unreachable") + either(server.GetLeaving(), ", leaving", "")
+		t.row(server.GetAddress(), state, dash(server.GetVersion()), holds, leads)
+	}
+	t.Flush()
+	footer(w, s.GetAsOf())
+}
+
+// VantagePoints writes the list of vantage points.
+func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
+	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "LABELS", "PROBLEM")
+	for _, vp := range list.GetVantagePoints() {
+		var labels []string
+		for _, key := range slices.Sorted(maps.Keys(vp.GetLabels())) {
+			labels = append(labels, key+"="+vp.GetLabels()[key])
+		}
+		state := either(vp.GetOnline(), "online", "offline") + either(vp.GetPaused(), ", paused", "")
+		t.row(vp.GetName(), state, ago(vp.GetHeardAt(), list.GetAsOf()), ago(vp.GetResultAt(), list.GetAsOf()),
+			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), dash(strings.Join(labels, " ")), vp.GetProblem())
+	}
+	t.Flush()
+	footer(w, list.GetAsOf())
+}
+
+func either(cond bool, yes, no string) string {
+	if cond {
+		return yes
+	}
+	return no
+}

@@ -1,0 +1,180 @@
+package show
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// The words for an event's impact are made here alone, so that the terminal, alerts, the page and reports agree.
+
+// Headline says in a line what an event did, where, to whom, and whether it is over.
+func Headline(e *api.Event) string { return Happened(e) + "; " + Course(e) }
+
+// Happened is a headline without its end.
+func Happened(e *api.Event) string {
+	text := join(", ", What(e), Where(e))
+	if hit := Hit(e); hit != "" {
+		text += "; worst hit: " + hit
+	}
+	return text
+}
+
+func join(between string, parts ...string) string {
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), between)
+}
+
+// What says how many paths were unreachable, slower or rerouted. Where that is not known they have only moved.
+func What(e *api.Event) string {
+	x := cmp.Or(e.GetEffect(), &api.Effect{Paths: e.GetTally().GetReported()})
+	if x.GetRound() != 0 && x.GetRound() != e.GetRound() {
+		return fmt.Sprint(harm(x), " in round ", x.GetRound())
+	}
+	return harm(x)
+}
+
+func harm(x *api.Effect) string {
+	text := Count(x.GetPaths(), "path")
+	switch x.GetHarm() {
+	case api.Harm_HARM_UNREACHABLE:
+		if x.GetUnreachable() < x.GetPaths() {
+			text = estimate(x.GetUnreachable(), x.GetSampled(), x.GetPaths()) + " of " + text
+		}
+		text += " unreachable"
+	case api.Harm_HARM_SLOWER:
+		text += fmt.Sprintf(" rerouted and slower (%.0f ms, up from %.0f)", x.GetRttAfterMs(), x.GetRttBeforeMs())
+	case api.Harm_HARM_REROUTED:
+		text += " rerouted"
+	default:
+		text += " moved"
+	}
+	return text
+}
+
+func estimate(n, sampled, of uint32) string {
+	if sampled < of && n > 0 {
+		return "about " + Number(n)
+	}
+	return Number(n)
+}
+
+// Where names an event's cause or, failing that, its likeliest suspect. It is empty if there is neither.
+func Where(e *api.Event) string {
+	c := e.GetCause()
+	ends, ases := c.GetEnds(), c.GetAsns()
+	switch kind := c.GetKind(); {
+	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) >= 2:
+		return "on the link between " + hop(ends[0]) + " and " + hop(ends[1])
+	case kind == api.CauseKind_CAUSE_KIND_ROUTER && len(ends) > 0:
+		return "at router " + hop(ends[0])
+	case kind == api.CauseKind_CAUSE_KIND_BORDER && len(ases) >= 2:
+		return join(", ", "at the border of "+asName(ases[0])+" and "+asName(ases[1]), near(ends))
+	case kind == api.CauseKind_CAUSE_KIND_ORIGIN && len(ases) > 0:
+		return "in the routes to " + asName(ases[0])
+	case kind == api.CauseKind_CAUSE_KIND_BALANCER:
+		return join(" ", "as an equal-cost set changed", cmp.Or(near(ends), near(e.GetSuspects())))
+	}
+	return cmp.Or(near(e.GetSuspects()), near(ends))
+}
+
+func near(hops []*api.Suspect) string {
+	if len(hops) == 0 {
+		return ""
+	}
+	return "near " + hop(hops[0])
+}
+
+func hop(s *api.Suspect) string {
+	return join(" ", named(s.GetAddress(), s.GetName()), asName(s.GetAsn()))
+}
+
+// Suspects names an event's suspects, likeliest first.
+func Suspects(e *api.Event) string {
+	var names []string
+	for _, s := range e.GetSuspects() {
+		names = append(names, hop(s))
+	}
+	return dash(strings.Join(names, ", "))
+}
+
+// Hit names who is hit hardest.
+func Hit(e *api.Event) string {
+	var names []string
+	for _, share := range e.GetEffect().GetHit() {
+		names = append(names, Text(share.GetName()))
+	}
+	return strings.Join(names, ", ")
+}
+
+// Course says whether an event is over. It does not change as time passes.
+func Course(e *api.Event) string {
+	var text string
+	switch e.GetStatus() {
+	case api.EventStatus_EVENT_STATUS_MERGED:
+		return fmt.Sprint("part of event ", e.GetMergedInto())
+	case api.EventStatus_EVENT_STATUS_UNDONE:
+		text = fmt.Sprintf("over after %s, at %s", span(lasted(e)), When(e.GetClosedAt()))
+	case api.EventStatus_EVENT_STATUS_SETTLED:
+		text = "not undone since " + When(e.GetBeganAt()) + ", and now taken as normal"
+	default:
+		text = "going on since " + When(e.GetBeganAt())
+	}
+	if e.GetRound() > 1 {
+		return fmt.Sprintf("round %d %s", e.GetRound(), text)
+	}
+	return text
+}
+
+func lasted(e *api.Event) time.Duration { return e.GetClosedAt().AsTime().Sub(e.GetBeganAt().AsTime()) }
+
+// Back says whether everything came back after an event that moved so many paths.
+func Back(r *api.Recovery, paths uint32) string {
+	if r.GetAway()+r.GetUnsure() == 0 {
+		if r.GetSampled() < paths {
+			return fmt.Sprintf("yes: all of a sample of %s came back", Count(r.GetSampled(), "path"))
+		}
+		return "yes: every path came back"
+	}
+	count := func(n uint32, what string) string {
+		if n == 0 {
+			return ""
+		}
+		return estimate(n, r.GetSampled(), paths) + " " + what
+	}
+	verdict := "no"
+	if r.GetAway() == 0 {
+		verdict = "not known yet"
+	}
+	return fmt.Sprintf("%s: of %s, %s", verdict, Count(paths, "path"),
+		join(", ", count(r.GetBack(), "came back"), count(r.GetAway(), "on other routes"), count(r.GetUnsure(), "not confirmed either way")))
+}
+
+// Rounds gives the start and end of an event's latest few rounds, a line for each. It is empty unless the event flapped.
+func Rounds(e *api.Event, most int) (lines []string) {
+	rounds := e.GetRounds()
+	if e.GetRound() < 2 {
+		return nil
+	}
+	if len(rounds) > most {
+		lines = append(lines, fmt.Sprintf("%s, from %s", Count(len(rounds)-most, "earlier round"), When(e.GetFirstSeen())))
+		rounds = rounds[len(rounds)-most:]
+	}
+	for _, r := range rounds {
+		line := fmt.Sprintf("round %d: since %s", r.GetNumber(), When(r.GetBeganAt()))
+		if r.GetClosedAt() != nil {
+			line = fmt.Sprintf("round %d: %s to %s (%s)", r.GetNumber(), When(r.GetBeganAt()), When(r.GetClosedAt()),
+				span(r.GetClosedAt().AsTime().Sub(r.GetBeganAt().AsTime())))
+		}
+		if r.GetEffect() != nil {
+			line += ", " + harm(r.GetEffect())
+		} else if r.Paths != nil {
+			line += ", " + Count(r.GetPaths(), "path")
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}

@@ -1,0 +1,74 @@
+package show
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// Alerts writes the alerts, and the receivers that are behind.
+func Alerts(w io.Writer, list *api.ListAlertsResponse) {
+	if len(list.GetAlerts())+len(list.GetNotBack()) == 0 {
+		fmt.Fprintln(w, "No alerts in the last hour.")
+	} else {
+		t := newTable(w, "STATE", "OPENED", "RULES", "SUMMARY")
+		for _, window := range list.GetNotBack() {
+			t.row("firing", When(window.GetEnd()), "PathsNotBack", Aftermath(window))
+		}
+		for _, a := range list.GetAlerts() {
+			state := "firing"
+			if a.GetClosedAt() != nil {
+				state = "closed"
+			}
+			t.row(state, When(a.GetOpenedAt()), strings.Join(a.GetRules(), ","), a.GetSummary())
+		}
+		t.Flush()
+	}
+	for _, b := range list.GetBacklogs() {
+		fmt.Fprintf(w, "\nNotices that receiver %q has not accepted: %d, the oldest from %s.\n", b.GetReceiver(), b.GetNotices(), ago(b.GetOldest(), list.GetAsOf()))
+	}
+	footer(w, list.GetAsOf())
+}
+
+// Aftermath says in a line how a window ended.
+func Aftermath(w *api.Window) string {
+	head := fmt.Sprintf("Maintenance %q has ended after %s: ", w.GetName(), Count(len(w.GetEventIds()), "event"))
+	if n := w.GetAftermath().GetPaths(); n > 0 {
+		return head + Count(n, "path") + " did not come back"
+	}
+	return head + "every path is back"
+}
+
+// Windows writes the maintenance windows.
+func Windows(w io.Writer, list *api.ListWindowsResponse) {
+	t := newTable(w, "NAME", "START", "END", "COVERS", "EVENTS", "PATHS NOT BACK")
+	for _, window := range list.GetWindows() {
+		covers := slices.Concat(window.GetHops(), window.GetVantagePoints())
+		for _, as := range window.GetAsns() {
+			covers = append(covers, asName(as))
+		}
+		if window.GetAllowUnreachable() {
+			covers = append(covers, "(outage allowed)")
+		}
+		left := "-"
+		if after := window.GetAftermath(); after != nil {
+			left = Number(after.GetPaths())
+		}
+		t.row(window.GetName(), When(window.GetStart()), When(window.GetEnd()), strings.Join(covers, " "), len(window.GetEventIds()), left)
+	}
+	t.Flush()
+	footer(w, list.GetAsOf())
+}
+
+// Inventory writes named addresses.
+func Inventory(w io.Writer, list *api.ListInventoryResponse) {
+	t := newTable(w, "ADDRESS", "ROUTER", "INTERFACE", "SITE")
+	for _, in := range list.GetInterfaces() {
+		t.row(in.GetAddress(), dash(in.GetRouter()), dash(in.GetName()), dash(in.GetSite()))
+	}
+	t.Flush()
+	footer(w, list.GetAsOf())
+}

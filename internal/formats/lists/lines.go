@@ -1,0 +1,154 @@
+package lists
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"changewatch.dev/changewatch/internal/formats/input"
+)
+
+// sheet is a file's lines, each in its place so that their numbers stay right.
+type sheet struct {
+	// lines are without their comments.
+	lines     []string
+	separator rune
+	// remarks are the lines that were comments from their start.
+	remarks []remark
+}
+
+type remark struct {
+	line int
+	// text is what follows the comment's mark.
+	text string
+}
+
+var (
+	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	// trailing matches a line up to its comment. Within a row a # must stand alone, so "Customer #5" is a label.
+	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?:\s|$)`)
+)
+
+func readSheet(data []byte) (*sheet, error) {
+	var text strings.Builder
+	text.Grow(len(data))
+	if _, err := io.Copy(&text, input.Text(bytes.NewReader(data))); err != nil {
+		return nil, err
+	}
+	s := &sheet{lines: strings.SplitN(lineEnds.Replace(text.String()), "\n", maxLines+1)}
+	if len(s.lines) > maxLines && s.lines[maxLines] != "" {
+		return nil, fmt.Errorf("a list may have %d lines at most", maxLines)
+	}
+	for i, line := range s.lines {
+		if len(line) > maxLine {
+			return nil, fmt.Errorf("line %d: a line may be %d KiB long at most", i+1, maxLine>>10)
+		}
+		if !s.setAside(i, "#", "% ", "// ") && strings.Contains(line, "#") {
+			if m := trailing.FindStringSubmatch(line); m != nil {
+				s.lines[i] = m[1] + m[2]
+			}
+		}
+	}
+	s.separator = separator(s.lines)
+	for i := range s.lines {
+		if s.separator != ';' {
+			s.setAside(i, ";")
+		}
+	}
+	slices.SortFunc(s.remarks, func(a, b remark) int { return a.line - b.line })
+	return s, nil
+}
+
+// setAside makes a remark of a line that begins with one of the marks.
+func (s *sheet) setAside(i int, marks ...string) bool {
+	line := strings.TrimLeftFunc(s.lines[i], blank)
+	for _, mark := range marks {
+		if text, found := strings.CutPrefix(line, mark); found {
+			s.lines[i], s.remarks = "", append(s.remarks, remark{i + 1, text})
+			return true
+		}
+	}
+	return false
+}
+
+// blank is true of spaces, and of the marks of no width that come with text pasted from a page.
+func blank(r rune) bool {
+	return unicode.IsSpace(r) || r >= utf8.RuneSelf && unicode.Is(unicode.Cf, r)
+}
+
+// split cuts a line into cells, with no regard for separators in quotes.
+func split(line string, sep rune) []string {
+	cells := strings.Split(line, string(sep))
+	if sep == ' ' {
+		cells = strings.Fields(line)
+	}
+	for i, cell := range cells {
+		cells[i] = strings.Trim(strings.TrimFunc(cell, blank), `"`)
+	}
+	return cells
+}
+
+// separator returns whatever first sets an address apart from other cells.
+func separator(lines []string) rune {
+	for _, line := range lines {
+		candidates := "\t;,| "
+		if strings.HasPrefix(line, ";") {
+			candidates = ";" // With any other separator, the line is a comment.
+		}
+		for _, sep := range candidates {
+			if !strings.ContainsRune(line, sep) {
+				continue
+			}
+			if cells := split(line, sep); len(cells) > 1 && slices.ContainsFunc(cells, isPrefix) {
+				return sep
+			}
+		}
+	}
+	return ','
+}
+
+// eachRecord visits the trimmed cells of the lines that have any text, and puts the line number on any error.
+func (s *sheet) eachRecord(visit func(line int, cells []string) error) error {
+	for i, line := range s.lines {
+		if s.lines[i] = strings.TrimRight(line, " "); s.separator == ' ' {
+			s.lines[i] = strings.Join(strings.Fields(line), " ")
+		}
+	}
+	reader := csv.NewReader(strings.NewReader(strings.Join(s.lines, "\n")))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = s.separator, -1, s.separator != '\t'
+	s.lines = nil
+	for count := 0; ; {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf("line %d: %w", broken.StartLine, broken.Err)
+		} else if err != nil {
+			return err
+		}
+		line, _ := reader.FieldPos(0)
+		for i, cell := range cells {
+			if cells[i] = strings.TrimFunc(cell, blank); !utf8.ValidString(cell) {
+				return fmt.Errorf("line %d: the text is not UTF-8: save the file as UTF-8", line)
+			}
+		}
+		if count += len(cells); count > maxCells {
+			return fmt.Errorf("line %d: a list may have %d cells at most", line, maxCells)
+		}
+		if !slices.ContainsFunc(cells, filled) {
+			continue
+		}
+		if err := visit(line, cells); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+func filled(cell string) bool { return cell != "" }

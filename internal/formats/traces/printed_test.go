@@ -1,0 +1,87 @@
+package traces
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+var printedTraces = map[string]struct{ text, want string }{
+	"Linux": {`[root@box ~]# traceroute -e -A example.org
+traceroute to example.org (192.0.2.9), 30 hops max, 60 byte packets
+ 1  _gateway (10.0.0.1) [*]  0.412 ms  0.300 ms  0.388 ms
+ 2  * * *
+ 3  * a.example.net (10.0.0.3) [AS64500/AS64501] <MPLS:L=16,E=0,S=0,T=1/L=17,E=0,S=1,T=1>  2.0 ms  3.0 ms
+ 4  10.0.0.44 (10.0.0.44)  9.0 ms b.example.net (10.0.0.4)  4.0 ms  5.0 ms
+ 5  example.org (192.0.2.9)  5.0 ms * *
+[root@box ~]# ping example.org
+64 bytes from 192.0.2.9: icmp_seq=1 ttl=57 time=12.3 ms
+rtt min/avg/max/mdev = 12.3/12.3/12.3/0.0 ms`,
+		"10.0.0.1 300µs, *, 10.0.0.3 2ms [16 17], 10.0.0.4 4ms [10.0.0.44], 192.0.2.9 5ms, reached 0"},
+	"quoted in a mail": {"> traceroute to 192.0.2.9 (192.0.2.9), 30 hops max\r\n>  1  10.0.0.1  1.0 ms\r\n>\r\n>  2  192.0.2.9  2.0 ms\r\n",
+		"10.0.0.1 1ms, 192.0.2.9 2ms, reached 0"},
+	"refused":      {"traceroute to 192.0.2.9 (192.0.2.9)\n 1  10.0.0.1  1.0 ms\n 2  10.0.0.1  2.0 ms !X *", "10.0.0.1 1ms, 10.0.0.1 2ms, unreachable 13"},
+	"by the host":  {"traceroute to 192.0.2.9 (192.0.2.9)\n 1  192.0.2.9  1.0 ms !<10>", "192.0.2.9 1ms, unreachable 10"},
+	"IPv6 refused": {"traceroute to 2001:db8::9 (2001:db8::9), 30 hops max\n 1  fe80::1%eth0  1.0 ms\n 2  ::ffff:10.0.0.2  2.0 ms !H", "fe80::1 1ms, 10.0.0.2 2ms, unreachable 3"},
+	"cut short":    {"traceroute to 192.0.2.9 (192.0.2.9), 30 hops max\n 1  10.0.0.1  1.0 ms\n 2  *^C", "10.0.0.1 1ms, gap 0"},
+	"at its limit": {"traceroute to 192.0.2.9 (192.0.2.9), 2 hops max\n 2  10.0.0.2  1.0 ms", "*, 10.0.0.2 1ms, too_long 0"},
+	"inetutils":    {"traceroute to example.org (192.0.2.9), 64 hops max\n  1   10.0.0.1  1,5ms  2,0ms\n  2   192.0.2.9  2.0ms", "10.0.0.1 1.5ms, 192.0.2.9 2ms, reached 0"},
+	"Junos": {`{master}
+traceroute to 192.0.2.9 (192.0.2.9) from 10.0.0.7, 30 hops max, 52 byte packets
+ 1  10.0.0.1 (10.0.0.1)  1.000 ms  2.000 ms
+     MPLS Label=16 CoS=0 TTL=1 S=0
+     MPLS Label=17 CoS=0 TTL=1 S=1
+ 2  10.0.0.22 (10.0.0.22)  2.000 ms
+    b.example.net (10.0.0.2)  3.000 ms  4.000 ms
+ 3  192.0.2.9 (192.0.2.9)  3.000 ms !`, "10.0.0.1 1ms [16 17], 10.0.0.2 3ms [10.0.0.22], 192.0.2.9 3ms, reached 0"},
+	"IOS": {`Type escape sequence to abort.
+Tracing the route to example.org (192.0.2.9)
+VRF info: (vrf in name/id, vrf out name/id)
+  1 10.0.0.1 [AS 64500] [MPLS: Labels 16/17 Exp 0] 4 msec 1 msec *
+  2 10.0.0.2 !H  *  !H`, "10.0.0.1 1ms [16 17], 10.0.0.2, unreachable 1"},
+	"Windows": {`C:\>tracert example.org
+
+Tracing route to example.org [192.0.2.9]
+over a maximum of 30 hops:
+
+  1    <1 ms    <1 ms     2 ms  10.0.0.1
+  2     *        *        *     Request timed out.
+  3     3 ms     *        4 ms  c.example.net [10.0.0.3]
+  4  c.example.net [10.0.0.3]  reports: Destination host unreachable.
+
+Trace complete.`, "10.0.0.1 1ms, *, 10.0.0.3 3ms, 10.0.0.3, unreachable 1"},
+}
+
+func TestPrintedTraces(t *testing.T) {
+	for name, c := range printedTraces {
+		var records []route.Record
+		err := (&Reader{VP: "vp"}).Read(t.Context(), Source{name, strings.NewReader(c.text), 1234}, collect(&records))
+		if err != nil || len(records) != 1 {
+			t.Errorf("%s: %d records, error %v", name, len(records), err)
+			continue
+		}
+		got, trace := "", records[0].Trace
+		for i, hop := range trace.Route.Hops {
+			d := trace.Details[i]
+			got += strings.NewReplacer(" 0s", "", " []", "").Replace(fmt.Sprint(hop, " ", d.RTT, " ", d.Labels, " ", d.Others)) + ", "
+		}
+		if got += fmt.Sprint(trace.Route.Stop, " ", trace.Route.Code); got != c.want {
+			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
+		}
+	}
+}
+
+func TestPrintedTracesFollowOneAnother(t *testing.T) {
+	const rows = " 1  10.0.0.1  1.0 ms\n 2  192.0.2.9  2.0 ms\n"
+	const whole = "traceroute from 10.0.0.7 to 192.0.2.9\n" + rows
+	records, reader, err := read(strings.NewReader(rows + whole + rows + whole + "traceroute to 192.0.2.9 (192.0.2.9)\n" + rows))
+	if err != nil || len(records) != 2 || !maps.Equal(reader.Skipped, map[Reason]int{NoDestination: 2, NoSource: 1}) {
+		t.Fatalf("%d records, skipped %v, error %v", len(records), reader.Skipped, err)
+	}
+	if a, b := records[0], records[1]; a.VP != "10.0.0.7" || a.Trace.At >= b.Trace.At || !a.Trace.Route.Equal(b.Trace.Route) {
+		t.Errorf("got %+v and %+v", a, b)
+	}
+}

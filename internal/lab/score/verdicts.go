@@ -1,0 +1,96 @@
+package score
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// undoneSample is how many of a round's paths are looked at to see whether they are back.
+const undoneSample = 1000
+
+// falseUnchanged counts the paths of a vantage point that a round showed as unchanged while its true event, long
+// converged, had moved them.
+func (s *Scorer) falseUnchanged(vp int) int {
+	v, wrong := &s.vps[vp], roaring.New()
+	shown, since := map[*round]*roaring.Bitmap{}, map[*round]poll{}
+	// judge ends the span of polls through which a round's set stayed the same.
+	judge := func(r *round, until poll) {
+		o := r.credit.to
+		if end, over := r.end(); over && end.Status == event.Merged {
+			until = min(until, end.at)
+		}
+		at := max(since[r], s.pollsUntil(o.Converged()+grace-1))
+		if at >= min(until, s.pollsUntil(o.end-1)) {
+			return
+		}
+		for dest := range roaring.Values(roaring.AndNot(shown[r], wrong)) {
+			// Another event's undo may have put the path back.
+			p := Path{vp, dest}
+			old, now := s.net.Before(o.Occurrence, vp, int(dest)), s.routeAt(s.polls[at], p)
+			if old.Equal(now.Route) {
+				continue
+			}
+			wrong.Add(dest)
+			v.breach(falseUnchanged, func() string {
+				return fmt.Sprintf("#%d showed %s as unchanged at %v\n%s", r.id, s.name(p), s.polls[at], pair("true old", old.Route, "true now", now.Route))
+			})
+		}
+	}
+	var rounds []*round
+	for _, st := range v.steps {
+		r := st.round
+		if r.credit.to == nil || st.unchanged.empty() {
+			continue
+		}
+		if shown[r] == nil {
+			shown[r], rounds = roaring.New(), append(rounds, r)
+		}
+		// Once background change has touched a path, the event may no longer affect it. A stale import makes no difference.
+		on := roaring.And(st.unchanged.on, r.credit.to.Affected[vp])
+		on.AndNot(roaring.AndNot(roaring.And(on, r.credit.to.noise[vp]), s.net.Stale()[vp]))
+		if !on.IsEmpty() || st.unchanged.off.Intersects(shown[r]) {
+			judge(r, st.at)
+			shown[r].Or(on)
+			shown[r].AndNot(st.unchanged.off)
+			since[r] = st.at
+		}
+	}
+	for _, r := range rounds {
+		judge(r, poll(len(s.polls)))
+	}
+	return size(wrong)
+}
+
+// falseUndone counts the events that were closed as undone while their true event held over a tenth of their paths away.
+func (s *Scorer) falseUndone() int {
+	var wrong []event.ID
+	for _, r := range s.shown {
+		end, over := r.end()
+		o := r.credit.to
+		if o == nil || !over || end.Status != event.Undone || s.polls[end.at] >= o.Undo {
+			continue
+		}
+		paths := slices.Repeat([]*roaring.Bitmap{none}, len(s.vps))
+		for _, vp := range r.vps {
+			paths[vp] = roaring.AndNot(s.vps[vp].accounts[r].kept(), o.noise[vp])
+		}
+		sample, away := draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(r.id))), paths, undoneSample), 0
+		for _, p := range sample {
+			if o.Affected.Has(p.VP, int(p.Dest)) && !s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Equal(s.routeAt(s.polls[end.at], p).Route) {
+				away++
+			}
+		}
+		if 10*away > len(sample) && !slices.Contains(wrong, r.id) {
+			wrong = append(wrong, r.id)
+			s.breach(falseUndone, func() string {
+				return fmt.Sprintf("#%d closed at %v, while %s held %d of %d sampled paths away", r.id, s.polls[end.at], o.Event.ID, away, len(sample))
+			})
+		}
+	}
+	return len(wrong)
+}

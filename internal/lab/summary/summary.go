@@ -1,0 +1,187 @@
+// Package summary pools the scores of many runs, and says how sure each figure is.
+package summary
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/lab/score"
+)
+
+// Summary is what many runs show together. Its JSON can be read again as its runs.
+type Summary struct {
+	Occurrences int      `json:"occurrences"`
+	Figures     []Figure `json:"figures"`
+	Counts      []Count  `json:"counts"`
+	// Runs is worst first: by the share reached, then by the median time.
+	Runs []*score.Result `json:"runs"`
+}
+
+// Figure is a share or a median over occurrences. A nil value is endless.
+type Figure struct {
+	Name  string   `json:"name"`
+	Value *float64 `json:"value"`
+	// Low and High bound its 95% interval, and Of is how many occurrences it rests on.
+	Low  *float64 `json:"low"`
+	High *float64 `json:"high"`
+	Of   int      `json:"of"`
+}
+
+// Count is a score of whole runs: over all of them, and in the worst.
+type Count struct {
+	Name     string  `json:"name"`
+	Value    float64 `json:"value"`
+	Worst    float64 `json:"worst"`
+	WorstRun string  `json:"worst_run"`
+}
+
+type occurrence = score.EventScore
+
+// measure is one way of judging occurrences. Those for which when is false are left out.
+type measure struct {
+	name  string
+	pool  statistic
+	value func(occurrence) float64
+	when  func(occurrence) bool
+}
+
+func shareOf(name string, is, when func(occurrence) bool) measure {
+	return measure{name, share, func(e occurrence) float64 {
+		if is(e) {
+			return 1
+		}
+		return 0
+	}, when}
+}
+
+func orEndless(v *float64) float64 {
+	if v == nil {
+		return math.Inf(1)
+	}
+	return *v
+}
+
+func reached(e occurrence) bool { return orEndless(e.Reach) <= score.Checkpoint.Seconds() }
+
+var measures = []measure{
+	shareOf("reached_share", reached, nil),
+	{"median reach_s", median, func(e occurrence) float64 { return orEndless(e.Reach) }, nil},
+	shareOf("recall_120 >= 0.9", func(e occurrence) bool { return e.Recall120 >= 0.9 }, nil),
+	shareOf("precision_120 >= 0.99", func(e occurrence) bool { return e.Precision120 != nil && *e.Precision120 >= 0.99 }, nil),
+	shareOf("no duplicate", func(e occurrence) bool { return e.Duplicates == 0 }, nil),
+	shareOf("no duplicate left unmerged", func(e occurrence) bool { return e.Duplicates <= e.Merged }, nil),
+	shareOf("located", func(e occurrence) bool { return e.Located }, nil),
+	shareOf("located, a link by both ends", func(e occurrence) bool { return e.Located && (e.BothEnds == nil || *e.BothEnds) }, nil),
+	shareOf("completeness within 0.05", func(e occurrence) bool { return orEndless(e.CompletenessError120) <= 0.05 }, nil),
+	shareOf("detect_s <= 15, of 500 paths or more", func(e occurrence) bool { return orEndless(e.Detect) <= 15 },
+		func(e occurrence) bool { return e.Affected >= 500 }),
+	shareOf("undo_s <= 20, of those undone", func(e occurrence) bool { return orEndless(e.Undo) <= 20 },
+		func(e occurrence) bool { return e.UndoAt != nil }),
+	{"median route_sets_120", median, func(e occurrence) float64 { return e.RouteSets120 }, nil},
+	{"median routes_120", median, func(e occurrence) float64 { return e.Routes120 }, nil},
+	{
+		"median verified_s / (1.5 floor_s + 15), floor_s <= 60", median,
+		func(e occurrence) float64 { return orEndless(e.Verified) / (1.5*e.Floor + 15) },
+		func(e occurrence) bool { return e.Floor <= 60 },
+	},
+}
+
+// tally is one way of judging runs: the sum of part over the sum of whole or, with no whole, the sum alone.
+type tally struct {
+	name        string
+	part, whole func(*score.Result) int
+}
+
+var tallies = []tally{
+	{name: "false_events", part: func(r *score.Result) int { return r.FalseEvents }},
+	{name: "false_verified", part: func(r *score.Result) int { return r.FalseVerified }},
+	{name: "false_unchanged", part: func(r *score.Result) int { return r.FalseUnchanged }},
+	{name: "false_undone", part: func(r *score.Result) int { return r.FalseUndone }},
+	{name: "wrong_current", part: func(r *score.Result) int { return r.WrongCurrent }},
+	{name: "revised_answers", part: func(r *score.Result) int { return r.RevisedAnswers }},
+	{name: "unaccounted_paths", part: func(r *score.Result) int { return r.UnaccountedPaths }},
+	{"share not current", func(r *score.Result) int { return r.NotCurrent }, func(r *score.Result) int { return r.Checked.Routes }},
+	{"share not current but true", func(r *score.Result) int { return r.NotCurrentButTrue }, func(r *score.Result) int { return r.Checked.Routes }},
+	{"share icmp_dropped", func(r *score.Result) int { return r.ICMPDropped }, func(r *score.Result) int { return r.Probes }},
+}
+
+// Of pools some runs, of which there must be at least one.
+func Of(runs []*score.Result) *Summary {
+	s := &Summary{Runs: slices.Clone(runs)}
+	slices.SortStableFunc(s.Runs, func(a, b *score.Result) int {
+		return cmp.Or(cmp.Compare(orEndless(a.ReachedShare), orEndless(b.ReachedShare)),
+			cmp.Compare(orEndless(b.ReachMedian), orEndless(a.ReachMedian)), cmp.Compare(nameOf(a), nameOf(b)))
+	})
+	kinds := map[string]bool{}
+	for _, r := range s.Runs {
+		s.Occurrences += len(r.Events)
+		for _, e := range r.Events {
+			kinds[e.Kind] = true
+		}
+	}
+	all := slices.Clone(measures)
+	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		all = append(all, shareOf("reached_share of "+kind, reached, func(e occurrence) bool { return e.Kind == kind }))
+	}
+	for _, m := range all {
+		if f := m.figure(s.Runs); f.Of > 0 {
+			s.Figures = append(s.Figures, f)
+		}
+	}
+	for _, t := range tallies {
+		s.Counts = append(s.Counts, t.count(s.Runs))
+	}
+	busiest := tally{name: "max_probes_per_router", part: func(r *score.Result) int { return r.MaxProbesPerRouter }}.count(s.Runs)
+	busiest.Value = busiest.Worst
+	s.Counts = append(s.Counts, busiest)
+	return s
+}
+
+func nameOf(r *score.Result) string { return fmt.Sprintf("%s, seed %d", r.Scenario, r.Seed) }
+
+func (m measure) figure(runs []*score.Result) Figure {
+	var byRun [][]float64
+	for _, r := range runs {
+		var values []float64
+		for _, e := range r.Events {
+			if m.when == nil || m.when(e) {
+				values = append(values, m.value(e))
+			}
+		}
+		if len(values) > 0 {
+			byRun = append(byRun, values)
+		}
+	}
+	if len(byRun) == 0 {
+		return Figure{}
+	}
+	all := slices.Concat(byRun...)
+	low, high := m.pool.interval(byRun)
+	return Figure{m.name, finite(m.pool.of(all)), finite(low), finite(high), len(all)}
+}
+
+func finite(v float64) *float64 {
+	if math.IsInf(v, 0) {
+		return nil
+	}
+	return &v
+}
+
+func (t tally) count(runs []*score.Result) Count {
+	c, parts, wholes := Count{Name: t.name}, 0, 0
+	for _, r := range runs {
+		part, whole := t.part(r), 0
+		if t.whole != nil {
+			whole = t.whole(r)
+		}
+		parts, wholes = parts+part, wholes+whole
+		if own := float64(part) / float64(max(whole, 1)); own > c.Worst {
+			c.Worst, c.WorstRun = own, nameOf(r)
+		}
+	}
+	c.Value = float64(parts) / float64(max(wholes, 1))
+	return c
+}

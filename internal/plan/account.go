@@ -1,0 +1,366 @@
+package plan
+
+import (
+	"slices"
+	"time"
+	"weak"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// account is one event's work at one vantage point. It brings the ledger into line with what is believed.
+type account struct {
+	e     *dossier
+	v     *vantage
+	parts []*part
+	// covered are the paths that it answers for, reported those that it claims, and traced those with a new route.
+	covered, reported, traced roaring.Bitmap
+	// shown are the paths that a probe has shown to have moved, and proofs those that the ledger has not had yet.
+	shown  roaring.Bitmap
+	proofs []routeset.Dest
+	// inherited are the paths that an earlier leader inferred to have moved, and that no part has taken over.
+	inherited roaring.Bitmap
+	// orphans are those that it left waiting for a probe, until every site has been gathered.
+	orphans roaring.Bitmap
+	// latecomers were found to cross a site after it was gathered, and tree is the one in which they were last looked for.
+	latecomers []routeset.Dest
+	tree       weak.Pointer[routeset.Tree]
+	// recanted are reported paths that are no longer believed to have moved, since recantedAt.
+	recanted   roaring.Bitmap
+	recantedAt route.Time
+	// stale says that beliefs have changed since the ledger was written.
+	stale bool
+	// wake is when it may next have something to probe, or zero if it is among those that are awake.
+	wake route.Time
+
+	canvass canvass
+
+	wanted   []routeset.Dest
+	wantedAt route.Time
+	// tracingAll says that more will be wanted as soon as these have gone.
+	tracingAll bool
+}
+
+// written is what the ledger was last told.
+type written struct {
+	at                    route.Time
+	leads, sites, missing int
+}
+
+// writeEvery batches the proofs, which come by the thousand.
+const writeEvery = 300 * time.Millisecond
+
+// enlist gives each vantage point an account, which starts from what an earlier leader wrote.
+func (e *dossier) enlist() {
+	for len(e.accounts) < len(e.p.vantages) {
+		v := e.p.vantages[len(e.accounts)]
+		a := &account{e: e, v: v, tree: weak.Make(v.Routes.Tree())}
+		v.awake = append(v.awake, a)
+		e.accounts, a.v.accounts = append(e.accounts, a), append(a.v.accounts, a)
+		if held := e.ledger().Account(a.v.VantagePoint); held != nil {
+			a.shown.Or(held.Paths(ledger.Changed))
+			a.orphans.Or(held.In(ledger.Pending, ledger.Budget, ledger.NoAnswer, ledger.Offline))
+			a.inherited.Or(held.Paths(ledger.InferredChanged))
+			a.report(held.In(ledger.Changed, ledger.InferredChanged))
+			a.recall()
+		}
+	}
+}
+
+// recall finds the paths that an earlier leader traced onto the event's detours.
+func (a *account) recall() {
+	for d := range routeset.Dests(roaring.And(&a.shown, a.v.Routes.Overlay())) {
+		if measured, _ := a.v.Routes.Times(d); measured >= a.e.Began.Add(-earlySign) && (a.e.Closed == 0 || measured <= a.e.Closed) {
+			a.traced.Add(uint32(d))
+			a.v.detours[d] = append(a.v.detours[d], former{a.e, a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d)})
+		}
+	}
+}
+
+// stillDetoured takes in that a path was traced on the detour of an event that is over. Either a later round has put it
+// there again, or routers are slow to converge, or it is there to stay.
+func (v *vantage) stillDetoured(d routeset.Dest, at route.Time) {
+	stack := v.detours[d]
+	if len(stack) == 0 || !stack[len(stack)-1].by.over {
+		return
+	}
+	top := &stack[len(stack)-1]
+	i := slices.IndexFunc(v.accounts, func(a *account) bool {
+		return a.reported.Contains(uint32(d)) && !a.traced.Contains(uint32(d)) && a.e.Began > top.by.Began
+	})
+	switch {
+	case i >= 0:
+		a := v.accounts[i]
+		top.by = a.e
+		a.traced.Add(uint32(d))
+		a.prove(d)
+	case at.Sub(top.by.Closed) < converging:
+	case len(stack) == 1:
+		delete(v.detours, d)
+	default:
+		v.detours[d] = stack[:len(stack)-1]
+	}
+}
+
+func (e *dossier) account(v *vantage) *account {
+	e.enlist()
+	return e.accounts[v.Index]
+}
+
+func (a *account) touch() {
+	a.stale = true
+	a.rouse()
+}
+
+// rouse has the account's work looked at with the next orders.
+func (a *account) rouse() {
+	if a.wake != 0 && !a.e.over {
+		a.wake, a.v.awake = 0, append(a.v.awake, a)
+	}
+}
+
+// report makes some paths the ones that the account claims.
+func (a *account) report(paths *roaring.Bitmap) {
+	a.count(roaring.AndNot(paths, &a.reported), 1)
+	a.count(roaring.AndNot(&a.reported, paths), -1)
+	a.reported = *paths
+}
+
+func (a *account) count(paths *roaring.Bitmap, by int) {
+	for d := range routeset.Dests(paths) {
+		a.claim(d, by)
+	}
+}
+
+func (a *account) claim(d routeset.Dest, by int) {
+	if int(d) >= len(a.v.claims) {
+		a.v.claims = append(a.v.claims, make([]uint8, a.e.p.table.Dests()-len(a.v.claims))...)
+	}
+	a.v.claims[d] += uint8(by)
+	a.e.reported, a.e.untold = a.e.reported+by, true
+}
+
+// prove reports a path that a probe has shown to have moved.
+func (a *account) prove(d routeset.Dest) {
+	a.shown.Add(uint32(d))
+	if a.proofs = append(a.proofs, d); a.reported.CheckedAdd(uint32(d)) {
+		a.claim(d, 1)
+	}
+}
+
+// foreign reports whether another event has put a path on a route that has not been traced.
+func (a *account) foreign(d routeset.Dest) bool {
+	others := a.v.claimed(d)
+	if others > 0 && a.reported.Contains(uint32(d)) {
+		others--
+	}
+	for _, was := range a.v.detours[d] {
+		if was.by != a.e && !was.by.over {
+			others--
+		}
+	}
+	return others > 0
+}
+
+func (a *account) release() {
+	a.report(roaring.New())
+	a.v.accounts = slices.DeleteFunc(a.v.accounts, func(o *account) bool { return o == a })
+	a.v.doubting = slices.DeleteFunc(a.v.doubting, func(t *part) bool { return t.account == a })
+}
+
+func (a *account) absorb(from *account) {
+	for _, part := range from.parts {
+		part.account = a
+	}
+	a.parts, from.parts = append(a.parts, from.parts...), nil
+	a.covered.Or(&from.covered)
+	a.covered.Or(from.unlisted())
+	a.shown.Or(&from.shown)
+	a.inherited.Or(&from.inherited)
+	a.orphans.Or(&from.orphans)
+	a.report(roaring.Or(&a.reported, &from.reported))
+	for d := range routeset.Dests(&from.traced) {
+		stack := a.v.detours[d]
+		if i := slices.IndexFunc(stack, func(was former) bool { return was.by == from.e }); i >= 0 && len(stack) > 1 && a.traced.Contains(uint32(d)) {
+			a.v.detours[d] = slices.Delete(stack, i, i+1)
+		} else if i >= 0 {
+			stack[i].by = a.e
+		}
+	}
+	a.traced.Or(&from.traced)
+	a.touch()
+}
+
+// admit has the events whose sites a path has been traced through account for it.
+func (p *Planner) admit(v *vantage, d routeset.Dest, r route.Route) {
+	for _, hop := range r.Hops {
+		for _, q := range p.sitesAt[hop] {
+			if q.Cell.Wide() && v.Index < len(q.parts) && q.Cell.Admits(v.Name, p.table.Addr(d), 0) {
+				if a := q.e.account(v); a.covered.CheckedAdd(uint32(d)) {
+					a.latecomers = append(a.latecomers, d)
+				}
+			}
+		}
+	}
+}
+
+// unlisted returns the paths that have crossed the event's leads, and that the account does not answer for.
+func (a *account) unlisted() *roaring.Bitmap {
+	paths := roaring.New()
+	for _, lead := range a.e.Leads {
+		if lead.Only == "" || lead.Only == a.v.Name {
+			paths.Or(a.v.CrossedSince(a.e.Began, lead.Hop))
+		}
+	}
+	a.e.p.work += paths.GetCardinality() / 8
+	paths.AndNot(&a.covered)
+	return paths
+}
+
+// adoptOrphans has the paths traced that an earlier leader had at some site, and this one at none.
+func (a *account) adoptOrphans() {
+	a.orphans.AndNot(&a.covered)
+	for d := range routeset.Dests(&a.orphans) {
+		a.stray(suspect{dest: d})
+	}
+	a.covered.Or(&a.orphans)
+	a.orphans.Clear()
+	a.touch()
+}
+
+// list appends a move for those of some paths that have no state.
+func (a *account) list(moves []shard.Move, paths *roaring.Bitmap, as ledger.State) []shard.Move {
+	if paths.IsEmpty() {
+		return moves
+	}
+	paths.AndNot(&a.reported)
+	paths.AndNot(a.e.ledger().Account(a.v.VantagePoint).In())
+	return append(moves, shard.Move{VP: a.v.Name, To: as, Paths: paths})
+}
+
+// write appends the moves that are due. Proofs and latecomers wait for a batch, and nothing waits for the last time.
+func (a *account) write(now route.Time, moves []shard.Move, batch, last bool) []shard.Move {
+	judged := !slices.ContainsFunc(a.parts, func(t *part) bool { return t.q.assessed == 0 })
+	rewrite := (a.stale || a.mayRecant(now)) && (judged || last)
+	if len(a.proofs) > 0 && (batch || rewrite) {
+		moves, a.proofs = append(moves, shard.Move{VP: a.v.Name, To: ledger.Changed, Paths: routeset.Bitmap(a.proofs)}), nil
+	}
+	if len(a.latecomers) > 0 && batch {
+		moves, a.latecomers = a.list(moves, routeset.Bitmap(a.latecomers), ledger.InferredUnchanged), nil
+	}
+	if last {
+		moves = a.list(moves, a.unlisted(), ledger.Pending)
+	} else if tree := a.v.Routes.Tree(); weak.Make(tree) != a.tree && a.e.written.leads == len(a.e.Leads) {
+		// An import brings routes that no trace has shown.
+		imported := a.unlisted()
+		a.covered.Or(imported)
+		a.tree, moves = weak.Make(tree), a.list(moves, imported, ledger.InferredUnchanged)
+	}
+	if rewrite {
+		moves = a.moves(now, moves)
+		a.e.p.pause()
+	}
+	return moves
+}
+
+// publish tells the ledger what has changed. A lead counts once every path that crossed it has a state.
+func (e *dossier) publish(now route.Time, last bool) {
+	u := shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Leads: max(e.written.leads, 0)}
+	gathered, missing := true, 0.0
+	for _, q := range e.inquiries {
+		gathered, missing = gathered && q.assessed != 0, missing+q.missing
+	}
+	if gathered || last {
+		u.Leads = len(e.Leads)
+	}
+	u.Missing = int(missing + 0.5)
+	proofs := last || now.Sub(e.written.at) >= writeEvery
+	for _, a := range e.accounts {
+		if gathered && !a.orphans.IsEmpty() {
+			a.adoptOrphans()
+		}
+		u.Moves = a.write(now, u.Moves, proofs, last)
+	}
+	if e.learner != nil && proofs && slices.ContainsFunc(e.accounts, func(a *account) bool { return !a.reported.IsEmpty() }) {
+		u.Detours = e.learner.Drain()
+	}
+	for _, q := range e.inquiries[min(e.written.sites, len(e.inquiries)):] {
+		if q.Cell.Past {
+			u.Holes = append(u.Holes, q.Cell.Hop)
+		} else {
+			u.Left = append(u.Left, q.Cell.Hop)
+		}
+	}
+	drifted := 20*max(u.Missing-e.written.missing, e.written.missing-u.Missing) > e.written.missing && proofs
+	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes) > 0 || u.Leads > e.written.leads || drifted {
+		e.written = written{now, u.Leads, len(e.inquiries), u.Missing}
+		e.p.decisions.Events = append(e.p.decisions.Events, u)
+	}
+}
+
+// The first signs of an undo look like paths that never moved. So a report is taken back only once the panel has had
+// time to tell which it is, and not while paths are returning, unless that goes on and on.
+const recantAfter, recantBy = time.Second, 15 * time.Second
+
+func (a *account) mayRecant(now route.Time) bool {
+	waited := now.Sub(a.recantedAt)
+	return !a.recanted.IsEmpty() && (waited >= recantAfter && !a.e.stirring(now) || waited >= recantBy) && a.e.Status.Live()
+}
+
+// keep adds to the paths that are believed to have moved those whose report cannot be taken back yet.
+func (a *account) keep(now route.Time, moved *roaring.Bitmap) {
+	doubted := roaring.AndNot(&a.reported, moved)
+	doubted.AndNot(&a.shown)
+	if a.recanted.And(doubted); a.mayRecant(now) {
+		doubted.AndNot(&a.recanted)
+		a.recanted.Clear()
+	}
+	if a.recanted.IsEmpty() && !doubted.IsEmpty() {
+		a.recanted, a.recantedAt, a.e.panel.hurried = *doubted.Clone(), now, now
+	}
+	moved.Or(doubted)
+}
+
+// moves appends what makes the ledger agree with the parts. A path that none of them has keeps its state.
+func (a *account) moves(now route.Time, moves []shard.Move) []shard.Move {
+	a.stale = false
+	held := a.e.ledger().Account(a.v.VantagePoint)
+	moved, unsure, mute := roaring.AndNot(&a.reported, &a.covered), roaring.New(), roaring.New()
+	moved.Or(&a.inherited)
+	for _, part := range a.parts {
+		if part.q.assessed == 0 {
+			unsure.Or(routeset.Bitmap(part.dests))
+		}
+		moved.Or(&part.moved)
+		unsure.Or(&part.unsure)
+		mute.Or(&part.mute)
+	}
+	a.keep(now, moved)
+	rest := roaring.AndNot(&a.covered, &a.shown)
+	give := func(paths *roaring.Bitmap, to ledger.State) {
+		paths = roaring.And(paths, rest)
+		rest.AndNot(paths)
+		if paths.AndNot(held.Paths(to)); !paths.IsEmpty() {
+			moves = append(moves, shard.Move{VP: a.v.Name, To: to, Paths: paths})
+		}
+	}
+	give(moved, ledger.InferredChanged)
+	rest.AndNot(held.Paths(ledger.Unchanged))
+	give(a.e.p.barred(), ledger.Excluded)
+	give(roaring.AndNot(rest, a.v.Routes.Tracked()), ledger.Excluded)
+	give(mute, ledger.NoAnswer)
+	if a.v.offline {
+		give(unsure, ledger.Offline)
+	}
+	give(unsure, ledger.Budget)
+	give(rest, ledger.InferredUnchanged)
+	moved.Or(&a.shown)
+	a.report(moved)
+	a.e.p.work += a.covered.GetCardinality()/64 + 100
+	return moves
+}

@@ -1,0 +1,246 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// question is a check of one member.
+type question struct {
+	*part
+	member int32
+	aim    aim
+	ttls   ttls
+	// was is the route that it had, hop the TTL of the site's hop, and own the first TTL that is sure to tell.
+	was      route.Route
+	hop, own int
+	// sure says that the first TTL tells as well, and moved who should answer there if the path has moved.
+	sure  bool
+	moved route.Addr
+	// toEnd says that it asks only whether the destination answers.
+	toEnd bool
+}
+
+// aim says what a check is for.
+type aim uint8
+
+const (
+	// toLearn must tell a stay from a move, toVerify need only show a move, and toReturn must show the old hop itself.
+	toLearn aim = iota
+	toVerify
+	toReturn
+)
+
+// ask finds a TTL that serves the aim, at routers that have replies left.
+func (t *part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question, bool) {
+	q, p, g := t.q, t.e.p, t.group(i)
+	x := &question{part: t, member: i, aim: aim, was: t.before(i, nil), sure: true}
+	// A route that loops has the hop more than once, and offsets count from the first.
+	x.hop = slices.Index(x.was.Hops, q.Cell.Hop) + 1
+	if d := t.dests[i]; q.Dark && aim != toReturn && t.foreign(d) {
+		// Its route is not known, but a destination that answers does so at any TTL that is high enough.
+		if r, _ := t.v.Routes.Route(d, nil); r.Stop == route.Reached {
+			x.ttls, x.toEnd = ttls{route.MaxHops, route.MaxHops}, true
+			return x, true
+		}
+	}
+	if x.own = telling(q.Cell, x.was); x.own == 0 {
+		// The route went on unseen, so only a reply from beyond its end can tell.
+		x.own, x.ttls = x.hop+1, ttls{uint8(x.hop + 1), uint8(x.hop + 2)}
+		return x, aim != toReturn
+	}
+	chance, patterns := t.chance(i), q.tells.byLeg[g.row.Leg]
+	if t.marks[i].moved() {
+		chance = 0.7 // it may be back
+	}
+	var like *pattern
+	if from := patterns; len(from) > 0 || len(q.tells.all) > 0 {
+		if len(from) == 0 {
+			from = q.tells.all
+		}
+		like = from[p.rng.IntN(len(from))]
+	}
+	book := func(ttl int) bool {
+		x.moved = route.Silent
+		if k := ttl - x.hop - nearest; k < offsets && !q.Dark {
+			x.moved = q.tells.responder(like, x.was, ttl, k)
+		}
+		old, next := p.router(x.was.At(ttl)), p.router(x.moved)
+		if next == 0 && !q.Dark && x.moved != p.table.Addr(t.dests[i]) {
+			next = unseenRouter(uint32(q.ID), ttl-x.hop)
+		}
+		// A return shows at the old hop, so the panel's few looks do not wait for the new one's replies.
+		if chance < 0.9 && !p.pacer.Free(now, old, u) || chance > 0.1 && aim != toReturn && !p.pacer.Free(now, next, u) {
+			return false
+		}
+		p.pacer.Book(now, old, 1-chance, q.rate())
+		p.pacer.Book(now, next, chance, q.rate())
+		return true
+	}
+	if q.Dark && aim != toReturn && t.marks[i] != retry {
+		// Every hop from there on falls silent, and the farthest are the least busy.
+		far := len(x.was.Hops)
+		if x.ttls = (ttls{uint8(far), uint8(answering(x.was, x.own+p.rng.IntN(far-x.own+1))), uint8(far)}); far > x.own && x.was.Stop == route.Reached {
+			x.ttls[2] = 0
+		}
+		// Silence must not be of our own making, so a router is asked no faster than one that rations its replies would answer.
+		if x.was.Stop != route.Reached {
+			return x, p.book(now, u, q.rate()/32, x.was.At(far))
+		}
+		return x, true
+	}
+	// A second sample of a class checks the first, so it must not share a TTL that may not have told.
+	witness, _ := q.model.Witness(g.row, g.class)
+	ownFirst := aim == toLearn && witness.Nearness >= belief.SameLegAndAlike && chance < 0.5 && len(q.tells.all) < enoughLessons || aim == toReturn || t.marks[i] == retry || t.marks[i] == stayed || t.foreign(t.dests[i]) || len(q.tells.all) == 0
+	// Its own TTL is worth nothing if the router that takes over is silent.
+	mute := like != nil && !q.Cell.Past && like[-nearest].kind == untold
+	if x.ttls = onward(x.was, x.own); (ownFirst || aim == toLearn && !mute) && book(x.own) {
+		return x, true
+	}
+	for n, from := 0, p.rng.IntN(offsets); n < offsets && !ownFirst; n++ {
+		k := (from + n) % offsets
+		ttl := x.hop + nearest + k
+		if ttl == x.own || !x.was.At(ttl).Answers() || p.forks.Varies(x.was, ttl) {
+			continue
+		}
+		if x.sure = q.tells.sure(patterns, k); (x.sure || aim == toVerify && q.tells.likely(patterns, k)) && book(ttl) {
+			x.ttls = ttls{uint8(ttl), uint8(x.own)}
+			return x, true
+		}
+	}
+	// Verifying would take the replies that samples need.
+	x.sure = true
+	return x, !ownFirst && (aim == toVerify || mute) && book(x.own)
+}
+
+// reading is what a check showed.
+type reading uint8
+
+const (
+	unread reading = iota
+	inPlace
+	gone
+	// strange is a mismatch that may well be some other change's doing.
+	strange
+)
+
+// read judges the result.
+func (x *question) read(now route.Time, f *shard.Finding) reading {
+	q, p, r := x.q, x.e.p, &f.Result
+	ttl, reply, d := int(r.TTL), r.Hop, x.dests[x.member]
+	switch {
+	case x.toEnd && !reply.Answers():
+		return gone
+	case x.toEnd && reply == r.Dest && x.chance(x.member) < retractAt:
+		return inPlace
+	case x.toEnd:
+		return unread
+	}
+	expected, first := x.was.Expect(ttl), ttl == int(x.ttls[0])
+	if r.Unanswered > 0 && (!q.Dark || reply.Answers()) && x.was.At(x.own).Answers() {
+		if reply == expected || x.chance(x.member) < 0.5 && !reply.Answers() {
+			p.pacer.Silent(now, p.router(x.was.At(int(x.ttls[0]))))
+		} else {
+			p.pacer.Silent(now, p.router(x.moved))
+		}
+	}
+	if reply.Answers() && reply != expected && reply != r.Dest && (reply != x.moved || !first) {
+		q.throttle.Surprised(p.router(reply))
+	}
+	foreign := x.foreign(d)
+	switch {
+	case !reply.Answers() && q.Dark && r.Unanswered >= 2 && !foreign:
+		return gone
+	case !expected.Answers() && !foreign && q.familiarity(reply) == typical:
+		return gone
+	case !reply.Answers() || !expected.Answers():
+		return unread
+	case reply == expected && (ttl == x.own || first && x.sure && x.chance(x.member) < retractAt || q.Dark && x.chance(x.member) < retractAt):
+		return inPlace
+	case reply == expected && ttl == x.own+1 && !first && x.aim != toReturn && !q.failed() && x.tellsBeyond(ttl):
+		// If a router has run out of replies, only the paths that have left it are answered there.
+		return inPlace
+	case ttl == x.own && !q.failed() && p.forks.Varies(x.was, ttl) && p.forks.Has(reply) && q.familiarity(reply) < typical:
+		return inPlace
+	case reply == expected || p.forks.Explain(x.was, ttl, reply):
+		return unread
+	}
+	k := ttl - x.hop - nearest
+	sign := q.familiarity(reply)
+	if !foreign && k < offsets && 2*q.tells.shifted[k] > q.tells.seen[k] && x.was.Crosses(reply) {
+		sign = typical
+	}
+	switch {
+	case foreign && sign < typical, p.forks.Varies(x.was, ttl) && sign == unfamiliar:
+		return unread
+	case q.Dark && q.Cell.Past && sign == unfamiliar && reply != q.Cell.Hop, !x.marks[x.member].moved() && !q.believes(now, x.chance(x.member), sign):
+		return strange
+	}
+	return gone
+}
+
+// tellsBeyond reports whether a path that is silent at the site's own TTL, and unchanged at the next, has stayed.
+func (x *question) tellsBeyond(ttl int) bool {
+	t, k := &x.q.tells, ttl-x.hop-nearest
+	if k >= offsets {
+		return false
+	}
+	answers := 2*t.seen[x.own-x.hop-nearest] > len(t.all)
+	return answers && 10*t.differ[k] >= 9*max(t.seen[k], 1) || t.sure(t.byLeg[x.group(x.member).row.Leg], k)
+}
+
+// task returns the check, whose result is recorded for the member. Then done, if set, hears what it showed.
+func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) task {
+	return checkTask(x.dests[x.member], x.ttls, purpose, func(now route.Time, f *shard.Finding) {
+		if f == nil || x.e.over {
+			return
+		}
+		i, found := x.member, x.read(now, f)
+		switch {
+		case found == inPlace && !x.e.ebbing(now):
+			x.record(now, i, f.Result.At, stayed, fair)
+			x.share(now, i, f.Result.At, stayed, fair)
+		case found == gone && f.Result.Hop.Answers():
+			if int(f.Result.TTL) == x.own {
+				x.offHop.Add(uint32(f.Dest))
+			}
+			x.record(now, i, f.Result.At, checked, fair)
+			x.share(now, i, f.Result.At, checked, fair)
+		case found == gone:
+			x.offHop.Add(uint32(f.Dest))
+			x.record(now, i, f.Result.At, dark, fair)
+		case found == strange:
+			x.e.p.traceSoon(now, x.v, suspect{dest: f.Dest, ttl: int(f.Result.TTL)}, route.Silent)
+			fallthrough
+		case found == unread:
+			if x.marks[i] == unasked && found == unread {
+				x.set(i, retry)
+			} else if x.marks[i] < silent {
+				x.set(i, silent)
+				if found == unread && x.group(i).standing != inferredStayed && x.was.At(x.own).Answers() {
+					x.unclear = append(x.unclear, i)
+				}
+			}
+			x.idle, x.q.stale = 0, x.q.stale || purpose == probe.Reach
+			x.rouse()
+		}
+		if done != nil {
+			done(found)
+		}
+	})
+}
+
+// spend reports whether something that may happen so many times a second may happen now, and counts it if so.
+func spend(until *route.Time, now route.Time, perSecond float64) bool {
+	if *until > now {
+		return false
+	}
+	*until = max(*until, now.Add(-300*time.Millisecond)).Add(time.Duration(float64(time.Second)/perSecond) + time.Millisecond/2)
+	return true
+}

@@ -1,0 +1,182 @@
+// Package atlas is what a shard's stored routes say of the network, with no probe: how busy each link is, which
+// addresses are one router, and which destinations are routed alike.
+package atlas
+
+import (
+	"cmp"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Atlas describes some route trees. Hops and destinations that came later are merely unknown to it.
+type Atlas struct {
+	table *routeset.Table
+	asOf  func(route.Addr) route.ASN
+	// sets are read as they are now. Keeping the trees would double the memory of those that have been rebuilt since.
+	sets []*routeset.Set
+
+	hops []hop // by HopID
+	// within lists each AS's hops.
+	within  map[route.ASN][]routeset.HopID
+	borders map[Border]bool
+	classes
+}
+
+// Border is two ASes that meet, lowest first.
+type Border [2]route.ASN
+
+// BorderOf returns the border between two ASes.
+func BorderOf(a, b route.ASN) Border { return Border{min(a, b), max(a, b)} }
+
+type hop struct {
+	as    route.ASN
+	paths uint32
+	// vantages counts the trees that have it, and keeper is the index of the last.
+	vantages, keeper uint16
+	// before and after are the hops at the other end of its busiest link on either side.
+	before, after link
+	// unseen is the last answering hop before it, where the router between them is silent.
+	unseen routeset.HopID
+}
+
+type link struct {
+	to    routeset.HopID
+	paths uint32
+}
+
+func (l *link) offer(to routeset.HopID, paths uint32) {
+	if paths > l.paths {
+		*l = link{to, paths}
+	}
+}
+
+// nodesAtOnce is about a millisecond of work.
+const nodesAtOnce = 1 << 12
+
+// Blank returns an atlas of no routes.
+func Blank(table *routeset.Table, asOf func(route.Addr) route.ASN) *Atlas {
+	return &Atlas{table: table, asOf: asOf}
+}
+
+// Draw makes an atlas of the sets' trees. It calls pause between small pieces of work, during which the table may grow.
+func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) route.ASN, pause func()) *Atlas {
+	a := &Atlas{table: table, asOf: asOf, sets: sets, hops: make([]hop, table.Hops()), borders: map[Border]bool{}}
+	trees := make([]*routeset.Tree, len(sets))
+	for i, set := range sets {
+		trees[i] = set.Tree()
+	}
+	for id := 1; id < len(a.hops); id++ {
+		if a.hops[id].as = asOf(table.Hop(routeset.HopID(id))); id%nodesAtOnce == 0 {
+			pause()
+		}
+	}
+	lastTree := make([]int32, len(a.hops))
+	for i, t := range trees {
+		for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
+			if n%nodesAtOnce == 0 {
+				pause()
+			}
+			id, before, paths := t.HopID(n), t.HopID(t.Parent(n)), uint32(t.Size(n))
+			if id == 0 {
+				continue
+			}
+			h := &a.hops[id]
+			if h.paths += paths; lastTree[id] != int32(i+1) {
+				lastTree[id], h.vantages, h.keeper = int32(i+1), h.vantages+1, uint16(i)
+			}
+			if before != 0 {
+				h.before.offer(before, paths)
+				a.hops[before].after.offer(id, paths)
+			}
+			for up := t.Parent(n); before == 0 && up != 0; up = t.Parent(up) {
+				before = t.HopID(up)
+				h.unseen = before
+			}
+			if from := a.hops[before].as; from != h.as {
+				a.borders[BorderOf(from, h.as)] = true
+			}
+		}
+	}
+	a.within = map[route.ASN][]routeset.HopID{}
+	for id, h := range a.hops {
+		if id%nodesAtOnce == 0 {
+			pause()
+		}
+		ases := []route.ASN{h.as, a.hops[cmp.Or(h.before.to, h.unseen)].as, a.hops[h.after.to].as}
+		for i, as := range ases {
+			if h.paths > 0 && as != 0 && !slices.Contains(ases[:i], as) {
+				a.within[as] = append(a.within[as], routeset.HopID(id))
+			}
+		}
+	}
+	a.classify(trees[:min(len(trees), signers)], pause)
+	return a
+}
+
+func (a *Atlas) hop(id routeset.HopID) hop {
+	if int(id) < len(a.hops) {
+		return a.hops[id]
+	}
+	return hop{}
+}
+
+// ID returns a hop's number, or zero if no stored route has ever had it.
+func (a *Atlas) ID(addr route.Addr) routeset.HopID {
+	id, _ := a.table.HopID(addr)
+	return id
+}
+
+// Paths returns how many of the trees' paths cross a hop.
+func (a *Atlas) Paths(id routeset.HopID) int { return int(a.hop(id).paths) }
+
+// Vantages returns how many of the trees have a hop.
+func (a *Atlas) Vantages(id routeset.HopID) int { return int(a.hop(id).vantages) }
+
+// AS returns the AS that owns an address, or zero.
+func (a *Atlas) AS(addr route.Addr) route.ASN {
+	if id := a.ID(addr); id != 0 && int(id) < len(a.hops) {
+		return a.hops[id].as
+	}
+	return a.asOf(addr)
+}
+
+// Router returns a number that most addresses of a hop's router share. An address is the far end of one link,
+// so all the hops that come before it are the router at the near end.
+func (a *Atlas) Router(id routeset.HopID) routeset.HopID {
+	for range 2 {
+		if next := a.hop(id).after.to; next != 0 {
+			id = a.hop(next).before.to
+		}
+	}
+	return id
+}
+
+// Before returns the hop that most often comes before a hop, or route.Silent.
+func (a *Atlas) Before(id routeset.HopID) route.Addr { return a.table.Hop(a.hop(id).before.to) }
+
+// Behind returns the router that most often sends packets to a hop, or if that is silent the one before it.
+func (a *Atlas) Behind(id routeset.HopID) routeset.HopID {
+	return a.Router(cmp.Or(a.hop(id).before.to, a.hop(id).unseen))
+}
+
+// Crossed reports whether any route crosses a border.
+func (a *Atlas) Crossed(b Border) bool { return a.borders[b] }
+
+// Within returns the hops that an AS owns, or that lead into it or out of it.
+func (a *Atlas) Within(as route.ASN) []routeset.HopID { return a.within[as] }
+
+// Keeper returns the index of one of the trees that have a hop.
+func (a *Atlas) Keeper(id routeset.HopID) int { return int(a.hop(id).keeper) }
+
+// Crossing returns the borders that a hop's link may be. A link is numbered from either side's space.
+func (a *Atlas) Crossing(id routeset.HopID) (borders []Border) {
+	h := a.hop(id)
+	for _, other := range []route.ASN{a.hop(cmp.Or(h.before.to, h.unseen)).as, a.hop(h.after.to).as} {
+		if other != 0 && h.as != 0 && other != h.as {
+			borders = append(borders, BorderOf(h.as, other))
+		}
+	}
+	return borders
+}

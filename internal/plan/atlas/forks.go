@@ -1,0 +1,90 @@
+package atlas
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Fork is a stretch in which packets of one flow were seen to take either of two ways.
+type Fork struct {
+	// First holds the first answering hop of each way, and Later the others.
+	First []route.Addr `cbor:"1,keyasint,omitempty"`
+	Later []route.Addr `cbor:"2,keyasint,omitempty"`
+}
+
+// ForkAt returns the fork whose two ways are the sides of a zone.
+func ForkAt(z route.Zone) (f Fork) {
+	for _, side := range [][]route.Addr{z.Old, z.New} {
+		if hops := slices.DeleteFunc(slices.Clone(side), func(h route.Addr) bool { return !h.Answers() }); len(hops) > 0 {
+			f.First, f.Later = append(f.First, hops[0]), append(f.Later, hops[1:]...)
+		}
+	}
+	return f
+}
+
+// Forks remembers the routers that balance packet by packet. The zero value knows none.
+// A hop behind one is an ordinary hop to the paths that come by other ways, so it varies only after a fork's first.
+type Forks struct{ hops map[route.Addr]forkHop }
+
+type forkHop struct {
+	first bool
+	seen  route.Time
+}
+
+// Add notes a fork, and reports whether it was news. A hop that is known to lie behind one is no fork's first:
+// two traces that took the same first way make it look so, and all its other paths would then seem to vary.
+func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
+	if f.hops == nil {
+		f.hops = map[route.Addr]forkHop{}
+	}
+	for i, h := range slices.Concat(fork.First, fork.Later) {
+		was, known := f.hops[h]
+		if first := i < len(fork.First); !known || !first && was.first && !slices.Contains(fork.First, h) {
+			f.hops[h], news = forkHop{first, now}, true
+		}
+	}
+	return news
+}
+
+// Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.
+func (f *Forks) Forget(now route.Time, after time.Duration) {
+	maps.DeleteFunc(f.hops, func(_ route.Addr, h forkHop) bool { return now.Sub(h.seen) > after })
+}
+
+// Has reports whether a hop is on some fork's way.
+func (f *Forks) Has(hop route.Addr) bool {
+	_, ok := f.hops[hop]
+	return ok
+}
+
+// First reports whether a hop is the first of some fork's way.
+func (f *Forks) First(hop route.Addr) bool { return f.hops[hop].first }
+
+// Varies reports whether a route's hop at a TTL is one of several that packets take by turns.
+func (f *Forks) Varies(r route.Route, ttl int) bool {
+	for ; ttl > 0; ttl-- {
+		if h, known := f.hops[r.At(ttl)]; h.first || !known && r.At(ttl).Answers() {
+			return h.first
+		}
+	}
+	return false
+}
+
+// Explain reports whether a reply that differs from a route may come of a fork: it is on the other way,
+// or it is one of the route's own hops, which a way of another length has shifted.
+func (f *Forks) Explain(r route.Route, ttl int, reply route.Addr) bool {
+	if f.Has(reply) && f.Varies(r, ttl) {
+		return true
+	}
+	return r.Crosses(reply) && slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], f.First)
+}
+
+// Opens reports whether a zone begins with a choice between two ways of a known fork.
+func (f *Forks) Opens(z route.Zone) bool {
+	first := ForkAt(z).First
+	return len(first) > 0 && z.Join.Answers() && !slices.ContainsFunc(first, func(h route.Addr) bool { return !f.Has(h) }) &&
+		slices.ContainsFunc(first, f.First)
+}

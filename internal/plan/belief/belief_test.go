@@ -1,0 +1,126 @@
+package belief_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+const sources, legs, origins = 6, 4, 200
+
+// path is one of a site's. Origins in tens share a provider.
+type path struct{ source, leg, origin int }
+
+func (p path) class() atlas.Class {
+	return atlas.Class{Origin: atlas.Origin(p.origin + 1), Alike: routeset.Dest(p.origin)}
+}
+
+type site struct {
+	*belief.Model
+	rng *rand.Rand
+}
+
+func newSite(seed uint64) site {
+	word := belief.NewWord(func(o atlas.Origin) []route.ASN { return []route.ASN{route.ASN(1000 + (o-1)/10)} })
+	return site{belief.New(word, belief.Count{}), rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (s site) draw() path { return path{s.rng.IntN(sources), s.rng.IntN(legs), s.rng.IntN(origins)} }
+
+func (s site) row(p path) *belief.Row { return s.Row(belief.Source(p.source), belief.Leg(p.leg)) }
+
+func (s site) sample(n int, fair bool, moved func(path) bool) {
+	for range n {
+		p := s.draw()
+		s.Add(belief.Sample{Row: s.row(p), Class: p.class(), Moved: moved(p), Fair: fair})
+	}
+}
+
+func (s site) chance(p path) float64 { return s.Estimate(s.row(p), p.class()).Chance }
+
+// Nothing tells the model which trait decides.
+func TestAnyTraitThatDecidesIsFound(t *testing.T) {
+	for name, moved := range map[string]func(path) bool{
+		"none":           func(path) bool { return true },
+		"leg":            func(p path) bool { return p.leg == 1 },
+		"source":         func(p path) bool { return p.source < 2 },
+		"origin":         func(p path) bool { return p.origin*7%3 == 0 },
+		"origin and leg": func(p path) bool { return p.origin%2 == 0 && p.leg < 2 },
+	} {
+		for seed := range uint64(5) {
+			s := newSite(seed)
+			s.sample(2400, true, moved)
+			affected, found, wrong := 0, 0, 0
+			for range 2000 {
+				p := s.draw()
+				reported := s.chance(p) >= 0.9
+				if moved(p) {
+					affected++
+				}
+				if reported && moved(p) {
+					found++
+				} else if reported {
+					wrong++
+				}
+			}
+			if 100*found < 90*affected || 100*wrong > found {
+				t.Errorf("by %s, seed %d: of %d that moved %d are likely to have, and so are %d that stayed", name, seed, affected, found, wrong)
+			}
+		}
+	}
+}
+
+func TestWhereAHashDecidesNothingIsSure(t *testing.T) {
+	s := newSite(1)
+	s.sample(4000, true, func(path) bool { return s.rng.IntN(2) == 0 })
+	if !s.Hashed() {
+		t.Error("twins went different ways, and no hash is suspected")
+	}
+	for range 2000 {
+		if p := s.draw(); math.Abs(s.chance(p)-0.5) > 0.4 {
+			t.Fatalf("%v has a chance of %.2f", p, s.chance(p))
+		}
+	}
+	steady := newSite(1)
+	if steady.sample(4000, true, func(p path) bool { return p.origin%2 == 0 }); steady.Hashed() {
+		t.Error("a choice of origins is taken for a hash")
+	}
+}
+
+func TestUnfairSamplesStayOutOfTheRate(t *testing.T) {
+	s := newSite(1)
+	s.sample(50, true, func(path) bool { return false })
+	rate := s.Rate()
+	if s.sample(500, false, func(path) bool { return true }); s.Rate() != rate {
+		t.Errorf("the rate went from %.2f to %.2f", rate, s.Rate())
+	}
+}
+
+func TestARestartForgetsStaysAndKeepsMoves(t *testing.T) {
+	s, early, late := newSite(1), path{origin: 1}, path{origin: 50}
+	s.Add(belief.Sample{Row: s.row(early), Class: early.class(), Moved: true, Fair: true})
+	s.Add(belief.Sample{Row: s.row(late), Class: late.class(), Fair: true})
+	s.Restart()
+	_, moves := s.Witness(s.row(early), early.class())
+	if _, stays := s.Witness(s.row(late), late.class()); moves.Moved != 1 || stays.Total() > 0 || s.Fresh().Total() > 0 {
+		t.Errorf("the move's witness is %v, the stay's %v, and the site's count %v", moves, stays, s.Fresh())
+	}
+}
+
+func TestTheNearestSampleIsTheWitness(t *testing.T) {
+	s, asked := newSite(1), path{source: 1, leg: 1, origin: 5}
+	for _, step := range []struct {
+		path
+		belief.Nearness
+	}{{path{2, 2, 5}, belief.RoutedAlike}, {path{2, 1, 5}, belief.SameLegAndAlike}, {asked, belief.Twin}} {
+		s.Add(belief.Sample{Row: s.row(step.path), Class: step.class(), Moved: true, Fair: true})
+		if w, _ := s.Witness(s.row(asked), asked.class()); w.Nearness != step.Nearness {
+			t.Errorf("after a sample of %v the witness is of nearness %d, want %d", step.path, w.Nearness, step.Nearness)
+		}
+	}
+}

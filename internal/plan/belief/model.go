@@ -1,0 +1,307 @@
+// Package belief estimates which of the paths behind one hop have moved, from samples of them.
+//
+// A path is placed by its leg through the hop's AS, by the source from which it came there, and by its destination's class.
+// The nearest samples of that class are its witness. How far a witness, a leg or a source can be trusted is not assumed.
+// Each sample is first counted under what was known before it came, so each kind of evidence earns its own record.
+package belief
+
+import (
+	"changewatch.dev/changewatch/internal/plan/atlas"
+)
+
+// Leg is a hash of the hops by which a path enters, crosses and leaves the hop's AS.
+type Leg uint32
+
+// Source is a hash of the ASes that a path crosses before its leg.
+type Source uint32
+
+// Sample is what one probe or trace showed of one path.
+type Sample struct {
+	Row   *Row
+	Class atlas.Class
+	Moved bool
+	// Fair says that it would have been counted whatever it showed. Others speak for their own cells, and for no rate.
+	Fair bool
+}
+
+// Nearness says how like a path its witness is.
+type Nearness uint8
+
+// From the farthest to the nearest.
+const (
+	SameProvider Nearness = iota
+	SameOrigin
+	RoutedAlike
+	SameLegAndOrigin
+	SameLegAndAlike
+	Twin
+	nearnesses
+)
+
+// mistrust is the chance, before any record, that a path goes its own way whatever its witness did.
+// Two prefixes of one origin take other AS paths one time in five.
+var mistrust = [nearnesses]float64{SameProvider: 0.9, SameOrigin: 0.5, RoutedAlike: 0.4, SameLegAndOrigin: 0.25, SameLegAndAlike: 0.15, Twin: 0.1}
+
+// Witness is the nearest evidence on a class of destinations.
+type Witness struct {
+	Nearness Nearness
+	lean     lean
+}
+
+// standing is all the evidence on a path, reduced to its kind.
+type standing struct {
+	Witness
+	leg, source lean
+}
+
+type leg struct {
+	Count
+	// records holds its own record under each standing: a hash may split one leg while the others move whole.
+	records map[standing]Count
+}
+
+// Row is the paths that share a source and a leg.
+type Row struct {
+	Source Source
+	Leg    Leg
+
+	leg    *leg
+	source *Count
+	// last saves working out the same estimate for each of a run of classes.
+	last struct {
+		version int
+		witness Witness
+		Estimate
+	}
+}
+
+// OnLeg returns the count of the row's leg, in which each origin has one say.
+func (r *Row) OnLeg() Count { return r.leg.Count }
+
+// FromSource returns the count of the row's source.
+func (r *Row) FromSource() Count { return *r.source }
+
+type rowKey struct {
+	Source
+	Leg
+}
+
+type cellKey struct {
+	nearness Nearness
+	source   Source
+	leg      Leg
+	class    atlas.Class
+}
+
+// Model holds the samples of one site.
+type Model struct {
+	word    *Word
+	version int
+	rows    map[rowKey]*Row
+	legs    map[Leg]*leg
+	sources map[Source]*Count
+	cells   map[cellKey]Count
+	sampled map[atlas.Origin]bool
+	// judged holds the chance of each standing, as of a version.
+	judged   map[standing]float64
+	judgedAt int
+	record
+}
+
+// record is how the fair samples turned out, by what was known when they came.
+type record struct {
+	// fresh counts those that had no witness on their own leg.
+	fresh Count
+	// surprises counts those that went against their witness, and expected how many would have if it meant nothing.
+	surprises, expected [nearnesses]float64
+	byWitness           [nearnesses][leans]Count
+	// byLeg and bySource leave the other part of a standing out.
+	byLeg, bySource, byStanding map[standing]Count
+}
+
+func newRecord(first Count) record {
+	return record{fresh: first, byLeg: map[standing]Count{}, bySource: map[standing]Count{}, byStanding: map[standing]Count{}}
+}
+
+// New returns a model that starts from some fair samples of the whole site.
+func New(word *Word, first Count) *Model {
+	return &Model{
+		word: word, version: 1, rows: map[rowKey]*Row{}, legs: map[Leg]*leg{}, sources: map[Source]*Count{}, cells: map[cellKey]Count{},
+		sampled: map[atlas.Origin]bool{}, judged: map[standing]float64{}, record: newRecord(first),
+	}
+}
+
+// Listen makes the model part of another event.
+func (m *Model) Listen(word *Word) { m.word = word }
+
+// Row returns the row of a source and a leg.
+func (m *Model) Row(s Source, l Leg) *Row {
+	key := rowKey{s, l}
+	if m.rows[key] == nil {
+		if m.legs[l] == nil {
+			m.legs[l] = &leg{}
+		}
+		if m.sources[s] == nil {
+			m.sources[s] = &Count{}
+		}
+		m.rows[key] = &Row{Source: s, Leg: l, leg: m.legs[l], source: m.sources[s]}
+	}
+	return m.rows[key]
+}
+
+func cellsOf(r *Row, c atlas.Class) [3]cellKey {
+	return [...]cellKey{{Twin, r.Source, r.Leg, c}, {SameLegAndAlike, 0, r.Leg, c}, {SameLegAndOrigin, 0, r.Leg, atlas.Class{Origin: c.Origin}}}
+}
+
+// Witness returns the nearest evidence on a row's paths to a class, and its count.
+func (m *Model) Witness(r *Row, c atlas.Class) (Witness, Count) {
+	if r.leg.Total() > 0 && m.sampled[c.Origin] && m.cells[cellsOf(r, c)[2]].Total() > 0 {
+		for _, key := range cellsOf(r, c) {
+			if count := m.cells[key]; count.Total() > 0 {
+				return Witness{key.nearness, count.roughLean()}, count
+			}
+		}
+	}
+	origin := m.word.origins[c.Origin]
+	if origin.Total() == 0 {
+		if m.fresh.Stayed == 0 {
+			return Witness{}, Count{} // where all move, providers explain nothing, and are costly to look up
+		}
+		return Witness{SameProvider, m.word.cone(c.Origin)}, Count{}
+	}
+	if alike := m.word.alike[c]; alike.Total() > 0 {
+		return Witness{RoutedAlike, alike.roughLean()}, alike
+	}
+	return Witness{SameOrigin, origin.roughLean()}, origin
+}
+
+// Rate returns the share of the site's cells that have moved.
+func (m *Model) Rate() float64 { return m.fresh.Rate(0.5, 0.6) }
+
+// Fresh returns the count behind Rate.
+func (m *Model) Fresh() Count { return m.fresh }
+
+// Hashed reports whether paths that are alike in every way go different ways, as they do when a hash decides.
+func (m *Model) Hashed() bool { return m.surprises[Twin] >= 8 && m.mistrust(Twin) > 0.5 }
+
+func (m *Model) mistrust(n Nearness) float64 {
+	return min((m.surprises[n]+mistrust[n])/(m.expected[n]+1), 0.95)
+}
+
+// Add takes in a sample.
+func (m *Model) Add(s Sample) {
+	m.version++
+	r := s.Row
+	w, count := m.Witness(r, s.Class)
+	against := count.Total() > 0 && (count.Moved > count.Stayed) != s.Moved
+	if s.Fair {
+		m.score(r, w, count, s.Moved, against)
+	}
+	// A cell has one say in its leg, and another if it turns out to be divided. Otherwise a large origin would outvote the rest.
+	if w.Nearness < SameLegAndOrigin || against && count.Total() <= 2 {
+		r.leg.Add(s.Moved)
+	}
+	if w.Nearness < Twin || against && count.Total() <= 2 {
+		r.source.Add(s.Moved)
+	}
+	// A stay speaks of its destination only where others do move.
+	if s.Moved || r.leg.Moved > 0 && r.source.Moved > 0 || r.leg.Total() < 3 && r.source.Moved > 0 || len(m.sources) == 1 && m.fresh.Moved > 0 && r.leg.Total() < 3 {
+		m.word.add(s.Class, s.Moved)
+	}
+	for _, key := range cellsOf(r, s.Class) {
+		bump(m.cells, key, s.Moved)
+	}
+	m.sampled[s.Class.Origin] = true
+}
+
+func (m *Model) score(r *Row, w Witness, count Count, moved, against bool) {
+	if count.Total() > 0 {
+		chance := m.Rate()
+		if count.Moved > count.Stayed {
+			chance = 1 - chance
+		}
+		if m.expected[w.Nearness] += chance; against {
+			m.surprises[w.Nearness]++
+		}
+	}
+	if w.Nearness < SameLegAndOrigin {
+		m.fresh.Add(moved)
+	}
+	s := standing{w, r.leg.lean(), r.source.lean()}
+	m.byWitness[w.Nearness][w.lean].Add(moved)
+	bump(m.byLeg, standing{Witness: w, leg: s.leg}, moved)
+	bump(m.bySource, standing{Witness: w, source: s.source}, moved)
+	bump(m.byStanding, s, moved)
+	if r.leg.records == nil {
+		r.leg.records = map[standing]Count{}
+	}
+	bump(r.leg.records, s, moved)
+}
+
+// Estimate is a belief about one path.
+type Estimate struct {
+	// Chance is that of its having moved.
+	Chance float64
+	// Like counts the fair samples that had such a witness, and OnLeg those that also stood just as it does on its leg.
+	Like, OnLeg int
+}
+
+// Estimate judges a row's paths to a class. Each record refines the one before, as far as it has the samples to.
+func (m *Model) Estimate(r *Row, c atlas.Class) Estimate {
+	w, _ := m.Witness(r, c)
+	if r.last.version == m.version && r.last.witness == w {
+		return r.last.Estimate
+	}
+	s := standing{w, r.leg.lean(), r.source.lean()}
+	if m.judgedAt != m.version {
+		m.judgedAt = m.version
+		clear(m.judged)
+	}
+	chance, known := m.judged[s]
+	if !known {
+		chance = m.judge(s)
+		m.judged[s] = chance
+	}
+	own := r.leg.records[s]
+	e := Estimate{Chance: own.Rate(chance, 8), Like: m.byWitness[w.Nearness][w.lean].Total() + m.fresh.Total()/4, OnLeg: own.Total()}
+	r.last.version, r.last.witness, r.last.Estimate = m.version, w, e
+	return e
+}
+
+// judge returns the chance that a path with some standing has moved, whichever leg it is on.
+func (m *Model) judge(s standing) float64 {
+	w, doubt := s.Witness, m.mistrust(s.Nearness)
+	like := m.byWitness[w.Nearness][w.lean]
+	p := like.Rate(typical[w.lean].Rate(m.Rate(), doubt/(1-doubt)), 8)
+	onLeg := p
+	if w.Nearness < SameLegAndOrigin {
+		onLeg = typical[s.leg].Rate(p, 2)
+	}
+	onLeg = m.byLeg[standing{Witness: w, leg: s.leg}].Rate(onLeg, 4)
+	fromSource := m.bySource[standing{Witness: w, source: s.source}].Rate(p, 6)
+	both := odds(onLeg) * odds(fromSource) / odds(p)
+	return m.byStanding[s].Rate(both/(1+both), 8)
+}
+
+func odds(p float64) float64 { return p / (1 - p) }
+
+// Summary returns a model with this one's rates, and none of its samples.
+func (m *Model) Summary(word *Word) *Model {
+	s := New(word, m.fresh)
+	s.surprises, s.expected = m.surprises, m.expected
+	return s
+}
+
+// Restart forgets every stay, and every rate, since those were taken while routers were still converging.
+func (m *Model) Restart() {
+	m.version++
+	m.record = newRecord(Count{})
+	for _, l := range m.legs {
+		*l = leg{Count: Count{Moved: min(l.Moved, 1)}}
+	}
+	for _, s := range m.sources {
+		*s = Count{Moved: min(s.Moved, 1)}
+	}
+	dropStays(m.cells)
+	m.word.forgetStays()
+}

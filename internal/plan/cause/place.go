@@ -1,0 +1,151 @@
+package cause
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Place is a site with what its changes have in common.
+type Place struct {
+	Site
+	changes int
+	// marks counts the changes with each mark, and order lists those marks as they came.
+	marks map[Mark]int
+	order []Mark
+	// novel holds the hops and borders that its first change joined, and that no stored route of any shard had.
+	novel map[Mark]bool
+	// resumed says that an earlier pool found its keys, from changes that this one has not seen.
+	resumed bool
+	// as owns its hop, and borders are those that the hop's link may be.
+	as      route.ASN
+	borders []atlas.Border
+	// before maps a hop to the one that came before it, which is the other end of its link.
+	before map[route.Addr]route.Addr
+}
+
+// mostChanges tell a mark that nine in ten share from one that all do.
+const mostChanges = 60
+
+// NewPlace returns a place with no changes yet.
+func NewPlace(s Site, novel ...Mark) *Place {
+	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, before: map[route.Addr]route.Addr{}, resumed: len(s.Keys) > 0}
+	for _, m := range novel {
+		p.novel[m] = true
+	}
+	return p
+}
+
+// Add takes in a change of one of its paths, and reports whether it was still wanted.
+func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
+	// A loop is routers disagreeing for a moment, and says little of where paths will end up.
+	if p.changes >= mostChanges || p.changes > 0 && c.New.Stop == route.Loop {
+		return false
+	}
+	p.changes++
+	for _, m := range c.Marks(asOf) {
+		if p.marks[m]++; p.marks[m] == 1 {
+			p.order = append(p.order, m)
+		}
+	}
+	for _, r := range []route.Route{c.Old, c.New} {
+		last := route.Silent
+		for _, hop := range r.Hops {
+			if hop.Answers() {
+				if p.marks[Mark{Hop: hop}]+p.marks[Mark{Hop: hop, Joined: true}] > 0 || hop == p.Cell.Hop {
+					p.before[hop] = last
+				}
+				last = hop
+			}
+		}
+	}
+	for _, b := range bordersAt(c.Old, p.Cell.Hop, c.Dest, asOf) {
+		p.borders = with(p.borders, b)
+	}
+	p.as = asOf(p.Cell.Hop)
+	return true
+}
+
+func with[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+func (p *Place) share(m Mark) float64 { return float64(p.marks[m]) / float64(max(p.changes, 1)) }
+
+// has reports whether most of its changes have a mark.
+func (p *Place) has(m Mark) bool { return p.share(m) > 0.6 }
+
+// Joined reports whether any of its paths have been seen to join a hop.
+func (p *Place) Joined(hop route.Addr) bool { return p.marks[Mark{Hop: hop, Joined: true}] > 0 }
+
+// beside reports whether two places are near enough to be one link's two directions or families, or one router's links.
+func (p *Place) beside(o *Place) bool {
+	near := p.as != 0 && p.as == o.as || slices.ContainsFunc(p.borders, o.on)
+	switch {
+	case !p.Cell.Wide() && !o.Cell.Wide():
+		return p.Cell.Origin == o.Cell.Origin
+	case p.Cell.Wide() && o.Cell.Wide():
+		return near
+	}
+	// A link's other direction may carry one origin's paths alone.
+	return near && p.Empty() && o.Empty() && !p.Cell.Dest.Answers() && !o.Cell.Dest.Answers()
+}
+
+// darkBeside reports whether two places drop packets at once, or in one AS. That is too rare to happen twice.
+func (p *Place) darkBeside(o *Place) bool {
+	seen := p.Seen.Sub(o.Seen).Abs()
+	oneOrigin := p.Cell.Origin == o.Cell.Origin && !p.Cell.Wide()
+	oneAS := p.as != 0 && p.as == o.as
+	near := oneAS || p.borderOf(o.as) || o.borderOf(p.as)
+	return p.Dark && o.Dark && (seen <= atOnce || seen <= searching && (oneOrigin || near) || p.Cell.Past && o.Cell.Past && oneAS)
+}
+
+// failedBeside reports whether two links of one AS have lost all their paths, and neither has answered since the first did.
+func (p *Place) failedBeside(o *Place) bool {
+	if p.as == 0 || p.as != o.as || !p.Cell.Wide() || !o.Cell.Wide() || !p.Empty() || !o.Empty() || p.Joined(o.Cell.Hop) || o.Joined(p.Cell.Hop) {
+		return false
+	}
+	if p.Seen < o.Seen {
+		p, o = o, p
+	}
+	// The silence of a link that is seldom asked says little.
+	within := searching
+	if o.Seen.Sub(p.Held) <= searching {
+		within = unheard
+	}
+	return p.Seen.Sub(o.Seen) <= within && p.Held <= o.Seen
+}
+
+// sharesKey returns a mark that best explains both places, though each has only shown it for its own origin.
+func (p *Place) sharesKey(o *Place) (m Mark, ok bool) {
+	for _, k := range p.Keys {
+		if !k.Dest.Answers() && (!ok || k.Mark.IsBorder()) && slices.ContainsFunc(o.Keys, func(own Key) bool { return own.Mark == k.Mark && !own.Dest.Answers() }) {
+			m, ok = k.Mark, true
+		}
+	}
+	return m, ok
+}
+
+// keyed returns one of some keys that most of the place's changes have.
+func (p *Place) keyed(keys []Key) (key Key, ok bool) {
+	for _, k := range keys {
+		if (!ok || k.rank() >= key.rank()) && k.Admits(p.Cell.Dest, p.Cell.Origin) && p.has(k.Mark) {
+			key, ok = k, true
+		}
+	}
+	return key, ok
+}
+
+func (p *Place) borderOf(as route.ASN) bool {
+	return slices.ContainsFunc(p.borders, func(b atlas.Border) bool { return b[0] == as || b[1] == as })
+}
+
+func (p *Place) on(border atlas.Border) bool { return slices.Contains(p.borders, border) }
+
+func (p *Place) joinsNovel() bool {
+	return slices.ContainsFunc(p.order, func(m Mark) bool { return m.Joined && p.novel[m] && p.has(m) })
+}

@@ -1,0 +1,114 @@
+// Package cause covers the places at which paths have moved with the fewest happenings that explain them.
+package cause
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// Cell is the paths that cross a hop, to one destination, to one origin, or to any.
+type Cell struct {
+	Hop route.Addr `cbor:"1,keyasint"`
+	// Only is set for a local address, which means something at one vantage point alone.
+	Only route.VP `cbor:"2,keyasint,omitempty"`
+	// Past says that moved paths still come to the hop, and break off or turn away after it.
+	Past   bool         `cbor:"3,keyasint,omitempty"`
+	Origin atlas.Origin `cbor:"4,keyasint,omitempty"`
+	Dest   route.Addr   `cbor:"5,keyasint"`
+}
+
+// Wide reports whether the cell has all the hop's paths.
+func (c Cell) Wide() bool { return c.Origin == 0 }
+
+// Admits reports whether a path is in the cell, if it crosses the hop.
+func (c Cell) Admits(vp route.VP, dest route.Addr, origin atlas.Origin) bool {
+	return (c.Only == "" || c.Only == vp) && (c.Wide() || c.Origin == origin) && (!c.Dest.Answers() || c.Dest == dest)
+}
+
+// Covers reports whether a cell has all of another's paths.
+func (c Cell) Covers(o Cell) bool {
+	return c.Hop == o.Hop && c.Past == o.Past && c.Admits(o.Only, o.Dest, o.Origin)
+}
+
+// Left reports whether a change took its path off the cell's hop, or off its way on from there.
+func (c Cell) Left(old, next route.Route) bool {
+	if c.Past && old.Crosses(c.Hop) && !c.endsAt(old) && c.endsAt(next) {
+		return true
+	}
+	return slices.ContainsFunc(route.Diff(old, next), c.Has)
+}
+
+// Has reports whether a zone is at the cell's hop.
+func (c Cell) Has(z route.Zone) bool {
+	if c.Past {
+		return z.Branch == c.Hop
+	}
+	return slices.Contains(z.Left(), c.Hop)
+}
+
+// Holds reports whether a route is as the cell's were before they moved.
+func (c Cell) Holds(r route.Route) bool { return r.Crosses(c.Hop) && (!c.Past || !c.endsAt(r)) }
+
+// endsAt allows for a router between the hop and the break, which a trace may or may not have heard.
+func (c Cell) endsAt(r route.Route) bool {
+	n := len(r.Hops)
+	return r.Stop.Broken() && (r.At(n) == c.Hop || r.At(n-1) == c.Hop)
+}
+
+// SiteID names a site for one round.
+type SiteID uint64
+
+// Site is a cell in which paths are known to have moved.
+type Site struct {
+	ID   SiteID `cbor:"1,keyasint"`
+	Cell Cell   `cbor:"2,keyasint"`
+	// Seen is its first sign. Samples from before Restarted were taken while routers were converging.
+	Seen      route.Time `cbor:"3,keyasint"`
+	Restarted route.Time `cbor:"4,keyasint,omitempty"`
+	// Paths is about how many the cell has in all shards, and First the fair samples that made it a site.
+	Paths int          `cbor:"5,keyasint,omitempty"`
+	First belief.Count `cbor:"6,keyasint"`
+	// Moved is about how many of them have moved.
+	Moved int `cbor:"7,keyasint,omitempty"`
+	// Dark says that its moved paths fall silent.
+	Dark bool `cbor:"8,keyasint,omitempty"`
+	// Held is a time at which its paths were still in place, if one is known.
+	Held route.Time `cbor:"9,keyasint,omitempty"`
+	// Unheard says that only imported routes ever had its hop.
+	Unheard bool `cbor:"10,keyasint,omitempty"`
+	// Implied says that no roll call was needed, since the event's keys led to it.
+	Implied bool `cbor:"12,keyasint,omitempty"`
+	// Keys are the marks that best explain its changes. They are replaced, never modified.
+	Keys []Key `cbor:"11,keyasint,omitempty"`
+}
+
+// NewSite returns the site of a cell from a time on.
+func NewSite(c Cell, seen route.Time) Site {
+	s, h := Site{Cell: c, Seen: seen}, fnv.New64a()
+	data, _ := codec.Marshal(s) // plain data always encodes
+	h.Write(data)
+	s.ID = SiteID(h.Sum64())
+	return s
+}
+
+// Empty reports whether all of the cell's paths have left.
+func (s *Site) Empty() bool { return s.Moved*10 >= s.Paths*9 }
+
+// SitesOf returns the sites of an event's latest round. An event from format 1 has only leads, which will do.
+func SitesOf(e *event.Event) (sites []Site) {
+	if len(e.Evidence) > 0 && codec.Unmarshal(e.Evidence, &sites) == nil {
+		return sites
+	}
+	for _, lead := range e.Leads {
+		s := NewSite(Cell{Hop: lead.Hop, Only: lead.Only, Past: lead.Hole, Origin: atlas.Origin(e.Origin)}, e.Began)
+		s.Dark = lead.Hole
+		sites = append(sites, s)
+	}
+	return sites
+}

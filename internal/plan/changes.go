@@ -1,0 +1,402 @@
+package plan
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// change is a trace that found a path on another route.
+type change struct {
+	path
+	key      shard.ChangeKey
+	old, new route.Route
+	// zones are those that no balancer explains.
+	zones []route.Zone
+	marks []cause.Mark
+	// imported says that the old route was not our own measurement, and stale that it was probably wrong all along.
+	imported, stale bool
+	// otherFlow says that it was measured with other ports than ours, which a balancer may have sent another way.
+	otherFlow bool
+	// hinted says that a hint led to it, and back that it takes back the path's last change.
+	hinted, back bool
+	// decided says that it has its fate, and taken that an event has it.
+	// claimed says that one has it for want of a better.
+	decided, taken, claimed bool
+	// confirmed says that it has been seen to last.
+	confirmed bool
+	// due is when it is next looked at, and sight whether it is then to be sent to the pool.
+	due   route.Time
+	sight bool
+}
+
+const (
+	// offerAfter leaves the pool time to find a site that explains a change better than the present ones.
+	offerAfter = 3 * time.Second
+	// decideAfter is well within the ledger's deadline, even if a leader is lost meanwhile.
+	decideAfter = 14 * time.Second
+	// looseLife is how long a change is kept for sites that are found late.
+	looseLife = time.Minute
+)
+
+// traced takes in a trace, whoever ordered it.
+func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
+	t := f.Result.Trace
+	var forks []forkSign
+	for i, detail := range t.Details {
+		id := p.atlas.ID(t.Route.Hops[i])
+		if !detail.Carried {
+			p.hear(t.Route.Hops[i], f.Result.At.Add(-time.Second))
+		}
+		if f.Result.Missed.Has(i+1) && id != 0 && !t.Route.Stop.Broken() {
+			p.pacer.Silent(now, p.atlas.Router(id))
+		}
+		if len(detail.Others) > 0 && !t.Route.Stop.Broken() && !p.afoot(route.Zone{Old: detail.Others, New: t.Route.Hops[i : i+1]}) {
+			forks = append(forks, forkSign{i + 1, append(slices.Clone(detail.Others), t.Route.Hops[i])})
+		}
+	}
+	if f.Verdict != shard.Late {
+		p.admit(v, f.Dest, t.Route)
+		v.chores.noteEnd(now, f.Dest, t.Route.Stop)
+	}
+	if f.Verdict == shard.Confirmed {
+		p.sightRelapse(now, path{v, f.Dest}, t.Route, f.Result.At)
+		v.stillDetoured(f.Dest, f.Result.At)
+	}
+	change := f.Change
+	p.weighForks(now, path{v, f.Dest}, t.Route, forks, func(now route.Time) {
+		if change != nil {
+			p.rule(now, v, change, j)
+		}
+	})
+}
+
+// zones returns those in which two routes differ by more than a balancer's whim.
+func (p *Planner) zones(now route.Time, old, next route.Route) []route.Zone {
+	return slices.DeleteFunc(route.Diff(old, next), func(z route.Zone) bool {
+		opens := p.forks.Opens(z) && p.diamond(z)
+		if fork := atlas.ForkAt(z); opens && !p.afoot(z) {
+			p.learnFork(now, atlas.Fork{Later: fork.Later})
+		}
+		return opens
+	})
+}
+
+// diamond reports whether a zone's sides can be the ways of a balancer, which are short, and stay inside its AS.
+func (p *Planner) diamond(z route.Zone) bool {
+	return z.Join.Answers() && max(len(z.Old), len(z.New)) <= legSpan && !slices.ContainsFunc(slices.Concat(z.Old, z.New), func(h route.Addr) bool {
+		return h.Answers() && p.atlas.AS(h) != p.atlas.AS(z.Join) && p.atlas.AS(h) != p.atlas.AS(z.Branch)
+	})
+}
+
+// afoot reports whether a wide event, live or just ended, has moved paths off any of a zone's hops or onto them.
+// Replies then change for reasons that have nothing to do with balancers.
+func (p *Planner) afoot(z route.Zone) bool {
+	return slices.ContainsFunc(slices.Concat(p.dossiers, p.ended), func(e *dossier) bool {
+		return e.wide && slices.ContainsFunc(slices.Concat(z.Old, z.New), func(h route.Addr) bool { return 4*max(e.left[h], e.joined[h]) > e.lessons+4 })
+	})
+}
+
+// rule decides what can be decided of a change at once, and keeps it as loose if no event takes it.
+func (p *Planner) rule(now route.Time, v *vantage, stored *shard.Change, j job) {
+	c := &change{path: path{v, stored.Key.Dest}, key: stored.Key, old: stored.Old, new: stored.New, imported: stored.OldImported, otherFlow: stored.OldImported && !stored.OldOwnFlow, hinted: j.hinted, due: now}
+	if by := p.returned(now, c); by != nil {
+		p.fate(c, shard.Undo, by.ID)
+		p.echo(c, by)
+		return
+	}
+	healed := c.healing()
+	if c.zones = p.zones(now, c.old, c.new); len(c.zones) == 0 {
+		p.fate(c, shard.Balancing, 0)
+		return
+	}
+	c.marks = p.marks(c, c.zones)
+	drawn := p.drawnBy(c)
+	for _, z := range c.zones {
+		for _, hop := range append(z.Left(), z.Branch) {
+			for _, q := range p.sitesAt[hop] {
+				if q.concerns(c) && (drawn == q.e || (drawn == nil || drawn.Began < q.e.Began || q.Empty()) && q.expects(now, c)) {
+					q.take(now, c)
+				}
+			}
+		}
+	}
+	if healed != nil && !c.taken {
+		healed.take(c)
+	}
+	if c.taken {
+		return
+	}
+	if c.imported {
+		real := slices.DeleteFunc(slices.Clone(c.zones), func(z route.Zone) bool {
+			// One of many equal links is an exception at its branch too, but it is busy and has answered.
+			if j.spreads {
+				return (!p.busy(z) || p.heard(z.Left()[0]) == 0) && p.zoneVotes(c.dest, z).Stale()
+			}
+			return p.looksStale(c, z)
+		})
+		if c.stale = len(real) == 0 || c.otherFlow && !j.spreads; !c.stale {
+			c.zones = real
+		}
+	}
+	// The end of something that came and went unnoticed is no beginning.
+	if c.back = v.Retraces(c.key, looseLife); c.back {
+		c.stale = true
+	}
+	// A path that has only just been measured, or that joins a link which none had, has not merely been corrected.
+	c.sight = !c.stale && (j.spreads || !c.imported || c.new.Stop.Broken() && c.new.Stop != route.Dark || p.unusual(c) || len(p.novel(c.zones[0])) > 0 && p.heard(p.spell(c).Departure()) != 0)
+	if c.sight && p.spell(c).Dark() {
+		// Routers run out of replies, and our own probes can see to that. A destination does not.
+		c.sight, c.due = c.old.Stop == route.Reached || c.hinted, now.Add(darkWait)
+	}
+	if p.follow(now, c); !c.stale {
+		p.triage.news = append(p.triage.news, c)
+	}
+	v.loose = append(v.loose, c)
+}
+
+// healing returns the event, if any, that broke a path's route while routers converged. The change is then the rest
+// of that move, and is taken to start from the route before it.
+func (c *change) healing() *dossier {
+	stack := c.v.detours[c.dest]
+	if len(stack) == 0 || !c.old.Stop.Broken() {
+		return nil
+	}
+	was := stack[len(stack)-1]
+	if was.by.over || was.by.Dark || c.key.At.Sub(was.by.Began) > converging {
+		return nil
+	}
+	c.old = was.from
+	return was.by
+}
+
+// returned finds the event, if any, that a change takes its path back from. If the path's stored route was the
+// detour of an event that is over, the change is taken to start from the route before that.
+func (p *Planner) returned(now route.Time, c *change) *dossier {
+	stack := c.v.detours[c.dest]
+	for i, was := range slices.Backward(stack) {
+		back := len(p.zones(now, was.from, c.new)) == 0 || was.by.regained(c.old, c.new)
+		if back || was.by.over {
+			if stack = slices.Delete(stack, i, i+1); len(stack) == 0 {
+				delete(c.v.detours, c.dest)
+			} else {
+				c.v.detours[c.dest] = stack
+			}
+			if back {
+				was.by.stir(now)
+				return was.by
+			}
+			if c.old = was.from; i == 0 || !stack[i-1].by.over {
+				break
+			}
+		}
+	}
+	if c.imported {
+		return nil
+	}
+	marks := sync.OnceValue(func() []cause.Mark { return p.marks(c, route.Diff(c.old, c.new)) })
+	for _, e := range slices.Concat(p.ended, p.dossiers) {
+		offDetour := func(h route.Addr) bool { return e.joined[h] > 0 && !c.new.Crosses(h) }
+		ending := now.Sub(e.panel.stirred) < converging
+		if e.over && e.Opened == 0 {
+			continue // it was never shown to have moved anything
+		}
+		if e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour)) ||
+			(ending && e.over || !e.wide && e.survey.has[c.dest]) && cause.Reverses(e.keys, marks(), p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin) {
+			e.stir(now)
+			return e
+		}
+	}
+	return nil
+}
+
+// echo counts a path's return from one event against each younger one that would have taken it for its own.
+func (p *Planner) echo(c *change, from *dossier) {
+	for _, e := range p.dossiers {
+		if e.Began > from.Began && c.key.At.Sub(e.Began) < converging && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.concerns(c) }) {
+			e.echoes, e.untold = e.echoes+1, true
+		}
+	}
+}
+
+// busy reports whether a zone left a hop that more paths cross than stale imports would send over a spare link.
+func (p *Planner) busy(z route.Zone) bool {
+	return !slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return p.atlas.Paths(p.atlas.ID(h)) < manyPaths/10 })
+}
+
+func (p *Planner) novel(z route.Zone) []route.Addr {
+	return slices.DeleteFunc(z.Joined(), func(h route.Addr) bool { return p.atlas.Paths(p.atlas.ID(h)) > 0 })
+}
+
+// spell describes a change for the pool, by its first zone.
+func (p *Planner) spell(c *change) *cause.Change { return p.spellZone(c, c.zones[0]) }
+
+func (p *Planner) spellZone(c *change, z route.Zone) *cause.Change {
+	return &cause.Change{
+		Sighting: event.Sighting{VP: c.v.Name, Dest: p.table.Addr(c.dest), At: c.key.At, Old: c.old, New: c.new},
+		Zone:     z,
+	}
+}
+
+func (p *Planner) fate(c *change, kind shard.FateKind, id event.ID) {
+	if !c.decided {
+		c.decided = true
+		p.decisions.Fates = append(p.decisions.Fates, shard.Fate{Change: c.key, Kind: kind, Event: id})
+	}
+}
+
+func (p *Planner) runTriage(now route.Time) {
+	t := &p.triage
+	for _, c := range t.inherited {
+		p.rule(now, p.vantage(p.state.VP(c.Key.VP)), c, job{spreads: true})
+	}
+	t.inherited = nil
+	spent := func(c *change) bool { return c.taken || c.decided && now.Sub(c.key.At) > looseLife }
+	t.news = slices.DeleteFunc(t.news, func(c *change) bool {
+		p.follow(now, c)
+		return spent(c) || c.stale && c.decided
+	})
+	if now.Sub(t.ran) >= pool.CallLife {
+		t.ran = now
+		for _, v := range p.vantages {
+			v.loose = slices.DeleteFunc(v.loose, spent)
+		}
+		p.sightCrowds(now)
+	}
+}
+
+// sightCrowds tells the pool again of each hop that many loose changes have left, and that has not answered since.
+// A sighting may be lost or turned away, and in a small network there are soon no more, since every path has been traced.
+func (p *Planner) sightCrowds(now route.Time) {
+	crowd, counts := min(max(p.drawn.paths/50, 2), 16), map[route.Addr]int{}
+	for _, c := range p.triage.news {
+		if age := now.Sub(c.key.At); c.stale || len(c.zones) == 0 || age < offerAfter || age > looseLife/2 {
+			continue
+		}
+		left := c.zones[0].Left()
+		if len(left) == 0 || p.heard(left[0]) > c.key.At {
+			continue
+		}
+		if counts[left[0]]++; counts[left[0]] == crowd {
+			s := p.sighting(c, c.zones[0])
+			s.Again = true
+			p.mail.next.Sightings = append(p.mail.next.Sightings, s)
+		}
+	}
+}
+
+// sightRelapse tells the pool of a path that is on the detour of an undone failure, whose link is silent again.
+// If that failed before any path was traced back, every stored route is true, and no change will ever show it.
+func (p *Planner) sightRelapse(now route.Time, o path, r route.Route, at route.Time) {
+	const silence = 3 * time.Second
+	from, ok := o.v.undone(o.dest)
+	if !ok {
+		return
+	}
+	stack := o.v.detours[o.dest]
+	e, c := stack[len(stack)-1].by, &change{path: o, key: shard.ChangeKey{Dest: o.dest, At: at}, old: from, new: r}
+	down := func(q *inquiry) bool {
+		return q.Cell.Wide() && q.First.Stayed == 0 && !q.Cell.Past && q.Cell.Left(from, r) && at.Sub(max(p.heard(q.Cell.Hop), e.Closed)) > silence
+	}
+	if c.zones = p.zones(now, from, r); len(c.zones) > 0 && at.Sub(e.relapsed) > silence && slices.ContainsFunc(e.inquiries, down) {
+		e.relapsed = at
+		p.mail.next.Sightings = append(p.mail.next.Sightings, p.sighting(c, c.zones[0]))
+	}
+}
+
+func (p *Planner) sighting(c *change, z route.Zone) pool.Sighting {
+	s := pool.Sighting{Change: *p.spellZone(c, z), Imported: c.imported, Hinted: c.hinted, Rehashed: c.otherFlow && p.diamond(z)}
+	s.MayWaver = s.Change.Dark() || p.mayBeFork(c, z)
+	if e := p.predecessor(c); e != nil {
+		s.After = e.ID
+	}
+	return s
+}
+
+// predecessor returns the event, if any, whose undo a change may be part of. Routers that converge back move the same
+// origins again, by way of routes that nobody has seen.
+func (p *Planner) predecessor(c *change) *dossier {
+	if stack := c.v.detours[c.dest]; len(stack) > 0 && !stack[len(stack)-1].by.over {
+		return stack[len(stack)-1].by
+	}
+	origin := p.atlas.Class(c.dest).Origin
+	for _, events := range [][]*dossier{p.ended, p.dossiers} {
+		for _, e := range slices.Backward(events) {
+			if c.key.At.Sub(e.panel.stirred) < converging/4 && e.Opened != 0 && e.origins[origin] {
+				return e
+			}
+		}
+	}
+	return nil
+}
+
+// mayBeFork reports whether a zone has the shape of a balancer's two ways, which may end at the destination.
+func (p *Planner) mayBeFork(c *change, z route.Zone) bool {
+	return !c.new.Stop.Broken() && (p.diamond(z) || !z.Join.Answers() && max(len(z.Old), len(z.New)) <= legSpan)
+}
+
+// unusual reports whether a change has left, for another AS, the way that all like routes go.
+func (p *Planner) unusual(c *change) bool {
+	if !slices.ContainsFunc(c.marks, cause.Mark.IsBorder) {
+		return false
+	}
+	votes := p.zoneVotes(c.dest, c.zones[0])
+	return votes.Old >= 4 && 10*votes.Old >= 9*votes.Came
+}
+
+// looksStale reports whether like routes never went the way that a zone's old side did.
+func (p *Planner) looksStale(c *change, z route.Zone) bool {
+	left, joined := z.Left(), z.Joined()
+	// The vote takes ten times as long.
+	return c.imported && (len(left) > 0 && len(joined) > 0 && p.excused(c.path, c.old, left[0], joined[0]) || p.zoneVotes(c.dest, z).Stale())
+}
+
+// follow takes the next step with a loose change, if one is due.
+func (p *Planner) follow(now route.Time, c *change) {
+	if now < c.due || c.taken {
+		return
+	}
+	age := now.Sub(c.key.At)
+	if c.due = now.Add(offerAfter / 2); c.sight {
+		c.sight, c.due = false, now.Add(offerAfter)
+		if stack := c.v.detours[c.dest]; len(stack) > 0 {
+			stack[len(stack)-1].by.panel.hurried = now
+		}
+		p.confirm(now, c, func() {
+			c.confirmed = true
+			for _, z := range c.zones {
+				p.mail.next.Sightings = append(p.mail.next.Sightings, p.sighting(c, z))
+			}
+		})
+		return
+	}
+	if age >= offerAfter && !c.stale && !c.claimed && len(c.zones) > 0 {
+		p.offer(now, c)
+	}
+	switch {
+	case c.taken || c.decided || age < decideAfter && !c.stale:
+	case c.back:
+		p.fate(c, shard.Undo, 0)
+	case c.imported && (c.stale || !p.mayHaveFailed(c)):
+		p.fate(c, shard.Correction, 0)
+	default:
+		p.fate(c, shard.NotSpreading, 0)
+	}
+	if c.decided {
+		c.due = now.Add(looseLife / 4)
+	}
+}
+
+// mayHaveFailed reports whether a change left a hop that had answered, and has not since, or could not be put to the pool.
+// An event may yet be found for it, and a correction can prove none.
+func (p *Planner) mayHaveFailed(c *change) bool {
+	heard := p.heard(p.spell(c).Departure())
+	return heard != 0 && heard <= c.key.At || p.mail.unheard != nil
+}

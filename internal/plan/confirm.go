@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// darkWait lets the silence of a failed link end, as it does once its routers have heard.
+const darkWait = time.Second
+
+// confirm has a change sighted if it lasts. One trace cannot tell it from a lost reply, or from a balancer's other way.
+func (p *Planner) confirm(now route.Time, c *change, sight func()) {
+	z := c.zones[0]
+	ttl := answering(c.old, z.OldAt+1)
+	switch {
+	case ttl == 0:
+		sight()
+	case p.spell(c).Dark():
+		p.confirmSilence(c, ttl, sight)
+	case !p.mayBeFork(c, z) || p.keyed(c) || c.hinted:
+		sight()
+	case p.atlas.Paths(p.atlas.ID(c.old.At(ttl))) >= manyPaths:
+		// A large event should not wait, and so busy a balancer is soon learnt.
+		sight()
+		p.confirmSteady(now, c, ttl, func() {})
+	default:
+		p.confirmSteady(now, c, ttl, sight)
+	}
+}
+
+func (p *Planner) confirmSilence(c *change, ttl int, sight func()) {
+	c.v.urgent = append(c.v.urgent, checkTask(c.dest, ttls{uint8(len(c.old.Hops)), uint8(ttl)}, probe.Triage, func(now route.Time, f *shard.Finding) {
+		if f != nil && !f.Result.Hop.Answers() {
+			sight()
+		} else {
+			c.stale = true
+			p.traceSoon(now, c.v, suspect{dest: c.dest, ttl: ttl}, route.Silent)
+		}
+	}))
+}
+
+// confirmSteady asks the first TTL at which both routes answer, and differ, many times.
+func (p *Planner) confirmSteady(now route.Time, c *change, from int, sight func()) {
+	ttl := from
+	for at := len(c.old.Hops); at >= from; at-- {
+		if was, is := c.old.At(at), c.new.At(at); was.Answers() && is.Answers() && was != is {
+			ttl = at
+		}
+	}
+	p.pacer.Book(now, p.router(c.new.At(ttl)), burst, p.evenRate())
+	p.sendBurst(c.path, ttl, func(now route.Time, replies []route.Addr) {
+		heard := len(replies)
+		switch runs := slices.Compact(replies); {
+		case len(runs) > 2:
+			p.learnFork(now, atlas.ForkAt(c.zones[0]))
+			p.fate(c, shard.Balancing, 0)
+			c.stale, c.zones = true, nil
+		case slices.Contains(runs, c.old.At(ttl)):
+			c.stale = true
+		case heard < burst/3 && c.new.At(ttl).Answers():
+		default:
+			sight()
+		}
+	})
+}

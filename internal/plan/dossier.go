@@ -1,0 +1,420 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/routes"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+const (
+	// earlySign is how long before an event's first sighting one of its paths may have been traced.
+	earlySign = 12 * time.Second
+	// converging is the longest that routers take to agree.
+	converging = 40 * time.Second
+	// pursuit is how long an event's paths are searched for. After that what is left is verified at leisure.
+	pursuit = 3 * time.Minute
+	// lastPace is how often an old event is looked at.
+	lastPace = 3 * time.Second
+)
+
+// dossier is the shard's work on one round of an event.
+type dossier struct {
+	*event.Event
+	p *Planner
+	// over says that the round has ended, and wide that it has a wide site.
+	// concluded says that no site is being sampled any more.
+	over, wide, concluded bool
+	// wrong is the errors to be expected at all its sites.
+	wrong float64
+	// due is when it is next worked on, and refreshed when its word last was.
+	due, refreshed route.Time
+	// relapsed is when it was last sighted again after its undo.
+	relapsed  route.Time
+	inquiries []*inquiry
+	accounts  []*account // by the vantage point's index
+	keys      []cause.Key
+	// origins are those that it has been seen to move.
+	origins map[atlas.Origin]bool
+	// ases are those of its sites, and of its keys that hold for any destination.
+	ases    []route.ASN
+	word    *belief.Word
+	learner *routes.Learner
+	// left and joined count the hops that its traced paths have left and joined, lessons those traces, and refused
+	// those that ended as unreachable.
+	left, joined     map[route.Addr]int
+	lessons, refused int
+
+	survey survey
+	nearby nearby
+	panel  panel
+	// reported is the number of its paths in this shard, and written how much of it the ledger has been told.
+	reported int
+	written  written
+	// untold says that the pool should have a new tally.
+	untold bool
+	// own and echoes are the counts of those names that it has not had.
+	own, echoes int
+}
+
+func (p *Planner) dossier(id event.ID) *dossier {
+	if i, ok := p.findDossier(id); ok {
+		return p.dossiers[i]
+	}
+	return nil
+}
+
+func (p *Planner) findDossier(id event.ID) (int, bool) {
+	return slices.BinarySearchFunc(p.dossiers, id, func(e *dossier, id event.ID) int { return cmp.Compare(e.ID, id) })
+}
+
+// Learn takes in events that have changed in the catalog.
+func (p *Planner) Learn(now route.Time, events []*event.Event) {
+	p.refresh(now)
+	// An event must be open before another is merged into it, and must have that one's paths before it closes.
+	for _, e := range events {
+		if was := p.dossier(e.ID); was != nil && was.Round < e.Round {
+			ended := *was.Event
+			ended.Status, ended.Closed, was.Event = event.Undone, now, &ended
+			p.end(now, was, event.Undone)
+		}
+		if e.Status.Live() && p.dossier(e.ID) == nil {
+			p.open(e)
+		}
+	}
+	for _, e := range events {
+		if e.Status == event.Merged {
+			p.merge(now, e, events)
+		}
+	}
+	for _, e := range events {
+		switch d := p.dossier(e.ID); {
+		case d != nil && e.Status.Live():
+			d.update(e)
+		case d != nil:
+			d.update(e)
+			p.end(now, d, e.Status)
+		case e.Status == event.Undone || e.Status == event.Settled:
+			p.catchUp(now, e)
+		}
+	}
+	p.readEarly(now)
+}
+
+// catchUp takes in a round that ended before this planner had any work on it. If the shard has not closed it either,
+// the paths of its leads still need their states. If it has, the paths on its detours are still to come back.
+func (p *Planner) catchUp(now route.Time, e *event.Event) {
+	l := p.state.Event(e.ID)
+	owed := l == nil && !p.state.Watermark().Knows(e.Revised) || l != nil && (l.Round < e.Round || !l.Closed)
+	if !owed && (e.Status != event.Undone || e.Closed > p.start || now.Sub(e.Closed) > remembered) {
+		return
+	}
+	d := p.open(e)
+	if d.update(e); owed {
+		p.end(now, d, e.Status)
+	} else {
+		p.shelve(now, d, e.Status)
+	}
+}
+
+func (p *Planner) open(e *event.Event) *dossier {
+	d := &dossier{Event: e, p: p, left: map[route.Addr]int{}, joined: map[route.Addr]int{}, origins: map[atlas.Origin]bool{}, written: written{leads: -1}}
+	d.word = p.newWord()
+	i, _ := p.findDossier(e.ID)
+	p.dossiers = slices.Insert(p.dossiers, i, d)
+	d.enlist()
+	d.recallStranded()
+	return d
+}
+
+// recallStranded finds the paths that are still stored on the detour of a round that ended under an earlier leader.
+// If the link has failed again their routes are true, and nothing else would show that they are the new round's.
+func (e *dossier) recallStranded() {
+	by, leads := e, e.Leads
+	if e.Status.Live() {
+		if len(e.Rounds) == 0 || e.Rounds[len(e.Rounds)-1].Closed > e.p.start {
+			return
+		}
+		last := e.Rounds[len(e.Rounds)-1]
+		by, leads = &dossier{p: e.p, over: true, Event: &event.Event{
+			ID: e.ID, Round: e.Round - 1, Status: event.Undone, Began: last.Began, Opened: last.Opened, Closed: last.Closed,
+		}}, last.Leads
+	}
+	for _, v := range e.p.vantages {
+		for _, lead := range leads {
+			for d, from := range v.Stranded(e.ID, lead.Hop) {
+				if len(v.detours[d]) == 0 {
+					v.detours[d] = []former{{by, from}}
+				}
+			}
+		}
+	}
+}
+
+func (p *Planner) newWord() *belief.Word {
+	return belief.NewWord(func(o atlas.Origin) []route.ASN { return p.atlas.Providers(o) })
+}
+
+func (e *dossier) ledger() *shard.EventLedger {
+	if l := e.p.state.Event(e.ID); l != nil && l.Round == e.Round {
+		return l
+	}
+	return nil
+}
+
+func (e *dossier) update(latest *event.Event) {
+	e.Event, e.keys, e.due = latest, nil, 0
+	for _, site := range cause.SitesOf(latest) {
+		q := e.p.sites[site.ID]
+		if q == nil {
+			q = e.p.newInquiry(e, site)
+		}
+		q.update(site)
+		e.wide = e.wide || site.Cell.Wide()
+		for _, k := range site.Keys {
+			if !slices.Contains(e.keys, k) {
+				e.keys = append(e.keys, k)
+			}
+		}
+	}
+	e.ases = e.homeASes()
+}
+
+// merge hands an event's work and paths to the one that it has become part of.
+func (p *Planner) merge(now route.Time, e *event.Event, batch []*event.Event) {
+	id, round := e.Into, 0
+	for range batch {
+		if i := slices.IndexFunc(batch, func(o *event.Event) bool { return o.ID == id }); i >= 0 && batch[i].Status == event.Merged {
+			id = batch[i].Into
+		} else if i >= 0 {
+			round = batch[i].Round
+		}
+	}
+	from, into := p.dossier(e.ID), p.dossier(id)
+	if into != nil {
+		round = into.Round
+	}
+	if from != nil && into != nil {
+		from.publish(now, true)
+		into.absorb(from)
+	}
+	u := shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Close: event.Merged, Into: id, IntoRound: round, Unshown: e.Opened == 0}
+	if from != nil {
+		p.retire(from)
+		p.decisions.Events = append(p.decisions.Events, u)
+	} else {
+		p.closeLedger(u)
+	}
+}
+
+func (e *dossier) absorb(from *dossier) {
+	e.enlist()
+	for _, q := range from.inquiries {
+		q.e, q.stale = e, true
+		q.model.Listen(e.word)
+	}
+	e.inquiries, from.inquiries = append(e.inquiries, from.inquiries...), nil
+	for i, a := range from.accounts {
+		e.accounts[i].absorb(a)
+	}
+	for hop, n := range from.left {
+		e.left[hop] += n
+	}
+	for hop, n := range from.joined {
+		e.joined[hop] += n
+	}
+	for _, d := range from.survey.moved {
+		e.noteMoved(d)
+	}
+	e.lessons, e.refused = e.lessons+from.lessons, e.refused+from.refused
+}
+
+// closeLedger closes the ledger of an event that was merged before this planner had any work on it.
+func (p *Planner) closeLedger(u shard.EventUpdate) {
+	if l := p.state.Event(u.ID); l != nil && !l.Closed {
+		u.Round = l.Round
+		p.decisions.Events = append(p.decisions.Events, u)
+	}
+}
+
+func (p *Planner) end(now route.Time, e *dossier, status event.Status) {
+	e.publish(now, true)
+	p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Close: status, Background: e.Background || e.Opened == 0})
+	p.shelve(now, e, status)
+}
+
+// remembered is how long an undone event is kept in mind, so that a path on its way back is not taken for news.
+const remembered = 2 * pursuit
+
+func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
+	e.inheritDetours()
+	if status == event.Undone {
+		e.remember()
+	}
+	p.retire(e)
+	if e.panel.stirred, e.accounts = now, nil; status == event.Undone {
+		p.ended = append(p.ended, e)
+	} else {
+		p.forgetDetours(e)
+	}
+}
+
+// inheritDetours takes the paths that are still stored on an earlier round's detour to have been on this one's too.
+func (e *dossier) inheritDetours() {
+	if e.Round == 1 {
+		return
+	}
+	for _, v := range e.p.vantages {
+		for _, stack := range v.detours {
+			for i := range stack {
+				if stack[i].by.ID == e.ID {
+					stack[i].by = e
+				}
+			}
+		}
+	}
+}
+
+// retire frees all that an event held, but for the cells of its sites.
+func (p *Planner) retire(e *dossier) {
+	e.over, e.word, e.learner, e.survey = true, nil, nil, survey{}
+	p.dossiers = slices.DeleteFunc(p.dossiers, func(o *dossier) bool { return o == e })
+	delete(p.mail.tallied, e.ID)
+	for _, a := range e.accounts {
+		a.release()
+	}
+	for i, q := range e.inquiries {
+		delete(p.sites, q.ID)
+		if p.sitesAt[q.Cell.Hop] = slices.DeleteFunc(p.sitesAt[q.Cell.Hop], func(o *inquiry) bool { return o == q }); len(p.sitesAt[q.Cell.Hop]) == 0 {
+			delete(p.sitesAt, q.Cell.Hop)
+		}
+		e.inquiries[i] = &inquiry{Site: q.Site, e: e}
+	}
+}
+
+func (p *Planner) forgetEnded(now route.Time) {
+	p.ended = slices.DeleteFunc(p.ended, func(e *dossier) bool {
+		old := now.Sub(e.panel.stirred) > remembered
+		if old {
+			p.forgetDetours(e)
+		}
+		return old
+	})
+}
+
+func (p *Planner) forgetDetours(e *dossier) {
+	for _, v := range p.vantages {
+		for d, stack := range v.detours {
+			v.detours[d] = slices.DeleteFunc(stack, func(was former) bool { return was.by == e })
+		}
+		maps.DeleteFunc(v.detours, func(_ routeset.Dest, stack []former) bool { return len(stack) == 0 })
+	}
+}
+
+// pursue moves every event on. The youngest go first, since the slice may run out.
+func (p *Planner) pursue(now route.Time) {
+	for _, e := range slices.Backward(p.dossiers) {
+		if now < e.due && !e.stirring(now) {
+			continue
+		}
+		// A thousand background events are open at any time, and have nothing left to do.
+		if age := now.Sub(e.Began); age > converging && e.Background {
+			e.due = now.Add(min(age/100, lastPace))
+		} else if age > pursuit {
+			e.due = now.Add(writeEvery)
+		}
+		e.enlist()
+		e.conclude(now)
+		if e.wrong = 0; now.Sub(e.refreshed) >= time.Second {
+			e.refreshed = now
+			e.word.Refresh()
+		}
+		for _, q := range e.inquiries {
+			e.wrong += q.wrong
+		}
+		for _, q := range e.inquiries {
+			q.step(now)
+		}
+		e.searchNearby(now)
+		e.sendPanel(now)
+		e.publish(now, false)
+	}
+}
+
+// size is about how many paths the event has moved in all shards.
+func (e *dossier) size() int {
+	moved := 0
+	for _, q := range e.inquiries {
+		moved = max(moved, q.Moved)
+	}
+	return max(e.Paths, moved, e.reported, 1)
+}
+
+// regained reports whether a change takes a path back into one of the event's cells.
+func (e *dossier) regained(old, next route.Route) bool {
+	return slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(next) && !q.Cell.Holds(old) })
+}
+
+// take makes a traced change part of the event.
+func (e *dossier) take(c *change) {
+	p, a := e.p, e.account(c.v)
+	p.fate(c, shard.InEvent, e.ID)
+	if c.taken = true; c.key.At.Sub(e.Began) < converging {
+		e.own++
+	}
+	from, stack := c.old, c.v.detours[c.dest]
+	if i := slices.IndexFunc(stack, func(was former) bool { return was.by == e }); i >= 0 {
+		from = stack[i].from
+	} else {
+		c.v.detours[c.dest] = append(stack, former{e, c.old})
+	}
+	// What an earlier event did to the path is part of this one's new routes, but not what a later one did.
+	if !a.foreign(c.dest) || !slices.ContainsFunc(c.v.accounts, func(o *account) bool { return o.e.Began > e.Began && o.reported.Contains(uint32(c.dest)) }) {
+		e.routes().Saw(c.v.VantagePoint, c.dest, from, c.new)
+	}
+	if c.key.At < e.Began { // the ledger takes no proof from before its round
+		c.v.chores.add(suspect{dest: c.dest})
+	}
+	a.traced.Add(uint32(c.dest))
+	a.prove(c.dest)
+	e.noteMoved(c.dest)
+}
+
+func (e *dossier) routes() *routes.Learner {
+	if e.learner == nil {
+		e.learner = routes.NewLearner(e.p.state, e.p.origins, func() *detour.Book {
+			if l := e.ledger(); l != nil {
+				return l.Detours
+			}
+			return nil
+		})
+	}
+	return e.learner
+}
+
+func (e *dossier) tally() pool.Tally {
+	t := pool.Tally{Event: e.ID, Round: e.Round, Paths: e.reported, Back: e.panel.back, Away: e.panel.away, Own: e.own, Echoes: e.echoes}
+	e.untold, e.panel.back, e.panel.away, e.own, e.echoes = false, 0, 0, 0, 0
+	hashed := 0.0
+	for _, q := range e.inquiries {
+		if q.paths > 0 {
+			t.Sites = append(t.Sites, pool.SiteTally{Site: q.ID, Paths: q.paths, Moved: int(q.expected + 0.5), Rechecks: q.rechecks})
+			if q.rechecks = (belief.Count{}); q.model.Hashed() {
+				hashed += q.expected
+			}
+		}
+	}
+	t.Hashed = 2*hashed > float64(e.reported)
+	return t
+}

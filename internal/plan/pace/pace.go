@@ -1,0 +1,129 @@
+// Package pace keeps one shard's probes within what routers will bear.
+package pace
+
+import (
+	"maps"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Urgency is how far ahead a probe may book a router, so that pressing work finds room where idle work does not.
+type Urgency time.Duration
+
+// A prober holds orders for about 300 ms, so bookings further ahead than twice that would leave in one burst.
+const (
+	Idle     = Urgency(150 * time.Millisecond)
+	Pressing = Urgency(400 * time.Millisecond)
+	Urgent   = Urgency(700 * time.Millisecond)
+)
+
+const (
+	// memory is the number of probes over which a router's silence is averaged.
+	memory = 16
+	// rationing is the share of silence that loss alone does not explain: at 4% loss it takes four of the last few probes.
+	rationing = 0.2
+	// slowest keeps a router in use, so that it can show that it has recovered.
+	slowest = 1
+	// window is the seconds over which its replies are counted. A ration is often handed out by the second.
+	window = 2
+)
+
+// Pacer books probes at routers. The zero value is ready to use.
+type Pacer struct {
+	epoch route.Time
+	// routers holds those that have been booked lately.
+	routers map[routeset.HopID]*router
+}
+
+type router struct {
+	// booked is the second, from the epoch, until which its replies are spoken for.
+	booked float64
+	// ration is the most that it seems to answer for this shard in a second, or zero if no limit has shown.
+	ration float32
+	// silence is the share of probes lately unanswered, and rate the one at which it was last booked.
+	silence, rate float32
+	// replies counts those in the window that began at a second, and earlier those in the one before.
+	began, replies, earlier float32
+}
+
+func (r *router) advance(second float32) {
+	if second >= r.began+window {
+		if r.earlier = r.replies; second >= r.began+2*window {
+			r.earlier = 0
+		}
+		r.began, r.replies = second, 0
+	}
+}
+
+// Forget lets go of the routers that have not been booked lately. A ration is kept for longer.
+func (p *Pacer) Forget(now route.Time) {
+	maps.DeleteFunc(p.routers, func(_ routeset.HopID, r *router) bool {
+		return p.second(now)-r.booked > 60 || r.ration == 0 && p.second(now)-r.booked > 10
+	})
+}
+
+func (p *Pacer) second(now route.Time) float64 {
+	if p.epoch == 0 {
+		p.epoch = now
+	}
+	return now.Sub(p.epoch).Seconds()
+}
+
+// Free reports whether a router has room for a probe. Router zero, which stands for any unknown one, always has.
+func (p *Pacer) Free(now route.Time, id routeset.HopID, u Urgency) bool {
+	r := p.routers[id]
+	return r == nil || r.booked <= p.second(now)+time.Duration(u).Seconds()
+}
+
+// Book counts some probes, or a chance of one, against a router that may be sent rate of them in a second.
+func (p *Pacer) Book(now route.Time, id routeset.HopID, probes, rate float64) {
+	if id == 0 {
+		return
+	}
+	if p.routers == nil {
+		p.routers = map[routeset.HopID]*router{}
+	}
+	r := p.routers[id]
+	if r == nil {
+		r = &router{}
+		p.routers[id] = r
+	}
+	if r.rate = float32(rate); r.ration > 0 {
+		rate = min(rate, float64(r.ration))
+	}
+	r.booked = max(r.booked, p.second(now)) + probes/rate
+}
+
+// Rations reports whether a router has been leaving probes unanswered.
+func (p *Pacer) Rations(id routeset.HopID) bool {
+	return p.routers[id] != nil && p.routers[id].ration > 0
+}
+
+// Answered notes a reply. A ration grows by a tenth a second while it is used, until it no longer binds.
+func (p *Pacer) Answered(now route.Time, id routeset.HopID) {
+	r := p.routers[id]
+	if r == nil {
+		return
+	}
+	r.advance(float32(p.second(now)))
+	if r.replies, r.silence = r.replies+1, r.silence-r.silence/memory; r.ration > 0 {
+		if r.ration += 0.1; r.ration > r.rate {
+			r.ration = 0
+		}
+	}
+}
+
+// Silent notes a probe that a router should have answered. If there are many, its ration is a little under the rate at which
+// it has answered this shard. Those rates add up to the router's own ration, so shards need not confer.
+func (p *Pacer) Silent(now route.Time, id routeset.HopID) {
+	r := p.routers[id]
+	if r == nil {
+		return
+	}
+	r.advance(float32(p.second(now)))
+	if r.silence += (1 - r.silence) / memory; r.silence > rationing {
+		r.ration, r.silence = max(0.9*max(r.replies, r.earlier)/window, 0.6*r.ration, slowest), 0
+	}
+}

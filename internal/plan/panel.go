@@ -1,0 +1,228 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/watch"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// panel asks an event's moved paths, drawn at random, whether they are back.
+type panel struct {
+	credit float64
+	paid   route.Time
+	// stirred is when some path was last known to be back. ebb is the share of this shard's latest looks that were.
+	stirred route.Time
+	ebb     float64
+	// hurried is when a report was last put in doubt, and ebbed says that the event was ebbing at the last look.
+	hurried route.Time
+	ebbed   bool
+	// back and away count the looks that the pool has not had.
+	back, away int
+}
+
+// The looks a second at one event, in all shards together.
+const (
+	calmLooks    = 4
+	stirredLooks = 40
+	// Background changes nearly always last.
+	lastingLooks = 0.25
+)
+
+func (e *dossier) stir(now route.Time) {
+	if !e.over {
+		e.panel.stirred = now
+	}
+}
+
+func (e *dossier) stirring(now route.Time) bool { return now.Sub(e.panel.stirred) < 2*time.Second }
+
+// ebbing reports whether the event is being undone, so that a path in place says nothing of whether it had moved.
+func (e *dossier) ebbing(now route.Time) bool { return e.panel.ebb > 0.45 && e.stirring(now) }
+
+func (e *dossier) sendPanel(now route.Time) {
+	p, rate := e.p, float64(calmLooks)
+	// What stayed during an undo that did not last says nothing. A site that always had stays must keep them:
+	// without them it infers too much, and the panel takes each mistake for another undo.
+	if e.panel.ebbed && !e.ebbing(now) {
+		for _, q := range e.inquiries {
+			if q.First.Stayed == 0 {
+				q.restart()
+			}
+		}
+	}
+	switch e.panel.ebbed = e.ebbing(now); {
+	case e.stirring(now), now.Sub(e.panel.hurried) < recantAfter:
+		rate = stirredLooks
+	case e.Status == event.Forming && now.Sub(e.Began) < converging/4:
+		rate = 3 * calmLooks
+	case e.Background && now.Sub(e.Began) > 2*pursuit:
+		rate = lastingLooks
+	case e.Background:
+		rate = 4 * lastingLooks
+	}
+	if e.panel.paid == 0 {
+		e.panel.credit = p.rng.Float64()
+	}
+	share := float64(e.reported) / float64(max(e.Paths, e.reported, 1))
+	if e.Paths == 0 {
+		share /= float64(p.cfg.Shards)
+	}
+	e.panel.credit += rate * share * min(now.Sub(e.panel.paid), lastPace).Seconds()
+	for e.panel.paid = now; e.panel.credit >= 1 && e.reported > 0; e.panel.credit-- {
+		for tries := 0; tries < 8 && !e.look(now, tries >= 6); tries++ {
+		}
+	}
+}
+
+// routineShare of a vantage point's budget is the most that goes on asking paths again.
+const routineShare = 0.25
+
+// affords reports whether a vantage point can take one more such check.
+func (a *account) affords(now route.Time) bool {
+	v, share := a.v, routineShare
+	if v.isPressed(now) && !a.e.stirring(now) {
+		share /= 3
+	}
+	return !v.absent && spend(&v.routine, now, share*float64(v.budget)+1)
+}
+
+// affordsLook is like affords, but a look for returning paths does not queue behind the other checks.
+func (a *account) affordsLook(now route.Time) bool {
+	return a.affords(now) || !a.v.absent && a.e.stirring(now) && spend(&a.v.looked, now, routineShare*float64(a.v.budget)/2+1)
+}
+
+// look asks one path, and reports whether it could. If it must, it takes one that has yet to be seen off the hop, or needs a trace.
+func (e *dossier) look(now route.Time, must bool) bool {
+	p, n := e.p, e.p.rng.IntN(e.reported)
+	a := e.accounts[slices.IndexFunc(e.accounts, func(a *account) bool {
+		n -= int(a.reported.GetCardinality())
+		return n < 0
+	})]
+	d := p.some(&a.reported)
+	// The first paths to return make a site doubt the others, which the event still reports.
+	doubted := !a.shown.Contains(uint32(d)) && !slices.ContainsFunc(a.parts, func(t *part) bool { return t.moved.Contains(uint32(d)) })
+	for _, t := range a.panelled(now) {
+		if _, member := t.find(d); !t.moved.Contains(uint32(d)) && (!member || !doubted) {
+			continue
+		}
+		// A path that has changed may never have left this hop. One that is not known to have only joins the panel.
+		if t.offHop.GetCardinality() > 0 && (e.stirring(now) || p.rng.IntN(2) == 0) {
+			d = p.some(&t.offHop)
+		} else if t.offHop.IsEmpty() && e.stirring(now) && t.shown.Intersects(&t.moved) {
+			d = p.some(roaring.And(&t.shown, &t.moved)) // an earlier leader's proofs
+		}
+		if t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
+			return false
+		}
+		if a.foreign(d) || a.keptAway(now, d) {
+			break
+		}
+		return (must || t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() || !e.stirring(now)) && p.mayProbe(a.v, d) && a.affordsLook(now) && t.look(now, d)
+	}
+	if !must || a.keptAway(now, d) || !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
+		return false
+	}
+	a.v.routine = a.v.routine.Add(time.Duration(float64(time.Second) / perTrace / (routineShare*float64(a.v.budget) + 1)))
+	job := traceTask(d, 0, probe.Verify)
+	job.done = func(now route.Time, f *shard.Finding) {
+		if f == nil || e.over {
+			return
+		}
+		// A path that another event has taken elsewhere says nothing either way.
+		r := f.Result.Trace.Route
+		holds := func(q *inquiry) bool { return q.Cell.Holds(r) && !q.Cell.Past && (q.Empty() || !a.foreign(d)) }
+		if slices.ContainsFunc(e.inquiries, holds) && !r.Stop.Broken() {
+			e.looked(now, true)
+		} else if !a.foreign(d) || slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons }) {
+			e.looked(now, false)
+		}
+	}
+	a.v.urgent, e.panel.credit = append(a.v.urgent, job), e.panel.credit-1
+	return true
+}
+
+// panelled returns the parts at which a path may be asked, best first. A path is back only if it is back at all its sites,
+// so one at which paths are still away goes before those that they have returned to.
+func (a *account) panelled(now route.Time) []*part {
+	// The hop of a site that few paths have left is often back in use, or never was out of it.
+	parts, slight := slices.Clone(a.parts), func(q *inquiry) bool { return 3*q.Moved < q.Paths }
+	if slices.ContainsFunc(a.e.inquiries, func(q *inquiry) bool { return !slight(q) && q.Cell.Wide() }) {
+		parts = slices.DeleteFunc(parts, func(t *part) bool { return slight(t.q) })
+	}
+	if a.e.stirring(now) {
+		a.e.p.rng.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+		slices.SortStableFunc(parts, func(t, o *part) int { return cmp.Compare(t.q.regained, o.q.regained) })
+	}
+	return parts
+}
+
+// keptAway reports whether paths are returning, and a later event that is no failure of the detour would keep one from doing so.
+func (a *account) keptAway(now route.Time, d routeset.Dest) bool {
+	return a.e.stirring(now) && slices.ContainsFunc(a.v.accounts, func(o *account) bool {
+		onDetour := func(q *inquiry) bool { return a.e.joined[q.Cell.Hop] > 0 }
+		return !o.e.over && o.e.Began > a.e.Began && o.reported.Contains(uint32(d)) && !slices.ContainsFunc(o.e.inquiries, onDetour)
+	})
+}
+
+func (t *part) look(now route.Time, d routeset.Dest) bool {
+	i, _ := t.find(d)
+	x, ok := t.ask(now, i, toReturn, pace.Urgent)
+	if !ok {
+		return false
+	}
+	t.v.urgent = append(t.v.urgent, checkTask(d, x.ttls, probe.Reach, func(now route.Time, f *shard.Finding) {
+		if f == nil || t.e.over {
+			return
+		}
+		switch found := x.read(now, f); {
+		case found == gone:
+			t.offHop.Add(uint32(d))
+			t.e.looked(now, false)
+		case found != inPlace:
+		case t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() && t.shown.Contains(uint32(d)) || t.e.Status == event.Forming:
+			t.q.regained = now
+			t.e.looked(now, true)
+		default:
+			// It may never have moved. Taking that for an undo would stop the samples that could put it right.
+			if t.e.stir(now); !t.e.ebbing(now) && t.marks[i].open() {
+				t.record(now, i, f.Result.At, stayed, false)
+			}
+		}
+	}))
+	return true
+}
+
+func (e *dossier) looked(now route.Time, back bool) {
+	if e.untold, e.panel.ebb = true, 0.8*e.panel.ebb; back {
+		e.panel.back, e.panel.ebb = e.panel.back+1, e.panel.ebb+0.2
+		e.stir(now)
+	} else {
+		e.panel.away++
+	}
+}
+
+// mostLately is the number of paths of undone events that a vantage point keeps an eye on.
+const mostLately = 16
+
+// remember has the watch keep an eye on a few of an undone event's paths.
+func (e *dossier) remember() {
+	for _, a := range e.accounts {
+		for _, t := range a.parts {
+			if !t.moved.IsEmpty() && t.q.Cell.Wide() {
+				i, _ := t.find(e.p.some(&t.moved))
+				pick := watch.Pick{Dest: t.dests[i], TTL: uint8(telling(t.q.Cell, t.before(i, nil)))}
+				a.v.lately = newest(append(a.v.lately, pick), mostLately)
+			}
+		}
+	}
+}

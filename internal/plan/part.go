@@ -1,0 +1,244 @@
+package plan
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// part is one vantage point's paths at one site. They are its members, numbered in the order of their destinations.
+type part struct {
+	*account
+	q *inquiry
+
+	dests   []routeset.Dest
+	marks   []mark
+	groupOf []int32
+	// next links the members of a group, and ends with -1.
+	next   []int32
+	groups []group
+
+	// moved are the members that it reports, unsure the others that may well have moved, and mute those of them that gave no reply.
+	moved, unsure, mute roaring.Bitmap
+	doubts              int
+	// offHop are the members that the site's own TTL has shown to have moved, so that it can show their return.
+	offHop roaring.Bitmap
+	// guests are the members that only another event's detour brought here. They may never come back.
+	guests roaring.Bitmap
+
+	// picks are the members to sample next, the most useful last. unclear ones need a trace.
+	// referred ones have differed at some other check.
+	picks, unclear, referred []int32
+	// heavy are the members to verify first. The rest are gone round by a stride, and idle counts the steps since one needed a probe.
+	heavy                []int32
+	cursor, stride, idle int
+}
+
+// group is the members that nothing tells apart: they share a row and a class.
+type group struct {
+	row   *belief.Row
+	class atlas.Class
+	// first is the head of its list. open counts the members that no probe has settled, and seen those that one showed to have moved.
+	first, open, seen int32
+	chance            float32
+	// ttl is that of the site's hop.
+	ttl      uint8
+	standing standing
+	// tried says that its leg has had enough samples like it.
+	tried bool
+	// inherited says that an earlier leader reported it, on samples that this one may never hear of.
+	inherited bool
+}
+
+// standing is what the ledger is told of a group's open members.
+type standing uint8
+
+const (
+	inferredStayed standing = iota
+	inDoubt
+	inferredMoved
+)
+
+// mark is what probes of one member have shown.
+type mark uint8
+
+const (
+	unasked mark = iota
+	// retry members were asked at a TTL that did not tell, and silent ones gave no usable reply twice.
+	retry
+	silent
+	stayed
+	// dark members have fallen silent, which only a trace can prove. The others that moved have their proof.
+	dark
+	checked
+	traced
+)
+
+func (m mark) open() bool  { return m < stayed }
+func (m mark) moved() bool { return m > stayed }
+
+func (t *part) find(d routeset.Dest) (int32, bool) {
+	i, ok := slices.BinarySearch(t.dests, d)
+	return int32(i), ok
+}
+
+func (t *part) group(i int32) *group { return &t.groups[t.groupOf[i]] }
+
+func (t *part) chance(i int32) float64 {
+	if t.marks[i] == stayed {
+		return 0
+	}
+	return float64(t.group(i).chance)
+}
+
+// set gives a member a mark.
+func (t *part) set(i int32, m mark) {
+	g, was, d := t.group(i), t.marks[i], uint32(t.dests[i])
+	for _, c := range []struct {
+		mark
+		by int32
+	}{{was, -1}, {m, 1}} {
+		if c.open() {
+			g.open += c.by
+		} else if c.moved() {
+			g.seen += c.by
+		}
+	}
+	t.marks[i] = m
+	reported, unsure := m.moved() || m.open() && g.standing == inferredMoved, m.open() && g.standing == inDoubt
+	changed := toggle(&t.moved, d, reported)
+	changed = toggle(&t.unsure, d, unsure) || changed
+	changed = toggle(&t.mute, d, unsure && m == silent) || changed
+	// A proof goes to the ledger by itself.
+	t.stale = t.stale || changed && m < checked
+}
+
+func toggle(set *roaring.Bitmap, d uint32, in bool) bool {
+	if in {
+		return set.CheckedAdd(d)
+	}
+	return set.CheckedRemove(d)
+}
+
+// record takes in what a probe has shown of a member. A fair sample is shared, and so is any that was not expected.
+func (t *part) record(now route.Time, i int32, at route.Time, m mark, fair bool) {
+	q, g, was := t.q, t.group(i), t.marks[i]
+	if m < was && was.moved() || m == stayed && at < q.Restarted {
+		return
+	}
+	surprise := m.moved() != (t.chance(i) > 0.5) || g.standing == inDoubt && g.seen == 0
+	if t.set(i, m); m == checked {
+		t.prove(t.dests[i])
+	}
+	if m == stayed {
+		t.stale = t.inherited.CheckedRemove(uint32(t.dests[i])) || t.stale
+		q.noteStay(now, t, i)
+	}
+	if m.open() || was.moved() || was == m {
+		return
+	}
+	if q.stale = q.stale || g.standing != inferredMoved; m.moved() {
+		t.e.noteMoved(t.dests[i])
+	}
+	if (fair || surprise) && !q.concluded {
+		p := t.e.p
+		q.count(g.row, t.dests[i], at, m.moved(), fair)
+		p.mail.next.Bulletin.Samples = append(p.mail.next.Bulletin.Samples, pool.Sample{
+			Site: q.ID, Source: g.row.Source, Leg: g.row.Leg, Dest: p.table.Addr(t.dests[i]), At: at, Moved: m.moved(), Fair: fair,
+		})
+	}
+}
+
+// fellows yields the event's other parts in which a member is still open, with its number in each.
+func (t *part) fellows(i int32) iter.Seq2[*part, int32] {
+	return func(yield func(*part, int32) bool) {
+		for _, o := range t.parts {
+			if o == t || o.q.Dark != t.q.Dark || o.q.assessed == 0 {
+				continue
+			}
+			if j, ok := o.find(t.dests[i]); ok && o.marks[j].open() && o.group(j).row.Source > sprayed && !yield(o, j) {
+				return
+			}
+		}
+	}
+}
+
+// deepest returns the part whose hop lies farthest along a member's route. One probe there speaks for the others too.
+func (t *part) deepest(i int32) (*part, int32) {
+	deepest, at := t, i
+	for o, j := range t.fellows(i) {
+		if o.marks[j] == unasked && o.group(j).ttl > deepest.group(at).ttl {
+			deepest, at = o, j
+		}
+	}
+	return deepest, at
+}
+
+// share records a sample in the event's other parts that it speaks for.
+func (t *part) share(now route.Time, i int32, at route.Time, m mark, fair bool) {
+	for o, j := range t.fellows(i) {
+		if m.moved() || o.group(j).ttl <= t.group(i).ttl && !o.q.failed() {
+			o.record(now, j, at, m, fair)
+		}
+	}
+}
+
+func (t *part) forgetStays() {
+	for i, m := range t.marks {
+		if m == stayed || m == silent {
+			t.set(int32(i), unasked)
+		}
+	}
+	t.idle = 0
+	t.rouse()
+}
+
+// restate fills the bitmaps again after groups have changed their standing.
+func (t *part) restate() {
+	var moved, unsure, mute []uint32
+	for i, m := range t.marks {
+		switch d, s := uint32(t.dests[i]), t.group(int32(i)).standing; {
+		case m.moved() || m.open() && s == inferredMoved:
+			moved = append(moved, d)
+		case m.open() && s == inDoubt:
+			if unsure = append(unsure, d); m == silent {
+				mute = append(mute, d)
+			}
+		}
+	}
+	t.moved, t.unsure, t.mute, t.doubts = *roaring.BitmapOf(moved...), *roaring.BitmapOf(unsure...), *roaring.BitmapOf(mute...), len(unsure)
+	if t.v.doubting = slices.DeleteFunc(t.v.doubting, func(o *part) bool { return o == t }); t.doubts > 0 {
+		t.v.doubting = append(t.v.doubting, t)
+	}
+	t.idle = 0
+	t.touch()
+	t.e.p.work += uint64(len(t.marks) / 4)
+}
+
+// before returns the route that a member had when the site was found. If that was only predicted, it has just the site's hop.
+func (t *part) before(i int32, buf []route.Addr) route.Route {
+	d, ttl, cell := t.dests[i], int(t.group(i).ttl), t.q.Cell
+	fits := func(r route.Route) bool { return r.At(ttl) == cell.Hop && cell.Holds(r) }
+	// The detour of a traced path may fit as well, as when a tunnel grows.
+	if r, _ := t.v.Routes.Route(d, buf); fits(r) && (!cell.Past || !t.traced.Contains(uint32(d))) {
+		return r
+	}
+	for _, was := range t.v.detours[d] {
+		if fits(was.from) {
+			return was.from
+		}
+	}
+	if pos, planted := t.v.Routes.Tree().Pos(d); planted && fits(t.v.Routes.Tree().Route(pos, buf)) {
+		return t.v.Routes.Tree().Route(pos, buf)
+	}
+	hops := make([]route.Addr, ttl)
+	hops[ttl-1] = cell.Hop
+	return route.Route{Hops: hops}
+}

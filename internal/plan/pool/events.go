@@ -1,0 +1,299 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+const (
+	// settling is the longest that routers take to converge, after a change or its undo.
+	settling = 35 * time.Second
+	// LeadsWithin of an event's beginning, a wide site becomes a lead. The shards remember the routes of that time for longer.
+	LeadsWithin = 20 * time.Second
+	mostSites   = 400
+	// slight is the number of paths below which a change is no event. It stands in their histories alone.
+	slight      = 8
+	reviewEvery = 500 * time.Millisecond
+	// grouping is how long an event may still turn out to be part of another.
+	grouping = 3 * time.Minute
+)
+
+// found gives a new site to the event that explains it, or to a new one. A doubtful site can only join another.
+func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound bool, from *Sighting) {
+	place.Add(c, p.cfg.ASOf)
+	cause.Cause{place}.Explain()
+	site := place.Site
+	vantages, pace := p.whole().vantages, p.pace()
+	var owner, earlier *file
+	for _, f := range p.files {
+		switch {
+		case f.Status.Live() && slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return o.Cell == site.Cell && site.Seen.Sub(o.Seen) < settling }):
+			return
+		case f.Status.Live():
+			// The larger part of an event is found first, or soon.
+			outgrows := site.Moved > 4*f.cause.Moved() && (!site.Dark || !f.Dark) && site.Seen.Sub(f.Began) > 4*time.Second
+			// One that is still not shown may be some other thing's remains, whose proofs must not pass for this one's.
+			outgrows = outgrows || f.Status == event.Forming && site.Moved > f.cause.Moved() && site.Seen.Sub(f.Began) > 2*time.Second
+			if now.Sub(f.grew) < grouping && !outgrows && len(f.cause) < mostSites && (owner == nil || f.cause.Moved() > owner.cause.Moved()) &&
+				!f.outreachedBy(place.Moved) && pace.Together(f.cause, cause.Cause{place}) {
+				owner = f
+			}
+		case f.Status != event.Undone:
+		case now.Sub(f.Closed) < settling && 4*site.Moved < f.cause.Moved() && f.cause.Touches(place) && (!place.Empty() || site.Held <= f.Closed.Add(-lull) || !f.cause.Repeats(place)):
+			return // the last routers to hear of the undo
+		case f.Opened != 0 && f.cause.Repeats(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark || 20*site.Moved > f.cause.Moved()):
+			earlier = f
+		}
+	}
+	switch {
+	case earlier != nil && (owner == nil || place.Empty() && 4*site.Moved > earlier.cause.Moved()):
+		owner = earlier
+		p.reopen(now, owner, place, c)
+	case owner != nil && !sound && (1000*site.Moved < owner.cause.Moved() || site.Moved < slight/2):
+		return
+	case owner != nil:
+	case sound && (from.Hinted || site.Moved >= slight || 100*site.Moved >= p.whole().paths) || site.First.Total() >= 4 && site.Moved > max(10*vantages, 40*slight):
+		p.lastID++
+		owner = p.newFile(event.Event{ID: p.lastID, Round: 1, FirstSeen: site.Seen, Began: site.Seen, Example: c.Sighting})
+		owner.after, owner.imported = from.After, from.Imported && !from.Hinted
+	default:
+		return
+	}
+	if least := p.least(site, from); len(owner.cause) == 0 || least < owner.least {
+		owner.least = least
+	}
+	p.grow(now, owner, place)
+}
+
+func (p *Pool) grow(now route.Time, f *file, place *cause.Place) {
+	p.file(f, place)
+	f.lead(now, place)
+	f.explain(now)
+	f.founded = cmp.Or(f.founded, now)
+	f.grew, f.rekeyed, f.learnt, f.edited, f.reviewed = now, now, true, true, 0
+}
+
+// least returns how many paths an event needs to be shown. Fewer are the remnants of one destination's change.
+func (p *Pool) least(site cause.Site, from *Sighting) int {
+	if from.Hinted || site.Dark {
+		return 1
+	}
+	return min(p.whole().vantages/8, 100)
+}
+
+// outgrownBy reports whether something far larger came so long after an event was shown that it is not the rest of it.
+func (f *file) outgrownBy(moved int, seen route.Time, dark bool) bool {
+	return f.Status == event.Open && moved > 3*f.cause.Moved() && f.cause.Moved() >= 50*slight && (!dark || !f.Dark) && seen.Sub(f.Began) > 10*time.Second
+}
+
+// outreachedBy reports whether some paths are too many to be new to an event that has come before, and shown its reach.
+func (f *file) outreachedBy(moved int) bool { return f.Round > 1 && 10*moved > f.cause.Moved() }
+
+func (f *file) lead(now route.Time, place *cause.Place) {
+	lead := event.Lead{Hop: place.Cell.Hop, Only: place.Cell.Only, Hole: place.Cell.Past}
+	if place.Cell.Wide() && now.Sub(f.Began) < LeadsWithin && !slices.Contains(f.Leads, lead) {
+		f.Leads = append(f.Leads, lead)
+	}
+}
+
+// reopen starts an event's next round. If a link has failed again, the last round has shown where else to look.
+func (p *Pool) reopen(now route.Time, f *file, first *cause.Place, c *cause.Change) {
+	earlier := f.cause
+	p.unfile(f)
+	*f = file{paths: make([]int, len(p.shards)), hashed: make([]bool, len(p.shards)), Event: event.Event{
+		ID: f.ID, Status: event.Open, Opened: now, Round: f.Round + 1, FirstSeen: f.FirstSeen, Began: first.Seen, Example: f.Example,
+		Rounds: append(slices.Clone(f.Rounds), event.Round{Began: f.Began, Opened: f.Opened, Closed: f.Closed, Leads: f.Leads}),
+	}}
+	// Every edit logs the whole event, and a link may flap for days.
+	const roundsWithLeads = 16
+	if old := len(f.Rounds) - 1 - roundsWithLeads; old >= 0 {
+		f.Rounds[old].Leads = nil
+	}
+	for _, was := range earlier {
+		if was.Cell != first.Cell && first.Empty() && was.Moved > 0 {
+			again := *was
+			again.Site = cause.NewSite(was.Cell, c.At)
+			again.Paths, again.Moved, again.Dark, again.Keys = was.Paths, was.Moved, was.Dark, was.Keys
+			// Its size was last taken while its paths were returning.
+			if was.Empty() || was.First.Stayed == 0 && was.First.Moved >= slight/2 {
+				again.Moved, again.First.Moved = was.Paths, slight/2
+			}
+			p.file(f, &again)
+			f.lead(c.At, &again)
+		}
+	}
+}
+
+// echoes reports whether a change is only a path on its way back from an event.
+func (p *Pool) echoes(now route.Time, c *cause.Change) bool {
+	marks, origin := c.Marks(p.cfg.ASOf), p.originOf(c)
+	return slices.ContainsFunc(p.files, func(f *file) bool {
+		ending := f.Status == event.Undone && now.Sub(f.Closed) < grouping || f.Status.Live() && f.returns.stirring(now)
+		// A path that something else has moved too leaves the detour for a third way.
+		if ending && (f.Status.Live() || now.Sub(f.Closed) < lull) && slices.ContainsFunc(c.Left(), f.cause.Detour) {
+			return true
+		}
+		return ending && cause.Reverses(f.keys, marks, c.Dest, origin) || (ending || f.Status.Live() && f.cause.Wide()) && f.cause.UndoneBy(c, ending)
+	})
+}
+
+// review moves an event on: it merges, is shown, is described anew, or closes.
+func (p *Pool) review(now route.Time, f *file) {
+	if !f.Status.Live() {
+		return
+	}
+	if (f.learnt || f.Status == event.Forming) && now.Sub(f.reviewed) >= reviewEvery {
+		f.learnt, f.reviewed = false, now
+		p.resize(f)
+		f.explain(now)
+		if now.Sub(f.rekeyed) < settling/4 {
+			if p.merge(now, f); !f.Status.Live() {
+				return
+			}
+		}
+		p.describe(f)
+	}
+	switch {
+	case f.returns.over(now, f.paths, f.cause.Failed()), f.Status == event.Forming && (f.returns.refuted(now) || f.reviewed == now && p.undoes(now, f)):
+		f.close(now, event.Undone)
+	case now.Sub(f.Began) >= event.SettleAfter, f.echoed(), f.Status == event.Forming && now.Sub(max(f.grew, f.Began)) > settling:
+		f.close(now, event.Settled)
+	case f.Status == event.Forming && p.formed(now, f):
+		f.Status, f.Opened, f.edited = event.Open, now, true
+	}
+}
+
+// undoes reports whether an event was only another's paths on their way back.
+func (p *Pool) undoes(now route.Time, f *file) bool {
+	if now.Sub(f.Began) < settling && slices.ContainsFunc(p.files, func(o *file) bool {
+		return o != f && (o.Status.Live() || o.Status == event.Undone && now.Sub(o.Closed) < settling) && o.Began < f.Began && f.cause.Restores(o.keys)
+	}) {
+		return true
+	}
+	o := p.byID[f.after]
+	return o != nil && o.Status == event.Undone && !f.imported && o.Closed.Sub(f.Began).Abs() < settling && f.mayBeEcho(o)
+}
+
+// echoed reports whether most paths that left an event's sites were going back from another. It was then only the
+// first of them, on their way by routes that nobody had seen. They are there to stay.
+func (f *file) echoed() bool { return f.echoes >= slight/2 && f.echoes > f.own }
+
+// mayBeEcho reports whether an event is too slight, beside another, to be more than some of that one's paths.
+func (f *file) mayBeEcho(o *file) bool { return f.cause.Moved() < 2*o.cause.Moved() }
+
+// formed reports whether an event can be shown. One that may yet prove to be part of a larger waits for a few traces.
+func (p *Pool) formed(now route.Time, f *file) bool {
+	const plenty, brief, long = 5000, 1500 * time.Millisecond, 5 * time.Second
+	moved, wait := f.cause.Moved(), brief
+	if moved >= plenty {
+		wait = 0
+	}
+	if slices.ContainsFunc(p.files, func(o *file) bool {
+		return o.Status.Live() && o.cause.Wide() && o.cause.Moved() > moved && now.Sub(o.Began) < settling+long
+	}) {
+		wait = max(2*wait, brief)
+	}
+	if o := p.byID[f.after]; o != nil && f.mayBeEcho(o) && (now.Sub(f.founded) < 2*brief || o.Status.Live() && o.returns.stirring(now) || o.Status == event.Undone && now.Sub(o.Closed) < lull) {
+		return false
+	}
+	if wait > 0 && sum(f.paths) < f.least {
+		return false
+	}
+	if f.Dark && now.Sub(f.Began) < long+brief {
+		return false // a failed link is silent too, until its routers have heard
+	}
+	// Unless a roll call has left no doubt, its paths must be seen away again and again.
+	plainly := slices.ContainsFunc(f.cause, func(p *cause.Place) bool {
+		return p.First.Stayed == 0 && !p.Dark && (p.First.Moved >= plain || p.First.Moved >= plain/4 && p.Held != 0)
+	})
+	// A link that has answered, and that every path has left, is no stale import's however rare it was at its branch.
+	failed := slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return p.Held != 0 && p.Empty() })
+	if n := f.traces; f.imported && !failed && (n.Total() < min(4, moved/2) || n.Moved < 2*n.Stayed) {
+		return false
+	}
+	// The router that has taken over may have few replies for the panel. Traces show more than that hop.
+	plainly = plainly || f.cause.Failed() && !f.Dark && f.traces.Moved >= plain && f.traces.Stayed == 0
+	if back, all := f.returns.count(now); 8*back > all || 5*f.returns.back > f.returns.all || f.returns.all < enough/3 && !plainly {
+		return false
+	}
+	return wait == 0 || now.Sub(f.founded) >= wait && sum(f.paths) > 0 || now.Sub(f.Began) > 2*long && sum(f.paths) > 0
+}
+
+func sum(counts []int) (total int) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
+}
+
+// merge makes one event of two whose causes have turned out to be one. The larger keeps its id.
+func (p *Pool) merge(now route.Time, f *file) {
+	pace := p.pace()
+	for _, o := range p.files {
+		// Two that have each come and gone before have shown that they are apart.
+		if o == f || !o.Status.Live() || !f.Status.Live() || o.Round > 1 && f.Round > 1 || now.Sub(min(o.grew, f.grew)) > grouping || len(o.cause)+len(f.cause) > mostSites || !pace.Together(f.cause, o.cause) {
+			continue
+		}
+		if f.outreachedBy(o.cause.Moved()) || o.outreachedBy(f.cause.Moved()) {
+			continue
+		}
+		if f.outgrownBy(o.cause.Moved(), o.Began, o.Dark) || o.outgrownBy(f.cause.Moved(), f.Began, f.Dark) {
+			continue
+		}
+		from, into := f, o
+		if shown := from.Status == event.Open; shown && into.Status == event.Forming && 4*from.cause.Moved() > into.cause.Moved() ||
+			from.cause.Moved() > into.cause.Moved() && (shown || into.Status == event.Forming || from.cause.Moved() > 4*into.cause.Moved()) {
+			from, into = into, from
+		}
+		if from.Status == event.Open && from.Opened <= into.Began {
+			continue // its proofs were shown before the other's first sign, so they are none of that one's
+		}
+		for _, place := range from.cause {
+			p.file(into, place)
+		}
+		into.least = min(into.least, from.least)
+		into.grew, into.rekeyed, into.learnt, into.edited = max(into.grew, from.grew), now, true, true
+		if from.Status == event.Open && into.Status == event.Forming {
+			into.Status, into.Opened = event.Open, now // or the paths that clients were told of would vanish
+		}
+		from.Into, from.cause = into.ID, nil
+		from.close(now, event.Merged)
+	}
+}
+
+// describe works out what clients are told of an event.
+func (p *Pool) describe(f *file) {
+	vantages := p.whole().vantages
+	hashed, dark := 0, 0
+	for shard, paths := range f.paths {
+		if f.hashed[shard] {
+			hashed += paths
+		}
+	}
+	origin := f.cause[0].Cell.Origin
+	for _, place := range f.cause {
+		if place.Dark {
+			dark += place.Moved
+		}
+		if place.Cell.Origin != origin {
+			origin = 0
+		}
+	}
+	was, paths := f.Event, sum(f.paths)
+	f.Origin, f.Dark = origin.AS(), 2*dark > f.cause.Moved()
+	f.Suspects, f.Cause = f.cause.Locate(2*hashed > paths, p.cfg.ASOf)
+	// Most background change moves one destination, at the vantage points that can see it.
+	// A spare link that has never answered had only stale imports on it.
+	moved, spare := max(paths, f.cause.Moved()), !slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return !p.Unheard })
+	f.Background = !f.Dark && !f.Example.New.Stop.Broken() && 1000*moved < p.whole().paths && (!f.cause.Wide() && 2*moved <= 5*vantages || spare && moved <= 5*vantages)
+	if 5*paths > 6*f.Paths || 6*paths < 5*f.Paths {
+		f.Paths = paths
+	}
+	f.edited = f.edited || f.Paths != was.Paths || f.Origin != was.Origin || f.Dark != was.Dark || f.Background != was.Background ||
+		f.Cause.Kind != was.Cause.Kind || !slices.Equal(f.Suspects, was.Suspects) || !slices.Equal(f.Cause.Ends, was.Cause.Ends)
+}

@@ -1,0 +1,63 @@
+package pool
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// extend gives a young event the site that its keys imply for a sighting, and reports whether there is one.
+// A roll call would only find the same, with probes that the event's own samples need.
+func (p *Pool) extend(now route.Time, s *Sighting) bool {
+	c := &s.Change
+	marks := c.Marks(p.cfg.ASOf)
+	for _, f := range slices.Backward(p.files) {
+		if !f.Status.Live() || now.Sub(f.Began) > grouping*2/3 || len(f.cause) >= mostSites || f.returns.stirring(now) {
+			continue
+		}
+		cell, ok := p.implied(now, f, c, marks)
+		if cell.Hop.Local() {
+			cell.Only = c.VP
+		}
+		if !ok || s.MayWaver && !c.Dark() && !f.cause.Failed() && f.Status != event.Open {
+			continue
+		}
+		if !slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return o.Cell.Covers(cell) }) {
+			site := cause.NewSite(cell, c.At)
+			site.Paths, site.Moved, site.Dark, site.Implied = 2, 1, c.Dark(), true
+			place := cause.NewPlace(site, f.cause.Novel()...)
+			place.Add(c, p.cfg.ASOf)
+			p.grow(now, f, place)
+		}
+		return true
+	}
+	return false
+}
+
+// implied returns the cell of the paths that an event has moved as it has one change, if its keys leave no doubt.
+func (p *Pool) implied(now route.Time, f *file, c *cause.Change, marks []cause.Mark) (cause.Cell, bool) {
+	if f.Dark && c.Dark() && f.cause.Drops(p.cfg.ASOf(c.Zone.Branch)) {
+		return cause.Cell{Hop: c.Zone.Branch, Past: true}, true
+	}
+	k, ok := cause.Opens(f.keys, marks, c.Dest, p.originOf(c))
+	cell := cause.Cell{Origin: k.Origin, Dest: k.Dest}
+	switch {
+	case !ok || c.New.Stop == route.Loop || !f.cause.Settled():
+		return cell, false
+	case c.Dark() && !f.Dark && !k.Sure:
+		return cell, false // a route that is cut short has left every mark beyond the cut
+	case k.Mark.Joined && k.Sure && f.cause.Gained():
+		// A new link draws a few origins from each of hundreds of hops, and all origins from a few.
+		if cell.Hop = c.Departure(); !p.swapOf(now, c).draws(p.originOf(c)) {
+			cell.Origin = p.originOf(c)
+			return cell, slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return !o.Cell.Dest.Answers() })
+		}
+	case k.Mark.Joined:
+		return cell, false
+	default:
+		cell.Hop = c.Old.At(k.Mark.Crossing(c.Old, p.cfg.ASOf))
+	}
+	return cell, cell.Hop != c.Dest && cell.Has(c.Zone)
+}

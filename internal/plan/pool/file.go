@@ -1,0 +1,160 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// file is an event with the pool's working notes on it.
+type file struct {
+	event.Event
+	cause cause.Cause
+	keys  []cause.Key
+	// paths and hashed are by shard.
+	paths   []int
+	hashed  []bool
+	returns returns
+	// traces counts its traced changes: as stayed, those that look like stale imports.
+	traces belief.Count
+	// own and echoes add up the shards' counts of those names.
+	own, echoes int
+	// after is the event on whose detour its first path was, if any, and imported says that the path's old route was.
+	after    event.ID
+	imported bool
+	// least is the number of paths that it needs to be shown.
+	least int
+	// founded and grew are when it gained its first site and its latest, and reviewed when its cause was last worked out.
+	// rekeyed is when its sites or its keys last changed, which is when it may prove to be part of another.
+	founded, grew, reviewed, rekeyed route.Time
+	// learnt says that there is something to review, and edited something to log.
+	learnt, edited bool
+}
+
+// filed is a place with the event that has it.
+type filed struct {
+	file  *file
+	place *cause.Place
+	*progress
+}
+
+// progress is the shards' word on a site.
+type progress struct {
+	tallies  []SiteTally // by shard
+	rechecks belief.Count
+	since    route.Time
+}
+
+func (p *Pool) newFile(e event.Event) *file {
+	f := &file{Event: e, paths: make([]int, len(p.shards)), hashed: make([]bool, len(p.shards))}
+	p.files, p.byID[e.ID] = append(p.files, f), f
+	return f
+}
+
+// resume takes up an event of an earlier pool. What its changes had in common is learnt again from the next traces.
+func (p *Pool) resume(e *event.Event) {
+	f := p.newFile(*e)
+	f.Leads, f.Rounds = slices.Clip(e.Leads), slices.Clip(e.Rounds)
+	example := cause.Change{Sighting: e.Example}
+	if zones := route.Diff(example.Old, example.New); len(zones) > 0 {
+		example.Zone = zones[0]
+	}
+	for _, s := range cause.SitesOf(e) {
+		place := cause.NewPlace(s)
+		if s.Cell.Left(example.Old, example.New) {
+			place.Add(&example, p.cfg.ASOf)
+		}
+		p.file(f, place)
+	}
+	f.keys = f.cause.Keys()
+}
+
+func (f *file) explain(now route.Time) {
+	if f.cause.Explain() {
+		f.rekeyed, f.edited = now, true
+	}
+	f.keys = f.cause.Keys()
+}
+
+func (p *Pool) file(f *file, place *cause.Place) {
+	at, ok := p.places[place.ID]
+	if !ok {
+		at.progress = &progress{tallies: make([]SiteTally, len(p.shards))}
+	}
+	f.cause, p.places[place.ID] = append(f.cause, place), filed{f, place, at.progress}
+}
+
+func (p *Pool) unfile(f *file) {
+	for _, place := range f.cause {
+		if p.places[place.ID].file == f {
+			delete(p.places, place.ID)
+		}
+	}
+}
+
+func (f *file) snapshot() *event.Event {
+	e, sites := f.Event, make([]cause.Site, len(f.cause))
+	for i, place := range f.cause {
+		sites[i] = place.Site
+	}
+	if e.Evidence = nil; e.Status.Live() || e.Status == event.Undone {
+		e.Evidence, _ = codec.Marshal(sites) // plain data always encodes
+	}
+	e.Leads, e.Rounds, f.edited = slices.Clone(e.Leads), slices.Clone(e.Rounds), false
+	return &e
+}
+
+func (f *file) close(now route.Time, status event.Status) {
+	f.Status, f.Closed, f.edited = status, now, true
+}
+
+func (p *Pool) tally(now route.Time, f *file, shard int, t Tally) {
+	f.learnt = f.learnt || f.paths[shard] != t.Paths || f.hashed[shard] != t.Hashed
+	f.paths[shard], f.hashed[shard] = t.Paths, t.Hashed
+	f.returns.add(now, shard, t.Back, t.Away)
+	f.own, f.echoes = f.own+t.Own, f.echoes+t.Echoes
+	for _, s := range t.Sites {
+		at, ok := p.places[s.Site]
+		if !ok {
+			continue
+		}
+		at.tallies[shard] = s
+		if now.Sub(at.since) > recheckSpan {
+			at.rechecks, at.since = belief.Count{}, now
+		}
+		if at.rechecks = at.rechecks.Plus(s.Rechecks); at.converging(now) && !f.returns.stirring(now) {
+			at.place.Restarted, at.rechecks, f.edited = now, belief.Count{}, true
+		}
+	}
+}
+
+const (
+	recheckSpan = 4 * time.Second
+	// restartGap lets the rechecks that were under way at the last restart come in.
+	restartGap = 2 * time.Second
+)
+
+// converging reports whether more of the paths that had stayed have now moved than stale imports would explain.
+func (at filed) converging(now route.Time) bool {
+	c := at.rechecks
+	return c.Moved >= 2 && 64*c.Moved >= c.Stayed && now.Sub(at.place.Restarted) >= restartGap
+}
+
+// resize gives each place the size that the shards have found.
+func (p *Pool) resize(f *file) {
+	for _, place := range f.cause {
+		paths, moved := 0, 0
+		for _, t := range p.places[place.ID].tallies {
+			paths, moved = paths+t.Paths, moved+t.Moved
+		}
+		if 2*paths >= place.Paths || place.Implied && paths > 0 {
+			f.edited = f.edited || paths > 2*place.Paths
+			place.Paths, place.Moved = max(paths, 1), moved
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package pool
+
+import (
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// Report is what one shard's leader tells the pool. It may arrive late, twice or never.
+type Report struct {
+	Shard int `cbor:"1,keyasint"`
+	// Planner rises with each leader of the shard, and Number with each of its reports. One that is sent again keeps its number.
+	Planner uint64 `cbor:"2,keyasint"`
+	Number  uint64 `cbor:"3,keyasint"`
+	// Heard is the Cursor of the last News.
+	Heard Cursor `cbor:"4,keyasint"`
+	// Vantages, Paths and Budget are the shard's, among the vantage points that are at work.
+	Vantages int `cbor:"5,keyasint,omitempty"`
+	Paths    int `cbor:"6,keyasint,omitempty"`
+	Budget   int `cbor:"7,keyasint,omitempty"`
+
+	Sightings []Sighting `cbor:"8,keyasint,omitempty"`
+	Answers   []Answer   `cbor:"9,keyasint,omitempty"`
+	Tallies   []Tally    `cbor:"10,keyasint,omitempty"`
+	Bulletin  Bulletin   `cbor:"11,keyasint"`
+}
+
+// Cursor is a place in one pool's run of bulletins.
+type Cursor struct {
+	Pool route.Time `cbor:"1,keyasint,omitempty"`
+	Next int        `cbor:"2,keyasint,omitempty"`
+}
+
+// News is the pool's answer to a Report. It is encoded while the pool works on, so it shares nothing that changes.
+type News struct {
+	Cursor    Cursor     `cbor:"1,keyasint"`
+	Bulletins []Bulletin `cbor:"2,keyasint,omitempty"`
+	// Calls are the roll calls that this shard has not finished.
+	Calls []*Call `cbor:"3,keyasint,omitempty"`
+	// Stirring are the events whose paths have just been seen to return.
+	Stirring []event.ID `cbor:"4,keyasint,omitempty"`
+}
+
+// Bulletin is what one shard has learnt that the others can use.
+type Bulletin struct {
+	Samples []Sample     `cbor:"1,keyasint,omitempty"`
+	Lessons []Lesson     `cbor:"2,keyasint,omitempty"`
+	Forks   []atlas.Fork `cbor:"3,keyasint,omitempty"`
+	Detours []Detour     `cbor:"9,keyasint,omitempty"`
+}
+
+// Detour is a trace that showed something new of the routes of a site's event.
+type Detour struct {
+	_    struct{} `cbor:",toarray"`
+	Site cause.SiteID
+	Way  detour.Detour
+}
+
+func (b *Bulletin) size() int {
+	return len(b.Samples) + 16*(len(b.Lessons)+len(b.Detours)) + 2*len(b.Forks)
+}
+
+// Sample is a belief.Sample in terms that every shard shares.
+type Sample struct {
+	_      struct{} `cbor:",toarray"`
+	Site   cause.SiteID
+	Source belief.Source
+	Leg    belief.Leg
+	Dest   route.Addr
+	At     route.Time
+	Moved  bool
+	Fair   bool
+}
+
+// Lesson is the trace of a path that has moved at a site.
+type Lesson struct {
+	Site   cause.SiteID `cbor:"1,keyasint"`
+	Leg    belief.Leg   `cbor:"2,keyasint"`
+	Change cause.Change `cbor:"3,keyasint"`
+	// Stale says that like routes never went its old way.
+	Stale bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Sighting is a change that no site explains, and that seems to have moved other paths too.
+type Sighting struct {
+	Change cause.Change `cbor:"1,keyasint"`
+	// Imported says that the old route was not measured by us, and so may have been out of date all along.
+	Imported bool `cbor:"2,keyasint,omitempty"`
+	// Hinted says that a hint led to it, so that it is an event however few paths it has moved.
+	Hinted bool `cbor:"4,keyasint,omitempty"`
+	// Rehashed says that the old route was another flow's, and differs only as a balancer's ways do.
+	Rehashed bool `cbor:"5,keyasint,omitempty"`
+	// Again says that many like it have gone unexplained for some seconds.
+	Again bool `cbor:"6,keyasint,omitempty"`
+	// MayWaver says that the change could be a balancer's, or a router's running out of replies.
+	MayWaver bool `cbor:"7,keyasint,omitempty"`
+	// After is the event, if any, whose undo the change may be part of.
+	After event.ID `cbor:"8,keyasint,omitempty"`
+
+	// as is that of its first old hop. The pool fills it in.
+	as route.ASN
+}
+
+// Call asks every shard how many paths have moved in each of the cells that a sighting's path was in.
+type Call struct {
+	ID    uint64       `cbor:"1,keyasint"`
+	Cells []cause.Cell `cbor:"2,keyasint"`
+	// Change is the sighting's. A cell is judged by the paths that a narrower one would not have.
+	Change cause.Change `cbor:"3,keyasint"`
+	// Imported asks for votes too.
+	Imported bool `cbor:"4,keyasint,omitempty"`
+	// MayWaver asks for some moved paths to be probed twice.
+	MayWaver bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Answer is one shard's count so far for a call. It replaces the one before.
+type Answer struct {
+	Call  uint64 `cbor:"1,keyasint"`
+	Rolls []Roll `cbor:"2,keyasint,omitempty"`
+	Done  bool   `cbor:"3,keyasint,omitempty"`
+	// Votes are on whether the sighting's old route was ever the usual one.
+	Votes Votes `cbor:"4,keyasint"`
+	// Known lists the hops and borders that the change joined, and that this shard's stored routes have.
+	Known []cause.Mark `cbor:"6,keyasint,omitempty"`
+}
+
+// Roll is one shard's count for one cell of a call.
+type Roll struct {
+	Paths int          `cbor:"1,keyasint,omitempty"`
+	Count belief.Count `cbor:"2,keyasint"`
+	// Some paths that had moved are asked again. Steady counts those that gave the same reply, and Wavered the others.
+	Steady  int `cbor:"6,keyasint,omitempty"`
+	Wavered int `cbor:"4,keyasint,omitempty"`
+	// Excused counts the paths that differed as a stale import would. They are not in Count.
+	Excused int `cbor:"5,keyasint,omitempty"`
+	// Heard is when the hop last answered the shard.
+	Heard route.Time `cbor:"3,keyasint,omitempty"`
+	// Mute counts the samples that were silent at the hop and in place after it. They are not in Count.
+	Mute int32 `cbor:"8,keyasint,omitempty"`
+	// Lone counts the moved samples that were the only imports of their origin on the hop.
+	Lone int `cbor:"7,keyasint,omitempty"`
+}
+
+// Votes counts the stored routes of like paths that came to a zone's branch, and those of them that went its old way.
+type Votes struct {
+	Came int `cbor:"1,keyasint,omitempty"`
+	Old  int `cbor:"2,keyasint,omitempty"`
+}
+
+// Stale reports whether the old way was an exception. A router sends like paths alike, or over a few equal links.
+func (v Votes) Stale() bool { return v.Came >= 5 && 9*v.Old <= v.Came }
+
+// Tally is one shard's progress on one round of an event. Back, Away and the sites' rechecks count what is new since its last.
+type Tally struct {
+	Event event.ID `cbor:"1,keyasint"`
+	Round int      `cbor:"2,keyasint"`
+	Paths int      `cbor:"3,keyasint,omitempty"`
+	// Back and Away count the moved paths that were probed again, by whether they have returned.
+	Back   int         `cbor:"4,keyasint,omitempty"`
+	Away   int         `cbor:"5,keyasint,omitempty"`
+	Hashed bool        `cbor:"6,keyasint,omitempty"`
+	Sites  []SiteTally `cbor:"7,keyasint,omitempty"`
+	// Own counts the traced changes that it took while young, and Echoes those at its sites that only went back from an earlier event.
+	Own    int `cbor:"8,keyasint,omitempty"`
+	Echoes int `cbor:"9,keyasint,omitempty"`
+}
+
+// SiteTally is one shard's progress at one site.
+type SiteTally struct {
+	Site cause.SiteID `cbor:"1,keyasint"`
+	// Paths are those in the cell, and Moved how many of them are expected to have moved.
+	Paths int `cbor:"2,keyasint,omitempty"`
+	Moved int `cbor:"3,keyasint,omitempty"`
+	// Rechecks counts the paths that had stayed and were probed again.
+	Rechecks belief.Count `cbor:"4,keyasint"`
+}

@@ -1,0 +1,173 @@
+// Package pool is the soft state at the catalog's leader. It passes each shard's samples to the others, finds the
+// sites of changes by roll calls, and decides which events there are.
+// Only those decisions are logged, so a new leader starts from the events alone.
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// Config sets up a pool.
+type Config struct {
+	Shards int
+	// ASOf follows the catalog's table of origins.
+	ASOf func(route.Addr) route.ASN
+}
+
+// Pool serves one term of the catalog's leader. It is not safe for concurrent use.
+type Pool struct {
+	cfg    Config
+	began  route.Time
+	shards []caller
+	board  board
+	forks  atlas.Forks
+	tidied route.Time
+
+	calls    []*rollCall
+	lastCall uint64
+	waiting  []Sighting
+	// called counts the recent calls in each AS.
+	called map[route.ASN]int
+	swaps  map[swap]*swapRecord
+
+	files  []*file // by ID
+	byID   map[event.ID]*file
+	places map[cause.SiteID]filed
+	lastID event.ID
+}
+
+// caller is the latest word from one shard.
+type caller struct {
+	planner, number         uint64
+	at                      route.Time
+	vantages, paths, budget int
+}
+
+// absentAfter is several missed calls. Nothing waits for a shard that has been silent so long.
+const absentAfter = time.Second
+
+// New carries on from the live and lately closed events, oldest first. The next event is numbered lastID+1.
+func New(cfg Config, recent []*event.Event, lastID event.ID, now route.Time) *Pool {
+	p := &Pool{
+		cfg: cfg, began: now, shards: make([]caller, cfg.Shards), swaps: map[swap]*swapRecord{}, called: map[route.ASN]int{},
+		byID: map[event.ID]*file{}, places: map[cause.SiteID]filed{}, lastID: lastID,
+	}
+	for _, e := range recent {
+		if e.Status.Live() || e.Status == event.Undone {
+			p.resume(e)
+		}
+	}
+	return p
+}
+
+// Exchange takes in a shard's report, and answers it.
+func (p *Pool) Exchange(now route.Time, r *Report) *News {
+	if r.Shard < 0 || r.Shard >= len(p.shards) {
+		return &News{}
+	}
+	if last := &p.shards[r.Shard]; r.Planner > last.planner || r.Planner == last.planner && r.Number > last.number {
+		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget}
+		p.absorb(now, r)
+	}
+	news := &News{Cursor: Cursor{Pool: p.began}}
+	if r.Heard.Pool == p.began {
+		news.Cursor = r.Heard
+	}
+	news.Bulletins, news.Cursor.Next = p.board.since(news.Cursor.Next, author{r.Shard, r.Planner})
+	for _, c := range p.calls {
+		if !c.answers[r.Shard].Done {
+			news.Calls = append(news.Calls, c.Call)
+		}
+	}
+	for _, f := range p.files {
+		if f.Status.Live() && f.returns.stirring(now) {
+			news.Stirring = append(news.Stirring, f.ID)
+		}
+	}
+	return news
+}
+
+func (p *Pool) absorb(now route.Time, r *Report) {
+	p.board.post(now, author{r.Shard, r.Planner}, r.Bulletin)
+	for _, fork := range r.Bulletin.Forks {
+		p.forks.Add(now, fork)
+	}
+	for i, l := range r.Bulletin.Lessons {
+		if at, ok := p.places[l.Site]; ok && at.place.Add(&r.Bulletin.Lessons[i].Change, p.cfg.ASOf) {
+			at.file.learnt = true
+			at.file.traces.Add(!l.Stale)
+		}
+	}
+	for _, t := range r.Tallies {
+		if f := p.byID[t.Event]; f != nil && f.Status.Live() && f.Round == t.Round {
+			p.tally(now, f, r.Shard, t)
+		}
+	}
+	for _, a := range r.Answers {
+		if i := slices.IndexFunc(p.calls, func(c *rollCall) bool { return c.ID == a.Call }); i >= 0 && len(a.Rolls) == len(p.calls[i].Cells) {
+			p.calls[i].answers[r.Shard] = a
+		}
+	}
+	sightings := slices.Clone(r.Sightings)
+	for i := range sightings {
+		sightings[i].as = p.cfg.ASOf(sightings[i].Change.Departure())
+	}
+	p.callRolls(now, sightings)
+}
+
+// Decide returns the events that have changed since it was last called, whole. They are never modified afterwards.
+// If they are not known to have been logged, the Pool must be thrown away.
+func (p *Pool) Decide(now route.Time) (changed []*event.Event) {
+	if p.closeRolls(now) {
+		waiting := p.waiting
+		p.waiting = nil
+		p.callRolls(now, waiting)
+	}
+	for _, f := range p.files {
+		p.review(now, f)
+	}
+	for _, f := range p.files {
+		if f.edited {
+			changed = append(changed, f.snapshot())
+		}
+	}
+	if now.Sub(p.tidied) >= 10*time.Second {
+		p.tidy(now)
+	}
+	return changed
+}
+
+func (p *Pool) tidy(now route.Time) {
+	p.tidied = now
+	p.forks.Forget(now, BulletinLife)
+	p.forgetSwaps(now)
+	clear(p.called)
+	p.files = slices.DeleteFunc(p.files, func(f *file) bool {
+		// An undone event is let go a little before the catalog would refuse to see it opened again.
+		over := !f.Status.Live() && (f.Status != event.Undone || now.Sub(f.Closed) > event.SettleAfter-time.Minute)
+		if over {
+			delete(p.byID, f.ID)
+			p.unfile(f)
+		}
+		return over
+	})
+}
+
+// whole adds up the shards.
+func (p *Pool) whole() (all caller) {
+	for _, s := range p.shards {
+		all.vantages, all.paths, all.budget = all.vantages+s.vantages, all.paths+s.paths, all.budget+s.budget
+	}
+	return all
+}
+
+func (p *Pool) pace() cause.Pace {
+	all := p.whole()
+	return cause.Pace(time.Duration(all.paths/max(all.budget, 1)+1) * time.Second)
+}

@@ -1,0 +1,83 @@
+package pool
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// returns holds the latest probes of an event's moved paths. Each shard sends them in proportion to its paths.
+type returns struct {
+	looks []look
+	// back and all count every look that there has been.
+	back, all int
+	// ebbed is since when most have been back.
+	ebbed route.Time
+}
+
+type look struct {
+	at    route.Time
+	shard int
+	back  bool
+}
+
+const (
+	// enough looks, with one away at most, would be a one in six chance if a tenth of the paths were still away.
+	enough = 30
+	// lookLife is how long a look speaks for the present.
+	lookLife = 8 * time.Second
+	// lull is how long most paths must have been back before the rest are taken to have moved for other reasons.
+	lull = 12 * time.Second
+)
+
+func (r *returns) add(now route.Time, shard, back, away int) {
+	r.back, r.all = r.back+back, r.all+back+away
+	for i := range back + away {
+		r.looks = append(r.looks, look{now, shard, i < back})
+	}
+	r.looks = r.looks[max(len(r.looks)-enough, 0):]
+}
+
+func (r *returns) count(now route.Time) (back, all int) {
+	for _, l := range r.looks {
+		if now.Sub(l.at) <= lookLife {
+			if all++; l.back {
+				back++
+			}
+		}
+	}
+	return back, all
+}
+
+// stirring reports whether an undo may be under way, so that the shards should look harder.
+func (r *returns) stirring(now route.Time) bool {
+	back, all := r.count(now)
+	return back > 0 && 10*back >= all
+}
+
+// refuted reports whether nearly all are in place, which is enough to drop an event that has not been shown.
+func (r *returns) refuted(now route.Time) bool {
+	back, all := r.count(now)
+	return back >= 4 && 8*back >= 7*all
+}
+
+// over reports whether the paths have returned, as seen by shards that hold most of them.
+// A link that had failed answers only once it is back. Other hops may come into use again as some later event's detour,
+// so that is given time to claim the paths.
+func (r *returns) over(now route.Time, paths []int, failed bool) bool {
+	back, all := r.count(now)
+	if all < enough/3 || 4*back < 3*all {
+		r.ebbed = 0
+		return false
+	}
+	if r.ebbed == 0 {
+		r.ebbed = now
+	}
+	heard, seen := 0, map[int]bool{}
+	for _, l := range r.looks {
+		if !seen[l.shard] && l.back {
+			heard, seen[l.shard] = heard+paths[l.shard], true
+		}
+	}
+	return 2*heard >= sum(paths) && (back >= enough-1 && (failed || now.Sub(r.ebbed) >= claimTime) || now.Sub(r.ebbed) >= lull)
+}

@@ -1,0 +1,71 @@
+package watch_test
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/watch"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+func addr(kind byte, n int) route.Addr {
+	return route.AddrOf(netip.AddrFrom4([4]byte{240, kind, byte(n >> 8), byte(n)}))
+}
+
+// plant gives one path in 101 a link of their own, and the others another.
+func plant(paths int) (*routeset.Table, *routeset.Set) {
+	table := routeset.NewTable()
+	set := routeset.New(table)
+	for n := range paths {
+		r := route.Route{Hops: []route.Addr{addr(1, 0), addr(2, min(n%101, 1)), addr(3, n)}, Stop: route.Reached}
+		set.Put(table.AddDest(addr(3, n)), r, 1, routeset.Probed)
+	}
+	set.Refreeze()
+	return table, set
+}
+
+func TestALinkIsWatchedByAboutTheRootOfItsPaths(t *testing.T) {
+	table, set := plant(60_600)
+	a := atlas.Draw(table, []*routeset.Set{set}, func(route.Addr) route.ASN { return 0 }, func() {})
+	picks, counts := watch.Links(set.Tree(), a, 1, 10_000, watch.Slight, rand.New(rand.NewPCG(1, 1)), func() {}), map[route.Addr]int{}
+	for _, pick := range picks {
+		r, _ := set.Route(pick.Dest, nil)
+		counts[r.At(int(pick.TTL))]++
+	}
+	if small, large := counts[addr(2, 0)], counts[addr(2, 1)]; len(picks) < 9_999 || large < 8*small || large > 14*small {
+		t.Errorf("of %d picks, a link has %d and one with a hundred times its paths %d", len(picks), small, large)
+	}
+}
+
+func TestATurnVisitsEveryPathOnce(t *testing.T) {
+	for paths := range 70 {
+		_, set := plant(paths)
+		var turn watch.Turn
+		rng, seen := rand.New(rand.NewPCG(1, 1)), map[routeset.Dest]bool{}
+		for range paths {
+			d, _ := turn.Next(set, rng)
+			seen[d] = true
+		}
+		if _, ok := turn.Next(set, rng); len(seen) != paths || ok != (paths > 0) {
+			t.Errorf("a turn of %d paths visited %d", paths, len(seen))
+		}
+	}
+}
+
+func TestANewTurnStartsAmongThePathsThatHaveWaitedLongest(t *testing.T) {
+	const paths = 1000
+	_, set := plant(paths)
+	var first, second watch.Turn
+	rng := rand.New(rand.NewPCG(1, 1))
+	for i := range route.Time(paths + paths/2) {
+		d, _ := first.Next(set, rng)
+		set.Check(d, 1000*(i+1))
+	}
+	d, _ := second.Next(set, rng)
+	if _, checked := set.Times(d); checked > 1000*(paths/2+paths/10) {
+		t.Errorf("it starts at a path that was checked in step %d of %d", checked/1000, paths+paths/2)
+	}
+}

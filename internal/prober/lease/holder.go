@@ -1,0 +1,110 @@
+package lease
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// MaxAnchorDelay is the slowest round trip from which a prober first sets its clock, and so the most it can lag.
+const MaxAnchorDelay = time.Second
+
+// Holder is a prober's side of the protocol: whether it may send, under which policy, and what time it is.
+type Holder struct {
+	vp      route.VP
+	process probe.Process
+	limit   int
+
+	call     uint64
+	asked    Mono
+	awaiting bool
+
+	epoch       probe.Epoch
+	term        probe.Term
+	from, until Mono
+	policy      probe.Policy
+
+	// offset is the cluster's time less the monotonic clock's; shown is the latest time handed out.
+	offset   time.Duration
+	anchored bool
+	shown    route.Time
+}
+
+// NewHolder starts without a lease. limit is the prober's own cap on probes a second, or zero.
+func NewHolder(vp route.VP, p probe.Process, limit int) *Holder {
+	return &Holder{vp: vp, process: p, limit: limit}
+}
+
+// Request starts a call, and gives up on any earlier one. The caller adds its results and backlog.
+func (h *Holder) Request(now Mono) probe.SyncRequest {
+	h.call++
+	h.asked, h.awaiting = now, true
+	return probe.SyncRequest{
+		Version: probe.Version, VP: h.vp, Process: h.process, Call: h.call,
+		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.limit, Now: h.Now(now),
+	}
+}
+
+// Accept takes in a reply, and reports whether its orders may be queued. They may not if it is late or repeated,
+// comes from a deposed leader, or grants no lease. Its acknowledgements are true in any case.
+func (h *Holder) Accept(now Mono, r *probe.SyncReply) bool {
+	if !h.awaiting || r.Nonce != h.process.Nonce || r.Call != h.call {
+		return false
+	}
+	h.awaiting = false
+	switch {
+	case r.Epoch == 0:
+		h.until = 0
+		return false
+	case r.Epoch < h.epoch, r.Epoch == h.epoch && r.Term < h.term:
+		return false
+	case r.Epoch > h.epoch:
+		if now-h.asked > MaxAnchorDelay {
+			return false
+		}
+		h.epoch, h.from, h.anchored = r.Epoch, now+Quiet, false
+		h.policy = probe.Policy{}
+	}
+	h.term, h.until = r.Term, h.asked+Duration
+	h.anchor(now, r.Now)
+	if r.Policy != nil && r.Policy.Version > h.policy.Version {
+		h.policy = *r.Policy
+	}
+	return now < h.until
+}
+
+// anchor moves the offset no more than it must to agree that the leader's clock read t during the call.
+func (h *Holder) anchor(now Mono, t route.Time) {
+	read := t.Sub(0)
+	least, most := read-now, read+time.Millisecond-h.asked
+	if !h.anchored {
+		h.offset, h.anchored = least, true
+	}
+	h.offset = min(max(h.offset, least), most)
+}
+
+// MaySend must be asked before each packet, with the clock read afresh.
+func (h *Holder) MaySend(now Mono) bool {
+	return h.Held(now) && now >= h.from && h.policy.Version != 0 && !h.policy.Paused
+}
+
+// Held reports whether the lease is running, though the prober may still be paused or waiting out Quiet.
+func (h *Holder) Held(now Mono) bool { return h.epoch != 0 && now < h.until }
+
+// Now returns the cluster's time, or zero before the first lease. It never steps back.
+func (h *Holder) Now(now Mono) route.Time {
+	if h.anchored {
+		h.shown = max(h.shown, route.Time(0).Add(now+h.offset))
+	}
+	return h.shown
+}
+
+// Epoch names new batches. It stays as it was when the lease runs out, and is zero before the first lease.
+func (h *Holder) Epoch() probe.Epoch { return h.epoch }
+
+// Policy returns the policy in force. Its Version is zero until one has come.
+func (h *Holder) Policy() probe.Policy { return h.policy }
+
+// Budget returns the probes a second in force.
+func (h *Holder) Budget() int { return h.policy.Allowance(h.limit) }

@@ -1,0 +1,136 @@
+// Package packet builds Paris-style probes, reads the replies, and carries both
+// through raw sockets or through a UDP tunnel to a simulated network.
+//
+// Everything that a load balancer hashes is the same in all probes of a path, checksums included.
+// A probe's ID travels beside its own complement, so the two cancel in the checksum, and in fields that NAT leaves alone.
+package packet
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// ID tells a probe from the others in flight. It wraps, so a reply must match in destination too.
+// Zero is never used: the kernel would replace it in the IPv4 header.
+type ID uint16
+
+// Probe is one packet to send.
+type Probe struct {
+	Dest route.Addr
+	TTL  uint8
+	ID   ID
+	// Variant is added to the source port, to find where other flows go. It is zero on the path's own.
+	Variant uint8
+}
+
+// Kind is what a reply says.
+type Kind uint8
+
+// The kinds of reply.
+const (
+	// Expired comes from the router at which the TTL ran out.
+	Expired Kind = iota
+	// Arrived comes from the destination, which accepted the probe. It may use another of its addresses.
+	Arrived
+	// Unreachable comes from whoever refused the probe; Reply.Code says why.
+	Unreachable
+)
+
+// Reply is the answer to one probe.
+type Reply struct {
+	// ID and Dest are the probe's. An echo reply from another address has only the digest of Dest.
+	ID     ID
+	Dest   route.Addr
+	digest uint16
+	From   route.Addr
+	Kind   Kind
+	// Code is the ICMP or ICMPv6 code of an Unreachable reply.
+	Code uint8
+	// Labels is the quoted MPLS label stack, top first.
+	Labels []uint32
+}
+
+// Concerns reports whether the probe that r answers went to dest.
+func (r Reply) Concerns(dest route.Addr) bool {
+	return r.Dest == dest || !r.Dest.Answers() && r.digest == digestOf(dest)
+}
+
+// Protocol is what probes look like.
+type Protocol uint8
+
+// The protocols. ICMP is the default, since most destinations answer it.
+const (
+	ICMP Protocol = iota
+	UDP
+	TCP
+)
+
+var protocolNames = [...]string{"icmp", "udp", "tcp"}
+
+func (p Protocol) String() string { return protocolNames[p] }
+
+// UnmarshalText reverses String.
+func (p *Protocol) UnmarshalText(text []byte) error {
+	for i, name := range protocolNames {
+		if strings.EqualFold(name, string(text)) {
+			*p = Protocol(i)
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not icmp, udp or tcp", text)
+}
+
+// Flow is what a load balancer may hash besides the two addresses.
+type Flow struct {
+	Protocol Protocol
+	// SourcePort is the echo identifier for ICMP, which has no DestPort.
+	SourcePort, DestPort uint16
+	// Label is the IPv6 flow label.
+	Label uint32
+}
+
+// sourcePort lies above Linux's ephemeral ports, so no connection of the host's can have it.
+const sourcePort = 61435
+
+// DefaultFlow returns the flow of all paths unless an operator sets another. Paths differ by their addresses alone.
+func DefaultFlow(p Protocol) Flow {
+	return Flow{Protocol: p, SourcePort: sourcePort, DestPort: [...]uint16{ICMP: 0, UDP: 33435, TCP: 443}[p]}
+}
+
+// Default reports whether f is the default flow of its protocol.
+func (f Flow) Default() bool { return f == DefaultFlow(f.Protocol) }
+
+// Source is the sending end of a vantage point's paths.
+type Source struct {
+	// V4 or V6 is route.Silent if the vantage point has no such address.
+	V4, V6 route.Addr
+	Flow   Flow
+}
+
+// For returns the address that probes to dest come from, or route.Silent.
+func (s Source) For(dest route.Addr) route.Addr {
+	if is4(dest) {
+		return s.V4
+	}
+	return s.V6
+}
+
+// Translated reports whether probes to dest must cross a NAT that may change their ports: they have ports,
+// and their source means nothing on the Internet.
+func (s Source) Translated(dest route.Addr) bool {
+	from := s.For(dest)
+	return s.Flow.Protocol != ICMP && (from.Local() || slices.ContainsFunc(unrouted, func(p netip.Prefix) bool { return p.Contains(from.IP()) }))
+}
+
+// unrouted are the ranges for translators, documentation and benchmarks (RFC 6890).
+var unrouted = []netip.Prefix{
+	netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("198.18.0.0/15"),
+	netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24"), netip.MustParsePrefix("240.0.0.0/4"),
+	netip.MustParsePrefix("2001:db8::/32"),
+}
+
+func is4(a route.Addr) bool { return a.IP().Is4() }

@@ -1,0 +1,184 @@
+package packet
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// raw sends packets as they are, and listens for ICMP and, if probes are TCP, for that too.
+type raw struct {
+	device    string
+	senders   map[*family]*socket
+	listeners []listener
+}
+
+type listener struct {
+	*socket
+	local route.Addr
+	proto uint8
+}
+
+// OpenRaw returns a Conn to the real network, through the named interface if there is one.
+// If source has no address at all, it gets those that the host would use towards the Internet.
+func OpenRaw(source *Source, device string) (Conn, error) {
+	r := &raw{device: device, senders: map[*family]*socket{}}
+	if err := r.open(source); err != nil {
+		if errors.Is(err, unix.EPERM) {
+			err = privilegeError()
+		}
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func privilegeError() error {
+	program, _ := os.Executable()
+	return fmt.Errorf(`raw sockets need the capability CAP_NET_RAW, which this process lacks. Grant it in one of these ways:
+  file:     sudo setcap cap_net_raw+ep %s
+            (again after each upgrade; it has no effect on a nosuid mount or under NoNewPrivileges)
+  systemd:  AmbientCapabilities=CAP_NET_RAW
+  Docker:   --cap-add NET_RAW, and setcap as above unless the container runs as root
+A tunnel to the simulator needs no privilege`, program)
+}
+
+func (r *raw) open(source *Source) error {
+	// Privilege and the interface are tried first, so that their lack is not reported as something else.
+	s, err := r.socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_RAW)
+	if err != nil {
+		return err
+	}
+	_ = s.Close()
+	if !source.V4.Answers() && !source.V6.Answers() {
+		source.V4, source.V6 = r.usualSource(spread4()), r.usualSource(spread6())
+	}
+	for _, local := range []route.Addr{source.V4, source.V6} {
+		if !local.Answers() {
+			continue
+		}
+		if err := r.speak(local); err != nil {
+			return err
+		}
+		if err := r.listen(local, familyOf(local).icmp, nil); err != nil {
+			return err
+		}
+		if source.Flow.Protocol == TCP {
+			if err := r.listen(local, protoTCP, portFilter(local, source.Flow.SourcePort)); err != nil {
+				return err
+			}
+		}
+	}
+	if len(r.listeners) == 0 {
+		return errors.New("this host has no route to the Internet, so name a source address with --source")
+	}
+	return nil
+}
+
+func (r *raw) socket(domain, kind, proto int) (*socket, error) {
+	s, err := openSocket(domain, kind, proto)
+	if err != nil || r.device == "" {
+		return s, err
+	}
+	if err := unix.BindToDevice(s.fd, r.device); err != nil {
+		return nil, errors.Join(fmt.Errorf("interface %s: %w", r.device, err), s.Close())
+	}
+	return s, nil
+}
+
+// bound returns a socket with a local address.
+func (r *raw) bound(local route.Addr, kind, proto int) (*socket, error) {
+	domain, sa := sockaddr(local.IP(), 0)
+	s, err := r.socket(domain, kind, proto)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Bind(s.fd, sa); err != nil {
+		return nil, errors.Join(fmt.Errorf("source %s is not an address of this host: %w", local, err), s.Close())
+	}
+	return s, nil
+}
+
+// speak opens a sender. The kernel routes a packet by the address that its socket is bound to, whatever its header says.
+func (r *raw) speak(local route.Addr) error {
+	s, err := r.bound(local, unix.SOCK_RAW, unix.IPPROTO_RAW)
+	if err == nil {
+		r.senders[familyOf(local)] = s
+	}
+	return err
+}
+
+func (r *raw) listen(local route.Addr, proto uint8, filter []unix.SockFilter) error {
+	s, err := r.bound(local, unix.SOCK_RAW, int(proto))
+	if err != nil {
+		return err
+	}
+	r.listeners = append(r.listeners, listener{s, local, proto})
+	if filter == nil {
+		return nil
+	}
+	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+}
+
+// portFilter keeps the host's other TCP traffic from crowding out replies. IPv6 raw sockets see no IP header.
+func portFilter(local route.Addr, port uint16) []unix.SockFilter {
+	skipHeader := unix.SockFilter{Code: unix.BPF_LDX | unix.BPF_IMM}
+	if is4(local) {
+		skipHeader.Code = unix.BPF_LDX | unix.BPF_B | unix.BPF_MSH
+	}
+	return []unix.SockFilter{
+		skipHeader,
+		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_IND, K: 2},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(port), Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0xffff},
+		{Code: unix.BPF_RET | unix.BPF_K},
+	}
+}
+
+// Holds is needed because a raw socket goes on sending from an address that the host has lost.
+func (r *raw) Holds(source route.Addr) error {
+	s, err := r.bound(source, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+func (r *raw) Send(packet []byte) error {
+	h, _, ok := parseIP(packet)
+	sender := r.senders[familyOf(h.dst)]
+	if !ok || sender == nil {
+		return unix.EAFNOSUPPORT
+	}
+	_, to := sockaddr(h.dst.IP(), 0)
+	return unix.Sendto(sender.fd, packet, 0, to)
+}
+
+func (r *raw) Receive() ([]byte, time.Duration) {
+	for _, l := range r.listeners {
+		data, from, age := l.read()
+		if data == nil {
+			continue
+		}
+		if !is4(l.local) {
+			header{src: addrOf(from), dst: l.local, proto: l.proto}.append(l.buf[:0], len(data))
+			data = l.buf[:header6Size+len(data)]
+		}
+		return data, age
+	}
+	return nil, 0
+}
+
+func (r *raw) Close() (err error) {
+	for _, s := range r.senders {
+		err = errors.Join(err, s.Close())
+	}
+	for _, l := range r.listeners {
+		err = errors.Join(err, l.Close())
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package probe
+
+import (
+	"net/netip"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Version numbers the sync protocol. A leader refuses a prober that speaks another.
+const Version = 1
+
+// SyncEvery is how often a prober calls its leader. It has one call under way at a time.
+const SyncEvery = 150 * time.Millisecond
+
+// DefaultBudget is a vantage point's probes a second when neither the catalog nor its prober sets a figure.
+const DefaultBudget = 300
+
+// Epoch numbers one grant of a vantage point's lease. Later grants have higher epochs, and zero means none.
+type Epoch uint64
+
+// Term is the Raft term of a shard's leader.
+type Term uint64
+
+// FirstOrder is the lowest id that the leader of term t gives an order.
+func (t Term) FirstOrder() OrderID { return OrderID(t)<<40 + 1 }
+
+// Process identifies one run of a prober.
+type Process struct {
+	// Nonce is random, and new at every start.
+	Nonce uint64 `cbor:"1,keyasint"`
+	// Seat names an exclusive lock that the process holds for life: the host, its boot, and the device and
+	// inode of the locked file. Holding the same seat proves that an earlier process is dead, which nothing
+	// read from a disk can, since disks get copied. It is empty if there is no such lock.
+	Seat string `cbor:"2,keyasint,omitempty"`
+}
+
+// BatchID names a batch for life. Seq counts from 1 in each epoch.
+type BatchID struct {
+	Epoch Epoch  `cbor:"1,keyasint"`
+	Seq   uint64 `cbor:"2,keyasint"`
+}
+
+// Batch is the unit in which results are spooled, stored and acknowledged. It never changes once it has been sent.
+type Batch struct {
+	Epoch   Epoch    `cbor:"1,keyasint"`
+	Seq     uint64   `cbor:"2,keyasint"`
+	Results []Result `cbor:"3,keyasint,omitempty"`
+}
+
+// ID returns the batch's name.
+func (b Batch) ID() BatchID { return BatchID{b.Epoch, b.Seq} }
+
+// SyncRequest is the one call that a prober makes. lease.Holder fills in the fields from Version to Now.
+type SyncRequest struct {
+	Version int      `cbor:"1,keyasint"`
+	VP      route.VP `cbor:"2,keyasint"`
+	Process Process  `cbor:"3,keyasint"`
+	// Call counts this process's requests.
+	Call uint64 `cbor:"4,keyasint"`
+	// Epoch, Term and PolicyVersion are the latest that the prober has seen.
+	Epoch         Epoch  `cbor:"5,keyasint,omitempty"`
+	Term          Term   `cbor:"6,keyasint,omitempty"`
+	PolicyVersion uint64 `cbor:"7,keyasint,omitempty"`
+	// Limit is the most probes a second that the prober's own configuration allows, or zero if it sets none.
+	Limit int `cbor:"8,keyasint,omitempty"`
+	// Now is when the request was made, or zero before the prober knows the cluster's time.
+	Now route.Time `cbor:"9,keyasint,omitempty"`
+
+	// Batches are the oldest unacknowledged batches, in order and with none skipped. More says that others wait.
+	Batches []Batch `cbor:"10,keyasint,omitempty"`
+	More    bool    `cbor:"11,keyasint,omitempty"`
+	Backlog Backlog `cbor:"12,keyasint"`
+	// InHand answers SyncReply.WantInHand.
+	InHand *InHand `cbor:"13,keyasint,omitempty"`
+	// Problem says why the prober cannot take orders, such as a full spool. It is empty if it can.
+	Problem string `cbor:"14,keyasint,omitempty"`
+	// Sent counts the packets that this process has sent.
+	Sent Spending `cbor:"15,keyasint,omitempty"`
+	// Warning says what is wrong with a prober that still takes orders.
+	Warning string `cbor:"16,keyasint,omitempty"`
+	// Blind says that its probes do not leave, or draw no reply at all.
+	Blind bool `cbor:"17,keyasint,omitempty"`
+}
+
+// Measuring reports whether the prober would notice a change. If not, its call is no sign that its routes are current.
+func (r *SyncRequest) Measuring() bool { return r.Problem == "" && !r.Blind }
+
+// InHand lists the destinations of the orders that are queued or under way, or whose results are in no batch yet.
+type InHand struct {
+	Dests []route.Addr `cbor:"1,keyasint,omitempty"`
+}
+
+// SyncReply is sent only after a majority has synced the request's effects.
+type SyncReply struct {
+	// Nonce and Call repeat the request's.
+	Nonce uint64 `cbor:"1,keyasint"`
+	Call  uint64 `cbor:"2,keyasint"`
+	Term  Term   `cbor:"3,keyasint"`
+	// Now anchors the prober's clock. It was read after the request came, and before the reply left.
+	Now route.Time `cbor:"4,keyasint"`
+	// Epoch grants or renews the lease. It is zero if another process holds it.
+	Epoch Epoch `cbor:"5,keyasint,omitempty"`
+	// Acked lists the batches that are now saved, whoever holds the lease.
+	Acked []BatchID `cbor:"6,keyasint,omitempty"`
+	// Policy is set if it is newer than the prober's.
+	Policy *Policy `cbor:"7,keyasint,omitempty"`
+	// WantInHand asks for SyncRequest.InHand, at once: a new leader plans nothing until it has it.
+	WantInHand bool    `cbor:"8,keyasint,omitempty"`
+	Orders     []Order `cbor:"9,keyasint,omitempty"`
+}
+
+// Policy is what operators have decided for a vantage point.
+type Policy struct {
+	Version uint64 `cbor:"1,keyasint"`
+	// Budget is in probes a second. Zero leaves it to the prober.
+	Budget int  `cbor:"2,keyasint,omitempty"`
+	Paused bool `cbor:"3,keyasint,omitempty"`
+	// Excluded lists the destinations that must get no packet, whatever the orders say.
+	Excluded []netip.Prefix `cbor:"4,keyasint,omitempty"`
+}
+
+// Allowance is the budget in force at a prober whose own configuration allows limit, or sets none if that is zero.
+func (p Policy) Allowance(limit int) int {
+	switch {
+	case p.Budget > 0 && limit > 0:
+		return min(p.Budget, limit)
+	case p.Budget > 0 || limit > 0:
+		return max(p.Budget, limit)
+	}
+	return DefaultBudget
+}
+
+// Spending counts packets by their purpose.
+type Spending [Purposes]uint64
+
+// Total counts them all.
+func (s Spending) Total() (n uint64) {
+	for _, packets := range s {
+		n += packets
+	}
+	return n
+}
+
+// ByName returns the counts under the purposes' names.
+func (s Spending) ByName() map[string]uint64 {
+	named := map[string]uint64{}
+	for p, packets := range s {
+		named[Purpose(p).String()] = packets
+	}
+	return named
+}

@@ -1,0 +1,132 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// hold keeps a disk out of use, and as it is, until the other servers have shown that it is the right one to use.
+// Meanwhile this server only asks. An answer from it would pass for that of an empty disk.
+type hold struct {
+	genesis *roster.Genesis
+	roster  *roster.Roster
+	// outdated are, for a disk of an earlier format, the servers that may still run the release which wrote it.
+	outdated []roster.ID
+	// strangers are the peers that the disk has never heard of. They may be the cluster that it does not belong to.
+	strangers []roster.ID
+	ending    bool
+}
+
+// resume opens the groups of a disk that has some, now or when its hold ends.
+func (n *Node) resume(saved *store.Server) error {
+	if err := n.checkShards(saved.Genesis); err != nil {
+		return err
+	}
+	h := &hold{genesis: saved.Genesis, roster: saved.Genesis.Roster}
+	catalog, err := store.ReadReplica(n.disk, roster.Catalog)
+	if err != nil {
+		return err
+	}
+	if catalog.Known != nil {
+		h.roster = catalog.Known.Roster
+	}
+	others := func(r *roster.Roster) []roster.ID { return without(r.Staying(), n.id) }
+	h.strangers = slices.DeleteFunc(others(n.founders), func(id roster.ID) bool {
+		return n.incarnations.of(id) != 0 || slices.Contains(h.roster.Staying(), id)
+	})
+	if saved.Format == store.Format && len(h.strangers) == 0 {
+		return n.begin(saved.Genesis)
+	}
+	if saved.Format < store.Format {
+		h.outdated = others(h.roster)
+	}
+	n.hold = h
+	n.meet(h.roster)
+	n.endHold()
+	return nil
+}
+
+// weigh notes what a packet shows, if it is not from another cluster.
+func (n *Node) weigh(packet *Packet) {
+	h := n.hold
+	h.outdated, h.strangers = without(h.outdated, packet.From), without(h.strangers, packet.From)
+	if packet.Cluster != 0 && packet.Report != nil { // the cluster runs this release already
+		h.outdated = nil
+	}
+	if packet.Cluster != 0 && slices.Contains(n.founders.Staying(), packet.From) {
+		h.strangers = nil
+	}
+	n.endHold()
+}
+
+// endHold stores this build's format before any group can write in it.
+func (n *Node) endHold() {
+	if h := n.hold; !h.ending && len(h.outdated)+len(h.strangers) == 0 {
+		h.ending = true
+		n.write(store.Server{Name: n.cfg.Name, Genesis: h.genesis, Incarnations: n.incarnations}.Write, func() {
+			n.hold = nil
+			must(n.begin(h.genesis))
+			n.askAll()
+			n.recover()
+			if n.trusted {
+				n.Trust()
+			}
+		})
+	}
+}
+
+func (n *Node) holdAdvice() string {
+	const lost = "If they are lost for good, and this disk is surely the one this server last ran with, restart it with --trust-disk."
+	list := func(ids []roster.ID) string { return strings.Join(n.names(ids), ", ") }
+	switch h := n.hold; {
+	case len(h.strangers) > 0:
+		return fmt.Sprintf("This server's data is of a cluster that has never had %s, which --peers names. It waits to hear that they are not another cluster. "+
+			"Start them, or check this server's peers and data directory.", list(h.strangers))
+	case len(h.outdated) > 0:
+		return fmt.Sprintf("This server's data is from an earlier release, and is left as it is until this release runs on %s too. %s", list(h.outdated), lost)
+	}
+	return "This server is starting."
+}
+
+// OtherRelease notes that a server refused this one's packets for their version.
+func (n *Node) OtherRelease(id roster.ID) {
+	if p := n.peer(id); p != nil {
+		n.setMisfit(p, "runs a release that cannot share a cluster with this one, so a rolling upgrade is refused. "+
+			"Stop every server, then start the new release on all of them.")
+	}
+}
+
+// misfit returns a peer that cannot be in one cluster with this server, or nil.
+func (n *Node) misfit() *peer {
+	if i := slices.IndexFunc(n.peers, func(p *peer) bool { return p.misfit != "" }); i >= 0 {
+		return n.peers[i]
+	}
+	return nil
+}
+
+func (n *Node) setMisfit(p *peer, why string) {
+	if why != "" && why != p.misfit {
+		n.cfg.Log.Error("cannot work with a server", "cause", p.name+" "+why)
+	}
+	p.misfit = why
+}
+
+// refuseClaim stops a server that is a cluster by itself while a working cluster counts its address as a member's.
+// That cluster's clients would come here, and be told that their changes were saved.
+func (n *Node) refuseClaim(foreign *Packet) {
+	if n.genesis == nil || len(n.Roster().Servers) > 1 || foreign.Report == nil {
+		return
+	}
+	if catalog := foreign.Report.of(roster.Catalog); catalog != nil && catalog.Leading {
+		must(fmt.Errorf("this server's data makes it a cluster by itself, but another cluster is running with %s as a member. "+
+			"To rejoin that one, start with an empty directory and its servers in --peers; or else remove this address from it", n.cfg.Name))
+	}
+}
+
+func without(ids []roster.ID, id roster.ID) []roster.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other roster.ID) bool { return other == id })
+}

@@ -1,0 +1,118 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+// damage is something wrong with a stored file, as opposed to a failure to read it.
+type damage struct{ error }
+
+func damaged(format string, args ...any) error { return damage{fmt.Errorf(format, args...)} }
+
+func isDamage(err error) bool {
+	_, ours := errors.AsType[damage](err)
+	// Pebble has no error type for a table of the wrong length.
+	return ours || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
+}
+
+// verify looks for the damage that Pebble would pass over, and changes nothing. It returns the receipts that hold.
+// Tables need no such care: each block has a checksum, and the manifest has their lengths.
+func verify(fs vfs.FS, dir string) (receipts, error) {
+	none := receipts{Files: map[string]receipt{}}
+	names, err := fs.List(dir)
+	if err != nil {
+		return none, err
+	}
+	found, err := pebble.Peek(dir, fs)
+	if err != nil {
+		return none, err
+	}
+	has := func(suffix string) bool { // Pebble's files are numbered, unlike a server.log that someone keeps here
+		return slices.ContainsFunc(names, func(name string) bool { return strings.TrimLeft(name, "0123456789") == suffix })
+	}
+	if !found.Exists && (has(logSuffix) || has(".sst")) {
+		return none, damaged("the marker that names the manifest is missing")
+	}
+	if kept, ok := readReceipts(fs, dir); ok && !later(fs.PathBase(found.OptionsFilename), kept.Options) {
+		for _, name := range slices.Sorted(maps.Keys(kept.Files)) {
+			if err := kept.Files[name].verify(fs, dir, name); err != nil {
+				return none, err
+			}
+		}
+		return kept, nil
+	}
+	if !found.Exists || found.OptionsFilename == "" { // it was never in use
+		return none, nil
+	}
+	if !has(logSuffix) {
+		return none, damaged("its %s file is missing", logSuffix)
+	}
+	return none, verifyManifest(fs, found.ManifestFilename)
+}
+
+// later compares the names of two numbered files.
+func later(a, b string) bool { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) > 0 }
+
+func readReceipts(fs vfs.FS, dir string) (kept receipts, ok bool) {
+	file, err := fs.Open(fs.PathJoin(dir, receiptsFile))
+	if err != nil {
+		return kept, false
+	}
+	defer file.Close()
+	frame, err := store.ReadFrame(file)
+	return kept, err == nil && codec.Unmarshal(frame, &kept) == nil
+}
+
+func (r receipt) verify(fs vfs.FS, dir, name string) error {
+	file, err := fs.Open(fs.PathJoin(dir, name))
+	if errors.Is(err, os.ErrNotExist) {
+		return damaged("%s is missing", name)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := crc32.New(castagnoli)
+	switch size, err := io.CopyN(sum, file, r.Size); {
+	case errors.Is(err, io.EOF):
+		return damaged("%s has %d bytes, but %d were saved in it", name, size, r.Size)
+	case err != nil:
+		return err
+	case sum.Sum32() != r.Sum:
+		return damaged("%s no longer holds what was saved in it", name)
+	}
+	return nil
+}
+
+// verifyManifest wants every record whole.
+func verifyManifest(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for records := record.NewReader(file, 0); err == nil; {
+		var next io.Reader
+		if next, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return damaged("%s has a bad record: %w", fs.PathBase(path), err)
+}

@@ -1,0 +1,163 @@
+// Package clock is one server's reading of the cluster clock. That never steps back, so a step ahead lasts for ever,
+// while lagging is put right by the next step. So it follows the logs, and beyond them only times that several wall clocks have reached.
+package clock
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// settle is how long a wall clock must stand by a jump ahead before it counts. One bad time source can move them all at once.
+	settle = 10 * time.Minute
+	// heardFor is how long another server's reading counts.
+	heardFor = 5 * time.Second
+	// loneWait is how long a server with no peers waits for a caller to tell the time, before it takes its own word.
+	loneWait = 10 * time.Second
+	// wrongBy is how far a wall clock may be from the cluster's without a warning.
+	wrongBy = 10 * time.Second
+)
+
+// offset is how far a wall clock is ahead of this server's monotonic clock.
+type offset = time.Duration
+
+type reading struct {
+	offset offset
+	at     lease.Mono
+}
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	mono    func() lease.Mono
+	wall    func() time.Time
+	log     *slog.Logger
+	cluster *lease.Clock
+	// set means that cluster has been given a time. Until then the earliest wall clock heard of stands in.
+	set, lone atomic.Bool
+
+	mu sync.Mutex
+	// own holds the least offset in this spell of settle, and in the last.
+	own    [2]reading
+	others map[roster.ID]reading
+	called bool
+	wrong  bool
+}
+
+// New returns a Clock that has seen no log and heard nobody.
+func New(mono func() lease.Mono, wall func() time.Time, log *slog.Logger) *Clock {
+	c := &Clock{mono: mono, wall: wall, log: log, cluster: lease.NewClock(0, 0), others: map[roster.ID]reading{}}
+	first := c.read(route.TimeOf(wall()))
+	c.own = [2]reading{first, first}
+	return c
+}
+
+// read dates a reading on its arrival, so a slow message can only make a clock seem behind.
+func (c *Clock) read(wall route.Time) reading {
+	now := c.mono()
+	return reading{wall.Sub(0) - now, now}
+}
+
+func (c *Clock) ownOffset() offset { return min(c.own[0].offset, c.own[1].offset) }
+
+func timeAt(now lease.Mono, o offset) route.Time { return route.Time(0).Add(now + o) }
+
+// Now returns the cluster's time at a reading of the monotonic clock.
+func (c *Clock) Now(now lease.Mono) route.Time {
+	if c.set.Load() {
+		return c.cluster.Now(now)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return timeAt(now, c.offsets()[0])
+}
+
+// Set reports whether a log or a second clock stands behind Now. Until then it is a guess, which nothing should store unasked.
+func (c *Clock) Set() bool { return c.set.Load() }
+
+// Witness makes sure that the clock has reached t, the time of a committed entry or zero.
+func (c *Clock) Witness(t route.Time) {
+	if t != 0 {
+		c.cluster.Witness(c.mono(), t)
+		c.set.Store(true)
+	}
+}
+
+func (c *Clock) believe(o offset) {
+	now := c.mono()
+	c.cluster.Witness(now, timeAt(now, o))
+	c.set.Store(true)
+}
+
+// offsets returns this server's and those that still count, least first.
+func (c *Clock) offsets() []offset {
+	offsets, now := []offset{c.ownOffset()}, c.mono()
+	for _, r := range c.others {
+		if now-r.at < heardFor {
+			offsets = append(offsets, r.offset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+// Wall returns this server's wall clock, less any jump ahead that has yet to settle.
+func (c *Clock) Wall() route.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return timeAt(c.mono(), c.ownOffset())
+}
+
+// Hear takes another server's Wall, and steps to the latest time that a majority, and at least two, have reached.
+func (c *Clock) Hear(from roster.ID, wall route.Time, servers int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.others[from] = c.read(wall)
+	if offsets, needed := c.offsets(), max(2, servers/2+1); len(offsets) >= needed {
+		c.believe(offsets[len(offsets)-needed])
+	}
+}
+
+// Lone reports whether this server has no peers, so that HearCaller is worth calling.
+func (c *Clock) Lone() bool { return c.lone.Load() }
+
+// HearCaller takes a client's or a prober's wall clock as a lone server's second opinion.
+func (c *Clock) HearCaller(wall route.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.called = true
+	c.believe(min(c.ownOffset(), c.read(wall).offset))
+}
+
+// Tend reads the wall clock. Call it at the start, and every second or so.
+func (c *Clock) Tend(lone bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall := route.TimeOf(c.wall())
+	r := c.read(wall)
+	if r.at-c.own[0].at >= settle {
+		c.own = [2]reading{r, c.own[0]}
+	}
+	// The difference between two readings of a right clock is only rounding and delay.
+	if r.offset < c.own[0].offset-wrongBy/10 {
+		c.own[0].offset = r.offset
+	}
+	if c.lone.Store(lone); lone && !c.called && r.at >= loneWait {
+		c.believe(c.ownOffset())
+	}
+	if r.at < loneWait {
+		return
+	}
+	off := wall.Sub(c.cluster.Now(r.at))
+	wrong := c.set.Load() && off.Abs() > wrongBy
+	if wrong && !c.wrong {
+		c.log.Warn("this server's wall clock differs from the cluster's, and is not followed", "ahead", off.Round(time.Second))
+	}
+	c.wrong = wrong
+}

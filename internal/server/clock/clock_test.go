@@ -1,0 +1,122 @@
+package clock
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const day = 24 * time.Hour
+
+var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// machine is a server whose wall clock is off by some amount.
+type machine struct {
+	*Clock
+	now *time.Duration
+	off time.Duration
+}
+
+func start(now *time.Duration, off time.Duration) *machine {
+	m, born := &machine{now: now, off: off}, *now
+	m.Clock = New(func() time.Duration { return *now - born }, func() time.Time { return dawn.Add(*now + m.off) }, slog.New(slog.DiscardHandler))
+	return m
+}
+
+func (m *machine) error() time.Duration { return m.Now(m.mono()).Std().Sub(dawn.Add(*m.now)) }
+
+func exchange(all []*machine) {
+	for i, from := range all {
+		from.Tend(false)
+		for _, to := range all {
+			if to != from {
+				to.Hear(roster.ID(i), from.Wall(), len(all))
+			}
+		}
+	}
+}
+
+func TestAMinorityOfWrongClocksNeverMovesItAhead(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		now, all := new(time.Duration), make([]*machine, rapid.IntRange(2, 7).Draw(t, "servers"))
+		wrong, offs := len(all)/2, rapid.SampledFrom([]time.Duration{-400 * day, -time.Minute, 0, time.Minute, 10 * day})
+		for i := range all {
+			all[i] = start(now, 0)
+		}
+		for range 100 {
+			*now += time.Duration(rapid.IntRange(0, 300_000).Draw(t, "ms")) * time.Millisecond
+			i, j := rapid.IntRange(0, len(all)-1).Draw(t, "i"), rapid.IntRange(0, len(all)-1).Draw(t, "j")
+			var off time.Duration
+			if i < wrong {
+				off = offs.Draw(t, "off")
+			}
+			if all[i].off = off; rapid.Bool().Draw(t, "restart") {
+				all[i] = start(now, off)
+			}
+			all[i].Tend(false)
+			for k, to := range all {
+				if k != i && (k == j || rapid.Bool().Draw(t, "heard")) {
+					to.Hear(roster.ID(i), all[i].Wall(), len(all))
+				}
+			}
+			if slices.ContainsFunc(all, func(m *machine) bool { return m.set.Load() && m.error() > time.Second }) {
+				t.Fatal("a clock is ahead")
+			}
+		}
+	})
+}
+
+func TestAJumpOfEveryWallClockCountsOnlyIfItLasts(t *testing.T) {
+	now := new(time.Duration)
+	all := []*machine{start(now, -day), start(now, -day), start(now, -day)}
+	run := func(off, lasts time.Duration) time.Duration {
+		for _, m := range all {
+			m.off = off
+		}
+		for end := *now + lasts; *now < end; *now += time.Second {
+			exchange(all)
+		}
+		return all[0].error()
+	}
+	if got := run(-day, time.Minute); got != -day {
+		t.Fatalf("it began off by %v", got)
+	}
+	if got := run(0, 2*settle+time.Minute); got != 0 {
+		t.Errorf("after the wall clocks were put right, it is off by %v", got)
+	}
+	if got := max(run(10*day, settle-time.Minute), run(0, 3*settle)); got != 0 {
+		t.Errorf("a passing jump left it off by %v", got)
+	}
+}
+
+func TestALoneServerGoesOnFromItsLogUntilItIsSecondedOrNobodyCalls(t *testing.T) {
+	logged := route.TimeOf(dawn.Add(-day))
+	for name, c := range map[string]struct {
+		own    time.Duration
+		caller *time.Duration
+	}{
+		"both right":   {0, new(time.Duration(0))},
+		"server ahead": {10 * day, new(time.Duration(0))},
+		"caller ahead": {0, new(10 * day)},
+		"nobody calls": {0, nil},
+	} {
+		m := start(new(time.Duration), c.own)
+		m.Witness(logged)
+		if m.Tend(true); m.error() != -day {
+			t.Errorf("%s: it began off by %v", name, m.error())
+		}
+		if c.caller != nil {
+			m.HearCaller(route.TimeOf(dawn.Add(*c.caller)))
+		}
+		*m.now += loneWait
+		if m.Tend(true); m.error() != 0 {
+			t.Errorf("%s: it is off by %v", name, m.error())
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package config
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"time"
+
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server/listsync"
+)
+
+const (
+	retryAfter = time.Second
+	// sendTimeout is long enough for a full table of origins.
+	sendTimeout = 10 * time.Minute
+)
+
+// Server is what a configuration is put in force on.
+type Server interface {
+	listsync.Cluster
+	Ready(context.Context) error
+	SetAlerts(alert.Config) error
+}
+
+// Reloader keeps a running server in step with its file.
+type Reloader struct {
+	Server Server
+	// Started is the file that the server started with, and Load reads it again.
+	Started *File
+	Load    func() (*File, error)
+	// Dir is the server's data directory.
+	Dir string
+	// InForce is told whether all that the file says has taken effect.
+	InForce func(bool)
+	Log     *slog.Logger
+}
+
+// Run sends the lists once the cluster is ready, and reloads at each signal, until ctx ends.
+// A file with any mistake in it changes nothing.
+func (r Reloader) Run(ctx context.Context, unsent []listsync.List, signals <-chan os.Signal) {
+	for good := true; ; {
+		var retry <-chan time.Time
+		if unsent = r.send(ctx, unsent); len(unsent) > 0 {
+			retry = time.After(retryAfter)
+		}
+		r.InForce(good && len(unsent) == 0)
+		select {
+		case <-ctx.Done():
+			return
+		case <-retry:
+		case <-signals:
+			lists, err := r.reload()
+			if good = err == nil; good {
+				unsent = lists
+				r.Log.Info("reloaded the configuration")
+			} else {
+				r.Log.Error("the configuration was not reloaded, and the last one stays", "error", err)
+			}
+		}
+	}
+}
+
+func (r Reloader) reload() ([]listsync.List, error) {
+	f, err := r.Load()
+	if err != nil {
+		return nil, err
+	}
+	lists, err := f.ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	if !maps.Equal(f.Server, r.Started.Server) {
+		r.Log.Warn("the server section has changed, and takes effect only at a restart")
+	}
+	return lists, r.Server.SetAlerts(f.Alerts)
+}
+
+// send returns the lists that are still to be sent. Their order matters, so it stops at the first that fails.
+func (r Reloader) send(ctx context.Context, lists []listsync.List) []listsync.List {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	for ; len(lists) > 0; lists = lists[1:] {
+		changed, err := lists[0].Send(ctx, r.Server, r.Dir)
+		if err != nil {
+			if r.Server.Ready(ctx) == nil { // otherwise the server says itself what it is waiting for
+				r.Log.Error("cannot load a list, and will try again", "list", lists[0].Kind, "error", err)
+			}
+			break
+		}
+		if changed {
+			r.Log.Info("loaded a list", "list", lists[0].Kind, "entries", lists[0].Size)
+		}
+	}
+	return lists
+}

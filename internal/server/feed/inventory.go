@@ -1,0 +1,113 @@
+package feed
+
+import (
+	"iter"
+	"strings"
+	"unicode"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// inventory finds routers and their interfaces under the names by which their own messages call them.
+type inventory struct {
+	// byName has each router under its name in lower case, and under that less its domain unless another shares it.
+	byName    map[string]*router
+	byAddress map[route.Addr]*router
+}
+
+// router holds interfaces by their number.
+type router struct{ ports map[string][]port }
+
+type port struct {
+	portName
+	addr route.Addr
+}
+
+// portName is an interface's name in parts: "gi0/1.100" is of the kind "gi", with the number "0/1" and the unit "100".
+// A name without digits is all number.
+type portName struct{ kind, number, unit string }
+
+func splitName(name string) (n portName) {
+	at := max(strings.IndexFunc(name, unicode.IsDigit), 0)
+	n.kind = strings.Trim(name[:at], " -_")
+	n.number, n.unit, _ = strings.Cut(name[at:], ".")
+	return n
+}
+
+// covers reports whether a message about one interface concerns the other. Either kind may be abbreviated,
+// and an interface takes its units with it.
+func (n portName) covers(o portName) bool {
+	sameKind := n.kind == o.kind || min(len(n.kind), len(o.kind)) >= 2 && (strings.HasPrefix(n.kind, o.kind) || strings.HasPrefix(o.kind, n.kind))
+	return sameKind && (n.unit == o.unit || n.unit == "" || o.unit == "")
+}
+
+func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
+	inv := &inventory{byName: map[string]*router{}, byAddress: map[route.Addr]*router{}}
+	for in := range interfaces {
+		addr, err := route.ParseAddr(in.GetAddress())
+		name := strings.ToLower(in.GetRouter())
+		if err != nil || name == "" {
+			continue
+		}
+		if inv.byName[name] == nil {
+			inv.byName[name] = &router{map[string][]port{}}
+		}
+		r, p := inv.byName[name], port{splitName(strings.ToLower(in.GetName())), addr}
+		if inv.byAddress[addr] = r; p.number != "" {
+			r.ports[p.number] = append(r.ports[p.number], p)
+		}
+	}
+	short := map[string][]*router{}
+	for name, r := range inv.byName {
+		short[hostOf(name)] = append(short[hostOf(name)], r)
+	}
+	for name, routers := range short {
+		if len(routers) == 1 {
+			inv.byName[name] = routers[0]
+		}
+	}
+	return inv
+}
+
+// hostOf drops the domain of a name, and leaves an address as it is.
+func hostOf(name string) string {
+	if host, _, _ := strings.Cut(name, "."); strings.ContainsFunc(host, unicode.IsLetter) {
+		return host
+	}
+	return name
+}
+
+// routerAmong returns the first router that the words name, or nil.
+func (inv *inventory) routerAmong(words []string) *router {
+	for _, word := range words {
+		if addr, err := route.ParseAddr(word); err == nil && inv.byAddress[addr] != nil {
+			return inv.byAddress[addr]
+		}
+		// IOS XR writes "RP/0/RP0/CPU0:name:Jan".
+		for part := range strings.SplitSeq(word, ":") {
+			for _, name := range [...]string{part, hostOf(part)} {
+				if r := inv.byName[name]; r != nil {
+					return r
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// addressesOf returns those of the interfaces that a word names. FRR follows a name with a colon and an address.
+func (r *router) addressesOf(word string) (addrs []route.Addr) {
+	before, _, _ := strings.Cut(word, ":")
+	for _, name := range [...]portName{splitName(word), splitName(before)} {
+		for _, p := range r.ports[name.number] {
+			if name.covers(p.portName) && len(addrs) < mostHops {
+				addrs = append(addrs, p.addr)
+			}
+		}
+		if len(addrs) > 0 {
+			break
+		}
+	}
+	return addrs
+}

@@ -1,0 +1,72 @@
+package lead
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// Pool is what the catalog's leader does between the shards' leaders and its log. It is safe for concurrent use.
+// Brief and Decide are called every DecideEvery, with one entry under way at a time.
+// If an entry is not known to have committed, the Pool must be thrown away.
+type Pool struct {
+	origins atomic.Pointer[asn.Table]
+	mu      sync.Mutex
+	pool    Grouper
+	// broken stays set if a call panics, which may have left pool half changed.
+	broken bool
+}
+
+// NewPool takes over the catalog, to which every entry of earlier pools that will ever commit must have been applied.
+func NewPool(strategy Strategy, shards int, cat *catalog.State, now route.Time) *Pool {
+	p, book := &Pool{}, cat.Events()
+	p.Brief(cat)
+	if strategy != nil {
+		p.pool = strategy.NewGrouper(book.Recent(now), book.LastID())
+		return p
+	}
+	asOf := func(a route.Addr) route.ASN { return p.origins.Load().Of(a) }
+	p.pool = ownPool{pool.New(pool.Config{Shards: shards, ASOf: asOf}, book.Recent(now), book.LastID(), now)}
+	return p
+}
+
+// Brief quickly takes what is new in the catalog, which must be held still.
+func (p *Pool) Brief(cat *catalog.State) { p.origins.Store(cat.Origins()) }
+
+func (p *Pool) with(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.broken {
+		p.broken = true
+		f()
+		p.broken = false
+	}
+}
+
+// Broken reports whether a call has panicked. The Pool then does nothing more, and must be thrown away.
+func (p *Pool) Broken() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.broken
+}
+
+// Exchange answers a shard's leader, or returns nil if the Pool is Broken.
+func (p *Pool) Exchange(now route.Time, r *Report) (news *News) {
+	p.with(func() { news = p.pool.Exchange(now, r) })
+	return news
+}
+
+// Decide returns the entry to log in the pool's term, or nil.
+func (p *Pool) Decide(now route.Time) *catalog.Entry {
+	var events []*event.Event
+	p.with(func() { events = p.pool.Decide(now) })
+	if len(events) == 0 {
+		return nil
+	}
+	return &catalog.Entry{Now: now, Events: events}
+}

@@ -1,0 +1,209 @@
+package lead
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// Prober is what a leader knows of the process that holds a vantage point's lease.
+type Prober struct {
+	// Budget is the probes a second in force, and Sent and Problem are as it last reported them.
+	Budget  int
+	Sent    probe.Spending
+	Problem string
+	// Rival is when another process last asked for the lease and was refused.
+	Rival route.Time
+	// Excused is the last time at which no result could be expected: it was new, paused or without paths.
+	Excused route.Time
+
+	warden  *lease.Warden
+	adopted bool
+	// call is the holder's latest. It takes orders only from the reply to that one.
+	call uint64
+	// want and inHand wait for the planner, and orders for a reply.
+	want    *want
+	inHand  []route.Addr
+	orders  []probe.Order
+	ordered lease.Mono
+}
+
+// ordersKeep is how long orders wait for their prober to call.
+const ordersKeep = time.Second
+
+// Probers returns what is known of the probers that have called in this term. Anyone may call it.
+func (l *Leader) Probers() map[route.VP]Prober {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	all := map[route.VP]Prober{}
+	for vp, p := range l.tray.probers {
+		all[vp] = Prober{Budget: p.Budget, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival, Excused: p.Excused}
+	}
+	return all
+}
+
+// Open starts a round. Each call must have passed Check.
+func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
+	t := &l.tray
+	t.Lock()
+	defer t.Unlock()
+	e := &shard.Entry{Now: now.Time, Decisions: t.decisions}
+	t.decisions = nil
+	var urgent bool
+	e.Watermark, urgent = l.watermark(now)
+	r := &Round{calls: calls, epochs: make([]probe.Epoch, len(calls))}
+	for i, call := range calls {
+		r.epochs[i] = l.admit(now, call, e)
+	}
+	// Even a call that changes nothing waits for an entry: its commit shows that this leader still leads.
+	if len(calls) > 0 || e.Decisions != nil || urgent {
+		r.Entry = e
+	}
+	return r
+}
+
+// Stored passes on what came of a round's entry. The planner's loop must not see the entry applied before this.
+func (l *Leader) Stored(r *Round, out shard.Outcome) {
+	t := &l.tray
+	t.Lock()
+	defer t.Unlock()
+	if len(out.Findings) > 0 {
+		t.findings = append(t.findings, out.Findings)
+	}
+	t.uncommitted = t.uncommitted && r.Entry.Decisions == nil
+}
+
+// Acknowledge returns a reply for each call of a round that has been Stored, and asks the planner for their orders.
+func (l *Leader) Acknowledge(now Now, r *Round) []probe.SyncReply {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	replies := make([]probe.SyncReply, len(r.calls))
+	for i, call := range r.calls {
+		var takes bool
+		if replies[i], takes = l.reply(now, call, r.epochs[i]); takes {
+			r.takers = append(r.takers, i)
+		}
+	}
+	return replies
+}
+
+// Planned reports whether the planner has made the orders that a round asked for.
+func (l *Leader) Planned(r *Round) bool {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	return !slices.ContainsFunc(r.takers, func(i int) bool { return l.tray.probers[r.calls[i].VP].want != nil })
+}
+
+// Deliver adds to a round's replies the orders that are ready.
+func (l *Leader) Deliver(r *Round, replies []probe.SyncReply) {
+	l.tray.Lock()
+	defer l.tray.Unlock()
+	for _, i := range r.takers {
+		p := l.tray.probers[r.calls[i].VP]
+		// An exclusion may have come since they were made.
+		replies[i].Orders, p.orders = slices.DeleteFunc(p.orders, func(o probe.Order) bool { return l.tray.news.rules.Excludes(o.Dest) }), nil
+	}
+}
+
+// admit adds a call's effects to e, and returns the epoch that the caller will hold once e commits.
+func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.Epoch {
+	record := &lease.Record{}
+	if vp := l.state.VP(call.VP); vp != nil {
+		record = &vp.Lease
+	}
+	p := l.tray.probers[call.VP]
+	if p == nil {
+		p = &Prober{warden: lease.NewWarden(call.VP, record, l.since)}
+		l.tray.probers[call.VP] = p
+	}
+	epoch, grant := p.warden.Ask(now.Mono, now.Time, call.Process)
+	if grant != nil {
+		e.Grants, p.call = append(e.Grants, *grant), 0
+	}
+	// Results are stored whoever holds the lease now: they were measured under it.
+	for _, b := range call.Batches {
+		if !record.Has(b.ID()) {
+			e.Saves = append(e.Saves, shard.Save{VP: call.VP, Batch: b})
+		}
+	}
+	if epoch == 0 {
+		p.Rival = now.Time
+		return 0
+	}
+	p.call = max(p.call, call.Call)
+	// If all servers were down and their wall clocks are behind, only the probers know how much time has passed.
+	// Theirs cannot step back, so it would stand still until ours caught up.
+	if !p.adopted && call.Epoch == epoch && call.Now.Sub(e.Now) > lease.MaxAnchorDelay {
+		e.Now = call.Now
+	}
+	// A call may have waited long in a socket, so it vouches only for the moment when it was made,
+	// and only once the prober has set its clock by this leader's.
+	if call.Now != 0 && call.Term == l.cfg.Term && call.Measuring() {
+		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, e.Now)})
+	}
+	return epoch
+}
+
+// reply also reports whether the caller may be given orders.
+func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (probe.SyncReply, bool) {
+	r := probe.SyncReply{Nonce: call.Process.Nonce, Call: call.Call, Term: l.cfg.Term, Now: now.Time}
+	vp := l.state.VP(call.VP)
+	for _, b := range call.Batches {
+		if vp.Lease.Has(b.ID()) {
+			r.Acked = append(r.Acked, b.ID())
+		}
+	}
+	// A later call of the same round may have taken the lease over.
+	// Without a lease a prober stops at once, and its results are still saved.
+	if epoch == 0 || epoch != vp.Lease.Epoch || l.adrift(now) {
+		return r, false
+	}
+	r.Epoch = epoch
+	policy := l.tray.news.rules.Policy(call.VP, l.cfg.Budget)
+	if call.Epoch != epoch || call.PolicyVersion < policy.Version {
+		r.Policy = &policy
+	}
+	p := l.tray.probers[call.VP]
+	if call.Call < p.call {
+		return r, false
+	}
+	p.Budget, p.Sent, p.Problem = policy.Allowance(call.Limit), call.Sent, cmp.Or(call.Problem, call.Warning)
+	if policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
+		p.Excused = now.Time
+	}
+
+	// Plan only on everything that the prober has measured, and knowing everything that it is about to.
+	// Having seen this term, it takes no more orders from an earlier leader.
+	if !p.adopted && call.Term == l.cfg.Term && call.InHand != nil && !call.More {
+		p.adopted, p.inHand = true, call.InHand.Dests
+	}
+	r.WantInHand = !p.adopted
+	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
+		return r, false
+	}
+	l.ask(now, p, want{vp, p.Budget, call.Backlog})
+	return r, true
+}
+
+// ask has the planner top up a prober's work, counting the orders that it is about to be given.
+func (l *Leader) ask(now Now, p *Prober, w want) {
+	if now.Mono-p.ordered > ordersKeep {
+		p.orders = nil
+	}
+	for _, o := range p.orders {
+		if o.Purpose == probe.Watch {
+			w.backlog.Watch += o.Cost()
+		} else {
+			w.backlog.Other += o.Cost()
+		}
+	}
+	if p.want == nil {
+		l.tray.hungry = append(l.tray.hungry, p)
+	}
+	p.want = &w
+}

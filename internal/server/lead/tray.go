@@ -1,0 +1,86 @@
+package lead
+
+import (
+	"sync"
+
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// tray is all that the two loops share. It is never locked while the planner runs.
+type tray struct {
+	sync.Mutex
+	news    news
+	probers map[route.VP]*Prober
+
+	// findings and hungry wait for the planner: what each entry stored, and the probers that asked for orders.
+	findings [][]shard.Finding
+	hungry   []*Prober
+	// decisions wait for a round. The planner is not asked again while any are uncommitted, since it reads them back.
+	decisions   *shard.Decisions
+	uncommitted bool
+	work        uint64
+	// decidedUpTo is the version of the events that the planner knew at its latest decision, and revised their latest Revised.
+	decidedUpTo, revised uint64
+}
+
+// news is what Brief took from the catalog.
+type news struct {
+	rules   *catalog.Rules
+	origins *asn.Table
+	weights *catalog.Weights
+	hints   []catalog.Hint
+	// events holds those that the planner has not had.
+	events []*event.Event
+	// version is that of the book of events, and current when all this was last known to be up to date.
+	version uint64
+	current lease.Mono
+}
+
+func (t *tray) with(f func()) {
+	t.Lock()
+	defer t.Unlock()
+	f()
+}
+
+// forgetPlanner drops what waits for the planner, so that another is told everything afresh. The tray must be locked.
+func (t *tray) forgetPlanner() {
+	t.findings, t.hungry, t.news.events, t.news.version = nil, nil, nil, 0
+	for _, p := range t.probers {
+		p.adopted, p.want, p.inHand, p.orders = false, nil, nil, nil
+	}
+}
+
+// Brief quickly takes what is new in the local replica of the catalog, which must be held still. Either loop may call it.
+func (l *Leader) Brief(cat *catalog.State) {
+	t := &l.tray
+	t.Lock()
+	defer t.Unlock()
+	if l.cfg.CatalogCurrent != nil {
+		t.news.current = l.cfg.CatalogCurrent()
+	}
+	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
+	if book := cat.Events(); book.Version() > t.news.version {
+		t.news.events = append(t.news.events, book.Since(t.news.version)...)
+		t.news.version = book.Version()
+	}
+}
+
+// adrift reports whether what Brief took is too old to probe by. The tray must be locked.
+func (l *Leader) adrift(now Now) bool {
+	return l.cfg.CatalogCurrent != nil && now.Mono-l.tray.news.current > AdriftAfter
+}
+
+// watermark returns the one for the next entry, or nil if the log has it, and whether it is worth an entry of its own.
+// The tray must be locked.
+func (l *Leader) watermark(now Now) (mark *shard.Watermark, urgent bool) {
+	mark, last := &shard.Watermark{Events: l.tray.decidedUpTo, Adrift: l.adrift(now)}, l.state.Watermark()
+	if last != nil && *last == *mark {
+		return nil, false
+	}
+	return mark, last == nil || last.Adrift != mark.Adrift || last.Events < l.tray.revised
+}

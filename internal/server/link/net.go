@@ -1,0 +1,89 @@
+// Package link is how Changewatch's processes call a server: the one place where connections are made,
+// and the calls that are not part of the public API.
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// syncBuffer lets most of a prober's calls leave in one write.
+const syncBuffer = 16 << 10
+
+// DialFunc opens a connection, as net.Dialer.DialContext does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Net makes HTTP requests to servers.
+type Net struct {
+	*http.Client
+	scheme string
+	// Way, if set, returns what to put before a path where a server's own address will not do.
+	// Its context ends when calls under way will get no answer.
+	Way func(server string) (relay string, open context.Context)
+	// Calling, if set, is told of each Method that is called.
+	Calling func(method string)
+}
+
+// ClockHeader holds the caller's wall clock, in Unix milliseconds. A server with no peers has nobody else to ask.
+const ClockHeader = "Changewatch-Clock"
+
+// New returns a Net that uses TLS unless config is nil, and the system's network unless dial is set.
+func New(config *tls.Config, dial DialFunc) *Net {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: 3 * time.Second}).DialContext
+	}
+	t := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true}
+	if config == nil {
+		return &Net{scheme: "http://", Client: &http.Client{Transport: t}}
+	}
+	// In HTTP/1 each call under way needs a connection, and one that is given up loses it. With TLS, a busy client
+	// then spends its time on handshakes, gives up more calls, and never recovers.
+	t.TLSClientConfig, t.TLSHandshakeTimeout = config.Clone(), 5*time.Second
+	syncs := &http.Transport{DialContext: dial, IdleConnTimeout: time.Minute, DisableCompression: true, WriteBufferSize: syncBuffer}
+	syncs.TLSClientConfig, syncs.TLSHandshakeTimeout = config.Clone(), t.TLSHandshakeTimeout
+	syncs.TLSClientConfig.NextProtos = nil
+	t.ForceAttemptHTTP2, t.MaxConnsPerHost = true, 32
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 3 * time.Second} // ends one that a partition left hanging
+	return &Net{scheme: "https://", Client: &http.Client{Transport: transports{t, syncs}}}
+}
+
+// transports keeps Sync in HTTP/1, which costs both ends far less. A prober makes one at a time, and seldom gives it up.
+type transports struct{ calls, syncs *http.Transport }
+
+func (t transports) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Path == string(Sync) {
+		return t.syncs.RoundTrip(req)
+	}
+	return t.calls.RoundTrip(req)
+}
+
+func (t transports) CloseIdleConnections() {
+	t.calls.CloseIdleConnections()
+	t.syncs.CloseIdleConnections()
+}
+
+// Do makes a request. It names the mistake of speaking plain HTTP to a server that has a key.
+func (n *Net) Do(req *http.Request) (*http.Response, error) {
+	req.Header.Set(ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+	res, err := n.Client.Do(req)
+	// Go's TLS listener answers so, and nothing else here speaks HTTP/1.0.
+	if err == nil && res.StatusCode == http.StatusBadRequest && res.Proto == "HTTP/1.0" {
+		_ = res.Body.Close()
+		return nil, connect.NewError(connect.CodeUnauthenticated,
+			fmt.Errorf("%s needs TLS and credentials: a client's token, or a prober's join token", req.URL.Host))
+	}
+	return res, err
+}
+
+// URL returns the address of a path at a server, which is given as host:port.
+func (n *Net) URL(server, path string) string { return n.scheme + server + path }
+
+// QuorumPath answers a GET with 200 if the server is in touch with a quorum, and with 503 if not.
+const QuorumPath = "/quorumz"

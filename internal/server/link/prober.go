@@ -1,0 +1,122 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// The calls of a prober. Sync goes to the leader of its shard. Leader asks any server who that is, if it knows.
+const (
+	Sync   Method[probe.SyncRequest, probe.SyncReply] = "/prober/v1/Sync"
+	Leader Method[route.VP, string]                   = "/prober/v1/Leader"
+)
+
+const (
+	// doubtAfter is how often a prober that waits for a reply asks whether its server still leads.
+	doubtAfter  = 400 * time.Millisecond
+	doubtAtLast = time.Second
+	// syncTimeout ends the wait even if it does. It is shorter than a lease.
+	syncTimeout = 6 * time.Second
+	// polled is how many servers it asks. If every prober kept a connection to each, a slow cluster would get slower.
+	polled = 2
+)
+
+// Prober is a prober's line to whichever server leads its shard. It is not safe for concurrent use.
+type Prober struct {
+	net     *Net
+	servers []string
+	turn    int
+	server  string
+	// silent is the last server that gave no answer at all. It is not tried again unless another names it, or a call succeeds.
+	silent string
+	// took is how long the last reply took.
+	took time.Duration
+}
+
+// NewProber starts with the first of servers, of which there must be at least one.
+func NewProber(servers []string, n *Net) *Prober {
+	return &Prober{net: n, servers: servers, server: servers[0]}
+}
+
+// Sync makes one attempt. After an error, the next one goes to the leader that was named, or else the next server.
+func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	asked, vp, began := p.server, req.VP, time.Now()
+	// A leader that is known to be slow is not doubted for being so again, until it could have been replaced.
+	doubt := time.AfterFunc(min(max(doubtAfter, 2*p.took), doubtAtLast), func() {
+		leader := asked
+		for leader == asked && ctx.Err() == nil {
+			leader = p.poll(ctx, asked, vp)
+		}
+		giveUp(NotLeader(leader))
+	})
+	defer doubt.Stop()
+	reply, err := Sync.Call(ctx, p.net, asked, req)
+	if p.took = 0; err == nil {
+		p.took, p.silent = time.Since(began), ""
+		return reply, nil
+	}
+	if ctx.Err() != nil {
+		p.silent = asked
+	}
+	if p.server = cmp.Or(leaderIn(err), leaderIn(context.Cause(ctx))); p.server == "" {
+		p.server = p.after(asked)
+	}
+	return nil, fmt.Errorf("%s: %w", asked, err)
+}
+
+// neighbours returns the few configured servers that follow one.
+func (p *Prober) neighbours(server string) []string {
+	i := slices.Index(p.servers, server)
+	others := slices.Concat(p.servers[i+1:], p.servers[:max(i, 0)])
+	return others[:min(polled, len(others))]
+}
+
+// poll asks the neighbours who leads, and returns "" if those that answer know of nobody. It takes doubtAfter unless the
+// leader has changed. A timeout alone cannot tell a paused leader from a busy one, and giving up on a busy one
+// loses its reply and sends it the same results again. So silence is no reason to.
+func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) string {
+	round, cancel := context.WithTimeout(ctx, doubtAfter)
+	defer cancel()
+	answers := make(chan string, polled)
+	for _, server := range p.neighbours(leader) {
+		go func() {
+			if name, err := Leader.Call(round, p.net, server, &vp); err == nil {
+				answers <- *name
+			}
+		}()
+	}
+	for answered, confirmed := false, false; ; {
+		select {
+		case named := <-answers:
+			if named != leader && named != "" {
+				return named
+			}
+			answered, confirmed = true, confirmed || named == leader
+		case <-round.Done():
+			if answered && !confirmed {
+				return ""
+			}
+			return leader
+		}
+	}
+}
+
+// after takes the configured servers in turn, passing over the one that has just failed.
+func (p *Prober) after(failed string) string {
+	for range p.servers {
+		if p.turn = (p.turn + 1) % len(p.servers); p.servers[p.turn] != failed && (p.servers[p.turn] != p.silent || len(p.servers) < 3) {
+			break
+		}
+	}
+	return p.servers[p.turn]
+}

@@ -1,0 +1,294 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// choice says which paths a request is about. Zones goes with neither Event nor Through.
+type choice struct {
+	Event   *event.Event
+	Zones   *shard.ZoneRule
+	Through []route.Addr
+	At      route.Time
+	States  []ledger.State
+	Filter  filter
+	Only    map[route.VP][]route.Addr
+	OneIn   uint32
+}
+
+// accounted reports whether the paths have states.
+func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
+
+func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
+	c.At, c.OneIn = instant(req.GetAt()), req.GetOneIn()
+	accounted := req.GetEventId() != 0 || req.GetZonesOf() != nil
+	switch {
+	case req.GetZonesOf() != nil && (req.GetEventId() != 0 || req.GetThrough() != ""), accounted && c.At != 0:
+		return c, invalid("ask for the paths of an event, those of a change's zones, or those at a time, but not two of these; and a change's zones take no hop")
+	case !accounted && len(req.GetStates()) > 0:
+		return c, invalid("paths have states only in an event, or in the zones of a change")
+	case req.GetZonesOf() != nil && req.GetUnreachable():
+		return c, invalid("the paths of a change's zones have no new routes by which to find the unreachable ones")
+	case len(req.GetOnly()) > largestPage:
+		return c, invalid("at most %d paths can be named, not %d", largestPage, len(req.GetOnly()))
+	}
+	if c.Filter, err = parseFilter(req.GetFilter()); err != nil {
+		return c, err
+	}
+	if c.States, err = parseStates(req.GetStates()); err != nil {
+		return c, err
+	}
+	if c.Only, err = parseOnly(req.GetOnly()); err != nil {
+		return c, err
+	}
+	switch {
+	case req.GetEventId() != 0:
+		e, err := a.findEvent(req.GetEventId(), req.GetRound())
+		if err != nil {
+			return c, err
+		}
+		c.Event = new(*e)
+		c.Event.Evidence = nil // only the pool reads it, and a choice may be forwarded
+	case req.GetZonesOf() != nil:
+		c.Zones, err = askPath(a, ruleOp, req.GetZonesOf(), pathQuestion{To: instant(req.GetZonesOf().GetAt())})
+	}
+	if err == nil && req.GetThrough() != "" {
+		c.Through, err = parseHops(req.GetThrough(), c.Filter.VP)
+	}
+	return c, err
+}
+
+func parseHops(list string, vp route.VP) (hops []route.Addr, err error) {
+	for text := range strings.SplitSeq(list, ",") {
+		hop, err := wire.ParseAddr(text)
+		if err != nil {
+			return nil, invalid("%w", err)
+		}
+		if hop.Local() && vp == "" {
+			return nil, invalid("%s is a private address, and may be another router at each vantage point: name one", hop)
+		}
+		hops = append(hops, hop)
+	}
+	return hops, nil
+}
+
+func parseOnly(keys []*api.PathKey) (map[route.VP][]route.Addr, error) {
+	only := map[route.VP][]route.Addr{}
+	for _, key := range keys {
+		p, err := ParsePath(key.GetVantagePoint(), key.GetDestination())
+		if err != nil {
+			return nil, err
+		}
+		only[p.VP] = append(only[p.VP], p.Dest)
+	}
+	return only, nil
+}
+
+var ruleOp = pathOp("rule", func(p heldPath, q *pathQuestion) (*shard.ZoneRule, error) {
+	rule, ok, err := p.state.ZoneRule(p.vp, p.dest, q.To)
+	if err == nil && !ok {
+		return nil, notFound("the history of %q to %s has no row measured at %s", q.VP, q.Dest, q.To.Std().Format(time.RFC3339Nano))
+	}
+	if err != nil {
+		return nil, err
+	}
+	e, err := p.resolve(rule.Event)
+	if e != nil {
+		rule.Event = e.ID
+	}
+	return &rule, err
+})
+
+// chooser applies a choice to one shard.
+type chooser struct {
+	*read
+	*choice
+	dests destSet
+	// patient is set for work that should give way to all else.
+	patient bool
+	// closed is the event's ledger once it can no longer change. It may have taken long to read.
+	closed *shard.EventLedger
+	// zones holds the account of each vantage point that has been chosen from, by its index.
+	zones map[int]*ledger.Account
+}
+
+func (r *read) chooser(c *choice) (*chooser, error) {
+	dests, err := r.matching(c.Filter)
+	return &chooser{read: r, choice: c, dests: dests, zones: map[int]*ledger.Account{}}, err
+}
+
+func (c *chooser) ledger(s *shard.State) (*shard.EventLedger, error) {
+	if c.closed != nil {
+		return c.closed, nil
+	}
+	l, err := ledgerOf(s, roundOf(c.Event), s.Summary)
+	if l != nil && l.Closed {
+		c.closed = l
+	}
+	return l, err
+}
+
+// ledgerOf returns a shard's ledger of an event's round, or nil. It uses fromRows only if the round is over.
+func ledgerOf(s *shard.State, of round, fromRows func(event.ID, int) (*shard.EventLedger, error)) (*shard.EventLedger, error) {
+	switch l := s.Event(of.ID); {
+	case l != nil && l.Round == of.Number && !l.Closed:
+		return l, nil
+	case l == nil && of.Status.Live(), l != nil && l.Round < of.Number:
+		return nil, nil
+	}
+	return fromRows(of.ID, of.Number)
+}
+
+// openDetours makes a closed round's detours ready for use, which is too slow to do while the shard is held.
+func (c *chooser) openDetours() error {
+	var open func() (*detour.Book, error)
+	err := c.hold(func(s *shard.State) error {
+		l, err := c.ledger(s)
+		if l != nil {
+			open, err = s.Detours(l)
+		}
+		return err
+	})
+	if open != nil {
+		_, err = open()
+	}
+	return err
+}
+
+// account returns the states of the paths that were chosen from a vantage point.
+func (c *chooser) account(s *shard.State, vp *shard.VantagePoint) (*ledger.Account, error) {
+	if c.Event == nil {
+		return c.zones[vp.Index], nil
+	}
+	l, err := c.ledger(s)
+	if err != nil {
+		return nil, err
+	}
+	return s.Account(l, vp)
+}
+
+// choose returns the chosen paths of one vantage point. The caller owns the result.
+func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
+	var named destSet
+	var past rewind
+	err = c.step(func(s *shard.State) error {
+		vp := s.VPs()[index]
+		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() {
+			paths = roaring.New()
+			return nil
+		}
+		paths, past, err = c.latest(s, vp)
+		return err
+	})
+	if err == nil {
+		err = c.rewind(index, paths, past)
+	}
+	if err == nil && c.Zones != nil && past.at != 0 {
+		err = c.step(func(s *shard.State) (err error) {
+			c.zones[index], err = s.AccountFor(s.VPs()[index], *c.Zones, paths)
+			paths = c.zones[index].In(c.States...)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.sample(index, named.narrow(c.dests.narrow(paths))), nil
+}
+
+// sample keeps the paths whose hash is lowest, so that the sample of a growing set changes little.
+func (c *chooser) sample(vp int, paths *roaring.Bitmap) *roaring.Bitmap {
+	if c.OneIn <= 1 {
+		return paths
+	}
+	kept, below, salt := roaring.New(), math.MaxUint64/uint64(c.OneIn), uint64(c.index)<<48|uint64(vp)<<32
+	paths.Iterate(func(d uint32) bool {
+		x := (salt | uint64(d) + 1) * 0x9e3779b97f4a7c15
+		if (x^x>>32)*0xd6e8feb86659fd93 < below {
+			kept.Add(d)
+		}
+		return true
+	})
+	return kept
+}
+
+func (c *chooser) named(s *shard.State, vp *shard.VantagePoint) destSet {
+	if len(c.Only) == 0 {
+		return destSet{}
+	}
+	set := roaring.New()
+	for _, addr := range c.Only[vp.Name] {
+		if d, ok := s.Table().DestOf(addr); ok {
+			set.Add(uint32(d))
+		}
+	}
+	return destSet{set}
+}
+
+// rewind is what it takes to turn a choice made by the latest routes into one made by those of a past time.
+type rewind struct {
+	at route.Time
+	// unsure paths belong if they had a route then, and it crossed one of hops, unless that is nil.
+	unsure []routeset.Dest
+	hops   []route.Addr
+}
+
+// latest chooses by what is in memory.
+func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring.Bitmap, past rewind, err error) {
+	switch {
+	case c.Event != nil:
+		account, err := c.account(s, vp)
+		return account.In(c.States...), past, err
+	case c.Zones != nil:
+		past = rewind{at: c.Zones.At - 1, hops: c.Zones.Hops(vp)}
+	case len(c.Through) > 0 && c.At != 0:
+		past = rewind{at: c.At, hops: c.Through}
+	case len(c.Through) > 0:
+		paths = vp.Routes.Through(c.Through[0])
+		for _, hop := range c.Through[1:] {
+			paths.Or(vp.Routes.Through(hop))
+		}
+		return paths, past, nil
+	case c.At != 0:
+		return roaring.AndNot(vp.Routes.Tracked(), vp.Routes.Unrouted()), rewind{at: c.At, unsure: vp.Routes.MeasuredAfter(c.At)}, nil
+	default:
+		return vp.Routes.Tracked().Clone(), past, nil
+	}
+	paths, past.unsure = vp.Crossing(past.at, past.hops...)
+	return paths, past, nil
+}
+
+func (c *chooser) rewind(index int, paths *roaring.Bitmap, past rewind) error {
+	paths.AndNot(routeset.Bitmap(past.unsure))
+	for dests := range slices.Chunk(past.unsure, pathsAtOnce) {
+		err := c.step(func(s *shard.State) error {
+			return s.RoutesAt(s.VPs()[index], dests, past.at, func(d routeset.Dest, then route.Trace) {
+				if past.hops == nil || slices.ContainsFunc(past.hops, then.Route.Crosses) {
+					paths.Add(uint32(d))
+				}
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *choice) crosses(r route.Route) bool {
+	return len(c.Through) == 0 || slices.ContainsFunc(c.Through, r.Crosses)
+}

@@ -1,0 +1,119 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// shown reports whether clients may hear of an event.
+func shown(e *event.Event) bool { return e != nil && e.Opened != 0 }
+
+// follow returns the event that an id leads to, as last shown, or nil. A merge takes only the round in which it happens:
+// an event keeps its earlier rounds, which are the answer if earlier says so, or if what it joined is not shown.
+func follow(c *catalog.State, id event.ID, earlier func(own *event.Event) bool) (*event.Event, error) {
+	own, err := c.Event(id)
+	kept := lastShown(own)
+	if own == nil || own.Status != event.Merged || kept != nil && earlier(own) {
+		return kept, err
+	}
+	joined, err := follow(c, own.Into, func(*event.Event) bool { return false })
+	return cmp.Or(joined, kept), err
+}
+
+// findEvent returns an event as it was in a round or, if that is zero, in the last that was shown.
+func (a *answer) findEvent(id uint64, round uint32) (e *event.Event, err error) {
+	earlier := func(own *event.Event) bool { return round != 0 && int(round) < own.Round || !shown(own) }
+	if failed := a.catalog(func(c *catalog.State) { e, err = follow(c, event.ID(id), earlier) }); failed != nil || err != nil {
+		return nil, cmp.Or(failed, err)
+	}
+	if e == nil {
+		return nil, notFound("there is no event %d", id)
+	}
+	if e = inRound(e, cmp.Or(int(round), e.Round)); e == nil {
+		return nil, notFound("event %d has no round %d", id, round)
+	}
+	return e, nil
+}
+
+func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
+	out := &api.Event{
+		Id: uint64(e.ID), Status: api.EventStatus(e.Status), Round: uint32(e.Round), MergedInto: uint64(e.Into),
+		FirstSeen: wire.Stamp(e.FirstSeen), BeganAt: wire.Stamp(e.Began), OpenedAt: wire.Stamp(e.Opened), ClosedAt: wire.Stamp(e.Closed),
+		Background: e.Background, Suspects: suspects(e.Suspects, origins),
+	}
+	if c := e.Cause; c.Kind != event.UnknownCause {
+		out.Cause = &api.Cause{Kind: api.CauseKind(c.Kind), Ends: suspects(c.Ends, origins)}
+		for _, as := range c.ASes {
+			out.Cause.Asns = append(out.Cause.Asns, uint32(as))
+		}
+	}
+	for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
+		if r, _ := e.RoundOf(number); r.Opened != 0 {
+			out.Rounds = append(out.Rounds, &api.Round{Number: uint32(number), BeganAt: wire.Stamp(r.Began), ClosedAt: wire.Stamp(r.Closed)})
+		}
+	}
+	return out
+}
+
+func suspects(addrs []route.Addr, origins *asn.Table) (out []*api.Suspect) {
+	for _, addr := range addrs {
+		out = append(out, &api.Suspect{Address: addr.String(), Asn: uint32(origins.Of(addr))})
+	}
+	return out
+}
+
+// GetEvent returns one event.
+func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.GetEventResponse, error) {
+	a := s.begin(ctx)
+	f, err := parseFilter(req.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	e, err := a.findEvent(req.GetId(), req.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	count := a.sums
+	if req.GetTop() > 0 { // totals that were pushed a moment ago would not agree with the ranking
+		count = a.gather
+	}
+	sums, err := count([]*event.Event{e}, f)
+	if err != nil {
+		return nil, err
+	}
+	first := e.Example
+	res := &api.GetEventResponse{Event: eventMessage(e, a.origins()), Example: &api.Change{
+		VantagePoint: string(first.VP), Destination: first.Dest.String(), Fate: api.Fate_FATE_IN_EVENT, EventId: uint64(e.ID), OwnFlow: true,
+		Route: wire.Route(route.Trace{Route: first.New, At: first.At}), Previous: wire.Route(route.Trace{Route: first.Old}),
+		Zones: wire.Zones(route.Diff(first.Old, first.New)),
+	}}
+	res.Event.Tally = tallyMessage(sums[0])
+	if uint64(e.ID) != req.GetId() {
+		res.MergedFrom = req.GetId()
+	}
+	if req.GetEffect() {
+		if err := a.countRounds([]*event.Event{e}, []*api.Event{res.Event}, search{filter: f}); err != nil {
+			return nil, err
+		}
+	}
+	// A lead that was added a moment ago is not yet one that the event accounts for.
+	for _, lead := range e.Leads[:len(e.Leads)-sums[0].Unfollowed] {
+		if lead.Only == "" {
+			res.Leads = append(res.Leads, lead.Hop.String())
+		}
+	}
+	if req.GetTop() > 0 {
+		if err := a.rank(e, f, int(req.GetTop()), res); err != nil {
+			return nil, err
+		}
+	}
+	res.AsOf = a.asOf()
+	return res, nil
+}

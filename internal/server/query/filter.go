@@ -1,0 +1,96 @@
+package query
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// filter picks paths by their ends.
+type filter struct {
+	VP     route.VP
+	Prefix netip.Prefix
+	AS     route.ASN
+	Labels map[string]string
+}
+
+func parseFilter(f *api.PathFilter) (filter, error) {
+	out := filter{VP: route.VP(f.GetVantagePoint()), AS: route.ASN(f.GetAsn()), Labels: f.GetLabels()}
+	if f.GetPrefix() != "" {
+		var err error
+		if out.Prefix, err = wire.ParsePrefix(f.GetPrefix()); err != nil {
+			return out, invalid("%w", err)
+		}
+	}
+	return out, nil
+}
+
+func (f filter) anyDest() bool { return !f.Prefix.IsValid() && f.AS == 0 && len(f.Labels) == 0 }
+
+func (f filter) empty() bool { return f.VP == "" && f.anyDest() }
+
+func (f filter) matches(c *catalog.State, dest route.Addr) bool {
+	if f.Prefix.IsValid() && !f.Prefix.Contains(dest.IP()) || f.AS != 0 && c.Origins().Of(dest) != f.AS {
+		return false
+	}
+	return wire.HasLabels(c.Labels(dest), f.Labels)
+}
+
+// destSet is the destinations that a filter lets through. Nil stands for all.
+type destSet struct{ *roaring.Bitmap }
+
+// narrow removes from paths those that the set lacks.
+func (s destSet) narrow(paths *roaring.Bitmap) *roaring.Bitmap {
+	if s.Bitmap != nil {
+		paths.And(s.Bitmap)
+	}
+	return paths
+}
+
+// destsAtOnce is how many destinations are looked up in one hold of the catalog.
+const destsAtOnce = 8192
+
+// eachDestFrom visits the shard's destinations from a number on, with the catalog held still, a few at a time.
+func (r *read) eachDestFrom(first int, visit func(c *catalog.State, d routeset.Dest, addr route.Addr)) error {
+	var addrs []route.Addr
+	err := r.hold(func(s *shard.State) error {
+		_, addrs = s.Table().Numbered()
+		return nil
+	})
+	for lo := first; lo < len(addrs) && err == nil; lo += destsAtOnce {
+		err = r.work(func() error {
+			r.store.Catalog(func(c *catalog.State) {
+				for d := lo; d < min(lo+destsAtOnce, len(addrs)); d++ {
+					visit(c, routeset.Dest(d), addrs[d])
+				}
+			})
+			return nil
+		})
+	}
+	return err
+}
+
+func parseStates(states []api.PathState) ([]ledger.State, error) {
+	var out []ledger.State
+	for _, s := range states {
+		if api.Name(s) == "" {
+			return nil, invalid("%d is not a path state", s)
+		}
+		out = append(out, ledger.State(s))
+	}
+	return out, nil
+}
+
+// wanted reports whether a state is among those asked for. Asking for none asks for all.
+func wanted(states []ledger.State, s ledger.State) bool {
+	return s != ledger.None && (len(states) == 0 || slices.Contains(states, s))
+}

@@ -1,0 +1,125 @@
+package query_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+const manyShards, servers = 24, 3
+
+// member is one of several servers, each with its own shards.
+type member struct {
+	query.Still
+	number int
+	calls  *atomic.Int64
+	// misled makes it believe that one server has all the shards that it lacks.
+	misled bool
+}
+
+func (m member) FreshShard(ctx context.Context, index int) (route.Time, error) {
+	if index%servers != m.number {
+		return 0, query.ErrElsewhere
+	}
+	return m.Still.FreshShard(ctx, index)
+}
+
+func (m member) Remote(index int) string {
+	switch {
+	case index%servers == m.number:
+		return ""
+	case m.misled:
+		return "one"
+	}
+	return fmt.Sprint(index % servers)
+}
+
+func (m member) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	m.calls.Add(1)
+	m.number = call.Parts[0].Shard % servers
+	return query.New(m).Answer(ctx, call)
+}
+
+// uneven has no path through west in its first shards, then a few in most and many in some, and one through east in its last.
+func uneven() query.Still {
+	still := query.Still{Cat: catalog.New(), Clock: func() route.Time { return start }}
+	for index := range manyShards {
+		state, rows := shard.NewInMemory()
+		e := shard.Entry{Now: start}
+		for i := range []int{0, 0, 2, 0, 7, 1, 300, 3}[index%8] + 1 {
+			core := west
+			if i == 0 && index == manyShards-1 {
+				core = east
+			} else if i == 0 {
+				core = bypass
+			}
+			e.Records = append(e.Records, route.Record{VP: vpName(index), Dest: dest(i), Trace: route.Trace{Route: via(core, i), At: start.Add(-time.Hour)}})
+		}
+		state.Do(&e, rows)
+		still.States = append(still.States, state)
+	}
+	return still
+}
+
+func TestPagesAreTheSameWhereverTheShardsAre(t *testing.T) {
+	still := uneven()
+	for _, misled := range []bool{false, true} {
+		whole, spread := query.New(still), query.New(member{Still: still, calls: new(atomic.Int64), misled: misled})
+		for _, size := range []uint32{1, 5, 9, 100, 310, 2000} {
+			req, listed := &api.ListPathsRequest{Through: west.String(), Routes: true, PageSize: size}, 0
+			for more := true; more; more = req.PageToken != "" {
+				want, got := must(whole.ListPaths(t.Context(), req)), must(spread.ListPaths(t.Context(), req))
+				if !proto.Equal(got, want) {
+					t.Fatalf("pages of %d, after %d paths:\n%v\nwant\n%v", size, listed, got, want)
+				}
+				req.PageToken, listed = got.GetNextPageToken(), listed+len(got.GetPaths())
+			}
+			if counted := must(spread.CountPaths(t.Context(), req)).GetPaths(); listed != 939 || counted != 939 {
+				t.Errorf("listed %d and counted %d of 939 paths", listed, counted)
+			}
+		}
+	}
+}
+
+func TestAQuestionToEveryShardTakesOneCallToEachServer(t *testing.T) {
+	m := member{Still: uneven(), calls: new(atomic.Int64)}
+	s, req := query.New(m), &api.ListPathsRequest{Through: east.String()}
+	if n := must(s.CountPaths(t.Context(), req)).GetPaths(); n != 1 || m.calls.Swap(0) != servers-1 {
+		t.Errorf("counted %d paths, and not in %d calls", n, servers-1)
+	}
+	if n := len(must(s.ListPaths(t.Context(), req)).GetPaths()); n != 1 || m.calls.Load() != servers-1 {
+		t.Errorf("listed %d paths in %d calls", n, m.calls.Load())
+	}
+}
+
+// counting counts the holds of shards.
+type counting struct {
+	query.Still
+	holds *atomic.Int64
+}
+
+func (s counting) Shard(index int, read func(*shard.State) error) error {
+	s.holds.Add(1)
+	return s.Still.Shard(index, read)
+}
+
+func TestAPageOfEventsHoldsEachShardOnce(t *testing.T) {
+	w, holds := newWorld(t), new(atomic.Int64)
+	w.westFails()
+	w.pass(time.Minute)
+	w.sight(via(east, 1), via(addr("198.51.100.4"), 1), 0)
+	w.pass(2 * time.Second)
+	page := must(query.New(counting{w.still(), holds}).ListEvents(t.Context(), &api.ListEventsRequest{}))
+	want(t, "events", len(page.GetEvents()), 2)
+	want(t, "holds", holds.Load(), shards)
+}

@@ -1,0 +1,111 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// GetHistory returns the routes that a path has had.
+func (s *Service) GetHistory(ctx context.Context, req *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	limit, err := pageSize(req.GetLimit(), usualPage, largestPage)
+	if err != nil {
+		return nil, err
+	}
+	a := s.begin(ctx)
+	res, err := askPath(a, historyOp, req, pathQuestion{From: instant(req.GetSince()), To: instant(req.GetUntil()), Limit: limit})
+	if err != nil {
+		return nil, err
+	}
+	res.AsOf = a.asOf()
+	return res, nil
+}
+
+var historyOp = pathOp("history", func(p heldPath, q *pathQuestion) (*api.GetHistoryResponse, error) {
+	steps, err := p.state.History(p.vp, p.dest)
+	if err != nil {
+		return nil, err
+	}
+	if len(steps) == 0 && !p.tracked() {
+		return nil, q.untracked()
+	}
+	steps = slices.DeleteFunc(steps, func(s shard.Step) bool { return !within(s.Trace.At, q.From, q.To) })
+	_, checked := p.vp.Routes.Times(p.dest)
+	res := &api.GetHistoryResponse{CheckedAt: wire.Stamp(checked), Truncated: len(steps) > q.Limit}
+	for _, step := range steps[max(0, len(steps)-q.Limit):] {
+		change, err := p.change(q.Path, step)
+		if err != nil {
+			return nil, err
+		}
+		res.Changes = append(res.Changes, change)
+	}
+	return res, nil
+})
+
+func within(t, since, until route.Time) bool { return t >= since && (until == 0 || t < until) }
+
+func (s *Service) change(path Path, step shard.Step) (*api.Change, error) {
+	c := &api.Change{
+		VantagePoint: string(path.VP), Destination: path.Dest.String(),
+		Route: detailed(step.Trace, s.origins()), Zones: wire.Zones(step.Zones), Fate: api.Fate(step.Fate),
+		Imported: step.Source != routeset.Probed, OwnFlow: step.Source != routeset.ImportedOtherFlow,
+	}
+	if step.Previous != nil {
+		c.Previous = wire.Route(*step.Previous)
+	}
+	e, err := s.eventOf(step.Event, step.Trace.At)
+	if shown(e) {
+		c.EventId = uint64(e.ID)
+	}
+	return c, err
+}
+
+// DiffRoutes compares a path's routes at two times.
+func (s *Service) DiffRoutes(ctx context.Context, req *api.DiffRoutesRequest) (*api.DiffRoutesResponse, error) {
+	a := s.begin(ctx)
+	res, err := askPath(a, diffOp, req, pathQuestion{From: instant(req.GetFrom()), To: instant(req.GetTo())})
+	if err != nil {
+		return nil, err
+	}
+	res.AsOf = a.asOf()
+	return res, nil
+}
+
+var diffOp = pathOp("diff", func(p heldPath, q *pathQuestion) (*api.DiffRoutesResponse, error) {
+	to := cmp.Or(q.To, max(p.store.Now(), p.state.Now()))
+	from := q.From
+	if from == 0 {
+		steps, err := p.state.History(p.vp, p.dest)
+		if err != nil {
+			return nil, err
+		}
+		from = to
+		for _, step := range steps {
+			if len(step.Zones) > 0 && step.Trace.At <= to {
+				from = step.Previous.At
+			}
+		}
+	}
+	var traces [2]route.Trace
+	for i, at := range []route.Time{from, to} {
+		trace, ok, err := p.state.RouteAt(p.vp, p.dest, at)
+		if err != nil {
+			return nil, err
+		}
+		if !ok {
+			return nil, notFound("no route from %q to %s had been measured by %s", q.VP, q.Dest, at.Std().Format(time.RFC3339))
+		}
+		traces[i] = trace
+	}
+	return &api.DiffRoutesResponse{
+		OldRoute: detailed(traces[0], p.origins()), NewRoute: detailed(traces[1], p.origins()),
+		Zones: wire.Zones(route.Diff(traces[0].Route, traces[1].Route)),
+	}, nil
+})

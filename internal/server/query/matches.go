@@ -1,0 +1,64 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// matchesKept bounds the cache at some 30 MiB for 250,000 destinations.
+const matchesKept = 1024
+
+// matchCache holds the destinations that recent filters let through. Alert rules and the pages of a listing ask the same again and again.
+type matchCache = lru.Cache[matchKey, matches]
+
+type matchKey struct {
+	shard  int
+	filter string
+}
+
+// matches is what a filter made of a shard's first so many destinations, given one edition of the labels and origins. It is never modified.
+type matches struct {
+	dests   *roaring.Bitmap
+	tried   int
+	labels  *catalog.LabelsEdition
+	origins *asn.Table
+}
+
+func newMatchCache() *matchCache {
+	c, _ := lru.New[matchKey, matches](matchesKept) // it fails only if the size is not positive
+	return c
+}
+
+// matching returns the destinations that a filter lets through. The result is read-only.
+func (r *read) matching(f filter) (destSet, error) {
+	if f.anyDest() {
+		return destSet{}, nil
+	}
+	key, now := matchKey{r.index, fmt.Sprintf("%v %d %q", f.Prefix, f.AS, f.Labels)}, matches{dests: roaring.New()}
+	r.store.Catalog(func(c *catalog.State) { now.labels, now.origins = c.LabelsEdition(), c.Origins() })
+	var known *roaring.Bitmap
+	if m, ok := r.matches.Get(key); ok && m.labels == now.labels && m.origins == now.origins {
+		known, now.tried = m.dests, m.tried
+	}
+	err := r.eachDestFrom(now.tried, func(c *catalog.State, d routeset.Dest, addr route.Addr) {
+		if now.tried++; f.matches(c, addr) {
+			now.dests.Add(uint32(d))
+		}
+	})
+	if known != nil && now.dests.IsEmpty() {
+		now.dests = known
+	} else if known != nil {
+		now.dests.Or(known)
+	}
+	if err == nil {
+		r.matches.Add(key, now)
+	}
+	return destSet{now.dests}, err
+}

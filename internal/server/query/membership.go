@@ -1,0 +1,421 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// An update must stay under the 4 MiB that gRPC clients accept, so the shards share updateBytes.
+const (
+	updateBytes = 3 << 20
+	// numberBytes is the most that a destination takes in a numbering, and accountBytes an account besides its sets.
+	numberBytes  = 41
+	accountBytes = 256
+	// numbersAtOnce is the most destinations that one update numbers for one shard.
+	numbersAtOnce = 16_384
+)
+
+// bookMark is how far a reader has come in the catalog.
+type bookMark struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64
+	Now     route.Time
+}
+
+func markOf(c *catalog.State) bookMark { return bookMark{Version: c.Events().Version(), Now: c.Now()} }
+
+// missed reports whether the event's round may have been shown only after the mark.
+// A ledger fills while its event forms, so a reader then needs all of it, whatever its versions say.
+func (m bookMark) missed(e *event.Event) bool {
+	return e.Shown > m.Version || e.Shown == 0 && e.Version > m.Version && e.Opened >= m.Now
+}
+
+// shardMark is how far a reader has come in one shard, and which events it knew of then.
+type shardMark struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64
+	Dests   int
+	Book    bookMark
+}
+
+// cursor holds only replicated counters, so every server takes it, and keeps nothing for the reader.
+type cursor struct {
+	_      struct{} `cbor:",toarray"`
+	Event  event.ID
+	Book   bookMark
+	Shards []shardMark
+}
+
+// midway is how far a reader has come in a shard's news that took more than one update. It follows the cursor, after a dot.
+type midway struct {
+	_ struct{} `cbor:",toarray"`
+	// The reader has the accounts before this event and vantage point.
+	Event event.ID
+	VP    int
+	// Then is the mark that it will have at the end: that of the first part, since those accounts are no newer.
+	Then shardMark
+}
+
+// news returns the events that a reader has not heard the latest of, and where that leaves it.
+// A new reader gets those that are open, or the one that it asked for.
+func (a *answer) news(text string, id event.ID) (from cursor, events []*event.Event, to bookMark, err error) {
+	from = cursor{Event: id, Shards: make([]shardMark, a.store.Shards())}
+	if err := parseToken(text, &from); err != nil {
+		return from, nil, to, err
+	}
+	if err := a.catalog(func(c *catalog.State) { to = markOf(c) }); err != nil {
+		return from, nil, to, err
+	}
+	if id == 0 {
+		events, err = a.changedSince(catalog.Sieve{After: from.Book.Version, Live: text == ""})
+	} else if e, failed := a.anyEvent(id); e != nil && e.Version > from.Book.Version {
+		events = append(events, e)
+	} else {
+		err = failed
+	}
+	if err == nil && (from.Event != id || len(from.Shards) != a.store.Shards() || from.Book.Version > to.Version) {
+		err = errToken
+	}
+	events = slices.DeleteFunc(events, func(e *event.Event) bool { return !shown(e) || text == "" && id == 0 && e.Status != event.Open })
+	return from, events, to, err
+}
+
+// changedSince returns all that a sieve picks, oldest first. It reads rows only for a reader that has been away for long.
+func (a *answer) changedSince(q catalog.Sieve) (all []*event.Event, err error) {
+	for next := event.ID(math.MaxUint64); next != 0 && err == nil; {
+		var some []*event.Event
+		a.store.Catalog(func(c *catalog.State) { some, next, err = c.List(q, next) })
+		all, err = append(all, some...), cmp.Or(err, a.ctx.Err())
+	}
+	slices.Reverse(all)
+	return all, err
+}
+
+type membersQuestion struct {
+	Event  event.ID
+	States []ledger.State
+	From   shardMark
+	Midway *midway
+	// Room is about how many bytes the answer may have.
+	Room int
+	// Numbered says that the reader has the numbers of destinations from elsewhere.
+	Numbered bool
+	// Book is what the reader will know of events once it has this update.
+	Book bookMark
+	// Merged lists the merged events that it is to hear of.
+	Merged []event.ID
+}
+
+// GetMembership returns what has changed in events' paths since a cursor.
+func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest) (*api.MembershipUpdate, error) {
+	states, err := parseStates(req.GetStates())
+	if err != nil {
+		return nil, err
+	}
+	a, id := s.begin(ctx), event.ID(req.GetEventId())
+	text, unfinished, _ := strings.Cut(req.GetCursor(), ".")
+	midways := map[int]*midway{}
+	if parseToken(unfinished, &midways) != nil || midways == nil {
+		return nil, errToken
+	}
+	from, events, book, err := a.news(text, id)
+	if err != nil {
+		return nil, err
+	}
+	if e, err := s.anyEvent(id); id != 0 && !shown(e) && lastShown(e) == nil {
+		return nil, cmp.Or(err, notFound("there is no event %d", id))
+	}
+	var merged, unmerged []event.ID
+	for _, e := range events {
+		if e.Status == event.Merged {
+			merged = append(merged, e.ID)
+		}
+	}
+	parts, err := membersOp.askEach(a, s.shardsOf(""), func(index int) *membersQuestion {
+		return &membersQuestion{
+			Event: id, States: states, From: from.Shards[index], Midway: midways[index], Room: s.updateBytes / len(from.Shards),
+			Numbered: req.GetNoNumberings(), Book: book, Merged: merged,
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	res, origins := &api.MembershipUpdate{AsOf: a.asOf()}, s.origins()
+	to, size := cursor{Event: id, Book: book, Shards: from.Shards}, 0
+	for i, part := range parts {
+		// A shard sends at least one account, however large.
+		if size > 0 && size+proto.Size(part) > s.updateBytes*7/6 {
+			res.More = true
+			continue
+		}
+		res.Numberings, res.Accounts = append(res.Numberings, part.Numberings...), append(res.Accounts, part.Accounts...)
+		res.More, size = res.More || part.More, size+proto.Size(part)
+		var reached shardCursor
+		if err := parseToken(part.Cursor, &reached); err != nil {
+			return nil, err
+		}
+		if to.Shards[i], midways[i] = reached.Mark, reached.Midway; reached.Midway == nil {
+			delete(midways, i)
+		}
+		unmerged = append(unmerged, reached.Unmerged...)
+	}
+	// A reader drops a merged event's paths. So it hears of the merge only once every shard has passed them on.
+	for _, e := range events {
+		if slices.Contains(unmerged, e.ID) {
+			to.Book.Version = min(to.Book.Version, e.Version-1)
+		} else {
+			res.Events = append(res.Events, eventMessage(e, origins))
+		}
+	}
+	if res.Cursor = token(to); len(midways) > 0 {
+		res.Cursor += "." + token(midways)
+	}
+	if id != 0 && !res.More {
+		res.More, err = a.overtaken(id, book)
+	}
+	return res, err
+}
+
+// overtaken reports whether an event has been merged or has happened again since a mark. The shards that were asked
+// after that left its accounts out, so a reader that stopped here would take a part of them for the whole.
+func (a *answer) overtaken(id event.ID, mark bookMark) (yes bool, err error) {
+	err = a.catalog(func(c *catalog.State) {
+		e := c.Events().Get(id)
+		yes = e != nil && (mark.missed(e) || e.Status == event.Merged && e.Version > mark.Version)
+	})
+	return yes, err
+}
+
+// shardCursor is the cursor of one shard's part of an update.
+type shardCursor struct {
+	Mark   shardMark
+	Midway *midway
+	// Unmerged lists those of the question's merged events whose paths the shard has yet to pass on.
+	Unmerged []event.ID
+}
+
+// delta is an account's news, not yet encoded.
+type delta struct {
+	account *api.Account
+	ledger.Delta
+}
+
+var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.MembershipUpdate, error) {
+	if err := r.reach(q.Book); err != nil {
+		return nil, err
+	}
+	res, to := &api.MembershipUpdate{}, q.From
+	var unnumbered []route.Addr
+	var deltas []delta
+	var rest *midway
+	var unmerged []event.ID
+	err := r.step(func(s *shard.State) (err error) {
+		unmerged = slices.DeleteFunc(slices.Clone(q.Merged), func(id event.ID) bool { return s.Event(id) == nil || s.Event(id).Closed })
+		_, addrs := s.Table().Numbered()
+		if q.From.Version > s.Version() || q.From.Dests < 0 || q.From.Dests > len(addrs) {
+			return errToken
+		}
+		// Accounts wait until the reader can tell what their numbers mean.
+		if !q.Numbered {
+			unnumbered = addrs[q.From.Dests:]
+		}
+		most := min(numbersAtOnce, q.Room/numberBytes+1)
+		if res.More = len(unnumbered) > most; res.More {
+			unnumbered, rest = unnumbered[:most], q.Midway
+			return nil
+		}
+		begun := cmp.Or(q.Midway, &midway{Then: shardMark{Version: s.Version(), Book: q.Book}})
+		if deltas, rest, err = r.deltas(s, q, begun, q.Room-len(unnumbered)*numberBytes); rest == nil {
+			to.Version, to.Book = begun.Then.Version, begun.Then.Book
+		}
+		res.More = rest != nil || begun.Then.Version != s.Version() || begun.Then.Book.Version != q.Book.Version
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if to.Dests += len(unnumbered); len(unnumbered) > 0 {
+		res.Numberings = []*api.Numbering{{Shard: uint32(r.index), First: uint32(q.From.Dests), Destinations: wire.Addrs(unnumbered)}}
+	}
+	for _, d := range deltas {
+		d.account.Partial, d.account.Sets = !d.Reset, pathSets(d.only(q.States))
+		res.Accounts = append(res.Accounts, d.account)
+	}
+	res.Cursor = token(shardCursor{to, rest, unmerged})
+	return res, nil
+})
+
+// reach brings this server's catalog up to a mark. One that is asked on another's behalf may lag,
+// and would leave out the accounts of a round that the reader has been told of.
+func (r *read) reach(mark bookMark) (err error) {
+	var behind bool
+	r.store.Catalog(func(c *catalog.State) { behind = markOf(c).Version < mark.Version })
+	if behind {
+		_, err = r.store.FreshCatalog(r.ctx)
+	}
+	return err
+}
+
+// deltas returns the news of the accounts from a place on, as far as there is room, and where that leaves off.
+func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int) (deltas []delta, rest *midway, err error) {
+	ledgers := s.Events()
+	if q.Event != 0 {
+		ledgers = []*shard.EventLedger{{ID: q.Event}}
+	}
+	events := make([]*event.Event, len(ledgers))
+	r.store.Catalog(func(c *catalog.State) {
+		for i := 0; i < len(ledgers) && err == nil; i++ {
+			events[i], err = c.Event(ledgers[i].ID)
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, e := range events {
+		if !shown(e) || e.ID < from.Event || q.Event == 0 && q.From.Version == 0 && e.Status != event.Open && e.Closed < from.Then.Book.Now {
+			continue
+		}
+		since := q.From.Version
+		if q.From.Book.missed(e) {
+			since = 0
+		}
+		l, err := ledgerOf(s, roundOf(e), s.Ledger)
+		if err != nil {
+			return nil, nil, err
+		}
+		if l == nil || l.Version <= since {
+			continue
+		}
+		for vp, account := range l.Accounts() {
+			if account.Version <= since || e.ID == from.Event && vp.Index < from.VP {
+				continue
+			}
+			name := &api.Account{EventId: uint64(e.ID), Round: uint32(e.Round), VantagePoint: string(vp.Name), Shard: uint32(r.index)}
+			d := delta{name, account.Since(since)}
+			if room -= d.size(q.States); room < 0 && len(deltas) > 0 {
+				return deltas, &midway{Event: e.ID, VP: vp.Index, Then: from.Then}, nil
+			}
+			deltas = append(deltas, d)
+		}
+	}
+	return deltas, nil, nil
+}
+
+func (d delta) size(states []ledger.State) int {
+	n := accountBytes
+	for state, paths := range d.Paths {
+		if paths != nil && (!d.Reset || wanted(states, ledger.State(state))) {
+			n += int(paths.GetSerializedSizeInBytes())
+		}
+	}
+	return n
+}
+
+// only shows the paths of the states that were not asked for as having left the account.
+func (d delta) only(states []ledger.State) [ledger.States]*roaring.Bitmap {
+	sets, left := d.Paths, roaring.New()
+	for state, paths := range sets {
+		if paths != nil && !wanted(states, ledger.State(state)) {
+			if sets[state] = nil; !d.Reset {
+				left.Or(paths)
+			}
+		}
+	}
+	if !left.IsEmpty() {
+		sets[ledger.None] = left
+	}
+	return sets
+}
+
+type stirredAnswer struct {
+	Version uint64
+	Events  []event.ID
+}
+
+// EventNews returns the events that opened, closed or were recounted since a cursor.
+func (s *Service) EventNews(ctx context.Context, req *api.WatchEventsRequest) (*api.WatchEventsResponse, error) {
+	a := s.begin(ctx)
+	from, events, book, err := a.news(req.GetCursor(), 0)
+	if err != nil {
+		return nil, err
+	}
+	recounted, marks, err := a.recounted(from)
+	if err != nil {
+		return nil, err
+	}
+	to, byID := cursor{Book: book, Shards: marks}, map[event.ID]*event.Event{}
+	for _, e := range slices.Concat(events, recounted) {
+		if shown(e) {
+			byID[e.ID] = e
+		}
+	}
+	res := &api.WatchEventsResponse{Cursor: token(to)}
+	if len(byID) > 0 {
+		events = nil
+		for _, id := range slices.Sorted(maps.Keys(byID)) {
+			// A merge withdraws only its own round. The last word on the event is then the round before, as in a listing.
+			e := byID[id]
+			if events = append(events, e); e.Status == event.Merged && lastShown(e) != nil {
+				events = append(events, lastShown(e))
+			}
+		}
+		if res.Events, err = a.tallied(events, filter{}); err != nil {
+			return nil, err
+		}
+	}
+	res.AsOf = a.asOf()
+	return res, nil
+}
+
+// recounted returns the events whose counts have changed since a cursor, and how far that leaves it in each shard.
+func (a *answer) recounted(from cursor) (events []*event.Event, marks []shardMark, err error) {
+	var counting bool
+	a.store.Catalog(func(c *catalog.State) {
+		events = c.Events().Pick(func(e *event.Event) bool {
+			counting = counting || !e.Counted()
+			return e.Total != nil && e.Total.Version > from.Book.Version && (from.Book.Version > 0 || e.Status.Live())
+		})
+	})
+	if !counting || a.totalsStand() {
+		return events, from.Shards, nil
+	}
+	parts, err := stirredOp.askEach(a, a.shardsOf(""), func(index int) *uint64 { return &from.Shards[index].Version })
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, part := range parts {
+		marks = append(marks, shardMark{Version: part.Version})
+		for _, id := range part.Events {
+			events = append(events, a.event(id))
+		}
+	}
+	return events, marks, nil
+}
+
+var stirredOp = newOp("stirred", func(r *read, since *uint64) (*stirredAnswer, error) {
+	res := &stirredAnswer{}
+	return res, r.hold(func(s *shard.State) error {
+		res.Version = s.Version()
+		for _, l := range s.Events() {
+			if l.Version > *since {
+				res.Events = append(res.Events, l.ID)
+			}
+		}
+		return nil
+	})
+})

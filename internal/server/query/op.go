@@ -1,0 +1,244 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// op is a question that one shard can answer alone.
+type op[Req, Res any] struct {
+	name string
+	run  func(*read, *Req) (*Res, error)
+}
+
+func newOp[Req, Res any](name string, run func(*read, *Req) (*Res, error)) op[Req, Res] {
+	forwarded[name] = func(r *read, body []byte) ([]byte, error) {
+		req := new(Req)
+		if err := decode(body, req); err != nil {
+			return nil, err
+		}
+		res, err := run(r, req)
+		if err != nil {
+			return nil, err
+		}
+		return encode(res)
+	}
+	return op[Req, Res]{name, run}
+}
+
+// ask puts the question to one shard, wherever it is.
+func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
+	asOf, err := a.freshShard(index)
+	if err == nil {
+		a.drawsOn(asOf)
+		return o.run(&read{a.Service, a.ctx, index}, req)
+	}
+	if !errors.Is(err, ErrElsewhere) {
+		return nil, err
+	}
+	parts, err := o.forward(a, "", []int{index}, func(int) *Req { return req })
+	if err != nil {
+		return nil, err
+	}
+	return parts[0], nil
+}
+
+// askEach puts a question to several shards at once, and returns their answers in the same order.
+// The shards that one other server leads share one call.
+func (o op[Req, Res]) askEach(a *answer, shards []int, req func(index int) *Req) ([]*Res, error) {
+	parts, byServer := make([]*Res, len(shards)), map[string][]int{}
+	var group errgroup.Group
+	for i, index := range shards {
+		if server := a.store.Remote(index); server != "" {
+			byServer[server] = append(byServer[server], index)
+			continue
+		}
+		group.Go(func() (err error) {
+			parts[i], err = o.ask(a, index, req(index))
+			return err
+		})
+	}
+	for _, theirs := range byServer {
+		group.Go(func() error {
+			answers, err := o.forward(a, "", theirs, req)
+			for i, res := range answers {
+				parts[slices.Index(shards, theirs[i])] = res
+			}
+			return err
+		})
+	}
+	return parts, group.Wait()
+}
+
+func (o op[Req, Res]) askAll(a *answer, shards []int, req *Req) ([]*Res, error) {
+	return o.askEach(a, shards, func(int) *Req { return req })
+}
+
+// answer is one reply in the making. It is as old as the oldest state that it draws on.
+type answer struct {
+	*Service
+	ctx    context.Context
+	mu     sync.Mutex
+	oldest route.Time
+	// countedAt is a time at which the totals of the events that it has read were up to date.
+	countedAt route.Time
+	// warming waits for the shards that warm has started to bring up to date.
+	warming map[int]func() (route.Time, error)
+}
+
+func (s *Service) begin(ctx context.Context) *answer { return &answer{Service: s, ctx: ctx} }
+
+// warm starts bringing shards up to date, so that asking them in turn does not wait for a quorum each time.
+func (a *answer) warm(shards []int) {
+	if a.warming == nil {
+		a.warming = map[int]func() (route.Time, error){}
+	}
+	for _, index := range shards {
+		if a.warming[index] != nil {
+			continue
+		}
+		wait := sync.OnceValues(func() (route.Time, error) { return a.store.FreshShard(a.ctx, index) })
+		a.warming[index] = wait
+		go func() { _, _ = wait() }() // whoever needs the shard gets the error
+	}
+}
+
+func (a *answer) freshShard(index int) (route.Time, error) {
+	if wait := a.warming[index]; wait != nil {
+		return wait()
+	}
+	return a.store.FreshShard(a.ctx, index)
+}
+
+func (a *answer) drawsOn(asOf route.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.oldest == 0 || asOf < a.oldest {
+		a.oldest = asOf
+	}
+}
+
+func (a *answer) asOf() *timestamppb.Timestamp { return wire.Stamp(a.oldest) }
+
+// catalog calls read with the catalog up to date and held still.
+func (a *answer) catalog(read func(*catalog.State)) error {
+	asOf, err := a.store.FreshCatalog(a.ctx)
+	if err == nil {
+		a.drawsOn(asOf)
+		a.store.Catalog(func(c *catalog.State) {
+			a.countedAt = cmp.Or(a.countedAt, c.CountedAt())
+			read(c)
+		})
+	}
+	return err
+}
+
+// shardsOf returns the shard of a vantage point, or every shard if none is named.
+func (s *Service) shardsOf(vp route.VP) []int {
+	if vp != "" {
+		return []int{shard.Of(vp, s.store.Shards())}
+	}
+	all := make([]int, s.store.Shards())
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// read is an op's access to a shard that has been brought up to date.
+type read struct {
+	*Service
+	ctx   context.Context
+	index int
+}
+
+// hold holds the shard still for a short answer.
+func (r *read) hold(f func(*shard.State) error) error { return r.store.Shard(r.index, f) }
+
+// step holds the shard still for one part of a long answer.
+func (r *read) step(f func(*shard.State) error) error {
+	return r.work(func() error { return r.hold(f) })
+}
+
+// work does one part of a long answer, when its turn comes.
+func (r *read) work(f func() error) error {
+	select {
+	case r.slots <- struct{}{}:
+		defer func() { <-r.slots }()
+		return f()
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}
+
+// event looks a live or lately closed event up in the local catalog, which may lag. It returns nil if there is none.
+func (s *Service) event(id event.ID) (e *event.Event) {
+	s.store.Catalog(func(c *catalog.State) { e = c.Events().Get(id) })
+	return e
+}
+
+// anyEvent is event for one of any age.
+func (s *Service) anyEvent(id event.ID) (e *event.Event, err error) {
+	s.store.Catalog(func(c *catalog.State) { e, err = c.Event(id) })
+	return e, err
+}
+
+// resolve is anyEvent, but follows merges to the event that holds the ledger, shown or not.
+func (s *Service) resolve(id event.ID) (e *event.Event, err error) {
+	s.store.Catalog(func(c *catalog.State) { e, err = c.Resolve(id) })
+	return e, err
+}
+
+// eventOf returns the event that a change at some time belongs to, or nil if none was shown.
+func (s *Service) eventOf(id event.ID, at route.Time) (e *event.Event, err error) {
+	earlier := func(own *event.Event) bool { return at < own.Began }
+	s.store.Catalog(func(c *catalog.State) { e, err = follow(c, id, earlier) })
+	return e, err
+}
+
+func (s *Service) origins() (table *asn.Table) {
+	s.store.Catalog(func(c *catalog.State) { table = c.Origins() })
+	return table
+}
+
+func encode(v any) ([]byte, error) {
+	if m, ok := v.(proto.Message); ok {
+		return proto.Marshal(m)
+	}
+	return codec.Marshal(v)
+}
+
+func decode(data []byte, v any) error {
+	if m, ok := v.(proto.Message); ok {
+		return proto.Unmarshal(data, m)
+	}
+	return codec.Unmarshal(data, v)
+}
+
+// token writes a page token or cursor.
+func token(v any) string { return wire.Token(v) }
+
+// parseToken reverses token. It leaves v alone if the text is empty.
+func parseToken(text string, v any) error {
+	if text != "" && !wire.ParseToken(text, v) {
+		return errToken
+	}
+	return nil
+}
+
+var errToken = invalid("the page token or cursor did not come from this kind of call to this cluster")

@@ -1,0 +1,324 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// pathsQuestion asks one shard for a page of paths.
+type pathsQuestion struct {
+	Choice          choice
+	Routes, Details bool
+	// Unreachable sifts the page, which needs routes. Bare says that they were not asked for.
+	Unreachable, Bare bool
+	Page              pageQuestion
+	// Whole asks for no paths unless the page holds all that the shard has.
+	Whole bool
+}
+
+func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
+	c, err := a.parseChoice(req)
+	routes := req.GetRoutes() || req.GetDetails()
+	return pathsQuestion{Choice: c, Routes: routes || needsSifting(req), Details: req.GetDetails(), Unreachable: req.GetUnreachable(), Bare: !routes}, err
+}
+
+// ListPaths returns a page of paths.
+func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	a, res := s.begin(ctx), &api.ListPathsResponse{}
+	if req.GetEventId() != 0 && req.GetPageToken() == "" {
+		a.warm(s.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))[:1]) // while the catalog is asked for the event
+	}
+	q, err := a.parsePaths(req)
+	if err != nil {
+		return nil, err
+	}
+	shards := s.shardsOf(q.Choice.Filter.VP)
+	scout := &scout{answer: a, shards: shards, q: q}
+	res.NextPageToken, err = a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
+		part, err := scout.ask(page)
+		appendPage(res, part)
+		return len(part.GetPaths()), part.GetNextPageToken(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if res.AsOf = a.asOf(); !req.GetCompact() {
+		res.Expand()
+	}
+	return res, nil
+}
+
+// appendPage joins two compact pages.
+func appendPage(to, part *api.ListPathsResponse) {
+	if offset := uint32(len(to.HopTable)); offset > 0 {
+		for _, p := range part.GetPaths() {
+			for _, r := range [...]*api.Route{p.GetOldRoute(), p.GetNewRoute(), p.GetRoute()} {
+				shift(r.GetHopRefs(), offset)
+				for _, c := range r.GetChoices() {
+					shift(c.GetOtherRefs(), offset)
+				}
+			}
+		}
+	}
+	to.Paths, to.HopTable = append(to.Paths, part.GetPaths()...), append(to.HopTable, part.GetHopTable()...)
+}
+
+func shift(refs []uint32, offset uint32) {
+	for i := range refs {
+		refs[i] += offset
+	}
+}
+
+// pathsOp first picks a page's paths, which is quick, and then has them written out side by side.
+var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResponse, error) {
+	c, err := r.chooser(&q.Choice)
+	if err != nil {
+		return nil, err
+	}
+	p, err := c.pick(q)
+	if err != nil {
+		return nil, err
+	}
+	if q.Whole && p.Next != "" {
+		p.Batches = nil
+	}
+	paths := 0
+	for _, b := range p.Batches {
+		paths += len(b.Dests)
+	}
+	page, err := c.write(q, p.Batches, min(1+paths/pathsAtOnce, mostListers))
+	if err == nil {
+		page.NextPageToken = p.Next
+	}
+	return page, err
+})
+
+func (c *chooser) pick(q *pathsQuestion) (p *picked, err error) {
+	p, atOnce := &picked{}, pathsAtOnce
+	if c.Event != nil && q.Routes {
+		atOnce = movesAtOnce
+	}
+	p.Next, err = c.walk(c.Filter.VP, q.Page, c.choose, func(b batch) (int, error) {
+		for dests := range slices.Chunk(b.Dests, atOnce) {
+			p.Batches = append(p.Batches, batch{VP: b.VP, Dests: dests})
+		}
+		return len(b.Dests), nil
+	})
+	return p, err
+}
+
+// write makes a compact page of picked paths, on at most so many cores.
+func (c *chooser) write(q *pathsQuestion, all []batch, cores int) (*api.ListPathsResponse, error) {
+	if c.Event != nil && !c.Event.Status.Live() && q.Routes && len(all) > 0 {
+		if err := c.openDetours(); err != nil {
+			return nil, err
+		}
+	}
+	newLister := func() *lister { return &lister{chooser: *c, q: q, page: &api.ListPathsResponse{}, asns: c.origins()} }
+	if cores == 1 || len(all) < 2 {
+		l := newLister()
+		err := l.listAll(all)
+		return q.sift(l.page), err
+	}
+	var listers []*lister
+	var group errgroup.Group
+	for batches := range slices.Chunk(all, (len(all)+cores-1)/cores) {
+		l := newLister()
+		listers = append(listers, l)
+		group.Go(func() error { return l.listAll(batches) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	page := &api.ListPathsResponse{}
+	for _, l := range listers {
+		appendPage(page, q.sift(l.page))
+	}
+	return page, nil
+}
+
+// mostListers is how many cores may share one page.
+const mostListers = 4
+
+// lister writes chosen paths into a compact page. A path may have moved since it was chosen, so it is judged again.
+type lister struct {
+	chooser
+	q    *pathsQuestion
+	page *api.ListPathsResponse
+	refs route.Numbering
+	slab []uint32
+	asns *asn.Table
+}
+
+func (l *lister) listAll(batches []batch) error {
+	for _, b := range batches {
+		if l.patient {
+			awaitSpareCore()
+		}
+		if err := l.step(func(s *shard.State) error { return l.list(s, s.VPs()[b.VP], b.Dests) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) error {
+	add := func(d routeset.Dest) *api.Path {
+		p := &api.Path{VantagePoint: string(vp.Name), Destination: s.Table().Addr(d).String()}
+		l.page.Paths = append(l.page.Paths, p)
+		return p
+	}
+	list := l.listLatest
+	switch {
+	case l.Event != nil && l.q.Routes:
+		list = l.listMoves
+	case l.accounted():
+		list = l.listStates
+	case l.At != 0:
+		list = l.listPast
+	}
+	return list(s, vp, dests, add)
+}
+
+type addPath func(routeset.Dest) *api.Path
+
+func (l *lister) listMoves(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	ledger, err := l.ledger(s)
+	if ledger == nil {
+		return err
+	}
+	var unread error
+	view := shard.EventView{Event: l.Event, Ledger: ledger, Details: l.q.Details, Lookup: func(id event.ID) *event.Event {
+		e, err := l.anyEvent(id)
+		unread = cmp.Or(unread, err)
+		return e
+	}}
+	err = s.EventPaths(view, vp, dests, func(move shard.EventPath) {
+		if wanted(l.States, move.State) {
+			p, traced := add(move.Dest), move.Old.Route
+			if move.Old.Evidence != shard.Measured {
+				traced = route.Route{} // no hop is carried from a prediction
+			}
+			p.State, p.OldRoute, p.NewRoute = api.PathState(move.State), l.served(move.Old, route.Route{}), l.served(move.New, traced)
+			if seen := move.Proof; seen.At != 0 {
+				if p.Proof = (&api.Proof{At: wire.Stamp(seen.At), Ttl: uint32(seen.TTL)}); seen.TTL != 0 {
+					p.Proof.Hop = seen.Hop.String()
+				}
+			}
+		}
+	})
+	return cmp.Or(err, unread)
+}
+
+func (l *lister) listStates(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	account, err := l.account(s, vp)
+	if err != nil {
+		return err
+	}
+	listed := map[routeset.Dest]*api.Path{}
+	for _, d := range dests {
+		if state := account.State(d); wanted(l.States, state) {
+			p := add(d)
+			if p.State = api.PathState(state); l.q.Routes {
+				listed[d] = p
+			}
+		}
+	}
+	if len(listed) == 0 {
+		return nil
+	}
+	return s.RoutesAt(vp, dests, l.Zones.At-1, func(d routeset.Dest, then route.Trace) {
+		if p := listed[d]; p != nil {
+			p.OldRoute = l.route(then)
+		}
+	})
+}
+
+func (l *lister) listPast(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	return s.Traces(vp, dests, l.At, l.q.Details, func(d routeset.Dest, then route.Trace, source routeset.Source) {
+		p := add(d)
+		p.Current, p.Staleness = new(false), api.Staleness_STALENESS_PAST
+		l.measured(p, then, source)
+	})
+}
+
+func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest, add addPath) error {
+	var details map[routeset.Dest]route.Trace
+	if l.q.Details {
+		details = map[routeset.Dest]route.Trace{}
+		err := s.Traces(vp, dests, routeset.MaxTime, true, func(d routeset.Dest, t route.Trace, _ routeset.Source) { details[d] = t })
+		if err != nil {
+			return err
+		}
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	freshness := l.freshness(s)
+	for _, d := range dests {
+		r, routed := vp.Routes.Route(d, buf[:0])
+		if !l.crosses(r) || !routed && !vp.Routes.Tracked().Contains(uint32(d)) {
+			continue
+		}
+		p, stale := add(d), freshness.of(vp, d)
+		measured, checked := vp.Routes.Times(d)
+		p.Current, p.Staleness, p.CheckedAt = new(stale == 0), stale, wire.Stamp(checked)
+		if routed {
+			l.measured(p, route.Trace{Route: r, At: measured, Details: details[d].Details, Mixed: details[d].Mixed}, vp.Routes.Source(d))
+		}
+	}
+	return nil
+}
+
+func (l *lister) measured(p *api.Path, t route.Trace, source routeset.Source) {
+	if l.q.Routes {
+		p.Route, p.Imported, p.OwnFlow = l.route(t), source != routeset.Probed, source != routeset.ImportedOtherFlow
+	}
+}
+
+func (l *lister) served(s shard.Served, before route.Route) *api.Route {
+	if s.Evidence == shard.NotKnown {
+		return nil
+	}
+	r := l.route(s.Trace)
+	if r.Predicted = s.Evidence == shard.Predicted; r.Predicted && l.q.Details {
+		r.Details = predictedDetails(s, before, l.asns)
+	}
+	for _, c := range s.Choices {
+		r.Choices = append(r.Choices, &api.Choice{Ttl: uint32(c.TTL), OtherRefs: l.refsOf(c.Others)})
+	}
+	return r
+}
+
+// refsOf returns the places of hops in the page's table, adding those that are new to it.
+func (l *lister) refsOf(hops []route.Addr) []uint32 {
+	n := len(hops)
+	if len(l.slab) < n {
+		l.slab = make([]uint32, n+min(32*len(l.page.Paths), 2048))
+	}
+	refs := l.slab[:n:n]
+	l.slab = l.slab[n:]
+	for i, hop := range hops {
+		if refs[i] = l.refs.Add(hop); int(refs[i]) == len(l.page.HopTable) {
+			l.page.HopTable = append(l.page.HopTable, hop.String())
+		}
+	}
+	return refs
+}
+
+func (l *lister) route(t route.Trace) *api.Route {
+	r := &api.Route{HopRefs: l.refsOf(t.Route.Hops), Stop: wire.Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code), MeasuredAt: wire.Stamp(t.At), Mixed: t.Mixed}
+	if l.q.Details {
+		r.Details = wire.Details(t, l.asns.Of)
+	}
+	return r
+}

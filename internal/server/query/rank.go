@@ -1,0 +1,155 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// load is some paths, with the sum of their destinations' weights.
+type load struct {
+	_      struct{} `cbor:",toarray"`
+	Paths  uint32
+	Weight float64
+}
+
+// loads adds up paths by something that they have in common.
+type loads[K comparable] map[K]load
+
+func (l loads[K]) add(key K, more load) {
+	l[key] = load{Paths: l[key].Paths + more.Paths, Weight: l[key].Weight + more.Weight}
+}
+
+// victims are an event's reported paths at one shard.
+type victims struct {
+	VPs, Origins, Labels loads[string]
+}
+
+type victimsQuestion struct {
+	Round  round
+	Filter filter
+}
+
+// rank fills in who is affected most.
+func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventResponse) error {
+	parts, err := victimsOp.askAll(a, a.shardsOf(f.VP), &victimsQuestion{roundOf(e), f})
+	if err != nil {
+		return err
+	}
+	ranked := func(of func(*victims) loads[string]) (shares []*api.Share) {
+		sum := loads[string]{}
+		for _, part := range parts {
+			for name, l := range of(part) {
+				sum.add(name, l)
+			}
+		}
+		for _, name := range slices.SortedFunc(maps.Keys(sum), func(a, b string) int {
+			return cmp.Or(cmp.Compare(sum[b].Weight, sum[a].Weight), cmp.Compare(sum[b].Paths, sum[a].Paths), cmp.Compare(a, b))
+		}) {
+			shares = append(shares, &api.Share{Name: name, Paths: sum[name].Paths, Weight: sum[name].Weight})
+		}
+		return shares
+	}
+	first := func(shares []*api.Share) []*api.Share { return shares[:min(top, len(shares))] }
+	vps := ranked(func(v *victims) loads[string] { return v.VPs })
+	for _, vp := range vps {
+		res.Weight += vp.GetWeight()
+	}
+	res.TopVantagePoints = first(vps)
+	res.TopOrigins = first(ranked(func(v *victims) loads[string] { return v.Origins }))
+	res.TopLabels = first(ranked(func(v *victims) loads[string] { return v.Labels }))
+	return nil
+}
+
+// victimsOp takes time for the event's paths alone, however many destinations the shard has.
+var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, error) {
+	sets, hit := map[route.VP]*roaring.Bitmap{}, roaring.New()
+	var addrs []route.Addr
+	err := r.step(func(s *shard.State) error {
+		l, err := ledgerOf(s, q.Round, s.Ledger)
+		for vp, account := range l.Accounts() {
+			if account.Counts().Reported() > 0 && (q.Filter.VP == "" || vp.Name == q.Filter.VP) {
+				sets[vp.Name] = account.In(ledger.Changed, ledger.InferredChanged)
+			}
+		}
+		_, addrs = s.Table().Numbered()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, set := range sets {
+		hit.Or(set)
+	}
+	v, origins := &victims{loads[string]{}, loads[string]{}, loads[string]{}}, loads[route.ASN]{}
+	for dests := range slices.Chunk(slices.Collect(routeset.Dests(hit)), destsAtOnce) {
+		err := r.work(func() error {
+			each := make([]load, len(dests))
+			r.store.Catalog(func(c *catalog.State) {
+				for i, d := range dests {
+					if q.Filter.matches(c, addrs[d]) {
+						each[i] = load{Paths: 1, Weight: c.Weights().Of(addrs[d])}
+					}
+				}
+			})
+			sums := spread(dests, each, sets, v.VPs)
+			r.store.Catalog(func(c *catalog.State) {
+				for i, d := range dests {
+					if sums[i].Paths > 0 {
+						origins.add(c.Origins().Of(addrs[d]), sums[i])
+						v.addLabels(c.Labels(addrs[d]), sums[i])
+					}
+				}
+			})
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	delete(origins, 0)
+	for as, l := range origins {
+		v.Origins[fmt.Sprint("AS", as)] = l
+	}
+	return v, nil
+})
+
+// spread adds up, by destination and by vantage point, the paths to some destinations. each is the load of one path to them.
+func spread(dests []routeset.Dest, each []load, sets map[route.VP]*roaring.Bitmap, byVP loads[string]) []load {
+	byDest := make([]load, len(dests))
+	for vp, set := range sets {
+		var sum load
+		i, rest := 0, set.Iterator()
+		for rest.AdvanceIfNeeded(uint32(dests[0])); rest.HasNext() && rest.PeekNext() <= uint32(dests[len(dests)-1]); {
+			for d := routeset.Dest(rest.Next()); dests[i] < d; {
+				i++
+			}
+			for _, l := range []*load{&sum, &byDest[i]} {
+				l.Paths, l.Weight = l.Paths+each[i].Paths, l.Weight+each[i].Weight
+			}
+		}
+		if sum.Paths > 0 {
+			byVP.add(string(vp), sum)
+		}
+	}
+	return byDest
+}
+
+func (v *victims) addLabels(labels map[string]string, l load) {
+	for key, value := range labels {
+		if key != catalog.WeightLabel {
+			v.Labels.add(key+"="+value, l)
+		}
+	}
+}

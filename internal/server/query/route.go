@@ -1,0 +1,260 @@
+package query
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// Path names a path.
+type Path struct {
+	VP   route.VP
+	Dest route.Addr
+}
+
+// ParsePath checks the name of a path.
+func ParsePath(vp, dest string) (p Path, err error) {
+	if p.VP, err = wire.ParseVP(vp); err == nil {
+		p.Dest, err = wire.ParseDest(dest)
+	}
+	if err != nil {
+		return p, invalid("%w", err)
+	}
+	return p, nil
+}
+
+// pathQuestion is about one path, between two times of which either may be zero.
+type pathQuestion struct {
+	Path
+	From, To route.Time
+	Limit    int
+}
+
+type pathRequest interface {
+	GetVantagePoint() string
+	GetDestination() string
+}
+
+// askPath puts a question to the shard of the path that req names.
+func askPath[Res any](a *answer, o op[pathQuestion, Res], req pathRequest, q pathQuestion) (_ *Res, err error) {
+	if q.Path, err = ParsePath(req.GetVantagePoint(), req.GetDestination()); err != nil {
+		return nil, err
+	}
+	return o.ask(a, shard.Of(q.VP, a.store.Shards()), &q)
+}
+
+// heldPath is a path of a shard that is being held still.
+type heldPath struct {
+	*read
+	state *shard.State
+	vp    *shard.VantagePoint
+	dest  routeset.Dest
+}
+
+// pathOp makes an op that answers in one hold. The path may be one that is no longer tracked.
+func pathOp[Res any](name string, run func(heldPath, *pathQuestion) (*Res, error)) op[pathQuestion, Res] {
+	return newOp(name, func(r *read, q *pathQuestion) (res *Res, err error) {
+		err = r.hold(func(s *shard.State) error {
+			p := heldPath{read: r, state: s, vp: s.VP(q.VP)}
+			if p.vp == nil {
+				return unknownVP(q.VP)
+			}
+			var known bool
+			if p.dest, known = s.Table().DestOf(q.Dest); !known {
+				if near, found := standIn(s, p.vp, q.Dest); found {
+					return notFound("vantage point %q does not track %s, but does track %s in the same network", q.VP, q.Dest, near)
+				}
+				return q.untracked()
+			}
+			res, err = run(p, q)
+			return err
+		})
+		return res, err
+	})
+}
+
+func unknownVP(name route.VP) error { return notFound("there is no vantage point %q", name) }
+
+func (p Path) untracked() error { return notFound("vantage point %q does not track %s", p.VP, p.Dest) }
+
+// standIn returns the tracked destination that may stand for an address: the first host of a prefix around it,
+// or one that differs only in its last byte. The nearest comes first.
+func standIn(s *shard.State, vp *shard.VantagePoint, addr route.Addr) (route.Addr, bool) {
+	var guesses []route.Addr
+	ip := addr.IP()
+	for bits := ip.BitLen() - 1; bits >= ip.BitLen()/4; bits-- {
+		first, _ := wire.StandIn(netip.PrefixFrom(ip, bits).Masked())
+		if guesses = append(guesses, first); bits == ip.BitLen()-8 {
+			for flip := range 256 {
+				near := addr
+				near[len(near)-1] ^= byte(flip)
+				guesses = append(guesses, near)
+			}
+		}
+	}
+	for _, guess := range guesses {
+		if d, known := s.Table().DestOf(guess); known && vp.Routes.Tracked().Contains(uint32(d)) {
+			return guess, true
+		}
+	}
+	return route.Silent, false
+}
+
+func (p heldPath) tracked() bool { return p.vp.Routes.Tracked().Contains(uint32(p.dest)) }
+
+// GetRoute returns a path's route, now or at a past time.
+func (s *Service) GetRoute(ctx context.Context, req *api.GetRouteRequest) (*api.GetRouteResponse, error) {
+	a := s.begin(ctx)
+	res, err := askPath(a, routeOp, req, pathQuestion{To: instant(req.GetAt())})
+	if err != nil {
+		return nil, err
+	}
+	res.AsOf = a.asOf()
+	return res, nil
+}
+
+// instant reads an optional time. One that is given never becomes zero, which would mean that it was not.
+func instant(t *timestamppb.Timestamp) route.Time {
+	if t == nil {
+		return 0
+	}
+	return max(wire.Time(t), 1)
+}
+
+var routeOp = pathOp("route", func(p heldPath, q *pathQuestion) (*api.GetRouteResponse, error) {
+	if q.To == 0 {
+		return p.current(q.Path)
+	}
+	trace, ok, err := p.state.RouteAt(p.vp, p.dest, q.To)
+	res := &api.GetRouteResponse{VantagePoint: string(q.VP), Destination: q.Dest.String(), Staleness: api.Staleness_STALENESS_NO_ROUTE}
+	if ok {
+		res.Route, res.Staleness = detailed(trace, p.origins()), api.Staleness_STALENESS_PAST
+	} else if err == nil && !p.tracked() {
+		return nil, q.untracked()
+	}
+	return res, err
+})
+
+var staleness = map[shard.Staleness]api.Staleness{
+	shard.NoRoute:   api.Staleness_STALENESS_NO_ROUTE,
+	shard.Unheard:   api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD,
+	shard.Doubted:   api.Staleness_STALENESS_DOUBTED,
+	shard.Suspected: api.Staleness_STALENESS_SUSPECTED,
+}
+
+// current does not wait for the catalog: one that is a few seconds old will do.
+func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
+	if !p.tracked() {
+		return nil, name.untracked()
+	}
+	trace, ok, err := p.state.Current(p.vp, p.dest)
+	if err != nil {
+		return nil, err
+	}
+	stale := p.freshness(p.state).of(p.vp, p.dest)
+	_, checked := p.vp.Routes.Times(p.dest)
+	res := &api.GetRouteResponse{
+		VantagePoint: string(name.VP), Destination: name.Dest.String(), CheckedAt: wire.Stamp(checked),
+		Current: stale == 0, Staleness: stale, VantagePointHeardAt: wire.Stamp(p.vp.Heard),
+	}
+	if !ok {
+		return res, nil
+	}
+	origins := p.origins()
+	res.Route = detailed(trace, origins)
+	res.Imported, _ = p.vp.Routes.Imported(p.dest)
+	reporting := p.vp.Reporting(p.dest)
+	for _, id := range reporting {
+		if e := p.event(id); e != nil && e.Status == event.Open {
+			res.EventIds = append(res.EventIds, uint64(id))
+		}
+	}
+	if len(res.EventIds) == 0 {
+		return res, nil
+	}
+	if guess := p.state.Prediction(p.vp, p.dest); guess.Evidence == shard.Predicted {
+		res.Predicted = wire.Route(guess.Trace)
+		res.Predicted.Predicted, res.Predicted.Details = true, predictedDetails(guess, trace.Route, origins)
+		for _, c := range guess.Choices {
+			res.Predicted.Choices = append(res.Predicted.Choices, &api.Choice{Ttl: uint32(c.TTL), Others: wire.Addrs(c.Others)})
+		}
+	}
+	return res, nil
+}
+
+func detailed(t route.Trace, origins *asn.Table) *api.Route {
+	r := wire.Route(t)
+	r.Details = wire.Details(t, origins.Of)
+	return r
+}
+
+// predictedDetails marks the hops that a prediction keeps from the route before as carried, and the one that was probed as measured.
+func predictedDetails(guess shard.Served, before route.Route, origins *asn.Table) []*api.Hop {
+	details := wire.Details(guess.Trace, origins.Of)
+	for i, hop := range guess.Route.Hops {
+		switch {
+		case !hop.Answers():
+		case i+1 == guess.CheckedTTL:
+			details[i].Evidence = api.Evidence_EVIDENCE_MEASURED
+		case before.Crosses(hop):
+			details[i].Evidence = api.Evidence_EVIDENCE_CARRIED
+		default:
+			details[i].Evidence = api.Evidence_EVIDENCE_PREDICTED
+		}
+	}
+	return details
+}
+
+// ExplainPath returns a path's route and its place in each open event. Only a shard's leader can add the reasons.
+func (s *Service) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (*api.ExplainPathResponse, error) {
+	a := s.begin(ctx)
+	res, err := askPath(a, explainOp, req, pathQuestion{})
+	if err != nil {
+		return nil, err
+	}
+	res.AsOf, res.Route.AsOf = a.asOf(), a.asOf()
+	return res, nil
+}
+
+var explainOp = pathOp("explain", func(p heldPath, q *pathQuestion) (*api.ExplainPathResponse, error) {
+	current, err := p.current(q.Path)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ExplainPathResponse{Route: current}
+	for _, l := range p.vp.Ledgers() {
+		e, state := p.event(l.ID), l.Account(p.vp).State(p.dest)
+		if state == ledger.None || e == nil || e.Status != event.Open {
+			continue
+		}
+		standing := &api.Standing{EventId: uint64(l.ID), State: api.PathState(state)}
+		view := shard.EventView{Event: e, Ledger: l, Lookup: p.event}
+		err := p.state.EventPaths(view, p.vp, []routeset.Dest{p.dest}, func(path shard.EventPath) {
+			for _, lead := range e.Leads {
+				if (lead.Only == "" || lead.Only == q.VP) && path.Old.Route.Crosses(lead.Hop) {
+					standing.Crossed = append(standing.Crossed, lead.Hop.String())
+				}
+			}
+			// An event of one origin has no leads.
+			if i := slices.IndexFunc(e.Suspects, path.Old.Route.Crosses); i >= 0 && len(standing.Crossed) == 0 {
+				standing.Crossed = []string{e.Suspects[i].String()}
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		res.Standings = append(res.Standings, standing)
+	}
+	return res, nil
+})

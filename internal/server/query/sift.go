@@ -1,0 +1,59 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// No index says which paths are unreachable, or which of an event's cross a hop, since most new routes are predicted
+// only when asked for. So a page is made with its routes, and then sifted.
+
+func needsSifting(req *api.ListPathsRequest) bool {
+	return req.GetUnreachable() || req.GetEventId() != 0 && req.GetThrough() != ""
+}
+
+// sift leaves in a compact page only the paths that q asks for.
+func (q *pathsQuestion) sift(page *api.ListPathsResponse) *api.ListPathsResponse {
+	byHop := q.Choice.Event != nil && len(q.Choice.Through) > 0
+	if !q.Unreachable && !byHop {
+		return page
+	}
+	hops := wire.Addrs(q.Choice.Through)
+	crosses := func(r *api.Route) bool {
+		return slices.ContainsFunc(r.GetHopRefs(), func(ref uint32) bool { return slices.Contains(hops, page.HopTable[ref]) })
+	}
+	page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool {
+		broken := wire.Broken(p.GetRoute()) || wire.Broken(p.GetNewRoute()) && !wire.Broken(p.GetOldRoute())
+		return q.Unreachable && !broken || byHop && !crosses(p.GetOldRoute()) && !crosses(p.GetNewRoute())
+	})
+	if q.Bare {
+		for _, p := range page.Paths {
+			p.Route, p.OldRoute, p.NewRoute = nil, nil, nil
+		}
+	}
+	wire.TrimHopTable(page)
+	return page
+}
+
+func (s *Service) countSifted(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
+	if req.GetSets() {
+		return nil, invalid("those paths are not kept as sets: list them")
+	}
+	req, res := proto.CloneOf(req), &api.CountPathsResponse{}
+	req.Routes, req.Details, req.PageSize, req.PageToken = false, false, largestPage, ""
+	for {
+		page, err := s.ListPaths(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		res.Add(page)
+		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
+			return res, nil
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package query
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// round is what a shard needs to know of an event in order to find its ledger.
+type round struct {
+	_       struct{} `cbor:",toarray"`
+	ID      event.ID
+	Number  int
+	Status  event.Status
+	Leads   int
+	Revised uint64
+}
+
+func roundOf(e *event.Event) round {
+	return round{ID: e.ID, Number: e.Round, Status: e.Status, Leads: len(e.Leads), Revised: e.Revised}
+}
+
+// tally is some part of one event's ledgers, added up.
+type tally = event.Sum
+
+func tallyMessage(t tally) *api.Tally {
+	out := &api.Tally{
+		Total: uint32(t.Counts.Total()), States: map[string]uint32{}, Reported: uint32(t.Counts.Reported()),
+		Missing: uint32(max(t.Missing, 0)), VantagePoints: uint32(t.Reporting), PendingSince: wire.Stamp(t.PendingSince),
+	}
+	if t.Behind > 0 {
+		// Shards are alike, so those that have counted nothing yet hold about their share.
+		out.ShardsBehind = uint32(t.Behind)
+		out.Missing += uint32(max(1, t.Counts.Reported()*t.Absent/max(t.Shards-t.Absent, 1)))
+	}
+	out.Completeness = float64(out.Reported) / float64(max(out.Reported+out.Missing, 1))
+	for state, n := range t.Counts {
+		if n > 0 {
+			out.States[ledger.State(state).String()] = uint32(n)
+		}
+	}
+	return out
+}
+
+type tallyQuestion struct {
+	Rounds []round
+	Filter filter
+}
+
+// oldestTotals is the age at which the totals in the catalog will no longer do, and the shards are asked.
+const oldestTotals = 2 * time.Second
+
+// totalsStand reports whether the totals that came with the events are recent enough.
+func (a *answer) totalsStand() bool { return a.store.Now().Sub(a.countedAt) <= oldestTotals }
+
+// sums adds up each event's ledgers. Only for a filter, an earlier round or a lack of totals does it ask the shards.
+func (a *answer) sums(events []*event.Event, f filter) ([]tally, error) {
+	sums, recent := make([]tally, len(events)), a.totalsStand()
+	var asked []*event.Event
+	var places []int
+	for i, e := range events {
+		switch {
+		case f.empty() && e.Counted():
+			sums[i] = e.Total.Sum
+		case f.empty() && recent && (e.Status.Live() || e.Total != nil && e.Total.Round == e.Round):
+			sums[i] = e.Total.For(e, a.store.Shards())
+			a.drawsOn(a.countedAt)
+		default:
+			asked, places = append(asked, e), append(places, i)
+		}
+	}
+	if len(asked) == 0 {
+		return sums, nil
+	}
+	gathered, err := a.gather(asked, f)
+	for i, sum := range gathered {
+		sums[places[i]] = sum
+	}
+	return sums, err
+}
+
+func (a *answer) gather(events []*event.Event, f filter) ([]tally, error) {
+	q := &tallyQuestion{Filter: f}
+	for _, e := range events {
+		q.Rounds = append(q.Rounds, roundOf(e))
+	}
+	parts, err := tallyOp.askAll(a, a.shardsOf(f.VP), q)
+	if err != nil {
+		return nil, err
+	}
+	sums := make([]tally, len(events))
+	for _, part := range parts {
+		for i := range sums {
+			sums[i].Add((*part)[i])
+		}
+	}
+	return sums, nil
+}
+
+// tallied returns the events with their counts.
+func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) {
+	sums, err := a.sums(events, f)
+	out, origins := make([]*api.Event, len(sums)), a.origins()
+	for i, sum := range sums {
+		out[i] = eventMessage(events[i], origins)
+		out[i].Tally = tallyMessage(sum)
+	}
+	return out, err
+}
+
+// talliesAtOnce is how many events' counts are read in one hold. So many make a short answer, which waits for no turn:
+// a turn at every shard for each page of events would take all the turns that a large cluster has.
+const talliesAtOnce = 128
+
+var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
+	dests, err := r.matching(q.Filter)
+	tallies, hold := make([]tally, len(q.Rounds)), r.step
+	if len(q.Rounds) == 1 || q.Filter.empty() && len(q.Rounds) <= talliesAtOnce {
+		hold = r.hold
+	}
+	for i := 0; i < len(tallies) && err == nil; {
+		err = hold(func(s *shard.State) (err error) {
+			if !q.Filter.empty() {
+				tallies[i], err = filteredTally(s, q.Rounds[i], q.Filter.VP, dests)
+				i++
+				return err
+			}
+			for end := min(i+talliesAtOnce, len(tallies)); i < end && err == nil; i++ {
+				tallies[i], err = wholeTally(s, q.Rounds[i])
+			}
+			return err
+		})
+	}
+	return &tallies, err
+})
+
+func wholeTally(s *shard.State, of round) (tally, error) {
+	l, err := ledgerOf(s, of, s.Summary)
+	t := progress(s, of, l)
+	if l == nil {
+		return t, err
+	}
+	t.Counts, t.Missing, t.Reporting = l.Counts, l.Missing, l.Reporting
+	for _, account := range l.Accounts() {
+		t.Add(tally{PendingSince: account.PendingSince})
+	}
+	return t, nil
+}
+
+// progress says how far a shard has come with a round, whose ledger may be nil.
+func progress(s *shard.State, of round, l *shard.EventLedger) tally {
+	t := tally{Shards: 1}
+	if l != nil && !l.Closed {
+		t.Unfollowed = max(0, of.Leads-l.Leads)
+	}
+	switch knows := s.Watermark().Knows(of.Revised); {
+	// A planner that has been told of an event may take some time to open its ledger.
+	case l == nil && (!knows || of.Status.Live() && of.Leads > 0 && len(s.VPs()) > 0):
+		t.Behind, t.Absent = 1, 1
+	case l != nil && !l.Closed && (!knows || t.Unfollowed > 0 || !of.Status.Live()):
+		t.Behind = 1
+	}
+	return t
+}
+
+// filteredTally has no estimate of missing paths, since nobody knows where those lead.
+func filteredTally(s *shard.State, of round, only route.VP, dests destSet) (t tally, err error) {
+	l, err := ledgerOf(s, of, s.Ledger)
+	t = progress(s, of, l)
+	for vp, account := range l.Accounts() {
+		if only != "" && vp.Name != only {
+			continue
+		}
+		counts := account.Counts()
+		for state, n := range counts {
+			if n > 0 && dests.Bitmap != nil {
+				counts[state] = int(dests.AndCardinality(account.Paths(ledger.State(state))))
+			}
+		}
+		t.Add(tally{Counts: counts, Reporting: min(counts.Reported(), 1)})
+	}
+	return t, err
+}

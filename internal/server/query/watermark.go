@@ -1,0 +1,70 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// oldestCatalog is how long a server serves routes as current without word from the catalog.
+const oldestCatalog = 5 * time.Second
+
+// freshness says which routes of a shard are current, with what the catalog knows and the shard does not yet.
+// It is good while the shard is held.
+type freshness struct {
+	state *shard.State
+	now   route.Time
+	// adrift is set if this server or the shard's leader has lost touch with the catalog.
+	adrift bool
+	// unheeded are the events that have been revised since the shard's watermark.
+	unheeded []*event.Event
+}
+
+func (r *read) freshness(s *shard.State) freshness {
+	mark := s.Watermark()
+	f := freshness{state: s, now: r.store.Judged(r.index), adrift: r.store.CatalogAge() > oldestCatalog || mark != nil && mark.Adrift}
+	if mark != nil && !f.adrift {
+		r.store.Catalog(func(c *catalog.State) { f.unheeded = c.Events().Since(mark.Events) })
+		f.unheeded = slices.DeleteFunc(f.unheeded, func(e *event.Event) bool { return mark.Knows(e.Revised) })
+	}
+	return f
+}
+
+// of returns why a path's route is not current, or zero if it is.
+func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
+	switch stale := vp.Staleness(d, f.now); {
+	case stale != shard.Fresh:
+		return staleness[stale]
+	case f.adrift:
+		return api.Staleness_STALENESS_OUT_OF_TOUCH
+	case slices.ContainsFunc(f.unheeded, func(e *event.Event) bool { return f.concerns(e, vp, d) }):
+		return api.Staleness_STALENESS_SUSPECTED
+	}
+	return api.Staleness_STALENESS_UNSPECIFIED
+}
+
+// concerns reports whether the shard might doubt a route once it has heeded an event:
+// the round that reports the path is over, or the route crosses a lead that the shard has not followed.
+func (f freshness) concerns(e *event.Event, vp *shard.VantagePoint, d routeset.Dest) bool {
+	l, leads := f.state.Event(e.ID), e.Leads
+	if l != nil && (l.Round < e.Round || !e.Status.Live()) && slices.Contains(vp.Reporting(d), e.ID) {
+		return true
+	}
+	if l != nil && l.Round == e.Round {
+		leads = leads[min(l.Leads, len(leads)):]
+	}
+	if measured, _ := vp.Routes.Times(d); len(leads) == 0 || e.Status == event.Undone || measured > e.Began {
+		return false
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	stored, _ := vp.Routes.Route(d, buf[:0])
+	return slices.ContainsFunc(leads, func(lead event.Lead) bool {
+		return (lead.Only == "" || lead.Only == vp.Name) && stored.Crosses(lead.Hop)
+	})
+}

@@ -1,0 +1,265 @@
+package server_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ulikunitz/xz"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/servertest"
+)
+
+// released is a cluster as release 0.1.0 left it. testdata/format1/make says what is in it.
+type released struct {
+	t       *testing.T
+	dir     string
+	answers []answer
+	// addresses leads from the name of each of its servers to what stands there now.
+	addresses sync.Map
+	clock     func() time.Time
+}
+
+type answer struct {
+	Method   string
+	Request  json.RawMessage
+	Response map[string]any
+}
+
+var releasedNames = []string{"127.0.0.1:18711", "127.0.0.1:18712", "127.0.0.1:18713"}
+
+func unpackReleased(t *testing.T) *released {
+	t.Parallel()
+	r := &released{t: t, dir: t.TempDir()}
+	files := tar.NewReader(must(xz.NewReader(bytes.NewReader(must(os.ReadFile("testdata/format1/cluster.tar.xz"))))))
+	for header, err := files.Next(); !errors.Is(err, io.EOF); header, err = files.Next() {
+		if path := filepath.Join(r.dir, must(header, err).Name); header.Typeflag == tar.TypeDir {
+			must(0, os.Mkdir(path, 0o750))
+		} else {
+			must(0, os.WriteFile(path, must(io.ReadAll(files)), 0o600))
+		}
+	}
+	for line := range bytes.Lines(r.file("answers.jsonl")) {
+		var a answer
+		must(0, json.Unmarshal(line, &a))
+		r.answers = append(r.answers, a)
+	}
+	// An open event's cause and completeness are estimates, which whoever leads works out again.
+	open := r.answers[0].Response["events"].([]any)[0].(map[string]any)
+	delete(open, "suspects")
+	delete(open["tally"].(map[string]any), "missing")
+	delete(open["tally"].(map[string]any), "completeness")
+	// Time goes on from where it was, so that the open event is still open.
+	since := time.Since(asOf(r.answers[0].Response))
+	r.clock = func() time.Time { return time.Now().Add(-since) }
+	return r
+}
+
+func (r *released) file(name string) []byte { return must(os.ReadFile(filepath.Join(r.dir, name))) }
+
+// plan gives the three directories to servers of this build.
+func (r *released) plan() *servertest.Cluster {
+	c := servertest.Plan(r.t, 3, server.Config{Shards: 1, Budget: 40, WallClock: r.clock, Dial: func(ctx context.Context, network, name string) (net.Conn, error) {
+		address, _ := r.addresses.Load(name)
+		return (&net.Dialer{}).DialContext(ctx, network, address.(string))
+	}})
+	for i, name := range releasedNames {
+		r.addresses.Store(name, c.Addresses[i])
+		c.Configure(i, func(cfg *server.Config) {
+			cfg.Dir, cfg.Advertise, cfg.Peers = filepath.Join(r.dir, fmt.Sprint("server", i+1)), name, releasedNames
+		})
+	}
+	return c
+}
+
+// askAgain reads a list to its end, since a busy server cuts a page short.
+func (a answer) askAgain(address string) (response map[string]any) {
+	res, err := http.Post("http://"+address+"/"+api.ChangewatchName+"/"+a.Method, "application/json", bytes.NewReader(a.Request))
+	must(0, err)
+	defer res.Body.Close()
+	must(0, json.NewDecoder(res.Body).Decode(&response))
+	if token, _ := response["next_page_token"].(string); token != "" {
+		var request map[string]any
+		must(0, json.Unmarshal(a.Request, &request))
+		request["page_token"], response["next_page_token"] = token, ""
+		a.Request = must(json.Marshal(request))
+		for key, value := range a.askAgain(address) {
+			if rows, ok := value.([]any); ok {
+				response[key] = append(response[key].([]any), rows...)
+			}
+		}
+	}
+	return response
+}
+
+// passing are the fields that may change with time or with no prober about.
+var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness"}
+
+// lacks returns the first place at which got does not say what want does. It may say more.
+func lacks(got, want any, at string) string {
+	switch want := want.(type) {
+	case map[string]any:
+		got, _ := got.(map[string]any)
+		for key := range want {
+			if where := lacks(got[key], want[key], at+"."+key); where != "" && !slices.Contains(passing, key) {
+				return where
+			}
+		}
+	case []any:
+		got, _ := got.([]any)
+		if len(got) != len(want) {
+			return fmt.Sprintf("%s has %d items, not %d", at, len(got), len(want))
+		}
+		for i := range want {
+			if where := lacks(got[i], want[i], fmt.Sprintf("%s[%d]", at, i)); where != "" {
+				return where
+			}
+		}
+	default:
+		if got != want {
+			return fmt.Sprintf("%s is %v, not %v", at, got, want)
+		}
+	}
+	return ""
+}
+
+func differs(a, b any) string { return cmp.Or(lacks(a, b, ""), lacks(b, a, "")) }
+
+func asOf(response map[string]any) time.Time {
+	at, _ := time.Parse(time.RFC3339, fmt.Sprint(response["as_of"]))
+	return at
+}
+
+// wantWhole wants every server to say all that the release said, and the same as the others in what is new.
+func (r *released) wantWhole(c *servertest.Cluster) {
+	r.t.Helper()
+	c.AwaitReady()
+	for _, a := range r.answers {
+		ask := func(address string) map[string]any {
+			response := a.askAgain(address)
+			if where := lacks(response, a.Response, ""); where != "" {
+				r.t.Fatalf("%s %s at %s: %s", a.Method, a.Request, address, where)
+			}
+			return response
+		}
+		for _, address := range c.Addresses[1:] {
+			servertest.Await(r.t, fmt.Sprintf("the servers to agree on %s %s", a.Method, a.Request), func() bool {
+				before, other, after := ask(c.Addresses[0]), ask(address), ask(c.Addresses[0])
+				agree := differs(before, other) == ""
+				// Reads are linearizable, so one between two equal answers must be equal to them. Only an open event's counts
+				// may be from a moment before, and then as_of must say so.
+				if !slices.IsSortedFunc([]time.Time{asOf(before), asOf(other), asOf(after)}, time.Time.Compare) {
+					dropOpenCounts(before, other, after)
+				}
+				if where := differs(before, other); where != "" && differs(before, after) == "" {
+					r.t.Fatalf("%s %s differs between servers: %s, as of %v, %v and %v", a.Method, a.Request, where, before["as_of"], other["as_of"], after["as_of"])
+				}
+				return agree
+			})
+		}
+	}
+}
+
+func dropOpenCounts(responses ...map[string]any) {
+	for _, response := range responses {
+		events, _ := response["events"].([]any)
+		for _, e := range events {
+			if e := e.(map[string]any); e["status"] == api.EventStatus_EVENT_STATUS_OPEN.String() {
+				delete(e, "tally")
+			}
+		}
+	}
+}
+
+func formatOf(dir string) int {
+	d := must(disk.OpenToRead(vfs.Default, dir, slog.Default(), func(err error) { panic(err) }))
+	defer d.Close()
+	return must(store.ReadServer(d)).Format
+}
+
+func TestTheFirstReleasesDirectoriesOpenWhole(t *testing.T) {
+	r := unpackReleased(t)
+	c := r.plan()
+	for range 2 { // the second time, entries of this build follow the release's
+		for i := range 3 {
+			c.Run(i)
+		}
+		r.wantWhole(c)
+		must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true, VantagePoints: []string{"vp1"}}))
+		must(c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Remove: []string{"203.0.113.1"}}))
+		r.wantWhole(c)
+		for i := range 3 {
+			c.Stop(i)
+		}
+	}
+	if format := formatOf(c.Config(0).Dir); format != store.Format {
+		t.Errorf("the directory has format %d, so the release would still open it", format)
+	}
+}
+
+func TestTheFirstReleasesBackupRestoresWhole(t *testing.T) {
+	r := unpackReleased(t)
+	c := servertest.Plan(t, 3, server.Config{Shards: 1, Budget: 40, WallClock: r.clock})
+	must(0, server.Restore(c.Config(1), bytes.NewReader(r.file("backup"))))
+	for i := range 3 {
+		c.Run(i)
+	}
+	r.wantWhole(c)
+}
+
+func TestARollingUpgradeIsRefusedAndCanBeTakenBackOrFinished(t *testing.T) {
+	r := unpackReleased(t)
+	c := r.plan()
+	// This is how the release answers any version of the protocol but its own.
+	old := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if strings.Contains(req.URL.Path, "/v1/") {
+			t.Errorf("the release was sent %s", req.URL.Path)
+		}
+		http.Error(w, `{"code":"failed_precondition","message":"it runs release 0.1.0, which speaks only version 1 of the protocol between servers"}`, http.StatusBadRequest)
+	}))
+	old.Config.Protocols = new(http.Protocols)
+	old.Config.Protocols.SetUnencryptedHTTP2(true)
+	old.Start()
+	defer old.Close()
+	r.addresses.Store(releasedNames[2], old.Listener.Addr().String())
+
+	c.Run(0)
+	c.Run(1)
+	for _, address := range c.Addresses[:2] {
+		cl := c.Dial(address)
+		servertest.Await(t, "the refusal", func() bool {
+			status, _ := cl.GetStatus(t.Context(), &api.GetStatusRequest{})
+			return !status.GetReady() && strings.Contains(fmt.Sprint(status.GetProblems()), releasedNames[2]+" runs a release that cannot share")
+		})
+	}
+	c.Stop(0)
+	if format := formatOf(c.Config(0).Dir); format != 1 {
+		t.Errorf("the directory has format %d, so the release cannot have it back", format)
+	}
+
+	r.addresses.Store(releasedNames[2], c.Addresses[2])
+	c.Run(0)
+	c.Run(2)
+	r.wantWhole(c)
+}

@@ -1,0 +1,90 @@
+package wire
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"unicode"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Every server holds every label in memory.
+const (
+	maxLabels     = 64
+	maxLabelValue = 1024
+)
+
+// ParseDest reads a destination: an address, or the prefix that it stands in for.
+func ParseDest(s string) (route.Addr, error) {
+	if prefix, err := netip.ParsePrefix(s); err == nil {
+		return StandIn(prefix)
+	}
+	return ParseAddr(s)
+}
+
+// StandIn returns the address that is probed for a prefix: the one written if that has host bits, or else the first host.
+func StandIn(prefix netip.Prefix) (route.Addr, error) {
+	ip := prefix.Addr()
+	if prefix == prefix.Masked() && !prefix.IsSingleIP() {
+		ip = ip.Next()
+	}
+	if prefix.Bits() == 0 || ip.Unmap().IsUnspecified() || ip.IsMulticast() {
+		return route.Silent, fmt.Errorf("%s has no address that can be traced to", prefix)
+	}
+	return route.AddrOf(ip), nil
+}
+
+// LabelName gives the one spelling of a column's or label's name: in lower case, with "_" between words.
+func LabelName(name string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return r == '-' || r == '_' || unicode.IsSpace(r) }), "_")
+}
+
+// HasLabels reports whether labels holds all the wanted ones, however their names are spelt and in any case.
+// An empty value asks for the label to be absent.
+func HasLabels(labels, wanted map[string]string) bool {
+	for name, value := range wanted {
+		if !strings.EqualFold(labelValue(labels, name), value) {
+			return false
+		}
+	}
+	return true
+}
+
+func labelValue(labels map[string]string, name string) string {
+	if value, found := labels[name]; found || len(labels) == 0 {
+		return value
+	}
+	name = LabelName(name)
+	if value, found := labels[name]; found {
+		return value
+	}
+	for other, value := range labels { // The API stores names as they are given.
+		if len(other) == len(name) && LabelName(other) == name {
+			return value
+		}
+	}
+	return ""
+}
+
+// CheckLabels refuses labels that are too many or too long.
+func CheckLabels(labels map[string]string) error {
+	if len(labels) > maxLabels {
+		return fmt.Errorf("there may be %d labels at most, not %d", maxLabels, len(labels))
+	}
+	for name, value := range labels {
+		if len(name) > maxName || len(value) > maxLabelValue {
+			return fmt.Errorf("label %.40q: a name may be %d bytes long, and a value %d", name, maxName, maxLabelValue)
+		}
+	}
+	return nil
+}
+
+// CheckNames refuses names of the inventory that are too long.
+func CheckNames(names ...string) error {
+	if slices.ContainsFunc(names, func(name string) bool { return len(name) > maxName }) {
+		return fmt.Errorf("a router, interface or site may have a name of %d bytes at most", maxName)
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+)
+
+// Rules is what operators have decided about probing.
+type Rules struct {
+	// Version goes up with each change.
+	Version uint64 `cbor:"1,keyasint"`
+	// Budget is for vantage points that have none of their own. Zero means unset.
+	Budget int  `cbor:"2,keyasint,omitempty"`
+	Paused bool `cbor:"3,keyasint,omitempty"`
+	// VPs holds those that an operator has named. A prober that merely connects is known to its shard alone.
+	VPs map[route.VP]VantagePoint `cbor:"4,keyasint,omitempty"`
+	// Excluded is sorted.
+	Excluded []netip.Prefix `cbor:"5,keyasint,omitempty"`
+	// ExcludedVersion is the Version at which Excluded last changed.
+	ExcludedVersion uint64 `cbor:"6,keyasint,omitempty"`
+
+	excluded *bart.Lite
+}
+
+// VantagePoint is one vantage point's settings.
+type VantagePoint struct {
+	Budget int               `cbor:"1,keyasint,omitempty"`
+	Paused bool              `cbor:"2,keyasint,omitempty"`
+	Labels map[string]string `cbor:"3,keyasint,omitempty"`
+	// Removed keeps a prober that is still running from bringing the vantage point back.
+	Removed bool `cbor:"4,keyasint,omitempty"`
+}
+
+// RuleChange edits the rules. What is nil stays as it is.
+type RuleChange struct {
+	// VPs are the vantage points that Budget, Paused, Labels and Removed are about.
+	// If there are none, Budget is the default and Paused is for the whole cluster.
+	VPs    []route.VP `cbor:"1,keyasint,omitempty"`
+	Budget *int       `cbor:"2,keyasint"`
+	Paused *bool      `cbor:"3,keyasint"`
+	// Labels are merged in, and an empty value removes its label.
+	Labels  map[string]string `cbor:"4,keyasint,omitempty"`
+	Removed *bool             `cbor:"5,keyasint"`
+	// Exclude adds exclusions, after Allow has removed those that it names exactly.
+	Exclude []netip.Prefix `cbor:"6,keyasint,omitempty"`
+	Allow   []netip.Prefix `cbor:"7,keyasint,omitempty"`
+}
+
+// Policy returns what applies to one vantage point, with fallback as the budget if the rules set none.
+func (r *Rules) Policy(name route.VP, fallback int) probe.Policy {
+	vp := r.VPs[name]
+	p := probe.Policy{Version: r.Version, Paused: r.Paused || vp.Paused || vp.Removed, Excluded: r.Excluded}
+	for _, budget := range []int{fallback, r.Budget, vp.Budget} {
+		if budget > 0 {
+			p.Budget = budget
+		}
+	}
+	return p
+}
+
+// Excludes reports whether dest must get no probe.
+func (r *Rules) Excludes(dest route.Addr) bool { return r.excluded.Contains(dest.IP()) }
+
+func (r *Rules) indexed() *Rules {
+	r.excluded = &bart.Lite{}
+	for _, p := range r.Excluded {
+		r.excluded.Insert(p)
+	}
+	return r
+}
+
+func (r *Rules) with(c *RuleChange) *Rules {
+	next := *r
+	next.Version++
+	if len(c.VPs) == 0 {
+		set(&next.Budget, c.Budget)
+		set(&next.Paused, c.Paused)
+	} else {
+		next.VPs = make(map[route.VP]VantagePoint, len(r.VPs))
+		maps.Copy(next.VPs, r.VPs)
+		for _, name := range c.VPs {
+			next.VPs[name] = next.VPs[name].with(c)
+		}
+	}
+	if len(c.Exclude)+len(c.Allow) == 0 {
+		return &next
+	}
+	next.Excluded, next.ExcludedVersion = edit(r.Excluded, c.Exclude, c.Allow), next.Version
+	return next.indexed()
+}
+
+func (v VantagePoint) with(c *RuleChange) VantagePoint {
+	set(&v.Budget, c.Budget)
+	set(&v.Paused, c.Paused)
+	set(&v.Removed, c.Removed)
+	if len(c.Labels) > 0 {
+		labels := maps.Clone(c.Labels)
+		for k, old := range v.Labels {
+			if _, given := labels[k]; !given {
+				labels[k] = old
+			}
+		}
+		maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+		v.Labels = labels
+	}
+	return v
+}
+
+func set[T any](field, to *T) {
+	if to != nil {
+		*field = *to
+	}
+}
+
+func edit(list, add, remove []netip.Prefix) []netip.Prefix {
+	in := map[netip.Prefix]bool{}
+	for _, p := range list {
+		in[p] = true
+	}
+	for _, p := range remove {
+		delete(in, asn.Canonical(p))
+	}
+	for _, p := range add {
+		in[asn.Canonical(p)] = true
+	}
+	delete(in, netip.Prefix{})
+	return slices.SortedFunc(maps.Keys(in), netip.Prefix.Compare)
+}

@@ -1,0 +1,164 @@
+// Package event describes routing events, and keeps the book of them. It decides nothing: package pool does.
+package event
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// ID names an event for life. IDs count up from 1.
+type ID uint64
+
+// Status is where an event stands.
+type Status uint8
+
+// The values are stored; add new ones at the end.
+const (
+	// Forming events are being measured but not shown, since they may yet prove to be part of another.
+	Forming Status = iota
+	// Open events are shown, and their paths are still on other routes.
+	Open
+	// Undone events have seen their paths return. One that happens again is opened again.
+	Undone
+	// Settled events lasted for SettleAfter; their routes are the new normal.
+	Settled
+	// Merged events turned out to be part of Event.Into.
+	Merged
+)
+
+func (s Status) String() string {
+	return [...]string{"forming", "open", "undone", "settled", "merged"}[s]
+}
+
+// Live reports whether shards still work on the event.
+func (s Status) Live() bool { return s == Forming || s == Open }
+
+// SettleAfter is how long an event stays open if nothing undoes it.
+const SettleAfter = 30 * time.Minute
+
+// Lead is a hop whose paths every shard must account for.
+type Lead struct {
+	Hop route.Addr `cbor:"1,keyasint"`
+	// Only is set for a local address, which means something at one vantage point alone.
+	Only route.VP `cbor:"2,keyasint,omitempty"`
+	// Among is the number of leads in the zone that brought it. Only format 1 set it.
+	Among int `cbor:"3,keyasint,omitempty"`
+	// Hole says that paths do not leave the hop, but break off after it.
+	Hole bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Mark is a hop that paths stopped or started crossing.
+type Mark struct {
+	Joined bool       `cbor:"1,keyasint,omitempty"`
+	Hop    route.Addr `cbor:"2,keyasint"`
+}
+
+// Event is a snapshot of one routing event. It is never modified once a Book has handed it out.
+// Format 1 used the numbers that are missing below 24, and 6 to 15 in a Sighting, so they must not be used again.
+type Event struct {
+	ID     ID     `cbor:"1,keyasint"`
+	Status Status `cbor:"2,keyasint,omitempty"`
+	Into   ID     `cbor:"3,keyasint,omitempty"`
+	// Version is the Book's version at the event's latest change.
+	Version uint64 `cbor:"4,keyasint"`
+	// Revised is that at the latest change that shards must act on: of its round, its end, its leads, or another's joining it.
+	Revised uint64 `cbor:"28,keyasint,omitempty"`
+	// Shown is that at which this round was first shown. It may be zero if an earlier release did that. The Book sets all three.
+	Shown uint64 `cbor:"30,keyasint,omitempty"`
+	// Total is the latest that the catalog's leader logged, if any. The Book sets it too, and a new one is no new Version.
+	Total *Total `cbor:"29,keyasint,omitempty"`
+	// Round counts from 1, and goes up each time the event happens again. Each round has a fresh ledger.
+	Round int `cbor:"5,keyasint"`
+	// FirstSeen is the first sign of round 1, and Began that of this round.
+	FirstSeen route.Time `cbor:"6,keyasint"`
+	Began     route.Time `cbor:"7,keyasint"`
+	// Opened is when this round was first shown, or zero if it never was. Closed is zero while it is live.
+	Opened route.Time `cbor:"8,keyasint,omitempty"`
+	Closed route.Time `cbor:"9,keyasint,omitempty"`
+	// Leads only grows during a round.
+	Leads []Lead `cbor:"10,keyasint,omitempty"`
+	// Suspects are at most five addresses at or next to the cause, likeliest first.
+	Suspects []route.Addr `cbor:"11,keyasint,omitempty"`
+	// Example is the first change that was seen.
+	Example Sighting `cbor:"12,keyasint"`
+	// Causes are what its changes have in common. Only an event from format 1 has them.
+	Causes [][]Mark `cbor:"13,keyasint,omitempty"`
+	// Origin is set if the event concerns only the destinations of one AS. That never changes.
+	Origin route.ASN `cbor:"19,keyasint,omitempty"`
+	// Dark says that most of its changes are routes that broke off in silence.
+	Dark bool `cbor:"18,keyasint,omitempty"`
+	// Paths is roughly how many paths the shards report. Exact counts are in their ledgers.
+	Paths int `cbor:"17,keyasint,omitempty"`
+	// Rounds are the earlier rounds, oldest first.
+	Rounds []Round `cbor:"24,keyasint,omitempty"`
+	Cause  Cause   `cbor:"25,keyasint,omitempty"`
+	// Background marks a small change near the edge.
+	Background bool `cbor:"26,keyasint,omitempty"`
+	// Evidence is the pool's note to its successor. Nobody else reads it.
+	Evidence []byte `cbor:"27,keyasint,omitempty"`
+}
+
+// Round is one time that an event happened and was undone.
+type Round struct {
+	Began  route.Time `cbor:"1,keyasint"`
+	Opened route.Time `cbor:"2,keyasint,omitempty"`
+	Closed route.Time `cbor:"3,keyasint,omitempty"`
+	// Leads are kept for the latest few rounds.
+	Leads []Lead `cbor:"4,keyasint,omitempty"`
+}
+
+// RoundOf returns a round, the latest included. Format 1 kept none but the latest.
+func (e *Event) RoundOf(number int) (r Round, known bool) {
+	switch i := len(e.Rounds) - (e.Round - number); {
+	case number == e.Round:
+		return Round{e.Began, e.Opened, e.Closed, e.Leads}, true
+	case number < e.Round && i >= 0:
+		return e.Rounds[i], true
+	}
+	return r, false
+}
+
+// CauseKind is the sort of thing that changed.
+type CauseKind uint8
+
+// The values are stored, and are those of the API; add new ones at the end.
+const (
+	UnknownCause CauseKind = iota
+	LinkCause
+	RouterCause
+	BorderCause
+	OriginCause
+	BalancerCause
+)
+
+func (k CauseKind) String() string {
+	return [...]string{"unknown", "link", "router", "border", "origin", "balancer"}[k]
+}
+
+// Cause is what best explains an event.
+type Cause struct {
+	Kind CauseKind `cbor:"1,keyasint,omitempty"`
+	// Ends are the addresses of the router, or of both ends of the link.
+	Ends []route.Addr `cbor:"2,keyasint,omitempty"`
+	// ASes are the origin, or the two sides of the border.
+	ASes []route.ASN `cbor:"3,keyasint,omitempty"`
+}
+
+// Sighting is a measured change of one path.
+type Sighting struct {
+	VP   route.VP    `cbor:"1,keyasint"`
+	Dest route.Addr  `cbor:"2,keyasint"`
+	At   route.Time  `cbor:"3,keyasint"`
+	Old  route.Route `cbor:"4,keyasint"`
+	New  route.Route `cbor:"5,keyasint"`
+}
+
+// Hint is an operator's word that something may have changed. Exactly one of its subjects is set.
+type Hint struct {
+	// Hops holds one hop, or the two ends of a link.
+	Hops []route.Addr `cbor:"1,keyasint,omitempty"`
+	AS   route.ASN    `cbor:"2,keyasint,omitempty"`
+	// Prefix is a range of destinations in CIDR form.
+	Prefix string `cbor:"3,keyasint,omitempty"`
+}

@@ -1,0 +1,160 @@
+package routeset
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Node numbers a tree's nodes in preorder. The root, 0, is the vantage point.
+type Node uint32
+
+// Pos numbers a tree's paths in preorder, a node's own paths before its children's.
+type Pos uint32
+
+// Tree is an immutable trie of routes. The destination that ends a Reached route is not a node.
+type Tree struct {
+	table *Table
+
+	nodes, paths int
+	// These are by Node. first has one more entry than there are nodes.
+	hop, parent, depth, end, first column
+	// These are by Pos.
+	dest, leaf, ending column
+
+	// pos is by Dest, in pages as a paged array is, and holds one more than the position so that zero means none.
+	pos    column
+	places []uint32
+
+	byHop []Node // the answering nodes by hop, less those below another of the same hop
+	// runs is a directory of byHop. A search of the whole would wait for memory some thirty times.
+	runs []run
+}
+
+// run is where in byHop some consecutive hop numbers start, with a bit for each that is there.
+type run struct{ start, present uint32 }
+
+const hopsPerRun = 32
+
+// Nodes returns the number of nodes, the root included.
+func (t *Tree) Nodes() int { return t.nodes }
+
+// Paths returns the number of paths.
+func (t *Tree) Paths() int { return t.paths }
+
+// Hop returns a node's address.
+func (t *Tree) Hop(n Node) route.Addr { return t.table.Hop(t.HopID(n)) }
+
+// HopID returns the number of a node's address.
+func (t *Tree) HopID(n Node) HopID { return HopID(t.hop.get(uint32(n))) }
+
+// Parent returns the node before n. The root is its own parent.
+func (t *Tree) Parent(n Node) Node { return Node(t.parent.get(uint32(n))) }
+
+// Depth returns the TTL that a node answers.
+func (t *Tree) Depth(n Node) int { return int(t.depth.get(uint32(n))) }
+
+// End returns the first node after n's subtree.
+func (t *Tree) End(n Node) Node { return Node(t.end.get(uint32(n))) }
+
+func (t *Tree) firstPath(n Node) Pos { return Pos(t.first.get(uint32(n))) }
+
+// Span returns the paths that cross n, as lo <= p < hi.
+func (t *Tree) Span(n Node) (lo, hi Pos) { return t.firstPath(n), t.firstPath(t.End(n)) }
+
+// Size returns how many paths cross n.
+func (t *Tree) Size(n Node) int { return int(t.firstPath(t.End(n)) - t.firstPath(n)) }
+
+// Dest returns a path's destination.
+func (t *Tree) Dest(p Pos) Dest { return Dest(t.dest.get(uint32(p))) }
+
+// appendDests appends the destinations of the paths with lo <= p < hi.
+func (t *Tree) appendDests(dests []Dest, lo, hi Pos) []Dest {
+	dests = slices.Grow(dests, int(hi-lo))
+	for p := lo; p < hi; p++ {
+		dests = append(dests, t.Dest(p))
+	}
+	return dests
+}
+
+// below returns the paths that cross any of some nodes, whose spans must be disjoint.
+func (t *Tree) below(nodes []Node) *roaring.Bitmap {
+	size := 0
+	for _, n := range nodes {
+		size += t.Size(n)
+	}
+	words := len(t.places) * pageSize / 64
+	if size < 2*words { // a list of them is smaller than a bit for every path
+		dests := make([]Dest, 0, size)
+		for _, n := range nodes {
+			lo, hi := t.Span(n)
+			dests = t.appendDests(dests, lo, hi)
+		}
+		return Bitmap(dests)
+	}
+	dense := make([]uint64, words)
+	for _, n := range nodes {
+		for p, hi := t.Span(n); p < hi; p++ {
+			d := t.Dest(p)
+			dense[d/64] |= 1 << (d % 64)
+		}
+	}
+	return roaring.FromDense(dense, true)
+}
+
+// Pos finds the path to d.
+func (t *Tree) Pos(d Dest) (Pos, bool) {
+	var p Pos
+	if i := int(d / pageSize); i < len(t.places) && t.places[i] != 0 {
+		p = Pos(t.pos.get(t.slot(d)))
+	}
+	return p - 1, p != 0
+}
+
+// slot returns the index in pos of a destination whose page has a place.
+func (t *Tree) slot(d Dest) uint32 { return (t.places[d/pageSize]-1)*pageSize + uint32(d%pageSize) }
+
+// Leaf returns a path's last node.
+func (t *Tree) Leaf(p Pos) Node { return Node(t.leaf.get(uint32(p))) }
+
+func (t *Tree) endingOf(p Pos) Ending { return Ending(t.ending.get(uint32(p))) }
+
+// Stop returns why a path ends.
+func (t *Tree) Stop(p Pos) route.Stop { return t.endingOf(p).Stop() }
+
+// Find returns the nodes of an answering hop in preorder. Where a route repeats the hop, only the first is
+// listed, so their spans are disjoint. The result is read-only.
+func (t *Tree) Find(hop route.Addr) []Node {
+	id, _ := t.table.HopID(hop)
+	return t.FindID(id)
+}
+
+// FindID is Find for a hop's number.
+func (t *Tree) FindID(id HopID) []Node {
+	i, bit := int(id/hopsPerRun), uint32(1)<<(id%hopsPerRun)
+	if i+1 >= len(t.runs) || t.runs[i].present&bit == 0 {
+		return nil
+	}
+	// Each of the run's other hops has a node at least, and most have no more.
+	r := t.runs[i]
+	before, after := bits.OnesCount32(r.present&(bit-1)), bits.OnesCount32(r.present&^(bit<<1-1))
+	nodes := t.byHop[int(r.start)+before : int(t.runs[i+1].start)-after]
+	nodes = nodes[sort.Search(len(nodes)-1, func(i int) bool { return t.HopID(nodes[i]) >= id }):]
+	n := 1 + sort.Search(len(nodes)-1, func(i int) bool { return t.HopID(nodes[i+1]) > id })
+	return nodes[:n:n]
+}
+
+// Route builds a path's route in buf.
+func (t *Tree) Route(p Pos, buf []route.Addr) route.Route {
+	n := t.Leaf(p)
+	depth := t.Depth(n)
+	buf = slices.Grow(buf[:0], depth+1)[:depth]
+	for i := depth - 1; i >= 0; i, n = i-1, t.Parent(n) {
+		buf[i] = t.Hop(n)
+	}
+	return t.endingOf(p).Join(buf, t.table.Addr(t.Dest(p)))
+}

@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/blob"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// course is the routes that a path has lately had, oldest first. The last is its stored one.
+// The history has them too, but applying an entry may not read that.
+type course []leg
+
+// leg is one route of a course as it was last measured, and how the path came onto it.
+type leg struct {
+	route route.Route
+	at    route.Time
+	began route.Time
+	how   arrival
+	// carried holds the TTLs that the trace which brought it did not measure.
+	carried probe.TTLSet
+	fate    FateKind
+	// event is the one whose move this was, and closed when that round ended.
+	event  event.ID
+	closed route.Time
+	// undone says that the round was undone with the path still stored on its detour.
+	undone bool
+}
+
+type arrival uint8
+
+// The values are stored; add new ones at the end.
+const (
+	// changed legs came of a Change.
+	changed arrival = iota
+	// refined legs only fill in what the one before had missed.
+	refined
+	// replaced legs came of an import, or stand for the path's removal.
+	replaced
+)
+
+const (
+	// coursesKept outlasts the longest round, so that a flap's next one still finds the route before the last.
+	coursesKept = event.SettleAfter + 5*time.Minute
+	// longestCourse bounds the legs that are kept although no open event needs them.
+	longestCourse = 12
+)
+
+// course returns a path's course. Its last leg has no time if the path has no route.
+func (v *VantagePoint) course(d routeset.Dest) course {
+	record := v.courses.get(d)
+	c := make(course, 1, 1+min(len(record), 2)) // most paths have no record
+	for in := blob.NewReader(record); in.More(); {
+		c[len(c)-1].route, c[len(c)-1].at = v.readRoute(&in, d), route.Time(in.Int())
+		next := leg{began: c[len(c)-1].at + route.Time(in.Int()), how: arrival(in.Uint()), fate: FateKind(in.Uint())}
+		next.event, next.closed, next.undone, next.carried = event.ID(in.Uint()), route.Time(in.Int()), in.Bool(), probe.TTLSet(in.Uint())
+		c = append(c, next)
+	}
+	last := &c[len(c)-1]
+	last.route, _ = v.Routes.Route(d, nil)
+	last.at, _ = v.Routes.Times(d)
+	return c
+}
+
+// firstLegEnded returns when the second leg of a course began, for far less than reading its routes costs.
+func (v *VantagePoint) firstLegEnded(d routeset.Dest) route.Time {
+	in := blob.NewReader(v.courses.get(d))
+	in.Uint() // the route's ending
+	for range in.Len() {
+		in.Uint()
+	}
+	return route.Time(in.Int() + in.Int())
+}
+
+func (v *VantagePoint) setCourse(d routeset.Dest, c course) {
+	w := make(blob.Writer, 0, 96)
+	for i, next := range c[1:] {
+		v.writeRoute(&w, d, c[i].route)
+		w.Int(int64(c[i].at))
+		w.Int(int64(next.began - c[i].at))
+		w.Uint(uint64(next.how))
+		w.Uint(uint64(next.fate))
+		w.Uint(uint64(next.event))
+		w.Int(int64(next.closed))
+		w.Bool(next.undone)
+		w.Uint(uint64(next.carried))
+	}
+	v.courses.put(d, w)
+}
+
+func (v *VantagePoint) writeRoute(w *blob.Writer, d routeset.Dest, r route.Route) {
+	hops, ending := routeset.Split(r, v.table.Addr(d))
+	w.Uint(uint64(ending))
+	writeHops(w, v.table, hops)
+}
+
+func (v *VantagePoint) readRoute(in *blob.Reader, d routeset.Dest) route.Route {
+	ending := routeset.Ending(in.Uint())
+	return ending.Join(readHops(in, v.table, nil, 1), v.table.Addr(d))
+}
+
+// find returns the index of the leg that began at a time, or less than one.
+func (c course) find(began route.Time) int {
+	return slices.IndexFunc(c, func(l leg) bool { return l.began == began })
+}
+
+// inForce returns the index of the leg that the path was on at a time.
+func (c course) inForce(t route.Time) int {
+	i := 0
+	for i+1 < len(c) && c[i+1].began <= t {
+		i++
+	}
+	return i
+}
+
+// extendCourse keeps the route that a trace has replaced, if a move may need it.
+func (a *applier) extendCourse(vp *VantagePoint, d routeset.Dest, t storedTrace) {
+	next := leg{began: t.At, how: changed, fate: AwaitsFate}
+	switch {
+	case t.imported && (vp.courses.has(d) || vp.inOpenEvent(d)):
+		next = leg{began: t.At, how: replaced}
+	case !t.imported && len(t.moved) == 0 && vp.inOpenEvent(d):
+		next = leg{began: t.At, how: refined}
+	case len(t.moved) == 0:
+		return
+	default:
+		vp.changeIndex.note(d, t.held.Route, t.adopted.Route)
+	}
+	next.carried = suspicion{}.on(t.adopted.Route).ttls &^ agreeing(t.adopted.Route, t.Trace)
+	vp.addLeg(d, t.held, next)
+}
+
+func (v *VantagePoint) addLeg(d routeset.Dest, held *sample, next leg) {
+	c := v.course(d)
+	c[len(c)-1].route, c[len(c)-1].at = held.Route, held.At
+	if c = append(c, next); len(c) > longestCourse {
+		c = v.needed(d, c, c[len(c)-longestCourse].began)
+	}
+	v.setCourse(d, c)
+}
+
+// needed drops the legs that had ended by a time, unless an open event's old route is among them.
+func (v *VantagePoint) needed(d routeset.Dest, c course, t route.Time) course {
+	first := c.inForce(t)
+	for l := range v.ledgersOf(d) {
+		if acc := l.account(v); acc.held(d) {
+			first = min(first, l.oldLeg(c, acc.proof(d)))
+		}
+	}
+	return c[first:]
+}
+
+// sweepCursor is how far the shard has come in dropping old legs, and when it is to start again.
+type sweepCursor struct {
+	_    struct{} `cbor:",toarray"`
+	VP   int
+	Dest routeset.Dest
+	Due  route.Time
+}
+
+const (
+	sweepEvery  = 5 * time.Minute
+	sweptAtOnce = 512
+)
+
+// tidy drops some old legs and, after the last, whatever else has expired. A path in doubt keeps its own, since its stored route may be a stale detour.
+func (a *applier) tidy() {
+	cur, room := &a.sweep, sweptAtOnce
+	for ; a.now >= cur.Due && cur.VP < len(a.vps); cur.VP, cur.Dest = cur.VP+1, 0 {
+		vp := a.vps[cur.VP]
+		for next := vp.courses.paths.NextValue(uint32(cur.Dest)); next >= 0; next = vp.courses.paths.NextValue(uint32(next + 1)) {
+			if cur.Dest, room = routeset.Dest(next), room-1; room < 0 {
+				return
+			}
+			if d := cur.Dest; vp.firstLegEnded(d) <= a.now.Add(-coursesKept) && !vp.suspicions.has(d) && !vp.awaitsFreezing(d) {
+				c := vp.course(d)
+				if rest := vp.needed(d, c, a.now.Add(-coursesKept)); len(rest) < len(c) {
+					vp.setCourse(d, rest)
+				}
+			}
+		}
+	}
+	if a.now >= cur.Due {
+		for _, vp := range a.vps {
+			vp.changeIndex.age(a.now)
+			vp.foldBatches(a.now)
+		}
+		a.forgetStrays()
+		maps.DeleteFunc(a.varying, func(_ route.Addr, until route.Time) bool { return until <= a.now })
+		*cur = sweepCursor{Due: a.now.Add(sweepEvery)}
+	}
+}
+
+// endCourses keeps the routes of paths that are about to be removed, where a move may need them.
+func (a *applier) endCourses(vp *VantagePoint, paths *roaring.Bitmap) {
+	if a.format1 {
+		return
+	}
+	kept := roaring.And(paths, &vp.courses.paths)
+	for _, l := range vp.ledgers {
+		kept.Or(roaring.And(paths, l.account(vp).all()))
+	}
+	for d := range routeset.Dests(kept) {
+		if held := currentOf(vp, d); held != nil {
+			vp.addLeg(d, held, leg{began: max(a.now, held.At+1), how: replaced})
+		}
+	}
+}

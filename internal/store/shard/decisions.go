@@ -1,0 +1,161 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+)
+
+// Decisions are what a planner has concluded. They are applied in the order of the fields.
+type Decisions struct {
+	Fates []Fate `cbor:"1,keyasint,omitempty"`
+	// Varying lists hops found to be a per-packet balancer's alternatives. They count as such for VariesFor.
+	Varying []route.Addr `cbor:"2,keyasint,omitempty"`
+	// Shown lists the events whose open round clients have just been told of.
+	Shown  []event.ID    `cbor:"5,keyasint,omitempty"`
+	Events []EventUpdate `cbor:"3,keyasint,omitempty"`
+	// Refreeze lists vantage points whose overlays are to be folded into new trees. A large tree comes a moment later.
+	Refreeze []route.VP `cbor:"4,keyasint,omitempty"`
+}
+
+// Empty reports whether there is nothing to commit.
+func (d Decisions) Empty() bool {
+	return len(d.Fates)+len(d.Varying)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
+}
+
+// EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
+type EventUpdate struct {
+	ID event.ID `cbor:"1,keyasint"`
+	// Round starts an empty ledger if it is higher than before.
+	Round int `cbor:"2,keyasint"`
+	// Leads never goes down within a round. Missing replaces the earlier figure.
+	Leads   int             `cbor:"3,keyasint,omitempty"`
+	Missing int             `cbor:"4,keyasint,omitempty"`
+	Detours []detour.Detour `cbor:"5,keyasint,omitempty"`
+	Moves   []Move          `cbor:"6,keyasint,omitempty"`
+	// Close is Undone, Settled or Merged to close the ledger after the moves.
+	Close event.Status `cbor:"7,keyasint,omitempty"`
+	// Since is found only in the entries of format 1.
+	Since route.Time `cbor:"8,keyasint,omitempty"`
+	// Began is the round's first sign. Until it is given, that is taken to be the time of the first update.
+	Began route.Time `cbor:"9,keyasint,omitempty"`
+	// Left adds to the hops that the event takes paths off, and Holes to those after which paths break off.
+	// They tell the event's changes from a path's others, and let its undo find the detours that no Move or Fate named.
+	Left  []route.Addr `cbor:"10,keyasint,omitempty"`
+	Holes []route.Addr `cbor:"11,keyasint,omitempty"`
+	// Background goes with Undone, and says that the event was no incident. Its undo then doubts only the changes at its own paths and sites,
+	// where an incident's doubts every change since it began.
+	Background bool `cbor:"14,keyasint,omitempty"`
+	// Into and IntoRound go with Merged. They name the round that takes over every path, with its state and proof.
+	Into      event.ID `cbor:"12,keyasint,omitempty"`
+	IntoRound int      `cbor:"13,keyasint,omitempty"`
+	// Unshown goes with Merged, and says that no client has seen the round. Its proofs from before the other began then do not pass:
+	// those paths are InferredChanged there until a new one comes.
+	Unshown bool `cbor:"15,keyasint,omitempty"`
+}
+
+// Move gives some of a vantage point's paths a state. It skips those that are Changed and, unless it reports them, those
+// that are Unchanged. A path for which the shard has no probe to show gets the inferred state in place of either,
+// and Changed once a proof comes.
+type Move struct {
+	VP    route.VP        `cbor:"1,keyasint"`
+	To    ledger.State    `cbor:"2,keyasint,omitempty"`
+	Paths *roaring.Bitmap `cbor:"3,keyasint"`
+	// From names an open event that first hands the paths over, with their states and proofs. To may then be None, to leave them so.
+	From event.ID `cbor:"4,keyasint,omitempty"`
+}
+
+func (a *applier) decide(d *Decisions) {
+	var claims []Fate
+	for _, f := range d.Fates {
+		if w := a.settle(f); w != nil && a.format1 {
+			a.settle1(f, w.Change)
+		} else if w != nil {
+			a.noteFate(f)
+			claims = append(claims, f)
+		}
+	}
+	a.noteStrays(claims)
+	for _, hop := range d.Varying {
+		if hop.Answers() {
+			a.varying[hop] = a.now.Add(VariesFor)
+		}
+	}
+	for _, id := range d.Shown {
+		if l := a.Event(id); l != nil && !l.Closed {
+			a.reportAgain(l)
+		}
+	}
+	for i := range d.Events {
+		if a.format1 {
+			a.update1(&d.Events[i])
+		} else {
+			a.update(&d.Events[i])
+		}
+	}
+	for _, name := range d.Refreeze {
+		if vp := a.VP(name); vp != nil {
+			a.refreeze(vp)
+		}
+	}
+}
+
+func (a *applier) update(u *EventUpdate) {
+	l := a.ledgerFor(u.ID, u.Round)
+	if l == nil {
+		return
+	}
+	l.revise(u, a.version)
+	l.began, l.background = cmp.Or(u.Began, l.began), u.Background
+	l.sites.add(u.Left, u.Holes)
+	for _, m := range u.Moves {
+		vp := a.VP(m.VP)
+		if vp == nil || m.Paths == nil || m.To >= ledger.States {
+			continue
+		}
+		if from := a.Event(m.From); from != nil && from != l && !from.Closed {
+			// A path that has a proof in both cannot pass with the giver's, so it stays.
+			a.handOver(from, l, vp, roaring.AndNot(m.Paths, roaring.And(from.Account(vp).Paths(ledger.Changed), l.Account(vp).Paths(ledger.Changed))))
+		}
+		if m.From == 0 || m.To != ledger.None {
+			a.label(l, vp, m.Paths, m.To)
+		}
+	}
+	status := u.Close
+	if status == event.Merged && u.Into != 0 && u.Into != u.ID {
+		status = a.mergeInto(l, u)
+	}
+	if !status.Live() {
+		a.closeLedger(l, status)
+	}
+}
+
+func (l *EventLedger) revise(u *EventUpdate, version uint64) {
+	l.Leads, l.Missing, l.Version, l.revised = max(l.Leads, u.Leads), u.Missing, version, version
+	for _, d := range u.Detours {
+		l.Detours.Add(d)
+	}
+}
+
+// mergeInto returns how the merged round is to be closed. If the other is already frozen, it ends as that did.
+func (a *applier) mergeInto(l *EventLedger, u *EventUpdate) event.Status {
+	round, last := max(u.IntoRound, 1), a.Event(u.Into)
+	if u.IntoRound == 0 && last != nil {
+		round = last.Round
+	}
+	if into := a.ledgerFor(u.Into, round); into != nil {
+		if u.Unshown {
+			a.voidProofs(l, into.began)
+			a.reportAgain(l)
+		}
+		a.merge(l, into)
+	} else if last != nil && last.Closed {
+		return last.ClosedAs
+	}
+	return event.Merged
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Doubt is a probe that was answered by another hop than the route has.
+type Doubt struct {
+	At  route.Time
+	TTL int
+	Hop route.Addr
+}
+
+type doubt struct {
+	at  route.Time
+	hop routeset.HopID
+	ttl uint8
+}
+
+// doubts holds, for each path, the last mismatch at each TTL that nothing has settled. Few paths have more than one.
+type doubts struct {
+	latest map[routeset.Dest]doubt
+	// earlier is in order of time. Its slices are never modified.
+	earlier map[routeset.Dest][]doubt
+	paths   *roaring.Bitmap
+	marks   routeset.Marks // the same, for asking about one
+}
+
+func newDoubts() doubts {
+	return doubts{latest: map[routeset.Dest]doubt{}, earlier: map[routeset.Dest][]doubt{}, paths: roaring.New()}
+}
+
+// clone returns a copy that is good only for encoding.
+func (ds *doubts) clone() doubts {
+	return doubts{latest: maps.Clone(ds.latest), earlier: maps.Clone(ds.earlier), paths: ds.paths.Clone()}
+}
+
+// of appends a path's doubts, oldest first.
+func (ds *doubts) of(d routeset.Dest, buf []doubt) []doubt {
+	if x, ok := ds.latest[d]; ok {
+		return append(append(buf, ds.earlier[d]...), x)
+	}
+	return buf
+}
+
+func (ds *doubts) set(d routeset.Dest, all []doubt) {
+	delete(ds.earlier, d)
+	ds.marks.Set(d, len(all) > 0)
+	if len(all) == 0 {
+		ds.paths.Remove(uint32(d))
+		if delete(ds.latest, d); len(ds.latest) == 0 {
+			*ds = newDoubts() // a map never shrinks, and an event may have made it huge
+		}
+		return
+	}
+	ds.paths.Add(uint32(d))
+	last := len(all) - 1
+	if ds.latest[d] = all[last]; last > 0 {
+		ds.earlier[d] = slices.Clone(all[:last])
+	}
+}
+
+func (ds *doubts) add(d routeset.Dest, x doubt) {
+	all := ds.of(d, make([]doubt, 0, 4))
+	if slices.ContainsFunc(all, func(o doubt) bool { return o.ttl == x.ttl && o.at > x.at }) {
+		return
+	}
+	all = slices.DeleteFunc(all, func(o doubt) bool { return o.ttl == x.ttl })
+	i := len(all)
+	for i > 0 && all[i-1].at > x.at {
+		i--
+	}
+	ds.set(d, slices.Insert(all, i, x))
+}
+
+// Doubt returns the path's latest mismatch that no later trace, or later probe of the same TTL, has settled.
+func (v *VantagePoint) Doubt(d routeset.Dest) (Doubt, bool) {
+	if !v.notes.doubts.marks.Has(d) {
+		return Doubt{}, false
+	}
+	x, ok := v.notes.doubts.latest[d]
+	return v.spell(x), ok
+}
+
+func (v *VantagePoint) spell(x doubt) Doubt {
+	return Doubt{At: x.at, TTL: int(x.ttl), Hop: v.table.Hop(x.hop)}
+}
+
+// Contradicted returns the paths that have a Doubt. It is read-only, and good until the next entry.
+func (v *VantagePoint) Contradicted() *roaring.Bitmap { return v.notes.doubts.paths }
+
+func (v *VantagePoint) raiseDoubt(d routeset.Dest, x Doubt) {
+	v.notes.doubts.add(d, doubt{x.At, v.table.AddHop(x.Hop), uint8(x.TTL)})
+	v.notes.unsaved = true
+}
+
+// settleDoubts drops those of a path's doubts that are settled.
+func (v *VantagePoint) settleDoubts(d routeset.Dest, settled func(Doubt) bool) {
+	all := v.notes.doubts.of(d, make([]doubt, 0, 4))
+	if left := slices.DeleteFunc(all, func(x doubt) bool { return settled(v.spell(x)) }); len(left) < len(all) {
+		v.notes.doubts.set(d, left)
+		v.notes.unsaved = true
+	}
+}

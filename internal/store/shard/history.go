@@ -1,0 +1,236 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Step is one entry of a path's history: a trace that showed something that the one before did not.
+type Step struct {
+	Trace  route.Trace
+	Source routeset.Source
+	// Previous is the route before, or nil for the path's first.
+	Previous *route.Trace
+	// Zones is empty if the step only adds or loses detail, as when a silent hop answers.
+	Zones []route.Zone
+	Fate  FateKind
+	Event event.ID
+	// Aside marks a Mixed trace that was never taken for the path's route. It has no zones.
+	Aside bool
+}
+
+// History returns a path's history by measurement time, oldest first.
+func (s *State) History(vp *VantagePoint, d routeset.Dest) (steps []Step, err error) {
+	err = s.Histories(vp, []routeset.Dest{d}, func(_ routeset.Dest, history []Step) { steps = history })
+	return steps, err
+}
+
+// Histories visits the histories of many paths, which must be in order, in far fewer reads than one by one.
+// To list the changes since a time, pass it Routes.MeasuredAfter.
+func (s *State) Histories(vp *VantagePoint, dests []routeset.Dest, visit func(routeset.Dest, []Step)) error {
+	return s.timelines(vp, dests, reading{details: true}, func(d routeset.Dest, t timeline) { visit(d, t.steps()) })
+}
+
+// Current returns a path's current route with the details of its latest trace. Routes.Route is quicker, without them.
+func (s *State) Current(vp *VantagePoint, d routeset.Dest) (route.Trace, bool, error) {
+	held := currentOf(vp, d)
+	if held == nil {
+		return route.Trace{}, false, nil
+	}
+	trace := held.Trace
+	err := s.timelines(vp, []routeset.Dest{d}, reading{since: held.At, onlyThen: true, details: true}, func(_ routeset.Dest, t timeline) {
+		trace = t.at(held.At).Trace
+	})
+	return trace, err == nil, err
+}
+
+// RouteAt returns the latest route of a path that was measured at or before t.
+func (s *State) RouteAt(vp *VantagePoint, d routeset.Dest, t route.Time) (trace route.Trace, ok bool, err error) {
+	err = s.Traces(vp, []routeset.Dest{d}, t, true, func(_ routeset.Dest, found route.Trace, _ routeset.Source) { trace, ok = found, true })
+	return trace, ok, err
+}
+
+// RoutesAt is RouteAt for many paths, which must be in order. It gives no details, and skips paths with no route then.
+func (s *State) RoutesAt(vp *VantagePoint, dests []routeset.Dest, t route.Time, visit func(routeset.Dest, route.Trace)) error {
+	return s.Traces(vp, dests, t, false, func(d routeset.Dest, trace route.Trace, _ routeset.Source) { visit(d, trace) })
+}
+
+// Traces is RoutesAt with each route's source and, if asked for, its details. At routeset.MaxTime it gives the latest.
+func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, details bool, visit func(routeset.Dest, route.Trace, routeset.Source)) error {
+	return s.timelines(vp, dests, readFrom(t, details), func(d routeset.Dest, line timeline) {
+		if p := line.at(t); p != nil {
+			visit(d, p.Trace, p.source)
+		}
+	})
+}
+
+// point is a sample with how it is known.
+type point struct {
+	sample
+	kind rowKind
+}
+
+// timeline is all that is known of a path's routes, by time. The same trace may be in it more than once.
+type timeline []point
+
+// reading limits what timelines reads.
+type reading struct {
+	// since is the earliest time whose route is wanted. The first row of its day tells what came before.
+	since route.Time
+	// onlyTraced reads no rows for a path whose route in memory is as old as since.
+	onlyTraced bool
+	// onlyThen reads no day whose rows are all later than since. Most routes are weeks old, and each day costs a seek.
+	onlyThen bool
+	details  bool
+}
+
+// readFrom reads as little as tells the routes from t on. Their details may be in a row of any age.
+func readFrom(t route.Time, details bool) reading {
+	if details {
+		return reading{details: true}
+	}
+	return reading{since: t, onlyTraced: true}
+}
+
+const (
+	// maxGap is the most unwanted destinations that are read past, rather than start another scan.
+	maxGap = 48
+	maxRun = 1024
+)
+
+// timelines visits each of dests, which must be in order.
+func (s *State) timelines(vp *VantagePoint, dests []routeset.Dest, how reading, visit func(routeset.Dest, timeline)) error {
+	vp.warmPaths(dests[:min(len(dests), maxRun)])
+	for len(dests) > 0 {
+		n := 1
+		for n < min(len(dests), maxRun) && dests[n]-dests[n-1] <= maxGap {
+			n++
+		}
+		lines, err := s.readRun(vp, dests[:n], how)
+		if err != nil {
+			return fmt.Errorf("reading the history of %s: %w", vp.Name, err)
+		}
+		for i, d := range dests[:n] {
+			if held := currentOf(vp, d); held != nil {
+				lines[i] = append(lines[i], point{*held, witnessed})
+			}
+			visit(d, lines[i].sorted())
+		}
+		dests = dests[n:]
+	}
+	return nil
+}
+
+func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([]timeline, error) {
+	lines := make([]timeline, len(dests))
+	wanted := func(d routeset.Dest) bool {
+		measured, _ := vp.Routes.Times(d)
+		return !how.onlyTraced || measured > how.since || measured == 0
+	}
+	first, last := slices.IndexFunc(dests, wanted), len(dests)-1
+	if first < 0 {
+		return lines, nil
+	}
+	for !wanted(dests[last]) {
+		last--
+	}
+	from, _ := slices.BinarySearch(s.days, dayOf(how.since))
+	for _, day := range s.days[from:] {
+		if how.onlyThen && s.oldest[day] > how.since {
+			continue
+		}
+		i := first
+		var adopted route.Route // the path's latest, which a repeat on that day comes after
+		err := s.scan(pathKey(day, vp, dests[first]), pathKey(day, vp, dests[last]+1), func(key, value []byte) error {
+			for dests[i] < destOfKey(key) {
+				i++
+			}
+			if dests[i] != destOfKey(key) || !wanted(dests[i]) {
+				return nil
+			}
+			if kind, at := kindAndTime(key); kind == witnessed {
+				lines[i] = append(lines[i], point{sample{Trace: route.Trace{Route: adopted, At: at}}, witnessed})
+				return nil
+			}
+			r, err := s.decodeRow(key, value, how.details)
+			if r.kind == adoptedRow {
+				adopted = r.Route
+			}
+			if lines[i] = append(slices.Grow(lines[i], 3), point{r.sample, r.kind}); r.beside != nil {
+				lines[i] = append(lines[i], point{*r.beside, witnessed})
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return lines, nil
+}
+
+// sorted orders the points by time. Of those that share one, the one that was current comes last, and a mere
+// witness is dropped in favour of the trace itself, which has the details.
+func (t timeline) sorted() timeline {
+	rank := [...]int{asideRow: 0, lateRow: 1, adoptedRow: 2, repeatRow: 2, witnessed: 3}
+	slices.SortStableFunc(t, func(a, b point) int { return cmp.Or(cmp.Compare(a.At, b.At), rank[a.kind]-rank[b.kind]) })
+	n := len(t)
+	for _, p := range slices.Backward(t) {
+		same := n
+		for same < len(t) && t[same].At == p.At && !t[same].Route.Equal(p.Route) {
+			same++
+		}
+		if same == len(t) || t[same].At != p.At {
+			n--
+			t[n] = p
+		} else if t[same].kind == witnessed && p.kind != asideRow {
+			t[same] = p
+		}
+	}
+	return t[n:]
+}
+
+// at returns the route in force at a time, or nil.
+func (t timeline) at(when route.Time) *point {
+	for i := len(t) - 1; i >= 0; i-- {
+		if t[i].At <= when && t[i].kind != asideRow {
+			return &t[i]
+		}
+	}
+	return nil
+}
+
+// steps leaves out the traces that showed nothing new.
+func (t timeline) steps() []Step {
+	var steps []Step
+	var last *route.Trace
+	var known route.Route // last's route, with the hops that it missed carried over
+	for i := range t {
+		p := &t[i]
+		step := Step{Trace: p.Trace, Source: p.source, Fate: p.fate, Event: p.event, Aside: p.kind == asideRow}
+		if step.Aside {
+			steps = append(steps, step)
+			continue
+		}
+		if p.kind == witnessed && p.source == routeset.Probed && len(p.Details) == 0 {
+			// Which hops that trace measured is no longer known, so none is claimed.
+			step.Trace = reprise(p.Route, route.Trace{At: p.At})
+		}
+		if step.Previous = last; last != nil {
+			step.Zones = route.Diff(known, p.Route)
+		}
+		if last == nil || p.fate != NoFate || !last.Route.Equal(p.Route) {
+			steps = append(steps, step)
+		}
+		if last = &p.Trace; p.kind != lateRow && p.source == routeset.Probed {
+			known = p.Route
+		} else {
+			known = route.Fill(known, p.Trace, step.Zones).Route
+		}
+	}
+	return steps
+}

@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// holdings finds the rounds that may hold a path of one vantage point. That may be in a thousand rounds, nearly all with
+// one or two of its paths, and looking into each would be most of the cost of storing a trace or reading a route.
+type holdings struct {
+	// narrow lists, by path, each one that was ever put in a small account. wide has the other rounds.
+	narrow []holding
+	wide   []*EventLedger
+}
+
+type holding struct {
+	dest   routeset.Dest
+	ledger *EventLedger
+}
+
+// widestNarrow is the most paths that are listed of one account.
+const widestNarrow = 256
+
+func (h *holdings) add(l *EventLedger, acc *account, paths *roaring.Bitmap) {
+	switch {
+	case slices.Contains(h.wide, l):
+	case acc.Counts().Total()+int(paths.GetCardinality()) > widestNarrow:
+		h.remove(l)
+		h.wide = append(h.wide, l)
+	default:
+		for d := range routeset.Dests(paths) {
+			if i, listed := h.listed(d); !slices.Contains(listed, holding{d, l}) {
+				h.narrow = slices.Insert(h.narrow, i, holding{d, l})
+			}
+		}
+	}
+}
+
+func (h *holdings) remove(l *EventLedger) {
+	h.narrow = slices.DeleteFunc(h.narrow, func(x holding) bool { return x.ledger == l })
+	h.wide = slices.DeleteFunc(h.wide, func(o *EventLedger) bool { return o == l })
+}
+
+func (h *holdings) listed(d routeset.Dest) (first int, _ []holding) {
+	first = sort.Search(len(h.narrow), func(i int) bool { return h.narrow[i].dest >= d })
+	end := first
+	for end < len(h.narrow) && h.narrow[end].dest == d {
+		end++
+	}
+	return first, h.narrow[first:end]
+}
+
+// of appends, in no particular order, those of the rounds that may hold a path which pass a test.
+func (h *holdings) of(found []*EventLedger, d routeset.Dest, wanted func(*EventLedger) bool) []*EventLedger {
+	_, listed := h.listed(d)
+	for _, x := range listed {
+		if wanted(x.ledger) {
+			found = append(found, x.ledger)
+		}
+	}
+	for _, l := range h.wide {
+		if wanted(l) {
+			found = append(found, l)
+		}
+	}
+	return found
+}
+
+// ofAny returns, in no particular order and perhaps more than once, the rounds that may hold any of the paths.
+func (h *holdings) ofAny(paths *roaring.Bitmap) []*EventLedger {
+	found := slices.Clone(h.wide)
+	for _, x := range h.narrow {
+		if paths.Contains(uint32(x.dest)) {
+			found = append(found, x.ledger)
+		}
+	}
+	return found
+}
+
+// enter notes that paths have come into an open ledger's account here, which may be a new one.
+func (v *VantagePoint) enter(l *EventLedger, paths *roaring.Bitmap) {
+	if i, ok := findLedger(v.ledgers, l.ID); !ok {
+		v.ledgers = slices.Insert(v.ledgers, i, l)
+	}
+	v.holdings.add(l, l.enrol(v), paths)
+}
+
+// leave notes that a round has closed. It stays in the holdings for as long as it is in memory.
+func (v *VantagePoint) leave(l *EventLedger) { v.ledgers = withoutLedger(v.ledgers, l) }
+
+// ledgersOf visits, by ID, the open ledgers that may hold a path.
+func (v *VantagePoint) ledgersOf(d routeset.Dest) iter.Seq[*EventLedger] {
+	return func(yield func(*EventLedger) bool) {
+		open := v.holdings.of(make([]*EventLedger, 0, 16), d, func(l *EventLedger) bool { return !l.Closed })
+		slices.SortFunc(open, func(a, b *EventLedger) int { return cmp.Compare(a.ID, b.ID) })
+		for _, l := range open {
+			if !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+func (v *VantagePoint) inOpenEvent(d routeset.Dest) bool {
+	for l := range v.ledgersOf(d) {
+		if l.account(v).held(d) {
+			return true
+		}
+	}
+	return false
+}
+
+// inRound reports whether a round is open, and has an account here.
+func (v *VantagePoint) inRound(r roundID) bool {
+	i, ok := findLedger(v.ledgers, r.event)
+	return ok && v.ledgers[i].Round == r.number
+}

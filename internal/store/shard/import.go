@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/formats/routepack"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// importRecords stores each record as it is, with no hop carried over, so that their order makes no difference.
+func (a *applier) importRecords(records []route.Record) {
+	var touched []*VantagePoint
+	for _, r := range records {
+		if why := a.objection(r); why != "" {
+			a.out.skip(why)
+			continue
+		}
+		vp := a.addVP(r.VP)
+		if a.importRecord(vp, r); !slices.Contains(touched, vp) {
+			touched = append(touched, vp)
+		}
+	}
+	for _, vp := range touched {
+		a.finishImport(vp)
+	}
+}
+
+func (s *State) objection(r route.Record) Reason {
+	if r.VP == "" || !r.Dest.Answers() || !wellFormed(r.Trace) {
+		return Malformed
+	}
+	return s.untimely(r.Trace.At)
+}
+
+func (s *State) untimely(at route.Time) Reason {
+	switch {
+	case at <= 0:
+		return NoTime
+	case at > min(s.now, routeset.MaxTime):
+		return FutureDated
+	}
+	return ""
+}
+
+func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
+	d := a.table.AddDest(record.Dest)
+	if len(record.Trace.Route.Hops) == 0 {
+		vp.Routes.Track(d)
+		a.out.skip(NoHops)
+		return
+	}
+	a.out.Stored++
+	a.freezePath(vp, d)
+	t := beforeStoring(vp, d, record.Trace)
+	r := row{sample: sample{Trace: record.Trace, source: routeset.ImportSource(record.OwnFlow)}, beside: t.held}
+	bare := len(r.Details) == 0
+	switch held := r.beside; {
+	case r.Mixed:
+		vp.Routes.Track(d)
+		a.writeLate(vp, d, r)
+	case held == nil && bare:
+		vp.Routes.Put(d, r.Route, r.At, r.source)
+	case held == nil || r.At > held.At:
+		a.adopt(vp, d, r)
+		t.imported, t.adopted = true, &r.Trace
+		a.heedTrace(vp, d, t)
+	case !bare || r.At < held.At || !r.Route.Equal(held.Route):
+		a.writeLate(vp, d, r)
+	}
+}
+
+// finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
+func (a *applier) finishImport(vp *VantagePoint) {
+	if int(vp.Routes.Overlay().GetCardinality()) > vp.Routes.Tree().Paths()/8 {
+		vp.Routes.Refreeze()
+	}
+	a.imported(vp)
+}
+
+func (a *applier) importPack(data []byte) error {
+	pack, err := routepack.Decode(data)
+	if err != nil {
+		return err
+	}
+	if pack.VP == "" {
+		return fmt.Errorf("a pack of %d routes names no vantage point", len(pack.Paths))
+	}
+	pack.Paths = slices.DeleteFunc(pack.Paths, func(p routepack.Path) bool {
+		why := a.untimely(p.At)
+		if why != "" {
+			a.out.skip(why)
+		}
+		return why != ""
+	})
+	vp := a.addVP(pack.VP)
+	a.freezeAny(vp, roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths)))))
+	rest := vp.Routes.Graft(pack)
+	a.out.Stored += len(pack.Paths) - len(rest)
+	for _, p := range rest {
+		a.importRecord(vp, pack.Record(p))
+	}
+	a.finishImport(vp)
+	return nil
+}

@@ -1,0 +1,240 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/blob"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/ledger"
+)
+
+// A ledger's stored form is its summary, a body of detours and accounts, and in a checkpoint of format 2 the rest.
+
+func (l *EventLedger) writeSummary(w *blob.Writer) {
+	w.Uint(uint64(l.ID))
+	w.Uint(l.Version)
+	w.Int(int64(l.ClosedAt))
+	for _, n := range append([]int{int(l.ClosedAs), l.Round, l.Leads, l.Missing, l.Reporting}, l.Counts[:]...) {
+		w.Int(int64(n))
+	}
+}
+
+func readSummary(in *blob.Reader) *EventLedger {
+	l := &EventLedger{ID: event.ID(in.Uint()), Version: in.Uint(), ClosedAt: route.Time(in.Int()), ClosedAs: event.Status(in.Int())}
+	l.Closed = !l.ClosedAs.Live()
+	l.Round, l.Leads, l.Missing, l.Reporting = int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int())
+	for state := range ledger.Undone + 1 { // the states of formats 1 and 2
+		l.Counts[state] = int(in.Int())
+	}
+	return l
+}
+
+func (l *EventLedger) writeAccounts(w *blob.Writer) {
+	w.Len(len(l.accounts))
+	for vp, acc := range l.Accounts() {
+		w.Len(vp.Index)
+		acc.Write(w)
+	}
+}
+
+func (s *State) readBody(in *blob.Reader) (detours []byte, accounts []*account) {
+	detours = in.Bytes()
+	for range in.Len() {
+		if index, acc := in.Below(len(s.vps)), ledger.Read(in); in.Err() == nil {
+			accounts = append(accounts, &account{vp: s.vps[index], Account: acc})
+		}
+	}
+	return detours, accounts
+}
+
+// packedBook begins a book in its own form. Format 1 has a CBOR list of detours, which never begins so.
+const packedBook = 0
+
+func encodeDetours(book *detour.Book) []byte {
+	w := blob.Writer{packedBook}
+	book.Write(&w)
+	return w
+}
+
+func decodeDetours(data []byte) (_ *detour.Book, err error) {
+	if len(data) > 0 && data[0] == packedBook {
+		in := blob.NewReader(data[1:])
+		book := detour.Read(&in)
+		return book, in.End()
+	}
+	var detours []detour.Detour
+	if len(data) > 0 {
+		err = codec.Unmarshal(data, &detours)
+	}
+	return bookOf(detours), err
+}
+
+func bookOf(detours []detour.Detour) *detour.Book {
+	book := &detour.Book{}
+	for _, d := range detours {
+		book.Keep(d)
+	}
+	return book
+}
+
+// capture returns a function that writes the ledger as it is now. It leaves to that all that is slow and cannot change.
+func (l *EventLedger) capture() func(*blob.Writer) {
+	var w blob.Writer
+	var parts []func(*blob.Writer)
+	later := func(write func(*blob.Writer)) {
+		before := w
+		w, parts = w[len(w):], append(parts, func(to *blob.Writer) {
+			*to = append(*to, before...)
+			write(to)
+		})
+	}
+	shelve := func(log []byte) { later(func(to *blob.Writer) { to.Bytes(log) }) }
+	l.writeSummary(&w)
+	detours, pinned := l.Detours.Clone(), l.pinned
+	later(func(to *blob.Writer) { to.Bytes(encodeDetours(detours)) })
+	l.writeAccounts(&w)
+	w.Int(int64(l.began))
+	w.Uint(uint64(l.day))
+	w.Bool(l.format1)
+	l.sites.write(&w)
+	w.Int(int64(l.firstBegan))
+	w.Bool(l.background)
+	for _, acc := range l.accounts {
+		w.Int(int64(acc.reportedAt))
+		shelve(acc.proofs.log)
+		for _, paths := range [...]*roaring.Bitmap{acc.unlisted, acc.unfrozen, acc.claimed} {
+			if w.Bool(paths != nil); paths != nil {
+				w.Bitmap(paths)
+			}
+		}
+		if acc.unfrozen != nil {
+			shelve(acc.freezing.fixed.log)
+		}
+	}
+	later(func(to *blob.Writer) {
+		to.Len(len(pinned))
+		for _, o := range pinned {
+			o.capture()(to)
+		}
+	})
+	return func(to *blob.Writer) {
+		for _, write := range parts {
+			write(to)
+		}
+	}
+}
+
+func (s *State) readLedger1(in *blob.Reader) *EventLedger {
+	l := readSummary(in)
+	detours, accounts := s.readBody(in)
+	book, err := decodeDetours(detours)
+	in.Fail(err)
+	l.Detours, l.accounts, l.format1 = book, accounts, true
+	return l
+}
+
+func (s *State) readLedger(in *blob.Reader) *EventLedger {
+	l := s.readLedger1(in)
+	l.began, l.day, l.format1, l.sites = route.Time(in.Int()), day(in.Uint()), in.Bool(), readSites(in)
+	l.firstBegan, l.background = route.Time(in.Int()), in.Bool()
+	for _, acc := range l.accounts {
+		acc.reportedAt = route.Time(in.Int())
+		in.Fail(acc.proofs.load(in.Bytes()))
+		for _, paths := range [...]**roaring.Bitmap{&acc.unlisted, &acc.unfrozen, &acc.claimed} {
+			if in.Bool() {
+				*paths = in.Bitmap()
+			}
+		}
+		if acc.unfrozen != nil {
+			acc.freezing = &freezing{}
+			in.Fail(acc.freezing.fixed.load(in.Bytes()))
+		}
+	}
+	for range in.Len() {
+		l.pinned = append(l.pinned, s.readLedger(in))
+	}
+	return l
+}
+
+func (s *State) captureLedgers() func(kv.Writer) {
+	var dropped [][]byte
+	for _, id := range s.saved.ledgers1 {
+		dropped = append(dropped, numberedKey(ledgerPrefix1, uint64(id)))
+	}
+	for r := range s.saved.dropped {
+		dropped = append(dropped, r.appendKey([]byte(ledgerPrefix)))
+	}
+	var writes []func(kv.Writer)
+	for _, l := range s.inMemoryLedgers() {
+		if l.revised <= s.saved.version {
+			continue
+		}
+		key, latest, write := l.roundID().appendKey([]byte(ledgerPrefix)), s.Event(l.ID) == l, l.capture()
+		writes = append(writes, func(rows kv.Writer) {
+			var w blob.Writer
+			w.Bool(latest)
+			write(&w)
+			rows.Set(key, w)
+		})
+	}
+	return func(rows kv.Writer) {
+		slices.SortFunc(dropped, bytes.Compare)
+		for _, key := range dropped {
+			rows.Delete(key)
+		}
+		for _, write := range writes {
+			write(rows)
+		}
+	}
+}
+
+func (s *State) loadLedgers() error {
+	err1 := s.scanPrefix(ledgerPrefix1, func(value []byte) error {
+		in := blob.NewReader(value)
+		l := s.readLedger1(&in)
+		l.revised, s.saved.ledgers1 = s.version+1, append(s.saved.ledgers1, l.ID)
+		return s.loadLedger(l, true, &in)
+	})
+	err := s.scanPrefix(ledgerPrefix, func(value []byte) error {
+		in := blob.NewReader(value)
+		latest := in.Bool()
+		return s.loadLedger(s.readLedger(&in), latest, &in)
+	})
+	slices.SortFunc(s.closed, byClosing)
+	s.gatherUndone()
+	for _, l := range s.closed {
+		l.awaitFreezing()
+	}
+	return cmp.Or(err1, err)
+}
+
+func byClosing(a, b *EventLedger) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ID, b.ID), a.Round-b.Round)
+}
+
+func (s *State) loadLedger(l *EventLedger, latest bool, in *blob.Reader) error {
+	if err := in.End(); err != nil {
+		return fmt.Errorf("the ledger of event %d: %w", l.ID, err)
+	}
+	if latest {
+		s.ledgers = append(s.ledgers, l)
+	}
+	if l.Closed {
+		s.closed = append(s.closed, l)
+	}
+	for _, acc := range l.accounts {
+		if acc.vp.holdings.add(l, acc, acc.all()); !l.Closed {
+			acc.vp.ledgers = withLedger(acc.vp.ledgers, l)
+		}
+	}
+	return nil
+}

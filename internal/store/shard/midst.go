@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// A route that was traced in the midst of an event may be its detour though no change shows that: it may be the path's first,
+// or a stale import or an earlier round may have had it there already. So an undo doubts every hop of each such route.
+// Only a Changed path is spared, since its old route says which hops to doubt.
+
+// doubtTraced casts that doubt for a round that is being undone now. A background event's goes only for its own destinations.
+func (s *State) doubtTraced(l *EventLedger) {
+	dests := l.ownDests()
+	for _, vp := range s.vps {
+		paths := dests
+		if !l.background {
+			paths = routeset.Bitmap(vp.Routes.MeasuredAfter(l.earliest() - 1))
+		}
+		paths = vp.tracedSince(roaring.AndNot(paths, l.Account(vp).Paths(ledger.Changed)), l.earliest())
+		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, paths})
+	}
+}
+
+// recastTraced casts it on a trace that is saved after the undo. r is the stored route.
+func (s *State) recastTraced(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time) {
+	for _, l := range s.closedSince(traced.Add(-traceSpan)) {
+		if l.ClosedAs == event.Undone && traced >= l.earliest() && l.Account(vp).State(d) != ledger.Changed && (!l.background || l.reportsDest(d)) {
+			vp.suspect(d, r, suspicion{since: l.ClosedAt.Add(traceSpan)}.on(r))
+		}
+	}
+}

@@ -1,0 +1,274 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/blob"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// EarlySighting is how long before an event's first reported sign a shard may have seen one of its moves.
+const EarlySighting = 30 * time.Second
+
+// proof is what attaching a move fixes. The zero value is none.
+type proof struct {
+	// before is when the route before the move was measured. It picks that leg of the path's course.
+	before route.Time
+	// seen is the probe that showed the move. It has no TTL unless that was a check which differed from the stored route.
+	seen Doubt
+	// via is the old route if an earlier event had moved the path and nobody traced it there. It is a prediction.
+	via *route.Route
+}
+
+func writeProbe(w *blob.Writer, x Doubt) {
+	w.Int(int64(x.At))
+	w.Uint(uint64(x.TTL))
+	w.Addr(x.Hop)
+}
+
+func readProbe(in *blob.Reader) Doubt { return Doubt{route.Time(in.Int()), int(in.Uint()), in.Addr()} }
+
+func (acc *account) proof(d routeset.Dest) (p proof) {
+	if acc == nil {
+		return p
+	}
+	if in := blob.NewReader(acc.proofs.get(d)); in.More() {
+		if p.before, p.seen = route.Time(in.Int()), readProbe(&in); in.More() {
+			p.via = new(acc.vp.readRoute(&in, d))
+		}
+	}
+	return p
+}
+
+func (acc *account) setProof(d routeset.Dest, p proof) {
+	w := make(blob.Writer, 0, 32)
+	w.Int(int64(p.before))
+	if writeProbe(&w, p.seen); p.via != nil {
+		acc.vp.writeRoute(&w, d, *p.via)
+	}
+	acc.proofs.put(d, w)
+}
+
+// earliest is the time of the first probe that can have shown one of the round's moves.
+func (l *EventLedger) earliest() route.Time { return l.began.Add(-EarlySighting) }
+
+// mayBeMove reports whether a leg is a change that no other closed round has taken, and that triage has not explained away.
+func (l *EventLedger) mayBeMove(g leg) bool {
+	return g.how == changed && (g.closed == 0 || g.closed == l.ClosedAt) && g.fate != Correction && g.fate != Balancing && g.fate != Undo
+}
+
+// oldLeg returns the index of the route that a path had before the round.
+func (l *EventLedger) oldLeg(c course, p proof) int {
+	if p.before != 0 {
+		return c.inForce(p.before)
+	}
+	i := c.inForce(l.began - 1)
+	for i+1 < len(c) && c[i+1].how != replaced && !l.mayBeMove(c[i+1]) {
+		i++
+	}
+	for j := c.inForce(l.earliest()-1) + 1; j < len(c); j++ {
+		if l.mayBeMove(c[j]) && l.owns(c, j) {
+			i = j - 1
+			break
+		}
+	}
+	// An undone event's detour is not what the path left, unless it was seen there between that event and this one.
+	for i > 0 && c[i].undone && (c[i].event == l.ID || c[i].at <= c[i].closed || i == len(c)-1 && c[i].at >= l.earliest()) {
+		i--
+	}
+	return l.beforeBreak(c, i)
+}
+
+// beforeBreak steps back over legs that broke as the round began. Those were routers converging, whatever triage made of them.
+func (l *EventLedger) beforeBreak(c course, i int) int {
+	for i > 0 && c[i].how == changed && c[i].route.Stop.Broken() && c[i].began >= l.earliest() && c[i].closed == 0 &&
+		(i+1 == len(c) || len(route.Diff(c[i-1].route, c[len(c)-1].route)) > 0) {
+		i--
+	}
+	return i
+}
+
+// newLeg returns the index of the last route that the round can have moved a path to from c[old], or else old.
+// The ones between are routers converging, or a return that did not last. It may be the detour of an earlier round.
+func (l *EventLedger) newLeg(c course, old int, p proof) int {
+	found := old
+	for j := old + 1; j < len(c); j++ {
+		g, following := &c[j], found == j-1
+		switch {
+		case g.how == refined:
+			if following && found > old {
+				found = j
+			}
+		case g.undone, g.began == p.seen.At:
+			found = j
+		case g.how == replaced:
+			return found
+		case !l.mayBeMove(*g), len(route.Diff(c[old].route, g.route)) == 0:
+		case l.owns(c, j), g.event == 0 && (following || found == old), g.event < l.ID && (found == old || c[found].undone):
+			found = j
+		default:
+			return found
+		}
+	}
+	return found
+}
+
+// owns reports whether the change that led to a leg was given to the event, or left one of its sites.
+// A route that another event broke while routers converged has left every hop beyond the break, so it is judged by where it settled.
+func (l *EventLedger) owns(c course, i int) bool {
+	settled := i
+	for c[i].event != 0 && c[settled].route.Stop.Broken() && settled+1 < len(c) && c[settled+1].event == c[i].event {
+		settled++
+	}
+	return c[i].event == l.ID || l.sites.leftBy(c[i-1].route, c[settled].route)
+}
+
+// stale reports whether a leg is an undone detour that has not been traced since.
+func (g *leg) stale() bool { return g.undone && g.at <= g.closed }
+
+// dissent returns the latest check since a time that did not find the path on a route.
+func (v *VantagePoint) dissent(d routeset.Dest, r route.Route, since route.Time) (latest Doubt) {
+	if x, _ := v.Doubt(d); x.At >= since && x.Hop.Answers() && x.Hop != r.Expect(x.TTL) {
+		return x
+	}
+	for p := range v.replies.of(d) {
+		if p.at >= max(since, latest.At) && p.hop.Answers() && p.confirms(r) == 0 {
+			latest = p.single()
+		}
+	}
+	return latest
+}
+
+// findProof looks for a probe on a path that shows it to have moved.
+func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (proof, bool) {
+	old := l.oldLeg(c, proof{})
+	next := l.newLeg(c, old, proof{})
+	if c[old].at == 0 {
+		return proof{}, false
+	}
+	if next > old && !c[next].stale() {
+		first := old + 1 + slices.IndexFunc(c[old+1:next+1], func(g leg) bool { return g.how == changed })
+		if c[first].undone {
+			return proof{before: c[old].at, seen: Doubt{At: c[next].at}}, true
+		}
+		return proof{before: c[first-1].at, seen: Doubt{At: c[first].began}}, true
+	}
+	if next == old {
+		old = len(c) - 1
+	}
+	if x := vp.dissent(d, c[old].route, max(l.earliest(), c[old].at)); x.At != 0 && c[old].at != 0 {
+		return proof{before: c[l.beforeBreak(c, old)].at, seen: x}, true
+	}
+	for j := len(c) - 1; j > 0 && !c[j].undone; j-- {
+		if l.mayBeMove(c[j]) {
+			return proof{before: c[l.beforeBreak(c, j-1)].at, seen: Doubt{At: c[j].began}}, true
+		}
+	}
+	return proof{}, false
+}
+
+// freshProof is findProof for a probe since the round's first sign. An earlier one may show another cause.
+func (l *EventLedger) freshProof(vp *VantagePoint, d routeset.Dest, c course) (proof, bool) {
+	p, ok := l.findProof(vp, d, c)
+	if !ok || p.seen.At >= l.began {
+		return p, ok
+	}
+	old := c.inForce(p.before)
+	if next := l.newLeg(c, old, p); next > old && c[next].at >= l.began {
+		p.seen = Doubt{At: c[next].at}
+		return p, true
+	}
+	p.seen = vp.dissent(d, c[old].route, max(l.began, p.before))
+	return p, p.seen.At != 0
+}
+
+// move is all that is known of one path in one round, less the prediction of its new route.
+type move struct {
+	state ledger.State
+	// old has no hops if the path had no route, and no time if it is a prediction.
+	old route.Trace
+	// next has no hops if the path was not traced on its new route, and no time if that was in an earlier round.
+	next route.Trace
+	// seen is the proof, or else a check that disagreed. It may be zero.
+	seen Doubt
+}
+
+// mover works out the moves of one account from what is in memory.
+type mover struct {
+	*account
+	ledger *EventLedger
+}
+
+func (l *EventLedger) mover(vp *VantagePoint) mover { return mover{l.account(vp), l} }
+
+func byBeginning(a, b *EventLedger) int {
+	return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.ID, b.ID), a.Round-b.Round)
+}
+
+// follows reports whether o is another event's round that was going on when l began.
+func (l *EventLedger) follows(o *EventLedger) bool {
+	return o.ID != l.ID && byBeginning(o, l) < 0 && (!o.Closed || o.ClosedAt > l.began)
+}
+
+// via takes a measured route through the detours of the earlier rounds that began after it. It returns nil if none did.
+func (m mover) via(d routeset.Dest, from leg) (r *route.Route) {
+	rounds := &m.vp.holdings
+	if m.ledger.Closed {
+		rounds = &m.freezing.pinned
+	}
+	earlier := rounds.of(make([]*EventLedger, 0, 4), d, func(o *EventLedger) bool {
+		return o.began > from.at && m.ledger.follows(o) && o.Account(m.vp).State(d).Reported()
+	})
+	slices.SortFunc(earlier, byBeginning)
+	for _, o := range earlier {
+		if guess, ok := o.Detours.Predict(detour.Path{VP: m.vp.Name, Old: from.route}); ok {
+			from.route, r = guess.Route, &guess.Route
+		}
+	}
+	return r
+}
+
+// move also returns the path's course, and the indexes of its old and new routes there.
+func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
+	l, p := m.ledger, m.proof(d)
+	c, mv.state, mv.seen = m.vp.course(d), m.State(d), p.seen
+	old = l.oldLeg(c, p)
+	next = l.newLeg(c, old, p)
+	if c[old].at == 0 {
+		return mv, c, old, old
+	}
+	mv.old = route.Trace{Route: c[old].route, At: cmp.Or(p.before, c[old].at)}
+	if p.before == 0 {
+		p.via = m.via(d, c[old])
+	}
+	if p.via != nil && !l.sites.outOfReach(*p.via, c[old].route) {
+		mv.old = route.Trace{Route: *p.via}
+	}
+	if !mv.state.Reported() {
+		return mv, c, old, next
+	}
+	if x, _ := m.vp.Doubt(d); p.before == 0 && x.At >= l.earliest() && x.Hop.Answers() && x.Hop != mv.old.Route.Expect(x.TTL) {
+		mv.seen = x
+	}
+	switch g := &c[next]; {
+	case next == old:
+	case !g.stale():
+		mv.next = route.Trace{Route: g.route, At: g.at}
+	case mv.seen.TTL == 0 && g.event == l.ID || mv.seen.TTL != 0 && g.route.Expect(mv.seen.TTL) == mv.seen.Hop:
+		mv.next = route.Trace{Route: g.route}
+	default:
+		next = old
+	}
+	return mv, c, old, next
+}
+
+// Before returns the measured route that a path had before an open round. It is empty if there was none.
+func (s *State) Before(l *EventLedger, vp *VantagePoint, d routeset.Dest) route.Route {
+	c := vp.course(d)
+	return c[l.oldLeg(c, l.account(vp).proof(d))].route
+}

@@ -1,0 +1,296 @@
+package shard
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Verdict is how a result compares with the route that was current when it came.
+type Verdict uint8
+
+const (
+	// Confirmed results agree with the route.
+	Confirmed Verdict = iota
+	// Mismatch results contradict it. A trace then has a Change, unless it is Mixed.
+	Mismatch
+	// NoReply results drew only silence, which is no evidence.
+	NoReply
+	// Unknown results had nothing to be compared with.
+	Unknown
+	// Late results are older than the route.
+	Late
+)
+
+func (v Verdict) String() string {
+	return [...]string{"confirmed", "mismatch", "no_reply", "unknown", "late"}[v]
+}
+
+// Finding is a newly stored result, with what it showed.
+type Finding struct {
+	VP      *VantagePoint
+	Dest    routeset.Dest
+	Result  probe.Result
+	Verdict Verdict
+	// Change is set if a trace changed the route.
+	Change *Change
+}
+
+func (a *applier) saveAll(saves Saves) {
+	if !a.Unwatched {
+		a.out.Findings = slices.Grow(a.out.Findings, saves.results())
+	}
+	for _, save := range saves {
+		a.warmResults(save)
+		a.save(save)
+	}
+}
+
+func (a *applier) save(save Save) {
+	vp := a.VP(save.VP)
+	if vp == nil {
+		vp = a.addVP(save.VP)
+	}
+	if !vp.Lease.Admit(save.Batch.ID()) {
+		return
+	}
+	for _, result := range save.Batch.Results {
+		d, known := a.table.DestOf(result.Dest)
+		result.Trace = trimmed(result.Trace)
+		switch {
+		case !known || !vp.Routes.Tracked().Contains(uint32(d)):
+			a.out.skip(Untracked)
+		case result.At <= 0 || result.At > routeset.MaxTime || result.Trace != nil && !wellFormed(*result.Trace):
+			a.out.skip(Malformed)
+		default:
+			vp.LastResult = max(vp.LastResult, result.At)
+			if f := a.store(vp, d, result); !a.Unwatched {
+				a.out.Findings = append(a.out.Findings, f)
+			}
+		}
+	}
+}
+
+// trimmed drops the silence from a trace's end, rather than lose a result that is about to be acknowledged.
+func trimmed(t *route.Trace) *route.Trace {
+	if t == nil || len(route.Trim(t.Route.Hops)) == len(t.Route.Hops) {
+		return t
+	}
+	short := *t
+	short.Route.Hops = route.Trim(t.Route.Hops)
+	short.Details = t.Details[:min(len(t.Details), len(short.Route.Hops))]
+	return &short
+}
+
+func wellFormed(t route.Trace) bool {
+	hops := t.Route.Hops
+	return len(hops) <= route.MaxHops && len(route.Trim(hops)) == len(hops) && t.Route.Stop <= route.TooLong &&
+		(len(t.Details) == 0 || len(t.Details) == len(hops))
+}
+
+func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) Finding {
+	f := Finding{VP: vp, Dest: d, Result: result}
+	a.freezePath(vp, d)
+	if result.Trace != nil || vp.suspicions.has(d) { // a report leaves a suspicion, so most checks need not look
+		defer a.retryClaims(vp, d)
+	}
+	vp.replies.forget(result.At, a.now)
+	if result.Trace == nil {
+		x := Doubt{result.At, int(result.TTL), result.Hop}
+		switch f.Verdict = a.storeCheck(vp, d, x); {
+		case a.format1:
+			a.heedCheck1(vp, d, x, f.Verdict)
+		case f.Verdict != NoReply && x.TTL > 0:
+			a.heedCheck(vp, d, x, f.Verdict == Confirmed)
+		}
+		return f
+	}
+	t := beforeStoring(vp, d, *result.Trace)
+	t.At = result.At
+	if f.Verdict, f.Change = a.storeTrace(vp, d, &t); f.Verdict != NoReply {
+		a.heedTrace(vp, d, t)
+	}
+	return f
+}
+
+// storedTrace is a trace as it came, with what storing it found and did.
+type storedTrace struct {
+	route.Trace
+	imported bool
+	// held is the route that the path had, or nil, and checked when any probe on it had last been answered.
+	held    *sample
+	checked route.Time
+	// zones are where it differs from held, and moved those that no balancer explains.
+	zones, moved []route.Zone
+	// adopted is the stored route that it became, with any hops carried over, or nil.
+	adopted *route.Trace
+}
+
+func beforeStoring(vp *VantagePoint, d routeset.Dest, trace route.Trace) storedTrace {
+	_, checked := vp.Routes.Times(d)
+	return storedTrace{Trace: trace, held: currentOf(vp, d), checked: checked}
+}
+
+// route returns the path's stored route after the trace.
+func (t storedTrace) route() route.Route {
+	if t.adopted != nil {
+		return t.adopted.Route
+	}
+	return t.held.Route
+}
+
+func (s *State) storeCheck(vp *VantagePoint, d routeset.Dest, x Doubt) Verdict {
+	if !x.Hop.Answers() {
+		return NoReply
+	}
+	if measured, _ := vp.Routes.Times(d); x.At < measured {
+		return Late
+	}
+	if vp.Routes.Check(d, x.At); vp.Routes.Has(d, x.TTL, x.Hop) {
+		return Confirmed
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	current, _ := vp.Routes.Route(d, buf[:0])
+	return s.judge(current, x.TTL, x.Hop)
+}
+
+// judge compares one answered probe with a route.
+func (s *State) judge(r route.Route, ttl int, hop route.Addr) Verdict {
+	expected := r.Expect(ttl)
+	switch {
+	case hop == expected:
+		return Confirmed
+	case r.Stop == route.Dark && ttl > len(r.Hops):
+		return Mismatch
+	case !expected.Answers():
+		return Unknown
+	case slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], s.Varies) && (s.Varies(hop) || r.Crosses(hop)):
+		// Another of the balancer's choices, or a later hop that a longer or shorter branch has shifted.
+		// A stranger in a varying hop's place is a mismatch like any other.
+		return Unknown
+	}
+	return Mismatch
+}
+
+func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) (Verdict, *Change) {
+	held, trace := t.held, t.Trace
+	if held == nil {
+		t.adopted = &trace
+		a.adopt(vp, d, row{sample: sample{Trace: trace}})
+		return Unknown, nil
+	}
+	if !heardAnything(trace) {
+		return NoReply, nil
+	}
+	if t.zones = route.Diff(held.Route, trace.Route); a.format1 {
+		t.zones = diff1(held.Route, trace.Route)
+	}
+	t.moved = slices.DeleteFunc(slices.Clone(t.zones), a.onlyVaries)
+	switch {
+	case trace.At <= held.At:
+		a.writeLate(vp, d, row{sample: sample{Trace: trace}, beside: held})
+		return Late, nil
+	case len(t.moved) > 0 && trace.Mixed:
+		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
+		vp.Routes.Check(d, trace.At)
+		return Mismatch, nil
+	case len(t.moved) > 0:
+		t.adopted = new(route.Fill(held.Route, trace, t.zones))
+		return Mismatch, a.change(vp, d, held, *t.adopted, t.moved)
+	case len(t.zones) > 0:
+		// The balancer's other choice is no change, but it was measured, so the history keeps it.
+		trace.Mixed = true
+		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
+		fallthrough
+	case trace.Mixed:
+		trace = reprise(held.Route, trace)
+	default:
+		trace = route.Fill(held.Route, trace, nil)
+	}
+	r := row{sample: sample{Trace: trace}, beside: held}
+	if trace.Route.Equal(held.Route) && held.source == routeset.Probed && dayOf(held.At) >= a.today(trace.At) {
+		r.kind, r.beside = repeatRow, nil
+	}
+	t.adopted = &trace
+	a.adopt(vp, d, r)
+	return Confirmed, nil
+}
+
+// adopt makes a row's trace the current route.
+func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
+	vp.Routes.Put(d, r.Route, r.At, r.source)
+	if r.beside != nil {
+		vp.departures.note(r.beside.Route, r.Route, r.At)
+	}
+	return a.writeRow(vp, d, r)
+}
+
+func (a *applier) writeLate(vp *VantagePoint, d routeset.Dest, r row) {
+	if r.kind = lateRow; r.Mixed {
+		r.kind = asideRow
+	} else {
+		vp.departures.note(r.Route, r.beside.Route, r.beside.At)
+	}
+	a.writeRow(vp, d, r)
+}
+
+// currentOf returns a path's current route without its details, or nil if it has none.
+func currentOf(vp *VantagePoint, d routeset.Dest) *sample {
+	r, ok := vp.Routes.Route(d, nil)
+	if !ok {
+		return nil
+	}
+	measured, _ := vp.Routes.Times(d)
+	return &sample{Trace: route.Trace{Route: r, At: measured}, source: vp.Routes.Source(d)}
+}
+
+// measured reports whether a trace itself had a reply for a TTL, or found that the route ends before it.
+func measured(t route.Trace, ttl int) bool {
+	if ttl > len(t.Route.Hops) && t.Route.Stop.Broken() {
+		return true
+	}
+	i := min(ttl, len(t.Route.Hops)) - 1
+	return t.Route.Expect(ttl).Answers() && (len(t.Details) == 0 || !t.Details[i].Carried)
+}
+
+// heardAnything reports whether a trace is evidence: some hop answered it, or its silence was put to the test.
+func heardAnything(t route.Trace) bool {
+	for i, hop := range t.Route.Hops {
+		if hop.Answers() && (len(t.Details) == 0 || !t.Details[i].Carried) {
+			return true
+		}
+	}
+	return t.Route.Stop == route.Dark
+}
+
+// onlyVaries reports whether a zone is no more than a per-packet balancer's other choice.
+func (s *State) onlyVaries(z route.Zone) bool {
+	hops := slices.Concat(z.Old, z.New)
+	return slices.ContainsFunc(hops, s.Varies) &&
+		!slices.ContainsFunc(hops, func(hop route.Addr) bool { return hop.Answers() && !s.Varies(hop) })
+}
+
+// reprise returns r as a trace that agrees with it in substance measured it. Where they differ, r's hop is carried.
+func reprise(r route.Route, t route.Trace) route.Trace {
+	details := make([]route.Detail, len(r.Hops))
+	for i, hop := range r.Hops {
+		if hop != t.Route.At(i+1) {
+			details[i].Carried = hop.Answers()
+		} else if i < len(t.Details) {
+			details[i] = t.Details[i]
+		}
+	}
+	return route.Trace{Route: r, At: t.At, Details: details}
+}
+
+// firstDifference returns the first reply in or after a zone that r does not expect.
+func firstDifference(r route.Route, t route.Trace, z route.Zone) Doubt {
+	for i := z.NewAt; i < len(t.Route.Hops); i++ {
+		if hop := t.Route.Hops[i]; hop.Answers() && hop != r.At(i+1) {
+			return Doubt{t.At, i + 1, hop}
+		}
+	}
+	return Doubt{At: t.At, TTL: z.NewAt + 1}
+}

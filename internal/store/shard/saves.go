@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/blob"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+// Save is a batch of results to store, unless it has been stored before.
+type Save struct {
+	VP    route.VP    `cbor:"1,keyasint"`
+	Batch probe.Batch `cbor:"2,keyasint"`
+}
+
+// Saves are nearly all of a log, so they are packed into one CBOR byte string, in which a check takes a third of the room.
+// Older logs have a CBOR array in its place.
+type Saves []Save
+
+// MarshalCBOR implements cbor.Marshaler.
+func (saves Saves) MarshalCBOR() ([]byte, error) {
+	w := make(blob.Writer, 0, 32*(len(saves)+saves.results()))
+	w.Len(len(saves))
+	for _, save := range saves {
+		w.Bytes([]byte(save.VP))
+		w.Uint(uint64(save.Batch.Epoch))
+		w.Uint(save.Batch.Seq)
+		w.Len(len(save.Batch.Results))
+		last := &probe.Result{}
+		for i := range save.Batch.Results {
+			r := &save.Batch.Results[i]
+			writeResult(&w, r, last)
+			last = r
+		}
+	}
+	return codec.Marshal([]byte(w))
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler. It reuses the room that saves has for results, but not for their traces.
+func (saves *Saves) UnmarshalCBOR(data []byte) error {
+	packed, ok := codec.ByteString(data)
+	if !ok {
+		*saves = nil
+		return codec.Unmarshal(data, (*[]Save)(saves))
+	}
+	in := blob.NewReader(packed)
+	*saves = resized(*saves, in.Len())
+	for i := range *saves {
+		save := &(*saves)[i]
+		save.VP, save.Batch.Epoch, save.Batch.Seq = route.VP(in.Bytes()), probe.Epoch(in.Uint()), in.Uint()
+		save.Batch.Results = resized(save.Batch.Results, in.Len())
+		var r probe.Result
+		for j := range save.Batch.Results {
+			r = readResult(&in, &r)
+			save.Batch.Results[j] = r
+		}
+	}
+	return in.End()
+}
+
+func (saves Saves) results() (n int) {
+	for _, save := range saves {
+		n += len(save.Batch.Results)
+	}
+	return n
+}
+
+// resized returns n items, which hold whatever they held before.
+func resized[T any](items []T, n int) []T { return slices.Grow(items[:0], n)[:n] }
+
+// A result's second field says which of the rarer ones follow.
+const (
+	hasUnanswered = 1 << iota
+	hasMissed
+	hasTrace
+)
+
+func bitIf(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func writeResult(w *blob.Writer, r, last *probe.Result) {
+	w.Int(int64(r.Order - last.Order))
+	w.Uint(bitIf(r.Unanswered != 0, hasUnanswered) | bitIf(r.Missed != 0, hasMissed) | bitIf(r.Trace != nil, hasTrace))
+	w.Addr(r.Dest)
+	w.Int(int64(r.At - last.At))
+	w.Uint(uint64(r.TTL))
+	w.Addr(r.Hop)
+	if r.Unanswered != 0 {
+		w.Uint(uint64(r.Unanswered))
+	}
+	if r.Missed != 0 {
+		w.Uint(uint64(r.Missed))
+	}
+	if r.Trace != nil {
+		writeTrace(w, r.Trace, r.At)
+	}
+}
+
+func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
+	r.Order = last.Order + probe.OrderID(in.Int())
+	flags := in.Below(2 * hasTrace)
+	r.Dest, r.At, r.TTL, r.Hop = in.Addr(), last.At+route.Time(in.Int()), uint8(in.Uint()), in.Addr()
+	if flags&hasUnanswered != 0 {
+		r.Unanswered = uint8(in.Uint())
+	}
+	if flags&hasMissed != 0 {
+		r.Missed = probe.TTLSet(in.Uint())
+	}
+	if flags&hasTrace != 0 {
+		r.Trace = readTrace(in, r.At)
+	}
+	return r
+}
+
+// A detail's second field does the same.
+const (
+	isCarried = 1 << iota
+	hasLists
+)
+
+// writeTrace keeps a trace exactly, malformed or not: what is stored of it is for the state to say.
+func writeTrace(w *blob.Writer, t *route.Trace, at route.Time) {
+	writeAddrs(w, t.Route.Hops)
+	w.Uint(uint64(t.Route.Stop))
+	w.Uint(uint64(t.Route.Code))
+	w.Int(int64(t.At - at))
+	w.Bool(t.Mixed)
+	w.Len(len(t.Details))
+	for _, d := range t.Details {
+		lists := len(d.Labels)+len(d.Others) > 0
+		w.Int(int64(d.RTT))
+		if w.Uint(bitIf(d.Carried, isCarried) | bitIf(lists, hasLists)); lists {
+			writeAddrs(w, d.Others)
+			w.Len(len(d.Labels))
+			for _, label := range d.Labels {
+				w.Uint(uint64(label))
+			}
+		}
+	}
+}
+
+func readTrace(in *blob.Reader, at route.Time) *route.Trace {
+	t := &route.Trace{Route: route.Route{Hops: readAddrs(in), Stop: route.Stop(in.Uint()), Code: uint8(in.Uint())}}
+	t.At, t.Mixed, t.Details = at+route.Time(in.Int()), in.Bool(), resized(t.Details, in.Len())
+	for i := range t.Details {
+		d := &t.Details[i]
+		d.RTT = time.Duration(in.Int())
+		flags := in.Below(2 * hasLists)
+		if d.Carried = flags&isCarried != 0; flags&hasLists != 0 {
+			d.Others = readAddrs(in)
+			for range in.Len() {
+				d.Labels = append(d.Labels, uint32(in.Uint()))
+			}
+		}
+	}
+	return t
+}
+
+func writeAddrs(w *blob.Writer, addrs []route.Addr) {
+	w.Len(len(addrs))
+	for _, a := range addrs {
+		w.Addr(a)
+	}
+}
+
+func readAddrs(in *blob.Reader) []route.Addr {
+	addrs := resized([]route.Addr(nil), in.Len())
+	for i := range addrs {
+		addrs[i] = in.Addr()
+	}
+	return slices.Clip(addrs)
+}

@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// UnheardAfter is how long a vantage point may be silent before its routes are no longer current.
+// It leaves a second of the promised ten for the answer to travel.
+const UnheardAfter = 9 * time.Second
+
+// Staleness says why a route may not be the one that packets take.
+type Staleness uint8
+
+const (
+	// Fresh routes are current.
+	Fresh Staleness = iota
+	// NoRoute paths have not been measured.
+	NoRoute
+	// Unheard routes belong to a vantage point that has been silent for UnheardAfter.
+	Unheard
+	// Doubted routes have a Doubt.
+	Doubted
+	// Suspected routes have hops that an event or its end put in question, or are still awaited by an open event.
+	Suspected
+)
+
+func (s Staleness) String() string {
+	return [...]string{"fresh", "no_route", "unheard", "doubted", "suspected"}[s]
+}
+
+// Staleness returns the first reason why a path's route is not current at now, or Fresh.
+func (v *VantagePoint) Staleness(d routeset.Dest, now route.Time) Staleness {
+	measured, _ := v.Routes.Times(d)
+	_, doubted := v.Doubt(d)
+	switch {
+	case measured == 0:
+		return NoRoute
+	case v.Heard <= now.Add(-UnheardAfter):
+		return Unheard
+	case doubted:
+		return Doubted
+	case v.suspected(d) || v.awaited(d) || v.precarious(d, measured, now):
+		return Suspected
+	}
+	return Fresh
+}
+
+// awaited reports whether an open event says that a path has moved or may have, and has yet to show where to.
+func (v *VantagePoint) awaited(d routeset.Dest) bool {
+	for l := range v.ledgersOf(d) {
+		acc := l.account(v)
+		if state := acc.State(d); state == ledger.InferredChanged || slices.Contains(waiting, state) || acc.everReported(d) && v.unsound(d) {
+			return true
+		}
+	}
+	return false
+}
+
+// precarious reports whether a path may leave its stored route at any moment, with no event to show for it: it avoids
+// the site of an incident that is said to be over, or it has lately broken and was not traced just now.
+func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) bool {
+	if !v.courses.has(d) {
+		return false
+	}
+	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	// No trace is sure of a dark end, since the last router may only be out of replies.
+	broken := r.Stop == route.Dark || r.Stop.Broken() && now.Sub(measured) >= UnheardAfter
+	if !broken && (v.undone.empty() || len(v.reporting(d)) > 0) {
+		return false
+	}
+	c := v.course(d)
+	for i := c.inForce(now.Add(-coursesKept)) + 1; i < len(c); i++ {
+		if c[i].how == changed && (broken || v.undone.leftBy(c[i-1].route, r)) {
+			return true
+		}
+	}
+	return false
+}
+
+// unsound reports whether a route has a shape that an event can give a trace, although no packet takes it. Only silence says
+// where a route goes dark, and the routers there run out of replies. A loop or a refusal may be
+// what a trace met while routers converged.
+func (v *VantagePoint) unsound(d routeset.Dest) bool {
+	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	for i := 2; i < len(r.Hops); i++ {
+		if hop := r.Hops[i]; hop.Answers() && hop != r.Hops[i-1] && slices.Contains(r.Hops[:i], hop) {
+			return true
+		}
+	}
+	return r.Stop.Broken()
+}
+
+// Reporting returns the open events that report a path as changed, by ID.
+func (v *VantagePoint) Reporting(d routeset.Dest) []event.ID {
+	var ids []event.ID
+	for _, l := range v.reporting(d) {
+		ids = append(ids, l.ID)
+	}
+	return ids
+}
+
+func (v *VantagePoint) reporting(d routeset.Dest) (ledgers []*EventLedger) {
+	for l := range v.ledgersOf(d) {
+		if l.Account(v).State(d).Reported() {
+			ledgers = append(ledgers, l)
+		}
+	}
+	return ledgers
+}
+
+// questioned reports whether a reply on a path may have a doubt to lift.
+func (v *VantagePoint) questioned(d routeset.Dest) bool {
+	return v.notes.doubts.marks.Has(d) || v.suspicions.has(d)
+}
+
+func (v *VantagePoint) suspected(d routeset.Dest) bool {
+	return v.suspicions.has(d) || v.notes.outdated.Contains(uint32(d)) || len(v.dueSuspicions(d)) > 0
+}
+
+// dueSuspicions returns those that closed rounds will leave on a path once its page is written.
+func (v *VantagePoint) dueSuspicions(d routeset.Dest) (all []suspicion) {
+	for _, c := range v.closing {
+		if c.unfrozen.Contains(uint32(d)) && v.courses.has(d) {
+			course := v.course(d)
+			if s := c.ledger.detourDoubt(course, c.ledger.oldLeg(course, c.proof(d))); s.ttls != 0 {
+				all = append(all, s)
+			}
+		}
+	}
+	return all
+}
+
+// Doubted returns the paths whose route is in question, for any reason. Just after a large event has closed,
+// it may hold a few more. The caller owns the result.
+func (v *VantagePoint) Doubted() *roaring.Bitmap {
+	paths := roaring.Or(v.Contradicted(), &v.suspicions.single.paths)
+	for _, b := range v.suspicions.batches {
+		paths.Or(b.paths)
+	}
+	for _, c := range v.closing {
+		if c.ledger.ClosedAs != event.Settled {
+			paths.Or(roaring.And(c.unfrozen, &v.courses.paths))
+		}
+	}
+	return paths
+}
+
+// Question says what must be measured before a path's route is current again.
+type Question struct {
+	// TTLs are those of the stored route that must each be answered again, by a check or a trace that does not carry them.
+	// Only a trace can answer for one past the end of a route that has gone dark.
+	TTLs probe.TTLSet
+	// Since is the time after which a probe counts.
+	Since route.Time
+	// Contradicted says that a reply has already differed at one of them, so that a check will likely differ again.
+	Contradicted bool
+	// Untraced says that no check counts until the path has been traced.
+	Untraced bool
+	// Fleeting are those of them that have come and gone. A trace that carries one over settles nothing.
+	Fleeting probe.TTLSet
+}
+
+// Question returns what is in question on a path. It has no TTLs if nothing is.
+func (v *VantagePoint) Question(d routeset.Dest) (q Question) {
+	for _, x := range v.notes.doubts.of(d, make([]doubt, 0, 4)) {
+		q.TTLs, q.Since, q.Contradicted = q.TTLs|ttlSet(int(x.ttl)), x.at, true
+	}
+	if !v.suspected(d) {
+		return q
+	}
+	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	measured, _ := v.Routes.Times(d)
+	for _, s := range append(v.suspicions.of(d, r), v.dueSuspicions(d)...) {
+		q.TTLs, q.Since, q.Untraced = q.TTLs|s.ttls, max(q.Since, s.since), q.Untraced || s.wantsTrace(measured)
+		if s.fleeting {
+			q.Fleeting |= s.ttls
+		}
+		if s.lapsed(measured, v.Heard) {
+			q.TTLs, q.Untraced = q.TTLs|s.on(r).ttls, true
+		}
+	}
+	return q
+}

@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// ThroughAt returns the tracked paths whose route at time t crossed any of the hops. The caller owns the result.
+func (s *State) ThroughAt(vp *VantagePoint, t route.Time, hops ...route.Addr) (*roaring.Bitmap, error) {
+	paths, unsure := vp.Crossing(t, hops...)
+	paths.AndNot(routeset.Bitmap(unsure))
+	err := s.RoutesAt(vp, unsure, t, func(d routeset.Dest, then route.Trace) {
+		if slices.ContainsFunc(hops, then.Route.Crosses) {
+			paths.Add(uint32(d))
+		}
+	})
+	return paths, err
+}
+
+// CrossedSince returns the paths that have crossed a hop at some time since a round began. It reads no row.
+// The caller owns the result.
+func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.Bitmap {
+	paths := v.Routes.Through(hop)
+	for _, d := range v.changeIndex.find(nil, hop) {
+		if paths.Contains(uint32(d)) {
+			continue
+		}
+		if c := v.course(d); slices.ContainsFunc(c[c.inForce(began-1):], func(g leg) bool { return g.route.Crosses(hop) }) {
+			paths.Add(uint32(d))
+		}
+	}
+	return paths
+}
+
+// Stranded yields the paths whose last change an event made, and took off a hop, each with the route before that.
+// It reads no row.
+func (v *VantagePoint) Stranded(by event.ID, hop route.Addr) iter.Seq2[routeset.Dest, route.Route] {
+	return func(yield func(routeset.Dest, route.Route) bool) {
+		for _, d := range v.changeIndex.find(nil, hop) {
+			c := v.course(d)
+			last := len(c) - 1
+			for last > 0 && c[last].how == refined {
+				last--
+			}
+			moved := last > 0 && c[last].fate == InEvent && c[last].event == by
+			if moved && c[last-1].route.Crosses(hop) && !c[last].route.Crosses(hop) && !yield(d, c[last-1].route) {
+				return
+			}
+		}
+	}
+}
+
+// Retraces reports whether a change takes its path back to the route that it left at most some time before.
+// A change that was itself a return does not count.
+func (v *VantagePoint) Retraces(change ChangeKey, within time.Duration) bool {
+	c := v.course(change.Dest)
+	i := c.find(change.At)
+	for j := i - 1; j > 0 && change.At.Sub(c[j].began) <= within; j-- {
+		if c[j].how == changed {
+			return c[j].fate != Undo && len(route.Diff(c[j-1].route, c[i].route)) == 0
+		}
+	}
+	return false
+}
+
+// ZoneRule is what any shard needs to know of a change in order to account for the paths that cross its zones.
+type ZoneRule struct {
+	VP    route.VP
+	Dest  route.Addr
+	At    route.Time
+	Zones []route.Zone
+	Fate  FateKind
+	// Event is zero, or the event that the change is now part of: the caller follows merges.
+	Event event.ID
+}
+
+// ZoneRule returns the rule of a path's change at a time, and false if its history has no step then.
+// Several steps may share a millisecond, and so a name. The rule then has the zones of all, and the fate of the one that has any.
+func (s *State) ZoneRule(vp *VantagePoint, d routeset.Dest, at route.Time) (rule ZoneRule, ok bool, err error) {
+	steps, err := s.History(vp, d)
+	rule = ZoneRule{VP: vp.Name, Dest: s.table.Addr(d), At: at}
+	for _, step := range steps {
+		if step.Trace.At != at {
+			continue
+		}
+		if rule.Zones, ok = append(rule.Zones, step.Zones...), true; step.Fate != NoFate {
+			rule.Fate, rule.Event = step.Fate, step.Event
+		}
+	}
+	return rule, ok, err
+}
+
+// byRule returns the state of a path that crossed the zones, and that no event's ledger lists.
+func (r ZoneRule) byRule() ledger.State {
+	switch r.Fate {
+	case AwaitsFate:
+		return ledger.Pending
+	case NotSpreading:
+		return ledger.NotSpreading
+	case NoFate: // an import, or a trace that a later one had already overtaken
+		return ledger.Superseded
+	}
+	return ledger.InferredUnchanged
+}
+
+// Hops returns the hops that a vantage point's path must have crossed, at r.At-1, to intersect the zones.
+func (r ZoneRule) Hops(vp *VantagePoint) (hops []route.Addr) {
+	for _, z := range r.Zones {
+		hops = append(hops, z.Left()...)
+	}
+	if vp.Name != r.VP {
+		return slices.DeleteFunc(hops, route.Addr.Local)
+	}
+	return hops
+}
+
+// ZoneAccount accounts for the paths of one vantage point that crossed a change's zones just before it.
+func (s *State) ZoneAccount(vp *VantagePoint, rule ZoneRule) (*ledger.Account, error) {
+	paths, err := s.ThroughAt(vp, rule.At-1, rule.Hops(vp)...)
+	if err != nil {
+		return nil, err
+	}
+	return s.AccountFor(vp, rule, paths)
+}
+
+// AccountFor gives the paths that intersected a change's zones their states: those that they have in its event, or else one by its fate.
+func (s *State) AccountFor(vp *VantagePoint, rule ZoneRule, paths *roaring.Bitmap) (*ledger.Account, error) {
+	l, err := s.SummaryAt(rule.Event, rule.At)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := s.Account(l, vp)
+	if err != nil {
+		return nil, err
+	}
+	acc := &ledger.Account{}
+	acc.Move(paths, rule.byRule(), 1, rule.At)
+	for state, n := range listed.Counts() {
+		if n > 0 {
+			acc.Move(roaring.And(paths, listed.Paths(ledger.State(state))), ledger.State(state), 1, listed.PendingSince)
+		}
+	}
+	if d, ok := s.table.DestOf(rule.Dest); ok && vp.Name == rule.VP && len(rule.Zones) > 0 {
+		acc.Move(roaring.BitmapOf(uint32(d)), ledger.Changed, 1, rule.At)
+	}
+	return acc, nil
+}

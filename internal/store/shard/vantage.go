@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// VantagePoint is all that a shard keeps in memory of one vantage point. Its fields are read-only.
+type VantagePoint struct {
+	Name route.VP `cbor:"1,keyasint"`
+	// Index is its place in State.VPs.
+	Index  int           `cbor:"-"`
+	Routes *routeset.Set `cbor:"-"`
+	// Heard is when its prober was last known to be alive, and LastResult the time of its latest result.
+	Heard      route.Time   `cbor:"2,keyasint,omitempty"`
+	LastResult route.Time   `cbor:"3,keyasint,omitempty"`
+	Lease      lease.Record `cbor:"4,keyasint"`
+	// Removed vantage points have no paths. They keep their lease, so that old batches are still known.
+	Removed bool `cbor:"5,keyasint,omitempty"`
+
+	table   *routeset.Table
+	undone  *sites         // the shard's
+	ledgers []*EventLedger // the open ones with an account here, by ID
+	// holdings has those, and the closed ones that are in memory.
+	holdings holdings
+	closing  []closingAccount
+
+	notes       notes
+	suspicions  suspicions
+	replies     replies
+	changeIndex changeIndex
+	courses     listedShelf
+
+	departures departures
+}
+
+// notes hold the replies that contradict routes.
+type notes struct {
+	doubts doubts
+	// These are empty once format 1 is left behind. Its detoured paths were on a route that an open event had put them on,
+	// and its outdated ones on a route that a closed event had left in doubt.
+	detoured, outdated *roaring.Bitmap
+	unsaved            bool
+}
+
+// Ledgers returns the open ledgers that have an account here, by ID. It is read-only.
+func (v *VantagePoint) Ledgers() []*EventLedger { return v.ledgers }
+
+// addVP returns a vantage point, adding it or bringing it back if need be.
+func (s *State) addVP(name route.VP) *VantagePoint {
+	vp := s.VP(name)
+	if vp == nil {
+		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone}
+		vp.notes = notes{doubts: newDoubts(), detoured: roaring.New(), outdated: roaring.New()}
+		s.vps, s.byName[name] = append(s.vps, vp), vp
+	}
+	vp.Removed = false
+	return vp
+}
+
+// manage applies an operator's changes to vantage points and destinations.
+func (a *applier) manage(e *Entry) {
+	for _, name := range e.AddVPs {
+		a.addVP(name)
+	}
+	for _, name := range e.RemoveVPs {
+		if vp := a.VP(name); vp != nil {
+			a.untrack(vp, vp.Routes.Tracked().Clone())
+			vp.Removed = true
+		}
+	}
+	if e.Tracking != nil {
+		a.track(e.Tracking)
+	}
+}
+
+func (a *applier) track(t *Tracking) {
+	var vps []*VantagePoint
+	for _, name := range t.VPs {
+		vps = append(vps, a.addVP(name))
+	}
+	if len(t.VPs) == 0 {
+		vps = slices.DeleteFunc(slices.Clone(a.vps), func(vp *VantagePoint) bool { return vp.Removed })
+	}
+	var add, remove []routeset.Dest
+	for _, dest := range t.Add {
+		if dest.Answers() {
+			add = append(add, a.table.AddDest(dest))
+		}
+	}
+	for _, dest := range t.Remove {
+		if d, ok := a.table.DestOf(dest); ok {
+			remove = append(remove, d)
+		}
+	}
+	gone := routeset.Bitmap(remove)
+	for _, vp := range vps {
+		for _, d := range add {
+			vp.Routes.Track(d)
+		}
+		if !gone.Intersects(vp.Routes.Tracked()) || a.mayRebuild(vp) {
+			a.untrack(vp, gone)
+		} else {
+			a.out.Unfinished = true
+		}
+		a.imported(vp)
+	}
+}
+
+// rebuiltAtOnce is the size of the trees that one entry may rebuild, which takes some 25 ms. A larger tree has an entry to itself.
+const rebuiltAtOnce = 1 << 18
+
+func (a *applier) mayRebuild(vp *VantagePoint) bool {
+	size := vp.Routes.Tree().Paths()
+	if a.rebuilt > 0 && a.rebuilt+size > rebuiltAtOnce && !a.format1 {
+		return false
+	}
+	a.rebuilt += size
+	return true
+}
+
+const (
+	// usualSmallTree is the most paths whose tree is built by the entry that asks for it, which takes a few milliseconds.
+	usualSmallTree = 1 << 15
+	// A larger one is put in place by the first entry that comes refreezeTakes later.
+	refreezeTakes = 500 * time.Millisecond
+)
+
+func (a *applier) refreeze(vp *VantagePoint) {
+	routed := vp.Routes.Tracked().GetCardinality() - vp.Routes.Unrouted().GetCardinality()
+	if int(routed) <= a.smallTree || a.format1 {
+		if a.mayRebuild(vp) {
+			vp.Routes.Refreeze()
+		}
+	} else if build := vp.Routes.StartRefreeze(a.now); build != nil {
+		a.out.Chores = append(a.out.Chores, build)
+	}
+}
+
+func (s *State) finishRefreezing() {
+	for _, vp := range s.vps {
+		vp.Routes.FinishRefreeze(s.now.Add(-refreezeTakes))
+	}
+}
+
+func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
+	if !paths.Intersects(vp.Routes.Tracked()) {
+		return
+	}
+	a.freezeAny(vp, paths)
+	a.endCourses(vp, paths)
+	vp.Routes.Untrack(paths)
+	vp.replies.void(paths)
+	vp.departures.floor = max(a.now, vp.LastResult)
+	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {
+		vp.settleDoubts(d, func(Doubt) bool { return true })
+		vp.suspicions.set(d, nil)
+	}
+	vp.notes.detoured.AndNot(paths)
+	vp.notes.outdated.AndNot(paths)
+	vp.notes.unsaved = true
+	for _, l := range vp.ledgers {
+		a.move(l, vp, roaring.And(paths, l.Account(vp).In(waiting...)), ledger.Excluded)
+	}
+	a.imported(vp)
+}
+
+func (a *applier) imported(vp *VantagePoint) {
+	if !slices.Contains(a.out.Imported, vp) {
+		a.out.Imported = append(a.out.Imported, vp)
+	}
+}

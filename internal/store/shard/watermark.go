@@ -1,0 +1,16 @@
+package shard
+
+// Watermark says how far a shard has come with the catalog. Its leader logs one whenever that changes.
+type Watermark struct {
+	// Events is a version of the catalog's book of events. The decisions logged so far were made with it known.
+	Events uint64 `cbor:"1,keyasint,omitempty"`
+	// Adrift says that the leader has lost touch with the catalog, and so has stopped probing.
+	Adrift bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Watermark returns the latest that was logged. It is nil until a leader has logged one, and read-only.
+func (s *State) Watermark() *Watermark { return s.watermark }
+
+// Knows reports whether the shard has been told of an event as it stood at a version.
+// Without a watermark, only its ledgers can say otherwise.
+func (w *Watermark) Knows(version uint64) bool { return w == nil || w.Events >= version }

@@ -1,0 +1,33 @@
+# What the flaky tests were
+
+Tests that go by the real clock were run in loops under the race detector, on a machine with twice as much work as cores. Most failures were made to
+happen at will before they were mended. About half were faults of the product.
+
+| Test | How often | Cause | Made to happen by |
+|---|---|---|---|
+| A prober whose replies are filtered | once | **Product.** A discovery that ran into the filter was stored as an empty route, and the true one was later a change | losing all replies from each packet of a trace on |
+| Agreement with scamper | 4 of about 35 | **Product.** A router refuses for a moment before it has a detour. A hop beyond the break became the event's site, so the detour that rejoined it passed for an undo and opened a second event | the same story in virtual time: 81 of 320 failed, and then 0 of 2,880. The real lab then passed 42 of 42 |
+| The same, afterwards | 1 of about 70 | **Product.** An old route was served as one hop long. That is what an earlier event's prediction of a passing break gives, though the run's own data was not kept | two such events in a test of the shard |
+| Hints from FRR | up to 88 s of its 90 | **Product.** A hint asked every other path only past the hop, where a short detour has rejoined, and triage traced one mismatch for all | six runs side by side: 8 to 26 s, and 11 to 18 s after |
+| Any that starts a server | 2 of 5 runs of one package | **Product,** in the demo and `bench` too. A port was tested by listening and closing, while a child that was being started held a copy of the socket | claiming ports while starting children |
+| A rolling restart | 1 of about 20 | **Product.** A stopping server cancelled its calls before it closed their connections. `canceled` reached the client, also by way of a peer, and clients take that for final | stopping a server under 48 streams |
+| Router feeds | 3 of 65 | The kernel's free TCP port was taken for UDP | |
+| Deferred paths | see [the catalog](catalog.md#the-test-that-failed-once) | The toy prober finished its orders after it had been sent away | a pause at that point: 21 of 24 |
+| Old data opens whole | 4 of about 50 | It compared three reads without their `as_of`, and took a page that a busy server had cut short for the list | asking 60 times over; cutting every page |
+| Reads find their holders | once | One slow answer has the client shun a server for 3 s, which outlasted the test. | holding one read up for 100 ms |
+| The page | once | A click looked up a node, and used it after the page had replaced it. Clicking by position then failed once too, most likely as the page scrolled, so it now clicks inside the page | |
+
+## When silence counts
+
+Only a black hole had needed proof that the prober could hear, and without it was stored as a `gap`. That is a wrong route too.
+The first rule tried asked for a reply after every unanswered probe. It cost an idle prober one more packet in four kinds of trace, such as that
+of a route which has always ended in silence. The rule kept asks only when the trace differs from the stored route, and costs those nothing.
+
+## Wrong guesses
+
+- The test of holders had been given more shards, on the guess that some server held none. Each held some all along, and the larger test
+  failed in the same way. Load did not show it, 24 runs of 24 passing, since it slows all servers alike.
+- For the hints, tracing every mismatch was tried first. Alone it changed nothing (11 to 61 s), since two of the five paths had no mismatch.
+- For old data, checking the time of only the second read left the mirror case, in which the third is the older.
+
+The race detector's run was mostly one search in the scorer's test, which compared 16-byte addresses in a loop: 207 s of CPU for each play, and under 13 with a map.

@@ -1,0 +1,34 @@
+# mix-internet scaled down, on which the second rewrite of zones was tuned. Run it with --duration 970s.
+name: mix-internet
+seed: 12
+duration: 2000s
+
+budget: 150
+network: {placement: internet, routers: 24000, vantage_points: 96, destinations: 60000, noise: {icmp_rate: 30}}
+start: {warmup: 60s}
+
+events:
+  - {id: link_down-small, at: 20s, kind: link_down, size: 500, undo_after: 180s}
+  - {id: new_peering-small, at: 95s, kind: new_peering, size: 500, converge: 20s, undo_after: 150s}
+  - {id: reweight-large, at: 170s, kind: reweight, size: 36000, undo_after: 150s}
+  - {id: link_up-small, at: 245s, kind: link_up, size: 500, converge: 3s, undo_after: 210s}
+  - {id: link_down-medium, at: 320s, kind: link_down, size: 4000, undo_after: 150s}
+  - {id: router_down-medium, at: 395s, kind: router_down, size: 4000, converge: 3s, undo_after: 150s}
+  - {id: depeer-small, at: 470s, kind: depeer, size: 500, converge: 20s, undo_after: 210s}
+  - {id: blackhole-small, at: 545s, kind: blackhole, size: 500, undo_after: 210s}
+  - {id: new_peering-medium, at: 620s, kind: new_peering, size: 4000, converge: 20s, undo_after: 180s}
+  - {id: depeer-large, at: 695s, kind: depeer, size: 36000, converge: 20s, undo_after: 210s}
+  - {id: prefix_shift-large, at: 770s, kind: prefix_shift, size: 36000, converge: 15s, undo_after: 180s}
+  - {id: router_down-small, at: 845s, kind: router_down, size: 500, converge: 3s, undo_after: 150s}
+  - {id: prefix_shift-medium, at: 920s, kind: prefix_shift, size: 4000, converge: 15s, undo_after: 150s}
+  - {id: blackhole-large, at: 995s, kind: blackhole, size: 36000, undo_after: 150s}
+  - {id: reweight-medium, at: 1070s, kind: reweight, size: 4000, undo_after: 210s}
+  - {id: blackhole-medium, at: 1145s, kind: blackhole, size: 4000, undo_after: 210s}
+  - {id: link_down-large, at: 1220s, kind: link_down, size: 36000, undo_after: 150s}
+  - {id: router_down-large, at: 1295s, kind: router_down, size: 36000, converge: 3s, undo_after: 150s}
+  - {id: depeer-medium, at: 1370s, kind: depeer, size: 4000, converge: 20s, undo_after: 180s}
+  - {id: prefix_shift-small, at: 1445s, kind: prefix_shift, size: 500, converge: 15s, undo_after: 180s}
+  - {id: link_up-medium, at: 1520s, kind: link_up, size: 4000, converge: 3s, undo_after: 150s}
+  - {id: new_peering-large, at: 1595s, kind: new_peering, size: 36000, converge: 20s, undo_after: 210s}
+  - {id: reweight-small, at: 1670s, kind: reweight, size: 500, undo_after: 180s}
+  - {id: link_up-large, at: 1745s, kind: link_up, size: 36000, converge: 3s, undo_after: 150s}

@@ -1,0 +1,35 @@
+// Reads what a person types into a search or a filter.
+import type { CallOptions } from "@connectrpc/connect";
+import { api, type Filter, type PathQuery } from "./api";
+import { link, pathLink, searchLink } from "./router";
+
+export const isAddress = (text: string) => /^(\d+\.\d+\.\d+\.\d+|[\da-f]*:[\da-f]*:[\da-f:.]*)$/i.test(text);
+
+/** Reads what a person typed as an AS, an address or prefix, a label, or else a vantage point. */
+export function filterOf(text: string): Filter {
+  const asn = Number(/^(?:as ?)?(\d+)$/i.exec(text)?.[1]);
+  if (asn > 0 && asn < 2 ** 32) return { asn };
+  if (isAddress(text.split("/")[0]!)) return { prefix: text };
+  const [, key, value] = /^([^=]+)=(.+)$/s.exec(text) ?? [];
+  return key && value ? { labels: { [key]: value } } : { vantagePoint: text };
+}
+
+/** Where a search leads: straight to an event or a path if it names one. */
+export function destinationOf(text: string): string {
+  const id = /^(?:#|event )(\d+)$/i.exec(text)?.[1];
+  const [, vantagePoint, address] = /^(.+?)\s+(\S+)$/.exec(text) ?? [];
+  return id
+    ? link(["event", id])
+    : vantagePoint && address && isAddress(address)
+      ? pathLink(vantagePoint, address)
+      : searchLink(text);
+}
+
+/** Reads a filter on an event's paths. An address or a name that is no end of any path is taken for a hop. */
+export async function narrowing(text: string, call: CallOptions): Promise<Pick<PathQuery, "filter" | "through">> {
+  const filter = filterOf(text);
+  const isEnd = isAddress(text)
+    ? (await api.countPaths({ filter }, call)).paths > 0
+    : !filter.vantagePoint || (await api.listVantagePoints({}, call)).vantagePoints.some((vp) => vp.name === text);
+  return isEnd ? { filter } : { through: text };
+}
