@@ -44,10 +44,14 @@ func (s *servers) RoundTrip(r *http.Request) (*http.Response, error) {
 	if self == "a:1" && (s.paused || r.URL.Path == string(link.Sync)) {
 		delay = s.takes
 	}
-	select {
-	case <-time.After(delay):
-	case <-r.Context().Done():
-		return nil, r.Context().Err()
+	if delay > 0 { // timers that are already due crash the race detector in a bubble, if two run at once
+		select {
+		case <-time.After(delay):
+		case <-r.Context().Done():
+		}
+	}
+	if err := r.Context().Err(); err != nil {
+		return nil, err
 	}
 	w := httptest.NewRecorder()
 	mux.ServeHTTP(w, r)
