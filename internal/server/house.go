@@ -1,9 +1,8 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"strconv"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -14,47 +13,61 @@ import (
 const (
 	tickEvery  = 250 * time.Millisecond
 	choreEvery = time.Minute
-	// retainKey names the catalog's setting of how many days history is kept.
-	retainKey = "retain_days"
 )
 
-// keepHouse applies retention while this server leads the catalog.
+// keepHouse tells the catalog of this server's settings. While it leads the catalog, it puts those of all in force, and applies retention.
+// If an entry fails, the same things are found to do again.
 func (s *Server) keepHouse(ctx context.Context) {
-	ticks := time.NewTicker(tickEvery)
-	defer ticks.Stop()
 	var pruned time.Time
-	for {
+	for ticks := time.Tick(tickEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks.C:
+		case <-ticks:
 		}
-		if !s.LeadsCatalog() {
+		if !s.stateWish(ctx) || !s.LeadsCatalog() {
 			continue
 		}
-		var e catalog.Entry
-		s.replicas.Catalog(func(c *catalog.State) {
-			if days := s.cfg.RetainDays; days > 0 && days != retainDays(c) {
-				e.Swap = &catalog.Swap{Key: retainKey, Old: c.Setting(retainKey), New: []byte(strconv.Itoa(days))}
-			} else if time.Since(pruned) > choreEvery {
-				e.Prune, pruned = pruneBefore(c), time.Now()
-			}
-		})
-		if e.Swap != nil || e.Prune != 0 {
-			_, _ = s.commitCatalogHere(ctx, &e) // if it fails, the next leader finds the same things to do
+		var servers []string
+		for _, server := range s.Node().Status().Servers {
+			servers = append(servers, server.Name)
+		}
+		if len(servers) == 0 { // it is stopping
+			continue
+		}
+		var e *catalog.Entry
+		if s.replicas.Catalog(func(c *catalog.State) { e = grantWishes(c, servers) }); e != nil {
+			_, _ = s.commitCatalogHere(ctx, e)
+		} else if time.Since(pruned) > choreEvery {
+			s.prune(ctx)
+			pruned = time.Now()
 		}
 	}
 }
 
-// pruneBefore returns the time before which closed events are past retention, or zero if there never was one.
-// It counts back from the latest event rather than from now, so a clock that leaps ahead does not by itself wipe the record.
-func pruneBefore(c *catalog.State) route.Time {
-	return max(c.Newest().Add(-time.Duration(retainDays(c))*24*time.Hour), 0)
+// prune forgets the events that are past retention. It goes by the shards that are here: to miss a day only keeps more.
+func (s *Server) prune(ctx context.Context) {
+	var days []route.Time
+	for index := range s.leaders {
+		_ = s.replicas.Shard(index, func(state *shard.State) error {
+			days = append(days, state.Days()...)
+			return nil
+		})
+	}
+	var e catalog.Entry
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { e.Prune = pruneBefore(days, s.daysToKeep(c), c.Newest()) }); err == nil && e.Prune != 0 {
+		_, _ = s.commitCatalogHere(ctx, &e)
+	}
 }
 
-func retainDays(c *catalog.State) int {
-	days, _ := strconv.Atoi(string(c.Setting(retainKey)))
-	return cmp.Or(days, shard.DefaultRetainDays)
+// pruneBefore returns the time before which closed events are past retention, or zero. As in a shard, only days with data count,
+// so neither a month switched off nor a clock that leaps wipes the record. They are counted back from the newest event.
+func pruneBefore(daysWithData []route.Time, retain int, newest route.Time) route.Time {
+	days := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(daysWithData))), func(day route.Time) bool { return day > newest })
+	if len(days) <= retain {
+		return 0
+	}
+	return days[len(days)-1-retain]
 }
 
 // LeadsCatalog reports whether this server leads the catalog, which makes it the one to do what only one server should.

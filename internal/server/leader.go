@@ -239,7 +239,7 @@ func (o *office) open(calls []*syncCall) (round *lead.Round, err error) {
 	var common []byte
 	r.Catalog(func(c *catalog.State) {
 		o.lead.Brief(c)
-		days, common = retainDays(c), c.Setting(commonKey)
+		days, common = o.server.daysToKeep(c), c.Setting(commonKey)
 	})
 	err = o.during(func() {
 		if round = o.lead.Open(r.now(), requests); round.Entry == nil {

@@ -202,11 +202,12 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 		return nil, ctx.Err()
 	}
 	t, stamped := l.shard.term.Load(), req.Entry
+	// Any entry may end a day, and a shard without a prober hears of retention in no other way.
+	var common []byte
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { stamped.RetainDays, common = s.daysToKeep(c), c.Setting(commonKey) }); err != nil {
+		return nil, err
+	}
 	if len(stamped.AddVPs) > 0 {
-		var common []byte
-		if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { common = c.Setting(commonKey) }); err != nil {
-			return nil, err
-		}
 		l.shard.read(func() { stamped.Tracking = welcome(l.shard.state, stamped.AddVPs, common) })
 	}
 	stamped.Now = s.replicas.Now()

@@ -58,7 +58,7 @@ type Config struct {
 	Strategy Strategy
 	// Term must differ for each Leader of a shard, and rise.
 	Term probe.Term
-	// Budget applies where the catalog sets none. Zero leaves it to each prober.
+	// Budget applies where the catalog sets none. Zero means probe.DefaultBudget.
 	Budget int
 	// CatalogCurrent returns the latest moment at which the local replica of the catalog is known to have been up to date.
 	// Nil means that it always is.

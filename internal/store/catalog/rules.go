@@ -25,6 +25,8 @@ type Rules struct {
 	Excluded []netip.Prefix `cbor:"5,keyasint,omitempty"`
 	// ExcludedVersion is the Version at which Excluded last changed.
 	ExcludedVersion uint64 `cbor:"6,keyasint,omitempty"`
+	// ServersBudget is the one in the servers' configuration, which applies while Budget is unset.
+	ServersBudget int `cbor:"7,keyasint,omitempty"`
 
 	excluded *bart.Lite
 }
@@ -51,13 +53,16 @@ type RuleChange struct {
 	// Exclude adds exclusions, after Allow has removed those that it names exactly.
 	Exclude []netip.Prefix `cbor:"6,keyasint,omitempty"`
 	Allow   []netip.Prefix `cbor:"7,keyasint,omitempty"`
+	// ServersBudget is for the whole cluster, whatever VPs are.
+	ServersBudget *int `cbor:"8,keyasint,omitempty"`
 }
 
 // Policy returns what applies to one vantage point, with fallback as the budget if the rules set none.
+// It always has a budget, or a prober's own cap could raise it.
 func (r *Rules) Policy(name route.VP, fallback int) probe.Policy {
 	vp := r.VPs[name]
 	p := probe.Policy{Version: r.Version, Paused: r.Paused || vp.Paused || vp.Removed, Excluded: r.Excluded}
-	for _, budget := range []int{fallback, r.Budget, vp.Budget} {
+	for _, budget := range []int{probe.DefaultBudget, fallback, r.ServersBudget, r.Budget, vp.Budget} {
 		if budget > 0 {
 			p.Budget = budget
 		}
@@ -79,6 +84,7 @@ func (r *Rules) indexed() *Rules {
 func (r *Rules) with(c *RuleChange) *Rules {
 	next := *r
 	next.Version++
+	set(&next.ServersBudget, c.ServersBudget)
 	if len(c.VPs) == 0 {
 		set(&next.Budget, c.Budget)
 		set(&next.Paused, c.Paused)

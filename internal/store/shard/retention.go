@@ -27,6 +27,15 @@ func dayOf(t route.Time) day { return day(max(t, 0) / msPerDay) }
 // RetainDays returns for how many days history is kept.
 func (s *State) RetainDays() int { return s.retainDays }
 
+// Days returns the starts of the days whose rows are kept, in order.
+func (s *State) Days() []route.Time {
+	starts := make([]route.Time, len(s.days))
+	for i, d := range s.days {
+		starts[i] = route.Time(d) * msPerDay
+	}
+	return starts
+}
+
 // today returns the day to file a row under. It is never before the row's own time, which readers count on.
 func (s *State) today(at route.Time) day { return dayOf(max(s.now, at)) }
 
