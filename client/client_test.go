@@ -105,9 +105,12 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 		mux.HandleFunc(link.QuorumPath, func(http.ResponseWriter, *http.Request) {})
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			f.requests.Add(1)
-			select {
-			case <-time.After(max(f.delay, f.deadFor-time.Since(began))):
-			case <-f.closed:
+			// Two timers that are already due crash the race detector if they run at once in a bubble.
+			if wait := max(f.delay, f.deadFor-time.Since(began)); wait > 0 {
+				select {
+				case <-time.After(wait):
+				case <-f.closed:
+				}
 			}
 			if f.refuse {
 				w.WriteHeader(http.StatusServiceUnavailable)
