@@ -72,7 +72,10 @@ func TestAMemberThatFoundsAClusterOfItsOwnIsStopped(t *testing.T) {
 	c := started(t, 1, "a", "b", "c")
 	c.must(c.stop("c"))
 	c.disks["c"] = vfs.NewMem()
+	c.cut(func(_, to string) bool { return to == "c" })
 	c.alone([]string{"c"}, func() { c.start("c") })
+	c.await("c founds a cluster", func() bool { return c.servers()["c"].Status().Cluster != 0 })
+	c.cut(nil)
 	c.await("c stops", func() bool { return c.servers()["c"].Err() != nil })
 	if err := c.stop("c"); !strings.Contains(err.Error(), "another cluster is running") {
 		t.Errorf("it stopped with %v", err)

@@ -146,7 +146,6 @@ type Node struct {
 	core      *core.Node
 	reach     *reach.Map
 	links     map[linkKey]*link
-	addresses map[string]string
 	viewed    time.Time
 	lastRound time.Time
 	pacer     *time.Timer
@@ -165,7 +164,7 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, wake: make(chan struct{}, 1), sends: make(chan struct{}, snapshotsAtOnce), writes: newQueue[*core.Write](),
 		heavy: make(chan struct{}, (runtime.GOMAXPROCS(0)*5+7)/8), checkpoints: make(chan struct{}, (runtime.GOMAXPROCS(0)+7)/8),
-		links: map[linkKey]*link{}, addresses: map[string]string{}, reach: reach.New(roster.IDOf(cfg.Name)), started: time.Now(),
+		links: map[linkKey]*link{}, reach: reach.New(roster.IDOf(cfg.Name)), started: time.Now(),
 	}
 	n.pacer, n.gatherer = time.AfterFunc(0, n.nudge), time.AfterFunc(0, n.nudge)
 	n.ways.Store(&map[string]*way{})
@@ -369,10 +368,7 @@ func (n *Node) Address(name string) (address string) {
 }
 
 func (n *Node) address(c *core.Node, name string) string {
-	for _, s := range c.Roster().Servers {
-		n.addresses[s.Name] = s.Address
-	}
-	return strings.TrimSuffix(cmp.Or(n.cfg.Peers[name], n.addresses[name]), "/")
+	return strings.TrimSuffix(cmp.Or(n.cfg.Peers[name], c.Address(name)), "/")
 }
 
 // Trust ends the wait for servers that have not answered since this one started. The operator vouches

@@ -87,6 +87,7 @@ func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration)) (*replicas, error) {
 	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), shards: make([]*shardReplica, cfg.Shards)}
 	r.clock = clock.New(r.mono, cfg.WallClock, cfg.Log)
+	r.clock.DoubtLone()
 	rc := cfg.replicaConfig()
 	rc.Client, rc.Machine, rc.Clock, rc.Locked = r.streams, r.machine, r.clock, locked
 	var err error
@@ -175,6 +176,7 @@ func (m *member) Lead(number uint64) {
 		return
 	}
 	m.witness()
+	m.all.clock.Leads()
 	t := &term{number: number}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	m.term.Store(t)

@@ -39,11 +39,14 @@ type leadership struct {
 	Ready   bool                     `cbor:"2,keyasint,omitempty"`
 	Work    map[int]uint64           `cbor:"3,keyasint,omitempty"`
 	Probers map[route.VP]lead.Prober `cbor:"4,keyasint,omitempty"`
-	Started route.Time               `cbor:"15,keyasint,omitempty"`
+	// Unlisted is as in replica.Status.
+	Unlisted bool       `cbor:"14,keyasint,omitempty"`
+	Started  route.Time `cbor:"15,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
-	res := &leadership{Version: Version(), Ready: s.Node().Status().Ready, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
+	node := s.Node().Status()
+	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
 	res.Started = s.started
 	for _, l := range s.leaders {
 		if ld := l.current.Load(); ld != nil {
@@ -165,6 +168,10 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 		if answer := v.servers[server.Name]; answer != nil {
 			out.Reachable, out.Version, out.CaughtUp = true, answer.Version, answer.Ready
 			out.StartedAt = wire.Stamp(answer.Started)
+			if answer.Unlisted && !server.Leaving {
+				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has no other server in its peers. Add them and restart it, "+
+					"or with a lost or old disk it may take itself for the whole cluster.", server.Name))
+			}
 		} else {
 			res.Problems = append(res.Problems, fmt.Sprintf("Server %s does not answer.", server.Name))
 		}

@@ -27,6 +27,8 @@ type server struct {
 	disk *disk
 	life *life // nil while it is down
 
+	// peers, if set, are all that its settings name.
+	peers  []*server
 	copies []*disk // of its disk at earlier times
 	// forgetful is set from the loss of a disk until the server has made it good.
 	forgetful bool
@@ -88,7 +90,7 @@ func (s *server) start() {
 	peers := map[string]string{s.name: s.name}
 	for _, other := range sim.servers {
 		// An empty server must be told of one that has the data, or it is being asked to found a cluster.
-		if !other.removed || saved == nil || saved.Genesis == nil {
+		if s.peers == nil && (!other.removed || saved == nil || saved.Genesis == nil) || slices.Contains(s.peers, other) {
 			peers[other.name] = other.name
 		}
 	}

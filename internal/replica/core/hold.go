@@ -13,7 +13,7 @@ import (
 // Meanwhile this server only asks. An answer from it would pass for that of an empty disk.
 type hold struct {
 	genesis *roster.Genesis
-	roster  *roster.Roster
+	catalog *roster.Members
 	// outdated are, for a disk of an earlier format, the servers that may still run the release which wrote it.
 	outdated []roster.ID
 	// strangers are the peers that the disk has never heard of. They may be the cluster that it does not belong to.
@@ -26,26 +26,29 @@ func (n *Node) resume(saved *store.Server) error {
 	if err := n.checkShards(saved.Genesis); err != nil {
 		return err
 	}
-	h := &hold{genesis: saved.Genesis, roster: saved.Genesis.Roster}
+	h := &hold{genesis: saved.Genesis, catalog: saved.Genesis.Members(roster.Catalog)}
 	catalog, err := store.ReadReplica(n.disk, roster.Catalog)
 	if err != nil {
 		return err
 	}
 	if catalog.Known != nil {
-		h.roster = catalog.Known.Roster
+		h.catalog = catalog.Known
 	}
 	others := func(r *roster.Roster) []roster.ID { return without(r.Staying(), n.id) }
 	h.strangers = slices.DeleteFunc(others(n.founders), func(id roster.ID) bool {
-		return n.incarnations.of(id) != 0 || slices.Contains(h.roster.Staying(), id)
+		return n.incarnations.of(id) != 0 || slices.Contains(h.catalog.Roster.Staying(), id)
 	})
+	for _, id := range h.strangers {
+		n.peer(id).awaited = true
+	}
 	if saved.Format == store.Format && len(h.strangers) == 0 {
 		return n.begin(saved.Genesis)
 	}
 	if saved.Format < store.Format {
-		h.outdated = others(h.roster)
+		h.outdated = others(h.catalog.Roster)
 	}
 	n.hold = h
-	n.meet(h.roster)
+	n.meet(h.catalog.Roster)
 	n.endHold()
 	return nil
 }
@@ -57,7 +60,7 @@ func (n *Node) weigh(packet *Packet) {
 	if packet.Cluster != 0 && packet.Report != nil { // the cluster runs this release already
 		h.outdated = nil
 	}
-	if packet.Cluster != 0 && slices.Contains(n.founders.Staying(), packet.From) {
+	if packet.Cluster != 0 && (packet.claims() || slices.Contains(n.founders.Staying(), packet.From)) {
 		h.strangers = nil
 	}
 	n.endHold()
@@ -67,7 +70,7 @@ func (n *Node) weigh(packet *Packet) {
 func (n *Node) endHold() {
 	if h := n.hold; !h.ending && len(h.outdated)+len(h.strangers) == 0 {
 		h.ending = true
-		n.write(store.Server{Name: n.cfg.Name, Genesis: h.genesis, Incarnations: n.incarnations}.Write, func() {
+		n.write(n.record().Write, func() {
 			n.hold = nil
 			must(n.begin(h.genesis))
 			n.askAll()
@@ -115,13 +118,14 @@ func (n *Node) setMisfit(p *peer, why string) {
 	p.misfit = why
 }
 
-// refuseClaim stops a server that is a cluster by itself while a working cluster counts its address as a member's.
+// refuseClaim stops a server that is a cluster by itself while another counts its address as a member's.
 // That cluster's clients would come here, and be told that their changes were saved.
+// A restored server yields only to a working cluster, and not to a survivor of the one that it replaces.
 func (n *Node) refuseClaim(foreign *Packet) {
-	if n.genesis == nil || len(n.Roster().Servers) > 1 || foreign.Report == nil {
+	if n.genesis == nil || len(n.Roster().Servers) > 1 || !foreign.claims() {
 		return
 	}
-	if catalog := foreign.Report.of(roster.Catalog); catalog != nil && catalog.Leading {
+	if !n.genesis.Restored || foreign.Report != nil && foreign.Report.of(roster.Catalog).Leading {
 		must(fmt.Errorf("this server's data makes it a cluster by itself, but another cluster is running with %s as a member. "+
 			"To rejoin that one, start with an empty directory and its servers in --peers; or else remove this address from it", n.cfg.Name))
 	}

@@ -30,6 +30,7 @@ type raftLog struct {
 	cache      []*pb.Entry // the last entries
 	cacheBytes int
 	proposed   []Proposed
+	rosterAt   uint64 // the index of the last new roster that was appended
 	// fetched is what was last read from the disk, until the next tick. While Raft probes a follower it asks for the same
 	// entries at each of its answers, and one that was paused gives thousands at once.
 	fetched []*pb.Entry
@@ -47,6 +48,9 @@ func cost(e *pb.Entry) int { return len(e.GetData()) + entryOverhead }
 
 func (l *raftLog) note(e *pb.Entry) {
 	l.terms = append(l.terms, e.GetTerm())
+	if e.GetType() == pb.EntryConfChange {
+		l.rosterAt = e.GetIndex()
+	}
 	if p, ok := proposal(e); ok {
 		l.proposed = append(l.proposed, p)
 	}

@@ -72,6 +72,9 @@ func (g *group) know(m *roster.Members) {
 	g.write(func(w kv.Writer) { record.Write(w, id) }, nil)
 	if m.Roster != nil {
 		g.node.meet(m.Roster)
+		if g.node.unlisted() {
+			g.node.cfg.Log.Warn("this server's peers name no other member: add them, or with a lost or old disk it may take itself for the whole cluster")
+		}
 	}
 	names := g.node.names
 	g.node.cfg.Log.Debug("members", "group", g.id, "index", m.Index, "voters", names(m.Voters), "outgoing", names(m.Outgoing), "learners", names(m.Learners))
@@ -87,6 +90,9 @@ func (n *Node) ChangeRoster(change func(*roster.Roster) (*roster.Roster, error))
 		return store.Position{}, ErrChanging
 	}
 	next, err := change(g.members.Roster)
+	if err == nil && len(g.members.Roster.Servers) == 1 {
+		next = next.WithLoneRuns(withRuns(next.LoneRuns, n.alone.Runs...))
+	}
 	if err == nil && !g.proposeChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: store.Encode(next)}) {
 		err = ErrChanging
 	}

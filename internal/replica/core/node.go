@@ -74,7 +74,8 @@ type Node struct {
 	genesis      *roster.Genesis // nil until the cluster is founded or found
 	hold         *hold           // in place of genesis, while the disk may not be used
 	incarnations incarnations
-	unsaved      bool // genesis or incarnations changed since they were last written
+	alone        store.Alone
+	unsaved      bool // genesis, incarnations or alone changed since they were last written
 	groups       []*group
 	peers        []*peer
 
@@ -109,7 +110,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		if saved.Name != cfg.Name {
 			return nil, fmt.Errorf("the data belongs to server %q, not %q", saved.Name, cfg.Name)
 		}
-		n.incarnations = saved.Incarnations
+		n.incarnations, n.alone = saved.Incarnations, saved.Alone
 		if saved.Genesis != nil {
 			if err := n.resume(saved); err != nil {
 				return nil, err
@@ -156,13 +157,10 @@ func (n *Node) Genesis() *roster.Genesis {
 
 // Roster returns the newest roster heard of.
 func (n *Node) Roster() *roster.Roster {
-	if n.hold != nil {
-		return n.hold.roster
+	if m := n.catalog(); m != nil {
+		return m.Roster
 	}
-	if n.genesis == nil {
-		return n.founders
-	}
-	return n.groups[roster.Catalog].record.Known.Roster
+	return n.founders
 }
 
 // Tick tells the node that TickEvery has passed.

@@ -22,6 +22,8 @@ type Packet struct {
 	// Ask requests a Report that is on the receiver's disk.
 	Ask    bool    `cbor:"6,keyasint,omitempty"`
 	Report *Report `cbor:"7,keyasint,omitempty"`
+	// Catalog comes with Ask. Like a Report, it names the members to a receiver that has forgotten them.
+	Catalog *roster.Members `cbor:"8,keyasint,omitempty"`
 	// Lane is 0 for small and urgent packets, and 1 + the group for log entries.
 	// Packets of one lane should stay in order, and should not wait for those of another.
 	Lane int `cbor:"-"`
@@ -60,8 +62,11 @@ func (m *RaftMessage) UnmarshalBinary(data []byte) error {
 
 // peer is another server.
 type peer struct {
-	id   roster.ID
-	name string
+	id      roster.ID
+	name    string
+	address string
+	// awaited means that it may know of members that this server's disk does not.
+	awaited bool
 
 	urgent  []Message
 	appends []Message
@@ -78,7 +83,9 @@ type peer struct {
 func (n *Node) meet(r *roster.Roster) {
 	for _, s := range r.Servers {
 		if id := roster.IDOf(s.Name); id != n.id && n.peer(id) == nil {
-			n.peers = append(n.peers, &peer{id: id, name: s.Name})
+			n.peers = append(n.peers, &peer{id: id, name: s.Name, address: s.Address})
+		} else if id != n.id {
+			n.peer(id).address = s.Address
 		}
 	}
 }
@@ -99,6 +106,19 @@ func (n *Node) Name(id roster.ID) string {
 	}
 	if p := n.peer(id); p != nil {
 		return p.name
+	}
+	return ""
+}
+
+// Address returns a server's address in the roster, or else the last one heard of, or "".
+func (n *Node) Address(name string) string {
+	for _, s := range n.Roster().Servers {
+		if s.Name == name {
+			return s.Address
+		}
+	}
+	if p := n.peer(roster.IDOf(name)); p != nil {
+		return p.address
 	}
 	return ""
 }
@@ -170,7 +190,9 @@ func (n *Node) admit(packet *Packet) *peer {
 		}
 		return nil
 	}
-	if from == nil {
+	n.refuseFork(packet)
+	n.meetCallers(packet)
+	if from = n.peer(packet.From); from == nil {
 		return nil
 	}
 	if from.misfit = ""; n.hold != nil {

@@ -127,7 +127,7 @@ func (n *Node) ask() {
 
 func (n *Node) askAll() {
 	for _, p := range n.peers {
-		n.send(p.id, Packet{Ask: true})
+		n.send(p.id, Packet{Ask: true, Catalog: n.catalog()})
 	}
 }
 
@@ -179,7 +179,7 @@ func (n *Node) recover() {
 		if g.whole() {
 			continue
 		}
-		if s := g.survey(); len(s.missing) == 0 {
+		if s := g.survey(); len(s.missing) == 0 && !s.early {
 			g.conclude(s)
 		}
 	}
@@ -187,15 +187,11 @@ func (n *Node) recover() {
 
 // found makes a new cluster. Only the first server does, and only when all say that they know of none.
 func (n *Node) found() {
-	if n.founders.Servers[0].Name != n.cfg.Name || len(n.unheardFounders()) > 0 {
+	if n.founders.Servers[0].Name != n.cfg.Name || n.listening() || len(n.unanswered()) > 0 {
 		return
 	}
 	must(n.begin(&roster.Genesis{Cluster: n.rand.Uint64() | 1, Roster: n.founders}))
 	n.cfg.Log.Info("founded a new cluster", "servers", len(n.founders.Servers), "shards", n.cfg.Shards)
-}
-
-func (n *Node) unheardFounders() []roster.ID {
-	return slices.DeleteFunc(n.founders.Staying(), func(id roster.ID) bool { return id == n.id || n.answerOf(id) != nil })
 }
 
 func (g *group) whole() bool { return g.recovered && g.floor == store.Position{} }
@@ -206,16 +202,20 @@ type survey struct {
 	floor   store.Position
 	voter   bool        // this server may have been in a quorum
 	missing []roster.ID // servers that could complete the survey; none if it is complete
+	early   bool        // servers that this one does not know of may yet call
 }
 
 func (g *group) survey() survey {
 	known := g.record.Known
 	s := survey{voter: known.Votes(g.node.id)}
 	// Until a change of voters has ended, nothing commits without a majority of the old ones.
+	voters := known.Voters
 	if known.Changing() {
-		g.surveyVoters(&s, known.Outgoing)
-	} else {
-		g.surveyVoters(&s, known.Voters)
+		voters = known.Outgoing
+	}
+	g.surveyVoters(&s, voters)
+	if slices.Equal(voters, []roster.ID{g.node.id}) {
+		g.surveyAlone(&s)
 	}
 	g.surveyProposed(&s, g.log.proposed)
 	for _, p := range g.node.peers {
@@ -283,6 +283,7 @@ func (g *group) conclude(s survey) {
 	switch {
 	case !g.recovered:
 		g.recovered, g.floor = true, s.floor
+		g.noteIfAlone()
 		g.raiseTerm(s.term)
 		g.drain()
 		g.votedUpTo = g.ballot.Term

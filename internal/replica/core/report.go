@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
@@ -65,14 +63,10 @@ func (n *Node) gossip() {
 	}
 	report := n.report()
 	for _, p := range n.peers {
-		if n.enrolled(p) || n.up(p) {
+		if n.Roster().Has(p.id) || n.up(p) {
 			n.send(p.id, Packet{Report: report})
 		}
 	}
-}
-
-func (n *Node) enrolled(p *peer) bool {
-	return slices.ContainsFunc(n.Roster().Servers, func(s roster.Server) bool { return s.Name == p.name })
 }
 
 func (n *Node) up(p *peer) bool { return p != nil && p.report != nil && n.now-p.heard <= freshFor }

@@ -18,6 +18,8 @@ type Status struct {
 	Waiting []string
 	// Advice says why the server is not Ready, and what an operator can do.
 	Advice string
+	// Unlisted means that the cluster has other servers, but this one's Peers name none.
+	Unlisted bool
 	// Replicas is how many servers should hold each shard. Zero means all.
 	Replicas int
 	// Moving is how many groups are not yet where the roster wants them.
@@ -60,10 +62,10 @@ type GroupStatus struct {
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
-	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas}
+	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Unlisted: n.unlisted()}
 	var missing []roster.ID
 	if n.genesis == nil {
-		missing, s.Groups = n.unheardFounders(), WaitingGroups(n.cfg.Shards)
+		missing, s.Groups = n.unanswered(), WaitingGroups(n.cfg.Shards)
 	}
 	if n.hold != nil {
 		missing = slices.Concat(n.hold.strangers, n.hold.outdated)
@@ -169,6 +171,8 @@ func (n *Node) advice(s Status) string {
 		return n.holdAdvice()
 	case n.genesis == nil && waiting != "":
 		return fmt.Sprintf("This server has no data, and has not heard from %s. A new cluster starts once all its servers are up. To join a running one, add this server to it.", waiting)
+	case waiting == "" && n.listening() && s.Groups[roster.Catalog].Phase == Waiting:
+		return "This server is starting, and listens for a cluster that has it as a member."
 	case n.genesis == nil:
 		return fmt.Sprintf("This server has no data, and waits for %s to found the cluster.", n.founders.Servers[0].Name)
 	case waiting != "":

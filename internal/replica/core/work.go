@@ -75,8 +75,12 @@ func (n *Node) write(change func(kv.Writer), then func()) {
 func (n *Node) save() {
 	if n.unsaved {
 		n.unsaved = false
-		n.write(store.Server{Name: n.cfg.Name, Genesis: n.genesis, Incarnations: n.incarnations}.Write, nil)
+		n.write(n.record().Write, nil)
 	}
+}
+
+func (n *Node) record() store.Server {
+	return store.Server{Name: n.cfg.Name, Genesis: n.Genesis(), Incarnations: n.incarnations, Alone: n.alone}
 }
 
 // Readable says that a group's machine now reflects all that was committed before

@@ -51,6 +51,8 @@ type Roster struct {
 	Replicas int `cbor:"2,keyasint"`
 	// Places lists each group's servers: the one that should lead, then its successors in order.
 	Places [][]ID `cbor:"3,keyasint"`
+	// LoneRuns are the latest runs in which one server was the whole cluster. The logs descend from those, and from no others.
+	LoneRuns []uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // New makes the first roster from the servers' addresses by name.
@@ -91,6 +93,18 @@ func (r *Roster) WithReplicas(n int) (*Roster, error) {
 	return next.placed()
 }
 
+// WithLoneRuns returns r with those LoneRuns.
+func (r *Roster) WithLoneRuns(runs []uint64) *Roster {
+	next := r.clone()
+	next.LoneRuns = runs
+	return next
+}
+
+// Has reports whether a server is a member, leaving or not.
+func (r *Roster) Has(id ID) bool {
+	return slices.ContainsFunc(r.Servers, func(s Server) bool { return IDOf(s.Name) == id })
+}
+
 // Forget returns r without a server that has finished leaving.
 func (r *Roster) Forget(name string) *Roster {
 	next := r.clone()
@@ -114,7 +128,7 @@ func (r *Roster) index(name string) int {
 }
 
 func (r *Roster) clone() *Roster {
-	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places}
+	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places, LoneRuns: r.LoneRuns}
 }
 
 func (r *Roster) placed() (*Roster, error) {

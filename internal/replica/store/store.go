@@ -85,7 +85,16 @@ type Server struct {
 	Genesis      *roster.Genesis `cbor:"3,keyasint"`
 	Incarnations []Incarnation   `cbor:"4,keyasint"`
 	// Restoring is set until a backup has been restored in full.
-	Restoring bool `cbor:"5,keyasint,omitempty"`
+	Restoring bool  `cbor:"5,keyasint,omitempty"`
+	Alone     Alone `cbor:"6,keyasint"`
+}
+
+// Alone lists the latest runs in which a server took itself for the whole cluster.
+type Alone struct {
+	// Runs are numbers of incarnations, oldest first.
+	Runs []uint64 `cbor:"1,keyasint,omitempty"`
+	// Members is the index of the catalog's configuration in the last of them.
+	Members uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Replica is the slowly changing state of one group on one server.

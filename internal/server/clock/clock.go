@@ -47,7 +47,10 @@ type Clock struct {
 	own    [2]reading
 	others map[roster.ID]reading
 	called bool
-	wrong  bool
+	// unproven means that this server has yet to lead, so it may only seem to be alone. Meanwhile agreed holds what its callers confirmed.
+	unproven bool
+	agreed   []offset
+	wrong    bool
 }
 
 // New returns a Clock that has seen no log and heard nobody.
@@ -119,6 +122,7 @@ func (c *Clock) Hear(from roster.ID, wall route.Time, servers int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.others[from] = c.read(wall)
+	c.lone.Store(false)
 	if offsets, needed := c.offsets(), max(2, servers/2+1); len(offsets) >= needed {
 		c.believe(offsets[len(offsets)-needed])
 	}
@@ -132,7 +136,29 @@ func (c *Clock) HearCaller(wall route.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.called = true
-	c.believe(min(c.ownOffset(), c.read(wall).offset))
+	agreed := min(c.ownOffset(), c.read(wall).offset)
+	if c.unproven {
+		c.agreed = []offset{slices.Max(append(c.agreed, agreed))}
+		return
+	}
+	c.believe(agreed)
+}
+
+// DoubtLone keeps a server that seems alone from setting the clock until Leads. Its disk may be from before it had peers.
+func (c *Clock) DoubtLone() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unproven = true
+}
+
+// Leads ends that doubt: a server leads only once it knows the members.
+func (c *Clock) Leads() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lone.Load() && len(c.agreed) > 0 {
+		c.believe(c.agreed[0])
+	}
+	c.unproven, c.agreed = false, nil
 }
 
 // Tend reads the wall clock. Call it at the start, and every second or so.
@@ -148,7 +174,7 @@ func (c *Clock) Tend(lone bool) {
 	if r.offset < c.own[0].offset-wrongBy/10 {
 		c.own[0].offset = r.offset
 	}
-	if c.lone.Store(lone); lone && !c.called && r.at >= loneWait {
+	if c.lone.Store(lone); lone && !c.unproven && !c.called && r.at >= loneWait {
 		c.believe(c.ownOffset())
 	}
 	if r.at < loneWait {

@@ -1,0 +1,112 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+)
+
+// A server's settings and disk may date from before its cluster grew, and then say that it has nobody to ask.
+// But the members keep calling it. So it listens before it founds a cluster or leads one by itself, and asks whoever calls.
+// If they were all out of reach meanwhile, it has made a history of its own, and stops when they are back.
+
+const (
+	// listenTicks covers a caller's next attempt to connect, and its next report.
+	listenTicks = 20
+	// loneRunsKept bounds the runs that a roster vouches for. A disk from before those is refused.
+	loneRunsKept = 64
+)
+
+func (n *Node) listening() bool { return n.now < listenTicks }
+
+// catalog returns the catalog's members as the sender knows them, if the packet says.
+func (p *Packet) catalog() *roster.Members {
+	if p.Report != nil {
+		if r := p.Report.of(roster.Catalog); r != nil {
+			return r.Known
+		}
+	}
+	return p.Catalog
+}
+
+// claims reports whether the sender is a member of a cluster that has the receiver too.
+func (p *Packet) claims() bool {
+	m := p.catalog()
+	return m != nil && m.Roster.Has(p.From) && m.Roster.Has(p.To)
+}
+
+// catalog returns the catalog's newest members heard of, or nil if the cluster is not known yet.
+func (n *Node) catalog() *roster.Members {
+	if n.hold != nil {
+		return n.hold.catalog
+	}
+	if n.genesis == nil {
+		return nil
+	}
+	return n.groups[roster.Catalog].record.Known
+}
+
+// meetCallers takes the sender's word for who the members are, unless this server knows better.
+func (n *Node) meetCallers(packet *Packet) {
+	theirs, own := packet.catalog(), n.catalog()
+	if !packet.claims() || own != nil && own.Index >= theirs.Index {
+		return
+	}
+	n.meet(theirs.Roster)
+	if from := n.peer(packet.From); from != nil {
+		from.awaited = true
+	}
+}
+
+// unanswered returns the servers that one with no other voter to ask must hear from.
+func (n *Node) unanswered() (ids []roster.ID) {
+	for _, p := range n.peers {
+		if (p.awaited || slices.Contains(n.Roster().Staying(), p.id)) && n.answerOf(p.id) == nil {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// surveyAlone is for a group in which this server seems the only voter. Others may have joined it since, or taken it over.
+// The catalog is on every server, so those that are asked about it tell of that.
+func (g *group) surveyAlone(s *survey) {
+	switch catalog := g.node.groups[roster.Catalog]; {
+	case g.recovered:
+	case g == catalog:
+		s.missing, s.early = append(s.missing, g.node.unanswered()...), g.node.listening()
+	case !catalog.recovered:
+		s.missing, s.early = append(s.missing, catalog.survey().missing...), true
+	}
+}
+
+// noteIfAlone records, before its first entry, a run that takes this server for the whole cluster.
+func (g *group) noteIfAlone() {
+	n, known := g.node, g.record.Known
+	if g.id == roster.Catalog && len(known.Roster.Servers) == 1 && known.Roster.Has(n.id) && g.log.rosterAt <= known.Index {
+		n.alone, n.unsaved = store.Alone{Members: known.Index, Runs: withRuns(n.alone.Runs, n.incarnations.of(n.id))}, true
+		n.save()
+	}
+}
+
+func withRuns(runs []uint64, more ...uint64) []uint64 {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run uint64) bool { return slices.Contains(more, run) })
+	runs = append(runs, more...)
+	return runs[max(0, len(runs)-loneRunsKept):]
+}
+
+// refuseFork stops a server that led alone in a run which the grown cluster does not descend from.
+// Its terms and indexes are the cluster's too, so Raft would take its entries for the cluster's.
+func (n *Node) refuseFork(packet *Packet) {
+	theirs, runs := packet.catalog(), n.alone.Runs
+	if theirs != nil && len(runs) > 0 && theirs.Index > n.alone.Members && !slices.Contains(theirs.Roster.LoneRuns, runs[len(runs)-1]) {
+		must(fmt.Errorf("this server's data is from before its cluster grew, and may hold changes that it took alone and the others never got. " +
+			"Move the directory aside, and start with an empty one and the cluster's servers in --peers; `changewatch salvage` can read the old one"))
+	}
+}
+
+// unlisted reports whether the cluster has other servers, but this one's settings name none.
+// With an empty or old disk it then depends on their calling it in time.
+func (n *Node) unlisted() bool { return len(n.founders.Servers) == 1 && len(n.Roster().Staying()) > 1 }
