@@ -29,6 +29,8 @@ type State struct {
 	Alerts  []*Alert  `cbor:"3,keyasint,omitempty"`
 	Windows []*Window `cbor:"4,keyasint,omitempty"`
 	Outbox  []*Letter `cbor:"5,keyasint,omitempty"`
+	// Cancelled names the latest windows that were ended before they began, so that doing so can be repeated.
+	Cancelled []string `cbor:"12,keyasint,omitempty"`
 }
 
 // Letter is a notice and the webhooks that have yet to accept it.

@@ -90,12 +90,19 @@ func (s *State) SetWindow(now route.Time, req *api.SetWindowRequest) error {
 	return nil
 }
 
-// EndWindow ends a window now, or cancels one that has not begun.
-func (s *State) EndWindow(now route.Time, w *Window) {
+// EndWindow ends a window now, or cancels one that has not begun. It reports whether there is, or lately was, such a window.
+func (s *State) EndWindow(now route.Time, name string) bool {
+	w := s.Window(name)
+	if w == nil {
+		return slices.Contains(s.Cancelled, name)
+	}
 	if now < w.start() {
 		s.Windows = slices.DeleteFunc(s.Windows, func(other *Window) bool { return other == w })
+		s.Cancelled = append(slices.DeleteFunc(s.Cancelled, func(other string) bool { return other == name }), name)
+		s.Cancelled = s.Cancelled[max(0, len(s.Cancelled)-mostWindows):]
 	}
 	w.Plan.Is.End = wire.Stamp(min(now, w.end()))
+	return true
 }
 
 // Watching reports whether a window may still take in events, and how many vantage points such a window names at most.

@@ -36,7 +36,9 @@ func (n *Node) changeRoster(ctx context.Context, change func(*roster.Roster) (*r
 	var proposal store.Position
 	var refusal error
 	err := n.await(ctx, func(c *core.Node) bool {
-		proposal, refusal = c.ChangeRoster(change)
+		if refusal = ctx.Err(); refusal == nil {
+			proposal, refusal = c.ChangeRoster(change)
+		}
 		return !errors.Is(refusal, core.ErrChanging)
 	})
 	if err = errors.Join(err, refusal); err != nil {

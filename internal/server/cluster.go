@@ -35,14 +35,22 @@ func (s *Server) RemoveServer(ctx context.Context, req *api.RemoveServerRequest)
 }
 
 func (s *Server) changeRoster(ctx context.Context, change *rosterChange) (*api.Ack, error) {
-	at, err := callLeader(ctx, s, &s.replicas.catalog.member, changeRoster, s.changeRosterHere, change)
+	at, err := writeAtLeader(ctx, s, &s.replicas.catalog.member, changeRoster, s.changeRosterHere, change)
 	if err != nil {
 		return nil, err
 	}
 	return &api.Ack{AsOf: wire.Stamp(*at)}, nil
 }
 
-func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ *route.Time, err error) {
+func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (*route.Time, error) {
+	t, leave, err := s.rosterChanges.enter(ctx, &s.replicas.catalog.member)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
 	if change.Remove {
 		err = s.Node().RemoveServer(ctx, change.Address)
 	} else {
@@ -51,7 +59,9 @@ func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (_ 
 	switch {
 	case err == nil:
 		return new(s.replicas.Now()), nil
-	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, replica.ErrUnknown), errors.Is(err, replica.ErrStopped):
+	case errors.Is(err, replica.ErrNotLeader):
+		return nil, errNotProposed
+	case errors.Is(err, replica.ErrUnknown), errors.Is(err, replica.ErrStopped), ctx.Err() != nil:
 		return nil, unavailable("%w", err)
 	}
 	return nil, refused("%w", err)

@@ -34,8 +34,8 @@ type leader struct {
 	tasks  chan task
 	// current is the latest term's.
 	current atomic.Pointer[lead.Leader]
-	// turn is held while an operator's entry commits.
-	turn chan struct{}
+	// writes orders the operators' entries.
+	writes line
 }
 
 // syncCall is a prober's call on its way through a round. Its channel is closed without a reply if the round fails.
@@ -46,7 +46,7 @@ type syncCall struct {
 }
 
 func newLeader(s *Server, sh *shardReplica) *leader {
-	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: make(chan task), turn: make(chan struct{}, 1)}
+	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: make(chan task)}
 }
 
 // sync serves a prober's call.

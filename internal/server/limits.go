@@ -90,6 +90,7 @@ func (l limits) guard(next http.Handler) http.Handler {
 		}
 		// The wait is short, since only so many calls can be waiting.
 		if c == l.calls && l.pace.Wait(r.Context()) != nil {
+			refuse(connect.CodeUnavailable, "the call ended before its turn came, and was not carried out")
 			return
 		}
 		impatient := &impatient{w, http.NewResponseController(w)}

@@ -22,12 +22,12 @@ const PeerPath = "/peer/v" + replica.Protocol + "/"
 
 // The calls between servers.
 const (
-	forwardRead   link.Method[query.Call, query.Reply]   = PeerPath + "Read"
-	commitCatalog link.Method[catalog.Entry, committed]  = PeerPath + "CommitCatalog"
-	commitShard   link.Method[shardEntry, imported]      = PeerPath + "CommitShard"
-	askPlanner    link.Method[plannerQuestion, []string] = PeerPath + "AskPlanner"
-	changeRoster  link.Method[rosterChange, route.Time]  = PeerPath + "ChangeRoster"
-	askLeadership link.Method[struct{}, leadership]      = PeerPath + "Leadership"
+	forwardRead   link.Method[query.Call, query.Reply]          = PeerPath + "Read"
+	commitCatalog link.Method[passed[catalog.Entry], committed] = PeerPath + "CommitCatalog"
+	commitShard   link.Method[passed[shardEntry], imported]     = PeerPath + "CommitShard"
+	askPlanner    link.Method[plannerQuestion, []string]        = PeerPath + "AskPlanner"
+	changeRoster  link.Method[passed[rosterChange], route.Time] = PeerPath + "ChangeRoster"
+	askLeadership link.Method[struct{}, leadership]             = PeerPath + "Leadership"
 )
 
 const (
@@ -39,17 +39,18 @@ const (
 func (s *Server) peerRoutes() {
 	const most = 2 * maxBulkRequest
 	forwardRead.Handle(s.mux, most, s.Answer)
-	commitCatalog.Handle(s.mux, most, s.commitCatalogHere)
-	commitShard.Handle(s.mux, most, s.commitShardHere)
+	commitCatalog.Handle(s.mux, most, onOffer(s, s.commitCatalogHere))
+	commitShard.Handle(s.mux, most, onOffer(s, s.commitShardHere))
 	exchangeReport.Handle(s.mux, most, s.exchangeHere)
 	pushCounts.Handle(s.mux, most, s.pushCountsHere)
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
-	changeRoster.Handle(s.mux, most, s.changeRosterHere)
+	changeRoster.Handle(s.mux, most, onOffer(s, s.changeRosterHere))
+	takeOffer.Handle(s.mux, most, s.takeOfferHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }
 
 // atLeader calls try with a group's leader, and again with the next one if that refuses or is replaced.
-// So try must be safe to repeat.
+// So try must be safe to repeat, unless its failure is final.
 func atLeader[Res any](ctx context.Context, m *member, try func(ctx context.Context, leader string) (*Res, error)) (*Res, error) {
 	err := unavailable("%v has no leader that this server can reach", m.group.ID())
 	for waited := time.Duration(0); waited < quorumWait; waited += leaderPoll {
@@ -58,9 +59,11 @@ func atLeader[Res any](ctx context.Context, m *member, try func(ctx context.Cont
 			res, failure := try(call, leader)
 			abandoned := call.Err() != nil
 			cancel()
-			switch {
+			switch last, ends := errors.AsType[final](failure); {
 			case failure == nil:
 				return res, nil
+			case ends:
+				return nil, last.error
 			case abandoned:
 			case connect.IsWireError(failure) && connect.CodeOf(failure) != connect.CodeUnavailable, isOurs(failure):
 				return nil, plain(failure)
@@ -107,7 +110,7 @@ func plain(err error) error {
 	return err
 }
 
-// callLeader makes a call at a group's leader: by running here if this server leads, and else over the network.
+// callLeader makes a call that stores nothing at a group's leader: by running here if this server leads, and else over the network.
 func callLeader[Req, Res any](ctx context.Context, s *Server, m *member, method link.Method[Req, Res],
 	here func(context.Context, *Req) (*Res, error), req *Req,
 ) (*Res, error) {
@@ -124,17 +127,32 @@ type onApply func(outcome any)
 
 // propose commits an entry in a term of this server's, and returns its outcome.
 func propose[Outcome any](ctx context.Context, m *member, t *term, entry any, then onApply) (out Outcome, err error) {
-	if !t.live() {
-		return out, m.notLeader()
-	}
-	data, err := codec.Marshal(entry)
+	p, err := submit(m, t, entry, then)
 	if err != nil {
 		return out, err
 	}
-	p, err := m.group.Propose(t.number, data, then)
-	if err != nil {
-		return out, unavailable("%w", err)
+	return outcomeOf[Outcome](ctx, p)
+}
+
+// submit adds an entry to the log, in a term of this server's.
+func submit(m *member, t *term, entry any, then onApply) (*replica.Proposal, error) {
+	if !t.live() {
+		return nil, errNotProposed
 	}
+	data, err := codec.Marshal(entry)
+	if err != nil {
+		return nil, err
+	}
+	p, err := m.group.Propose(t.number, data, then)
+	if errors.Is(err, replica.ErrNotLeader) {
+		return nil, errNotProposed
+	} else if err != nil {
+		return nil, refused("%w", err)
+	}
+	return p, nil
+}
+
+func outcomeOf[Outcome any](ctx context.Context, p *replica.Proposal) (out Outcome, err error) {
 	outcome, err := p.Wait(ctx)
 	if err != nil {
 		return out, unavailable("%w", err)
@@ -143,9 +161,9 @@ func propose[Outcome any](ctx context.Context, m *member, t *term, entry any, th
 }
 
 // Commit adds an entry to the catalog, wherever its leader is. The leader sets its Now.
-// If leadership changes meanwhile, the entry may be applied twice.
+// It is applied once at most. After an error it still may be, but before any that is committed later.
 func (s *Server) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
-	out, err := callLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
+	out, err := writeAtLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +179,17 @@ type committed struct {
 
 func (s *Server) commitCatalogHere(ctx context.Context, e *catalog.Entry) (*committed, error) {
 	m := &s.replicas.catalog.member
-	t, stamped := m.term.Load(), *e
+	t, leave, err := s.catalogWrites.enter(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	stamped := *e
 	stamped.Now = s.replicas.Now()
-	out, err := propose[catalog.Outcome](ctx, m, t, &stamped, nil)
+	p, err := submit(m, t, &stamped, nil)
+	if leave(); err != nil {
+		return nil, err
+	}
+	out, err := outcomeOf[catalog.Outcome](ctx, p)
 	return &committed{out, stamped.Now}, err
 }
 
@@ -182,7 +208,7 @@ type imported struct {
 }
 
 func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*imported, error) {
-	out, err := callLeader(ctx, s, &s.replicas.shards[index].member, commitShard, s.commitShardHere, &shardEntry{index, e})
+	out, err := writeAtLeader(ctx, s, &s.replicas.shards[index].member, commitShard, s.commitShardHere, &shardEntry{index, e})
 	if err == nil {
 		s.replicas.witness(out.At)
 	}
@@ -195,13 +221,12 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	}
 	// One at a time, so that a round of results never waits behind more than one import.
 	l := s.leaders[req.Shard]
-	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	t, leave, err := l.writes.enter(ctx, &l.shard.member)
+	if err != nil {
+		return nil, err
 	}
-	t, stamped := l.shard.term.Load(), req.Entry
+	defer leave()
+	stamped := req.Entry
 	// Any entry may end a day, and a shard without a prober hears of retention in no other way.
 	var common []byte
 	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { stamped.RetainDays, common = s.daysToKeep(c), c.Setting(commonKey) }); err != nil {

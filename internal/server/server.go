@@ -28,6 +28,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/metrics"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/room"
+	"changewatch.dev/changewatch/internal/server/wanted"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/web"
 )
@@ -42,6 +43,10 @@ type Server struct {
 	peers    *link.Net
 	replicas *replicas
 	leaders  []*leader
+	// offers holds the writes that are being passed on to a leader, by id.
+	offers sync.Map
+	// rosterChanges have a line of their own, since one may wait long for the one before.
+	catalogWrites, rosterChanges line
 	// pool and adder are set while this server leads the catalog.
 	pool  atomic.Pointer[lead.Pool]
 	adder atomic.Pointer[lead.Adder]
@@ -157,9 +162,9 @@ func (s *Server) Run(ctx context.Context) error {
 	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.mux)))), make(chan error, 1)
 	workers.Go(func() {
 		if s.cfg.listenTLS != nil {
-			served <- web.ServeTLS(s.listener, "", "")
+			served <- web.ServeTLS(wanted.Listener(s.listener), "", "")
 		} else {
-			served <- web.Serve(s.listener)
+			served <- web.Serve(wanted.Listener(s.listener))
 		}
 	})
 	s.cfg.Log.Info("serving", "address", s.cfg.Advertise, "version", Version(), "strategy", lead.NameOf(s.cfg.Strategy))
@@ -184,7 +189,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
 	web := &http.Server{
-		Handler: handler, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: wanted.Handler(handler), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

@@ -41,12 +41,8 @@ func (d *Desk) SetWindow(ctx context.Context, req *api.SetWindowRequest) (*api.A
 
 // EndWindow ends maintenance now, or cancels it.
 func (d *Desk) EndWindow(ctx context.Context, req *api.EndWindowRequest) (*api.Ack, error) {
-	found := false
 	return acked(d.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
-		if w := s.Window(req.GetName()); w != nil {
-			found = true
-			s.EndWindow(now, w)
-		} else if !found {
+		if !s.EndWindow(now, req.GetName()) {
 			return noWindow(req.GetName())
 		}
 		return nil
