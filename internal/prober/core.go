@@ -57,7 +57,8 @@ type Core struct {
 	// watchCredit counts the packets that the watch is owed.
 	watchCredit float64
 
-	jobs []*job // under way
+	jobs    []*job // under way
+	tracing underway
 	// stirred jobs have news to think over; ready ones have a packet to send, the watch's apart from the others.
 	stirred      []*job
 	ready        [2]queue[*job]
@@ -90,7 +91,7 @@ func New(cfg Config) *Core {
 	if cfg.Step == 0 {
 		cfg.Step = DefaultStep
 	}
-	c := &Core{cfg: cfg, holder: lease.NewHolder(cfg.VP, cfg.Process, cfg.Limit), excluded: &bart.Lite{}}
+	c := &Core{cfg: cfg, holder: lease.NewHolder(cfg.VP, cfg.Process, cfg.Limit), excluded: &bart.Lite{}, tracing: underway{}}
 	c.budget.step, c.rtts.timeout = cfg.Step, firstTimeout
 	c.flights.firstID = cfg.Process.Nonce % idCount // so that a predecessor's replies match nothing
 	c.outbox.unacked, c.outbox.hurry = cfg.Spooled, true
@@ -163,7 +164,8 @@ func (c *Core) pickAmong(now lease.Mono, first, last probe.Purpose) *job {
 	}
 	for p := first; p <= last; p++ {
 		for c.waiting[p].len() > 0 {
-			if w := c.dequeue(p); now-w.since <= probe.OrderLife && c.permitted(w.Dest) {
+			w := c.dequeue(p)
+			if now-w.since <= probe.OrderLife && c.permitted(w.Dest) && (w.Kind == probe.Check || !c.tracing.holdBack(w)) {
 				return c.start(now, w.Order)
 			}
 		}

@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -29,7 +30,8 @@ type job struct {
 	over, stirred, queued bool
 
 	began, lastSent lease.Mono
-	at              route.Time
+	// first and at are the cluster's time at its first packet and its latest.
+	first, at route.Time
 	// patience is set if the destination's replies have been late before.
 	patience time.Duration
 	// sent includes the unsent packets, which the host refused.
@@ -94,7 +96,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 		j.found = &noRoute
 	}
 	if o.Kind != probe.Check {
-		j.found = new(route.Route)
+		j.found, c.tracing[o.Dest] = new(route.Route), nil
 		j.tracer = takeSpare(&c.spareTracers)
 		j.tracer.begin(o, c.cfg.GapLimit, &c.atlas)
 		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
@@ -116,6 +118,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.sent++
 	j.lastSent, j.at = now, c.holder.Now(now)
+	j.first = cmp.Or(j.first, j.at)
 	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, found: j.found, nth: j.sent}
 	switch {
 	case j.reflow != nil:
@@ -191,7 +194,7 @@ func (c *Core) finishCheck(j *job, ttl uint8, hop route.Addr) {
 
 func (c *Core) finishTrace(j *job, trace *route.Trace) {
 	trace.At, *j.found = j.at, trace.Route
-	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed()})
+	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed(), Began: j.first})
 }
 
 func (c *Core) finish(j *job, r probe.Result) {
@@ -224,6 +227,7 @@ func (c *Core) end(j *job) {
 	c.jobs = c.jobs[:len(c.jobs)-1]
 	if j.tracer != nil {
 		c.spareTracers = append(c.spareTracers, j.tracer)
+		c.release(j.order.Dest)
 	}
 	j.serial++
 	j.over, j.tracer, j.reflow, j.order.Known = true, nil, nil, nil

@@ -141,8 +141,8 @@ func (c *Core) applyPolicy(now lease.Mono) {
 }
 
 func (c *Core) dropAll(now lease.Mono) {
-	c.dropWaiting(now + 1)
 	c.abandon(func(*job) bool { return true })
+	c.dropWaiting(now + 1)
 }
 
 // Unacked returns the batches that the cluster is not known to have saved, oldest first, with every result so far.

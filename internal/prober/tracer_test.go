@@ -287,8 +287,10 @@ func TestDestinationIsNeverTakenForARouter(t *testing.T) {
 func TestSharedFirstHopsAreSpared(t *testing.T) {
 	w, known := warmWorld(t), path("A B C D E F Z")
 	w.answer = along(known)
-	for range 20 {
-		w.order(trace(known))
+	for i := range 20 {
+		o := trace(known)
+		o.Dest = numbered(i)
+		w.order(o)
 	}
 	w.run(time.Second)
 	if got := w.measure(trace(known)); !got.Route.Equal(known) || got.probes != 3 || !got.Details[0].Carried {

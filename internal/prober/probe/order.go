@@ -101,6 +101,8 @@ type Result struct {
 	Trace *route.Trace `cbor:"7,keyasint,omitempty"`
 	// Missed holds the TTLs at which some probe of the trace got no reply.
 	Missed TTLSet `cbor:"8,keyasint,omitempty"`
+	// Began is when the trace's first probe was sent, or zero if the prober does not say.
+	Began route.Time `cbor:"9,keyasint,omitempty"`
 }
 
 // Backlog is the work that a prober has not started yet, in estimated probes.

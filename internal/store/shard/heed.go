@@ -74,7 +74,7 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	if t.adopted != nil && t.held != nil && !t.held.Route.Equal(r) {
 		a.heedNewRoute(vp, d, t)
 	}
-	own := reply{at: t.At, ttls: agreeing(r, t.Trace), traced: true}
+	own := reply{at: t.At, ttls: agreeing(r, t.Trace), traced: true, overrun: t.overrun()}
 	if t.imported {
 		vp.confirm(d, r, own)
 		return
@@ -82,7 +82,9 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	if own.ttls != 0 {
 		vp.heed(d, r, own)
 	}
-	a.recastTraced(vp, d, r, t.At)
+	if a.recastTraced(vp, d, r, t.At); own.overrun > 0 { // an undo may have come after its first replies
+		a.recastTraced(vp, d, r, t.At.Add(-own.overrun))
+	}
 	if t.adopted != nil && t.held != nil && len(t.zones) == 0 && r.Stop != route.Gap && (suspicion{}).on(r).ttls&^own.ttls == 0 {
 		a.verifyStay(vp, d, t.At)
 	}
@@ -101,7 +103,7 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	}
 	for i, hop := range t.Route.Hops {
 		if measured(t.Trace, i+1) && hop != r.At(i+1) {
-			vp.heed(d, r, reply{t.At, ttlSet(i + 1), hop, true})
+			vp.heed(d, r, reply{t.At, ttlSet(i + 1), hop, true, own.overrun})
 		}
 	}
 	if !t.Mixed {
@@ -181,7 +183,7 @@ func (v *VantagePoint) reheed(d routeset.Dest, old, r route.Route, imported bool
 		for ttl := range eachTTL(p.ttls) {
 			if was := old.Expect(ttl); was != r.Expect(ttl) || ttl > min(len(old.Hops), len(r.Hops)) {
 				if p.ttls &^= ttlSet(ttl); ttl <= len(old.Hops) && was.Answers() {
-					singles = append(singles, reply{p.at, ttlSet(ttl), was, true})
+					singles = append(singles, reply{p.at, ttlSet(ttl), was, true, p.overrun})
 				}
 			}
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// traceSpan is how long before its end a trace may have measured a hop.
+	// traceSpan is how long before its end a trace may have measured a hop, unless it says that it took longer.
 	traceSpan = 3 * time.Second
 	// repliesKept is for how long replies are remembered. Within it, the order in which facts are saved makes no difference.
 	// A fact that is saved later still may raise a doubt that a forgotten reply would have lifted, and never the reverse.
@@ -29,6 +29,8 @@ type reply struct {
 	// hop answered the only one of ttls. It is silent if each was answered by the hop that the stored route has.
 	hop    route.Addr
 	traced bool
+	// overrun is how much earlier still than traceSpan allows a slow trace may have heard it.
+	overrun time.Duration
 }
 
 func ttlSet(ttl int) (s probe.TTLSet) {
@@ -57,7 +59,7 @@ func (p reply) confirms(r route.Route) probe.TTLSet {
 // follows reports whether the reply surely came after a time.
 func (p reply) follows(t route.Time) bool {
 	if p.traced {
-		return p.at.Sub(t) >= traceSpan
+		return p.at.Sub(t) >= traceSpan+p.overrun
 	}
 	return p.at > t
 }
@@ -150,7 +152,7 @@ func (rs *replies) encode() []byte {
 		w.Int(int64(p.at - last))
 		w.Uint(uint64(p.ttls))
 		w.Addr(p.hop)
-		w.Bool(p.traced)
+		w.Uint(uint64(p.overrun.Milliseconds())<<1 | bitIf(p.traced, 1))
 		last = p.at
 	}
 	return w
@@ -163,7 +165,8 @@ func (rs *replies) decode(value []byte) error {
 	for range in.Len() {
 		d := routeset.Dest(in.Uint())
 		at += route.Time(in.Int())
-		rs.add(d, reply{at, probe.TTLSet(in.Uint()), in.Addr(), in.Bool()})
+		ttls, hop, how := probe.TTLSet(in.Uint()), in.Addr(), in.Uint()
+		rs.add(d, reply{at, ttls, hop, how&1 != 0, time.Duration(how>>1) * time.Millisecond})
 	}
 	rs.unsaved = false
 	return in.End()

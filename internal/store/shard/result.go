@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -108,9 +110,12 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 		return f
 	}
 	t := beforeStoring(vp, d, *result.Trace)
-	t.At = result.At
+	t.At, t.began = result.At, result.Began
 	if f.Verdict, f.Change = a.storeTrace(vp, d, &t); f.Verdict != NoReply {
 		a.heedTrace(vp, d, t)
+	}
+	if t.stale {
+		f.Result.Trace = cmp.Or(t.adopted, new(t.Trace))
 	}
 	return f
 }
@@ -119,6 +124,10 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 type storedTrace struct {
 	route.Trace
 	imported bool
+	// began is when its first probe was sent, if that is known.
+	began route.Time
+	// stale says that it had carried hops from a route that was gone, and has been cut down to those that it measured.
+	stale bool
 	// held is the route that the path had, or nil, and checked when any probe on it had last been answered.
 	held    *sample
 	checked route.Time
@@ -131,6 +140,11 @@ type storedTrace struct {
 func beforeStoring(vp *VantagePoint, d routeset.Dest, trace route.Trace) storedTrace {
 	_, checked := vp.Routes.Times(d)
 	return storedTrace{Trace: trace, held: currentOf(vp, d), checked: checked}
+}
+
+// overrun is by how much the trace took longer than traceSpan.
+func (t storedTrace) overrun() time.Duration {
+	return max(t.At.Sub(cmp.Or(t.began, t.At))-traceSpan, 0)
 }
 
 // route returns the path's stored route after the trace.
@@ -184,10 +198,16 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 	if !heardAnything(trace) {
 		return NoReply, nil
 	}
+	if t.stale = !a.format1 && vp.carriesStaleHops(d, *t); t.stale {
+		trace = measuredPart(trace)
+	}
 	if t.zones = route.Diff(held.Route, trace.Route); a.format1 {
 		t.zones = diff1(held.Route, trace.Route)
 	}
 	t.moved = slices.DeleteFunc(slices.Clone(t.zones), a.onlyVaries)
+	// One that began before the stored one had ended may have seen the route before that, though it ends later.
+	trace.Mixed = trace.Mixed || len(t.moved) > 0 && t.began != 0 && t.began < held.At && held.At < trace.At
+	t.Trace = trace
 	switch {
 	case trace.At <= held.At:
 		a.writeLate(vp, d, row{sample: sample{Trace: trace}, beside: held})
@@ -199,8 +219,8 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 	case len(t.moved) > 0:
 		t.adopted = new(route.Fill(held.Route, trace, t.zones))
 		return Mismatch, a.change(vp, d, held, *t.adopted, t.moved)
-	case len(t.zones) > 0:
-		// The balancer's other choice is no change, but it was measured, so the history keeps it.
+	case len(t.zones) > 0, t.stale:
+		// A balancer's other choice, or part of a route, is no change. But it was measured, so the history keeps it.
 		trace.Mixed = true
 		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
 		fallthrough

@@ -76,6 +76,7 @@ const (
 	hasUnanswered = 1 << iota
 	hasMissed
 	hasTrace
+	hasBegan
 )
 
 func bitIf(set bool, bit uint64) uint64 {
@@ -87,7 +88,8 @@ func bitIf(set bool, bit uint64) uint64 {
 
 func writeResult(w *blob.Writer, r, last *probe.Result) {
 	w.Int(int64(r.Order - last.Order))
-	w.Uint(bitIf(r.Unanswered != 0, hasUnanswered) | bitIf(r.Missed != 0, hasMissed) | bitIf(r.Trace != nil, hasTrace))
+	w.Uint(bitIf(r.Unanswered != 0, hasUnanswered) | bitIf(r.Missed != 0, hasMissed) | bitIf(r.Trace != nil, hasTrace) |
+		bitIf(r.Began != 0, hasBegan))
 	w.Addr(r.Dest)
 	w.Int(int64(r.At - last.At))
 	w.Uint(uint64(r.TTL))
@@ -101,11 +103,14 @@ func writeResult(w *blob.Writer, r, last *probe.Result) {
 	if r.Trace != nil {
 		writeTrace(w, r.Trace, r.At)
 	}
+	if r.Began != 0 {
+		w.Int(int64(r.At - r.Began))
+	}
 }
 
 func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 	r.Order = last.Order + probe.OrderID(in.Int())
-	flags := in.Below(2 * hasTrace)
+	flags := in.Below(2 * hasBegan)
 	r.Dest, r.At, r.TTL, r.Hop = in.Addr(), last.At+route.Time(in.Int()), uint8(in.Uint()), in.Addr()
 	if flags&hasUnanswered != 0 {
 		r.Unanswered = uint8(in.Uint())
@@ -115,6 +120,9 @@ func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 	}
 	if flags&hasTrace != 0 {
 		r.Trace = readTrace(in, r.At)
+	}
+	if flags&hasBegan != 0 {
+		r.Began = r.At - route.Time(in.Int())
 	}
 	return r
 }

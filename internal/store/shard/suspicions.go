@@ -81,7 +81,7 @@ func (s suspicion) lapsed(measured, now route.Time) bool {
 
 // heed lifts the suspicion from the hops that a reply has confirmed.
 func (s *suspicion) heed(p reply, confirmed probe.TTLSet, measured route.Time) {
-	if p.at > s.since && !s.wantsTrace(measured) && !s.lapsed(measured, p.at) {
+	if p.at.Add(-p.overrun) > s.since && !s.wantsTrace(measured) && !s.lapsed(measured, p.at) {
 		s.ttls &^= confirmed
 	}
 }
