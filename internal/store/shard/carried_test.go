@@ -18,8 +18,8 @@ func (f *fixture) remap(hops string, at int) Finding {
 }
 
 // during saves a trace of x that took from one second to another.
-func (f *fixture) during(hops string, began, ended int) Finding {
-	return f.result(probe.Result{Dest: addr("x"), At: second(ended), Began: second(began), Trace: &route.Trace{Route: reached(hops), At: second(ended)}})
+func (f *fixture) during(hops string, began, ended int) {
+	f.result(probe.Result{Dest: addr("x"), At: second(ended), Began: second(began), Trace: &route.Trace{Route: reached(hops), At: second(ended)}})
 }
 
 // taken lists the routes that the history says x has had.
