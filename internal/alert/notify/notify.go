@@ -7,14 +7,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server/auth"
 )
 
 const (
@@ -31,7 +30,16 @@ func (r Refusal) Error() string {
 }
 
 // client follows no redirect, which would turn a POST into a GET and count as accepted.
-var client = &http.Client{Timeout: timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var client = &http.Client{
+	Transport: freshConnections(), Timeout: timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// freshConnections dials for each attempt. A NAT or a balancer may forget an idle connection without a word.
+func freshConnections() *http.Transport {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.DisableKeepAlives = true
+	return t
+}
 
 // Receiver is a configured receiver with its secrets.
 type Receiver struct {
@@ -60,6 +68,9 @@ func (r *Receiver) load() (err error) {
 		if r.token, err = readSecret(r.TokenFile); err != nil {
 			return err
 		}
+		if r.token == "" || strings.ContainsAny(r.token, "\r\n") {
+			return fmt.Errorf("%s must hold a token on one line", r.TokenFile)
+		}
 	}
 	if r.SecretFile == "" {
 		return nil
@@ -75,7 +86,7 @@ func (r *Receiver) load() (err error) {
 }
 
 func readSecret(path string) (string, error) {
-	data, err := os.ReadFile(path)
+	data, err := auth.ReadSecret(path)
 	return strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff")), err
 }
 
@@ -96,7 +107,6 @@ func (r *Receiver) post(ctx context.Context, address string, header http.Header,
 		return failure.Err
 	}
 	defer res.Body.Close()
-	_, _ = io.CopyN(io.Discard, res.Body, 64<<10) // only so that the connection can be used again
 	if res.StatusCode/100 != 2 {
 		return Refusal(res.StatusCode)
 	}

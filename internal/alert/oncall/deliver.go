@@ -2,7 +2,6 @@ package oncall
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"sync"
@@ -18,12 +17,15 @@ func (d *Desk) deliver(ctx context.Context, cfg *setup) {
 	ctx, stop := context.WithCancel(ctx)
 	var couriers sync.WaitGroup
 	for _, r := range cfg.receivers {
-		c := &courier{Desk: d, cfg: cfg.Config, to: r}
-		step := c.toWebhook
-		if r.Alertmanager != "" {
-			step = c.toAlertmanager
-		}
-		couriers.Go(func() { d.repeat(ctx, fmt.Sprintf("telling receiver %q", r.Name), step) })
+		couriers.Go(func() {
+			if r.Alertmanager != "" {
+				d.repeat(ctx, tellingOf(r), (&courier{Desk: d, cfg: cfg.Config, to: r}).toAlertmanager)
+				return
+			}
+			c := d.newWebhookCourier(r)
+			d.repeat(ctx, tellingOf(r), c.step)
+			c.sending.Wait()
+		})
 	}
 	select {
 	case <-ctx.Done():
@@ -33,6 +35,9 @@ func (d *Desk) deliver(ctx context.Context, cfg *setup) {
 	couriers.Wait()
 }
 
+func tellingOf(r *notify.Receiver) string { return fmt.Sprintf("telling receiver %q", r.Name) }
+
+// courier serves an Alertmanager.
 type courier struct {
 	*Desk
 	cfg alert.Config
@@ -40,40 +45,6 @@ type courier struct {
 	// posted is what an Alertmanager last accepted from this server.
 	posted   []notify.Posted
 	postedAt time.Time
-}
-
-// toWebhook sends what is waiting, in order. A notice that is refused holds back only those of the same alert.
-func (c *courier) toWebhook(ctx context.Context) error {
-	state, _, err := c.readAlerts(ctx)
-	if err != nil {
-		return err
-	}
-	var refusal error
-	held := map[uint64]bool{}
-	for _, n := range state.Waiting(c.to.Name) {
-		id := n.GetAlert().GetId()
-		if held[id] || !c.host.LeadsCatalog() {
-			continue
-		}
-		message, err := state.AsPosted(n)
-		if err != nil {
-			return err
-		}
-		if err := c.to.Send(ctx, time.Now(), n.GetId(), message); errors.As(err, new(notify.Refusal)) {
-			held[id], refusal = id != 0, err
-			continue
-		} else if err != nil {
-			return err
-		}
-		_, err = c.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
-			s.Accepted(c.to.Name, n.GetId())
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return refusal
 }
 
 // toAlertmanager sends all its alerts when one changes, and each minute.

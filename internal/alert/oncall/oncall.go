@@ -24,6 +24,8 @@ import (
 const (
 	// tick is how often the leader looks for work.
 	tick = time.Second
+	// longestRest bounds the wait after a failure.
+	longestRest = 30 * time.Second
 	// complainEvery bounds the log lines about one kind of failure.
 	complainEvery = time.Minute
 )
@@ -94,7 +96,6 @@ func (d *Desk) Attend(ctx context.Context) {
 
 // repeat runs a step at each tick while this server leads. A slow step rests for longer, and so does one that fails.
 func (d *Desk) repeat(ctx context.Context, doing string, step func(context.Context) error) {
-	const longestRest = 30 * time.Second
 	var complained time.Time
 	for rest := tick; ; {
 		select {
@@ -115,10 +116,16 @@ func (d *Desk) repeat(ctx context.Context, doing string, step func(context.Conte
 		if connect.CodeOf(err) != connect.CodeUnavailable { // an election passes sooner than other trouble
 			rest = min(2*rest, longestRest)
 		}
-		if ctx.Err() == nil && time.Since(complained) > complainEvery {
-			complained = time.Now()
-			d.log.Warn(doing+" failed, and will be tried again", "cause", err)
+		if ctx.Err() == nil {
+			d.complain(&complained, doing, err)
 		}
+	}
+}
+
+func (d *Desk) complain(last *time.Time, doing string, err error) {
+	if time.Since(*last) > complainEvery {
+		*last = time.Now()
+		d.log.Warn(doing+" failed, and will be tried again", "cause", err)
 	}
 }
 

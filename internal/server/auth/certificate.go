@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -192,17 +193,29 @@ func WatchCertificate(certFile, keyFile string) (func() *tls.Certificate, error)
 		return func() *tls.Certificate { return nil }, nil
 	}
 	var mu sync.Mutex
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := readPair(certFile, keyFile)
 	current, read := &pair, time.Now()
 	return func() *tls.Certificate {
 		mu.Lock()
 		defer mu.Unlock()
 		if time.Since(read) > time.Minute {
-			if pair, err := tls.LoadX509KeyPair(certFile, keyFile); err == nil {
+			if pair, err := readPair(certFile, keyFile); err == nil {
 				current = &pair
 			}
 			read = time.Now()
 		}
 		return current
 	}, err
+}
+
+func readPair(certFile, keyFile string) (tls.Certificate, error) {
+	key, err := ReadSecret(keyFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	cert, err := os.ReadFile(certFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
 }
