@@ -3,6 +3,7 @@ package alert
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ type Alert struct {
 	Told        told                     `cbor:"10,keyasint"`
 	Description Stored[*api.Description] `cbor:"11,keyasint"`
 	Hearing     Hearing                  `cbor:"12,keyasint,omitempty"`
+	// Postings are by rule.
+	Postings map[string]Posting `cbor:"13,keyasint,omitempty"`
 }
 
 type told struct {
@@ -94,6 +97,9 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 	for _, sight := range look.Events {
 		s.judge(cfg, look.At, sight)
 	}
+	for _, a := range s.Alerts {
+		a.notePostings(cfg)
+	}
 	abandoned = s.expire(cfg, look)
 	if after, _ := s.Encode(); !bytes.Equal(before, after) || look.At.Sub(s.Through) >= overlap {
 		s.Through = look.At
@@ -101,14 +107,14 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 	return abandoned
 }
 
-// following returns the latest alert that follows an event, or nil.
-func (s *State) following(id uint64) *Alert {
-	for _, a := range slices.Backward(s.Alerts) {
-		if a.Event == id {
-			return a
+// following returns the alert that follows an event, or else the last that did, or nil.
+func (s *State) following(id uint64) (last *Alert) {
+	for _, a := range s.Alerts {
+		if a.Event == id && (last == nil || last.Closed != 0 && (a.Closed == 0 || a.Closed >= last.Closed)) {
+			last = a
 		}
 	}
-	return nil
+	return last
 }
 
 // merge makes an alert follow the event that its own has joined, or closes it if that has an alert already.
@@ -120,7 +126,6 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 		other.Told.At = min(other.Told.At, now.Add(-updateEvery)) // or the closing would be the last word on those paths for a while
 		return
 	}
-	s.Alerts = slices.DeleteFunc(slices.Clone(s.Alerts), func(other *Alert) bool { return other.Event == into })
 	a.Event, a.Round, a.Ended = into, 0, 0
 }
 
@@ -148,13 +153,13 @@ func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
 	}
 }
 
-// open starts an alert. It replaces an earlier one of the same event, and learns from it how slowly the event flaps.
+// open starts an alert. It learns from an earlier one of the same event how slowly the event flaps.
 func (s *State) open(now route.Time, e *api.Event, earlier *Alert) *Alert {
 	a := &Alert{ID: e.GetId(), Event: e.GetId(), Opened: now}
 	if earlier != nil {
 		a.Round, a.Ended, a.Lull = earlier.Round, earlier.Ended, earlier.Lull
 	}
-	s.Alerts = append(slices.DeleteFunc(s.Alerts, func(other *Alert) bool { return other == earlier }), a)
+	s.Alerts = append(s.Alerts, a)
 	return a
 }
 
@@ -259,16 +264,27 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 		}
 	}
 	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool {
+		keep := keepAlerts
 		if a.Hearing.owedToAny() {
-			return a.Closed != 0 && s.Through.Sub(a.Closed) > KeepLetters
+			keep = KeepLetters
 		}
-		return a.Closed != 0 && s.Through.Sub(a.Closed) > keepAlerts
+		old := a.Closed != 0 && s.Through.Sub(a.Closed) > keep
+		for name := range a.Hearing {
+			if old && a.Hearing.Owed(name) {
+				s.giveUp(name, a.Opened, now)
+			}
+		}
+		return old
 	})
+	maps.DeleteFunc(s.Losses, func(_ string, loss Loss) bool { return s.Through.Sub(loss.Last) > keepLosses })
 	s.ageWindows(now)
 	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
 		old := s.Through.Sub(wire.Time(l.Notice.Is.GetAt())) > KeepLetters
 		if old {
 			abandoned = append(abandoned, l)
+			for _, name := range l.To {
+				s.giveUp(name, wire.Time(l.Notice.Is.GetAt()), now)
+			}
 		}
 		return old
 	})

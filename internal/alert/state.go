@@ -29,6 +29,8 @@ type State struct {
 	Alerts  []*Alert  `cbor:"3,keyasint,omitempty"`
 	Windows []*Window `cbor:"4,keyasint,omitempty"`
 	Outbox  []*Letter `cbor:"5,keyasint,omitempty"`
+	// Losses are by receiver.
+	Losses map[string]Loss `cbor:"7,keyasint,omitempty"`
 	// Cancelled names the latest windows that were ended before they began, so that doing so can be repeated.
 	Cancelled []string `cbor:"12,keyasint,omitempty"`
 }
@@ -70,6 +72,9 @@ func Decode(data []byte) (*State, error) {
 	if s.Format != format {
 		return nil, fmt.Errorf("the state of alerts is stored in format %d, and this program reads format %d", s.Format, format)
 	}
+	for _, w := range s.Windows { // release 0.1.0 took times that cannot be listed
+		w.Plan.Is.Start, w.Plan.Is.End = wire.Stamp(min(w.start(), lastTime)), wire.Stamp(min(w.end(), lastTime))
+	}
 	return s, nil
 }
 
@@ -98,7 +103,7 @@ func (s *State) Accepted(receiver, id string) {
 
 // List returns the alerts, newest first, and what each receiver is owed.
 func (s *State) List(now route.Time) *api.ListAlertsResponse {
-	res := &api.ListAlertsResponse{AsOf: wire.Stamp(now), Backlogs: s.backlogs()}
+	res := &api.ListAlertsResponse{AsOf: wire.Stamp(now), Backlogs: s.backlogs(), GivenUp: s.givenUp()}
 	for _, a := range slices.Backward(s.Alerts) {
 		res.Alerts = append(res.Alerts, a.Message())
 	}

@@ -30,6 +30,9 @@ const (
 	alarmFor = 15 * time.Minute
 )
 
+// lastTime is the last that the API can write as JSON.
+var lastTime = route.TimeOf(time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC))
+
 var windowName = regexp.MustCompile(`^[^\pC]{1,128}$`)
 
 // Window is planned maintenance.
@@ -62,6 +65,7 @@ func (s *State) Window(name string) *Window {
 func (s *State) SetWindow(now route.Time, req *api.SetWindowRequest) error {
 	plan, old := proto.CloneOf(cmp.Or(req.GetWindow(), &api.Window{})), s.Window(req.GetWindow().GetName())
 	plan.EventIds, plan.Aftermath = nil, nil
+	from := cmp.Or(wire.Time(plan.GetStart()), now) // of the length, also for a window that is running
 	if old != nil {
 		plan.EventIds, plan.Start = old.Plan.Is.GetEventIds(), cmp.Or(plan.GetStart(), wire.Stamp(min(old.start(), now)))
 	}
@@ -69,7 +73,7 @@ func (s *State) SetWindow(now route.Time, req *api.SetWindowRequest) error {
 	if (req.GetLength() == nil) == (plan.GetEnd() == nil) {
 		return errors.New("a window needs either an end or a length")
 	}
-	plan.End = cmp.Or(plan.GetEnd(), wire.Stamp(wire.Time(plan.GetStart()).Add(req.GetLength().AsDuration())))
+	plan.End = cmp.Or(plan.GetEnd(), wire.Stamp(from.Add(req.GetLength().AsDuration())))
 	w := &Window{Plan: Stored[*api.Window]{plan}}
 	switch {
 	case !windowName.MatchString(plan.GetName()):
@@ -82,6 +86,8 @@ func (s *State) SetWindow(now route.Time, req *api.SetWindowRequest) error {
 		return errors.New("0 is not an AS number")
 	case w.end() <= max(now, w.start()) || w.end() > w.start().Add(longestWindow):
 		return fmt.Errorf("a window must end in the future, after its start and within %d days of it", longestWindow/(24*time.Hour))
+	case w.end() > lastTime:
+		return errors.New("a window must end before the year 10000")
 	case old == nil && len(s.Windows) >= mostWindows:
 		return fmt.Errorf("there may be %d windows at most", mostWindows)
 	}

@@ -37,20 +37,20 @@ type Posted struct {
 func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out []Posted) {
 	for _, a := range s.Alerts {
 		m := a.Message()
-		for _, rule := range cfg.InForce() {
-			if !rule.Tells(r.Name) || !slices.Contains(a.Rules, rule.Name) {
+		for _, rule := range a.Rules {
+			if !slices.Contains(a.Postings[rule].To, r.Name) {
 				continue
 			}
 			p := Posted{
-				Labels:      map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID), "rule": rule.Name, "severity": cmp.Or(rule.Severity, "warning")},
+				Labels:      a.Postings[rule].Labels,
 				Annotations: map[string]string{"summary": m.GetSummary(), "description": m.GetDetails(), "occurrences": fmt.Sprint(m.GetOccurrences())},
 				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg),
 			}
-			maps.Copy(p.Labels, rule.AlertLabels)
 			if a.Closed != 0 {
 				p.EndsAt = a.Hearing.End(r.Name, a.Closed, now).Std()
 			}
-			out = append(out, p)
+			// A slow flap's alerts are one to Alertmanager, and the end of the first must not resolve the second.
+			out = append(slices.DeleteFunc(out, func(earlier Posted) bool { return maps.Equal(earlier.Labels, p.Labels) }), p)
 		}
 	}
 	for _, w := range s.Windows {

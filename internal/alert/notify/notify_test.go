@@ -111,7 +111,7 @@ func TestRealAlertmanagerTellsOfOneFiringAndOneResolution(t *testing.T) {
 	address, notifications := startAlertmanager(t)
 	r := load(t, alert.Receiver{Name: "am", Alertmanager: address})
 	cfg := alert.Config{
-		PageURL: "http://127.0.0.1:7400", Hold: new(time.Duration(0)),
+		PageURL: "http://127.0.0.1:7400", Hold: new(time.Duration(0)), Receivers: []alert.Receiver{r.Receiver},
 		Rules: []alert.Rule{{Name: "big", MinPaths: 1, AlertLabels: map[string]string{"team": "noc"}}},
 	}
 	state, e := &alert.State{}, &api.Event{Id: 7, Round: 1, Status: api.EventStatus_EVENT_STATUS_OPEN}
@@ -123,6 +123,7 @@ func TestRealAlertmanagerTellsOfOneFiringAndOneResolution(t *testing.T) {
 		state.Advance(cfg, &alert.Look{At: now, Events: []*alert.Sight{{Event: e, Rules: []string{"big"}, Description: d}}})
 		for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 			if err := r.Post(t.Context(), now, now.Std().Add(-time.Hour), r.Alerts(cfg, state, now)); err == nil {
+				state.Posted(r.Name, state, now)
 				return
 			} else if errors.As(err, new(Refusal)) || time.Since(began) > time.Minute {
 				t.Fatal(err)

@@ -29,7 +29,7 @@ func (d *Desk) ListAlerts(ctx context.Context, _ *api.ListAlertsRequest) (*api.L
 	if err != nil {
 		return nil, err
 	}
-	return state.List(now), nil
+	return d.setup.Load().Shown(state.List(now)), nil
 }
 
 // watcher shows the state of alerts what events are doing. It holds nothing but answers that are dear to get again.

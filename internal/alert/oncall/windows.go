@@ -2,6 +2,7 @@ package oncall
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -80,6 +81,7 @@ func (r *reckoner) step(ctx context.Context) error {
 	}
 	due := map[string]time.Time{}
 	defer func() { r.due = due }()
+	var failures error
 	for _, w := range state.Windows {
 		name, began := w.Plan.Is.GetName(), time.Now()
 		if due[name] = r.due[name]; !w.Sealed || w.AllBack() || began.Before(due[name]) {
@@ -87,7 +89,8 @@ func (r *reckoner) step(ctx context.Context) error {
 		}
 		aftermath, err := r.aftermath(ctx, w.Plan.Is)
 		if err != nil {
-			return err
+			failures = errors.Join(failures, err)
+			continue
 		}
 		due[name] = began.Add(20 * time.Since(began))
 		_, err = r.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
@@ -99,7 +102,7 @@ func (r *reckoner) step(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return failures
 }
 
 func (d *Desk) aftermath(ctx context.Context, w *api.Window) (*api.Aftermath, error) {

@@ -30,6 +30,9 @@ func Alerts(w io.Writer, list *api.ListAlertsResponse) {
 	for _, b := range list.GetBacklogs() {
 		fmt.Fprintf(w, "\nNotices that receiver %q has not accepted: %d, the oldest from %s.\n", b.GetReceiver(), b.GetNotices(), ago(b.GetOldest(), list.GetAsOf()))
 	}
+	for _, b := range list.GetGivenUp() {
+		fmt.Fprintf(w, "\nNotices that were given up for receiver %q: %d, the oldest from %s.\n", b.GetReceiver(), b.GetNotices(), ago(b.GetOldest(), list.GetAsOf()))
+	}
 	footer(w, list.GetAsOf())
 }
 

@@ -125,6 +125,9 @@ func (s sink) alerts(list *api.ListAlertsResponse) {
 		s.gauge("receiver_backlog_age_seconds", "How long the oldest notice has waited for a webhook to accept it.",
 			age(b.GetOldest(), list.GetAsOf()), "receiver", b.GetReceiver())
 	}
+	for _, b := range list.GetGivenUp() {
+		s.gauge("receiver_given_up", "Notices that a receiver never accepted, and that were lately given up.", float64(b.GetNotices()), "receiver", b.GetReceiver())
+	}
 }
 
 func age(t, now *timestamppb.Timestamp) float64 {

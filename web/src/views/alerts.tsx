@@ -19,6 +19,11 @@ export function AlertsView() {
           Receiver {b.receiver} has not accepted {count(b.notices, "notice")}, the oldest from {ago(b.oldest, alerts.data?.asOf)}.
         </p>
       ))}
+      {alerts.data?.givenUp.map((b) => (
+        <p class="banner warn">
+          Gave up {count(b.notices, "notice")} for receiver {b.receiver}, the oldest from {ago(b.oldest, alerts.data?.asOf)}.
+        </p>
+      ))}
       <Card title="Firing, or closed in the last hour">
         <Await
           live={alerts}
@@ -26,7 +31,7 @@ export function AlertsView() {
             list.alerts.length + list.notBack.length ? (
               [
                 ...list.notBack.map((w) => <NotBack key={w.name} w={w} />),
-                ...list.alerts.map((a) => <OneAlert key={a.id} a={a} />),
+                ...list.alerts.map((a) => <OneAlert key={`${a.id} ${a.openedAt?.seconds}`} a={a} />),
               ]
             ) : (
               <Empty>No alerts.</Empty>
