@@ -110,7 +110,7 @@ func (s *Server) routes() {
 	s.peers.Calling = s.metrics.CalledPeer
 	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), retryable{}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
+	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), retryable{}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
 		json, connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(room.New().Wrap(public)))

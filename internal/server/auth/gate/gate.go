@@ -20,6 +20,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/auth"
 	"changewatch.dev/changewatch/internal/server/auth/enrol"
 	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/wanted"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -33,7 +34,7 @@ const ProfilesPath = "/debug/pprof/"
 type Host interface {
 	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
 	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)
-	// Commit may apply an entry twice, or fail although it was applied.
+	// Commit may fail although the entry was applied.
 	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
 }
 
@@ -69,7 +70,7 @@ func New(key *auth.Key, host Host, local Local, log *slog.Logger) *Gate {
 // Mount serves the calls that hand out and take back credentials.
 func (g *Gate) Mount(mux *http.ServeMux, options ...connect.HandlerOption) {
 	const maxBytes = 1 << 20
-	mux.Handle(api.NewAccessHandler(g, append(options, connect.WithReadMaxBytes(maxBytes))...))
+	mux.Handle(api.NewAccessHandler(g, append(options, connect.WithReadMaxBytes(maxBytes), connect.WithInterceptors(g.Interceptor()))...))
 	if g.key != nil {
 		enrol.Join.Handle(mux, maxBytes, g.join)
 		enrol.Renew.Handle(mux, maxBytes, g.renew)
@@ -154,6 +155,7 @@ func (g *Gate) Wrap(next http.Handler) http.Handler {
 			var stop func()
 			ctx, stop = g.whileValid(ctx, who.token)
 			defer stop()
+			ctx = wanted.While(ctx, func(ctx context.Context) error { return g.still(ctx, true) })
 		}
 		if need == needAdmin {
 			g.log.Info("admin call", "call", r.URL.Path, "token", who.token.Name, "from", r.RemoteAddr)
