@@ -53,7 +53,11 @@ type Roster struct {
 	Places [][]ID `cbor:"3,keyasint"`
 	// LoneRuns are the latest runs in which one server was the whole cluster. The logs descend from those, and from no others.
 	LoneRuns []uint64 `cbor:"4,keyasint,omitempty"`
+	// Left names the latest servers to have left, so that removing one can be repeated.
+	Left []string `cbor:"5,keyasint,omitempty"`
 }
+
+const leftKept = 64
 
 // New makes the first roster from the servers' addresses by name.
 func New(addresses map[string]string, shards, replicas int) (*Roster, error) {
@@ -78,7 +82,9 @@ func (r *Roster) Add(name, address string) (*Roster, error) {
 // Remove returns r with the named server leaving.
 func (r *Roster) Remove(name string) (*Roster, error) {
 	i := r.index(name)
-	if i < 0 {
+	if i < 0 && slices.Contains(r.Left, name) {
+		return r, nil
+	} else if i < 0 {
 		return nil, fmt.Errorf("the cluster has no server %q", name)
 	}
 	next := r.clone()
@@ -109,6 +115,7 @@ func (r *Roster) Has(id ID) bool {
 func (r *Roster) Forget(name string) *Roster {
 	next := r.clone()
 	next.Servers = slices.DeleteFunc(next.Servers, func(s Server) bool { return s.Name == name })
+	next.Left = append(slices.Clone(r.Left[max(0, len(r.Left)-leftKept+1):]), name)
 	return next
 }
 
@@ -128,7 +135,7 @@ func (r *Roster) index(name string) int {
 }
 
 func (r *Roster) clone() *Roster {
-	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places, LoneRuns: r.LoneRuns}
+	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places, LoneRuns: r.LoneRuns, Left: r.Left}
 }
 
 func (r *Roster) placed() (*Roster, error) {
