@@ -135,10 +135,26 @@ func (n *Node) forgetLeavers() {
 	}
 }
 
+// wanted returns the servers that the group should have. A shard is led and read by the catalog beside it,
+// so the catalog keeps a leaver for as long as that is up and has a shard.
+func (g *group) wanted() []roster.ID {
+	n, ids := g.node, slices.Clone(g.places())
+	for _, s := range n.Roster().Servers {
+		if id := roster.IDOf(s.Name); g.id == roster.Catalog && s.Leaving && n.hasShard(id) && (id == n.id || n.up(n.peer(id))) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (n *Node) hasShard(id roster.ID) bool {
+	return slices.ContainsFunc(n.groups, func(g *group) bool { return g.id != roster.Catalog && g.record.Known.Has(id) })
+}
+
 // reshape takes one step towards the roster. A new server first learns, and votes only once it keeps up;
 // an old one goes only after that, so the group never has fewer good copies than it should.
 func (g *group) reshape() {
-	m, places := g.members, g.places()
+	m, places := g.members, g.wanted()
 	if g.leading == 0 || m.Changing() || g.changePending() {
 		return
 	}
@@ -193,7 +209,7 @@ func first(ids []roster.ID, is func(roster.ID) bool) (roster.ID, bool) {
 func (g *group) dropIfGone() {
 	n, known := g.node, g.record.Known
 	gone := !known.Has(n.id) && g.neededAt < known.Index && !slices.Contains(g.places(), n.id) && n.now-g.knownSince >= dropTicks
-	if !gone || g.log.last() == store.Origin {
+	if !gone || g.log.last() == store.Origin || g.id == roster.Catalog && n.hasShard(n.id) {
 		return
 	}
 	g.drain()

@@ -47,7 +47,7 @@ func (s *Service) Census(ctx context.Context, shards ...int) ([]*Census, error) 
 		return nil, err
 	}
 	for _, c := range all {
-		c.AsOf = a.oldest
+		c.AsOf = a.age()
 	}
 	return all, nil
 }

@@ -36,18 +36,19 @@ var forwarded = map[string]func(*read, []byte) ([]byte, error){}
 // Answer answers a call that another server forwarded.
 func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
 	run, reply := forwarded[call.Op], &Reply{Parts: make([]Part, len(call.Parts))}
+	a := s.begin(ctx)
 	var group errgroup.Group
 	for i, part := range call.Parts {
 		group.Go(func() error {
 			if run == nil || part.Shard < 0 || part.Shard >= s.store.Shards() {
 				return invalid("this server knows no question %q for shard %d", call.Op, part.Shard)
 			}
-			asOf, err := s.store.FreshShard(ctx, part.Shard)
+			r, err := a.read(part.Shard)
 			if err == nil {
-				part.Body, err = run(&read{s, ctx, part.Shard}, part.Body)
+				part.Body, err = run(r, part.Body)
 			}
 			if err == nil {
-				reply.Parts[i] = Part{Shard: part.Shard, Body: part.Body, AsOf: asOf}
+				reply.Parts[i] = Part{Shard: part.Shard, Body: part.Body, AsOf: a.age()}
 			} else if i > 0 && errors.Is(err, ErrElsewhere) {
 				return nil
 			}
@@ -67,7 +68,8 @@ func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index
 		}
 		call.Parts, place[index] = append(call.Parts, Part{Shard: index, Body: body}), i
 	}
-	answers := make([]*Res, len(shards))
+	// What comes back is put together, and has names added, from the catalog here.
+	answers, confirmed := make([]*Res, len(shards)), a.confirmCatalog()
 	for len(call.Parts) > 0 {
 		reply, err := a.store.Forward(a.ctx, call)
 		if err != nil {
@@ -88,5 +90,5 @@ func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index
 		}
 		call = left
 	}
-	return answers, nil
+	return answers, confirmed()
 }

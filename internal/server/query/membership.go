@@ -216,9 +216,6 @@ type delta struct {
 }
 
 var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.MembershipUpdate, error) {
-	if err := r.reach(q.Book); err != nil {
-		return nil, err
-	}
 	res, to := &api.MembershipUpdate{}, q.From
 	var unnumbered []route.Addr
 	var deltas []delta
@@ -259,17 +256,6 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 	res.Cursor = token(shardCursor{to, rest, unmerged})
 	return res, nil
 })
-
-// reach brings this server's catalog up to a mark. One that is asked on another's behalf may lag,
-// and would leave out the accounts of a round that the reader has been told of.
-func (r *read) reach(mark bookMark) (err error) {
-	var behind bool
-	r.store.Catalog(func(c *catalog.State) { behind = markOf(c).Version < mark.Version })
-	if behind {
-		_, err = r.store.FreshCatalog(r.ctx)
-	}
-	return err
-}
 
 // deltas returns the news of the accounts from a place on, as far as there is room, and where that leaves off.
 func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int) (deltas []delta, rest *midway, err error) {

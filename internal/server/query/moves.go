@@ -189,7 +189,7 @@ func (a *answer) draftPages(req *api.ListPathsRequest) (drafts []*draft, err err
 	})
 	last.Next = next
 	for _, d := range drafts {
-		d.q, d.asOf = q, a.oldest
+		d.q, d.asOf = q, a.age()
 	}
 	return drafts, err
 }

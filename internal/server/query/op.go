@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -43,10 +44,9 @@ func newOp[Req, Res any](name string, run func(*read, *Req) (*Res, error)) op[Re
 
 // ask puts the question to one shard, wherever it is.
 func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
-	asOf, err := a.freshShard(index)
+	r, err := a.read(index)
 	if err == nil {
-		a.drawsOn(asOf)
-		return o.run(&read{a.Service, a.ctx, index}, req)
+		return o.run(r, req)
 	}
 	if !errors.Is(err, ErrElsewhere) {
 		return nil, err
@@ -99,6 +99,8 @@ type answer struct {
 	countedAt route.Time
 	// warming waits for the shards that warm has started to bring up to date.
 	warming map[int]func() (route.Time, error)
+	// confirming waits until the catalog has been brought up to date for this answer. It is nil until that has begun.
+	confirming func() error
 }
 
 func (s *Service) begin(ctx context.Context) *answer { return &answer{Service: s, ctx: ctx} }
@@ -118,6 +120,44 @@ func (a *answer) warm(shards []int) {
 	}
 }
 
+// read gives access to a shard once it and the catalog are up to date. Any op may look things up in the catalog.
+func (a *answer) read(index int) (*read, error) {
+	confirmed := a.confirmCatalog()
+	asOf, err := a.freshShard(index)
+	if err == nil {
+		err = confirmed()
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.drawsOn(asOf)
+	return &read{a.Service, a.ctx, index}, nil
+}
+
+// confirmCatalog starts bringing the catalog up to date, unless that has been done, and returns what waits for it.
+func (a *answer) confirmCatalog() (wait func() error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.confirming == nil {
+		wait := sync.OnceValue(a.freshCatalog)
+		a.confirming = wait
+		go func() { _ = wait() }() // whoever waits gets the error
+	}
+	return a.confirming
+}
+
+func (a *answer) freshCatalog() error {
+	asOf, err := a.store.FreshCatalog(a.ctx)
+	if errors.Is(err, ErrElsewhere) { // which would have the question passed on
+		return errNoCatalog
+	} else if err == nil {
+		a.drawsOn(asOf)
+	}
+	return err
+}
+
+var errNoCatalog = connect.NewError(connect.CodeUnavailable, errors.New("this server does not hold the catalog: it has yet to join the cluster, or has left it"))
+
 func (a *answer) freshShard(index int) (route.Time, error) {
 	if wait := a.warming[index]; wait != nil {
 		return wait()
@@ -133,13 +173,23 @@ func (a *answer) drawsOn(asOf route.Time) {
 	}
 }
 
-func (a *answer) asOf() *timestamppb.Timestamp { return wire.Stamp(a.oldest) }
+func (a *answer) age() route.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.oldest
+}
+
+func (a *answer) asOf() *timestamppb.Timestamp { return wire.Stamp(a.age()) }
 
 // catalog calls read with the catalog up to date and held still.
 func (a *answer) catalog(read func(*catalog.State)) error {
-	asOf, err := a.store.FreshCatalog(a.ctx)
+	err := a.freshCatalog()
 	if err == nil {
-		a.drawsOn(asOf)
+		a.mu.Lock()
+		if a.confirming == nil {
+			a.confirming = func() error { return nil }
+		}
+		a.mu.Unlock()
 		a.store.Catalog(func(c *catalog.State) {
 			a.countedAt = cmp.Or(a.countedAt, c.CountedAt())
 			read(c)
@@ -160,7 +210,7 @@ func (s *Service) shardsOf(vp route.VP) []int {
 	return all
 }
 
-// read is an op's access to a shard that has been brought up to date.
+// read is an op's access to a shard and the catalog, which have been brought up to date.
 type read struct {
 	*Service
 	ctx   context.Context
@@ -186,7 +236,7 @@ func (r *read) work(f func() error) error {
 	}
 }
 
-// event looks a live or lately closed event up in the local catalog, which may lag. It returns nil if there is none.
+// event looks a live or lately closed event up in the local catalog. It returns nil if there is none.
 func (s *Service) event(id event.ID) (e *event.Event) {
 	s.store.Catalog(func(c *catalog.State) { e = c.Events().Get(id) })
 	return e
