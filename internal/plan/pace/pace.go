@@ -45,10 +45,11 @@ type router struct {
 	// silence is the share of probes lately unanswered, and rate the one at which it was last booked.
 	silence, rate float32
 	// replies counts those in the window that began at a second, and earlier those in the one before.
-	began, replies, earlier float32
+	began            float64
+	replies, earlier float32
 }
 
-func (r *router) advance(second float32) {
+func (r *router) advance(second float64) {
 	if second >= r.began+window {
 		if r.earlier = r.replies; second >= r.began+2*window {
 			r.earlier = 0
@@ -107,7 +108,7 @@ func (p *Pacer) Answered(now route.Time, id routeset.HopID) {
 	if r == nil {
 		return
 	}
-	r.advance(float32(p.second(now)))
+	r.advance(p.second(now))
 	if r.replies, r.silence = r.replies+1, r.silence-r.silence/memory; r.ration > 0 {
 		if r.ration += 0.1; r.ration > r.rate {
 			r.ration = 0
@@ -122,7 +123,7 @@ func (p *Pacer) Silent(now route.Time, id routeset.HopID) {
 	if r == nil {
 		return
 	}
-	r.advance(float32(p.second(now)))
+	r.advance(p.second(now))
 	if r.silence += (1 - r.silence) / memory; r.silence > rationing {
 		r.ration, r.silence = max(0.9*max(r.replies, r.earlier)/window, 0.6*r.ration, slowest), 0
 	}
