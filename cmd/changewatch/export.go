@@ -106,7 +106,7 @@ type exportHistoryCmd struct {
 
 func (c *exportHistoryCmd) Run(ctx context.Context) error {
 	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true, PageSize: 5000}
-	return exportRows(c.exportFlags, export.Traces, func(rows export.Writer[route.Record]) error {
+	return exportRows(c.exportFlags, export.History, func(rows export.Writer[route.Record]) error {
 		for page, err := range c.api.Changes(ctx, req) {
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"io"
 	"slices"
 
@@ -13,9 +14,13 @@ type bulkWriter struct {
 	to       io.Writer
 	vp       route.VP
 	encoders [2]*routepack.Encoder // other flows, and the prober's own
+	history  bool
 }
 
 func (b *bulkWriter) Write(r route.Record) error {
+	if b.history && r.Trace.Mixed {
+		return fmt.Errorf("a trace from %s to %s is mixed, and the bulk format would pass it off as the route: export the history as %s", r.VP, r.Dest, JSONLines)
+	}
 	if r.VP != b.vp {
 		if err := b.Close(); err != nil {
 			return err

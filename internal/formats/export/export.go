@@ -46,12 +46,20 @@ type Writer[T any] interface {
 	Close() error
 }
 
-// Traces returns a writer of current routes or of history.
+// Traces returns a writer of routes.
 func Traces(w io.Writer, format Format) (Writer[route.Record], error) {
 	if format == Bulk {
 		return &bulkWriter{to: w}, nil
 	}
 	return open(w, format, lineOfRecord, rowOfRecord)
+}
+
+// History is Traces for the rows of histories, some of which were never their path's route.
+func History(w io.Writer, format Format) (Writer[route.Record], error) {
+	if format == Bulk {
+		return &bulkWriter{to: w, history: true}, nil
+	}
+	return Traces(w, format)
 }
 
 // Paths returns a writer of an event's paths.

@@ -73,18 +73,15 @@ type changesPage struct {
 // mostSteps ends a page that reads deep histories and finds little in them.
 const mostSteps = 64 * stepsAtOnce
 
-func (p *changesPage) candidates(vp int) (dests *roaring.Bitmap, err error) {
+func (p *changesPage) candidates(vp int, _ routeset.Dest, _ int) (dests *roaring.Bitmap, _ routeset.Dest, err error) {
 	if p.res.NextPageToken != "" {
-		return roaring.New(), nil
+		return roaring.New(), 0, nil
 	}
 	err = p.step(func(s *shard.State) error {
-		// Paths that are no longer tracked keep their history, but no time in memory.
-		routes := s.VPs()[vp].Routes
-		dests = roaring.Flip(routes.Tracked(), 0, uint64(s.Table().Dests()))
-		dests.Or(routeset.Bitmap(routes.MeasuredAfter(p.q.Since - 1)))
+		dests = s.TracedSince(s.VPs()[vp], p.q.Since)
 		return nil
 	})
-	return dests, err
+	return dests, 0, err
 }
 
 func (p *changesPage) list(b batch) (int, error) {

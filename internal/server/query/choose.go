@@ -182,7 +182,14 @@ func (c *chooser) account(s *shard.State, vp *shard.VantagePoint) (*ledger.Accou
 }
 
 // choose returns the chosen paths of one vantage point. The caller owns the result.
-func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
+func (c *chooser) choose(index int) (*roaring.Bitmap, error) {
+	paths, _, err := c.chooseFrom(index, 0, math.MaxInt)
+	return paths, err
+}
+
+// chooseFrom is choose for the paths from first on. It reads the past only until it has enough, or has read much in vain.
+// If it stops short, it returns the first path that it has left out, which is never zero.
+func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths *roaring.Bitmap, rest routeset.Dest, err error) {
 	var named destSet
 	var past rewind
 	err = c.step(func(s *shard.State) error {
@@ -194,10 +201,20 @@ func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
 		paths, past, err = c.latest(s, vp)
 		return err
 	})
-	if err == nil {
-		err = c.rewind(index, paths, past)
+	if err != nil {
+		return nil, 0, err
 	}
-	if err == nil && c.Zones != nil && past.at != 0 {
+	narrow := func(paths *roaring.Bitmap) *roaring.Bitmap {
+		if paths.RemoveRange(0, uint64(first)); rest != 0 {
+			paths.RemoveRange(uint64(rest), roaring.MaxRange)
+		}
+		return c.sample(index, named.narrow(c.dests.narrow(paths)))
+	}
+	if paths = narrow(paths); past.unsure == nil {
+		return paths, 0, nil
+	}
+	past.unsure = narrow(past.unsure)
+	if rest, err = c.rewind(index, paths, past, enough); err == nil && c.Zones != nil {
 		err = c.step(func(s *shard.State) (err error) {
 			c.zones[index], err = s.AccountFor(s.VPs()[index], *c.Zones, paths)
 			paths = c.zones[index].In(c.States...)
@@ -205,9 +222,9 @@ func (c *chooser) choose(index int) (paths *roaring.Bitmap, err error) {
 		})
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return c.sample(index, named.narrow(c.dests.narrow(paths))), nil
+	return narrow(paths), rest, nil
 }
 
 // sample keeps the paths whose hash is lowest, so that the sample of a growing set changes little.
@@ -243,7 +260,7 @@ func (c *chooser) named(s *shard.State, vp *shard.VantagePoint) destSet {
 type rewind struct {
 	at route.Time
 	// unsure paths belong if they had a route then, and it crossed one of hops, unless that is nil.
-	unsure []routeset.Dest
+	unsure *roaring.Bitmap
 	hops   []route.Addr
 }
 
@@ -264,29 +281,39 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 		}
 		return paths, past, nil
 	case c.At != 0:
-		return roaring.AndNot(vp.Routes.Tracked(), vp.Routes.Unrouted()), rewind{at: c.At, unsure: vp.Routes.MeasuredAfter(c.At)}, nil
+		past.at = c.At
+		paths, past.unsure = s.Routed(vp, c.At)
+		return paths, past, nil
 	default:
 		return vp.Routes.Tracked().Clone(), past, nil
 	}
-	paths, past.unsure = vp.Crossing(past.at, past.hops...)
+	paths, past.unsure = s.Crossing(vp, past.at, past.hops...)
 	return paths, past, nil
 }
 
-func (c *chooser) rewind(index int, paths *roaring.Bitmap, past rewind) error {
-	paths.AndNot(routeset.Bitmap(past.unsure))
-	for dests := range slices.Chunk(past.unsure, pathsAtOnce) {
+// rewind puts paths right, up to the one that it returns, or all of them if that is zero.
+func (c *chooser) rewind(index int, paths *roaring.Bitmap, past rewind, enough int) (rest routeset.Dest, err error) {
+	paths.AndNot(past.unsure)
+	read := 0
+	for dests := range slices.Chunk(slices.Collect(routeset.Dests(past.unsure)), pathsAtOnce) {
+		if read > 0 && enough != math.MaxInt && (read >= mostRewound || paths.Rank(uint32(dests[0])) >= uint64(enough)) {
+			return dests[0], nil
+		}
+		read += len(dests)
 		err := c.step(func(s *shard.State) error {
-			return s.RoutesAt(s.VPs()[index], dests, past.at, func(d routeset.Dest, then route.Trace) {
-				if past.hops == nil || slices.ContainsFunc(past.hops, then.Route.Crosses) {
+			vp := s.VPs()[index]
+			return s.RoutesAt(vp, dests, past.at, func(d routeset.Dest, then route.Trace) {
+				// A removed path's last route is still its route of any later time, but no later change can have touched it.
+				if (past.hops == nil || slices.ContainsFunc(past.hops, then.Route.Crosses)) && (c.Zones == nil || !vp.WasRemoved(d, then.At, past.at)) {
 					paths.Add(uint32(d))
 				}
 			})
 		})
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 func (c *choice) crosses(r route.Route) bool {

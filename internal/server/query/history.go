@@ -38,8 +38,9 @@ var historyOp = pathOp("history", func(p heldPath, q *pathQuestion) (*api.GetHis
 	}
 	steps = slices.DeleteFunc(steps, func(s shard.Step) bool { return !within(s.Trace.At, q.From, q.To) })
 	_, checked := p.vp.Routes.Times(p.dest)
-	res := &api.GetHistoryResponse{CheckedAt: wire.Stamp(checked), Truncated: len(steps) > q.Limit}
-	for _, step := range steps[max(0, len(steps)-q.Limit):] {
+	first := pageStart(steps, q.Limit)
+	res := &api.GetHistoryResponse{CheckedAt: wire.Stamp(checked), Truncated: first > 0}
+	for _, step := range steps[first:] {
 		change, err := p.change(q.Path, step)
 		if err != nil {
 			return nil, err
@@ -48,6 +49,19 @@ var historyOp = pathOp("history", func(p heldPath, q *pathQuestion) (*api.GetHis
 	}
 	return res, nil
 })
+
+// pageStart returns the first of the latest steps that fit. The next page ends before its time, so it never parts
+// steps that share one. If the very last of them do not fit, they are all taken.
+func pageStart(steps []shard.Step, limit int) int {
+	if len(steps) <= limit {
+		return 0
+	}
+	edge := steps[len(steps)-limit-1].Trace.At
+	if after := slices.IndexFunc(steps, func(s shard.Step) bool { return s.Trace.At > edge }); after >= 0 {
+		return after
+	}
+	return slices.IndexFunc(steps, func(s shard.Step) bool { return s.Trace.At == edge })
+}
 
 func within(t, since, until route.Time) bool { return t >= since && (until == 0 || t < until) }
 

@@ -22,6 +22,8 @@ const (
 	movesAtOnce = 32
 	// mostScanned ends a page that finds few items, before its caller gives up on it.
 	mostScanned = 200_000
+	// mostRewound is the same for the paths of one vantage point whose past is read in order to choose among them.
+	mostRewound = 50_000
 )
 
 // position is where a listing goes on. Vantage points and destinations keep their numbers for life, at every replica.
@@ -119,26 +121,33 @@ type batch struct {
 	Dests []routeset.Dest
 }
 
-// walk goes through a shard's paths for one page. choose picks a vantage point's paths, and take is given them
-// in batches and says how many items each makes. It returns a token unless it came to the shard's end.
-func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roaring.Bitmap, error), take func(batch) (int, error)) (string, error) {
+// chooseFunc picks a vantage point's paths from first on. It may stop once it has enough, and then returns where, which is never zero.
+type chooseFunc func(vp int, first routeset.Dest, enough int) (paths *roaring.Bitmap, rest routeset.Dest, err error)
+
+// walk goes through a shard's paths for one page. take is given the chosen ones in batches, and says how many items each makes.
+// It returns a token unless it came to the shard's end.
+func (r *read) walk(only route.VP, page pageQuestion, choose chooseFunc, take func(batch) (int, error)) (string, error) {
 	lo, hi, err := r.vantagePoints(only)
 	if err != nil {
 		return "", err
 	}
 	room, scanned, began := page.Size, 0, r.store.Now()
-	full := func() bool { return room <= 0 || scanned >= mostScanned || r.store.Now().Sub(began) > time.Second/4 }
+	full := func(since route.Time) bool {
+		return room <= 0 || scanned >= mostScanned || r.store.Now().Sub(since) > time.Second/4
+	}
 	for vp := max(lo, page.From.VP); vp < hi; vp++ {
-		chosen, err := choose(vp)
+		var first routeset.Dest
+		if vp == page.From.VP {
+			first = page.From.Dest
+		}
+		chosen, unread, err := choose(vp, first, room)
 		if err != nil {
 			return "", err
 		}
-		rest := chosen.Iterator()
-		if vp == page.From.VP {
-			rest.AdvanceIfNeeded(uint32(page.From.Dest))
-		}
-		for rest.HasNext() {
-			if scanned > 0 && full() {
+		// However long choosing took, the next page would have to do it again.
+		rest, chosenAt := chosen.Iterator(), r.store.Now()
+		for rest.AdvanceIfNeeded(uint32(first)); rest.HasNext(); {
+			if scanned > 0 && full(chosenAt) {
 				return token(position{Shard: r.index, VP: vp, Dest: routeset.Dest(rest.PeekNext())}), nil
 			}
 			dests := make([]routeset.Dest, 0, min(room, pathsAtOnce))
@@ -151,7 +160,10 @@ func (r *read) walk(only route.VP, page pageQuestion, choose func(vp int) (*roar
 			}
 			room, scanned = room-n, scanned+len(dests)
 		}
-		if vp+1 < hi && room > 0 && full() {
+		if unread != 0 {
+			return token(position{Shard: r.index, VP: vp, Dest: unread}), nil
+		}
+		if vp+1 < hi && room > 0 && full(began) {
 			return token(position{Shard: r.index, VP: vp + 1}), nil
 		}
 	}

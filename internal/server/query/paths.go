@@ -109,7 +109,7 @@ func (c *chooser) pick(q *pathsQuestion) (p *picked, err error) {
 	if c.Event != nil && q.Routes {
 		atOnce = movesAtOnce
 	}
-	p.Next, err = c.walk(c.Filter.VP, q.Page, c.choose, func(b batch) (int, error) {
+	p.Next, err = c.walk(c.Filter.VP, q.Page, c.chooseFrom, func(b batch) (int, error) {
 		for dests := range slices.Chunk(b.Dests, atOnce) {
 			p.Batches = append(p.Batches, batch{VP: b.VP, Dests: dests})
 		}
@@ -257,7 +257,12 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 	var details map[routeset.Dest]route.Trace
 	if l.q.Details {
 		details = map[routeset.Dest]route.Trace{}
-		err := s.Traces(vp, dests, routeset.MaxTime, true, func(d routeset.Dest, t route.Trace, _ routeset.Source) { details[d] = t })
+		err := s.Traces(vp, dests, routeset.MaxTime, true, func(d routeset.Dest, t route.Trace, _ routeset.Source) {
+			// In format 1, an older trace could become the route of a path that had been removed.
+			if r, _ := vp.Routes.Route(d, nil); r.Equal(t.Route) {
+				details[d] = t
+			}
+		})
 		if err != nil {
 			return err
 		}

@@ -56,6 +56,9 @@ const (
 	suspicionsPart
 	coursesPart
 	repliesPart
+	droppedPart
+	mixedPart
+	turnsPart
 	vpParts
 )
 
@@ -107,7 +110,10 @@ func captureAddrs(prefix string, addrs []route.Addr, saved int) func(kv.Writer) 
 
 func (v *VantagePoint) capture() func(kv.Writer) {
 	index, routes := v.Index, v.Routes.Checkpoint()
-	parts := [vpParts]func() []byte{suspicionsPart: v.suspicions.capture()}
+	parts := [vpParts]func() []byte{
+		suspicionsPart: v.suspicions.capture(),
+		droppedPart:    v.past.dropped.capture(), mixedPart: v.past.mixed.capture(), turnsPart: v.past.captureTurns(),
+	}
 	if v.notes.unsaved {
 		parts[notesPart] = (&notes{v.notes.doubts.clone(), v.notes.detoured.Clone(), v.notes.outdated.Clone(), true}).encode
 	}
@@ -243,6 +249,7 @@ func (s *State) loadVP(saved *VantagePoint) (err error) {
 	decoders := [vpParts]func([]byte) error{
 		notesPart:      func(value []byte) error { return vp.notes.decode(value, s.table) },
 		suspicionsPart: vp.suspicions.decode, coursesPart: vp.courses.load, repliesPart: vp.replies.decode,
+		droppedPart: vp.past.dropped.decode, mixedPart: vp.past.mixed.decode, turnsPart: vp.past.decodeTurns,
 	}
 	for part := notesPart; part < vpParts && err == nil; part++ {
 		if parts[part] != nil {

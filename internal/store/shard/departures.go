@@ -38,20 +38,30 @@ func (d *departures) possible(after route.Time, hops []route.Addr) bool {
 	return after < d.floor || d.last != nil && slices.ContainsFunc(hops, func(hop route.Addr) bool { return *d.slot(hop) > after })
 }
 
-// Crossing returns the paths whose current route crosses any of the hops, and in order, the paths for which
+// Crossing returns the paths whose current route crosses any of the hops, and those for which
 // that may not have been so at t, or the other way round. RoutesAt tells. The caller owns both.
-func (v *VantagePoint) Crossing(t route.Time, hops ...route.Addr) (now *roaring.Bitmap, unsure []routeset.Dest) {
+func (s *State) Crossing(v *VantagePoint, t route.Time, hops ...route.Addr) (now, unsure *roaring.Bitmap) {
 	now = roaring.New()
+	if len(hops) == 0 {
+		return now, roaring.New()
+	}
 	for _, hop := range hops {
 		now.Or(v.Routes.Through(hop))
 	}
-	if len(hops) > 0 && v.departures.possible(t, hops) {
-		return now, v.Routes.MeasuredAfter(t)
+	if s.format1 || v.departures.possible(t, hops) {
+		_, unsure = s.Routed(v, t)
+		return now, unsure
 	}
+	unsure = s.removedPaths(v).Clone()
 	for d := range routeset.Dests(now) {
 		if measured, _ := v.Routes.Times(d); measured > t {
-			unsure = append(unsure, d)
+			unsure.Add(uint32(d))
 		}
 	}
 	return now, unsure
+}
+
+// Routed is Crossing for the paths that have any route.
+func (s *State) Routed(v *VantagePoint, t route.Time) (now, unsure *roaring.Bitmap) {
+	return v.routed(), roaring.Or(s.removedPaths(v), routeset.Bitmap(v.Routes.MeasuredAfter(t)))
 }

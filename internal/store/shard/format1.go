@@ -35,6 +35,7 @@ func (s *State) upgrade(rows kv.Writer) {
 		}
 	}
 	for _, vp := range s.vps {
+		s.notePast1(vp)
 		for _, l := range vp.ledgers {
 			acc := l.Account(vp)
 			vp.suspectAll(batchSuspicion{suspicion: suspicion{since: s.now, report: l.roundID()}, paths: acc.In(ledger.InferredChanged)})
@@ -82,6 +83,21 @@ func diff1(prev, next route.Route) []route.Zone {
 	return slices.DeleteFunc(route.Diff(prev, next), func(z route.Zone) bool {
 		return !z.Join.Answers() && len(z.Old) == 1 && len(z.New) == 1 && z.Old[0] == z.New[0]
 	})
+}
+
+// importRecord1 orders the records of one time by their arrival, and knows nothing of removals.
+func (a *applier) importRecord1(vp *VantagePoint, d routeset.Dest, r row, t storedTrace) {
+	bare := len(r.Details) == 0
+	switch r.beside = t.held; {
+	case r.Mixed:
+		a.writeLate(vp, d, r)
+	case t.held == nil && bare:
+		vp.Routes.Put(d, r.Route, r.At, r.source)
+	case t.held == nil || r.At > t.held.At:
+		a.adoptImport(vp, d, r, t)
+	case !bare || r.At < t.held.At || !r.Route.Equal(t.held.Route):
+		a.writeLate(vp, d, r)
+	}
 }
 
 func (a *applier) heedCheck1(vp *VantagePoint, d routeset.Dest, x Doubt, verdict Verdict) {

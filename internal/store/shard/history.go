@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,7 +30,7 @@ func (s *State) History(vp *VantagePoint, d routeset.Dest) (steps []Step, err er
 }
 
 // Histories visits the histories of many paths, which must be in order, in far fewer reads than one by one.
-// To list the changes since a time, pass it Routes.MeasuredAfter.
+// To list the changes since a time, pass it TracedSince.
 func (s *State) Histories(vp *VantagePoint, dests []routeset.Dest, visit func(routeset.Dest, []Step)) error {
 	return s.timelines(vp, dests, reading{details: true}, func(d routeset.Dest, t timeline) { visit(d, t.steps()) })
 }
@@ -44,7 +43,9 @@ func (s *State) Current(vp *VantagePoint, d routeset.Dest) (route.Trace, bool, e
 	}
 	trace := held.Trace
 	err := s.timelines(vp, []routeset.Dest{d}, reading{since: held.At, onlyThen: true, details: true}, func(_ routeset.Dest, t timeline) {
-		trace = t.at(held.At).Trace
+		if p := t.at(held.At); p.Route.Equal(held.Route) {
+			trace = p.Trace
+		}
 	})
 	return trace, err == nil, err
 }
@@ -62,7 +63,9 @@ func (s *State) RoutesAt(vp *VantagePoint, dests []routeset.Dest, t route.Time, 
 
 // Traces is RoutesAt with each route's source and, if asked for, its details. At routeset.MaxTime it gives the latest.
 func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, details bool, visit func(routeset.Dest, route.Trace, routeset.Source)) error {
-	return s.timelines(vp, dests, readFrom(t, details), func(d routeset.Dest, line timeline) {
+	how := readFrom(t, details)
+	how.pastRemovals = true
+	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
 		if p := line.at(t); p != nil {
 			visit(d, p.Trace, p.source)
 		}
@@ -73,6 +76,8 @@ func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, de
 type point struct {
 	sample
 	kind rowKind
+	// tier is set by sorted.
+	tier tier
 }
 
 // timeline is all that is known of a path's routes, by time. The same trace may be in it more than once.
@@ -86,7 +91,9 @@ type reading struct {
 	onlyTraced bool
 	// onlyThen reads no day whose rows are all later than since. Most routes are weeks old, and each day costs a seek.
 	onlyThen bool
-	details  bool
+	// pastRemovals reads the days before since too where a removal may have come between two rows. The later one then does not tell what came before.
+	pastRemovals bool
+	details      bool
 }
 
 // readFrom reads as little as tells the routes from t on. Their details may be in a row of any age.
@@ -112,12 +119,15 @@ func (s *State) timelines(vp *VantagePoint, dests []routeset.Dest, how reading, 
 			n++
 		}
 		lines, err := s.readRun(vp, dests[:n], how)
+		if err == nil && how.pastRemovals {
+			err = s.readPastRemovals(vp, dests[:n], how.since, lines)
+		}
 		if err != nil {
 			return fmt.Errorf("reading the history of %s: %w", vp.Name, err)
 		}
 		for i, d := range dests[:n] {
 			if held := currentOf(vp, d); held != nil {
-				lines[i] = append(lines[i], point{*held, witnessed})
+				lines[i] = append(lines[i], point{sample: *held, kind: witnessed})
 			}
 			visit(d, lines[i].sorted())
 		}
@@ -154,15 +164,15 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 				return nil
 			}
 			if kind, at := kindAndTime(key); kind == witnessed {
-				lines[i] = append(lines[i], point{sample{Trace: route.Trace{Route: adopted, At: at}}, witnessed})
+				lines[i] = append(lines[i], point{sample: sample{Trace: route.Trace{Route: adopted, At: at}}, kind: witnessed})
 				return nil
 			}
 			r, err := s.decodeRow(key, value, how.details)
 			if r.kind == adoptedRow {
 				adopted = r.Route
 			}
-			if lines[i] = append(slices.Grow(lines[i], 3), point{r.sample, r.kind}); r.beside != nil {
-				lines[i] = append(lines[i], point{*r.beside, witnessed})
+			if lines[i] = append(slices.Grow(lines[i], 3), point{sample: r.sample, kind: r.kind}); r.beside != nil {
+				lines[i] = append(lines[i], point{sample: *r.beside, kind: witnessed})
 			}
 			return err
 		})
@@ -173,25 +183,25 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 	return lines, nil
 }
 
-// sorted orders the points by time. Of those that share one, the one that was current comes last, and a mere
-// witness is dropped in favour of the trace itself, which has the details.
-func (t timeline) sorted() timeline {
-	rank := [...]int{asideRow: 0, lateRow: 1, adoptedRow: 2, repeatRow: 2, witnessed: 3}
-	slices.SortStableFunc(t, func(a, b point) int { return cmp.Or(cmp.Compare(a.At, b.At), rank[a.kind]-rank[b.kind]) })
-	n := len(t)
-	for _, p := range slices.Backward(t) {
-		same := n
-		for same < len(t) && t[same].At == p.At && !t[same].Route.Equal(p.Route) {
-			same++
-		}
-		if same == len(t) || t[same].At != p.At {
-			n--
-			t[n] = p
-		} else if t[same].kind == witnessed && p.kind != asideRow {
-			t[same] = p
+// readPastRemovals reads every day for those paths whose route at a time the lines may lack.
+func (s *State) readPastRemovals(vp *VantagePoint, dests []routeset.Dest, t route.Time, lines []timeline) error {
+	if len(s.days) == 0 || s.days[0] >= dayOf(t) {
+		return nil
+	}
+	var again []routeset.Dest
+	for i, d := range dests {
+		// A removal of format 1 was not noted, and shows only by the lack of a route.
+		measured, _ := vp.Routes.Times(d)
+		if (measured > t || measured == 0) && (lines[i].at(t) == nil || vp.past.removed.Contains(uint32(d))) {
+			again = append(again, d)
 		}
 	}
-	return t[n:]
+	whole, err := s.readRun(vp, again, reading{})
+	for i, line := range whole {
+		at, _ := slices.BinarySearch(dests, again[i])
+		lines[at] = line
+	}
+	return err
 }
 
 // at returns the route in force at a time, or nil.

@@ -55,22 +55,39 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 	}
 	a.out.Stored++
 	a.freezePath(vp, d)
+	vp.Routes.Track(d)
 	t := beforeStoring(vp, d, record.Trace)
-	r := row{sample: sample{Trace: record.Trace, source: routeset.ImportSource(record.OwnFlow)}, beside: t.held}
-	bare := len(r.Details) == 0
-	switch held := r.beside; {
-	case r.Mixed:
-		vp.Routes.Track(d)
-		a.writeLate(vp, d, r)
-	case held == nil && bare:
-		vp.Routes.Put(d, r.Route, r.At, r.source)
-	case held == nil || r.At > held.At:
-		a.adopt(vp, d, r)
-		t.imported, t.adopted = true, &r.Trace
-		a.heedTrace(vp, d, t)
-	case !bare || r.At < held.At || !r.Route.Equal(held.Route):
-		a.writeLate(vp, d, r)
+	r := row{sample: sample{Trace: record.Trace, source: routeset.ImportSource(record.OwnFlow)}}
+	if a.format1 {
+		a.importRecord1(vp, d, r, t)
+		return
 	}
+	held, bare := t.held, len(r.Details) == 0
+	switch r.kind = importedRow; {
+	case r.Mixed:
+		r.kind = asideRow
+		a.writeRow(vp, d, r)
+	case held == nil && bare && !vp.past.removed.Contains(uint32(d)):
+		vp.Routes.Put(d, r.Route, r.At, r.source)
+	case held != nil && r.At == held.At && r.Route.Equal(held.Route):
+		if vp.Routes.Refresh(d, r.At, min(r.source, held.source)); !bare {
+			a.writeRow(vp, d, r)
+		}
+	case (held == nil || r.follows(held)) && !vp.past.outdated(d, &r.sample):
+		a.adoptImport(vp, d, r, t)
+	default:
+		if held != nil {
+			vp.departures.note(r.Route, held.Route, held.At)
+		}
+		a.writeRow(vp, d, r)
+	}
+}
+
+func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t storedTrace) {
+	r.beside = t.held
+	a.adopt(vp, d, r)
+	t.imported, t.adopted = true, &r.Trace
+	a.heedTrace(vp, d, t)
 }
 
 // finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
@@ -98,11 +115,28 @@ func (a *applier) importPack(data []byte) error {
 	})
 	vp := a.addVP(pack.VP)
 	a.freezeAny(vp, roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths)))))
+	var singly []routepack.Path
+	pack.Paths = slices.DeleteFunc(pack.Paths, func(p routepack.Path) bool {
+		plain := a.format1 || a.mayGraft(vp, p)
+		if !plain {
+			singly = append(singly, p)
+		}
+		return !plain
+	})
 	rest := vp.Routes.Graft(pack)
 	a.out.Stored += len(pack.Paths) - len(rest)
-	for _, p := range rest {
+	for _, p := range append(rest, singly...) {
 		a.importRecord(vp, pack.Record(p))
 	}
 	a.finishImport(vp)
 	return nil
+}
+
+// mayGraft reports whether a pack's route can be taken as it is, if its path has none. The others are weighed like records.
+func (s *State) mayGraft(vp *VantagePoint, p routepack.Path) bool {
+	if vp.past.removed.IsEmpty() {
+		return true
+	}
+	d, known := s.table.DestOf(p.Dest)
+	return !known || !vp.past.removed.Contains(uint32(d))
 }

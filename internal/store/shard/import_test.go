@@ -52,7 +52,7 @@ func TestTwoRoutesWithOneTimeAreBothKeptOnce(t *testing.T) {
 	f := newFixture(t)
 	for range 3 {
 		f.apply(Entry{Now: second(9), Records: []route.Record{record("vp", "A x", 1), record("vp", "B x", 1), record("vp", "C x", 2)}})
-		f.want(f.history("x"), "1: B x (0); 1: A x (1); 2: C x (1)")
+		f.want(f.history("x"), "1: A x (0); 1: B x (1); 2: C x (1)")
 	}
 }
 

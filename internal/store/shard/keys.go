@@ -13,7 +13,7 @@ const formatVersion = 2
 //
 //	c m                          the checkpoint's head
 //	c h CHUNK, c d CHUNK         the table's hops and destinations
-//	c v VP PART                  a vantage point's routes, doubts, suspicions, courses and latest replies
+//	c v VP PART                  a vantage point's routes, doubts, suspicions, courses, latest replies and removals
 //	c l EVENT ROUND              a ledger that is in memory
 //	d DAY a EVENT ROUND          a closed round's summary
 //	d DAY b EVENT ROUND          its detours

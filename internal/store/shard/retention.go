@@ -84,6 +84,9 @@ func (a *applier) expire() {
 		a.write.DeleteRange(dayKey(0), dayKey(a.days[n]))
 		a.days = a.days[n:]
 		maps.DeleteFunc(a.oldest, func(d day, _ route.Time) bool { return d < a.days[0] })
+		for _, vp := range a.vps {
+			vp.past.forget(a.days[0])
+		}
 	}
 }
 

@@ -27,6 +27,10 @@ const (
 	asideRow
 	// witnessed has no details: it is a row's beside, the route in memory, or the time of a repeatRow.
 	witnessed
+	// importedRow was imported, and is not Mixed. Format 1 had those as adoptedRow and lateRow.
+	importedRow
+	// droppedRow is the route that was in memory when its path was removed. It is read as witnessed.
+	droppedRow
 )
 
 // sample is a route at a time.
@@ -75,11 +79,15 @@ func (a *applier) writeRow(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	case repeatRow:
 		// Its time outlasts it, in an empty row. A trace that comes late would otherwise seem to have held past this one.
 		a.write.Set(slices.Concat(stored.Key, at, []byte{byte(witnessed)}), []byte{})
-	case lateRow, asideRow:
-		// Two such traces may share a time, while one that is stored twice must not be kept twice.
-		sum := order.AppendUint32(nil, crc32.ChecksumIEEE([]byte(r.Route.String())))
-		stored.Key = slices.Concat(stored.Key, at, []byte{byte(r.kind)}, sum)
+	default:
+		// Two such rows may share a time and a route, while one that is stored twice must not be kept twice.
+		content := stored.Body
+		if a.format1 {
+			content = []byte(r.Route.String())
+		}
+		stored.Key = slices.Concat(stored.Key, at, []byte{byte(r.kind)}, order.AppendUint32(nil, crc32.ChecksumIEEE(content)))
 	}
+	a.noteRow(vp, d, &r)
 	stored.write(a.write, r.fate, r.event)
 	return stored
 }
@@ -163,6 +171,8 @@ func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	r.Mixed = flags&isMixed != 0
 	if r.kind, r.At = kindAndTime(key); r.kind == repeatRow {
 		r.At = route.Time(in.Uint())
+	} else if r.kind == droppedRow {
+		r.kind = witnessed
 	}
 	ending := routeset.Ending(in.Uint())
 	hops := readHops(&in, s.table, nil, 1)

@@ -13,12 +13,12 @@ import (
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// ThroughAt returns the tracked paths whose route at time t crossed any of the hops. The caller owns the result.
+// ThroughAt returns the paths that were tracked at time t, on a route that crossed any of the hops. The caller owns the result.
 func (s *State) ThroughAt(vp *VantagePoint, t route.Time, hops ...route.Addr) (*roaring.Bitmap, error) {
-	paths, unsure := vp.Crossing(t, hops...)
-	paths.AndNot(routeset.Bitmap(unsure))
-	err := s.RoutesAt(vp, unsure, t, func(d routeset.Dest, then route.Trace) {
-		if slices.ContainsFunc(hops, then.Route.Crosses) {
+	paths, unsure := s.Crossing(vp, t, hops...)
+	paths.AndNot(unsure)
+	err := s.RoutesAt(vp, slices.Collect(routeset.Dests(unsure)), t, func(d routeset.Dest, then route.Trace) {
+		if slices.ContainsFunc(hops, then.Route.Crosses) && !vp.WasRemoved(d, then.At, t) {
 			paths.Add(uint32(d))
 		}
 	})

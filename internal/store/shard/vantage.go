@@ -39,6 +39,7 @@ type VantagePoint struct {
 	courses     listedShelf
 
 	departures departures
+	past       past
 }
 
 // notes hold the replies that contradict routes.
@@ -156,9 +157,9 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	}
 	a.freezeAny(vp, paths)
 	a.endCourses(vp, paths)
+	a.keepHistory(vp, paths)
 	vp.Routes.Untrack(paths)
 	vp.replies.void(paths)
-	vp.departures.floor = max(a.now, vp.LastResult)
 	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {
 		vp.settleDoubts(d, func(Doubt) bool { return true })
 		vp.suspicions.set(d, nil)
