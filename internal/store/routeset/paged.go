@@ -1,7 +1,5 @@
 package routeset
 
-import "iter"
-
 const pageSize = 256
 
 // paged is an array indexed by Dest. Only the pages in use take memory, because a vantage point
@@ -27,8 +25,10 @@ func (p *paged[T]) get(d Dest) (v T) {
 	return v
 }
 
-func (p *paged[T]) set(d Dest, v T) {
-	i := int(d / pageSize)
+func (p *paged[T]) set(d Dest, v T) { p.open(int(d / pageSize))[d%pageSize] = v }
+
+// open returns a page, which it takes into use if need be.
+func (p *paged[T]) open(i int) *[pageSize]T {
 	if i >= len(p.places) {
 		p.places = append(p.places, make([]uint32, i+1-len(p.places))...)
 	}
@@ -36,20 +36,7 @@ func (p *paged[T]) set(d Dest, v T) {
 		p.pages = append(p.pages, [pageSize]T{})
 		p.places[i] = uint32(len(p.pages))
 	}
-	p.pages[p.places[i]-1][d%pageSize] = v
-}
-
-// reserve makes room for exactly the pages that some destinations lack, which set would take in ever larger steps.
-func (p *paged[T]) reserve(dests iter.Seq[Dest]) {
-	var lacking Marks
-	for d := range dests {
-		if p.page(int(d/pageSize)) == nil {
-			lacking.Set(d/pageSize, true)
-		}
-	}
-	if n := len(p.pages) + lacking.count; n > cap(p.pages) {
-		p.pages = append(make([][pageSize]T, 0, n), p.pages...)
-	}
+	return &p.pages[p.places[i]-1]
 }
 
 // Marks is a set of destinations. It takes more room than a roaring bitmap, but one read tells whether it has one.

@@ -13,7 +13,7 @@ type Set struct {
 	table    *Table
 	tree     *Tree
 	overlay  overlay
-	stamps   paged[stamp]
+	stamps   stamps
 	lent     *loan
 	regrowth *regrowth
 
@@ -99,18 +99,7 @@ func (s *Set) Imported(d Dest) (imported, ownFlow bool) {
 }
 
 // MeasuredAfter returns the paths that were traced after t, in order. Only they can have had another route at t.
-func (s *Set) MeasuredAfter(t route.Time) []Dest {
-	var dests []Dest
-	for i := range s.stamps.places {
-		page := s.stamps.page(i)
-		for j := 0; page != nil && j < pageSize; j++ {
-			if page[j].measured() > max(t, 0) {
-				dests = append(dests, Dest(i*pageSize+j))
-			}
-		}
-	}
-	return dests
-}
+func (s *Set) MeasuredAfter(t route.Time) []Dest { return s.stamps.measuredAfter(max(t, 0)) }
 
 // Track adds a path, which has no route until Put gives it one.
 func (s *Set) Track(d Dest) {

@@ -2,6 +2,7 @@ package routeset
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -64,12 +65,14 @@ func (s stamp) source() Source { return Source(s.high >> (2 * highBits)) }
 type loan struct {
 	mu     sync.Mutex
 	stamps paged[stamp]
+	loose  map[Dest]stamp
 	// kept holds those copies. It is nil once the loan is over.
 	kept map[int]*[pageSize]stamp
 }
 
 func (s *Set) lend() *loan {
-	s.lent = &loan{stamps: paged[stamp]{slices.Clone(s.stamps.places), s.stamps.pages}, kept: map[int]*[pageSize]stamp{}}
+	p := s.stamps.paged
+	s.lent = &loan{stamps: paged[stamp]{slices.Clone(p.places), p.pages}, loose: maps.Clone(s.stamps.loose), kept: map[int]*[pageSize]stamp{}}
 	return s.lent
 }
 
@@ -93,7 +96,11 @@ func (l *loan) read(dests *roaring.Bitmap) []stamp {
 		if i := int(d / pageSize); i != at {
 			at, page = i, cmp.Or(l.kept[i], l.stamps.page(i))
 		}
-		stamps = append(stamps, page[d%pageSize])
+		if page == nil {
+			stamps = append(stamps, l.loose[d])
+		} else {
+			stamps = append(stamps, page[d%pageSize])
+		}
 	}
 	return stamps
 }
@@ -101,7 +108,7 @@ func (l *loan) read(dests *roaring.Bitmap) []stamp {
 func (l *loan) end() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.stamps, l.kept = paged[stamp]{}, nil
+	l.stamps, l.loose, l.kept = paged[stamp]{}, nil, nil
 }
 
 func (s *Set) setStamp(d Dest, st stamp) {
