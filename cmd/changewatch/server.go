@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"runtime"
@@ -68,7 +69,7 @@ func (c *serverCmd) serverConfig() server.Config {
 	return cfg
 }
 
-func (c *serverCmd) Run(ctx context.Context) error {
+func (c *serverCmd) Run(ctx context.Context, line *kong.Context) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	lists, err := c.file.ReadAll()
@@ -87,8 +88,20 @@ func (c *serverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	go config.Reloader{
-		Server: s, Started: c.file, Load: func() (*config.File, error) { return loadConfig(c.Config) },
+		Server: s, Started: c.file, Load: func() (*config.File, error) { return reloadServer(line.Args[1:]) },
 		Dir: c.Data, InForce: s.Metrics().ConfigInForce, Log: cfg.Log,
 	}.Run(ctx, lists, hangups)
 	return s.Run(ctx)
+}
+
+// reloadServer reads the file again, and refuses one with which the same command line could not start.
+func reloadServer(args []string) (*config.File, error) {
+	next := &serverCmd{}
+	if _, err := kong.Must(next).Parse(args); err != nil {
+		return nil, err
+	}
+	if err := next.serverConfig().Check(); err != nil {
+		return nil, fmt.Errorf("%s: server: %w", next.Config, err)
+	}
+	return next.file, nil
 }

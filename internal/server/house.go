@@ -35,6 +35,7 @@ func (s *Server) keepHouse(ctx context.Context) {
 		if len(servers) == 0 { // it is stopping
 			continue
 		}
+		s.forgetEdits(ctx)
 		var e *catalog.Entry
 		if s.replicas.Catalog(func(c *catalog.State) { e = grantWishes(c, servers) }); e != nil {
 			_, _ = s.commitCatalogHere(ctx, e)

@@ -79,9 +79,6 @@ func (s *Server) commitToShards(ctx context.Context, entries map[int][]shard.Ent
 		group.Go(func() error {
 			for _, e := range list {
 				out, err := s.commitToShard(ctx, index, e)
-				for err == nil && out.Unfinished {
-					out, err = s.commitToShard(ctx, index, shard.Entry{Tracking: &shard.Tracking{VPs: e.Tracking.VPs, Remove: e.Tracking.Remove}})
-				}
 				if err != nil {
 					return err
 				}

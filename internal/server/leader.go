@@ -34,6 +34,8 @@ type leader struct {
 	tasks  chan task
 	// current is the latest term's.
 	current atomic.Pointer[lead.Leader]
+	// hurry asks for a round, because someone waits for an edit.
+	hurry signal
 	// writes orders the operators' entries.
 	writes line
 }
@@ -46,7 +48,7 @@ type syncCall struct {
 }
 
 func newLeader(s *Server, sh *shardReplica) *leader {
-	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: make(chan task)}
+	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: make(chan task), hurry: make(signal, 1)}
 }
 
 // sync serves a prober's call.
@@ -171,6 +173,7 @@ func (o *office) takeOver() error {
 		o.lead = lead.Unplanned(lead.Config{
 			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
 			Term: probe.Term(t.number), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
+			Cleared: o.writes.clearance(),
 		}, o.shard.state, r.now())
 	}); err != nil {
 		return err
@@ -187,6 +190,7 @@ func (o *office) gather(last time.Time) (calls []*syncCall) {
 	case c := <-o.calls:
 		calls = append(calls, c)
 	case <-o.decided:
+	case <-o.hurry:
 	case <-o.term.ctx.Done():
 	case <-due.C:
 	}
@@ -236,10 +240,9 @@ func (o *office) open(calls []*syncCall) (round *lead.Round, err error) {
 		requests[i] = c.request
 	}
 	var days int
-	var common []byte
 	r.Catalog(func(c *catalog.State) {
 		o.lead.Brief(c)
-		days, common = o.server.daysToKeep(c), c.Setting(commonKey)
+		days = o.server.daysToKeep(c)
 	})
 	err = o.during(func() {
 		if round = o.lead.Open(r.now(), requests); round.Entry == nil {
@@ -248,11 +251,6 @@ func (o *office) open(calls []*syncCall) (round *lead.Round, err error) {
 		if days != o.shard.state.RetainDays() {
 			round.Entry.RetainDays = days
 		}
-		var granted []route.VP
-		for _, g := range round.Entry.Grants {
-			granted = append(granted, g.VP)
-		}
-		round.Entry.Tracking = welcome(o.shard.state, granted, common)
 	})
 	return round, err
 }

@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/listsync"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -46,6 +47,7 @@ func (s *Server) peerRoutes() {
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
 	changeRoster.Handle(s.mux, most, onOffer(s, s.changeRosterHere))
 	takeOffer.Handle(s.mux, most, s.takeOfferHere)
+	awaitEdit.Handle(s.mux, most, s.awaitEditHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }
 
@@ -163,11 +165,15 @@ func outcomeOf[Outcome any](ctx context.Context, p *replica.Proposal) (out Outco
 // Commit adds an entry to the catalog, wherever its leader is. The leader sets its Now.
 // It is applied once at most. After an error it still may be, but before any that is committed later.
 func (s *Server) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+	e.Guard = listsync.Guard(ctx)
 	out, err := writeAtLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
 	if err != nil {
 		return nil, err
 	}
 	s.replicas.witness(out.At)
+	if out.Outcome.Overtaken {
+		return nil, catalog.ErrOvertaken
+	}
 	return &out.Outcome, nil
 }
 
@@ -201,10 +207,9 @@ type shardEntry struct {
 
 // imported is the part of a shard.Outcome that a client hears of.
 type imported struct {
-	Stored     int                  `cbor:"1,keyasint,omitempty"`
-	Skipped    map[shard.Reason]int `cbor:"2,keyasint,omitempty"`
-	Unfinished bool                 `cbor:"3,keyasint,omitempty"`
-	At         route.Time           `cbor:"4,keyasint"`
+	Stored  int                  `cbor:"1,keyasint,omitempty"`
+	Skipped map[shard.Reason]int `cbor:"2,keyasint,omitempty"`
+	At      route.Time           `cbor:"4,keyasint"`
 }
 
 func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*imported, error) {
@@ -219,26 +224,28 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	if req.Shard < 0 || req.Shard >= len(s.leaders) {
 		return nil, refused("this server has no shard %d", req.Shard)
 	}
-	// One at a time, so that a round of results never waits behind more than one import.
 	l := s.leaders[req.Shard]
+	// A removal that came first must not land on top of this. Later edits wait for the line, so this wait must come before it.
+	var edited uint64
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edited = c.LastEdit() }); err != nil {
+		return nil, err
+	}
+	if err := l.awaitEdit(ctx, edited); err != nil {
+		return nil, err
+	}
+	// One at a time, so that a round of results never waits behind more than one import.
 	t, leave, err := l.writes.enter(ctx, &l.shard.member)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	stamped := req.Entry
 	// Any entry may end a day, and a shard without a prober hears of retention in no other way.
-	var common []byte
-	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { stamped.RetainDays, common = s.daysToKeep(c), c.Setting(commonKey) }); err != nil {
-		return nil, err
-	}
-	if len(stamped.AddVPs) > 0 {
-		l.shard.read(func() { stamped.Tracking = welcome(l.shard.state, stamped.AddVPs, common) })
-	}
+	stamped := req.Entry
+	s.replicas.Catalog(func(c *catalog.State) { stamped.RetainDays = s.daysToKeep(c) })
 	stamped.Now = s.replicas.Now()
 	out, err := propose[shard.Outcome](ctx, &l.shard.member, t, &stamped, nil)
 	if out.Refused != nil {
 		return nil, refused("%w", out.Refused)
 	}
-	return &imported{out.Stored, out.Skipped, out.Unfinished, stamped.Now}, err
+	return &imported{out.Stored, out.Skipped, stamped.Now}, err
 }

@@ -14,8 +14,8 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
-	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // commit is Commit for a client.
@@ -47,14 +47,10 @@ func (s *Server) SetVantagePoints(ctx context.Context, req *api.SetVantagePoints
 	case req.Budget != nil:
 		change.Budget = new(int(req.GetBudget()))
 	}
-	entries := map[int][]shard.Entry{}
-	for index, names := range s.byShard(vps) {
-		entries[index] = []shard.Entry{{AddVPs: names}}
+	if len(vps) == 0 {
+		return s.commit(ctx, &catalog.Entry{Rules: change})
 	}
-	if err := s.commitToShards(ctx, entries, nil); err != nil {
-		return nil, err
-	}
-	return s.commit(ctx, &catalog.Entry{Rules: change})
+	return s.commitEdit(ctx, &catalog.Entry{Rules: change, Edit: &edit.Edit{AddVPs: vps}})
 }
 
 // RemoveVantagePoints stops probing from vantage points, and drops their paths.
@@ -66,15 +62,7 @@ func (s *Server) RemoveVantagePoints(ctx context.Context, req *api.RemoveVantage
 	if len(vps) == 0 {
 		return nil, invalid("no vantage point is named")
 	}
-	ack, err := s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{VPs: vps, Removed: new(true)}})
-	if err != nil {
-		return nil, err
-	}
-	entries := map[int][]shard.Entry{}
-	for index, names := range s.byShard(vps) {
-		entries[index] = []shard.Entry{{RemoveVPs: names}}
-	}
-	return ack, s.commitToShards(ctx, entries, nil)
+	return s.commitEdit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{VPs: vps, Removed: new(true)}, Edit: &edit.Edit{RemoveVPs: vps}})
 }
 
 // knownVantagePoints refuses a misspelt name, lest an operator believe that a vantage point was stopped.

@@ -2,13 +2,16 @@ package config
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/server/listsync"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 const (
@@ -19,7 +22,7 @@ const (
 
 // Server is what a configuration is put in force on.
 type Server interface {
-	listsync.Cluster
+	listsync.Host
 	Ready(context.Context) error
 	SetAlerts(alert.Config) error
 }
@@ -42,9 +45,11 @@ type Reloader struct {
 func (r Reloader) Run(ctx context.Context, unsent []listsync.List, signals <-chan os.Signal) {
 	for good := true; ; {
 		var retry <-chan time.Time
-		if unsent = r.send(ctx, unsent); len(unsent) > 0 {
+		var stale bool
+		if unsent, stale = r.send(ctx, unsent); len(unsent) > 0 {
 			retry = time.After(retryAfter)
 		}
+		good = good && !stale
 		r.InForce(good && len(unsent) == 0)
 		select {
 		case <-ctx.Done():
@@ -71,27 +76,37 @@ func (r Reloader) reload() ([]listsync.List, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i := range lists {
+		lists[i].Asked = true
+	}
 	if !maps.Equal(f.Server, r.Started.Server) {
 		r.Log.Warn("the server section has changed, and takes effect only at a restart")
 	}
 	return lists, r.Server.SetAlerts(f.Alerts)
 }
 
-// send returns the lists that are still to be sent. Their order matters, so it stops at the first that fails.
-func (r Reloader) send(ctx context.Context, lists []listsync.List) []listsync.List {
+// send returns the lists that are still to be sent, and whether it gave up on an old copy of one.
+func (r Reloader) send(ctx context.Context, lists []listsync.List) (unsent []listsync.List, stale bool) {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	for ; len(lists) > 0; lists = lists[1:] {
-		changed, err := lists[0].Send(ctx, r.Server, r.Dir)
-		if err != nil {
-			if r.Server.Ready(ctx) == nil { // otherwise the server says itself what it is waiting for
-				r.Log.Error("cannot load a list, and will try again", "list", lists[0].Kind, "error", err)
-			}
-			break
+	for _, list := range lists {
+		if slices.ContainsFunc(unsent, list.WaitsFor) {
+			unsent = append(unsent, list)
+			continue
 		}
-		if changed {
-			r.Log.Info("loaded a list", "list", lists[0].Kind, "entries", lists[0].Size)
+		switch changed, err := list.Send(ctx, r.Server, r.Dir); {
+		case errors.Is(err, listsync.ErrStale):
+			stale = true
+			r.Log.Warn("did not load a list", "list", list.Kind, "error", err)
+		case err != nil:
+			unsent = append(unsent, list)
+			// Servers that start together race to send the same file, and one that is not ready says itself what it is waiting for.
+			if !errors.Is(err, catalog.ErrOvertaken) && r.Server.Ready(ctx) == nil {
+				r.Log.Error("cannot load a list, and will try again", "list", list.Kind, "error", err)
+			}
+		case changed:
+			r.Log.Info("loaded a list", "list", list.Kind, "entries", list.Size)
 		}
 	}
-	return lists
+	return unsent, stale
 }

@@ -63,6 +63,8 @@ type Config struct {
 	// CatalogCurrent returns the latest moment at which the local replica of the catalog is known to have been up to date.
 	// Nil means that it always is.
 	CatalogCurrent func() lease.Mono
+	// Cleared is told the number of the catalog's latest edit, and returns that of the last which may be done yet. Nil clears all.
+	Cleared func(latest uint64) uint64
 }
 
 // Leader leads one shard for one term.

@@ -60,8 +60,9 @@ func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
 	for i, call := range calls {
 		r.epochs[i] = l.admit(now, call, e)
 	}
+	l.follow(e)
 	// Even a call that changes nothing waits for an entry: its commit shows that this leader still leads.
-	if len(calls) > 0 || e.Decisions != nil || urgent {
+	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil {
 		r.Entry = e
 	}
 	return r

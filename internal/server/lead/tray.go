@@ -7,6 +7,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -34,6 +35,8 @@ type news struct {
 	origins *asn.Table
 	weights *catalog.Weights
 	hints   []catalog.Hint
+	edits   []*edit.Edit
+	common  []route.Addr
 	// events holds those that the planner has not had.
 	events []*event.Event
 	// version is that of the book of events, and current when all this was last known to be up to date.
@@ -64,6 +67,7 @@ func (l *Leader) Brief(cat *catalog.State) {
 		t.news.current = l.cfg.CatalogCurrent()
 	}
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
+	t.news.edits, t.news.common = cat.Edits(), cat.Common()
 	if book := cat.Events(); book.Version() > t.news.version {
 		t.news.events = append(t.news.events, book.Since(t.news.version)...)
 		t.news.version = book.Version()

@@ -1,7 +1,7 @@
 // Package listsync gives a cluster the lists that operators keep in files.
 //
-// A server remembers what it last sent from each file, and sends only when the file differs from that. So a restart
-// undoes nothing that was changed since by hand, or from another server's newer copy.
+// The catalog remembers what was loaded from each file, and a file is sent only if it is newer than that. So a restart
+// or a lost disk undoes nothing that was changed since by hand, or from another server's copy.
 package listsync
 
 import (
@@ -9,17 +9,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
-	"changewatch.dev/changewatch/internal/store/codec"
-	"changewatch.dev/changewatch/internal/store/durable"
 )
 
 // Files names the lists. Any may be empty.
@@ -32,79 +29,74 @@ type Files struct {
 
 // List is one file, as it was read.
 type List struct {
-	Kind    string
-	Size    int
+	Kind string
+	Size int
+	// Asked says that an operator asked for the file to be read, which a mere restart does not.
+	Asked bool
+
 	request proto.Message
-	// members are what must be removed from the cluster once they leave the file.
+	// members are what must be removed from the cluster once they leave the file. They are sorted.
 	members []string
+	digest  digest
+	written route.Time
+	// begun is set once the catalog has recorded it.
+	begun bool
 }
+
+type digest [sha256.Size]byte
 
 // Read reads all the files. Exclusions come first, so that they are in force before any destination is probed.
 func (f Files) Read() (all []List, err error) {
-	note := func(l List, failure error) {
+	note := func(path string, l List, failure error) {
+		if failure == nil {
+			failure = l.identify(path)
+		}
 		if all = append(all, l); failure != nil {
 			err = errors.Join(err, fmt.Errorf("lists: %s: %w", l.Kind, failure))
 		}
 	}
 	if f.Exclusions != "" {
 		req, err := Exclusions(f.Exclusions)
-		note(List{"exclusions", len(req.GetAdd()), req, req.GetAdd()}, err)
+		note(f.Exclusions, List{Kind: "exclusions", Size: len(req.GetAdd()), request: req, members: req.GetAdd()}, err)
 	}
 	if f.Destinations != "" {
 		req, err := Destinations(f.Destinations)
-		note(List{"destinations", len(req.GetAdd()), req, Addresses(req.GetAdd())}, err)
+		note(f.Destinations, List{Kind: "destinations", Size: len(req.GetAdd()), request: req, members: Addresses(req.GetAdd())}, err)
 	}
 	if f.Origins != "" {
 		req, err := Origins(f.Origins)
-		note(List{"origins", len(req.GetOrigins()), req, nil}, err)
+		note(f.Origins, List{Kind: "origins", Size: len(req.GetOrigins()), request: req}, err)
 	}
 	if f.Inventory != "" {
 		req, err := Inventory(f.Inventory)
-		note(List{"inventory", len(req.GetInterfaces()), req, nil}, err)
+		note(f.Inventory, List{Kind: "inventory", Size: len(req.GetInterfaces()), request: req}, err)
 	}
 	return all, err
+}
+
+func (l *List) identify(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(l.request)
+	l.digest, l.written, l.members = sha256.Sum256(data), route.TimeOf(info.ModTime()), union(l.members)
+	return err
+}
+
+func union(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// WaitsFor reports whether the list must not be sent before another.
+func (l List) WaitsFor(other List) bool {
+	return l.Kind == "destinations" && other.Kind == "exclusions"
 }
 
 // Lacks reports whether it is a list of destinations of which none has all the labels.
 func (l List) Lacks(labels map[string]string) bool {
 	req, ok := l.request.(*api.UpdateDestinationsRequest)
 	return ok && len(labels) > 0 && !slices.ContainsFunc(req.GetAdd(), func(d *api.Destination) bool { return wire.HasLabels(d.GetLabels(), labels) })
-}
-
-// sent is what a server remembers of a list. The number in its file's name is the format.
-type sent struct {
-	Digest  [sha256.Size]byte `cbor:"1,keyasint"`
-	Members []string          `cbor:"2,keyasint,omitempty"`
-}
-
-// Send brings the cluster up to date with the list, and reports whether it had changed. The memory is kept in dir.
-func (l List) Send(ctx context.Context, to Cluster, dir string) (changed bool, err error) {
-	var last sent
-	memory := filepath.Join(dir, "lists", l.Kind+".1")
-	if data, err := os.ReadFile(memory); err == nil {
-		// If it is damaged the whole list is sent again, which removes nothing.
-		if codec.Unmarshal(data, &last) != nil {
-			last = sent{}
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(l.request)
-	next := sent{sha256.Sum256(data), slices.Sorted(slices.Values(l.members))}
-	if err != nil || next.Digest == last.Digest {
-		return false, err
-	}
-	gone := slices.DeleteFunc(last.Members, func(member string) bool {
-		_, stays := slices.BinarySearch(next.Members, member)
-		return stays
-	})
-	if err := l.call(ctx, to, gone); err != nil {
-		return true, err
-	}
-	if data, err = codec.Marshal(next); err != nil {
-		return true, err
-	}
-	return true, durable.WriteFile(memory, data)
 }
 
 func (l List) call(ctx context.Context, to Cluster, gone []string) (err error) {

@@ -9,18 +9,29 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 // cluster notes the changes that it is asked for.
 type cluster struct {
 	Cluster
-	down  bool
-	asked string
+	catalog *catalog.State
+	down    bool
+	asked   string
+	// meanwhile, if set, runs once just before a list's entry commits.
+	meanwhile func()
 }
 
-func (c *cluster) UpdateExclusions(_ context.Context, req *api.UpdateExclusionsRequest) (*api.Ack, error) {
+func (c *cluster) UpdateExclusions(ctx context.Context, req *api.UpdateExclusionsRequest) (*api.Ack, error) {
 	if c.down {
 		return nil, errors.New("no quorum")
+	}
+	if f := c.meanwhile; f != nil {
+		c.meanwhile = nil
+		f()
+	}
+	if _, err := c.Commit(ctx, &catalog.Entry{}); err != nil {
+		return nil, err
 	}
 	c.asked += fmt.Sprintf("+%v -%v", req.GetAdd(), req.GetRemove())
 	return &api.Ack{}, nil
@@ -38,7 +49,7 @@ func write(t *testing.T, path, text string) {
 }
 
 func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
-	dir := t.TempDir()
+	dir, state := t.TempDir(), catalog.New()
 	files := Files{Exclusions: filepath.Join(dir, "exclusions.txt")}
 	for _, step := range []struct {
 		story, text, want string
@@ -48,7 +59,7 @@ func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
 		{story: "only a comment is new", text: "# ours\n10.1.0.0/16\n10.2.0.0/16"},
 		{story: "the cluster is down", text: "10.2.0.0/16", down: true},
 		{story: "the removal is still owed", text: "10.2.0.0/16", want: "+[10.2.0.0/16] -[10.1.0.0/16]"},
-		{story: "the memory is damaged", text: "10.3.0.0/16", damaged: true, want: "+[10.3.0.0/16] -[]"},
+		{story: "the memory is damaged", text: "10.3.0.0/16", damaged: true, want: "+[10.3.0.0/16] -[10.2.0.0/16]"},
 	} {
 		if write(t, files.Exclusions, step.text); step.damaged {
 			write(t, filepath.Join(dir, "lists", "exclusions.1"), "torn")
@@ -57,7 +68,7 @@ func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		to := &cluster{down: step.down}
+		to := &cluster{catalog: state, down: step.down}
 		if _, err := lists[0].Send(t.Context(), to, dir); to.asked != step.want || (err != nil) != step.down {
 			t.Errorf("%s: asked for %q, want %q; error %v", step.story, to.asked, step.want, err)
 		}

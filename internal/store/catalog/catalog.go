@@ -14,6 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/store/catalog/format1"
 	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
 )
@@ -37,9 +38,11 @@ type Entry struct {
 	// Totals are those that have changed. With them, every event's reflects all that the shards had committed at CountedAt.
 	Totals    []event.Total `cbor:"11,keyasint,omitempty"`
 	CountedAt route.Time    `cbor:"12,keyasint,omitempty"`
-	// Removed are destinations that no vantage point tracks any more, and Returned those that one does again.
-	Removed  []route.Addr `cbor:"13,keyasint,omitempty"`
-	Returned []route.Addr `cbor:"14,keyasint,omitempty"`
+	// Edit is numbered, and kept for the shards until a later entry's ForgetEdits reaches that number.
+	Edit        *edit.Edit `cbor:"31,keyasint,omitempty"`
+	ForgetEdits uint64     `cbor:"32,keyasint,omitempty"`
+	// Guard must hold, or the entry does nothing.
+	Guard *Guard `cbor:"30,keyasint,omitempty"`
 }
 
 // Swap sets a setting to New if it is Old. Empty stands for absent.
@@ -53,6 +56,10 @@ type Swap struct {
 type Outcome struct {
 	// Swapped says that the setting had the expected value.
 	Swapped bool `cbor:"2,keyasint,omitempty"`
+	// Overtaken says that the Guard did not hold.
+	Overtaken bool `cbor:"30,keyasint,omitempty"`
+	// Edit is the number that the entry's Edit got.
+	Edit uint64 `cbor:"31,keyasint,omitempty"`
 }
 
 // Hint is a hint as the catalog keeps it. Numbers count up from 1.
@@ -76,6 +83,7 @@ type State struct {
 	labels            map[route.Addr]map[string]string
 	retired           map[route.Addr]route.Time
 	weights           *Weights
+	edits             edits
 	hints             []Hint
 	hinted            uint64
 	settings          map[string][]byte
@@ -125,7 +133,15 @@ func (s *State) Do(e *Entry) Outcome {
 
 func (s *State) do(e *Entry) Outcome {
 	s.now = max(s.now, e.Now)
+	if !s.holds(e.Guard) {
+		return Outcome{Overtaken: true}
+	}
 	var out Outcome
+	if e.Edit != nil {
+		out.Edit = s.takeEdit(*e.Edit)
+		s.unlabel(e.Edit)
+	}
+	s.forgetEdits(e.ForgetEdits)
 	if e.Rules != nil {
 		s.rules = s.rules.with(e.Rules)
 	}
@@ -133,7 +149,9 @@ func (s *State) do(e *Entry) Outcome {
 		s.origins = e.Origins
 	}
 	s.label(e.Labels)
-	s.retire(e.Removed, e.Returned)
+	if e.Edit != nil && len(e.Edit.VPs) == 0 {
+		s.retire(e.Edit.Remove)
+	}
 	s.hint(e.Hints)
 	if e.Swap != nil {
 		out.Swapped = s.swap(e.Swap)

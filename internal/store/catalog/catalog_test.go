@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -89,7 +90,7 @@ func entries(now route.Time, book *event.Book) *rapid.Generator[Entry] {
 		case 6:
 			e.Totals = finalTotals(book)
 		case 7:
-			e.Removed, e.Prune = []route.Addr{hop.Draw(t, "dest")}, now.Add(-3*time.Hour)
+			e.Edit, e.Prune = &edit.Edit{Remove: []route.Addr{hop.Draw(t, "dest")}}, now.Add(-3*time.Hour)
 		}
 		return e
 	})
@@ -172,8 +173,8 @@ func TestALaterFormatIsRefused(t *testing.T) {
 func TestARemovedDestinationKeepsItsLabelsAsLongAsItsEventsAreKept(t *testing.T) {
 	s, gone, back := New(), addr("192.0.2.1"), addr("192.0.2.2")
 	labels := map[string]string{"customer": "acme"}
-	s.Do(&Entry{Now: 100, Labels: []Labelled{{gone, labels}, {back, labels}}, Removed: []route.Addr{gone, back}})
-	if s.Do(&Entry{Now: 200, Returned: []route.Addr{back}, Prune: 100}); s.Labels(gone) == nil {
+	s.Do(&Entry{Now: 100, Labels: []Labelled{{gone, labels}, {back, labels}}, Edit: &edit.Edit{Remove: []route.Addr{gone, back}}})
+	if s.Do(&Entry{Now: 200, Edit: &edit.Edit{Add: []route.Addr{back}}, Labels: []Labelled{{back, labels}}, Prune: 100}); s.Labels(gone) == nil {
 		t.Error("the labels went while events of that destination were still kept")
 	}
 	if s.Do(&Entry{Now: 300, Prune: 101}); s.Labels(gone) != nil || s.Labels(back) == nil || len(s.retired) > 0 {

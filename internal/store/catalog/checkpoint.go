@@ -34,6 +34,7 @@ type checkpoint struct {
 	Newest    route.Time                       `cbor:"14,keyasint,omitempty"`
 	CountedAt route.Time                       `cbor:"15,keyasint,omitempty"`
 	Retired   map[route.Addr]route.Time        `cbor:"16,keyasint,omitempty"`
+	Edits     edits                            `cbor:"30,keyasint"`
 }
 
 // Checkpoint implements kv.Machine.
@@ -47,7 +48,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		Format: format, Now: s.now, Old: old, Rules: s.rules, Origins: s.origins,
 		Version: s.events.Version(), LastID: s.events.LastID(), Events: s.events.All(),
 		Labels: maps.Clone(s.labels), Hints: s.hints, Hinted: s.hinted, Settings: maps.Clone(s.settings),
-		Archive: s.archive, Newest: s.newest, CountedAt: s.countedAt, Retired: maps.Clone(s.retired),
+		Archive: s.archive, Newest: s.newest, CountedAt: s.countedAt, Retired: maps.Clone(s.retired), Edits: s.edits,
 	}
 	c.Archive.Shelves = slices.Clone(c.Archive.Shelves)
 	return func(rows kv.Writer) error {
@@ -92,6 +93,10 @@ func (s *State) decode(data []byte) error {
 	s.hints, s.hinted, s.weights = c.Hints, c.Hinted, weightsOf(s.labels)
 	s.events = event.NewBook(c.Version, c.LastID, c.Events)
 	s.archive, s.newest, s.countedAt = c.Archive, c.Newest, c.CountedAt
+	s.edits = c.Edits
+	if err := s.adoptOldCommon(); err != nil {
+		return err
+	}
 	if c.Old == nil {
 		s.old = nil
 		return nil

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/edit"
 )
 
 // Labelled is a destination and its labels.
@@ -19,9 +20,6 @@ type LabelsEdition struct{ _ byte }
 // LabelsEdition returns a pointer that changes whenever a label may have. It may be kept.
 func (s *State) LabelsEdition() *LabelsEdition { return s.edition }
 
-// Retired reports whether a destination has been removed, and has its labels only for the sake of past events.
-func (s *State) Retired(dest route.Addr) bool { return s.retired[dest] != 0 }
-
 func (s *State) label(changes []Labelled) {
 	if len(changes) > 0 {
 		s.edition = &LabelsEdition{}
@@ -35,10 +33,20 @@ func (s *State) label(changes []Labelled) {
 	s.weights = s.weights.with(changes)
 }
 
-func (s *State) retire(removed, returned []route.Addr) {
-	for _, dest := range returned {
-		delete(s.retired, dest)
+// unlabel takes the old labels off the destinations that an edit adds. An edit for some vantage points only says nothing
+// of the labels that others go by.
+func (s *State) unlabel(e *edit.Edit) {
+	var bare []Labelled
+	for _, dest := range e.Add {
+		if _, retired := s.retired[dest]; s.labels[dest] != nil && (retired || len(e.VPs) == 0) {
+			bare = append(bare, Labelled{Dest: dest})
+		}
 	}
+	s.label(bare)
+}
+
+// retire notes that destinations have their labels only for the sake of past events.
+func (s *State) retire(removed []route.Addr) {
 	for _, dest := range removed {
 		if s.labels[dest] != nil {
 			s.retired[dest] = s.now

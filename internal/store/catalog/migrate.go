@@ -39,6 +39,11 @@ func (s *State) applyOld(e *loggedEntry) (Outcome, error) {
 	prune := e.Prune
 	e.Now, e.Prune = *e.OldNow, 0
 	out, before := s.do(&e.Entry), s.old.Version()
+	if out.Swapped && e.Swap.Key == oldCommonKey {
+		if err := s.adoptOldCommon(); err != nil {
+			return out, fmt.Errorf("catalog entry: %w", err)
+		}
+	}
 	for _, r := range e.Reports {
 		s.old.Absorb(s.now, r, s.origins.Of)
 	}

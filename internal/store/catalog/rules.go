@@ -98,7 +98,7 @@ func (r *Rules) with(c *RuleChange) *Rules {
 	if len(c.Exclude)+len(c.Allow) == 0 {
 		return &next
 	}
-	next.Excluded, next.ExcludedVersion = edit(r.Excluded, c.Exclude, c.Allow), next.Version
+	next.Excluded, next.ExcludedVersion = editPrefixes(r.Excluded, c.Exclude, c.Allow), next.Version
 	return next.indexed()
 }
 
@@ -125,7 +125,7 @@ func set[T any](field, to *T) {
 	}
 }
 
-func edit(list, add, remove []netip.Prefix) []netip.Prefix {
+func editPrefixes(list, add, remove []netip.Prefix) []netip.Prefix {
 	in := map[netip.Prefix]bool{}
 	for _, p := range list {
 		in[p] = true

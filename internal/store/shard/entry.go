@@ -8,6 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/kv"
 )
 
@@ -23,6 +24,9 @@ type Entry struct {
 	AddVPs    []route.VP `cbor:"6,keyasint,omitempty"`
 	RemoveVPs []route.VP `cbor:"7,keyasint,omitempty"`
 	Tracking  *Tracking  `cbor:"8,keyasint,omitempty"`
+	// Edits are the catalog's, in order. Common is its list, if one of them may need it.
+	Edits  []*edit.Edit `cbor:"31,keyasint,omitempty"`
+	Common []route.Addr `cbor:"32,keyasint,omitempty"`
 	// Records and Pack are imports. Pack is one pack of package routepack.
 	Records []route.Record `cbor:"9,keyasint,omitempty"`
 	Pack    []byte         `cbor:"10,keyasint,omitempty"`
@@ -56,7 +60,7 @@ type Outcome struct {
 	Skipped map[Reason]int
 	// Imported lists the vantage points whose paths or routes changed other than by a result.
 	Imported []*VantagePoint
-	// Unfinished says that Tracking.Remove has yet to be done at some vantage points. The same entry goes on with them.
+	// Unfinished says that a removal of destinations has yet to be done at some vantage points. The same entry goes on with them.
 	Unfinished bool
 	// Refused says why a Pack was not stored at all.
 	Refused error
@@ -145,6 +149,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	}
 	a.saveAll(e.Saves)
 	a.manage(e)
+	a.follow(e.Edits, e.Common)
 	a.importRecords(e.Records)
 	if len(e.Pack) > 0 {
 		a.out.Refused = a.importPack(e.Pack)

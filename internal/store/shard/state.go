@@ -67,6 +67,7 @@ type State struct {
 	oldest map[day]route.Time
 
 	watermark *Watermark
+	edited    uint64
 
 	saved savedState
 	spare Saves

@@ -1,0 +1,147 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/edit"
+)
+
+const awaitEdit link.Method[awaitedEdit, route.Time] = PeerPath + "AwaitEdit"
+
+const (
+	editPoll = 2 * time.Millisecond
+	// Edits that all shards have are kept for a while, up to a size. A backup reads the catalog last, so that its shards can catch up.
+	editsKeptFor, editsKeptSize = time.Hour, 1 << 20
+	// mostUndone bounds the size of the edits that pile up while a shard is down.
+	mostUndone = 4 * editsKeptSize
+)
+
+// commitEdit commits an entry that has an Edit, and waits until the shards that it concerns have done it.
+func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, error) {
+	var size int
+	s.replicas.Catalog(func(c *catalog.State) { size = sizeOf(c.Edits()) })
+	if size > mostUndone && len(e.Edit.Add)+len(e.Edit.Remove) > 0 {
+		return nil, unavailable("too many changes of destinations are waiting for some shard: see `changewatch status`")
+	}
+	out, err := s.Commit(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.awaitEdit(ctx, out.Edit, slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs, e.Edit.VPs)); err != nil {
+		return nil, unavailable("the change is saved, and a shard will take it up once it can: %w", err)
+	}
+	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
+}
+
+func sizeOf(edits []*edit.Edit) (size int) {
+	for _, e := range edits {
+		size += e.Size()
+	}
+	return size
+}
+
+type awaitedEdit struct {
+	Shard  int    `cbor:"1,keyasint"`
+	Number uint64 `cbor:"2,keyasint"`
+}
+
+// awaitEdit waits until an edit is done in the shards of some vantage points, or with none in all.
+func (s *Server) awaitEdit(ctx context.Context, number uint64, vps []route.VP) error {
+	shards := slices.Collect(maps.Keys(s.byShard(vps)))
+	var group errgroup.Group
+	for index, sh := range s.replicas.shards {
+		if len(vps) > 0 && !slices.Contains(shards, index) {
+			continue
+		}
+		group.Go(func() error {
+			at, err := callLeader(ctx, s, &sh.member, awaitEdit, s.awaitEditHere, &awaitedEdit{index, number})
+			if err == nil {
+				s.replicas.witness(*at)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (s *Server) awaitEditHere(ctx context.Context, req *awaitedEdit) (*route.Time, error) {
+	if req.Shard < 0 || req.Shard >= len(s.leaders) {
+		return nil, refused("this server has no shard %d", req.Shard)
+	}
+	if _, err := s.replicas.FreshCatalog(ctx); err != nil {
+		return nil, err
+	}
+	err := s.leaders[req.Shard].awaitEdit(ctx, req.Number)
+	return new(s.replicas.Now()), err
+}
+
+// awaitEdit hurries rounds along until the shard has done an edit, which the local catalog must have.
+func (l *leader) awaitEdit(ctx context.Context, number uint64) error {
+	for t := l.shard.term.Load(); t.live(); {
+		var done bool
+		if l.shard.read(func() { done = l.shard.state.Edited() >= number }); done {
+			return nil
+		}
+		l.hurry.raise()
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(editPoll):
+		}
+	}
+	return l.shard.notLeader()
+}
+
+// clearance returns a lead.Config.Cleared that keeps each edit behind the writes that were in line when it was first seen.
+// Otherwise an import that was given up could land after the removal that followed it.
+func (l *line) clearance() func(latest uint64) uint64 {
+	var cleared, waiting uint64
+	var ahead context.Context
+	return func(latest uint64) uint64 {
+		if waiting == cleared {
+			l.mu.Lock()
+			waiting, ahead = latest, l.last
+			l.mu.Unlock()
+		}
+		if ahead == nil || ahead.Err() != nil {
+			cleared = waiting
+		}
+		return cleared
+	}
+}
+
+// forgetEdits frees the edits that are no longer worth keeping, if every shard has done them.
+func (s *Server) forgetEdits(ctx context.Context) {
+	var edits []*edit.Edit
+	s.replicas.Catalog(func(c *catalog.State) { edits = c.Edits() })
+	upTo := lastSpare(edits, s.replicas.Now())
+	if upTo == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	if s.awaitEdit(ctx, upTo, nil) == nil {
+		_, _ = s.Commit(ctx, &catalog.Entry{ForgetEdits: upTo})
+	}
+}
+
+// lastSpare returns the number of the last edit that need not be kept for backups, or zero. A number tells the edit's time.
+func lastSpare(edits []*edit.Edit, now route.Time) uint64 {
+	size := 0
+	for _, e := range slices.Backward(edits) {
+		if size += e.Size(); size > editsKeptSize || now.Sub(route.Time(e.Number)) > editsKeptFor {
+			return e.Number
+		}
+	}
+	return 0
+}

@@ -1,0 +1,58 @@
+package lead
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/edit"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// editedAtOnce bounds the size of one entry's edits. A larger edit has an entry to itself.
+const editedAtOnce = 20_000
+
+// follow adds to e the catalog's edits that the shard lacks, and the common list for vantage points that e's grants bring.
+// Both come from one reading of the catalog, and rounds go one at a time: so no edit can fall between a vantage point's list
+// and its arrival. The tray must be locked.
+func (l *Leader) follow(e *shard.Entry) {
+	news := &l.tray.news
+	var newcomers []route.VP
+	for _, g := range e.Grants {
+		if l.state.VP(g.VP) == nil && !news.rules.VPs[g.VP].Removed {
+			newcomers = append(newcomers, g.VP)
+		}
+	}
+	if len(newcomers) > 0 && len(news.common) > 0 {
+		e.Tracking = &shard.Tracking{VPs: newcomers, Add: news.common}
+	}
+	lacking := catalog.EditsAfter(news.edits, l.state.Edited())
+	if len(lacking) == 0 {
+		return
+	}
+	room, cleared := editedAtOnce, lacking[len(lacking)-1].Number
+	if l.cfg.Cleared != nil {
+		cleared = l.cfg.Cleared(cleared)
+	}
+	for _, next := range lacking {
+		if room -= next.Size(); next.Number > cleared || room < 0 && len(e.Edits) > 0 {
+			break
+		}
+		part := l.partOf(next)
+		if e.Edits = append(e.Edits, part); l.state.MayWelcome(part) {
+			e.Common = news.common
+		}
+	}
+}
+
+// partOf returns what concerns this shard of an edit.
+func (l *Leader) partOf(e *edit.Edit) *edit.Edit {
+	ours := func(names []route.VP) []route.VP {
+		return slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool { return shard.Of(name, l.cfg.Plan.Shards) != l.cfg.Plan.Shard })
+	}
+	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed)}
+	if len(e.VPs) == 0 || len(part.VPs) > 0 {
+		part.Add, part.Remove = e.Add, e.Remove
+	}
+	return part
+}

@@ -1,0 +1,157 @@
+package lead
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/edit"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// follower is one of two shards, which takes up the catalog's edits only when the test says.
+type follower struct {
+	*shard.State
+	t       *testing.T
+	rows    *shard.MemRows
+	catalog *catalog.State
+	index   int
+	term    probe.Term
+}
+
+func (f *follower) check(err error) {
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// round restarts the shard, and has a new leader commit one entry.
+func (f *follower) round(calls ...*probe.SyncRequest) {
+	f.check(f.Checkpoint()(f.rows))
+	f.check(f.Load(f.rows))
+	f.term++
+	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term}, f.State, Now{Time: start})
+	l.Brief(f.catalog)
+	if e := l.Open(Now{start, lease.Mono(1 << 40)}, calls).Entry; e != nil {
+		data, err := codec.Marshal(e)
+		f.check(err)
+		_, err = f.Apply(data, f.rows)
+		f.check(err)
+	}
+}
+
+func (f *follower) catchUp() {
+	for len(catalog.EditsAfter(f.catalog.Edits(), f.Edited())) > 0 {
+		f.round()
+	}
+}
+
+// tracked is what should come of edits that are done at once, and in order.
+type tracked struct {
+	common  map[route.Addr]bool
+	at      map[route.VP]map[route.Addr]bool
+	removed map[route.VP]bool
+}
+
+func (m tracked) do(e edit.Edit) {
+	for _, vp := range e.AddVPs {
+		if m.at[vp] == nil || m.removed[vp] && len(m.at[vp]) == 0 {
+			m.at[vp] = maps.Clone(m.common)
+		}
+		m.removed[vp] = false
+	}
+	for _, vp := range e.RemoveVPs {
+		m.at[vp], m.removed[vp] = map[route.Addr]bool{}, true
+	}
+	change := func(list map[route.Addr]bool, adds bool) {
+		for _, dest := range e.Add {
+			if adds {
+				list[dest] = true
+			}
+		}
+		for _, dest := range e.Remove {
+			delete(list, dest)
+		}
+	}
+	for _, vp := range e.VPs {
+		if m.at[vp] == nil && slices.ContainsFunc(e.Add, func(dest route.Addr) bool { return !slices.Contains(e.Remove, dest) }) {
+			m.at[vp] = map[route.Addr]bool{}
+		}
+		change(m.at[vp], m.at[vp] != nil)
+	}
+	if len(e.VPs) == 0 {
+		change(m.common, true)
+		for vp, list := range m.at {
+			change(list, !m.removed[vp])
+		}
+	}
+}
+
+func TestEveryVantagePointEndsWithTheEditsInTheCatalogsOrder(t *testing.T) {
+	names := []route.VP{"a", "b", "c", "d"}
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		vps := func() []route.VP { return []route.VP{names[r.IntN(4)], names[r.IntN(4)]} }
+		dests := func() (list []route.Addr) {
+			for range r.IntN(4) {
+				list = append(list, host(9, byte(1+r.IntN(5))))
+			}
+			return list
+		}
+		cat, want := catalog.New(), tracked{map[route.Addr]bool{}, map[route.VP]map[route.Addr]bool{}, map[route.VP]bool{}}
+		var shards [2]*follower
+		for i := range shards {
+			shards[i] = &follower{t: t, catalog: cat, index: i}
+			shards[i].State, shards[i].rows = shard.NewInMemory()
+		}
+		commit := func(e edit.Edit, rules *catalog.RuleChange) {
+			cat.Do(&catalog.Entry{Now: start, Edit: &e, Rules: rules})
+			want.do(e)
+		}
+		for step := range 1 + seed%30 {
+			switch some := vps(); r.IntN(7) {
+			case 0, 1:
+				commit(edit.Edit{Add: dests(), Remove: dests()}, nil)
+			case 2:
+				commit(edit.Edit{VPs: some, Add: dests(), Remove: dests()}, nil)
+				// Whether a name or its prober came first is open until the call has been acknowledged.
+				shards[0].catchUp()
+				shards[1].catchUp()
+			case 3:
+				commit(edit.Edit{AddVPs: some}, &catalog.RuleChange{VPs: some, Removed: new(false)})
+			case 4:
+				commit(edit.Edit{RemoveVPs: some}, &catalog.RuleChange{VPs: some, Removed: new(true)})
+			case 5: // a prober starts
+				vp := some[0]
+				shards[shard.Of(vp, 2)].round(new(lease.NewHolder(vp, probe.Process{Nonce: step + 1}, 0).Request(0)))
+				if want.at[vp] == nil {
+					want.at[vp] = maps.Clone(want.common)
+				}
+			default:
+				shards[r.IntN(2)].round()
+			}
+		}
+		for _, f := range shards {
+			f.catchUp()
+			for _, name := range names {
+				got := map[route.Addr]bool{}
+				if vp := f.VP(name); vp != nil {
+					for d := range routeset.Dests(vp.Routes.Tracked()) {
+						got[f.Table().Addr(d)] = true
+					}
+				}
+				if ours := shard.Of(name, 2) == f.index; ours && !maps.Equal(got, want.at[name]) || !ours && f.VP(name) != nil {
+					t.Fatalf("seed %d: in shard %d, %s tracks %v, want %v", seed, f.index, name, got, want.at[name])
+				}
+			}
+		}
+	}
+}

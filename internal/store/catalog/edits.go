@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/edit"
+)
+
+// oldCommonKey names the setting in which format 1 kept the common list.
+const oldCommonKey = "destinations"
+
+// edits is the common list, and the changes that some shard may still lack. Readers may hold the slices, so no element is overwritten.
+type edits struct {
+	Common []route.Addr `cbor:"1,keyasint,omitempty"`
+	Kept   []*edit.Edit `cbor:"2,keyasint,omitempty"`
+	Last   uint64       `cbor:"3,keyasint,omitempty"`
+}
+
+// Common returns the destinations that a new vantage point starts with, sorted. The slice may be kept.
+func (s *State) Common() []route.Addr { return s.edits.Common }
+
+// LastEdit returns the number of the latest edit that is not forgotten, or zero.
+func (s *State) LastEdit() uint64 {
+	if len(s.edits.Kept) == 0 {
+		return 0
+	}
+	return s.edits.Last
+}
+
+// Edits returns those that are not forgotten, in order. The slice may be kept.
+func (s *State) Edits() []*edit.Edit { return slices.Clip(s.edits.Kept) }
+
+// EditsAfter returns the end of a list that is in order.
+func EditsAfter(list []*edit.Edit, number uint64) []*edit.Edit {
+	return list[sort.Search(len(list), func(i int) bool { return list[i].Number > number }):]
+}
+
+// takeEdit returns the edit's number. That is no less than the time, so that numbers rise even past a shard that was salvaged
+// from a later moment than the catalog.
+func (s *State) takeEdit(e edit.Edit) uint64 {
+	s.edits.Last = max(s.edits.Last+1, uint64(s.now))
+	e.Number, e.Add, e.Removed = s.edits.Last, without(e.Add, e.Remove), nil
+	everywhere := len(e.VPs) == 0 && len(e.Add)+len(e.Remove) > 0
+	for _, name := range slices.Sorted(maps.Keys(s.rules.VPs)) {
+		if s.rules.VPs[name].Removed && (everywhere || slices.Contains(e.AddVPs, name)) {
+			e.Removed = append(e.Removed, name)
+		}
+	}
+	if everywhere {
+		s.edits.Common = merge(without(s.edits.Common, e.Remove), e.Add)
+		delete(s.settings, oldCommonKey)
+	}
+	s.edits.Kept = append(s.edits.Kept, &e)
+	return e.Number
+}
+
+func (s *State) forgetEdits(upTo uint64) {
+	if upTo != 0 {
+		s.edits.Kept = slices.Clone(EditsAfter(s.edits.Kept, upTo))
+	}
+}
+
+// adoptOldCommon takes the common list from format 1's setting, which lasts until the first edit of the list.
+func (s *State) adoptOldCommon() error {
+	data := s.settings[oldCommonKey]
+	if data == nil {
+		return nil
+	}
+	s.edits.Common = nil
+	return codec.Unmarshal(data, &s.edits.Common)
+}
+
+// without leaves its arguments as they are.
+func without(list, remove []route.Addr) []route.Addr {
+	if len(remove) == 0 {
+		return list
+	}
+	gone := make(map[route.Addr]bool, len(remove))
+	for _, dest := range remove {
+		gone[dest] = true
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(dest route.Addr) bool { return gone[dest] })
+}
+
+// merge returns a sorted list with more addresses, and leaves its arguments as they are.
+func merge(sorted, add []route.Addr) []route.Addr {
+	all := make([]route.Addr, 0, len(sorted)+len(add))
+	for _, dest := range slices.Compact(slices.SortedFunc(slices.Values(add), route.Addr.Compare)) {
+		i, found := slices.BinarySearchFunc(sorted, dest, route.Addr.Compare)
+		if all, sorted = append(all, sorted[:i]...), sorted[i:]; !found {
+			all = append(all, dest)
+		}
+	}
+	return append(all, sorted...)
+}
