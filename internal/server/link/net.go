@@ -37,7 +37,7 @@ const ClockHeader = "Changewatch-Clock"
 // New returns a Net that uses TLS unless config is nil, and the system's network unless dial is set.
 func New(config *tls.Config, dial DialFunc) *Net {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: 3 * time.Second}).DialContext
+		dial = dialSystem
 	}
 	t := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true}
 	if config == nil {
@@ -52,6 +52,16 @@ func New(config *tls.Config, dial DialFunc) *Net {
 	t.ForceAttemptHTTP2, t.MaxConnsPerHost = true, 32
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 3 * time.Second} // ends one that a partition left hanging
 	return &Net{scheme: "https://", Client: &http.Client{Transport: transports{t, syncs}}}
+}
+
+// dialSystem makes a connection that drops what it has not sent when it is closed. Otherwise the kernel would deliver
+// a write that was given up once a cut link heals, and only then the news that its caller has gone.
+func dialSystem(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, network, address)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // it fails only if the connection has
+	}
+	return conn, err
 }
 
 // transports keeps Sync in HTTP/1, which costs both ends far less. A prober makes one at a time, and seldom gives it up.
