@@ -69,7 +69,7 @@ func (r *Recording) Report() Report {
 		own, changes := p.replay()
 		spells, report.Changes = append(spells, own...), report.Changes+changes
 	}
-	for _, g := range withoutUndoings(gather(findLosses(spells))) {
+	for _, g := range gather(withoutReturns(findLosses(spells))) {
 		report.Events = append(report.Events, g.event())
 	}
 	return report

@@ -19,8 +19,7 @@ type group struct {
 	losses []*loss
 	at     route.Time
 	// moved holds, for each path, the spell of the largest loss that it took part in.
-	moved  map[*path]*spell
-	undone route.Time
+	moved map[*path]*spell
 }
 
 // gather joins each loss, largest first, to the event that already explains most of its moves.
@@ -52,41 +51,54 @@ func gather(losses []*loss) (groups []*group) {
 	return groups
 }
 
-// withoutUndoings dates the end of each event, and drops the groups that are only an earlier event's paths coming back.
-func withoutUndoings(groups []*group) (events []*group) {
-	comebacks := map[move]bool{}
-	for _, g := range groups {
+// withoutReturns drops the losses that are only an earlier one's paths leaving their detour for the old hop.
+// It goes hop by hop, since the trace that shows a return may show another event too.
+func withoutReturns(losses []*loss) (kept []*loss) {
+	slices.SortStableFunc(losses, func(a, b *loss) int { return cmp.Compare(a.at, b.at) })
+	away := map[*path][]*spell{}
+	for _, l := range losses {
 		back := 0
-		for p, s := range g.moved {
-			if comebacks[move{p, s.lost}] {
+		for _, s := range l.lost {
+			away[s.path] = slices.DeleteFunc(away[s.path], func(old *spell) bool { return old.back < l.at })
+			if slices.ContainsFunc(away[s.path], s.gaveWayTo) {
 				back++
 			}
 		}
-		if 2*back > len(g.moved) {
+		if 2*back > len(l.lost) {
 			continue
 		}
-		events = append(events, g)
-		var returns []move
-		for p, s := range g.moved {
-			if s.back != 0 {
-				returns = append(returns, move{p, s.back})
-			}
-		}
-		if needed := (9*len(g.moved) + 9) / 10; len(returns) >= needed {
-			slices.SortFunc(returns, func(a, b move) int { return cmp.Compare(a.at, b.at) })
-			g.undone = returns[needed-1].at
-			for _, m := range returns {
-				comebacks[m] = true
-			}
+		kept = append(kept, l)
+		for _, s := range l.lost {
+			away[s.path] = append(away[s.path], s)
 		}
 	}
-	return events
+	return kept
+}
+
+// gaveWayTo reports whether s began while its path was away from an old hop, and ended with its return, at which that hop may be silent.
+func (s *spell) gaveWayTo(old *spell) bool {
+	return s.first >= old.lost && (old.back == s.lost || old.back > s.lost && len(s.joined) == 0)
+}
+
+// undone returns when nine in ten of the paths had come back, or zero.
+func (g *group) undone() route.Time {
+	var returns []route.Time
+	for _, s := range g.moved {
+		if s.back != 0 {
+			returns = append(returns, s.back)
+		}
+	}
+	slices.Sort(returns)
+	if needed := (9*len(g.moved) + 9) / 10; len(returns) >= needed {
+		return returns[needed-1]
+	}
+	return 0
 }
 
 func (g *group) event() Event {
 	e := Event{FirstSeen: g.at.Std(), Changed: len(g.moved)}
-	if g.undone != 0 {
-		e.UndoneAt = new(g.undone.Std())
+	if undone := g.undone(); undone != 0 {
+		e.UndoneAt = new(undone.Std())
 	}
 	vps, left, joined := map[route.VP]bool{}, crossings{}, crossings{}
 	for _, l := range g.losses {

@@ -1,0 +1,15 @@
+# `analyze` hid an event behind a return, and took a return for an event
+
+**Found by.** An independent model replaying incidents from the field.
+
+**How it showed.** A hop lost for good in the round of an undo was in no event. With 3 of 20 probes gone, the return of the rest was a second event.
+
+**Cause.** Returns were judged by path and moment after losses had been grouped, and only once 90% were back.
+
+**Fix.** Each loss of a hop is judged before grouping. It is a return if the hop was joined while the path was away, and left as the old one came back.
+
+**Test.** `TestAReturnIsNoEventAndHidesNone`.
+
+**Cost.** Nothing.
+
+**Attempts that failed.** None is on record.
