@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/input"
@@ -22,6 +23,7 @@ import (
 
 const (
 	recordsAtOnce = 2000
+	bytesAtOnce   = 2 << 20
 	// callsAtOnce is safe because the order of imports makes no difference.
 	callsAtOnce = 6
 )
@@ -36,6 +38,7 @@ type Upload struct {
 	to     Importer
 	reader traces.Reader
 	batch  []*api.Record
+	size   int
 	calls  *errgroup.Group
 
 	mu    sync.Mutex
@@ -112,11 +115,13 @@ func (u *Upload) packs(ctx context.Context, name string, content io.Reader) erro
 
 func (u *Upload) add(ctx context.Context, r route.Record) {
 	// The cluster refuses a whole call for one bad record.
-	if _, err := wire.ParseVP(string(r.VP)); err != nil || r.Dest.IP().IsUnspecified() || r.Trace.At <= 0 {
+	record := wire.Record(r)
+	if _, err := wire.ParseRecord(record); err != nil || r.Dest.IP().IsUnspecified() {
 		u.count(&api.ImportResponse{Skipped: map[string]uint32{string(traces.Malformed): 1}})
 		return
 	}
-	if u.batch = append(u.batch, wire.Record(r)); len(u.batch) == recordsAtOnce {
+	u.batch, u.size = append(u.batch, record), u.size+proto.Size(record)
+	if len(u.batch) == recordsAtOnce || u.size >= bytesAtOnce {
 		u.flush(ctx)
 	}
 }
@@ -124,7 +129,7 @@ func (u *Upload) add(ctx context.Context, r route.Record) {
 func (u *Upload) flush(ctx context.Context) {
 	if len(u.batch) > 0 {
 		u.send(ctx, &api.ImportRequest{Records: u.batch})
-		u.batch = nil
+		u.batch, u.size = nil, 0
 	}
 }
 

@@ -11,13 +11,16 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
+// ErrLayout is in the error for a line of another layout, which concerns the whole file.
+var ErrLayout = fmt.Errorf("this version of Changewatch reads layout %d", version)
+
 // Decode returns the measured traces in one exported JSON line: a route, or the dated old and new routes of an event's path.
 // A prediction is no measurement, and is left out.
 func Decode(text []byte) ([]route.Record, error) {
 	var l line
 	err := json.Unmarshal(text, &l)
 	if l.Version != version && (err == nil || l.Version != 0) {
-		return nil, fmt.Errorf("this export has layout %d, and this version of Changewatch reads layout %d", l.Version, version)
+		return nil, fmt.Errorf("this export has layout %d, and %w", l.Version, ErrLayout)
 	}
 	if err != nil {
 		return nil, err

@@ -12,7 +12,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -48,7 +47,7 @@ func Decompress(r io.Reader) (*bufio.Reader, error) {
 		// With a concurrency of one the decoder starts no goroutine, and so needs no closing.
 		r, err = zstd.NewReader(in, zstd.WithDecoderConcurrency(1))
 	case starts("\xfd7zXZ\x00"):
-		r, err = xz.NewReader(in)
+		r, err = newXZ(in)
 	case starts("PK\x03\x04"):
 		return nil, errors.New("this is a zip archive or a workbook: unpack it, or save it as CSV")
 	default:

@@ -17,13 +17,16 @@ type measurement struct {
 	dest    route.Addr
 	at      route.Time
 	replies []reply
-	// probed is the highest TTL that the file lists, answered or not.
-	probed int
+	// first and probed are the lowest and highest TTLs that the file lists, answered or not.
+	first, probed int
 	// portless says that the probes were not UDP, so that "port unreachable" is a refusal like any other.
 	portless bool
 	// parallel says that the tool asks several TTLs at once, and so may list the destination more than once.
 	parallel bool
 }
+
+// list notes a row of the file. They come in order of TTL.
+func (m *measurement) list(ttl int) { m.first, m.probed = cmp.Or(m.first, ttl), max(m.probed, ttl) }
 
 // reply is one answer to one probe, in any format.
 type reply struct {
@@ -41,6 +44,9 @@ func (m measurement) assemble() route.Trace {
 	replies := slices.DeleteFunc(m.replies, func(r reply) bool { return r.ttl < 1 || !r.from.Answers() })
 	slices.SortStableFunc(replies, func(a, b reply) int { return cmp.Compare(a.ttl, b.ttl) })
 	replies = m.untilEnd(replies)
+	if m.first > 1 && len(replies) > 0 && replies[0].ttl == m.first && replies[0].says == arrived {
+		replies = nil // the destination may be at any distance up to this
+	}
 	kept := slices.IndexFunc(replies, func(r reply) bool { return r.ttl > route.MaxHops })
 	trace := route.Trace{At: m.at}
 	if kept >= 0 {

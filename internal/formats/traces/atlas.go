@@ -59,7 +59,7 @@ func (a *atlasResult) record(wellTyped bool) (route.Record, error) {
 	}
 	m := measurement{dest: dest, at: at, replies: make([]reply, 0, 3*len(a.Hops)), portless: portless(a.Protocol)}
 	for _, hop := range a.Hops {
-		m.probed = max(m.probed, int(hop.TTL))
+		m.list(int(hop.TTL))
 		for _, r := range hop.Replies {
 			// A late reply is listed under the TTL at which it came, not the one that it answers.
 			if r.From == "" || r.Late != nil || r.Duplicate || hop.TTL == atlasLastResort {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"changewatch.dev/changewatch/internal/formats/input"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -30,10 +32,15 @@ type batch struct {
 
 func newBatch() *batch { return &batch{done: make(chan struct{}), skipped: map[Reason]int{}} }
 
-// produce cuts src into batches and starts to decode each. The capacity of out bounds the memory in use.
-func produce(ctx context.Context, src Source, out chan<- *batch) {
+func (b *batch) weight() int64 { return int64(min(b.size, maxObject)) }
+
+// produce cuts src into batches and starts to decode each. It takes room for each, since a record may decode to many times its size.
+func produce(ctx context.Context, src Source, room *semaphore.Weighted, out chan<- *batch) {
 	b, saved := newBatch(), src.Saved
 	send := func() error {
+		if err := room.Acquire(ctx, b.weight()); err != nil {
+			return err
+		}
 		select {
 		case out <- b:
 			go b.decode(saved)

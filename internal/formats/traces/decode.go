@@ -39,7 +39,11 @@ func decodeJSON(text []byte, saved route.Time) ([]route.Record, error) {
 	has := func(key string) bool { return keys[key] != nil }
 	switch {
 	case has(export.VersionKey):
-		return export.Decode(text)
+		records, err := export.Decode(text)
+		if err != nil && !errors.Is(err, export.ErrLayout) {
+			err = skip(Malformed)
+		}
+		return records, err
 	case has("prb_id") && err != nil:
 		return nil, skip(Malformed)
 	case has("msm_id"):

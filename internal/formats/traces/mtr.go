@@ -72,5 +72,9 @@ func decodeMTR(text []byte, saved route.Time) (route.Record, error) {
 	if saved == 0 {
 		return route.Record{}, skip(NoTime)
 	}
-	return route.Record{VP: route.VP(ends.Source), Dest: dest, Trace: measurement{dest: dest, at: saved, replies: replies, parallel: true}.assemble()}, nil
+	run := measurement{dest: dest, at: saved, replies: replies, parallel: true}
+	if len(replies) > 0 {
+		run.first = replies[0].ttl
+	}
+	return route.Record{VP: route.VP(ends.Source), Dest: dest, Trace: run.assemble()}, nil
 }

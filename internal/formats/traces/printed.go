@@ -89,7 +89,8 @@ func decodePrinted(text []byte, saved route.Time) ([]route.Record, error) {
 		switch row, isRow := parseRow(line, rec.Dest); {
 		case isRow && (row.ttl > 0 || open):
 			// A row without a TTL lists another router that answered the one above.
-			m.probed, open = max(m.probed, row.ttl), true
+			m.list(row.ttl)
+			open = true
 			for _, r := range row.replies {
 				r.ttl = m.probed
 				m.replies = append(m.replies, r)

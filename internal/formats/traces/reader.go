@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"changewatch.dev/changewatch/internal/formats/input"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -84,7 +86,8 @@ func (r *Reader) Read(ctx context.Context, src Source, yield func(route.Record) 
 	defer cancel()
 	batches := make(chan *batch, 2*min(runtime.GOMAXPROCS(0), maxCores))
 	src.Content = r.Counted(src.Content)
-	go produce(ctx, src, batches)
+	room := semaphore.NewWeighted(maxObject)
+	go produce(ctx, src, room, batches)
 
 	objects, unrecognised := 0, 0
 	for last := false; !last; {
@@ -98,7 +101,7 @@ func (r *Reader) Read(ctx context.Context, src Source, yield func(route.Record) 
 		if err := r.deliver(b, yield); err != nil {
 			return err
 		}
-		if b.err != nil {
+		if room.Release(b.weight()); b.err != nil {
 			return fmt.Errorf("%s: %w", src.Name, b.err)
 		}
 		objects, unrecognised, last = objects+len(b.objects), unrecognised+b.skipped[Unrecognised], b.last

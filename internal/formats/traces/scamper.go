@@ -12,6 +12,7 @@ type scamperTrace struct {
 	Dest   string      `json:"dst"`
 	Stop   string      `json:"stop_reason"`
 	Method string      `json:"method"`
+	First  number      `json:"firsthop"`
 	Start  scamperTime `json:"start"`
 	Hops   []struct {
 		From       string      `json:"addr"`
@@ -83,7 +84,7 @@ func (t *scamperTrace) record() (rec route.Record, err error) {
 			}
 		}
 	}
-	rec.Trace = measurement{dest: rec.Dest, at: at, replies: replies, portless: portless(t.Method), parallel: true}.assemble()
+	rec.Trace = measurement{dest: rec.Dest, at: at, replies: replies, first: int(t.First), portless: portless(t.Method), parallel: true}.assemble()
 	// COMPLETED is not believed: converted files say it of traces that never reached their destination.
 	if r := &rec.Trace.Route; r.Stop == route.Gap {
 		r.Stop = scamperStops[t.Stop]
