@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,7 +23,15 @@ const (
 	// writeTimeout bounds a write, with all its attempts since a server was last too busy for it.
 	writeTimeout = time.Minute
 	retryPause   = 100 * time.Millisecond
+	// A write's server is checked after suspectAfter. frozenAfter outlasts the 4 s for which one without a quorum waits.
+	suspectAfter = 2 * time.Second
+	frozenAfter  = 7 * time.Second
 )
+
+var errFrozen = connect.NewError(connect.CodeUnavailable, errors.New("the server stopped answering"))
+
+// foundKey holds a flag for whether a stream was sent to a server that had just shown a quorum.
+type foundKey struct{}
 
 // pool is the HTTP client under the generated one. It decides which server gets a request.
 type pool struct {
@@ -63,7 +73,11 @@ func (p *pool) Do(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if strings.HasPrefix(req.Header.Get("Content-Type"), "application/connect+") {
-		return p.send(req.Context(), req, body, p.pick(req).server)
+		picked := p.pick(req)
+		if found, ok := req.Context().Value(foundKey{}).(*atomic.Bool); ok {
+			found.Store(picked.settles())
+		}
+		return p.send(req.Context(), req, body, picked.server)
 	}
 	for busy := (backoff{}); ; {
 		a := p.call(req.WithContext(busy.steer(req.Context())), body)
@@ -165,12 +179,36 @@ func (p *pool) write(req *http.Request, body []byte) attempt {
 			return a
 		}
 		if a.settles() {
-			a = p.fetch(ctx, req, body, a.server)
+			a = p.fetchWhileAlive(ctx, req, body, a.server)
 		}
 		if a.settles() || a.busy() || ctx.Err() != nil || time.Since(start) > 2*MaxAge {
 			return a
 		}
 	}
+}
+
+// fetchWhileAlive gives up on a server that has frozen. One that is only slow still answers a check, if only to refuse it.
+func (p *pool) fetchWhileAlive(ctx context.Context, req *http.Request, body []byte, server int) attempt {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(suspectAfter):
+				check, stop := context.WithTimeout(ctx, frozenAfter)
+				if a := p.fetch(check, quorumCheck(check, req.Header), nil, server); a.err != nil && check.Err() != nil {
+					cancel(errFrozen)
+				}
+				stop()
+			}
+		}
+	}()
+	a := p.fetch(ctx, req, body, server)
+	if a.err != nil && errors.Is(context.Cause(ctx), errFrozen) {
+		a.err = errFrozen
+	}
+	return a
 }
 
 func (p *pool) fetch(ctx context.Context, req *http.Request, body []byte, server int) attempt {

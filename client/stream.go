@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -87,6 +88,8 @@ type opener[Req, Res any] func(context.Context, *Req) (*connect.ServerStreamForC
 func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Res], req *Req, m manner, advance func(*Res) bool) iter.Seq2[*Res, error] {
 	return func(yield func(*Res, error) bool) {
 		heard, started, busy := time.Now(), false, backoff{}
+		var found atomic.Bool
+		ctx := context.WithValue(ctx, foundKey{}, &found)
 		for {
 			err := receive[Req, Res, P](busy.steer(ctx), open, req, m.silence, func(msg *Res) bool {
 				more := advance(msg)
@@ -101,7 +104,8 @@ func resume[Req, Res any, P dated[Res]](ctx context.Context, open opener[Req, Re
 				heard = time.Now()
 				continue
 			}
-			if !started || ctx.Err() != nil || !passing(err) || time.Since(heard) > giveUpAfter {
+			// A caller that has had nothing yet is told at once that no server is ready.
+			if !started && !found.Load() || ctx.Err() != nil || !passing(err) || time.Since(heard) > giveUpAfter {
 				yield(nil, err)
 				return
 			}
