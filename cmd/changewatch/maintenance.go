@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"os"
@@ -73,6 +74,7 @@ func (c *unreturnedCmd) Run(ctx context.Context) error {
 
 func (r *remote) listUnreturned(ctx context.Context, req *api.ListUnreturnedRequest) error {
 	req.PageSize = 10_000
+	out := bufio.NewWriter(os.Stdout)
 	for listed := 0; ; {
 		page, err := r.api.ListUnreturned(ctx, req)
 		if err != nil {
@@ -80,10 +82,13 @@ func (r *remote) listUnreturned(ctx context.Context, req *api.ListUnreturnedRequ
 		}
 		for _, p := range page.GetPaths() {
 			if listed++; !r.JSON {
-				show.Path(os.Stdout, p)
-			} else if err := show.Line(os.Stdout, page.GetAsOf(), p); err != nil {
+				show.Path(out, p)
+			} else if err := show.Line(out, page.GetAsOf(), p); err != nil {
 				return err
 			}
+		}
+		if err := out.Flush(); err != nil {
+			return err
 		}
 		if req.PageToken = page.GetNextPageToken(); req.GetPageToken() == "" {
 			fmt.Fprintf(os.Stderr, "Paths not back: %s. As of %s.\n", show.Number(listed), show.When(page.GetAsOf()))

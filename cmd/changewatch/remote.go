@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/proto"
@@ -15,6 +17,9 @@ import (
 	"changewatch.dev/changewatch/client"
 	"changewatch.dev/changewatch/internal/cli/show"
 )
+
+// tidyWithin is how long an interrupted client has to end by itself.
+const tidyWithin = 3 * time.Second
 
 // remote holds the flags of every command that is a client of the public API.
 type remote struct {
@@ -26,7 +31,12 @@ type remote struct {
 }
 
 // AfterApply is called by kong once the flags are read.
-func (r *remote) AfterApply(line *kong.Context) error {
+func (r *remote) AfterApply(ctx context.Context, line *kong.Context) error {
+	// A read or write of a pipe does not end with the context.
+	context.AfterFunc(ctx, func() {
+		time.Sleep(tidyWithin)
+		line.Fatalf("interrupted")
+	})
 	if err := noEmptyValue(line); err != nil {
 		return err
 	}
@@ -65,8 +75,9 @@ func report[Res proto.Message](r *remote, res Res, text func(io.Writer, Res)) er
 	if r.JSON {
 		return show.JSON(os.Stdout, res)
 	}
-	text(os.Stdout, res)
-	return nil
+	out := bufio.NewWriter(os.Stdout) // which keeps the first error
+	text(out, res)
+	return out.Flush()
 }
 
 // say is the text for a call that only confirms.

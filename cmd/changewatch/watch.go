@@ -55,7 +55,9 @@ func (c *watchCmd) print(w io.Writer, update *api.WatchEventsResponse, shown map
 				return err
 			}
 		} else if gist != last && (e.GetTally().GetReported() > 0 || e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN) {
-			fmt.Fprintf(w, "%s  %s\n", show.When(update.GetAsOf()), show.Standing(e))
+			if _, err := fmt.Fprintf(w, "%s  %s\n", show.When(update.GetAsOf()), show.Standing(e)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
