@@ -55,7 +55,15 @@ type limited struct {
 	ration *ration
 }
 
+type keepKey struct{}
+
+// Keep returns a context whose lines are never left out. It is for the record of what trusted callers did.
+func Keep(ctx context.Context) context.Context { return context.WithValue(ctx, keepKey{}, true) }
+
 func (h limited) Handle(ctx context.Context, r slog.Record) error {
+	if ctx.Value(keepKey{}) != nil {
+		return h.Handler.Handle(ctx, r)
+	}
 	dropped, ok := h.ration.take(r.Level, r.Message)
 	if !ok {
 		return nil

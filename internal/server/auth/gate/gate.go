@@ -20,6 +20,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/auth"
 	"changewatch.dev/changewatch/internal/server/auth/enrol"
 	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/logs"
 	"changewatch.dev/changewatch/internal/server/wanted"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -158,7 +159,7 @@ func (g *Gate) Wrap(next http.Handler) http.Handler {
 			ctx = wanted.While(ctx, func(ctx context.Context) error { return g.still(ctx, true) })
 		}
 		if need == needAdmin {
-			g.log.Info("admin call", "call", r.URL.Path, "token", who.token.Name, "from", r.RemoteAddr)
+			g.log.InfoContext(logs.Keep(r.Context()), "admin call", "call", r.URL.Path, "token", who.token.Name, "from", r.RemoteAddr)
 		}
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
