@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,10 +77,28 @@ func (b *bulk) Commit(sync bool) error {
 
 func (d *Disk) stagingDir() string { return d.options.FS.PathJoin(d.dir, "staging") }
 
+// stagedPrefix begins the name of a table that is being written.
+const stagedPrefix = "changewatch-staged-"
+
+// clearStaging deletes the tables that a crash has left. The folder may have been there before, with someone else's files.
+func (d *Disk) clearStaging() error {
+	fs := d.files.FS
+	if err := fs.MkdirAll(d.stagingDir(), 0o750); err != nil {
+		return err
+	}
+	names, err := fs.List(d.stagingDir())
+	for _, name := range names {
+		if strings.HasPrefix(name, stagedPrefix) {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(d.stagingDir(), name)))
+		}
+	}
+	return err
+}
+
 func (b *bulk) ingest() (err error) {
 	defer catch(&err)
 	d, fs := b.disk, b.disk.options.FS
-	path := fs.PathJoin(d.stagingDir(), fmt.Sprintf("%d.sst", d.tables.Add(1)))
+	path := fs.PathJoin(d.stagingDir(), fmt.Sprintf("%s%d.sst", stagedPrefix, d.tables.Add(1)))
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -116,10 +116,7 @@ func (d *Disk) openToWrite() (err error) {
 	if err != nil {
 		return errors.Join(err, d.release())
 	}
-	if err := fs.RemoveAll(d.stagingDir()); err != nil {
-		return err
-	}
-	return fs.MkdirAll(d.stagingDir(), 0o750)
+	return d.clearStaging()
 }
 
 // makeDir makes a directory that outlasts a power loss. Pebble does so only for one that it has made itself.
