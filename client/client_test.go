@@ -103,6 +103,11 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 		mux, began := http.NewServeMux(), time.Now()
 		mux.Handle(api.NewChangewatchHandler(f))
 		mux.HandleFunc(link.QuorumPath, func(http.ResponseWriter, *http.Request) {})
+		mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+			if f.unready {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			f.requests.Add(1)
 			// Two timers that are already due crash the race detector if they run at once in a bubble.

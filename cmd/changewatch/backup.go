@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/input"
 	"changewatch.dev/changewatch/internal/server"
 )
@@ -22,19 +21,7 @@ type backupCmd struct {
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
-	return writeFile(c.File, func(w io.Writer) error {
-		stream, err := c.api.Backup(ctx, &api.BackupRequest{})
-		if err != nil {
-			return err
-		}
-		defer stream.Close()
-		for stream.Receive() {
-			if _, err := w.Write(stream.Msg().GetData()); err != nil {
-				return err
-			}
-		}
-		return stream.Err()
-	})
+	return c.api.TakeBackup(ctx, replaceable(c.File), func(write func(io.Writer) error) error { return writeFile(c.File, write) })
 }
 
 type restoreCmd struct {
@@ -54,7 +41,7 @@ func (c *restoreCmd) Run() error {
 	if err := server.Restore(cfg, bufio.NewReader(file)); err != nil {
 		return fmt.Errorf("restoring %s: %w", name, err)
 	}
-	fmt.Println("Restored. Start the server with the same flags; the other peers may start empty.")
+	fmt.Println("Restored. Start the server with the same flags; the other peers must start empty.")
 	if c.ClusterKey != "" && !c.KeepCredentials {
 		fmt.Println("Earlier tokens and enrolments have ended. Make an admin token with `changewatch tokens create NAME --role admin --cluster-key FILE`, and restart the probers with a new join token.")
 	}

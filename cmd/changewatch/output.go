@@ -22,7 +22,7 @@ func writeFile(path string, write func(io.Writer) error) error {
 	if path == "-" {
 		return buffered(os.Stdout)
 	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe or device must not be replaced
+	if !replaceable(path) {
 		f, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
 			return err
@@ -30,4 +30,10 @@ func writeFile(path string, write func(io.Writer) error) error {
 		return errors.Join(buffered(f), f.Close())
 	}
 	return durable.Replace(path, buffered)
+}
+
+// replaceable is false of standard output, a pipe or a device, where what was written cannot be taken back.
+func replaceable(path string) bool {
+	info, err := os.Stat(path)
+	return path != "-" && (err != nil || info.Mode().IsRegular())
 }
