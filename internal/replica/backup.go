@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
@@ -18,10 +17,8 @@ import (
 // A backup is a zstd stream: a backupHeader, each shard, and the catalog last, so that it knows
 // every event that a shard refers to.
 type backupHeader struct {
-	Magic  string `cbor:"1,keyasint"`
-	Format int    `cbor:"2,keyasint"`
-	// Cluster is the id of any cluster restored from this backup, so old servers cannot join it.
-	Cluster uint64 `cbor:"3,keyasint"`
+	Magic   string `cbor:"1,keyasint"`
+	Format  int    `cbor:"2,keyasint"`
 	Shards  int    `cbor:"4,keyasint"`
 	Lineage uint64 `cbor:"5,keyasint,omitempty"`
 }
@@ -59,7 +56,7 @@ func writeBackup(w io.Writer, shards int, lineage uint64, writeGroup func(GroupI
 	if err != nil {
 		return err
 	}
-	header := backupHeader{backupMagic, store.Format, rand.Uint64() | 1, shards, lineage}
+	header := backupHeader{backupMagic, store.Format, shards, lineage}
 	if err := store.WriteFrame(out, store.Encode(header)); err != nil {
 		return err
 	}

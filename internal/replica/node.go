@@ -355,6 +355,14 @@ func (n *Node) Lineage() (lineage uint64, known bool) {
 	return 0, false
 }
 
+// Cluster returns the cluster's id, or zero if it is not known yet, and whether it began from a backup.
+func (n *Node) Cluster() (id uint64, restored bool) {
+	if genesis := n.genesis.Load(); genesis != nil {
+		return genesis.Cluster, genesis.Restored
+	}
+	return 0, false
+}
+
 // ReceivedBytes returns the size of all packets and beacons that have come.
 func (n *Node) ReceivedBytes() uint64 { return n.received.Load() }
 

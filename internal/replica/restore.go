@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +21,7 @@ import (
 )
 
 // Restore fills cfg.Dir, which must not exist or be empty, from a backup. That founds a new cluster of cfg.Peers.
-// The other servers may start empty, or be restored from the same backup with the same Peers.
+// Each restore makes another cluster, so the other servers must start empty.
 // Shards may be zero; the cluster has as many as the backup.
 func Restore(cfg Config, backup io.Reader) error {
 	in, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1))
@@ -50,9 +51,10 @@ func Restore(cfg Config, backup io.Reader) error {
 	if names, _ := cfg.FS.List(cfg.Dir); len(names) > 0 { // any other trouble shows when it is opened
 		return fmt.Errorf("%s is not empty: restore into a new directory", cfg.Dir)
 	}
-	genesis := &roster.Genesis{Cluster: header.Cluster, Roster: founders, Restored: true, Lineage: header.Cluster}
-	if cfg.KeepLineage { // under another id, so that servers that were restored the other way cannot join it
-		genesis.Cluster, genesis.Lineage = header.Cluster^2, header.Lineage
+	id := rand.Uint64() | 1
+	genesis := &roster.Genesis{Cluster: id, Roster: founders, Restored: true, Lineage: id}
+	if cfg.KeepLineage {
+		genesis.Lineage = header.Lineage
 	}
 	if err := withDisk(cfg, disk.Open, func(d *disk.Disk) error { return restoreGroups(d, from, cfg.Name, genesis) }); err != nil {
 		return fmt.Errorf("%w; delete %s before trying again", err, cfg.Dir)
@@ -107,7 +109,8 @@ func restoreGroups(d store.Disk, from io.Reader, name string, genesis *roster.Ge
 }
 
 // Salvage makes a backup from the directory of a stopped server, for when a majority is lost for good.
-// It lacks whatever only the others had, and changes nothing. Of cfg it needs only Dir.
+// It lacks whatever only the others had, and changes nothing. A shard that the server has no whole copy of
+// is left empty, with a warning. Of cfg it needs only Dir.
 func Salvage(cfg Config, w io.Writer) error {
 	cfg = cfg.withDefaults()
 	if found, err := pebble.Peek(cfg.Dir, cfg.FS); err != nil || !found.Exists {
@@ -124,7 +127,12 @@ func Salvage(cfg Config, w io.Writer) error {
 		view := d.View()
 		defer view.Close()
 		return writeBackup(w, len(server.Genesis.Roster.Places)-1, server.Genesis.Lineage, func(id GroupID, out io.Writer) error {
-			return store.Salvage(out, view, id)
+			err := store.Salvage(out, view, id)
+			if id == Catalog || !errors.Is(err, store.ErrNoCopy) && !errors.Is(err, store.ErrRowsAhead) {
+				return err
+			}
+			cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", err)
+			return store.BackupEmpty(out, id)
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +12,15 @@ import (
 	"changewatch.dev/changewatch/internal/replica/roster"
 )
 
-// restoredTerms is added to a group's term when it is restored. Probers refuse terms below
-// those they have seen, and the old cluster may have gone on for a while after the backup.
+// restoredTerms is added to a group's term when it is restored. Orders are numbered by term,
+// and probers may still hold results for those that the old cluster gave after the backup.
 const restoredTerms = 1 << 20
+
+// Reasons why a group cannot be backed up. Nothing of it has then been written.
+var (
+	ErrNoCopy    = errors.New("this server has no copy of it")
+	ErrRowsAhead = errors.New("this server has received a snapshot of it, but not yet the entries that make that whole")
+)
 
 // backupHeader opens one group's part of a backup.
 type backupHeader struct {
@@ -27,6 +34,9 @@ func (r Rows) Backup(w io.Writer, view View, applied Position) error {
 	checkpoint, err := r.ReadCheckpoint(view)
 	if err != nil {
 		return err
+	}
+	if reach, err := r.readReach(view); err != nil || applied.Index < reach {
+		return cmp.Or(err, ErrRowsAhead)
 	}
 	next := Origin.Index + 1
 	if checkpoint != nil {
@@ -61,18 +71,29 @@ func Salvage(w io.Writer, view View, g roster.Group) error {
 	if err != nil {
 		return err
 	}
-	last := rec.Base
-	err = ScanEntries(view, g, last.Index+1, math.MaxUint64, func(e *pb.Entry) bool {
-		last = Position{e.GetTerm(), e.GetIndex()}
-		return true
-	})
+	last, err := lastEntry(view, g, rec.Base)
 	if err != nil {
 		return err
 	}
 	if last == Origin {
-		return errors.New("this server has no copy of it")
+		return ErrNoCopy
 	}
 	return Rows{g, rec.Generation}.Backup(w, view, last)
+}
+
+// lastEntry returns the end of a log that reaches at least to from.
+func lastEntry(view View, g roster.Group, from Position) (last Position, err error) {
+	last = from
+	err = ScanEntries(view, g, from.Index+1, math.MaxUint64, func(e *pb.Entry) bool {
+		last = Position{e.GetTerm(), e.GetIndex()}
+		return true
+	})
+	return last, err
+}
+
+// BackupEmpty writes a group that has no rows and no entries.
+func BackupEmpty(w io.Writer, g roster.Group) error {
+	return errors.Join(WriteFrame(w, Encode(backupHeader{g, Origin.Term})), WriteFrame(w, nil), WriteFrame(w, nil))
 }
 
 // ForMachine reports whether e is for the group's machine, and not for Raft itself.

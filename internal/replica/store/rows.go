@@ -32,6 +32,17 @@ func (r Rows) ReadCheckpoint(from kv.Reader) (*Checkpoint, error) {
 // WriteCheckpoint stores the record. It belongs in one batch with the machine's checkpoint.
 func (r Rows) WriteCheckpoint(w kv.Writer, c Checkpoint) { w.Set(r.key(checkpointPart), Encode(c)) }
 
+// A snapshot's rows are newer than its checkpoint. They agree with the state only once the log has been applied up to their reach.
+func (r Rows) reachKey() []byte { return append(r.key(checkpointPart), 'a') }
+
+func (r Rows) readReach(from kv.Reader) (index uint64, err error) {
+	reach, err := read[uint64](from, r.reachKey())
+	if reach == nil {
+		return 0, err
+	}
+	return *reach, nil
+}
+
 // Delete deletes the generation.
 func (r Rows) Delete(w kv.Writer) { w.DeleteRange(r.key(checkpointPart), r.key(endPart)) }
 

@@ -30,22 +30,41 @@ func SendSnapshot(w io.Writer, view View, g roster.Group) error {
 	if checkpoint == nil {
 		return fmt.Errorf("%v has no checkpoint", g)
 	}
-	if err := WriteFrame(w, Encode(checkpoint)); err != nil {
+	reach, err := rows.readReach(view)
+	if err != nil {
+		return err
+	}
+	last, err := lastEntry(view, g, checkpoint.At)
+	if err != nil {
+		return err
+	}
+	if err := WriteFrame(w, Encode(snapshotHeader{*checkpoint, max(reach, last.Index)})); err != nil {
 		return err
 	}
 	return rows.send(w, view)
 }
 
+type snapshotHeader struct {
+	Checkpoint Checkpoint `cbor:"1,keyasint"`
+	// Reach is no earlier than the last entry that wrote to the rows.
+	Reach uint64 `cbor:"2,keyasint"`
+}
+
 // ReceiveSnapshot stores a snapshot in r, an unused generation. After an error, r should be deleted.
 func (r Rows) ReceiveSnapshot(from io.Reader, disk Disk) (Checkpoint, error) {
-	var checkpoint Checkpoint
-	if err := readRecord(from, &checkpoint); err != nil {
-		return checkpoint, err
+	var header snapshotHeader
+	if err := readRecord(from, &header); err != nil {
+		return Checkpoint{}, err
 	}
-	if checkpoint.Members == nil {
-		return checkpoint, errors.New("the snapshot names no members")
+	if header.Checkpoint.Members == nil {
+		return Checkpoint{}, errors.New("the snapshot names no members")
 	}
-	return checkpoint, r.receive(from, disk, checkpoint)
+	batch := disk.Batch()
+	batch.Set(r.reachKey(), Encode(header.Reach))
+	if err := batch.Commit(false); err != nil {
+		return Checkpoint{}, err
+	}
+	return header.Checkpoint, r.receive(from, disk, header.Checkpoint)
 }
 
 // send writes frames of keys and values, each after its length, and then an empty frame.

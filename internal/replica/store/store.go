@@ -5,6 +5,7 @@
 //	h group                    Raft's term, vote and commit index
 //	l group index              a log entry
 //	r group generation 0       the Checkpoint record of that generation
+//	r group generation 0 a     the last entry that may have written the rows which its snapshot brought
 //	r group generation 1 key   a machine's row
 //
 // A snapshot arrives in a new generation, so that one small write puts it in place.
