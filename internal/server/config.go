@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/server/auth"
@@ -65,6 +67,8 @@ type Config struct {
 	WallClock func() time.Time
 	Log       *slog.Logger
 
+	// fs is nil but in tests.
+	fs vfs.FS
 	// These are made from KeyFile. listenTLS secures the listener, and peerTLS the calls to other servers.
 	key                *auth.Key
 	listenTLS, peerTLS *tls.Config

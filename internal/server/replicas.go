@@ -106,7 +106,7 @@ func (c Config) replicaConfig() replica.Config {
 	}
 	return replica.Config{
 		Dir: c.Dir, Name: c.Advertise, Peers: urls, Shards: c.Shards, Replicas: c.Replicas,
-		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log,
+		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log, FS: c.fs,
 	}
 }
 

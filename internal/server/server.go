@@ -110,7 +110,7 @@ func (s *Server) routes() {
 	s.peers.Calling = s.metrics.CalledPeer
 	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), retryable{}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
+	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), retryable{}, marks{s.replicas}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
 		json, connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(room.New().Wrap(public)))
@@ -176,15 +176,17 @@ func (s *Server) Run(ctx context.Context) error {
 	case <-s.replicas.node.Failed():
 		err = s.replicas.node.Err()
 	}
-	if closing := s.replicas.close(); err == nil {
-		err = closing
-	}
-	// In the other order, the calls in hand would be answered as if their callers had cancelled them.
-	err = errors.Join(err, web.Close())
-	stopWork()
-	workers.Wait()
-	s.peers.CloseIdleConnections()
-	return err
+	return s.stopWithin(func() error {
+		if closing := s.replicas.close(); err == nil {
+			err = closing
+		}
+		// In the other order, the calls in hand would be answered as if their callers had cancelled them.
+		err = errors.Join(err, web.Close())
+		stopWork()
+		workers.Wait()
+		s.peers.CloseIdleConnections()
+		return err
+	})
 }
 
 func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
