@@ -9,6 +9,9 @@ The cause was printed only after that.
 
 **Fix.** Shutdown is given 2 s once the disk has failed, and 30 s otherwise, which covers a disk that hangs without an error. The server then exits with the cause.
 
-**Test.** `TestAFullDiskEndsTheServerThoughItsLocksStayHeld`.
+The new test showed a second way to fail. Pebble's delayed flush starts a new log on a goroutine of its own, and panics if that finds the disk full. A quiet server
+would have died with a stack trace, and any test binary that outlived a full-disk test by a minute did. A write that finds the disk full now stops the server and never returns to Pebble.
+
+**Tests.** `TestAFullDiskEndsTheServerThoughItsLocksStayHeld`, `TestPebbleIsNeverToldThatTheDiskIsFull`.
 
 **Cost.** Nothing.

@@ -61,7 +61,7 @@ func OpenToRead(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Dis
 func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB func(*Disk) error) (*Disk, error) {
 	opened := make(chan error, 1)
 	var open atomic.Bool
-	d := &Disk{dir: dir, files: &receiptFS{FS: fs, dir: dir}}
+	d := &Disk{dir: dir}
 	d.fail = func(err error) {
 		if !open.Load() {
 			select {
@@ -71,6 +71,11 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 		}
 		fail(Explain(dir, err))
 	}
+	// Pebble must not see that error. Some of its own goroutines would panic over it, before the cause was told.
+	d.files = &receiptFS{dir: dir, FS: vfs.OnDiskFull(fs, func() {
+		d.fail(syscall.ENOSPC)
+		select {}
+	})}
 	d.options = &pebble.Options{
 		FS: d.files, Logger: logger{log, d.fail},
 		// The first format in which a damaged write-ahead log can be told from one cut short by a crash.
