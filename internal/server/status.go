@@ -243,8 +243,8 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 				continue
 			}
 			budget := policy.Allowance(0)
-			if vp.Online && prober.Budget > 0 {
-				budget = prober.Budget // its own configuration may allow less
+			if vp.Online {
+				budget = policy.Allowance(prober.Limit)
 			}
 			vps = append(vps, &api.VantagePoint{
 				Name: string(vp.Name), Shard: uint32(index), Budget: uint32(budget), Paused: policy.Paused, Labels: settings.Labels,

@@ -13,8 +13,8 @@ import (
 
 // Prober is what a leader knows of the process that holds a vantage point's lease.
 type Prober struct {
-	// Budget is the probes a second in force, and Sent and Problem are as it last reported them.
-	Budget  int
+	// Limit, which is the budget that its own configuration allows or zero, Sent and Problem are as it last reported them.
+	Limit   int
 	Sent    probe.Spending
 	Problem string
 	// Rival is when another process last asked for the lease and was refused.
@@ -42,7 +42,7 @@ func (l *Leader) Probers() map[route.VP]Prober {
 	defer l.tray.Unlock()
 	all := map[route.VP]Prober{}
 	for vp, p := range l.tray.probers {
-		all[vp] = Prober{Budget: p.Budget, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival, Excused: p.Excused}
+		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival, Excused: p.Excused}
 	}
 	return all
 }
@@ -173,7 +173,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if call.Call < p.call {
 		return r, false
 	}
-	p.Budget, p.Sent, p.Problem = policy.Allowance(call.Limit), call.Sent, cmp.Or(call.Problem, call.Warning)
+	p.Limit, p.Sent, p.Problem = call.Limit, call.Sent, cmp.Or(call.Problem, call.Warning)
 	if policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
 		p.Excused = now.Time
 	}
@@ -187,7 +187,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
 		return r, false
 	}
-	l.ask(now, p, want{vp, p.Budget, call.Backlog})
+	l.ask(now, p, want{vp, policy.Allowance(call.Limit), call.Backlog})
 	return r, true
 }
 
