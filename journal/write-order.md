@@ -21,5 +21,6 @@ A sender offers a write again only if it never said yes, or the leader says that
 
 A write that is passed on takes one more round trip. A sender that falls silent holds up a group's other writes for 2 s at most; results are not held up.
 A write whose leader dies between the yes and the answer gets `unavailable`, where it was once repeated blindly.
+Each group has its own line, so a write that is never acknowledged may still follow a later one to another group.
 If the network or a proxy delivers a request and holds back the close behind it, the server cannot tell it from a live call.
 Other systems than Linux go by the request's context alone.

@@ -74,10 +74,10 @@ func (s *Server) knownVantagePoints(ctx context.Context, names []string) ([]rout
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
 	defer cancel()
-	var rules *catalog.Rules
-	s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })
 	for index, names := range s.byShard(vps) {
 		census, err := s.Census(ctx, index)
+		var rules *catalog.Rules // which the census has brought up to date
+		s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })
 		for _, name := range names {
 			if _, named := rules.VPs[name]; err == nil && !named && census[0].Find(name) == nil {
 				return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no vantage point %q", name))

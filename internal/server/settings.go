@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"strconv"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -71,4 +73,10 @@ func retainDays(c *catalog.State) int {
 }
 
 // daysToKeep is retainDays for a server that is about to delete. Its own wish may be yet to reach the catalog.
-func (s *Server) daysToKeep(c *catalog.State) int { return max(retainDays(c), s.cfg.RetainDays) }
+// While it has no word from the catalog, where retention may have been raised, it keeps everything.
+func (s *Server) daysToKeep(c *catalog.State) int {
+	if s.replicas.CatalogAge() > lead.AdriftAfter {
+		return math.MaxInt32
+	}
+	return max(retainDays(c), s.cfg.RetainDays)
+}
