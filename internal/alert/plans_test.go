@@ -51,3 +51,12 @@ func TestAWindowThatIsOverSilencesNoOtherVantagePoint(t *testing.T) {
 	w.run(time.Second)
 	w.expect("pager", "opened 1")
 }
+
+func TestPathsThatTheFirstReleaseFoundNotBackStillFire(t *testing.T) {
+	w := newWorld(t)
+	plan := &api.Window{Name: "work", Aftermath: &api.Aftermath{At: timestamppb.New(w.now.Std()), Paths: 150}}
+	w.edit(func(s *State) { s.Windows = []*Window{{Plan: Stored[*api.Window]{plan}, Sealed: true}} })
+	if got := w.state().List(w.now).GetNotBack(); len(got) != 1 {
+		t.Errorf("%d windows fire", len(got))
+	}
+}

@@ -72,8 +72,11 @@ func Decode(data []byte) (*State, error) {
 	if s.Format != format {
 		return nil, fmt.Errorf("the state of alerts is stored in format %d, and this program reads format %d", s.Format, format)
 	}
-	for _, w := range s.Windows { // release 0.1.0 took times that cannot be listed
+	for _, w := range s.Windows { // release 0.1.0 took times that cannot be listed, and stored no Raised
 		w.Plan.Is.Start, w.Plan.Is.End = wire.Stamp(min(w.start(), lastTime)), wire.Stamp(min(w.end(), lastTime))
+		if after := w.Plan.Is.GetAftermath(); w.Raised == 0 && after.GetPaths() > 0 {
+			w.Raised = wire.Time(after.GetAt())
+		}
 	}
 	return s, nil
 }

@@ -115,8 +115,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 // catchUp takes in a round that ended before this planner had any work on it. If the shard has not closed it either,
 // the paths of its leads still need their states. If it has, the paths on its detours are still to come back.
 func (p *Planner) catchUp(now route.Time, e *event.Event) {
-	l := p.state.Event(e.ID)
-	owed := l == nil && !p.state.Watermark().Knows(e.Revised) || l != nil && (l.Round < e.Round || !l.Closed)
+	owed := p.state.Owes(e)
 	if !owed && (e.Status != event.Undone || e.Closed > p.start || now.Sub(e.Closed) > remembered) {
 		return
 	}

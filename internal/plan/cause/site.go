@@ -101,11 +101,19 @@ func NewSite(c Cell, seen route.Time) Site {
 func (s *Site) Empty() bool { return s.Moved*10 >= s.Paths*9 }
 
 // SitesOf returns the sites of an event's latest round. An event from format 1 has only leads, which will do.
+// A small one at a busy hop has none, and is placed by its example.
 func SitesOf(e *event.Event) (sites []Site) {
 	if len(e.Evidence) > 0 && codec.Unmarshal(e.Evidence, &sites) == nil {
 		return sites
 	}
-	for _, lead := range e.Leads {
+	leads := e.Leads
+	if zones := route.Diff(e.Example.Old, e.Example.New); len(leads) == 0 && len(zones) > 0 && len(zones[0].Left()) > 0 {
+		leads = []event.Lead{{Hop: zones[0].Left()[0]}}
+		if leads[0].Hop.Local() {
+			leads[0].Only = e.Example.VP
+		}
+	}
+	for _, lead := range leads {
 		s := NewSite(Cell{Hop: lead.Hop, Only: lead.Only, Past: lead.Hole, Origin: atlas.Origin(e.Origin)}, e.Began)
 		s.Dark = lead.Hole
 		sites = append(sites, s)

@@ -268,6 +268,9 @@ func (p *Pool) merge(now route.Time, f *file) {
 
 // describe works out what clients are told of an event.
 func (p *Pool) describe(f *file) {
+	if len(f.cause) == 0 { // an event of format 1 may have nothing to place it by
+		return
+	}
 	vantages := p.whole().vantages
 	hashed, dark := 0, 0
 	for shard, paths := range f.paths {

@@ -30,6 +30,7 @@ type head struct {
 	Sweep      sweepCursor              `cbor:"12,keyasint"`
 	// Format1 says that no entry of a later format has been applied yet.
 	Format1   bool               `cbor:"13,keyasint,omitempty"`
+	LastTime1 route.Time         `cbor:"40,keyasint,omitempty"`
 	LastDay1  day                `cbor:"14,keyasint,omitempty"`
 	Watermark *Watermark         `cbor:"20,keyasint,omitempty"`
 	Oldest    map[day]route.Time `cbor:"30,keyasint,omitempty"`
@@ -69,7 +70,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	h := head{
 		Format: formatVersion, Version: s.version, Now: s.now, RetainDays: s.retainDays, Days: slices.Clone(s.days),
 		Undecided: s.undecided.live(), LastUndone: s.lastUndone, Strays: maps.Clone(s.strays), Sweep: s.sweep, Format1: s.format1,
-		LastDay1: s.lastDay1, Oldest: maps.Clone(s.oldest), Watermark: s.watermark, Edited: s.edited,
+		LastDay1: s.lastDay1, LastTime1: s.lastTime1, Oldest: maps.Clone(s.oldest), Watermark: s.watermark, Edited: s.edited,
 	}
 	h.Ended, _ = s.ended.ToBytes() // writing to memory cannot fail
 	for _, hop := range slices.SortedFunc(maps.Keys(s.varying), route.Addr.Compare) {
@@ -201,7 +202,7 @@ func (s *State) load(value []byte) error {
 	if err != nil {
 		return err
 	}
-	s.watermark, s.lastDay1, s.edited = h.Watermark, h.LastDay1, h.Edited
+	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1
 	maps.Copy(s.strays, h.Strays)

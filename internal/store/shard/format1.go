@@ -20,6 +20,7 @@ import (
 func (s *State) upgrade(rows kv.Writer) {
 	(&applier{State: s, write: rows}).fileUpgrade()
 	s.format1, s.lastDay1, s.lastUndone, s.sweep = false, dayOf(s.now), 0, sweepCursor{}
+	s.lastTime1 = s.now
 	s.closed = slices.DeleteFunc(s.closed, func(l *EventLedger) bool {
 		gone := s.Event(l.ID) != l
 		if gone {

@@ -60,6 +60,8 @@ type State struct {
 	format1 bool
 	// lastDay1 is the day on which that came, or zero.
 	lastDay1 day
+	// lastTime1 is that of the last entry in format 1, or zero.
+	lastTime1 route.Time
 
 	days       []day // those that have rows, in order
 	retainDays int

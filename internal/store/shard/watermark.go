@@ -1,5 +1,7 @@
 package shard
 
+import "changewatch.dev/changewatch/internal/store/event"
+
 // Watermark says how far a shard has come with the catalog. Its leader logs one whenever that changes.
 type Watermark struct {
 	// Events is a version of the catalog's book of events. The decisions logged so far were made with it known.
@@ -14,3 +16,12 @@ func (s *State) Watermark() *Watermark { return s.watermark }
 // Knows reports whether the shard has been told of an event as it stood at a version.
 // Without a watermark, only its ledgers can say otherwise.
 func (w *Watermark) Knows(version uint64) bool { return w == nil || w.Events >= version }
+
+// Owes reports whether the shard has yet to close its account of an event's latest round, which has ended.
+// Format 1 had no watermark and no list of the rounds that it had filed, and a new account would hide the filed one.
+func (s *State) Owes(e *event.Event) bool {
+	if l := s.Event(e.ID); l != nil {
+		return l.Round < e.Round || !l.Closed
+	}
+	return e.Closed > s.lastTime1 && !s.watermark.Knows(e.Revised)
+}
