@@ -137,8 +137,8 @@ func (p *Planner) rule(now route.Time, v *vantage, stored *shard.Change, j job) 
 	if c.imported {
 		real := slices.DeleteFunc(slices.Clone(c.zones), func(z route.Zone) bool {
 			// One of many equal links is an exception at its branch too, but it is busy and has answered.
-			if j.spreads {
-				return (!p.busy(z) || p.heard(z.Left()[0]) == 0) && p.zoneVotes(c.dest, z).Stale()
+			if left := z.Left(); j.spreads && len(left) > 0 {
+				return (!p.busy(z) || p.heard(left[0]) == 0) && p.zoneVotes(c.dest, z).Stale()
 			}
 			return p.looksStale(c, z)
 		})

@@ -239,7 +239,7 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 // its links. A path that goes on from that router has then stayed, even if the router had no reply left for it.
 func bypassed(c *cause.Change, cell cause.Cell) bool {
 	left := c.Zone.Left()
-	return !cell.Past && (left[len(left)-1] != cell.Hop || !c.Zone.Join.Answers())
+	return !cell.Past && (len(left) == 0 || left[len(left)-1] != cell.Hop || !c.Zone.Join.Answers())
 }
 
 // pressRoll sends more samples to the cells that may yet prove the best, for as long as they show a rate that matters.

@@ -94,32 +94,15 @@ func (s *Service) DiffRoutes(ctx context.Context, req *api.DiffRoutesRequest) (*
 
 var diffOp = pathOp("diff", func(p heldPath, q *pathQuestion) (*api.DiffRoutesResponse, error) {
 	to := cmp.Or(q.To, max(p.store.Now(), p.state.Now()))
-	from := q.From
-	if from == 0 {
-		steps, err := p.state.History(p.vp, p.dest)
-		if err != nil {
-			return nil, err
-		}
-		from = to
-		for _, step := range steps {
-			if len(step.Zones) > 0 && step.Trace.At <= to {
-				from = step.Previous.At
-			}
-		}
+	c, err := p.state.Compare(p.vp, p.dest, q.From, to)
+	if err != nil {
+		return nil, err
 	}
-	var traces [2]route.Trace
-	for i, at := range []route.Time{from, to} {
-		trace, ok, err := p.state.RouteAt(p.vp, p.dest, at)
-		if err != nil {
-			return nil, err
+	if c.Old == nil || c.New == nil {
+		if c.Old == nil {
+			to = cmp.Or(q.From, to)
 		}
-		if !ok {
-			return nil, notFound("no route from %q to %s had been measured by %s", q.VP, q.Dest, at.Std().Format(time.RFC3339))
-		}
-		traces[i] = trace
+		return nil, notFound("no route from %q to %s had been measured by %s", q.VP, q.Dest, to.Std().Format(time.RFC3339))
 	}
-	return &api.DiffRoutesResponse{
-		OldRoute: detailed(traces[0], p.origins()), NewRoute: detailed(traces[1], p.origins()),
-		Zones: wire.Zones(route.Diff(traces[0].Route, traces[1].Route)),
-	}, nil
+	return &api.DiffRoutesResponse{OldRoute: detailed(*c.Old, p.origins()), NewRoute: detailed(*c.New, p.origins()), Zones: wire.Zones(c.Zones)}, nil
 })

@@ -218,7 +218,7 @@ func (t timeline) at(when route.Time) *point {
 func (t timeline) steps() []Step {
 	var steps []Step
 	var last *route.Trace
-	var known route.Route // last's route, with the hops that it missed carried over
+	var known route.Trace
 	for i := range t {
 		p := &t[i]
 		step := Step{Trace: p.Trace, Source: p.source, Fate: p.fate, Event: p.event, Aside: p.kind == asideRow}
@@ -231,16 +231,20 @@ func (t timeline) steps() []Step {
 			step.Trace = reprise(p.Route, route.Trace{At: p.At})
 		}
 		if step.Previous = last; last != nil {
-			step.Zones = route.Diff(known, p.Route)
+			step.Zones = route.Diff(known.Route, p.Route)
 		}
 		if last == nil || p.fate != NoFate || !last.Route.Equal(p.Route) {
 			steps = append(steps, step)
 		}
-		if last = &p.Trace; p.kind != lateRow && p.source == routeset.Probed {
-			known = p.Route
-		} else {
-			known = route.Fill(known, p.Trace, step.Zones).Route
-		}
+		last, known = &p.Trace, p.after(known.Route, step.Zones)
 	}
 	return steps
+}
+
+// after returns a point's trace with the hops that it missed carried over from the route before, given the zones in which they differ.
+func (p *point) after(known route.Route, zones []route.Zone) route.Trace {
+	if p.kind != lateRow && p.source == routeset.Probed {
+		return p.Trace // that was done when it was stored
+	}
+	return route.Fill(known, p.Trace, zones)
 }

@@ -48,7 +48,8 @@ func (s *State) untimely(at route.Time) Reason {
 
 func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 	d := a.table.AddDest(record.Dest)
-	if len(record.Trace.Route.Hops) == 0 {
+	// A route that went dark at its first hop is a finding, and exports have it.
+	if r := record.Trace.Route; len(r.Hops) == 0 && (r.Stop != route.Dark || a.format1) {
 		vp.Routes.Track(d)
 		a.out.skip(NoHops)
 		return
@@ -134,8 +135,8 @@ func (a *applier) importPack(data []byte) error {
 
 // mayGraft reports whether a pack's route can be taken as it is, if its path has none. The others are weighed like records.
 func (s *State) mayGraft(vp *VantagePoint, p routepack.Path) bool {
-	if vp.past.removed.IsEmpty() {
-		return true
+	if empty := p.Leaf == 0 && !p.AtDest; empty || vp.past.removed.IsEmpty() {
+		return !empty
 	}
 	d, known := s.table.DestOf(p.Dest)
 	return !known || !vp.past.removed.Contains(uint32(d))
