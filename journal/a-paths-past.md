@@ -24,4 +24,5 @@ removed is only in the rows, so an older trace can still become that path's rout
 
 ## Cost
 Removing a vantage point with 250,000 imported routes writes as many rows, and keeps some 50 bytes of memory for each until they age out.
+That holds up its shard for some 0.4 s, so an entry removes only one of that size.
 Three more parts for each vantage point in the checkpoint, and two more kinds of row, all in format 2.

@@ -60,7 +60,7 @@ type Outcome struct {
 	Skipped map[Reason]int
 	// Imported lists the vantage points whose paths or routes changed other than by a result.
 	Imported []*VantagePoint
-	// Unfinished says that a removal of destinations has yet to be done at some vantage points. The same entry goes on with them.
+	// Unfinished says that a removal has yet to be done at some vantage points. The same entry goes on with them.
 	Unfinished bool
 	// Refused says why a Pack was not stored at all.
 	Refused error

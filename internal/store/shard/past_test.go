@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -221,4 +224,19 @@ func TestWhatFormat1RemovedIsFoundInThePast(t *testing.T) {
 		f.apply(Entry{})
 		f.restart()
 	}
+}
+
+func TestRemovingVantagePointsWritesOnlySoMuchInOneEntry(t *testing.T) {
+	f, names := newFixture(t), []route.VP{"vp", "other"}
+	for _, vp := range names {
+		e := routepack.NewEncoder(vp, true)
+		for i := range rebuiltAtOnce/2 + 1 {
+			dest := route.AddrOf(netip.AddrFrom4([4]byte{11, byte(i >> 16), byte(i >> 8), byte(i)}))
+			e.Add(dest, route.Route{Hops: []route.Addr{dest}, Stop: route.Reached}, start)
+		}
+		f.apply(Entry{Now: start, Pack: e.Packs()[0]})
+	}
+	remove := Entry{Edits: []*edit.Edit{{Number: 1, RemoveVPs: names}}}
+	f.want([]any{f.apply(remove).Unfinished, f.Edited(), f.historyRows()}, fmt.Sprint([]any{true, 0, rebuiltAtOnce/2 + 1}))
+	f.want([]any{f.apply(remove).Unfinished, f.Edited(), f.VP("other").Removed, f.VP("other").Routes.Tracked()}, "[false 1 true {}]")
 }

@@ -72,9 +72,13 @@ func (a *applier) manage(e *Entry) {
 		a.addVP(name)
 	}
 	for _, name := range e.RemoveVPs {
-		if vp := a.VP(name); vp != nil {
+		switch vp := a.VP(name); {
+		case vp == nil:
+		case a.mayRebuild(vp):
 			a.untrack(vp, vp.Routes.Tracked().Clone())
 			vp.Removed = true
+		default:
+			a.out.Unfinished = true
 		}
 	}
 	if e.Tracking != nil {
