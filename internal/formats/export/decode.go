@@ -41,6 +41,10 @@ func Decode(text []byte) ([]route.Record, error) {
 		if err != nil {
 			return nil, err
 		}
+		// Release 0.1.0 marked no alias. Only its prober found them, whose traces are of its own flow, or of an event.
+		if reachedElsewhere(parsed.Route, dest) && !t.Alias && !l.OwnFlow && l.State == "" {
+			parsed.Route.Stop = route.Gap
+		}
 		records = append(records, route.Record{VP: l.VP, Dest: dest, Trace: parsed, OwnFlow: l.OwnFlow})
 	}
 	return records, nil

@@ -34,7 +34,9 @@ type trace struct {
 	Stop  string    `json:"stop"`
 	Code  uint8     `json:"code,omitempty"`
 	Mixed bool      `json:"mixed,omitempty"`
-	Hops  []hop     `json:"hops"`
+	// Alias says that the last hop is the destination, answering from another of its addresses.
+	Alias bool  `json:"alias,omitempty"`
+	Hops  []hop `json:"hops"`
 }
 
 type hop struct {
@@ -46,23 +48,28 @@ type hop struct {
 }
 
 func lineOfRecord(r route.Record) line {
-	return line{Version: version, VP: r.VP, Dest: r.Dest.String(), OwnFlow: r.OwnFlow, Route: traceOf(&r.Trace)}
+	return line{Version: version, VP: r.VP, Dest: r.Dest.String(), OwnFlow: r.OwnFlow, Route: traceOf(&r.Trace, r.Dest)}
 }
 
 func lineOfPath(p Path) line {
-	l := line{Version: version, Event: p.Event, VP: p.VP, Dest: p.Dest.String(), State: p.State, Old: traceOf(p.Old), New: traceOf(p.New)}
+	l := line{Version: version, Event: p.Event, VP: p.VP, Dest: p.Dest.String(), State: p.State, Old: traceOf(p.Old, p.Dest), New: traceOf(p.New, p.Dest)}
 	if p.Predicted != nil {
-		l.Predicted, l.Choices = traceOf(&route.Trace{Route: *p.Predicted}), p.Choices
+		l.Predicted, l.Choices = traceOf(&route.Trace{Route: *p.Predicted}, p.Dest), p.Choices
 	}
 	return l
 }
 
-func traceOf(t *route.Trace) *trace {
+// reachedElsewhere reports whether a route is said to arrive, though its last hop is not dest.
+func reachedElsewhere(r route.Route, dest route.Addr) bool {
+	return r.Stop == route.Reached && r.At(len(r.Hops)) != dest
+}
+
+func traceOf(t *route.Trace, dest route.Addr) *trace {
 	if t == nil {
 		return nil
 	}
 	out := &trace{Stop: t.Route.Stop.String(), Code: t.Route.Code, Mixed: t.Mixed, Hops: make([]hop, len(t.Route.Hops))}
-	if t.At != 0 {
+	if out.Alias = reachedElsewhere(t.Route, dest); t.At != 0 {
 		out.At = t.At.Std()
 	}
 	for i, addr := range t.Route.Hops {
