@@ -59,22 +59,26 @@ func eachRow(data []byte, visit func(row) error) error {
 		return err
 	}
 	var header []string
-	key, title := -1, 0
+	key, title, widest := -1, 0, 0
 	err = s.eachRecord(func(line int, cells []string) error {
 		switch {
 		case key < 0 && !meantAsRow(cells) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
-			header, title = columnNames(cells), cmp.Or(title, line)
+			header, title = s.headerNames(cells), cmp.Or(title, line)
 			return nil
 		case key < 0:
 			if header = s.headerOf(header, line, cells); repeatedName(header) != "" {
 				return fmt.Errorf("two columns are headed %q", repeatedName(header))
 			}
 			key = findKey(header, cells)
-		case header != nil && !isPrefix(row{cells: cells}.cell(key)) && slices.Equal(header, columnNames(cells)):
+		case header != nil && !isPrefix(row{cells: cells}.cell(key)) && slices.Equal(header, s.headerNames(cells)):
 			return nil // Files that were joined repeat their header.
 		}
+		widest = max(widest, len(cells))
 		return visit(row{cells, header, key, s.separator})
 	})
+	if err == nil && s.separator == ' ' && widest > 1 && widest < len(header) {
+		return fmt.Errorf("the header has %d words, and no row over %d cells: join the words of a name with _", len(header), widest)
+	}
 	if err == nil && key < 0 && title > 0 && namedKey(header) < 0 {
 		return fmt.Errorf("line %d: the file has text, but no IP address or prefix", title)
 	}
@@ -84,7 +88,11 @@ func eachRow(data []byte, visit func(row) error) error {
 // headerOf returns the header of the first row: the line above it unless that is only a title, or else a comment
 // that names its columns.
 func (s *sheet) headerOf(above []string, line int, first []string) []string {
-	if namedKey(above) >= 0 || len(above) > 1 && slices.Contains(above, "weight") || len(above) == len(first) && !slices.Contains(above[1:], "") && slices.ContainsFunc(above, filled) {
+	named := len(slices.DeleteFunc(slices.Clone(above), func(name string) bool { return name == "" }))
+	switch {
+	case namedKey(above) >= 0, len(above) > 1 && slices.Contains(above, "weight"),
+		len(above) == len(first) && !slices.Contains(above[1:], "") && named > 0,
+		s.separator != ' ' && len(above) >= len(first) && named > 1:
 		return above
 	}
 	for _, r := range slices.Backward(s.remarks) {
@@ -140,6 +148,13 @@ func repeatedName(header []string) string {
 		}
 	}
 	return ""
+}
+
+// headerNames takes "IP Address" and the like for one name, where spaces separate columns.
+func (s *sheet) headerNames(cells []string) []string {
+	return slices.CompactFunc(columnNames(cells), func(a, b string) bool {
+		return s.separator == ' ' && (a == "ip" && b == "address" || a == "address" && b == "ip")
+	})
 }
 
 func columnNames(cells []string) []string {

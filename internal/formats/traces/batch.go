@@ -28,6 +28,8 @@ type batch struct {
 	records []route.Record
 	skipped map[Reason]int
 	err     error
+	// dated is the latest time that was given to an undated trace.
+	dated route.Time
 }
 
 func newBatch() *batch { return &batch{done: make(chan struct{}), skipped: map[Reason]int{}} }
@@ -64,12 +66,16 @@ func produce(ctx context.Context, src Source, room *semaphore.Weighted, out chan
 }
 
 // after dates the nth record of a file that was saved at a time, so that undated traces of one path keep their order.
-// It never dates one ahead of the present, which a cluster would refuse.
 func after(saved route.Time, nth int) route.Time {
 	if saved == 0 {
 		return 0
 	}
-	return max(saved, min(saved.Add(time.Duration(nth)*time.Millisecond), route.TimeOf(time.Now())))
+	return saved.Add(time.Duration(nth) * time.Millisecond)
+}
+
+// awaitDates lets the clock pass the times given to the traces of a pipe or a new file, since a cluster refuses later ones.
+func (b *batch) awaitDates() {
+	time.Sleep(min(time.Until(b.dated.Std()), time.Duration(len(b.objects))*time.Millisecond))
 }
 
 // withText hands read the content as text.
@@ -102,6 +108,8 @@ func (b *batch) decode(saved route.Time) {
 			b.err = o.locate(err)
 			return
 		}
-		b.records = append(b.records, records...)
+		if b.records = append(b.records, records...); len(records) > 0 && records[0].Trace.At == after(saved, i) {
+			b.dated = records[0].Trace.At
+		}
 	}
 }

@@ -28,7 +28,9 @@ var (
 	remark = regexp.MustCompile(`<MPLS:[^>]*>|\[(MPLS|AS)[^\]]*\]`)
 )
 
-func unquote(line string) string { return strings.TrimSpace(strings.TrimLeft(line, "> \t\u00a0")) }
+func unquote(line string) string {
+	return strings.TrimSpace(strings.TrimLeft(strings.ReplaceAll(line, "\u00a0", " "), "> \t"))
+}
 
 // splitPrinted emits each trace, from its heading to the next. Rows that start again without one are a trace too.
 func splitPrinted(r io.Reader, emit func(object) error) error {
@@ -153,10 +155,16 @@ func parseRow(line string, dest route.Addr) (r row, ok bool) {
 		r.ttl, words = int(ttl), words[1:]
 	}
 	// Each time belongs to the address before it. Windows alone puts them first.
-	from, named, timed := route.Silent, false, 0
+	from, named, timed, plain := route.Silent, false, 0, 0
 	for i, word := range words {
 		addr, isAddr := bracketed(word)
 		millis, isTime := parseMillis(word, words[i+1:])
+		// Before its first reply a row has a name at most. Two words in a row are some other text.
+		if isAddr || isTime || ok || word == "*" || word[0] == '!' || word == "reports:" || len(r.replies) > 0 {
+			plain = 0
+		} else if plain++; plain > 1 {
+			return row{}, false
+		}
 		switch {
 		case isAddr:
 			from = addr

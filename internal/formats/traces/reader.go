@@ -95,6 +95,7 @@ func (r *Reader) Read(ctx context.Context, src Source, yield func(route.Record) 
 		select {
 		case b = <-batches:
 			<-b.done
+			b.awaitDates()
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -1,0 +1,25 @@
+package lists
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAHeaderIsNeitherShiftedNorDropped(t *testing.T) {
+	for _, text := range []string{
+		"IP Address  Customer\n192.0.2.2   globex\n192.0.2.1   acme\n",
+		"Customer IP,Customer,,\n192.0.2.2,globex,,\n192.0.2.1,acme,,\n",
+		"Host,Customer,Notes\n192.0.2.2,globex\n192.0.2.1,acme\n",
+	} {
+		got, err := parseDestinations([]byte(text))
+		if err != nil || len(got) != 2 || got[0].Labels["customer"]+got[1].Labels["customer"] == "" {
+			t.Errorf("%q gives %v, and %v", text, got, err)
+		}
+	}
+	if got, err := parseDestinations([]byte("Address  Account Name  Site\n192.0.2.1  acme  fra\n")); err == nil {
+		t.Errorf("a name of two words gives %v", got)
+	}
+	if got, err := parseInventory([]byte("IP Address  Router  Interface  Site\n192.0.2.1  core1  et-0  fra\n")); fmt.Sprint(got, err) != "[{192.0.2.1 core1 et-0 fra}] <nil>" {
+		t.Errorf("the inventory is %v, and %v", got, err)
+	}
+}

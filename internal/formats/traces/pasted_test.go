@@ -1,0 +1,43 @@
+package traces
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const pastedStart = "traceroute from 192.0.2.1 to 203.0.113.9 (203.0.113.9), 30 hops max\n 1  198.51.100.1  1.0 ms\n"
+
+func TestTextAroundATraceIsNoHop(t *testing.T) {
+	for _, c := range [][2]string{
+		{pastedStart + " 2  203.0.113.9  2.0 ms\n", "$ ping -c 10 203.0.113.9\n10 packets transmitted, 10 received, 0% packet loss, time 9012ms\n"},
+		{pastedStart + " 2  * * *\n", "\nFrom home, 203.0.113.9 answers in 12 ms as usual.\n"},
+	} {
+		want := readOne(t, c[0]).Trace.Route
+		for _, text := range []string{c[0] + c[1], strings.ReplaceAll(c[0], " ", "\u00a0")} {
+			if got := readOne(t, text).Trace.Route; !got.Equal(want) {
+				t.Errorf("%q gives %v, want %v", text, got, want)
+			}
+		}
+	}
+}
+
+func TestTracesFromAPipeKeepTheirOrderAndAreNotAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last route.Time
+		pipe := Source{Content: strings.NewReader(strings.Repeat(pastedStart, 8)), Saved: route.TimeOf(time.Now())}
+		err := (&Reader{}).Read(t.Context(), pipe, func(r route.Record) error {
+			if r.Trace.At <= last || r.Trace.At > route.TimeOf(time.Now()) {
+				t.Errorf("a trace of %d follows one of %d, at %d", r.Trace.At, last, route.TimeOf(time.Now()))
+			}
+			last = r.Trace.At
+			return nil
+		})
+		if err != nil || last == 0 {
+			t.Errorf("the last trace is of %d, and the error %v", last, err)
+		}
+	})
+}
