@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
@@ -48,15 +49,23 @@ func (r *remote) AfterApply(ctx context.Context, line *kong.Context) error {
 }
 
 // noEmptyValue refuses what an unset shell variable leaves behind. An empty filter would match everything.
+// It also refuses a value that a later one would replace.
 func noEmptyValue(line *kong.Context) error {
+	given := map[*kong.Flag]int{}
 	for _, step := range line.Path {
 		if step.Flag == nil || step.Resolved || step.Flag.Group != nil || step.Flag.IsBool() {
 			continue
 		}
 		value := reflect.ValueOf(line.FlagValue(step.Flag))
 		texts, _ := value.Interface().([]string)
+		if pairs, ok := value.Interface().(map[string]string); ok {
+			texts = slices.Collect(maps.Values(pairs))
+		}
 		if k := value.Kind(); (k == reflect.String || k == reflect.Slice || k == reflect.Map) && value.Len() == 0 || slices.Contains(texts, "") {
 			return fmt.Errorf("--%s is empty: give it a value, or leave it out", step.Flag.Name)
+		}
+		if given[step.Flag]++; given[step.Flag] > max(1, len(texts)) && !step.Flag.IsSlice() {
+			return fmt.Errorf("--%s is given twice, and only one value can count: run the command once for each", step.Flag.Name)
 		}
 	}
 	return nil
