@@ -12,13 +12,15 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 const (
 	// An answer starts on no further event after effectsWithin, and works on effectsAtOnce side by side.
 	effectsWithin = time.Second
 	effectsAtOnce = 4
-	// An effect is kept while its event's counts stand still, since new routes and labels may still come.
+	// An effect is kept while its event's counts stand still, since new routes may still come.
 	// That of a large event is kept for a moment even while they move, and scaled to them.
 	keepOpenEffect    = 10 * time.Second
 	keepClosedEffect  = 5 * time.Minute
@@ -35,6 +37,14 @@ type effectKey struct {
 	filter string
 	// bare says that who is hit is left out.
 	bare bool
+	naming
+}
+
+// naming is the editions of what filters pick by, and what those who are hit are called by.
+type naming struct {
+	labels  *catalog.LabelsEdition
+	weights *catalog.Weights
+	origins *asn.Table
 }
 
 // standing is the counts by which an effect is known to be out of date.
@@ -51,8 +61,9 @@ type keptEffect struct {
 
 // effects remembers the effects of listed events, since pages and streams ask for them again and again.
 type effects struct {
-	mu   sync.Mutex
-	kept map[effectKey]keptEffect
+	mu     sync.Mutex
+	kept   map[effectKey]keptEffect
+	naming naming
 }
 
 func (c *effects) get(key effectKey, now standing) *api.Effect {
@@ -72,8 +83,8 @@ func (c *effects) get(key effectKey, now standing) *api.Effect {
 func (c *effects) put(key effectKey, now standing, x *api.Effect) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.kept == nil || len(c.kept) >= mostEffectsKept {
-		c.kept = map[effectKey]keptEffect{}
+	if c.kept == nil || len(c.kept) >= mostEffectsKept || c.naming != key.naming { // old tables must not be held for good
+		c.kept, c.naming = map[effectKey]keptEffect{}, key.naming
 	}
 	c.kept[key] = keptEffect{time.Now(), now, x}
 }
@@ -104,13 +115,18 @@ func (d *Desk) addEffects(ctx context.Context, events []*api.Event, filter *api.
 	return n, group.Wait()
 }
 
-func keyOf(e *api.Event, filter *api.PathFilter) effectKey {
+func (d *Desk) keyOf(ctx context.Context, e *api.Event, filter *api.PathFilter) (effectKey, error) {
 	spelt, _ := proto.MarshalOptions{Deterministic: true}.Marshal(filter) // it was decoded a moment ago
-	return effectKey{event: e.GetId(), round: e.GetRound(), filter: string(spelt)}
+	key := effectKey{event: e.GetId(), round: e.GetRound(), filter: string(spelt)}
+	_, err := d.host.ReadCatalog(ctx, func(c *catalog.State) { key.naming = naming{c.LabelsEdition(), c.Weights(), c.Origins()} })
+	return key, err
 }
 
 func (d *Desk) addEffect(ctx context.Context, e *api.Event, filter *api.PathFilter) error {
-	key := keyOf(e, filter)
+	key, err := d.keyOf(ctx, e, filter)
+	if err != nil {
+		return err
+	}
 	now := standing{e.GetTally().GetReported(), e.GetTally().GetStates()["changed"], e.GetClosedAt() != nil}
 	for _, r := range slices.Backward(e.GetRounds()) {
 		if r.GetPaths() > 0 {
@@ -175,7 +191,11 @@ func (d *Desk) assessRounds(ctx context.Context, e *api.Event, filter *api.PathF
 }
 
 func (d *Desk) pastEffect(ctx context.Context, then *api.Event, filter *api.PathFilter) (*api.Effect, error) {
-	key, now := keyOf(then, filter), standing{reported: then.GetTally().GetReported(), closed: true}
+	key, err := d.keyOf(ctx, then, filter)
+	if err != nil {
+		return nil, err
+	}
+	now := standing{reported: then.GetTally().GetReported(), closed: true}
 	key.bare = true
 	if x := d.effects.get(key, now); x != nil {
 		return x, nil

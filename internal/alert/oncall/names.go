@@ -48,10 +48,6 @@ func (d *Desk) resolve(ctx context.Context, request any) error {
 	switch req := request.(type) {
 	case *api.ListPathsRequest:
 		if addrs := r.named(req.GetThrough()); addrs != nil {
-			// A private address is nobody's but one vantage point's, and must not make a router's name useless.
-			if public := slices.DeleteFunc(slices.Clone(addrs), route.Addr.Local); len(public) > 0 && req.GetFilter().GetVantagePoint() == "" {
-				addrs = public
-			}
 			req.Through = strings.Join(wire.Addrs(addrs), ",")
 		}
 		r.filter(req.GetFilter())

@@ -22,7 +22,7 @@ const (
 )
 
 // locate compares paths' old routes with those they have now, which become their new routes where they are known.
-// over is when the paths' event was undone, or zero.
+// over is when the paths' event was undone, or zero. It leaves out those with no old route, and those no longer tracked.
 func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (map[*api.Path]whereabouts, error) {
 	found := map[*api.Path]whereabouts{}
 	for some := range slices.Chunk(paths, mostNamed) {
@@ -36,7 +36,10 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (
 		}
 		err := d.eachPath(ctx, req, func(now *api.Path) {
 			p := byName[placeOf(now)]
-			if p == nil || p.GetOldRoute() == nil || !telling(now, p.GetOldRoute(), over) {
+			if p == nil || p.GetOldRoute() == nil {
+				return
+			}
+			if found[p] = unsure; !telling(now, p.GetOldRoute(), over) {
 				return
 			}
 			if p.NewRoute, found[p] = now.GetRoute(), away; sameWay(p.GetOldRoute(), p.GetNewRoute()) {

@@ -71,7 +71,8 @@ func TestALaterEventDoesNotUndoARecovery(t *testing.T) {
 
 func TestAWindowCountsThePathsThatAnUndoLeftBehind(t *testing.T) {
 	got, err := (&Desk{host: movedOn{}}).aftermath(t.Context(), &api.Window{EventIds: []uint64{1}})
-	if err != nil || got.GetPaths() != 1 || got.GetExamples()[0].GetDestination() != "203.0.113.5" {
+	// The one in doubt is not known to be back.
+	if err != nil || got.GetPaths() != 2 || got.GetExamples()[0].GetDestination() != "203.0.113.5" || got.GetExamples()[1].GetDestination() != "203.0.113.6" {
 		t.Errorf("got %v and %v", got, err)
 	}
 }

@@ -112,11 +112,6 @@ func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Ev
 		if _, covered := slices.BinarySearch(w.GetEventIds(), e.GetId()); !covered || w.GetEnd() != nil && wire.Time(e.GetBeganAt()) >= wire.Time(w.GetEnd()) {
 			continue
 		}
-		if whole, err := d.whollyUndone(ctx, e); err != nil {
-			return nil, err
-		} else if whole {
-			continue
-		}
 		names, err := d.vantagePointsOf(ctx, e)
 		if err != nil {
 			return nil, err
@@ -128,16 +123,6 @@ func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Ev
 	return byVP, nil
 }
 
-// whollyUndone spares reading all the paths of an undone event, unless a sample shows that some stayed away.
-func (d *Desk) whollyUndone(ctx context.Context, e *api.Event) (bool, error) {
-	if undoneAt(e) == 0 {
-		return false, nil
-	}
-	res := &api.GetEventResponse{Event: e}
-	_, err := d.assess(ctx, res, nil)
-	return res.GetRecovery().GetAway() == 0, err
-}
-
 // moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
 func (d *Desk) moved(ctx context.Context, vp string, events []*api.Event) (map[string]*api.Path, error) {
 	paths := map[string]*api.Path{}
@@ -145,10 +130,13 @@ func (d *Desk) moved(ctx context.Context, vp string, events []*api.Event) (map[s
 		req := &api.ListPathsRequest{EventId: e.GetId(), States: reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
 		var its []*api.Path
 		err := d.eachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
-		if err == nil && undoneAt(e) != 0 { // its paths are back unless they are seen not to be
+		if err == nil && undoneAt(e) != 0 {
 			var found map[*api.Path]whereabouts
 			found, err = d.afterEvent(ctx, e, its)
-			its = slices.DeleteFunc(its, func(p *api.Path) bool { return found[p] != away })
+			its = slices.DeleteFunc(its, func(p *api.Path) bool {
+				where, compared := found[p]
+				return where == back || !compared
+			})
 		}
 		if err != nil {
 			return nil, err
