@@ -20,6 +20,9 @@ import (
 // dropTicks is how long a server keeps its copy of a group that has moved away.
 const dropTicks = 100
 
+// deadTicks is how long a leaver must be silent before its groups stop waiting for its successor.
+const deadTicks = 100
+
 // ErrChanging means that the roster cannot be changed until an earlier change has been applied.
 var ErrChanging = errors.New("another change of servers is under way")
 
@@ -152,7 +155,7 @@ func (n *Node) hasShard(id roster.ID) bool {
 }
 
 // reshape takes one step towards the roster. A new server first learns, and votes only once it keeps up;
-// an old one goes only after that, so the group never has fewer good copies than it should.
+// an old one goes only after that, so the group never has fewer good copies than it should. A dead one is no good copy.
 func (g *group) reshape() {
 	m, places := g.members, g.wanted()
 	if g.leading == 0 || m.Changing() || g.changePending() {
@@ -165,10 +168,15 @@ func (g *group) reshape() {
 		g.proposeChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{single(pb.ConfChangeRemoveNode, id)}})
 	} else if id, ok := first(m.Learners, g.keepingUp); ok {
 		g.changeVoters(append(slices.Clone(m.Voters), id), single(pb.ConfChangeAddNode, id))
-	} else if id, ok := g.firstToGo(unwanted); ok && len(m.Learners) == 0 {
+	} else if id, ok := g.firstToGo(unwanted); ok && (len(m.Learners) == 0 || g.node.dead(id)) {
 		rest := without(m.Voters, id)
 		g.changeVoters(rest, single(pb.ConfChangeRemoveNode, id))
 	}
+}
+
+func (n *Node) dead(id roster.ID) bool {
+	p := n.peer(id)
+	return p != nil && n.now-p.heard > deadTicks
 }
 
 // firstToGo prefers a voter that is down. The leader never removes itself: it hands over first.
