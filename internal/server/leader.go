@@ -61,7 +61,11 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	if !term.live() {
 		return nil, l.shard.notLeader()
 	}
-	if err := lead.Check(s.replicas.Now(), req); err != nil {
+	now := s.replicas.Now()
+	if n := lead.DropAhead(now, req); n > 0 {
+		s.cfg.Log.Warn("dropped results that are dated ahead of the cluster's clock; their paths will be measured again", "vp", req.VP, "results", n)
+	}
+	if err := lead.Check(now, req); err != nil {
 		return nil, invalid("%w", err)
 	}
 	call := &syncCall{term, req, make(chan probe.SyncReply, 1)}
@@ -169,10 +173,14 @@ func (o *office) takeOver() error {
 		}
 		time.Sleep(leaderPoll)
 	}
+	var restore uint64
+	if id, restored := r.node.Cluster(); restored {
+		restore = id
+	}
 	if err := o.during(func() {
 		o.lead = lead.Unplanned(lead.Config{
 			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
-			Term: probe.Term(t.number), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
+			Term: probe.Term(t.number), Restore: restore, Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
 			Cleared: o.writes.clearance(),
 		}, o.shard.state, r.now())
 	}); err != nil {

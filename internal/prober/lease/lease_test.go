@@ -45,7 +45,7 @@ func (w *world) elect(wallError time.Duration) {
 	w.term++
 	w.clock = NewClock(start.Add(w.now+wallError), w.now)
 	w.clock.Witness(w.now, w.logged)
-	w.warden = NewWarden("vp", &w.record, w.now)
+	w.warden = NewWarden("vp", &w.record, w.now, w.term, 0)
 }
 
 // launch starts a prober. Whichever process held the seat is dead, or the lock could not have been taken.
@@ -60,7 +60,7 @@ func (w *world) launch(seat string) *process {
 
 func (w *world) serve(req probe.SyncRequest) probe.SyncReply {
 	w.logged = w.clock.Now(w.now)
-	epoch, grant := w.warden.Ask(w.now, w.logged, req.Process)
+	epoch, grant := w.warden.Ask(w.now, w.logged, &req)
 	if grant != nil {
 		w.record.Apply(*grant)
 	}

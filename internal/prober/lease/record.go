@@ -30,6 +30,8 @@ type Grant struct {
 	VP      route.VP      `cbor:"1,keyasint"`
 	Epoch   probe.Epoch   `cbor:"2,keyasint"`
 	Process probe.Process `cbor:"3,keyasint"`
+	// Restore is the id of the restored cluster that made the grant, and zero in one that was never restored.
+	Restore uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Record is the replicated state of one vantage point's lease. The zero Record has never been granted.
@@ -38,12 +40,14 @@ type Record struct {
 	Holder probe.Process `cbor:"2,keyasint"`
 	// Stored is the highest batch stored from each epoch. A former holder may deliver its last ones much later.
 	Stored map[probe.Epoch]uint64 `cbor:"3,keyasint,omitempty"`
+	// Restore is the latest grant's.
+	Restore uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Apply applies a committed grant, unless a later one has been applied.
 func (r *Record) Apply(g Grant) {
 	if g.Epoch > r.Epoch {
-		r.Epoch, r.Holder = g.Epoch, g.Process
+		r.Epoch, r.Holder, r.Restore = g.Epoch, g.Process, g.Restore
 	}
 }
 
@@ -67,5 +71,5 @@ func (r *Record) Admit(id probe.BatchID) bool {
 
 // Clone returns a copy that shares no memory with r.
 func (r *Record) Clone() Record {
-	return Record{Epoch: r.Epoch, Holder: r.Holder, Stored: maps.Clone(r.Stored)}
+	return Record{Epoch: r.Epoch, Holder: r.Holder, Stored: maps.Clone(r.Stored), Restore: r.Restore}
 }

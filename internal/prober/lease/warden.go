@@ -8,30 +8,45 @@ import (
 // Warden is a leader's view of one vantage point's lease, including the grants it has proposed.
 // It is right for as long as all of that leader's proposals commit in order.
 type Warden struct {
-	latest Grant
+	latest  Grant
+	term    probe.Term
+	restore uint64
 	// renewed is no earlier than the making of any request that renewed the lease.
 	renewed Mono
 }
 
 // NewWarden starts from the record as it stands once the leader has applied all of its predecessors' entries.
-// Any of those may have renewed the lease a moment ago.
-func NewWarden(vp route.VP, r *Record, now Mono) *Warden {
-	return &Warden{latest: Grant{VP: vp, Epoch: r.Epoch, Process: r.Holder}, renewed: now}
+// Any of those may have renewed the lease a moment ago. The leader has that term, and restore is as in Grant.
+func NewWarden(vp route.VP, r *Record, now Mono, term probe.Term, restore uint64) *Warden {
+	return &Warden{latest: Grant{VP: vp, Epoch: r.Epoch, Process: r.Holder, Restore: r.Restore}, term: term, restore: restore, renewed: now}
 }
 
-// Ask decides on a request from p. It returns the epoch that p holds, or zero, and a grant if that epoch is new.
+// Ask decides on a request. It returns the epoch that the caller holds, or zero, and a grant if that epoch is new.
 // The prober must be told only after an entry proposed later than this call, with the grant in it, has committed.
-func (w *Warden) Ask(now Mono, at route.Time, p probe.Process) (probe.Epoch, *Grant) {
-	if w.latest.Epoch != 0 && w.latest.Process == p {
-		w.renewed = now
-		return w.latest.Epoch, nil
+//
+// A prober ignores epochs, terms and policies below those that it has seen, until it gets a higher epoch.
+// So it is given one whenever what it has seen may come from another history than this cluster's.
+func (w *Warden) Ask(now Mono, at route.Time, call *probe.SyncRequest) (probe.Epoch, *Grant) {
+	p, held := call.Process, w.latest.Epoch
+	var free bool
+	switch {
+	case w.latest.Restore != w.restore: // the record is a backup's, and anyone may have had the lease since
+	case held != 0 && w.latest.Process == p:
+		if free = call.Epoch > held || call.Epoch == held && call.Term > w.term; !free {
+			w.renewed = now
+			return held, nil
+		}
+	default:
+		free = held == 0 || p.Seat != "" && p.Seat == w.latest.Process.Seat // its holder is dead
 	}
-	dead := p.Seat != "" && p.Seat == w.latest.Process.Seat
-	if w.latest.Epoch != 0 && !dead && now-w.renewed < Duration+slack {
+	if !free && now-w.renewed < Duration+slack {
 		return 0, nil
 	}
 	// Epochs follow the clock so that a spool left from an earlier cluster cannot share a name with new batches.
-	grant := Grant{VP: w.latest.VP, Epoch: max(w.latest.Epoch+1, probe.Epoch(max(at, 0))), Process: p}
+	grant := Grant{VP: w.latest.VP, Epoch: max(held+1, call.Epoch+1, probe.Epoch(max(at, 0))), Process: p, Restore: w.restore}
 	w.latest, w.renewed = grant, now
 	return grant.Epoch, &grant
 }
+
+// Inherited reports whether the latest grant is from before a restore, so that a refusal means no rival.
+func (w *Warden) Inherited() bool { return w.latest.Restore != w.restore }

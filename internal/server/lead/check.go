@@ -3,6 +3,7 @@ package lead
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -24,6 +25,9 @@ func Check(now route.Time, call *probe.SyncRequest) error {
 	}
 	if call.Limit < 0 || call.Backlog.Watch < 0 || call.Backlog.Other < 0 {
 		return fmt.Errorf("vantage point %q reports a negative budget or backlog", call.VP)
+	}
+	if call.Epoch > math.MaxInt64 { // no later one could be granted
+		return fmt.Errorf("vantage point %q reports an impossible epoch", call.VP)
 	}
 	last := map[probe.Epoch]uint64{}
 	for _, b := range call.Batches {

@@ -58,6 +58,8 @@ type Config struct {
 	Strategy Strategy
 	// Term must differ for each Leader of a shard, and rise.
 	Term probe.Term
+	// Restore is the cluster's id if it began from a backup, and otherwise zero.
+	Restore uint64
 	// Budget applies where the catalog sets none. Zero means probe.DefaultBudget.
 	Budget int
 	// CatalogCurrent returns the latest moment at which the local replica of the catalog is known to have been up to date.

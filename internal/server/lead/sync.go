@@ -119,10 +119,10 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	}
 	p := l.tray.probers[call.VP]
 	if p == nil {
-		p = &Prober{warden: lease.NewWarden(call.VP, record, l.since)}
+		p = &Prober{warden: lease.NewWarden(call.VP, record, l.since, l.cfg.Term, l.cfg.Restore)}
 		l.tray.probers[call.VP] = p
 	}
-	epoch, grant := p.warden.Ask(now.Mono, now.Time, call.Process)
+	epoch, grant := p.warden.Ask(now.Mono, now.Time, call)
 	if grant != nil {
 		e.Grants, p.call = append(e.Grants, *grant), 0
 	}
@@ -133,7 +133,9 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 		}
 	}
 	if epoch == 0 {
-		p.Rival = now.Time
+		if !p.warden.Inherited() {
+			p.Rival = now.Time
+		}
 		return 0
 	}
 	p.call = max(p.call, call.Call)
