@@ -64,7 +64,7 @@ func (s *State) RoutesAt(vp *VantagePoint, dests []routeset.Dest, t route.Time, 
 // Traces is RoutesAt with each route's source and, if asked for, its details. At routeset.MaxTime it gives the latest.
 func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, details bool, visit func(routeset.Dest, route.Trace, routeset.Source)) error {
 	how := readFrom(t, details)
-	how.pastRemovals = true
+	how.pastRemovals = !details // with those, every day is read
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
 		if p := line.at(t); p != nil {
 			visit(d, p.Trace, p.source)
@@ -185,14 +185,12 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 
 // readPastRemovals reads every day for those paths whose route at a time the lines may lack.
 func (s *State) readPastRemovals(vp *VantagePoint, dests []routeset.Dest, t route.Time, lines []timeline) error {
-	if len(s.days) == 0 || s.days[0] >= dayOf(t) {
-		return nil
-	}
+	skipped := len(s.days) > 0 && s.days[0] < dayOf(t)
 	var again []routeset.Dest
 	for i, d := range dests {
 		// A removal of format 1 was not noted, and shows only by the lack of a route.
 		measured, _ := vp.Routes.Times(d)
-		if (measured > t || measured == 0) && (lines[i].at(t) == nil || vp.past.removed.Contains(uint32(d))) {
+		if vp.past.removed.Contains(uint32(d)) || skipped && (measured > t || measured == 0) && lines[i].at(t) == nil {
 			again = append(again, d)
 		}
 	}

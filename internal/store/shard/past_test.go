@@ -226,6 +226,18 @@ func TestWhatFormat1RemovedIsFoundInThePast(t *testing.T) {
 	}
 }
 
+// Format 1 noted no last route, so this older one is taken. The past must still be told by the history.
+func TestAnOlderImportAfterARemovalOfFormat1HidesNoLaterRoute(t *testing.T) {
+	f := newFixture(t)
+	f.format1 = true
+	f.do(&Entry{Now: second(9), Records: []route.Record{timed(record("vp", "A B x", 5), 1)}}, f.rows)
+	f.do(&Entry{Tracking: &Tracking{Remove: reached("x").Hops}}, f.rows)
+	f.apply(Entry{Pack: packOf(record("vp", "A C x", 1))})
+	got, err := f.ThroughAt(f.VP("vp"), second(6), addr("B"))
+	f.ok(err)
+	f.want([]any{got, f.history("x")}, "[{0} 1: A C x (0); 5: A B x (1)]")
+}
+
 func TestRemovingVantagePointsWritesOnlySoMuchInOneEntry(t *testing.T) {
 	f, names := newFixture(t), []route.VP{"vp", "other"}
 	for _, vp := range names {
