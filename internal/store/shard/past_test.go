@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"flag"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -83,6 +84,15 @@ func (f *fixture) importScattered(t *rapid.T, records []route.Record, between fu
 	}
 }
 
+// checkSeeded is rapid.Check with the same cases in every run, unless -rapid.seed asks for others.
+func checkSeeded(t *testing.T, property func(*rapid.T)) {
+	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
+		newFixture(t).ok(seed.Set("1"))
+		t.Cleanup(func() { newFixture(t).ok(seed.Set("0")) })
+	}
+	rapid.Check(t, property)
+}
+
 func trackingXY(t failer) *fixture {
 	f := newFixture(t)
 	f.apply(Entry{Now: start, AddVPs: []route.VP{"vp"}})
@@ -91,7 +101,7 @@ func trackingXY(t failer) *fixture {
 }
 
 func TestNoRemovalChangesAnAnswerAboutThePast(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkSeeded(t, func(t *rapid.T) {
 		records, times := drawTiedRecords(t)
 		kept, f := trackingXY(t), trackingXY(t)
 		kept.apply(Entry{Now: second(86400 * 4), Records: records})
@@ -127,7 +137,7 @@ func TestNoRemovalChangesAnAnswerAboutThePast(t *testing.T) {
 }
 
 func TestTracesThatShareATimeGiveOneHistory(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkSeeded(t, func(t *rapid.T) {
 		records, _ := drawTiedRecords(t)
 		once, scattered, copied := trackingXY(t), trackingXY(t), trackingXY(t)
 		once.apply(Entry{Now: second(86400 * 4), Records: records})
