@@ -85,8 +85,20 @@ func (g *group) tickFollower() {
 // stand asks for pre-votes, which disturbs nobody, so it may soon be tried again.
 func (g *group) stand() {
 	g.silent, g.patience = 0, rankTicks+g.node.rand.IntN(2*rankTicks)
+	g.commitKnown()
 	if g.electable(g.log.last()) && !g.node.stopping && g.members.Votes(g.node.id) {
 		_ = g.raft.Campaign() // never refused
+	}
+}
+
+// commitKnown commits the log up to a change of members that another server has applied. That change may have made this one
+// a voter, with the only log that the others will vote for, and no leader left to tell it so.
+func (g *group) commitKnown() {
+	known, status := g.record.Known, g.raft.BasicStatus()
+	if term, err := g.log.Term(known.Index); err == nil && term == known.Term && status.GetCommit() < known.Index {
+		// A heartbeat is the only way to tell Raft. Its answer goes to nobody.
+		g.stepRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(roster.Nobody), Term: new(status.GetTerm()), Commit: new(known.Index)})
+		_ = g.raft.ForgetLeader() // never refused
 	}
 }
 
