@@ -135,6 +135,8 @@ func (x *question) read(now route.Time, f *shard.Finding) reading {
 	q, p, r := x.q, x.e.p, &f.Result
 	ttl, reply, d := int(r.TTL), r.Hop, x.dests[x.member]
 	switch {
+	case r.Belies(x.was):
+		return strange
 	case x.toEnd && !reply.Answers():
 		return gone
 	case x.toEnd && reply == r.Dest && x.chance(x.member) < retractAt:

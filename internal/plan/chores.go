@@ -189,11 +189,15 @@ func (p *Planner) nextChore(now route.Time, v *vantage) (task, bool) {
 func (v *vantage) noteProgress(d routeset.Dest) func(route.Time, *shard.Finding) {
 	before := v.Question(d).TTLs
 	return func(now route.Time, f *shard.Finding) {
-		if c := &v.chores; f != nil && before != 0 && v.Question(d).TTLs == before {
-			wait := min(max(2*c.stubborn[d].wait, firstRetrial), lastRetrial)
-			c.stubborn[d] = retrial{now.Add(wait), wait}
+		if f != nil && before != 0 && v.Question(d).TTLs == before {
+			v.chores.putOff(now, d)
 		}
 	}
+}
+
+func (c *chores) putOff(now route.Time, d routeset.Dest) {
+	wait := min(max(2*c.stubborn[d].wait, firstRetrial), lastRetrial)
+	c.stubborn[d] = retrial{now.Add(wait), wait}
 }
 
 // choreOf returns the least probing that can make a route current, and the hops that it asks.
@@ -232,7 +236,7 @@ func (p *Planner) choreOf(now route.Time, v *vantage, d routeset.Dest) (task, []
 		case f == nil:
 		case f.Verdict == shard.Confirmed && v.Question(d).TTLs != 0 && v.Question(d).TTLs != q.TTLs:
 			v.chores.doubted = slices.Insert(v.chores.doubted, 0, d)
-		case f.Verdict != shard.Confirmed && !p.forks.Explain(r, ttl, f.Result.Hop):
+		case f.Result.Belies(r), f.Verdict != shard.Confirmed && !p.forks.Explain(r, ttl, f.Result.Hop):
 			if !f.Result.Hop.Answers() {
 				p.pacer.Silent(now, p.router(r.Expect(ttl)))
 			}
@@ -242,15 +246,6 @@ func (p *Planner) choreOf(now route.Time, v *vantage, d routeset.Dest) (task, []
 }
 
 func (r retrial) postponed(now route.Time) retrial { return retrial{now.Add(r.wait), r.wait} }
-
-func (p *Planner) nextDiscovery(v *vantage) (task, bool) {
-	for range refusals {
-		if d := p.some(v.Routes.Unrouted()); p.mayProbe(v, d) {
-			return traceTask(d, 0, probe.Discover), true
-		}
-	}
-	return task{}, false
-}
 
 // refreeze has the tree rebuilt when paths are missing from it, or so many have left it that it misleads.
 func (p *Planner) refreeze(now route.Time, v *vantage) {

@@ -143,7 +143,7 @@ func (p *Planner) lanes(now route.Time, v *vantage) (lanes []lane) {
 		lanes = append(lanes, lane{hintWeight * perTrace, v.forHints.limit(now, hintShare, v.budget, func() (task, bool) { return p.nextHinted(now, v) })})
 	}
 	if !v.Routes.Unrouted().IsEmpty() {
-		lanes = append(lanes, lane{discoverWeight * perTrace, func() (task, bool) { return p.nextDiscovery(v) }})
+		lanes = append(lanes, lane{discoverWeight * perTrace, p.discoveries(now, v)})
 	}
 	lanes = append(lanes, lane{choreWeight * perTrace * 4, v.rest(now, v.forChores.limit(now, v.chores.share, v.budget, func() (task, bool) { return p.nextChore(now, v) }))})
 	if now >= v.alarms {

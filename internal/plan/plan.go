@@ -104,15 +104,21 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		f := &findings[i]
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
-		if f.Result.Trace != nil {
-			p.traced(now, v, f, j)
-		} else {
+		switch {
+		case f.Result.Unsent:
+			if ordered {
+				v.noteUnsent(now, f.Dest)
+			}
+			f = nil // as if the order were lost: its silence shows nothing
+		case f.Result.Trace == nil:
 			p.hear(f.Result.Hop, f.Result.At)
+		case p.noteDiscovery(v, f):
+			p.traced(now, v, f, j)
 		}
 		switch {
 		case j.done != nil:
 			j.done(now, f)
-		case !ordered && f.Result.Trace == nil:
+		case !ordered && f != nil && f.Result.Trace == nil:
 			p.watched(now, v, f)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -37,7 +39,9 @@ type vantage struct {
 	hinted   []task
 	chores   chores
 	// The shares that some kinds of work are held to.
-	forSuspects, forHints, forChores, forSurveys, forLessons, forRest share
+	forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
+	// barren holds the paths that a trace has left with no route.
+	barren roaring.Bitmap
 
 	deck []watch.Pick
 	turn watch.Turn

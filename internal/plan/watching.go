@@ -141,7 +141,7 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	}
 }
 
-// differs reports whether a check contradicts a route: by another hop, or by silence right to its end.
+// differs reports whether a check contradicts a route: by another hop or manner, or by silence right to its end.
 func (p *Planner) differs(r route.Route, f *shard.Finding) bool {
 	if f == nil {
 		return false
@@ -150,5 +150,5 @@ func (p *Planner) differs(r route.Route, f *shard.Finding) bool {
 	if !reply.Answers() {
 		return f.Result.Unanswered == uint8(len(ttls{})) && !p.pacer.Rations(p.router(r.At(ttl)))
 	}
-	return r.Expect(ttl).Answers() && reply != r.Expect(ttl) && !p.forks.Explain(r, ttl, reply)
+	return f.Result.Belies(r) || r.Expect(ttl).Answers() && reply != r.Expect(ttl) && !p.forks.Explain(r, ttl, reply)
 }

@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/lease"
@@ -16,6 +17,16 @@ type budget struct {
 	leaving bool
 	// paid is the time up to which the even rate has been used.
 	paid lease.Mono
+	// held has the packets that waited in the host at each step of the last second, if any did, as while a link is down.
+	// They may all leave at once, so the most of them, mostHeld, count as sent in this second.
+	held     []holding
+	mostHeld int
+}
+
+// holding is a count of packets that have been sent and have not left. It stands until the next.
+type holding struct {
+	until   lease.Mono
+	packets int
 }
 
 // usable leaves 2% of a budget unspent, and at least one packet, for jitter between here and the wire.
@@ -36,7 +47,21 @@ func (b *budget) allows(now lease.Mono, perSecond int) bool {
 	for b.sent.len() > 0 && now-*b.sent.at(0) >= window {
 		b.sent.pop()
 	}
-	return b.sent.len() < packets && b.paid <= now
+	return b.sent.len()+b.mostHeld < packets && b.paid <= now
+}
+
+// hold notes how many packets wait in the host.
+func (b *budget) hold(now lease.Mono, packets int) {
+	if n := len(b.held); n > 0 && b.held[n-1].until == 0 {
+		b.held[n-1].until = now
+	}
+	b.held = slices.DeleteFunc(b.held, func(h holding) bool { return now-h.until >= time.Second })
+	if b.mostHeld = packets; packets > 0 {
+		b.held = append(b.held, holding{packets: packets})
+	}
+	for _, h := range b.held {
+		b.mostHeld = max(b.mostHeld, h.packets)
+	}
 }
 
 // spend notes that a packet is about to go.

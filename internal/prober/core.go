@@ -108,7 +108,7 @@ func (c *Core) Next(now lease.Mono) (packet.Probe, bool) {
 		c.review(now)
 	}
 	perSecond := c.holder.Budget()
-	if !c.budget.allows(now, perSecond) || !c.maySend(now) {
+	if !c.budget.allows(now, perSecond) || !c.maySend(now) || c.flights.full() {
 		return packet.Probe{}, false
 	}
 	j := c.pick(now)
@@ -124,9 +124,15 @@ func (c *Core) Next(now lease.Mono) (packet.Probe, bool) {
 	p := c.launch(now, j)
 	if c.sendsTo(p.Dest) {
 		c.sight.sent(now, p.Dest)
+	} else {
+		j.unsent++
 	}
 	return p, true
 }
+
+// Held tells the budget how many packets at most the host has taken and not yet put on the wire.
+// It must be called before each step's first Next.
+func (c *Core) Held(now lease.Mono, packets int) { c.budget.hold(now, packets) }
 
 // sendsTo reports whether the prober has a source address of dest's IP version.
 func (c *Core) sendsTo(dest route.Addr) bool {

@@ -106,10 +106,10 @@ func TestCheck(t *testing.T) {
 		w.results[i].At = 0
 	}
 	want := []probe.Result{
-		{Order: 1, Dest: target, TTL: 3, Hop: addr("C")},
-		{Order: 2, Dest: target, TTL: 4, Hop: addr("D"), Unanswered: 2},
+		{Order: 1, Dest: target, TTL: 3, Hop: addr("C"), Manner: probe.Admitted},
+		{Order: 2, Dest: target, TTL: 4, Hop: addr("D"), Unanswered: 2, Manner: probe.Admitted},
 		{Order: 3, Dest: target, TTL: 2, Unanswered: 2},
-		{Order: 4, Dest: target, TTL: 9, Hop: target},
+		{Order: 4, Dest: target, TTL: 9, Hop: target, Manner: probe.Admitted},
 	}
 	if !slices.Equal(w.results, want) || len(w.sent) != 7 {
 		t.Errorf("got %+v in %d probes", w.results, len(w.sent))

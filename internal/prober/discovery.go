@@ -105,6 +105,33 @@ func (t *tracer) planDiscovery() {
 	for here := t.spotAt(t.last); here.ttl > 0; {
 		here, _ = t.stepBack(here)
 	}
+	if !t.open {
+		t.planProof()
+	}
+}
+
+// novelties names the hops that a discovery asks again, since the route may have changed while it went from one to the next.
+// That would make a link that no other path has shown. A thrifty one asks its earlier end, and others all that came before.
+func (t *tracer) novelties(again func(ttl int)) {
+	var latest uint16
+	for here := t.spotAt(t.last); here.ttl > 0; {
+		before, carried := t.stepBack(here)
+		early, late := before.ttl, here.ttl
+		if t.hops[early].nth > t.hops[late].nth {
+			early, late = late, early
+		}
+		if l := t.atlas.marks[here]; !carried && (l.seen == 0 || l.before != before) {
+			if latest = max(latest, t.hops[late].nth); t.hops[early].answered() {
+				again(int(early))
+			}
+		}
+		here = before
+	}
+	for _, ttl := range t.stretches {
+		if !t.thrifty && t.hops[ttl].nth < latest {
+			again(ttl)
+		}
+	}
 }
 
 // stepBack returns the answering hop before here, and whether it was taken on trust.
@@ -144,6 +171,7 @@ func (t *tracer) chart(carry func(ttl int, hop route.Addr)) {
 		switch {
 		case carried:
 			l.carried++
+		case t.mixed(): // the link may never have been
 		case l.seen > 0 && l.before != before:
 			l.before, l.seen, l.carried, l.forked = before, 1, 0, true
 		default:

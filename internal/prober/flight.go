@@ -12,6 +12,9 @@ import (
 // idCount is how many probe IDs there are, zero not being one.
 const idCount = math.MaxUint16
 
+// mostFlights leaves half of the IDs idle, so that a late reply matches no newer probe.
+const mostFlights = idCount / 2
+
 // flight is one packet that has been sent.
 type flight struct {
 	dest route.Addr
@@ -48,8 +51,11 @@ type flights struct {
 	settled int
 }
 
+// full reports whether another packet would push out one that its job may still be waiting for.
+func (fs *flights) full() bool { return fs.len() == mostFlights && fs.settled == 0 }
+
 func (fs *flights) add(f flight) packet.ID {
-	if fs.len() == idCount/2 {
+	if fs.len() == mostFlights {
 		fs.drop()
 	}
 	fs.push(f)
@@ -93,7 +99,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		c.doorstep.saw(at, int(f.slot), r.From)
 	}
 	if !f.live() {
-		c.passOn(at, f, r.From)
+		c.passOn(at, f, r)
 		return true
 	}
 	j := f.job
@@ -106,7 +112,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		j.tracer.heard(f, r, rtt)
 	case r.From.Answers() && !c.forks.either(at, r.From):
 		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
-		c.finishCheck(j, f.slot, r.From)
+		c.finish(j, f.result(r))
 		return true
 	case f.nth == j.sent:
 		j.awaiting = false // this hop tells a Check nothing
@@ -117,10 +123,22 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 
 // passOn gives a result of its own to a reply that came after its order had ended, unless that order's result has it.
 // It may be the only sign that the route has changed.
-func (c *Core) passOn(at lease.Mono, f *flight, from route.Addr) {
-	if f.found != nil && f.variant == 0 && f.slot != farSlot && from.Answers() && from != f.found.Expect(int(f.slot)) && !c.forks.either(at, from) {
-		c.outbox.results = append(c.outbox.results, probe.Result{Dest: f.dest, At: f.at, TTL: f.slot, Hop: from})
+func (c *Core) passOn(at lease.Mono, f *flight, r packet.Reply) {
+	if f.found == nil || f.variant != 0 || f.slot == farSlot || !r.From.Answers() || c.forks.either(at, r.From) {
+		return
 	}
+	if result := f.result(r); r.From != f.found.Expect(int(f.slot)) || result.Belies(*f.found) {
+		c.outbox.results = append(c.outbox.results, result)
+	}
+}
+
+// result tells of a reply whose sender is named as a route would name it. A firewall's "port unreachable" is no arrival.
+func (f *flight) result(r packet.Reply) probe.Result {
+	manner := probe.Refused
+	if r.Kind == packet.Expired || r.Kind == packet.Arrived && r.From == f.dest {
+		manner = probe.Admitted
+	}
+	return probe.Result{Dest: f.dest, At: f.at, TTL: f.slot, Hop: r.From, Manner: manner}
 }
 
 // Unsent says that the packet which Next has just returned did not leave the host.

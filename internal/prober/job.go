@@ -167,7 +167,11 @@ func (c *Core) review(now lease.Mono) {
 
 func (c *Core) advance(now lease.Mono, j *job) {
 	if t := j.tracer; t != nil && j.reflow == nil && t.plan() {
-		if j.replies+j.unsent < j.sent && !t.asKnown() && !c.sight.heardThrough(j.began, t.silentAt()) {
+		if j.unsent > 0 {
+			c.finish(j, probe.Result{})
+			return
+		}
+		if j.replies < j.sent && !t.asKnown() && !c.sight.heardThrough(j.began, t.silentAt()) {
 			c.end(j) // what it lacks may as well be the prober's own fault
 			return
 		}
@@ -184,12 +188,8 @@ func (c *Core) advance(now lease.Mono, j *job) {
 	case j.wantsPacket():
 		c.makeReady(j)
 	case j.tracer == nil && !j.awaiting:
-		c.finishCheck(j, j.order.TTLs[j.sent-1], route.Silent)
+		c.finish(j, probe.Result{TTL: j.order.TTLs[j.sent-1]})
 	}
-}
-
-func (c *Core) finishCheck(j *job, ttl uint8, hop route.Addr) {
-	c.finish(j, probe.Result{TTL: ttl, Hop: hop})
 }
 
 func (c *Core) finishTrace(j *job, trace *route.Trace) {
@@ -198,15 +198,17 @@ func (c *Core) finishTrace(j *job, trace *route.Trace) {
 }
 
 func (c *Core) finish(j *job, r probe.Result) {
-	// Silence that the host itself caused would pass for a black hole. If it refuses this destination alone, it is one.
+	// Silence that the host itself caused would pass for a black hole.
 	side := c.sight.side(j.order.Dest)
-	tainted := j.unsent > 0 && j.unsent < j.sent || side.cutOff(c.reviewed) || side.cutAt > j.began
-	if j.order.ID == selfTest || tainted && j.replies < j.sent && !r.Hop.Answers() {
+	cut := side.cutOff(c.reviewed) || side.cutAt > j.began
+	if j.order.ID == selfTest || j.unsent > 0 && j.unsent < j.sent || cut && j.replies < j.sent && !r.Hop.Answers() {
 		c.end(j)
 		return
 	}
+	if r.Unanswered = uint8(min(j.sent-j.replies, math.MaxUint8)); j.unsent > 0 {
+		r = probe.Result{Unsent: true} // the vantage point is still heard, so the shard must learn that this path is not
+	}
 	r.Order, r.Dest, r.At = j.order.ID, j.order.Dest, j.at
-	r.Unanswered = uint8(min(j.sent-j.replies, math.MaxUint8))
 	c.outbox.results = append(c.outbox.results, r)
 	c.outbox.urgent = c.outbox.urgent || j.order.Purpose != probe.Watch
 	c.end(j)

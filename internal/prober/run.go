@@ -155,6 +155,7 @@ func (p *process) receive() {
 }
 
 func (p *process) send() {
+	p.core.Held(p.now(), p.Conn.Held())
 	for {
 		next, ok := p.core.Next(p.now())
 		if !ok {

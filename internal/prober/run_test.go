@@ -64,6 +64,8 @@ func (s *site) Receive() (data []byte, age time.Duration) {
 	return data, 0
 }
 
+func (s *site) Held() int { return 0 }
+
 func (s *site) Holds(route.Addr) error { return nil }
 
 func (s *site) Close() error { return nil }

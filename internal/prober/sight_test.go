@@ -26,7 +26,7 @@ func (w *world) work(d time.Duration) (dark int) {
 		}
 	}
 	for _, r := range w.results {
-		if r.Trace.Route.Stop == route.Dark || len(r.Trace.Route.Hops) < 4 {
+		if !r.Unsent && (r.Trace.Route.Stop == route.Dark || len(r.Trace.Route.Hops) < 4) {
 			dark++
 		}
 	}
@@ -133,8 +133,9 @@ func TestOneRefusedDestinationDoesNotBlindTheProber(t *testing.T) {
 	w := newWorld(t, along(path("A B C D")))
 	w.work(time.Second)
 	w.refuse = func(p packet.Probe) bool { return p.Dest == target }
-	if w.work(5*time.Second) == 0 || !strings.Contains(w.lastRequest().Warning, "the last to "+target.String()) {
-		t.Errorf("its route was not lost, or the warning is %q", w.lastRequest().Warning)
+	if w.work(5*time.Second) > 0 || !slices.ContainsFunc(w.results, func(r probe.Result) bool { return r.Unsent }) ||
+		!strings.Contains(w.lastRequest().Warning, "the last to "+target.String()) {
+		t.Errorf("its route went dark, its probes were not said to be unsent, or the warning is %q", w.lastRequest().Warning)
 	}
 	if slices.ContainsFunc(w.requests, func(r probe.SyncRequest) bool { return !r.Measuring() }) {
 		t.Error("it counted as blind")

@@ -50,6 +50,11 @@ func (t *tracer) planRoute() {
 	if !t.ended {
 		t.planRest()
 	}
+	t.planProof()
+}
+
+// planProof asks hops again until it is clear whether the route held still.
+func (t *tracer) planProof() {
 	t.planRepeats()
 	if !t.open && t.takeSecondLook() {
 		t.planRepeats()
@@ -371,6 +376,9 @@ func (t *tracer) takeSecondLook() (found bool) {
 				again(ttl)
 			}
 		}
+	case !t.lookedAgain && t.style == discovery:
+		t.lookedAgain = true
+		t.novelties(again)
 	case !t.lookedAgain:
 		t.lookedAgain = true
 		t.suspects(again)

@@ -29,7 +29,7 @@ func TestRoutes(t *testing.T) {
 		truth  route.Route
 		probes int // at most
 	}{
-		{"nothing known", probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, long, 13},
+		{"nothing known", probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, long, 25},
 		{"same route", trace(long), long, 13},
 		{"known silence is asked once", trace(path("A * C * * F Z")), path("A * C * * F Z"), 7},
 		{"known silent end", trace(path("A B C")), path("A B C"), 6},

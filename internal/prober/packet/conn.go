@@ -17,6 +17,8 @@ import (
 // than waking for each reply, and the kernel's timestamps keep round-trip times exact.
 type Conn interface {
 	Send(packet []byte) error
+	// Held returns how many packets at most Send has taken that have not left the host yet.
+	Held() int
 	// Holds returns an error if replies to this source address can no longer come.
 	Holds(source route.Addr) error
 	// Receive returns the next packet, valid until the next call, or nil if none waits.
@@ -93,6 +95,8 @@ func (t tunnel) Send(packet []byte) error {
 	_, err := unix.Write(t.fd, packet)
 	return err
 }
+
+func (tunnel) Held() int { return 0 }
 
 func (tunnel) Holds(route.Addr) error { return nil }
 

@@ -103,6 +103,10 @@ type Result struct {
 	Missed TTLSet `cbor:"8,keyasint,omitempty"`
 	// Began is when the trace's first probe was sent, or zero if the prober does not say.
 	Began route.Time `cbor:"9,keyasint,omitempty"`
+	// Manner is how Hop answered.
+	Manner Manner `cbor:"10,keyasint,omitempty"`
+	// Unsent says that none of the order's probes left the host. The result then has nothing but its order, path and time.
+	Unsent bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Backlog is the work that a prober has not started yet, in estimated probes.

@@ -14,7 +14,8 @@ import (
 // there differs from it and no agreeing reply surely came later. A suspicion lasts until each of its hops has replied since
 // and, if an event cast it, the path has been traced.
 
-// differs reports whether a reply rules a route out. One with no hop stands for silence that was put to the test.
+// differs reports whether a reply rules a route out. One with no hop stands for silence that was put to the test,
+// or for the expected hop beginning or ceasing to refuse packets.
 func differs(r route.Route, x Doubt) bool {
 	expected := r.Expect(x.TTL)
 	return x.Hop != expected && (expected.Answers() || r.Stop == route.Dark && x.TTL > len(r.Hops))
@@ -106,6 +107,9 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 			vp.heed(d, r, reply{t.At, ttlSet(i + 1), hop, true, own.overrun})
 		}
 	}
+	if ttl := turnedAt(r, t.Trace); ttl > 0 {
+		vp.contradict(d, r, Doubt{At: t.At, TTL: ttl})
+	}
 	if !t.Mixed {
 		vp.heedLateSight(d, r)
 	}
@@ -141,7 +145,7 @@ func (v *VantagePoint) doubtReported(d routeset.Dest, r route.Route, own reply) 
 func agreeing(r route.Route, t route.Trace) (ttls probe.TTLSet) {
 	n := len(t.Route.Hops)
 	for i, hop := range t.Route.Hops {
-		if hop == r.Expect(i+1) && measured(t, i+1) {
+		if hop == r.Expect(i+1) && measured(t, i+1) && r.Refuses(i+1) == t.Route.Refuses(i+1) {
 			ttls.Add(i + 1)
 		}
 	}
@@ -168,6 +172,9 @@ func (a *applier) heedNewRoute(vp *VantagePoint, d routeset.Dest, t storedTrace)
 		a.listLate(vp, d, r, t.At)
 	}
 	a.recastUndos(vp, d, c, t.At, 0)
+	if ttl := turnedAt(old, t.Trace); ttl > 0 && t.checked > t.At { // a remembered reply does not say in what manner it came
+		vp.contradict(d, r, Doubt{At: t.checked, TTL: ttl})
+	}
 	if t.checked > t.At && vp.replies.forgotten > t.At {
 		vp.suspect(d, r, suspicion{ttls: strayed(old, r), since: t.checked - 1})
 	}

@@ -104,7 +104,14 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 		switch f.Verdict = a.storeCheck(vp, d, x); {
 		case a.format1:
 			a.heedCheck1(vp, d, x, f.Verdict)
-		case f.Verdict != NoReply && x.TTL > 0:
+		case result.Unsent:
+			vp.heedUnsent(d, result.At)
+		case f.Verdict == NoReply || x.TTL == 0:
+		case vp.heedManner(d, result):
+			if f.Verdict == Confirmed {
+				f.Verdict = Mismatch
+			}
+		default:
 			a.heedCheck(vp, d, x, f.Verdict == Confirmed)
 		}
 		return f
@@ -115,7 +122,7 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 		f.Verdict = Late
 		return f
 	}
-	if f.Verdict, f.Change = a.storeTrace(vp, d, &t); f.Verdict != NoReply {
+	if f.Verdict, f.Change = a.storeTrace(vp, d, &t); f.Verdict != NoReply && (t.held != nil || t.adopted != nil) {
 		a.heedTrace(vp, d, t)
 	}
 	if t.stale {
@@ -194,13 +201,16 @@ func (s *State) judge(r route.Route, ttl int, hop route.Addr) Verdict {
 
 func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) (Verdict, *Change) {
 	held, trace := t.held, t.Trace
-	if held == nil {
+	switch {
+	case held == nil && (a.format1 || heardAnything(trace) && !trace.Mixed):
 		t.adopted = &trace
 		a.adopt(vp, d, row{sample: sample{Trace: trace}})
 		return Unknown, nil
-	}
-	if !heardAnything(trace) {
+	case !heardAnything(trace):
 		return NoReply, nil
+	case held == nil:
+		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}})
+		return Unknown, nil
 	}
 	if t.stale = !a.format1 && vp.carriesStaleHops(d, *t); t.stale {
 		trace = measuredPart(trace)

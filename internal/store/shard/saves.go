@@ -77,6 +77,9 @@ const (
 	hasMissed
 	hasTrace
 	hasBegan
+	isAdmitted
+	hasManner
+	isUnsent
 )
 
 func bitIf(set bool, bit uint64) uint64 {
@@ -89,7 +92,8 @@ func bitIf(set bool, bit uint64) uint64 {
 func writeResult(w *blob.Writer, r, last *probe.Result) {
 	w.Int(int64(r.Order - last.Order))
 	w.Uint(bitIf(r.Unanswered != 0, hasUnanswered) | bitIf(r.Missed != 0, hasMissed) | bitIf(r.Trace != nil, hasTrace) |
-		bitIf(r.Began != 0, hasBegan))
+		bitIf(r.Began != 0, hasBegan) | bitIf(r.Manner == probe.Admitted, isAdmitted) | bitIf(r.Manner > probe.Admitted, hasManner) |
+		bitIf(r.Unsent, isUnsent))
 	w.Addr(r.Dest)
 	w.Int(int64(r.At - last.At))
 	w.Uint(uint64(r.TTL))
@@ -106,11 +110,14 @@ func writeResult(w *blob.Writer, r, last *probe.Result) {
 	if r.Began != 0 {
 		w.Int(int64(r.At - r.Began))
 	}
+	if r.Manner > probe.Admitted {
+		w.Uint(uint64(r.Manner))
+	}
 }
 
 func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 	r.Order = last.Order + probe.OrderID(in.Int())
-	flags := in.Below(2 * hasBegan)
+	flags := in.Below(2 * isUnsent)
 	r.Dest, r.At, r.TTL, r.Hop = in.Addr(), last.At+route.Time(in.Int()), uint8(in.Uint()), in.Addr()
 	if flags&hasUnanswered != 0 {
 		r.Unanswered = uint8(in.Uint())
@@ -124,6 +131,12 @@ func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 	if flags&hasBegan != 0 {
 		r.Began = r.At - route.Time(in.Int())
 	}
+	if flags&hasManner != 0 {
+		r.Manner = probe.Manner(in.Uint())
+	} else if flags&isAdmitted != 0 {
+		r.Manner = probe.Admitted
+	}
+	r.Unsent = flags&isUnsent != 0
 	return r
 }
 

@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// rediscoverShare of the budget goes to paths on which nothing has answered, or whose probes could not be sent.
+const rediscoverShare = 0.05
+
+// discoveries returns the tasks for paths that have no route. The barren ones come last, and slowly.
+func (p *Planner) discoveries(now route.Time, v *vantage) func() (task, bool) {
+	untried := v.Routes.Unrouted()
+	if !v.barren.IsEmpty() {
+		v.barren.And(untried)
+		untried = roaring.AndNot(untried, &v.barren)
+	}
+	again := v.forBarren.limit(now, rediscoverShare, v.budget, func() (task, bool) { return p.discoverOne(v, &v.barren) })
+	return func() (task, bool) {
+		if t, ok := p.discoverOne(v, untried); ok {
+			return t, true
+		}
+		return again()
+	}
+}
+
+func (p *Planner) discoverOne(v *vantage, among *roaring.Bitmap) (task, bool) {
+	for i := 0; i < refusals && !among.IsEmpty(); i++ {
+		if d := p.some(among); p.mayProbe(v, d) {
+			return traceTask(d, 0, probe.Discover), true
+		}
+	}
+	return task{}, false
+}
+
+// noteDiscovery takes in a trace, and reports whether its path has a route now.
+func (p *Planner) noteDiscovery(v *vantage, f *shard.Finding) (routed bool) {
+	routed = !v.Routes.Unrouted().Contains(uint32(f.Dest))
+	if !routed && f.Verdict == shard.NoReply {
+		v.barren.Add(uint32(f.Dest))
+	}
+	if routed && v.barren.CheckedRemove(uint32(f.Dest)) {
+		// Paths often come back together, so each that does has two more tried at once.
+		for i := 0; i < 2 && !v.barren.IsEmpty(); i++ {
+			v.barren.Remove(uint32(p.some(&v.barren)))
+		}
+	}
+	return routed
+}
+
+// noteUnsent has a path wait, whose probes the prober could not send.
+func (v *vantage) noteUnsent(now route.Time, d routeset.Dest) {
+	if v.Routes.Unrouted().Contains(uint32(d)) {
+		v.barren.Add(uint32(d))
+	} else {
+		v.chores.putOff(now, d)
+	}
+}
