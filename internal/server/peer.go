@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/listsync"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -27,6 +28,7 @@ const (
 	commitCatalog link.Method[passed[catalog.Entry], committed] = PeerPath + "CommitCatalog"
 	commitShard   link.Method[passed[shardEntry], imported]     = PeerPath + "CommitShard"
 	askPlanner    link.Method[plannerQuestion, []string]        = PeerPath + "AskPlanner"
+	askTrace      link.Method[traceQuestion, lead.Progress]     = PeerPath + "AskTrace"
 	changeRoster  link.Method[passed[rosterChange], route.Time] = PeerPath + "ChangeRoster"
 	askLeadership link.Method[struct{}, leadership]             = PeerPath + "Leadership"
 )
@@ -45,6 +47,7 @@ func (s *Server) peerRoutes() {
 	exchangeReport.Handle(s.mux, most, s.exchangeHere)
 	pushCounts.Handle(s.mux, most, s.pushCountsHere)
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
+	askTrace.Handle(s.mux, most, s.askTraceHere)
 	changeRoster.Handle(s.mux, most, onOffer(s, s.changeRosterHere))
 	takeOffer.Handle(s.mux, most, s.takeOfferHere)
 	awaitEdit.Handle(s.mux, most, s.awaitEditHere)

@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -21,10 +22,9 @@ const (
 	tracePoll = 100 * time.Millisecond
 )
 
-// plannerQuestion asks a shard's planner to explain a path, or to have it traced.
+// plannerQuestion asks a shard's planner to explain a path.
 type plannerQuestion struct {
-	Path  query.Path `cbor:"1,keyasint"`
-	Trace bool       `cbor:"2,keyasint,omitempty"`
+	Path query.Path `cbor:"1,keyasint"`
 }
 
 func (s *Server) askPlanner(ctx context.Context, q *plannerQuestion) (*[]string, error) {
@@ -33,15 +33,30 @@ func (s *Server) askPlanner(ctx context.Context, q *plannerQuestion) (*[]string,
 
 func (s *Server) askPlannerHere(ctx context.Context, q *plannerQuestion) (*[]string, error) {
 	var reasons []string
-	l := s.leaders[s.shardOf(q.Path.VP)]
-	return &reasons, l.do(ctx, func(ld *lead.Leader) {
-		vp := l.shard.state.VP(q.Path.VP)
-		switch d, known := l.shard.state.Table().DestOf(q.Path.Dest); {
-		case vp == nil || !known:
-		case q.Trace:
-			ld.Planner().Request(s.replicas.Now(), vp, d)
-		default:
-			reasons = ld.Planner().Why(vp, d)
+	return &reasons, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
+		reasons = ld.Planner().Why(vp, d)
+	})
+}
+
+// traceQuestion asks a shard's leader to have a path traced, and how far that has come.
+type traceQuestion struct {
+	Path  query.Path    `cbor:"1,keyasint"`
+	Since probe.OrderID `cbor:"2,keyasint,omitempty"`
+}
+
+func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Progress, error) {
+	var progress lead.Progress
+	return &progress, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
+		progress = ld.Trace(s.replicas.Now(), vp, d, q.Since)
+	})
+}
+
+// atPlanner runs f in the planner's loop, if the shard knows the path.
+func (s *Server) atPlanner(ctx context.Context, path query.Path, f func(*lead.Leader, *shard.VantagePoint, routeset.Dest)) error {
+	l := s.leaders[s.shardOf(path.VP)]
+	return l.do(ctx, func(ld *lead.Leader) {
+		if d, known := l.shard.state.Table().DestOf(path.Dest); known && l.shard.state.VP(path.VP) != nil {
+			f(ld, l.shard.state.VP(path.VP), d)
 		}
 	})
 }
@@ -52,25 +67,33 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 	if err != nil {
 		return nil, err
 	}
-	rules, asked, err := s.rules(ctx)
+	rules, _, err := s.rules(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var ordered time.Time
-	for start := time.Now(); time.Since(start) < traceWait; time.Sleep(tracePoll) {
+	progress := &lead.Progress{}
+	for start := time.Now(); time.Since(start) < traceWait; {
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
-		if err != nil || !res.GetImported() && wire.Time(res.GetRoute().GetMeasuredAt()) > asked {
-			return res, err
+		if err != nil {
+			return nil, err
+		}
+		switch {
+		case progress.Unsent:
+			return nil, refused("the prober of %q cannot send probes to %s", path.VP, path.Dest)
+		case progress.Ended != 0 && wire.Time(res.GetRoute().GetMeasuredAt()) == progress.Ended && !res.GetImported():
+			return res, nil
+		case progress.Ended != 0:
+			progress.Since = 0 // the trace did not become the route, or another has replaced it already
 		}
 		if err := untraceable(path, rules, res); err != nil {
 			return nil, err
 		}
-		// An order dies with its leader, or if it waits too long at the prober.
-		if time.Since(ordered) > probe.OrderLife {
-			if _, err := s.askPlanner(ctx, &plannerQuestion{Path: path, Trace: true}); err != nil {
-				return nil, err
-			}
-			ordered = time.Now()
+		m, q := &s.replicas.shards[s.shardOf(path.VP)].member, &traceQuestion{path, progress.Since}
+		if progress, err = callLeader(ctx, s, m, askTrace, s.askTraceHere, q); err != nil {
+			return nil, err
+		}
+		if progress.Ended == 0 {
+			time.Sleep(tracePoll)
 		}
 	}
 	return nil, connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("no trace came back within %v: perhaps no hop answers", traceWait))

@@ -21,6 +21,8 @@ type planning struct {
 	hinted, excluded, version, revised uint64
 	// shown holds the events that clients were told of since the last decision, and that have a ledger here.
 	shown []event.ID
+	// requests holds the paths that operators have lately asked to be traced.
+	requests requests
 }
 
 // want is a prober's call for orders.
@@ -86,6 +88,7 @@ func (l *Leader) observe(now route.Time) {
 	var stored [][]shard.Finding
 	l.tray.with(func() { stored, l.tray.findings = l.tray.findings, nil })
 	for _, findings := range stored {
+		l.planning.requests.observe(findings)
 		l.planning.Observe(now, findings)
 		l.pause()
 	}
@@ -111,6 +114,7 @@ func (l *Leader) Plan(now Now) {
 		orders := l.planning.Orders(now.Time, w.vp, w.budget, w.backlog)
 		for _, o := range orders {
 			l.nextOrder = max(l.nextOrder, o.ID+1)
+			l.planning.requests.ordered(w.vp.Name, o)
 		}
 		l.tray.with(func() { p.orders, p.ordered, p.want = append(p.orders, orders...), now.Mono, nil })
 	}

@@ -1,0 +1,106 @@
+package lead
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// A route's time does not say that it was measured whole, or after an operator asked: that is the time of its last packet.
+// So a request is answered only by the result of an order that was made for a request, and after it.
+
+// requestsKept is how long a path's request is remembered once nobody asks after it.
+const requestsKept = time.Minute
+
+// Progress is how far a request for a trace has come.
+type Progress struct {
+	// Since is the lowest order that can answer it.
+	Since probe.OrderID `cbor:"1,keyasint"`
+	// Ended is the time of such an order's result, once there is one. Unsent says that its probes could not be sent.
+	Ended  route.Time `cbor:"2,keyasint,omitempty"`
+	Unsent bool       `cbor:"3,keyasint,omitempty"`
+}
+
+type requestedPath struct {
+	vp   route.VP
+	dest route.Addr
+}
+
+// request is shared by all who wait for a trace of one path.
+type request struct {
+	// asked is when the planner last was, or zero if a result has come since. polled is when anyone last asked after it.
+	asked, polled route.Time
+	// orders are those that have had no result. latest is the result of the order Since.
+	orders []probe.OrderID
+	latest Progress
+}
+
+type requests struct {
+	byPath map[requestedPath]*request
+	pruned route.Time
+}
+
+// Trace has a path traced, unless that is in hand or done. It is called until the trace has Ended: at first with no order,
+// and then with the last Since. It belongs to the planner's loop.
+func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID) Progress {
+	// Another leader may have been deposed unawares, so its numbers prove nothing.
+	if since < l.cfg.Term.FirstOrder() || since > l.nextOrder {
+		since = l.nextOrder
+	}
+	r := l.planning.requests.of(now, requestedPath{vp.Name, l.state.Table().Addr(d)})
+	if r.latest.Since >= since {
+		return Progress{since, r.latest.Ended, r.latest.Unsent}
+	}
+	// An order dies if it waits too long at the prober.
+	if now.Sub(r.asked) > probe.OrderLife {
+		r.asked = now
+		l.planning.Request(now, vp, d)
+	}
+	return Progress{Since: since}
+}
+
+func (rs *requests) of(now route.Time, p requestedPath) *request {
+	if rs.byPath == nil {
+		rs.byPath = map[requestedPath]*request{}
+	}
+	if now.Sub(rs.pruned) > requestsKept {
+		rs.pruned = now
+		maps.DeleteFunc(rs.byPath, func(_ requestedPath, r *request) bool { return now.Sub(r.polled) > requestsKept })
+	}
+	if rs.byPath[p] == nil {
+		rs.byPath[p] = &request{}
+	}
+	rs.byPath[p].polled = now
+	return rs.byPath[p]
+}
+
+// ordered notes an order that the planner has made.
+func (rs *requests) ordered(vp route.VP, o probe.Order) {
+	const mostOrders = 8
+	if o.Purpose != probe.Request || o.Kind != probe.Trace {
+		return
+	}
+	if r := rs.byPath[requestedPath{vp, o.Dest}]; r != nil {
+		r.orders = append(r.orders[max(len(r.orders)+1-mostOrders, 0):], o.ID)
+	}
+}
+
+// observe notes the results that have been stored.
+func (rs *requests) observe(findings []shard.Finding) {
+	for i := 0; i < len(findings) && len(rs.byPath) > 0; i++ {
+		f := &findings[i]
+		if f.Result.Trace == nil && !f.Result.Unsent {
+			continue
+		}
+		if r := rs.byPath[requestedPath{f.VP.Name, f.Result.Dest}]; r != nil {
+			if at := slices.Index(r.orders, f.Result.Order); at >= 0 {
+				r.asked, r.orders, r.latest = 0, r.orders[at+1:], Progress{f.Result.Order, f.Result.At, f.Result.Unsent}
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package lead
+
+import (
+	"slices"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// tracing is a cluster in which one path is asked for.
+type tracing struct {
+	*cluster
+	p   *caller
+	seq uint64
+}
+
+func (c *tracing) ask(since probe.OrderID) Progress {
+	d, _ := c.state.Table().DestOf(host(9, 0))
+	return c.leader.Trace(c.now().Time, c.state.VP("vp"), d, since)
+}
+
+// order returns the only order for a request that the prober is given.
+func (c *tracing) order() probe.OrderID {
+	orders := slices.DeleteFunc(c.p.orders(c.cluster), func(o probe.Order) bool { return o.Purpose != probe.Request })
+	if len(orders) != 1 {
+		c.t.Fatalf("the orders for requests are %+v", orders)
+	}
+	return orders[0].ID
+}
+
+// finish saves an order's trace, and returns its time.
+func (c *tracing) finish(id probe.OrderID) route.Time {
+	c.seq++
+	req, at := c.p.request(c.cluster), c.now().Time
+	trace := &route.Trace{Route: route.Route{Hops: []route.Addr{host(0, 1), host(1, 0), host(2, 0), host(9, 0)}, Stop: route.Reached}, At: at}
+	req.Batches = []probe.Batch{{Epoch: c.p.Epoch(), Seq: c.seq, Results: []probe.Result{{Order: id, Dest: host(9, 0), At: at, Trace: trace}}}}
+	c.p.accept(c.cluster, c.round(req)[0])
+	c.p.sync(c.cluster)
+	return at
+}
+
+func TestARequestIsAnsweredOnlyByATraceOrderedForOneAfterIt(t *testing.T) {
+	c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+	c.p.orders(c.cluster)
+	first := c.ask(0)
+	earlier := c.order()
+	second := c.ask(0)
+	if c.finish(earlier + 1); c.ask(first.Since).Ended != 0 {
+		t.Error("a trace that some other order made was taken for the answer")
+	}
+	if at := c.finish(earlier); c.ask(first.Since).Ended != at || c.ask(second.Since).Ended != 0 {
+		t.Errorf("after the first one's trace: %+v and %+v", c.ask(first.Since), c.ask(second.Since))
+	}
+	if at := c.finish(c.order()); c.ask(second.Since).Ended != at {
+		t.Errorf("after the second one's trace: %+v", c.ask(second.Since))
+	}
+}
+
+func TestARequestBeginsAgainUnderANewLeader(t *testing.T) {
+	c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+	c.p.orders(c.cluster)
+	deposed := c.ask(0)
+	c.elect()
+	c.p.orders(c.cluster)
+	c.ask(0)
+	c.finish(c.order())
+	again := c.ask(deposed.Since)
+	if at := c.finish(c.order()); again.Ended != 0 || c.ask(again.Since).Ended != at {
+		t.Errorf("it had come to %+v, and then to %+v", again, c.ask(again.Since))
+	}
+}
