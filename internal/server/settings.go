@@ -35,6 +35,10 @@ func (s *Server) stateWish(ctx context.Context) bool {
 	if s.replicas.Catalog(func(c *catalog.State) { swap.Old = c.Setting(swap.Key) }); bytes.Equal(swap.Old, swap.New) {
 		return true
 	}
+	// A server that is no member has no current catalog, and would log the same failing swap for ever.
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { swap.Old = c.Setting(swap.Key) }); err != nil {
+		return false
+	}
 	out, err := s.Commit(ctx, &catalog.Entry{Swap: swap})
 	return err == nil && out.Swapped
 }
