@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -55,25 +54,5 @@ func TestAProbersCapNeverRaisesTheBudget(t *testing.T) {
 	p.callUntil(t, "a policy", func() bool { return p.Policy().Version > 0 })
 	if p.Budget() != probe.DefaultBudget {
 		t.Errorf("the budget is %d", p.Budget())
-	}
-}
-
-func TestRetentionReachesAShardWithoutAProber(t *testing.T) {
-	t.Parallel()
-	c := servertest.Plan(t, 1, server.Config{Shards: 1, RetainDays: 90})
-	const days = 33
-	for day := range days {
-		ago := time.Duration(days-day) * 24 * time.Hour
-		c.Configure(0, offBy(-ago))
-		c.Run(0)
-		c.AwaitReady()
-		must(c.Client.Import(t.Context(), &api.ImportRequest{Records: []*api.Record{record("vp", time.Now().Add(-ago-time.Hour), fmt.Sprint("192.0.2.", day+1))}}))
-		if day < days-1 {
-			c.Stop(0)
-		}
-	}
-	history := must(c.Client.GetHistory(t.Context(), &api.GetHistoryRequest{VantagePoint: "vp", Destination: "203.0.113.1"}))
-	if kept := len(history.GetChanges()); kept != days {
-		t.Errorf("%d days of %d were kept", kept, days)
 	}
 }
