@@ -93,6 +93,15 @@ func (v *vantage) stillDetoured(d routeset.Dest, at route.Time) {
 	i := slices.IndexFunc(v.accounts, func(a *account) bool {
 		return a.reported.Contains(uint32(d)) && !a.traced.Contains(uint32(d)) && a.e.Began > top.by.Began
 	})
+	if i < 0 && at.Sub(top.by.Closed) >= converging {
+		// Two events may stand for one flapping link, and only one of them be taken for undone.
+		r := v.stored(d)
+		i = slices.IndexFunc(v.accounts, func(a *account) bool {
+			return !a.e.over && !a.traced.Contains(uint32(d)) && slices.ContainsFunc(a.e.inquiries, func(q *inquiry) bool {
+				return q.Cell.Wide() && q.Cell.Admits(v.Name, a.e.p.table.Addr(d), 0) && q.Cell.Left(top.from, r)
+			})
+		})
+	}
 	switch {
 	case i >= 0:
 		a := v.accounts[i]
@@ -326,6 +335,26 @@ func (a *account) keep(now route.Time, moved *roaring.Bitmap) {
 	moved.Or(doubted)
 }
 
+// takenElsewhere picks the paths that gave no usable reply, and have been traced onto another event's detour, away from all sites.
+// No reply of theirs can tell of this event, so waiting for one would keep a true route from ever being current.
+func (a *account) takenElsewhere(paths *roaring.Bitmap) *roaring.Bitmap {
+	taken, silenced := roaring.New(), roaring.New()
+	for _, t := range a.parts {
+		silenced.Or(&t.silenced)
+	}
+	silenced.And(paths)
+	silenced.AndNot(&a.shown)
+	for d := range routeset.Dests(silenced) {
+		if !slices.ContainsFunc(a.v.detours[d], func(was former) bool { return was.by != a.e && !was.by.over }) {
+			continue
+		}
+		if r := a.v.stored(d); !slices.ContainsFunc(a.parts, func(t *part) bool { return t.q.Cell.Holds(r) }) {
+			taken.Add(uint32(d))
+		}
+	}
+	return taken
+}
+
 // moves appends what makes the ledger agree with the parts. A path that none of them has keeps its state.
 func (a *account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	a.stale = false
@@ -341,6 +370,8 @@ func (a *account) moves(now route.Time, moves []shard.Move) []shard.Move {
 		mute.Or(&part.mute)
 	}
 	a.keep(now, moved)
+	taken := a.takenElsewhere(roaring.Or(moved, mute))
+	moved.AndNot(taken)
 	rest := roaring.AndNot(&a.covered, &a.shown)
 	give := func(paths *roaring.Bitmap, to ledger.State) {
 		paths = roaring.And(paths, rest)
@@ -353,6 +384,7 @@ func (a *account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	rest.AndNot(held.Paths(ledger.Unchanged))
 	give(a.e.p.barred(), ledger.Excluded)
 	give(roaring.AndNot(rest, a.v.Routes.Tracked()), ledger.Excluded)
+	give(taken, ledger.Superseded)
 	give(mute, ledger.NoAnswer)
 	if a.v.offline {
 		give(unsure, ledger.Offline)

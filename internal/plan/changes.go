@@ -64,7 +64,7 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 	}
 	if f.Verdict != shard.Late {
 		p.admit(v, f.Dest, t.Route)
-		v.chores.noteEnd(now, f.Dest, t.Route.Stop)
+		v.chores.noteEnd(now, f.Dest, v.stored(f.Dest).Stop) // the trace may have been set aside
 	}
 	if f.Verdict == shard.Confirmed {
 		p.sightRelapse(now, path{v, f.Dest}, t.Route, f.Result.At)

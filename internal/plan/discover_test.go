@@ -24,7 +24,7 @@ func TestSilentPathsGetNoRouteCostLittleAndAreFoundOnceTheyAnswer(t *testing.T) 
 			w.Fatalf("%d paths have no route, and %d were traced again in a minute", n, discoveries)
 		}
 		undo()
-		w.awaitTrueRoutes(3 * time.Minute)
+		w.await(3*time.Minute, "all paths have routes", vp.Routes.Unrouted().IsEmpty)
 		w.wantEvents(0)
 	})
 }

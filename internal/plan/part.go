@@ -28,6 +28,8 @@ type part struct {
 	// moved are the members that it reports, unsure the others that may well have moved, and mute those of them that gave no reply.
 	moved, unsure, mute roaring.Bitmap
 	doubts              int
+	// silenced are all the members that gave no usable reply, whatever is inferred of them.
+	silenced roaring.Bitmap
 	// offHop are the members that the site's own TTL has shown to have moved, so that it can show their return.
 	offHop roaring.Bitmap
 	// guests are the members that only another event's detour brought here. They may never come back.
@@ -116,6 +118,7 @@ func (t *part) set(i int32, m mark) {
 	changed := toggle(&t.moved, d, reported)
 	changed = toggle(&t.unsure, d, unsure) || changed
 	changed = toggle(&t.mute, d, unsure && m == silent) || changed
+	changed = toggle(&t.silenced, d, m == silent) && len(t.v.detours[t.dests[i]]) > 0 || changed
 	// A proof goes to the ledger by itself.
 	t.stale = t.stale || changed && m < checked
 }

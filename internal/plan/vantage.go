@@ -45,6 +45,9 @@ type vantage struct {
 
 	deck []watch.Pick
 	turn watch.Turn
+	// turnsOwed were due at turnsCounted. inHandUntil is when an earlier leader's orders cease to hold their paths.
+	turnsOwed                 float64
+	turnsCounted, inHandUntil route.Time
 	// lately holds some paths that undone events had moved, since what has failed once often fails again.
 	lately []watch.Pick
 
@@ -149,7 +152,8 @@ func (p *Planner) Adopt(now route.Time, vp *shard.VantagePoint, inHand []route.A
 	for _, addr := range inHand {
 		if d, ok := p.table.DestOf(addr); ok {
 			// No result will carry this id, so the hold ends by expiring: early, as those orders are under way.
-			v.track(now.Add(2*time.Second-jobLife), job{dest: d})
+			v.inHandUntil = now.Add(2 * time.Second)
+			v.track(v.inHandUntil.Add(-jobLife), job{dest: d})
 		}
 	}
 }

@@ -22,9 +22,25 @@ const (
 func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Order) []probe.Order {
 	var buf [route.MaxHops + 1]route.Addr
 	// A site with a handful of paths would otherwise probe each of them many times a second.
-	room = min(room, int(v.Routes.Tracked().GetCardinality()))
+	paths := int(v.Routes.Tracked().GetCardinality())
+	room = min(room, paths)
+	turn := func() {
+		if o, ok := p.takeTurn(now, v); ok {
+			o.ID = v.newID()
+			orders, room = append(orders, o), room-1
+		}
+	}
+	v.oweTurns(now)
+	for range min(int(v.turnsOwed), paths) {
+		turn()
+	}
 	for tries := 3 * room; room > 0 && tries > 0; tries-- {
-		pick, ok := p.pick(v)
+		x := p.rng.Float64()
+		if x > 1-TurnShare || v.Routes.Tree().Paths() == 0 {
+			turn()
+			continue
+		}
+		pick, ok := p.pick(v, x)
 		if !ok || v.outdated(pick.Dest) || !p.mayProbe(v, pick.Dest) {
 			continue
 		}
@@ -37,17 +53,15 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 	return orders
 }
 
-func (p *Planner) pick(v *vantage) (watch.Pick, bool) {
+// pick chooses a check that is no path's turn, by a random number below 1.
+func (p *Planner) pick(v *vantage, x float64) (watch.Pick, bool) {
 	tree, overlay := v.Routes.Tree(), v.Routes.Overlay()
-	switch x := p.rng.Float64(); {
+	switch {
 	case x < recentShare/2 && len(v.lately) > 0:
 		return v.lately[p.rng.IntN(len(v.lately))], true
 	case x < recentShare && p.rng.Uint64N(uint64(4*v.budget+1)) < overlay.GetCardinality():
 		d, _ := overlay.Select(uint32(p.rng.Uint64N(overlay.GetCardinality())))
 		return watch.Pick{Dest: routeset.Dest(d), TTL: p.novelTTL(v, routeset.Dest(d))}, true
-	case x > 1-TurnShare || tree.Paths() == 0:
-		d, ok := v.turn.Next(v.Routes, p.rng)
-		return watch.Pick{Dest: d}, ok
 	}
 	if len(v.deck) == 0 {
 		// Decks of different lengths run out at different times, which spreads the work of drawing them.
@@ -134,7 +148,7 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	switch ttl, reply := int(f.Result.TTL), f.Result.Hop; {
 	case !r.Expect(ttl).Answers():
 		if reply.Answers() {
-			v.chores.add(suspect{dest: f.Dest, ttl: ttl})
+			v.chores.add(suspect{dest: f.Dest, ttl: min(ttl, len(r.Hops)+1)})
 		}
 	case p.differs(r, f):
 		p.suspect(now, v, f.Dest, r, ttl, reply)

@@ -51,7 +51,7 @@ type Core struct {
 	excluded *bart.Lite
 	problem  string
 
-	waiting [probe.Purposes]queue[waitingOrder]
+	waiting [lines]queue[waitingOrder]
 	spent   probe.Spending
 	backlog probe.Backlog
 	// watchCredit counts the packets that the watch is owed.
@@ -76,6 +76,16 @@ type Core struct {
 	sight    sight
 
 	outbox outbox
+}
+
+// Orders wait in a line for each purpose. That of the watch has only its turns, and the rest of the watch comes last.
+const restOfWatch, lines = probe.Watch + 1, probe.Purposes + 1
+
+func lineOf(o probe.Order) probe.Purpose {
+	if o.Purpose == probe.Watch && !o.Turn {
+		return restOfWatch
+	}
+	return o.Purpose
 }
 
 type waitingOrder struct {
@@ -148,14 +158,14 @@ func (c *Core) pick(now lease.Mono) *job {
 		return c.start(now, test)
 	}
 	if c.watchCredit >= 1-probe.WatchShare-rounding {
-		if j := c.pickAmong(now, probe.Watch, probe.Watch); j != nil {
+		if j := c.pickAmong(now, probe.Watch, restOfWatch); j != nil {
 			return j
 		}
 	}
 	if j := c.pickAmong(now, 0, probe.Watch-1); j != nil {
 		return j
 	}
-	return c.pickAmong(now, probe.Watch, probe.Watch)
+	return c.pickAmong(now, probe.Watch, restOfWatch)
 }
 
 // pickAmong prefers started work, which is worth nothing until it is finished.
@@ -193,14 +203,14 @@ func (c *Core) permitted(dest route.Addr) bool {
 
 func (c *Core) enqueue(now lease.Mono, o probe.Order) {
 	if o.Purpose < probe.Purposes && o.Kind <= probe.Remap && (o.Kind != probe.Check || o.TTLs[0] != 0) {
-		c.waiting[o.Purpose].push(waitingOrder{o, now})
+		c.waiting[lineOf(o)].push(waitingOrder{o, now})
 		*c.backlogOf(o.Purpose) += o.Cost()
 	}
 }
 
 func (c *Core) dequeue(p probe.Purpose) waitingOrder {
 	w := c.waiting[p].pop()
-	*c.backlogOf(p) -= w.Cost()
+	*c.backlogOf(w.Purpose) -= w.Cost()
 	return w
 }
 
@@ -213,7 +223,7 @@ func (c *Core) backlogOf(p probe.Purpose) *int {
 
 // dropWaiting drops the orders that came before t.
 func (c *Core) dropWaiting(t lease.Mono) {
-	for p := range probe.Purposes {
+	for p := range lines {
 		for c.waiting[p].len() > 0 && c.waiting[p].at(0).since < t {
 			c.dequeue(p)
 		}

@@ -205,7 +205,7 @@ func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 		budget := float64(vp.GetBudget())
 		res.DiscoveryLeftS = max(res.DiscoveryLeftS, float64(vp.GetUnroutedPaths())*discoveryCost/(budget*(1-probe.WatchShare)))
 		if res.GetStrategy() == lead.OwnStrategy {
-			res.RecheckBoundS = max(res.RecheckBoundS, float64(vp.GetPaths())/(budget*probe.WatchShare*plan.TurnShare))
+			res.RecheckBoundS = max(res.RecheckBoundS, plan.RecheckBound(int(vp.GetPaths()), int(vp.GetBudget())).Seconds())
 		}
 		if vp.GetProblem() != "" {
 			if troubled++; troubled <= mostNamed {

@@ -3,50 +3,81 @@ package watch
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Turn goes round all of a vantage point's paths, which bounds how long any goes unchecked.
-// It strides, since neighbours in the numbering share an origin, and would all load the same routers.
+// A path's place in the round depends on nothing else, so it keeps its turn while others are added and removed.
 type Turn struct {
-	at, stride, of uint64
+	// ahead holds the places that are left in the present leg of the round, in order. leg is the next one's number.
+	ahead []place
+	leg   place
+	begun bool
 }
 
-// Next returns the next path, and false if there are none.
+// place is a destination's number times 2^32 over the golden ratio. That keeps neighbours in the numbering apart:
+// they share an origin, and would all load the same routers.
+type place uint32
+
+const (
+	golden, goldenInverse = 0x9e3779b9, 0x144cbc89
+	// A round is listed in legs, to save memory. A place's top bits are its leg.
+	legs, legShift = 16, 28
+)
+
+func placeOf(d routeset.Dest) place { return place(d) * golden }
+
+func (p place) dest() routeset.Dest { return routeset.Dest(p * goldenInverse) }
+
+// Next returns the next path, and false if there are none. It may be one that has just been removed.
 func (t *Turn) Next(routes *routeset.Set, rng *rand.Rand) (routeset.Dest, bool) {
-	n := routes.Tracked().GetCardinality()
-	if n == 0 {
+	if routes.Tracked().IsEmpty() {
 		return 0, false
 	}
-	if n != t.of {
-		t.begin(routes, n, rng)
+	if !t.begun {
+		t.begin(routes, rng)
 	}
-	t.at = (t.at + t.stride) % n
-	return t.dest(routes, t.at), true
+	for len(t.ahead) == 0 {
+		t.ahead, t.leg = placesIn(routes, t.leg, t.leg), (t.leg+1)%legs
+	}
+	next := t.ahead[0]
+	t.ahead = t.ahead[1:]
+	return next.dest(), true
 }
 
-func (t *Turn) dest(routes *routeset.Set, at uint64) routeset.Dest {
-	d, _ := routes.Tracked().Select(uint32(at))
-	return routeset.Dest(d)
+// placesIn lists the places in some legs, in order.
+func placesIn(routes *routeset.Set, first, last place) (places []place) {
+	for d := range routeset.Dests(routes.Tracked()) {
+		if p := placeOf(d); first <= p>>legShift && p>>legShift <= last {
+			places = append(places, p)
+		}
+	}
+	slices.Sort(places)
+	return places
 }
 
 // begin finds the stretch of the round that has waited longest, so that a new leader carries on where the last one stopped.
-func (t *Turn) begin(routes *routeset.Set, n uint64, rng *rand.Rand) {
-	const tries, run = 64, 4
-	t.of, t.stride = n, uint64(Stride(int(n)))
-	oldest := route.Time(math.MaxInt64)
-	for range tries {
-		at, first := rng.Uint64N(n), route.Time(math.MaxInt64)
-		for i := range uint64(run) {
-			_, checked := routes.Times(t.dest(routes, (at+i*t.stride)%n))
-			first = min(first, checked)
+func (t *Turn) begin(routes *routeset.Set, rng *rand.Rand) {
+	const tries, run = 256, 4
+	all := placesIn(routes, 0, legs-1)
+	oldest, from := route.Time(math.MaxInt64), 0
+	for i, offset := 0, rng.IntN(len(all)); i < tries; i++ {
+		at := (offset + i*len(all)/tries) % len(all)
+		var times [run]route.Time
+		for k := range times {
+			_, times[k] = routes.Times(all[(at+k)%len(all)].dest())
 		}
-		if first < oldest {
-			oldest, t.at = first, at
+		// One path that has long been silent must not decide.
+		if second := slices.Sorted(slices.Values(times[:]))[1]; second != 0 && second < oldest {
+			oldest, from = second, (at+slices.IndexFunc(times[:], func(t route.Time) bool { return t <= second }))%len(all)
 		}
 	}
+	leg := all[from] >> legShift
+	t.ahead = slices.DeleteFunc(placesIn(routes, leg, leg), func(p place) bool { return p < all[from] })
+	t.leg, t.begun = (leg+1)%legs, true
 }
 
 // Stride returns a step that visits each of n places once in n steps, and spreads any run of steps evenly.

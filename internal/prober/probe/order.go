@@ -75,6 +75,8 @@ type Order struct {
 	Tries uint8 `cbor:"8,keyasint,omitempty"`
 	// Afresh holds the hops of Known that a Trace must ask, though other paths have just heard them.
 	Afresh TTLSet `cbor:"9,keyasint,omitempty"`
+	// Turn marks a path's turn in the watch. It goes before the rest of the watch, which may wait until it is dropped.
+	Turn bool `cbor:"10,keyasint,omitempty"`
 }
 
 // TTLSet is a set of TTLs from 1 to route.MaxHops.
