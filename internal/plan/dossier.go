@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -82,13 +81,13 @@ func (p *Planner) findDossier(id event.ID) (int, bool) {
 // Learn takes in events that have changed in the catalog.
 func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	p.refresh(now)
+	if events = latestRounds(events); !p.recalled {
+		p.stranded, p.recalled = p.findStranded(), true
+		defer clear(p.stranded)
+	}
 	// An event must be open before another is merged into it, and must have that one's paths before it closes.
 	for _, e := range events {
-		if was := p.dossier(e.ID); was != nil && was.Round < e.Round {
-			ended := *was.Event
-			ended.Status, ended.Closed, was.Event = event.Undone, now, &ended
-			p.end(now, was, event.Undone)
-		}
+		p.endEarlierRounds(now, e)
 		if e.Status.Live() && p.dossier(e.ID) == nil {
 			p.open(e)
 		}
@@ -116,7 +115,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 // the paths of its leads still need their states. If it has, the paths on its detours are still to come back.
 func (p *Planner) catchUp(now route.Time, e *event.Event) {
 	owed := p.state.Owes(e)
-	if !owed && (e.Status != event.Undone || e.Closed > p.start || now.Sub(e.Closed) > remembered) {
+	if !owed && (e.Status != event.Undone || e.Closed > p.start || now.Sub(e.Closed) > remembered && len(p.stranded[e.ID]) == 0) {
 		return
 	}
 	d := p.open(e)
@@ -135,30 +134,6 @@ func (p *Planner) open(e *event.Event) *dossier {
 	d.enlist()
 	d.recallStranded()
 	return d
-}
-
-// recallStranded finds the paths that are still stored on the detour of a round that ended under an earlier leader.
-// If the link has failed again their routes are true, and nothing else would show that they are the new round's.
-func (e *dossier) recallStranded() {
-	by, leads := e, e.Leads
-	if e.Status.Live() {
-		if len(e.Rounds) == 0 || e.Rounds[len(e.Rounds)-1].Closed > e.p.start {
-			return
-		}
-		last := e.Rounds[len(e.Rounds)-1]
-		by, leads = &dossier{p: e.p, over: true, Event: &event.Event{
-			ID: e.ID, Round: e.Round - 1, Status: event.Undone, Began: last.Began, Opened: last.Opened, Closed: last.Closed,
-		}}, last.Leads
-	}
-	for _, v := range e.p.vantages {
-		for _, lead := range leads {
-			for d, from := range v.Stranded(e.ID, lead.Hop) {
-				if len(v.detours[d]) == 0 {
-					v.detours[d] = []former{{by, from}}
-				}
-			}
-		}
-	}
 }
 
 func (p *Planner) newWord() *belief.Word {
@@ -253,7 +228,7 @@ func (p *Planner) end(now route.Time, e *dossier, status event.Status) {
 	p.shelve(now, e, status)
 }
 
-// remembered is how long an undone event is kept in mind, so that a path on its way back is not taken for news.
+// remembered is how long an undone event is kept in mind for the return of paths that were never seen on its detours.
 const remembered = 2 * pursuit
 
 func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
@@ -265,7 +240,9 @@ func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
 	if e.panel.stirred, e.accounts = now, nil; status == event.Undone {
 		p.ended = append(p.ended, e)
 	} else {
-		p.forgetDetours(e)
+		for _, v := range p.vantages {
+			v.forgetDetours(func(_ routeset.Dest, was former) bool { return was.by == e })
+		}
 	}
 }
 
@@ -299,25 +276,6 @@ func (p *Planner) retire(e *dossier) {
 			delete(p.sitesAt, q.Cell.Hop)
 		}
 		e.inquiries[i] = &inquiry{Site: q.Site, e: e}
-	}
-}
-
-func (p *Planner) forgetEnded(now route.Time) {
-	p.ended = slices.DeleteFunc(p.ended, func(e *dossier) bool {
-		old := now.Sub(e.panel.stirred) > remembered
-		if old {
-			p.forgetDetours(e)
-		}
-		return old
-	})
-}
-
-func (p *Planner) forgetDetours(e *dossier) {
-	for _, v := range p.vantages {
-		for d, stack := range v.detours {
-			v.detours[d] = slices.DeleteFunc(stack, func(was former) bool { return was.by == e })
-		}
-		maps.DeleteFunc(v.detours, func(_ routeset.Dest, stack []former) bool { return len(stack) == 0 })
 	}
 }
 
@@ -358,6 +316,13 @@ func (e *dossier) size() int {
 		moved = max(moved, q.Moved)
 	}
 	return max(e.Paths, moved, e.reported, 1)
+}
+
+// stalled reports whether all of the event's paths here are at vantage points that are paused or away.
+func (e *dossier) stalled(now route.Time) bool {
+	return e.reported > 0 && !slices.ContainsFunc(e.accounts, func(a *account) bool {
+		return !a.reported.IsEmpty() && (a.v.Removed || now.Sub(a.v.LastResult) <= absentAfter)
+	})
 }
 
 // regained reports whether a change takes a path back into one of the event's cells.

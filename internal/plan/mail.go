@@ -69,6 +69,9 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 				r.Bulletin.Detours = append(r.Bulletin.Detours, pool.Detour{Site: e.inquiries[0].ID, Way: way})
 			}
 		}
+		if e.Status == event.Forming && e.stalled(now) {
+			r.Stalled = append(r.Stalled, e.ID)
+		}
 		if e.untold || !m.tallied[e.ID] {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}

@@ -59,11 +59,15 @@ type Planner struct {
 
 	dossiers []*dossier // the live ones, by ID
 	ended    []*dossier // those lately undone
-	sites    map[cause.SiteID]*inquiry
-	sitesAt  map[route.Addr][]*inquiry
-	triage   triage
-	rolls    []*roll
-	mail     mail
+	// stranded is filled for the first Learn, after which recalled is set.
+	stranded map[event.ID][]strandedPath
+	recalled bool
+
+	sites   map[cause.SiteID]*inquiry
+	sitesAt map[route.Addr][]*inquiry
+	triage  triage
+	rolls   []*roll
+	mail    mail
 
 	decisions      shard.Decisions
 	work, sliceEnd uint64

@@ -106,15 +106,24 @@ func SitesOf(e *event.Event) (sites []Site) {
 	if len(e.Evidence) > 0 && codec.Unmarshal(e.Evidence, &sites) == nil {
 		return sites
 	}
-	leads := e.Leads
-	if zones := route.Diff(e.Example.Old, e.Example.New); len(leads) == 0 && len(zones) > 0 && len(zones[0].Left()) > 0 {
+	leads, zones := e.Leads, route.Diff(e.Example.Old, e.Example.New)
+	if len(leads) == 0 && len(zones) > 0 && len(zones[0].Left()) > 0 {
 		leads = []event.Lead{{Hop: zones[0].Left()[0]}}
 		if leads[0].Hop.Local() {
 			leads[0].Only = e.Example.VP
 		}
 	}
 	for _, lead := range leads {
-		s := NewSite(Cell{Hop: lead.Hop, Only: lead.Only, Past: lead.Hole, Origin: atlas.Origin(e.Origin)}, e.Began)
+		cell := Cell{Hop: lead.Hop, Only: lead.Only, Past: lead.Hole, Origin: atlas.Origin(e.Origin)}
+		// Where paths only gained hops, the lead is one that they still cross. What they left is the way on from the branch.
+		for _, z := range zones {
+			if !lead.Hole && slices.Contains(z.Left(), lead.Hop) && e.Example.New.Crosses(lead.Hop) && z.Branch.Answers() {
+				if cell.Hop, cell.Past, cell.Only = z.Branch, true, ""; z.Branch.Local() {
+					cell.Only = e.Example.VP
+				}
+			}
+		}
+		s := NewSite(cell, e.Began)
 		s.Dark = lead.Hole
 		sites = append(sites, s)
 	}

@@ -75,7 +75,7 @@ func (p *Pool) grow(now route.Time, f *file, place *cause.Place) {
 	f.lead(now, place)
 	f.explain(now)
 	f.founded = cmp.Or(f.founded, now)
-	f.grew, f.rekeyed, f.learnt, f.edited, f.reviewed = now, now, true, true, 0
+	f.grew, f.rekeyed, f.learnt, f.edited, f.reviewed, f.waited = now, now, true, true, 0, 0
 }
 
 // least returns how many paths an event needs to be shown. Fewer are the remnants of one destination's change.
@@ -161,7 +161,7 @@ func (p *Pool) review(now route.Time, f *file) {
 	switch {
 	case f.returns.over(now, f.paths, f.cause.Failed()), f.Status == event.Forming && (f.returns.refuted(now) || f.reviewed == now && p.undoes(now, f)):
 		f.close(now, event.Undone)
-	case now.Sub(f.Began) >= event.SettleAfter, f.echoed(), f.Status == event.Forming && now.Sub(max(f.grew, f.Began)) > settling:
+	case f.settled(now), f.echoed(), p.givenUp(now, f):
 		f.close(now, event.Settled)
 	case f.Status == event.Forming && p.formed(now, f):
 		f.Status, f.Opened, f.edited = event.Open, now, true
@@ -256,7 +256,7 @@ func (p *Pool) merge(now route.Time, f *file) {
 		for _, place := range from.cause {
 			p.file(into, place)
 		}
-		into.least = min(into.least, from.least)
+		into.least, into.waited = min(into.least, from.least), min(into.waited, from.waited)
 		into.grew, into.rekeyed, into.learnt, into.edited = max(into.grew, from.grew), now, true, true
 		if from.Status == event.Open && into.Status == event.Forming {
 			into.Status, into.Opened = event.Open, now // or the paths that clients were told of would vanish

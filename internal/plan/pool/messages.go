@@ -26,6 +26,8 @@ type Report struct {
 	Answers   []Answer   `cbor:"9,keyasint,omitempty"`
 	Tallies   []Tally    `cbor:"10,keyasint,omitempty"`
 	Bulletin  Bulletin   `cbor:"11,keyasint"`
+	// Stalled are the forming events whose paths in this shard are all at vantage points that send no results.
+	Stalled []event.ID `cbor:"12,keyasint,omitempty"`
 }
 
 // Cursor is a place in one pool's run of bulletins.

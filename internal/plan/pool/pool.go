@@ -27,7 +27,8 @@ type Pool struct {
 	shards []caller
 	board  board
 	forks  atlas.Forks
-	tidied route.Time
+	// tidied and decided are when tidy and Decide last ran.
+	tidied, decided route.Time
 
 	calls    []*rollCall
 	lastCall uint64
@@ -47,6 +48,7 @@ type caller struct {
 	planner, number         uint64
 	at                      route.Time
 	vantages, paths, budget int
+	stalled                 []event.ID
 }
 
 // absentAfter is several missed calls. Nothing waits for a shard that has been silent so long.
@@ -72,7 +74,7 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 		return &News{}
 	}
 	if last := &p.shards[r.Shard]; r.Planner > last.planner || r.Planner == last.planner && r.Number > last.number {
-		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget}
+		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget, r.Stalled}
 		p.absorb(now, r)
 	}
 	news := &News{Cursor: Cursor{Pool: p.began}}
@@ -132,6 +134,7 @@ func (p *Pool) Decide(now route.Time) (changed []*event.Event) {
 	for _, f := range p.files {
 		p.review(now, f)
 	}
+	p.decided = now
 	for _, f := range p.files {
 		if f.edited {
 			changed = append(changed, f.snapshot())

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -38,24 +37,6 @@ func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.B
 		}
 	}
 	return paths
-}
-
-// Stranded yields the paths whose last change an event made, and took off a hop, each with the route before that.
-// It reads no row.
-func (v *VantagePoint) Stranded(by event.ID, hop route.Addr) iter.Seq2[routeset.Dest, route.Route] {
-	return func(yield func(routeset.Dest, route.Route) bool) {
-		for _, d := range v.changeIndex.find(nil, hop) {
-			c := v.course(d)
-			last := len(c) - 1
-			for last > 0 && c[last].how == refined {
-				last--
-			}
-			moved := last > 0 && c[last].fate == InEvent && c[last].event == by
-			if moved && c[last-1].route.Crosses(hop) && !c[last].route.Crosses(hop) && !yield(d, c[last-1].route) {
-				return
-			}
-		}
-	}
 }
 
 // Retraces reports whether a change takes its path back to the route that it left at most some time before.

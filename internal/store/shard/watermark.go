@@ -17,11 +17,11 @@ func (s *State) Watermark() *Watermark { return s.watermark }
 // Without a watermark, only its ledgers can say otherwise.
 func (w *Watermark) Knows(version uint64) bool { return w == nil || w.Events >= version }
 
-// Owes reports whether the shard has yet to close its account of an event's latest round, which has ended.
+// Owes reports whether the shard has yet to close its account of the round that an event is in, which has ended.
 // Format 1 had no watermark and no list of the rounds that it had filed, and a new account would hide the filed one.
 func (s *State) Owes(e *event.Event) bool {
 	if l := s.Event(e.ID); l != nil {
-		return l.Round < e.Round || !l.Closed
+		return l.Round < e.Round || l.Round == e.Round && !l.Closed
 	}
-	return e.Closed > s.lastTime1 && !s.watermark.Knows(e.Revised)
+	return e.Closed > s.lastTime1 && !s.watermark.Knows(e.Revised) && !s.ended.has(roundID{e.ID, e.Round})
 }

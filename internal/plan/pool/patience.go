@@ -1,0 +1,39 @@
+package pool
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// givenUp reports whether an event has had its time to form. Only time in which its paths could be measured counts:
+// they have true routes by now, so if it ends unshown nothing will ever report them.
+func (p *Pool) givenUp(now route.Time, f *file) bool {
+	if f.Status != event.Forming {
+		return false
+	}
+	if p.measurable(now, f) {
+		f.waited += min(now.Sub(p.decided), absentAfter)
+	}
+	return f.waited > settling
+}
+
+// measurable reports whether some of an event's paths can be probed, or all shards agree that it has none.
+func (p *Pool) measurable(now route.Time, f *file) bool {
+	none := true
+	for i, s := range p.shards {
+		present := now.Sub(s.at) < absentAfter
+		if present && f.paths[i] > 0 && !slices.Contains(s.stalled, f.ID) {
+			return true
+		}
+		none = none && present && f.paths[i] == 0
+	}
+	return none
+}
+
+// settled reports whether an event has lasted so long that its routes are the new normal.
+// One that an outage kept from being shown is first given time to find its paths.
+func (f *file) settled(now route.Time) bool {
+	return f.Status == event.Open && now.Sub(f.Began) >= event.SettleAfter && now.Sub(f.Opened) >= grouping
+}

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Displacement says that an event took a path off a route, and that no trace has found it back.
+type Displacement struct {
+	Dest routeset.Dest
+	By   event.ID
+	From route.Route
+}
+
+// Displaced visits the paths whose last change an event made. If that was undone, it also visits the moves of the
+// closed rounds that led up to it. It reads rows only for the changes of format 1.
+func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
+	for d := range routeset.Dests(&vp.courses.paths) {
+		c := vp.course(d)
+		for i, first := c.lastChange(len(c)-1), true; i > 0 && c[i].how == changed && c[i].event != 0 && (first || c[i].closed != 0); first = false {
+			last := c[i]
+			// The routes between are routers converging.
+			for j := c.lastChange(i - 1); j > 0 && c[j].event == last.event && c[j].closed == last.closed; j = c.lastChange(i - 1) {
+				i = j
+			}
+			if visit(Displacement{d, last.event, c[i-1].route}); first && !last.undone {
+				break
+			}
+			i = c.lastChange(i - 1)
+		}
+	}
+	return s.displaced1(vp, visit)
+}
+
+// lastChange returns the index of the last leg up to one that does more than fill in the one before.
+func (c course) lastChange(i int) int {
+	for i > 0 && c[i].how == refined {
+		i--
+	}
+	return i
+}
+
+// displaced1 is Displaced for format 1, which kept no courses. A path that it left on a detour is proven by a round
+// that is still open, or else suspected.
+func (s *State) displaced1(vp *VantagePoint, visit func(Displacement)) error {
+	if s.lastTime1 == 0 && !s.format1 {
+		return nil
+	}
+	upgraded := cmp.Or(s.lastTime1, s.now)
+	since, paths := upgraded.Add(-coursesKept), roaring.New()
+	for d := range routeset.Dests(roaring.Or(vp.Doubted(), vp.notes.outdated)) {
+		if measured, _ := vp.Routes.Times(d); measured.Sub(upgraded).Abs() <= coursesKept {
+			paths.Add(uint32(d))
+		}
+	}
+	for _, l := range vp.ledgers {
+		if l.format1 {
+			paths.Or(vp.tracedSince(l.Account(vp).Paths(ledger.Changed), since))
+		}
+	}
+	dests := slices.DeleteFunc(slices.Collect(routeset.Dests(paths)), func(d routeset.Dest) bool {
+		c := vp.course(d)
+		return c.lastChange(len(c)-1) > 0
+	})
+	return s.timelines(vp, dests, readFrom(since, false), func(d routeset.Dest, line timeline) {
+		steps := slices.DeleteFunc(line.steps(), func(step Step) bool { return len(step.Zones) == 0 })
+		i := len(steps) - 1
+		if i < 0 || steps[i].Fate != InEvent {
+			return
+		}
+		for i > 0 && steps[i-1].Fate == InEvent && steps[i-1].Event == steps[i].Event && steps[i-1].Trace.Route.Stop.Broken() {
+			i--
+		}
+		visit(Displacement{d, steps[i].Event, steps[i].Previous.Route})
+	})
+}
