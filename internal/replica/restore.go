@@ -127,8 +127,11 @@ func Salvage(cfg Config, w io.Writer) error {
 		view := d.View()
 		defer view.Close()
 		return writeBackup(w, len(server.Genesis.Roster.Places)-1, server.Genesis.Lineage, func(id GroupID, out io.Writer) error {
-			err := store.Salvage(out, view, id)
-			if id == Catalog || !errors.Is(err, store.ErrNoCopy) && !errors.Is(err, store.ErrRowsAhead) {
+			err := store.Salvage(io.Discard, view, id) // what is written cannot be taken back
+			if err == nil {
+				return store.Salvage(out, view, id)
+			}
+			if id == Catalog || !errors.Is(err, store.ErrNoCopy) && !errors.Is(err, store.ErrRowsAhead) && !disk.IsDamage(err) {
 				return err
 			}
 			cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", err)

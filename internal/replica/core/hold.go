@@ -127,7 +127,7 @@ func (n *Node) refuseClaim(foreign *Packet) {
 	}
 	if !n.genesis.Restored || foreign.Report != nil && foreign.Report.of(roster.Catalog).Leading {
 		must(fmt.Errorf("this server's data makes it a cluster by itself, but another cluster is running with %s as a member. "+
-			"To rejoin that one, start with an empty directory and its servers in --peers; or else remove this address from it", n.cfg.Name))
+			"If that is a mistake, remove this address from it and start again: the data here is whole. To join it, move this directory aside and list its servers in --peers", n.cfg.Name))
 	}
 }
 

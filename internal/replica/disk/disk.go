@@ -28,7 +28,9 @@ type Disk struct {
 	dir     string
 	files   *receiptFS
 	fail    func(error)
-	tables  atomic.Uint64 // how many were made for ingestion
+	// bearsDamage says that a read of a bad table fails alone.
+	bearsDamage bool
+	tables      atomic.Uint64 // how many were made for ingestion
 	// ingesting is held from the wait for a flush until a table is handed over.
 	ingesting sync.Mutex
 
@@ -42,20 +44,6 @@ type Disk struct {
 // so calls under way may never return.
 func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, error) {
 	return openWith(fs, dir, log, fail, (*Disk).openToWrite)
-}
-
-// OpenToRead is Open for a database that must not be changed. Of a damaged one it shows what it can, with a warning.
-func OpenToRead(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, error) {
-	return openWith(fs, dir, log, fail, func(d *Disk) (err error) {
-		d.options.ReadOnly = true
-		if d.db, err = pebble.Open(dir, d.options); err != nil {
-			return err
-		}
-		if _, err := verify(fs, dir); err != nil {
-			log.Warn("the directory is damaged, so data that was acknowledged may be missing", "cause", err)
-		}
-		return nil
-	})
 }
 
 func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB func(*Disk) error) (*Disk, error) {
@@ -151,7 +139,7 @@ func Explain(dir string, err error) error {
 	if errors.Is(err, syscall.EAGAIN) { // from locking the directory
 		return fmt.Errorf("%s is in use by a running server", dir)
 	}
-	if isDamage(err) {
+	if IsDamage(err) {
 		return fmt.Errorf("the data in %s is damaged: %w. If the cluster has other servers, move that directory aside and start this one again: "+
 			"it will copy its data from them. If not, restore a backup, or make one of what can still be read with `changewatch salvage`", dir, err)
 	}
@@ -192,7 +180,7 @@ func (d *Disk) use(operation func() error) error {
 	}
 	defer d.users.Done()
 	err := operation()
-	if err != nil {
+	if err != nil && (!d.bearsDamage || !IsDamage(err)) {
 		d.fail(err)
 	}
 	return err

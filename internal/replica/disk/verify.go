@@ -24,7 +24,8 @@ type damage struct{ error }
 
 func damaged(format string, args ...any) error { return damage{fmt.Errorf(format, args...)} }
 
-func isDamage(err error) bool {
+// IsDamage reports whether an error is of a stored file that is wrong or missing.
+func IsDamage(err error) bool {
 	_, ours := errors.AsType[damage](err)
 	// Pebble has no error type for a table of the wrong length.
 	return ours || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")

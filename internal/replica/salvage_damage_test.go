@@ -1,0 +1,67 @@
+package replica_test
+
+import (
+	"bytes"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/replica"
+)
+
+// bulk fills a shard with entries that do not compress, so that they take most of whichever file holds them.
+func bulk(c *cluster, id replica.GroupID) {
+	rng := rand.NewChaCha8([32]byte{})
+	for range 20 {
+		noise := make([]byte, 50_000)
+		_, _ = rng.Read(noise)
+		c.await("an entry commits", func() bool { return c.try(id, string(noise)) })
+	}
+}
+
+func salvageHarmed(c *cluster, name, harm string) (file []byte, said string) {
+	harmed := c.files()
+	harms[harm](harmed, name)
+	c.put(harmed)
+	var out, log bytes.Buffer
+	c.must(replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: c.disks["a"], Log: slog.New(slog.NewTextHandler(&log, nil))}, &out))
+	if !maps.EqualFunc(c.files(), harmed, bytes.Equal) {
+		c.t.Error("the directory was changed")
+	}
+	return out.Bytes(), log.String()
+}
+
+func largest(f files, suffix string) string {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(f)), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+	return slices.MaxFunc(names, func(a, b string) int { return len(f[a]) - len(f[b]) })
+}
+
+func TestALogIsSalvagedAsFarAsItsFirstBadRecord(t *testing.T) {
+	c := started(t, 2, "a")
+	before := maps.Clone(c.acked)
+	bulk(c, replica.Shard(1))
+	c.must(c.stop("a"))
+	file, said := salvageHarmed(c, largest(c.files(), ".log"), "flipped early")
+	if !strings.Contains(said, "is damaged") {
+		t.Errorf("it said: %s", said)
+	}
+	c.acked = before
+	restoreAndCheck(c, file)
+}
+
+func TestABadTableCostsOnlyTheShardThatItHolds(t *testing.T) {
+	c := started(t, 2, "a")
+	bulk(c, replica.Shard(1))
+	c.must(c.stop("a"))
+	c.start("a") // which moves the log into a table
+	c.must(c.stop("a"))
+	file, said := salvageHarmed(c, largest(c.files(), ".sst"), "flipped early")
+	if strings.Count(said, "lacks a shard") != 1 || !strings.Contains(said, replica.Shard(1).String()) {
+		t.Errorf("it said: %s", said)
+	}
+	delete(c.acked, replica.Shard(1))
+	restoreAndCheck(c, file)
+}
