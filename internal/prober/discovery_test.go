@@ -65,6 +65,13 @@ func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, 
 				right++
 			}
 		}
+		if len(todo)+len(w.orders)+len(w.core.jobs)+w.core.backlog.Other+len(w.core.Unacked()) == 0 {
+			for dest, r := range found {
+				if r == nil { // its order waited too long, and a planner would give another
+					todo = append(todo, dest)
+				}
+			}
+		}
 		probes += float64(len(w.sent))
 		w.sent, w.results, w.requests = w.sent[:0], w.results[:0], nil
 	}

@@ -11,6 +11,6 @@ all replies before it too. If one has given way, the trace is mixed. It is then 
 
 **Test.** `TestADiscoveryThatStraddlesAChangeIsRealOrMixed` moves the change over every packet, from every starting TTL.
 
-**Cost.** More probes for discovery ([figures](../../docs/benchmarks.md)). With nothing known, a route of 13 hops takes 25 probes in place of 13, and `TestRoutes` allows that now.
+**Cost.** Discovery takes 9.5 probes a path in place of 7.9, or 10.7 in place of 9.1 with no neighbour to start from. With nothing known, a route of 13 hops takes 25 probes in place of 13, and `TestRoutes` allows that now.
 
 **What failed.** Asking every hop of the first 1,000 paths again doubled the cost of all of them, and orders ran out their 6 s in the queue.
