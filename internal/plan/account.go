@@ -77,7 +77,11 @@ func (a *account) recall() {
 	for d := range routeset.Dests(roaring.And(&a.shown, a.v.Routes.Overlay())) {
 		if measured, _ := a.v.Routes.Times(d); measured >= a.e.Began.Add(-earlySign) && (a.e.Closed == 0 || measured <= a.e.Closed) {
 			a.traced.Add(uint32(d))
-			a.v.detours[d] = append(a.v.detours[d], former{a.e, a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d)})
+			from, ttl := a.home(d)
+			if ttl == 0 || len(route.Diff(from, a.v.stored(d))) > 0 {
+				from = a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d)
+			}
+			a.v.detours[d] = append(a.v.detours[d], former{by: a.e, from: from})
 		}
 	}
 }
@@ -105,10 +109,13 @@ func (v *vantage) stillDetoured(d routeset.Dest, at route.Time) {
 	switch {
 	case i >= 0:
 		a := v.accounts[i]
-		top.by = a.e
+		top.by, top.lingered = a.e, 0
 		a.traced.Add(uint32(d))
 		a.prove(d)
 	case at.Sub(top.by.Closed) < converging:
+	case top.lingered == 0 && top.by.Opened != 0:
+		top.lingered = at // the link may just have failed again, and only an event that was shown has rounds
+	case at.Sub(top.lingered) < earlySign:
 	case len(stack) == 1:
 		delete(v.detours, d)
 	default:

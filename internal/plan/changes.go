@@ -16,8 +16,9 @@ import (
 // change is a trace that found a path on another route.
 type change struct {
 	path
-	key      shard.ChangeKey
-	old, new route.Route
+	// stored names it in the shard. key is the same, but has the time of a later trace if it was renewed.
+	key, stored shard.ChangeKey
+	old, new    route.Route
 	// zones are those that no balancer explains.
 	zones []route.Zone
 	marks []cause.Mark
@@ -35,6 +36,15 @@ type change struct {
 	// due is when it is next looked at, and sight whether it is then to be sent to the pool.
 	due   route.Time
 	sight bool
+	// decideBy is when it gets a fate if no event has taken it.
+	decideBy route.Time
+}
+
+func newChange(now route.Time, v *vantage, stored *shard.Change) *change {
+	return &change{
+		path: path{v, stored.Key.Dest}, key: stored.Key, stored: stored.Key, old: stored.Old, new: stored.New,
+		imported: stored.OldImported, otherFlow: stored.OldImported && !stored.OldOwnFlow, due: now, decideBy: stored.Key.At.Add(decideAfter),
+	}
 }
 
 const (
@@ -73,7 +83,7 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 	change := f.Change
 	p.weighForks(now, path{v, f.Dest}, t.Route, forks, func(now route.Time) {
 		if change != nil {
-			p.rule(now, v, change, j)
+			p.rule(now, newChange(now, v, change), j)
 		}
 	})
 }
@@ -105,8 +115,9 @@ func (p *Planner) afoot(z route.Zone) bool {
 }
 
 // rule decides what can be decided of a change at once, and keeps it as loose if no event takes it.
-func (p *Planner) rule(now route.Time, v *vantage, stored *shard.Change, j job) {
-	c := &change{path: path{v, stored.Key.Dest}, key: stored.Key, old: stored.Old, new: stored.New, imported: stored.OldImported, otherFlow: stored.OldImported && !stored.OldOwnFlow, hinted: j.hinted, due: now}
+func (p *Planner) rule(now route.Time, c *change, j job) {
+	v := c.v
+	c.hinted = c.hinted || j.hinted
 	if by := p.returned(now, c); by != nil {
 		p.fate(c, shard.Undo, by.ID)
 		p.echo(c, by)
@@ -147,7 +158,7 @@ func (p *Planner) rule(now route.Time, v *vantage, stored *shard.Change, j job) 
 		}
 	}
 	// The end of something that came and went unnoticed is no beginning.
-	if c.back = v.Retraces(c.key, looseLife); c.back {
+	if c.back = v.Retraces(c.stored, looseLife); c.back {
 		c.stale = true
 	}
 	// A path that has only just been measured, or that joins a link which none had, has not merely been corrected.
@@ -182,7 +193,16 @@ func (c *change) healing() *dossier {
 func (p *Planner) returned(now route.Time, c *change) *dossier {
 	stack := c.v.detours[c.dest]
 	for i, was := range slices.Backward(stack) {
-		back := len(p.zones(now, was.from, c.new)) == 0 || was.by.regained(c.old, c.new)
+		exact := len(p.zones(now, was.from, c.new)) == 0
+		back := exact || was.by.regained(c.old, c.new)
+		if back && p.relapses(c, was.by) {
+			continue
+		}
+		if back && exact {
+			for j := i + 1; j < len(stack); j++ {
+				stack[j].from = c.new // it has left the later events' detours too, and will not go back to where they found it
+			}
+		}
 		if back || was.by.over {
 			if stack = slices.Delete(stack, i, i+1); len(stack) == 0 {
 				delete(c.v.detours, c.dest)
@@ -208,8 +228,9 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		if e.over && e.Opened == 0 {
 			continue // it was never shown to have moved anything
 		}
-		if e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour)) ||
-			(ending && e.over || !e.wide && e.survey.has[c.dest]) && cause.Reverses(e.keys, marks(), p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin) {
+		back := e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour)) ||
+			(ending && e.over || !e.wide && e.survey.has[c.dest]) && cause.Reverses(e.keys, marks(), p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin)
+		if back && !p.relapses(c, e) {
 			e.stir(now)
 			return e
 		}
@@ -248,14 +269,15 @@ func (p *Planner) spellZone(c *change, z route.Zone) *cause.Change {
 func (p *Planner) fate(c *change, kind shard.FateKind, id event.ID) {
 	if !c.decided {
 		c.decided = true
-		p.decisions.Fates = append(p.decisions.Fates, shard.Fate{Change: c.key, Kind: kind, Event: id})
+		p.decisions.Fates = append(p.decisions.Fates, shard.Fate{Change: c.stored, Kind: kind, Event: id})
 	}
 }
 
 func (p *Planner) runTriage(now route.Time) {
 	t := &p.triage
-	for _, c := range t.inherited {
-		p.rule(now, p.vantage(p.state.VP(c.Key.VP)), c, job{spreads: true})
+	p.inherit(now, t.inherited)
+	for _, v := range p.vantages {
+		p.makeUp(now, v)
 	}
 	t.inherited = nil
 	spent := func(c *change) bool { return c.taken || c.decided && now.Sub(c.key.At) > looseLife }
@@ -381,7 +403,7 @@ func (p *Planner) follow(now route.Time, c *change) {
 		p.offer(now, c)
 	}
 	switch {
-	case c.taken || c.decided || age < decideAfter && !c.stale:
+	case c.taken || c.decided || now < c.decideBy && !c.stale:
 	case c.back:
 		p.fate(c, shard.Undo, 0)
 	case c.imported && (c.stale || !p.mayHaveFailed(c)):

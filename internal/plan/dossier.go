@@ -83,7 +83,7 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 	p.refresh(now)
 	if events = latestRounds(events); !p.recalled {
 		p.stranded, p.recalled = p.findStranded(), true
-		defer clear(p.stranded)
+		defer p.endRecall()
 	}
 	// An event must be open before another is merged into it, and must have that one's paths before it closes.
 	for _, e := range events {
@@ -255,7 +255,7 @@ func (e *dossier) inheritDetours() {
 		for _, stack := range v.detours {
 			for i := range stack {
 				if stack[i].by.ID == e.ID {
-					stack[i].by = e
+					stack[i].by, stack[i].lingered = e, 0
 				}
 			}
 		}
@@ -341,7 +341,7 @@ func (e *dossier) take(c *change) {
 	if i := slices.IndexFunc(stack, func(was former) bool { return was.by == e }); i >= 0 {
 		from = stack[i].from
 	} else {
-		c.v.detours[c.dest] = append(stack, former{e, c.old})
+		c.v.detours[c.dest] = append(stack, former{by: e, from: c.old})
 	}
 	// What an earlier event did to the path is part of this one's new routes, but not what a later one did.
 	if !a.foreign(c.dest) || !slices.ContainsFunc(c.v.accounts, func(o *account) bool { return o.e.Began > e.Began && o.reported.Contains(uint32(c.dest)) }) {

@@ -154,7 +154,8 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 			if g.guessed = (g.guessed || a.foreign(d)) && !v.crosses(d, q.Cell.Hop); r.Crosses(q.Cell.Hop) {
 				g.add(d, r)
 				crossing.Add(uint32(d))
-				if g.guessed || slices.ContainsFunc(v.detours[d], func(was former) bool { return was.by != q.e && !was.from.Crosses(q.Cell.Hop) }) {
+				brought := g.guessed || slices.ContainsFunc(v.detours[d], func(was former) bool { return was.by != q.e && !was.from.Crosses(q.Cell.Hop) })
+				if brought && q.mayBeGuest(a, d) {
 					g.guests.Add(uint32(d))
 				}
 			}
@@ -215,6 +216,13 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		q.take(now, c)
 	}
 	p.work += uint64(2*len(g.members) + 20*len(g.ways))
+}
+
+// mayBeGuest reports whether an earlier event has had a path. A new leader gathers a site when later ones have moved its paths too.
+func (q *inquiry) mayBeGuest(a *account, d routeset.Dest) bool {
+	earlier := func(o *dossier) bool { return o != q.e && o.Began < q.Seen }
+	return q.Seen >= q.e.p.start || slices.ContainsFunc(a.v.detours[d], func(was former) bool { return earlier(was.by) }) ||
+		slices.ContainsFunc(a.v.accounts, func(o *account) bool { return earlier(o.e) && o.reported.Contains(uint32(d)) })
 }
 
 // muffled yields the paths that the tree has through a hop, and whose later trace differs only in that the hop had no reply for it.

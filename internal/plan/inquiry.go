@@ -33,6 +33,8 @@ type inquiry struct {
 	stale bool
 	// movers are the other events that bear on its hop, while it is being gathered.
 	movers []*dossier
+	// lost is the time since its first sign in which the shard measured nothing.
+	lost time.Duration
 	// regained is when the panel last found a path back at it.
 	regained route.Time
 	// lean says that it has shed the paths that stayed.
@@ -58,6 +60,9 @@ const surprising = 0.2
 
 func (p *Planner) newInquiry(e *dossier, site cause.Site) *inquiry {
 	q := &inquiry{Site: site, e: e, stale: true, tells: tells{joined: map[route.Addr]int{}, byLeg: map[belief.Leg][]*pattern{}}, legPaths: map[belief.Leg]int{}, books: map[event.ID]*detour.Excerpt{}}
+	if q.lost = p.start.Sub(max(p.lastResult, site.Seen)); q.lost <= leastGap {
+		q.lost = 0
+	}
 	first := site.First
 	if site.Restarted != 0 {
 		first = belief.Count{}
@@ -223,10 +228,10 @@ func (q *inquiry) familiarity(hop route.Addr) familiarity {
 // believes reports whether a sign of a move is the site's doing. Once routers have converged the site moves no more
 // paths, so one that it has every reason to think in place has been moved by something else.
 func (q *inquiry) believes(now route.Time, chance float64, sign familiarity) bool {
-	if now.Sub(q.Seen) < converging {
+	if q.age(now) < converging {
 		return sign >= familiar || chance >= surprising
 	}
-	return chance >= 0.9 || now.Sub(q.Seen) < pursuit && (chance >= surprising && sign >= familiar || chance >= 2*surprising || chance > 0 && sign == typical)
+	return chance >= 0.9 || q.age(now) < pursuit && (chance >= surprising && sign >= familiar || chance >= 2*surprising || chance > 0 && sign == typical)
 }
 
 // take makes a traced change part of the site.
@@ -280,7 +285,7 @@ func (p *Planner) refer(now route.Time, o path, r route.Route) bool {
 	for _, hop := range r.Hops {
 		for _, q := range p.sitesAt[hop] {
 			t := q.part(o.v)
-			if t == nil || now.Sub(q.Seen) > pursuit {
+			if t == nil || q.age(now) > pursuit {
 				continue
 			}
 			if i, ok := t.find(o.dest); ok && t.marks[i] == unasked && t.chance(i) >= doubtAt/4 {

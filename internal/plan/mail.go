@@ -16,6 +16,8 @@ type mail struct {
 	unheard *pool.Report
 	number  uint64
 	cursor  pool.Cursor
+	// heard is when the pool last answered.
+	heard route.Time
 	// tallied holds the events whose size this pool has been told.
 	tallied map[event.ID]bool
 	// early holds the bulletins on sites that the catalog has not brought yet.
@@ -86,6 +88,7 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 		m.unheard = sent
 		return
 	}
+	p.noteNews(now)
 	if news.Cursor.Pool != m.cursor.Pool {
 		clear(m.tallied)
 	}

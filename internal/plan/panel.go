@@ -28,6 +28,9 @@ type panel struct {
 	ebbed   bool
 	// back and away count the looks that the pool has not had.
 	back, away int
+	// deserted is the answer of that name, as of polled.
+	deserted bool
+	polled   route.Time
 }
 
 // The looks a second at one event, in all shards together.
@@ -101,14 +104,23 @@ func (a *account) affordsLook(now route.Time) bool {
 	return a.affords(now) || !a.v.absent && a.e.stirring(now) && spend(&a.v.looked, now, routineShare*float64(a.v.budget)/2+1)
 }
 
-// look asks one path, and reports whether it could. If it must, it takes one that has yet to be seen off the hop, or needs a trace.
-func (e *dossier) look(now route.Time, must bool) bool {
-	p, n := e.p, e.p.rng.IntN(e.reported)
+// somePath draws one of the paths that the event reports. There must be one.
+func (e *dossier) somePath() (*account, routeset.Dest) {
+	n := e.p.rng.IntN(e.reported)
 	a := e.accounts[slices.IndexFunc(e.accounts, func(a *account) bool {
 		n -= int(a.reported.GetCardinality())
 		return n < 0
 	})]
-	d := p.some(&a.reported)
+	return a, e.p.some(&a.reported)
+}
+
+// look asks one path, and reports whether it could. If it must, it takes one that has yet to be seen off the hop, or needs a trace.
+func (e *dossier) look(now route.Time, must bool) bool {
+	p := e.p
+	a, d := e.somePath()
+	if has, asked := a.lookHome(now, d); has {
+		return asked
+	}
 	// The first paths to return make a site doubt the others, which the event still reports.
 	doubted := !a.shown.Contains(uint32(d)) && !slices.ContainsFunc(a.parts, func(t *part) bool { return t.moved.Contains(uint32(d)) })
 	for _, t := range a.panelled(now) {
@@ -121,10 +133,12 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		} else if t.offHop.IsEmpty() && e.stirring(now) && t.shown.Intersects(&t.moved) {
 			d = p.some(roaring.And(&t.shown, &t.moved)) // an earlier leader's proofs
 		}
-		if t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
+		if _, ttl := a.home(d); ttl > 0 || t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
 			return false
 		}
-		if a.foreign(d) || a.keptAway(now, d) {
+		// A new leader may have only paths that another event has moved too. A reply from a link that had failed still shows a return.
+		plain := e.Began < p.start && e.stirring(now) && t.q.Empty() && !t.q.Cell.Past
+		if a.foreign(d) && !plain || a.keptAway(now, d) {
 			break
 		}
 		return (must || t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() || !e.stirring(now)) && p.mayProbe(a.v, d) && a.affordsLook(now) && t.look(now, d)
@@ -169,7 +183,10 @@ func (a *account) panelled(now route.Time) []*part {
 // keptAway reports whether paths are returning, and a later event that is no failure of the detour would keep one from doing so.
 func (a *account) keptAway(now route.Time, d routeset.Dest) bool {
 	return a.e.stirring(now) && slices.ContainsFunc(a.v.accounts, func(o *account) bool {
-		onDetour := func(q *inquiry) bool { return a.e.joined[q.Cell.Hop] > 0 }
+		// A new leader has not seen the traces that showed the detour.
+		onDetour := func(q *inquiry) bool {
+			return a.e.joined[q.Cell.Hop] > 0 || a.e.Began < a.e.p.start && a.e.ledger() != nil && !a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d).Crosses(q.Cell.Hop)
+		}
 		return !o.e.over && o.e.Began > a.e.Began && o.reported.Contains(uint32(d)) && !slices.ContainsFunc(o.e.inquiries, onDetour)
 	})
 }

@@ -45,6 +45,8 @@ type Planner struct {
 	table *routeset.Table
 	rng   *rand.Rand
 	start route.Time
+	// lastResult is the time of the last before the start, and decided that of the last Decide.
+	lastResult, decided route.Time
 
 	origins  *asn.Table
 	weights  *catalog.Weights
@@ -88,6 +90,9 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 		mail:   mail{tallied: map[event.ID]bool{}},
 	}
 	p.atlas = atlas.Blank(p.table, p.asOf)
+	for _, vp := range state.VPs() {
+		p.vantage(vp).gaps.measured, p.lastResult = vp.LastResult, max(p.lastResult, vp.LastResult)
+	}
 	return p
 }
 
@@ -108,6 +113,9 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		f := &findings[i]
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
+		if !f.Result.Unsent {
+			p.noteResult(v, f.Result.At)
+		}
 		switch {
 		case f.Result.Unsent:
 			if ordered {
@@ -133,6 +141,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 func (p *Planner) Decide(now route.Time) shard.Decisions {
 	p.refresh(now)
 	p.sliceEnd = p.work + slice
+	p.countLostTime(now)
 	p.runTriage(now)
 	p.pursue(now)
 	if now.Sub(p.tidied) >= 10*time.Second {

@@ -13,7 +13,7 @@ import (
 // shed lets go of the paths that have stayed, once the search is over. A site on a core link can have millions,
 // and its event lasts half an hour.
 func (q *inquiry) shed(now route.Time) {
-	if q.lean || now.Sub(max(q.Seen, q.Restarted)) < pursuit*3/4 {
+	if q.lean || min(q.age(now), now.Sub(q.Restarted)) < pursuit*3/4 {
 		return
 	}
 	q.lean, q.stays = true, nil
@@ -39,7 +39,7 @@ func (q *inquiry) shed(now route.Time) {
 // conclude lets go of the samples once the pursuit is over. The groups keep their standings, and each later probe speaks for its own path.
 func (e *dossier) conclude(now route.Time) {
 	if e.concluded || slices.ContainsFunc(e.inquiries, func(q *inquiry) bool {
-		return q.assessed == 0 || now.Sub(max(q.Seen, q.Restarted, e.p.start)) < pursuit
+		return q.assessed == 0 || min(q.age(now), now.Sub(max(q.Restarted, e.p.start))) < pursuit
 	}) {
 		return
 	}

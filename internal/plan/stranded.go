@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -43,7 +44,17 @@ func (e *dossier) recallStranded() {
 		case i >= 0 && stack[i].from.Equal(s.v.stored(s.dest)):
 			stack[i].from = s.from // a ledger of format 1 does not have it
 		case i < 0 && (by != e || !e.Status.Live()) && !slices.ContainsFunc(stack, func(was former) bool { return was.by.Status.Live() }):
-			s.v.detours[s.dest] = append(stack, former{by, s.from})
+			s.v.detours[s.dest] = append(stack, former{by: by, from: s.from})
+		}
+	}
+}
+
+// endRecall puts the routes of each path in the order in which it left them. Live events were taken up first.
+func (p *Planner) endRecall() {
+	p.stranded = nil
+	for _, v := range p.vantages {
+		for _, stack := range v.detours {
+			slices.SortStableFunc(stack, func(a, b former) int { return cmp.Compare(a.by.Began, b.by.Began) })
 		}
 	}
 }

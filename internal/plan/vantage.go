@@ -54,6 +54,8 @@ type vantage struct {
 	// loose holds its recent changes that no event has taken, oldest first.
 	loose []*change
 
+	gaps gaps
+
 	accounts []*account
 	// awake lists those that may have something to probe, and alarms is when the others are next looked through.
 	awake  []*account
@@ -71,6 +73,8 @@ type vantage struct {
 type former struct {
 	by   *dossier
 	from route.Route
+	// lingered is when the path was first traced on the detour long after the event had ended.
+	lingered route.Time
 }
 
 // job is an order in flight.

@@ -138,7 +138,20 @@ func (p *Pool) echoes(now route.Time, c *cause.Change) bool {
 		if ending && (f.Status.Live() || now.Sub(f.Closed) < lull) && slices.ContainsFunc(c.Left(), f.cause.Detour) {
 			return true
 		}
-		return ending && cause.Reverses(f.keys, marks, c.Dest, origin) || (ending || f.Status.Live() && f.cause.Wide()) && f.cause.UndoneBy(c, ending)
+		back := ending && cause.Reverses(f.keys, marks, c.Dest, origin) || (ending || f.Status.Live() && f.cause.Wide()) && f.cause.UndoneBy(c, ending)
+		return back && !p.relapses(c, f)
+	})
+}
+
+// relapses reports whether a change that looks like a return from an event is the failure, once more, of the link whose detour it had hit.
+func (p *Pool) relapses(c *cause.Change, from *file) bool {
+	joined := func(hop route.Addr) bool {
+		return slices.ContainsFunc(from.cause, func(at *cause.Place) bool { return at.Joined(hop) })
+	}
+	return slices.ContainsFunc(p.files, func(o *file) bool {
+		return cause.During(&o.Event, &from.Event) && slices.ContainsFunc(o.cause, func(at *cause.Place) bool {
+			return at.FailsAgain(c.Old, c.New, &from.Event, joined)
+		})
 	})
 }
 
@@ -181,7 +194,10 @@ func (p *Pool) undoes(now route.Time, f *file) bool {
 
 // echoed reports whether most paths that left an event's sites were going back from another. It was then only the
 // first of them, on their way by routes that nobody had seen. They are there to stay.
-func (f *file) echoed() bool { return f.echoes >= slight/2 && f.echoes > f.own }
+// A new pool cannot tell that of one which is shown, since its own changes came first.
+func (f *file) echoed() bool {
+	return f.echoes >= slight/2 && f.echoes > f.own && (!f.resumed || f.Status == event.Forming)
+}
 
 // mayBeEcho reports whether an event is too slight, beside another, to be more than some of that one's paths.
 func (f *file) mayBeEcho(o *file) bool { return f.cause.Moved() < 2*o.cause.Moved() }

@@ -24,6 +24,8 @@ type file struct {
 	traces belief.Count
 	// own and echoes add up the shards' counts of those names.
 	own, echoes int
+	// resumed says that an earlier pool had some of those counts.
+	resumed bool
 	// after is the event on whose detour its first path was, if any, and imported says that the path's old route was.
 	after    event.ID
 	imported bool
@@ -61,7 +63,7 @@ func (p *Pool) newFile(e event.Event) *file {
 // resume takes up an event of an earlier pool. What its changes had in common is learnt again from the next traces.
 func (p *Pool) resume(e *event.Event) {
 	f := p.newFile(*e)
-	f.Leads, f.Rounds = slices.Clip(e.Leads), slices.Clip(e.Rounds)
+	f.Leads, f.Rounds, f.resumed = slices.Clip(e.Leads), slices.Clip(e.Rounds), true
 	example := cause.Change{Sighting: e.Example}
 	if zones := route.Diff(example.Old, example.New); len(zones) > 0 {
 		example.Zone = zones[0]

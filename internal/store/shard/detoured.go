@@ -81,3 +81,24 @@ func (s *State) displaced1(vp *VantagePoint, visit func(Displacement)) error {
 		visit(Displacement{d, steps[i].Event, steps[i].Previous.Route})
 	})
 }
+
+// Unexplained returns the changes in (since, until] that are their paths' last, and that triage found no event for, or has yet to.
+func (s *State) Unexplained(vp *VantagePoint, since, until route.Time) (changes []*Change) {
+	for d := range routeset.Dests(&vp.courses.paths) {
+		if measured, _ := vp.Routes.Times(d); measured <= since {
+			continue
+		}
+		c := vp.course(d)
+		i := c.lastChange(len(c) - 1)
+		if i == 0 || c[i].began <= since || c[i].began > until {
+			continue
+		}
+		key := ChangeKey{vp.Name, d, c[i].began}
+		if w := s.undecided.byKey[key]; w != nil {
+			changes = append(changes, w.Change)
+		} else if c[i].fate == NotSpreading {
+			changes = append(changes, &Change{Key: key, Old: c[i-1].route, New: c[i].route})
+		}
+	}
+	return changes
+}
