@@ -10,6 +10,6 @@
 
 **Test.** `TestAWatcherGetsTheFinalCountOfAClosedEvent`.
 
-**Cost.** Counts are about 0.7 s old.
+**Cost.** Nothing.
 
 **Attempts that failed.** None is on record.

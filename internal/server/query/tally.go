@@ -52,25 +52,21 @@ type tallyQuestion struct {
 	Filter filter
 }
 
-// oldestTotals is the age at which the totals in the catalog will no longer do, and the shards are asked.
+// oldestTotals is the age at which the totals in the catalog no longer tell a watcher which counts have moved, and the shards are asked.
 const oldestTotals = 2 * time.Second
 
 // totalsStand reports whether the totals that came with the events are recent enough.
 func (a *answer) totalsStand() bool { return a.store.Now().Sub(a.countedAt) <= oldestTotals }
 
-// sums adds up each event's ledgers. Only for a filter, an earlier round or a lack of totals does it ask the shards.
+// sums adds up each event's ledgers. It asks the shards unless the total is final: any other may lack what was just acknowledged.
 func (a *answer) sums(events []*event.Event, f filter) ([]tally, error) {
-	sums, recent := make([]tally, len(events)), a.totalsStand()
+	sums := make([]tally, len(events))
 	var asked []*event.Event
 	var places []int
 	for i, e := range events {
-		switch {
-		case f.empty() && e.Counted():
+		if f.empty() && e.Counted() {
 			sums[i] = e.Total.Sum
-		case f.empty() && recent && (e.Status.Live() || e.Total != nil && e.Total.Round == e.Round):
-			sums[i] = e.Total.For(e, a.store.Shards())
-			a.drawsOn(a.countedAt)
-		default:
+		} else {
 			asked, places = append(asked, e), append(places, i)
 		}
 	}
