@@ -41,10 +41,14 @@ func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 	return whole(prefixes, err)
 }
 
-func parseDestinations(data []byte) (dests []Destination, err error) {
+func parseDestinations(data []byte) ([]Destination, error) {
+	return destinationsBy(data, row.destination)
+}
+
+func destinationsBy(data []byte, read func(row) (Destination, error)) (dests []Destination, err error) {
 	index := map[route.Addr]int{}
 	err = eachRow(data, func(r row) error {
-		d, err := r.destination()
+		d, err := read(r)
 		if i, repeated := index[d.Addr]; repeated {
 			dests[i] = d
 		} else {

@@ -34,6 +34,7 @@ type List struct {
 	// Asked says that an operator asked for the file to be read, which a mere restart does not.
 	Asked bool
 
+	path    string
 	request proto.Message
 	// members are what must be removed from the cluster once they leave the file. They are sorted.
 	members []string
@@ -79,9 +80,14 @@ func (l *List) identify(path string) error {
 	if err != nil {
 		return err
 	}
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(l.request)
-	l.digest, l.written, l.members = sha256.Sum256(data), route.TimeOf(info.ModTime()), union(l.members)
+	l.path, l.written, l.members = path, route.TimeOf(info.ModTime()), union(l.members)
+	l.digest, err = digestOf(l.request)
 	return err
+}
+
+func digestOf(request proto.Message) (digest, error) {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(request)
+	return sha256.Sum256(data), err
 }
 
 func union(lists ...[]string) []string {

@@ -31,11 +31,15 @@ func Exclusions(path string) (*api.UpdateExclusionsRequest, error) {
 // Destinations reads a file as the request that adds them.
 func Destinations(path string) (*api.UpdateDestinationsRequest, error) {
 	list, err := lists.Destinations(path)
+	return adding(list), err
+}
+
+func adding(list []lists.Destination) *api.UpdateDestinationsRequest {
 	req := &api.UpdateDestinationsRequest{}
 	for _, d := range list {
 		req.Add = append(req.Add, &api.Destination{Address: d.Addr.String(), Labels: d.Labels})
 	}
-	return req, err
+	return req
 }
 
 // Addresses returns those of some destinations.

@@ -78,6 +78,12 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 	if err != nil {
 		return false, err
 	}
+	remembered := last.Digest
+	if same, err := l.sentByFirstRelease(last); err != nil {
+		return false, err
+	} else if same {
+		last.Digest = l.digest
+	}
 	r := &record{host: to, key: "list/" + l.Kind}
 	if err := r.read(ctx); err != nil {
 		return false, err
@@ -91,7 +97,7 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 		}
 	}
 	l.begun = true
-	if last.Digest != l.digest {
+	if remembered != l.digest {
 		data, _ := codec.Marshal(seen{Digest: l.digest}) // plain data always encodes
 		if err := durable.WriteFile(memory, data); err != nil {
 			return false, err
