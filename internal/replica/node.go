@@ -89,6 +89,8 @@ type Config struct {
 	TrustDisk bool
 	// KeepLineage has Restore carry on the backup's Lineage.
 	KeepLineage bool
+	// NewLineage is the one that Restore begins otherwise. Zero leaves it to chance.
+	NewLineage uint64
 
 	// The rest have defaults.
 	Log    *slog.Logger

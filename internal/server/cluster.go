@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/auth"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -112,5 +113,7 @@ func Restore(cfg Config, backup io.Reader) error {
 		return err
 	}
 	cfg.Shards = shards // zero leaves it to the backup
-	return replica.Restore(cfg.replicaConfig(), backup)
+	restoring := cfg.replicaConfig()
+	restoring.NewLineage = auth.NewLineage(cfg.key)
+	return replica.Restore(restoring, backup)
 }

@@ -61,6 +61,12 @@ func (g *Gate) predatesRestore(lineage uint64) bool {
 	return known && lineage != own
 }
 
+// endedByRestore spares the token that came with a key newer than the restore.
+func (g *Gate) endedByRestore(c auth.Claims) bool {
+	cameWithKey := c.Name == auth.InitialToken && c.Serial == 0
+	return g.predatesRestore(c.Lineage) && (!cameWithKey || !g.key.CameAfter(g.lineage()))
+}
+
 // initial stands for the token that came with the key, until it is revoked.
 var initial, _ = codec.Marshal(tokenRecord{Claims: auth.Claims{Name: auth.InitialToken, Role: api.Role_ROLE_ADMIN}})
 
@@ -153,7 +159,7 @@ func (g *Gate) ListCredentials(ctx context.Context, _ *api.ListCredentialsReques
 		} else {
 			var t tokenRecord
 			t, err = decode[tokenRecord](g, key, records[key])
-			if !g.predatesRestore(t.Claims.Lineage) {
+			if !g.endedByRestore(t.Claims) {
 				res.Tokens = append(res.Tokens, t.message())
 			}
 		}

@@ -86,7 +86,7 @@ func (g *Gate) notKnownBad(c auth.Claims) error {
 // refusal says why the record, which may be of an earlier or a later token of that name, rules out a token.
 func (g *Gate) refusal(t tokenRecord, c auth.Claims, now route.Time) error {
 	switch {
-	case c.Name != auth.KeyHolder && g.predatesRestore(c.Lineage):
+	case c.Name != auth.KeyHolder && g.endedByRestore(c):
 		return unknown("the token %q was made before the cluster was restored: on a server, make a new one with `changewatch tokens create NAME --role admin --cluster-key FILE`", c.Name)
 	case c.Expired(now):
 		return unknown("the token %q expired at %s", c.Name, c.Expires.Std().UTC().Format(time.RFC3339))
