@@ -36,6 +36,9 @@ type Prober struct {
 // ordersKeep is how long orders wait for their prober to call.
 const ordersKeep = time.Second
 
+// fewExclusions fit in a packet or two.
+const fewExclusions = 100
+
 // Probers returns what is known of the probers that have called in this term. Anyone may call it.
 func (l *Leader) Probers() map[route.VP]Prober {
 	l.tray.Lock()
@@ -168,7 +171,8 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	}
 	r.Epoch = epoch
 	policy := l.tray.news.rules.Policy(call.VP, l.cfg.Budget)
-	if call.Epoch != epoch || call.PolicyVersion < policy.Version {
+	// A prober refuses a new lease that was slow to come, so a long policy follows in the next reply. It sends nothing until then.
+	if granted := call.Epoch != epoch; granted && len(policy.Excluded) <= fewExclusions || !granted && call.PolicyVersion < policy.Version {
 		r.Policy = &policy
 	}
 	p := l.tray.probers[call.VP]

@@ -1,0 +1,34 @@
+package lead
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+func TestAProberOnASlowLinkStartsUnderALongListOfExclusions(t *testing.T) {
+	const exclusions, bytesASecond = 150_000, 10e6 / 8
+	c, p, change := newCluster(t), newCaller(1, "a"), &catalog.RuleChange{}
+	for n := range exclusions {
+		ip := netip.AddrFrom16([16]byte{0x3f, 0xff, 0, byte(n >> 16), byte(n >> 8), byte(n), 0, 1})
+		change.Exclude = append(change.Exclude, netip.PrefixFrom(ip, 64))
+	}
+	c.catalog.Do(&catalog.Entry{Rules: change})
+	for range 20 {
+		reply := c.round(p.request(c))[0]
+		data, err := codec.Marshal(reply)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.mono += time.Duration(len(data)) * time.Second / bytesASecond
+		if p.accept(c, reply); p.MaySend(c.mono) && len(p.Policy().Excluded) != exclusions {
+			t.Fatalf("it may send, knowing %d exclusions", len(p.Policy().Excluded))
+		}
+	}
+	if !p.MaySend(c.mono) || len(p.orders(c)) == 0 {
+		t.Error("it does not probe")
+	}
+}
