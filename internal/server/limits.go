@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,11 +26,15 @@ const (
 
 	maxRequest     = 1 << 20
 	maxBulkRequest = 64 << 20
+	// requestsInHand is the bytes of calls, or of streams, that may be in hand. Uploads have room for one of the largest.
+	requestsInHand = 8 * maxRequest
 	maxSyncRequest = 16 << 20
 	maxBudget      = 100_000
 
 	// stallTimeout is how long a client may take to send its request, or to accept one message.
 	stallTimeout = 30 * time.Second
+	// handOver is how long a stream waits for the slot of one that was ended for it.
+	handOver = 5 * time.Second
 )
 
 // class is a kind of request with a limit of its own, so that a flood of one kind cannot crowd out another.
@@ -37,6 +42,30 @@ type class struct {
 	name     string
 	slots    chan struct{}
 	maxBytes int64
+	intake   intake
+	watchers watchers
+}
+
+func newClass(name string, slots int, maxBytes int64) *class {
+	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(max(maxBytes, requestsInHand))}
+}
+
+// enter takes a slot, if one is free or a watcher gives way.
+func (c *class) enter() bool {
+	select {
+	case c.slots <- struct{}{}:
+		return true
+	default:
+	}
+	if !c.watchers.displace() {
+		return false
+	}
+	select {
+	case c.slots <- struct{}{}:
+		return true
+	case <-time.After(handOver):
+		return false
+	}
 }
 
 type limits struct {
@@ -46,17 +75,17 @@ type limits struct {
 }
 
 func newLimits() limits {
-	calls := &class{"calls", make(chan struct{}, maxCalls), maxRequest}
-	streams := &class{"streams", make(chan struct{}, maxStreams), maxRequest}
-	bulk := &class{"uploads", make(chan struct{}, maxBulk), maxBulkRequest}
+	calls := newClass("calls", maxCalls, maxRequest)
+	streams := newClass("streams", maxStreams, maxRequest)
+	bulk := newClass("uploads", maxBulk, maxBulkRequest)
 	// Stopping probes must work however busy the server is.
-	brakes := &class{"changes to pauses and exclusions", make(chan struct{}, maxBulk), maxBulkRequest}
+	brakes := newClass("changes to pauses and exclusions", maxBulk, maxBulkRequest)
 	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
 	return limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,
 		api.ChangewatchFollowMembershipProcedure:   streams,
 		api.ChangewatchWatchEventsProcedure:        streams,
-		api.ChangewatchBackupProcedure:             {"backups", make(chan struct{}, 1), maxRequest},
+		api.ChangewatchBackupProcedure:             newClass("backups", 1, maxRequest),
 		api.ChangewatchImportProcedure:             bulk,
 		api.ChangewatchUpdateDestinationsProcedure: bulk,
 		api.ChangewatchSetInventoryProcedure:       bulk,
@@ -66,28 +95,32 @@ func newLimits() limits {
 	}}
 }
 
-// guard refuses a request that is past a limit, before reading its body.
+func (l limits) classOf(procedure string) *class { return cmp.Or(l.classes[procedure], l.calls) }
+
+// option holds a compressed request to the same limit as any other.
+func (l limits) option() connect.HandlerOption {
+	return connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
+		return []connect.HandlerOption{connect.WithReadMaxBytes(int(l.classOf(spec.Procedure).maxBytes))}
+	})
+}
+
+// guard refuses a request that is past a limit, before decoding its body.
 func (l limits) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		refuse := func(code connect.Code, format string, args ...any) {
 			_ = refusals.Write(w, r, connect.NewError(code, fmt.Errorf(format, args...))) // the caller has gone
 		}
-		c := l.classes[r.URL.Path]
-		if c == nil {
-			c = l.calls
-		}
+		c := l.classOf(r.URL.Path)
 		if r.ContentLength > c.maxBytes {
 			refuse(connect.CodeInvalidArgument, "the request has %d bytes, and the limit is %d", r.ContentLength, c.maxBytes)
 			return
 		}
-		select {
-		case c.slots <- struct{}{}:
-			defer func() { <-c.slots }()
-		default:
+		if !c.enter() {
 			refuse(connect.CodeResourceExhausted, "this server is at its limit of %d %s at once", cap(c.slots), c.name)
 			return
 		}
+		defer func() { <-c.slots }()
 		// The wait is short, since only so many calls can be waiting.
 		if c == l.calls && l.pace.Wait(r.Context()) != nil {
 			refuse(connect.CodeUnavailable, "the call ended before its turn came, and was not carried out")
@@ -95,6 +128,23 @@ func (l limits) guard(next http.Handler) http.Handler {
 		}
 		impatient := &impatient{w, http.NewResponseController(w)}
 		r.Body = impatientBody{http.MaxBytesReader(w, r.Body, c.maxBytes), impatient.control}
+		size := requestSize(r, c.maxBytes)
+		if size > c.maxBytes {
+			refuse(connect.CodeInvalidArgument, "once decompressed, the request is over the limit of %d bytes", c.maxBytes)
+			return
+		}
+		release := c.intake.admit(r, size)
+		if release == nil {
+			_, _ = io.Copy(io.Discard, r.Body) // a client that is still sending would miss the refusal
+			refuse(connect.CodeResourceExhausted, "this server is at its limit of %d MiB of %s at once", c.intake.size>>20, c.name)
+			return
+		}
+		defer release()
+		if r.ProtoMajor == 1 && (r.URL.Path == api.ChangewatchWatchEventsProcedure || r.URL.Path == api.ChangewatchFollowMembershipProcedure) {
+			ctx, leave := c.watchers.join(r.Context())
+			defer leave()
+			r = r.WithContext(ctx)
+		}
 		next.ServeHTTP(impatient, r)
 	})
 }

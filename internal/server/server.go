@@ -112,7 +112,7 @@ func (s *Server) routes() {
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), retryable{}, marks{s.replicas}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
-		json, connect.WithReadMaxBytes(maxBulkRequest), connect.WithCompressMinBytes(4<<10))
+		json, s.limits.option(), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(room.New().Wrap(public)))
 	s.gate.Mount(s.mux, json)
 	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
@@ -191,7 +191,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
 	web := &http.Server{
-		Handler: wanted.Handler(handler), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: droppingStalled(wanted.Handler(handler)), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

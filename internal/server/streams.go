@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,15 +40,18 @@ func follow[T any](ctx context.Context, out *connect.ServerStream[T], next func(
 			msg, more, err = next()
 			return msg, err
 		}, out.Send)
-		if err != nil {
-			return err
-		}
-		if !more {
+		if err == nil && !more {
 			select {
 			case <-ctx.Done():
-				return errStopping
+				err = errStopping
 			case <-time.After(followEvery):
 			}
+		}
+		if errors.Is(context.Cause(ctx), errDisplaced) {
+			return errDisplaced
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
