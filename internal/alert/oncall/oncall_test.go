@@ -235,9 +235,13 @@ func TestMaintenanceWakesNoOneAndListsWhatIsNotBack(t *testing.T) {
 			r.set(left > 0)
 			must(r.Client.EndWindow(ctx, &api.EndWindowRequest{Name: "optics"}))
 
+			// An event that outlasts its window is told of too, before the window's notice or after it.
 			notices := hook.await(t, "window_ended")
-			// An event that outlasts its window is told of too.
-			if after := notices[len(notices)-1].GetWindow().GetAftermath(); len(notices) != 1+min(left, 1) || int(after.GetPaths()) != left || len(after.GetExamples()) != min(left, 20) {
+			if left > 0 {
+				notices = hook.await(t, "opened")
+			}
+			ended := notices[slices.IndexFunc(notices, func(n *api.Notice) bool { return n.Kind == api.NoticeKind_NOTICE_KIND_WINDOW_ENDED })]
+			if after := ended.GetWindow().GetAftermath(); len(notices) != 1+min(left, 1) || int(after.GetPaths()) != left || len(after.GetExamples()) != min(left, 20) {
 				t.Errorf("the webhook heard %v", notices)
 			}
 			if e := r.set(left > 0); e.Maintenance != "optics" {
