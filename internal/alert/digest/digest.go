@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 // leastTimed keeps one or two paths from speaking for all. Routes that were imported in bulk have no times.
@@ -21,7 +22,26 @@ type Directory struct {
 	Origin func(route.Addr) route.ASN
 	Labels func(route.Addr) map[string]string
 	Name   func(route.Addr) string
+	Weight func(route.Addr) float64
 }
+
+func (dir Directory) labelsOf(m move) (names []string) {
+	for key, value := range dir.Labels(m.dest) {
+		if key != catalog.WeightLabel {
+			names = append(names, key+"="+value)
+		}
+	}
+	return names
+}
+
+func (dir Directory) originOf(m move) []string {
+	if as := dir.Origin(m.dest); as != 0 {
+		return []string{asName(as)}
+	}
+	return nil
+}
+
+func vantagePointOf(m move) []string { return []string{string(m.vp)} }
 
 // Sample is some of an event's reported paths, each as likely to be in it as any other.
 type Sample []move
@@ -33,6 +53,7 @@ type move struct {
 	old, new route.Trace
 	known    bool
 	zones    []route.Zone
+	basis    basis
 }
 
 // Read takes in paths that were listed with their details.
@@ -53,6 +74,7 @@ func Read(paths []*api.Path) (Sample, error) {
 			}
 			m.zones = route.Diff(m.old.Route, m.new.Route)
 		}
+		m.basis = m.basisOf(p)
 		sample[i] = m
 	}
 	return sample, nil
@@ -65,29 +87,28 @@ func (s Sample) Describe(res *api.GetEventResponse, dir Directory) *api.Descript
 	all.Weight = res.GetWeight()
 	return &api.Description{
 		AsOf: res.GetAsOf(), Event: e, Sampled: uint32(len(s)), All: all,
-		VantagePoints: s.impacts(res.GetTopVantagePoints(), func(m move) []string { return []string{string(m.vp)} }),
-		Origins:       s.impacts(res.GetTopOrigins(), func(m move) []string { return []string{asName(dir.Origin(m.dest))} }),
-		Labels: s.impacts(res.GetTopLabels(), func(m move) (names []string) {
-			for key, value := range dir.Labels(m.dest) {
-				names = append(names, key+"="+value)
-			}
-			return names
-		}),
-		Routers:  s.graph(res, dir, api.NodeKind_NODE_KIND_HOP),
-		Networks: s.graph(res, dir, api.NodeKind_NODE_KIND_NETWORK),
+		VantagePoints: s.impacts(res.GetTopVantagePoints(), vantagePointOf),
+		Origins:       s.impacts(res.GetTopOrigins(), dir.originOf),
+		Labels:        s.impacts(res.GetTopLabels(), dir.labelsOf),
+		Routers:       s.graph(res, dir, api.NodeKind_NODE_KIND_HOP),
+		Networks:      s.graph(res, dir, api.NodeKind_NODE_KIND_NETWORK),
 	}
 }
 
 func asName(as route.ASN) string { return fmt.Sprint("AS", as) }
 
-func (s Sample) impacts(shares []*api.Share, namesOf func(move) []string) []*api.Impact {
+func (s Sample) groups(namesOf func(move) []string) map[string]Sample {
 	groups := map[string]Sample{}
 	for _, m := range s {
 		for _, name := range namesOf(m) {
 			groups[name] = append(groups[name], m)
 		}
 	}
-	out := make([]*api.Impact, len(shares))
+	return groups
+}
+
+func (s Sample) impacts(shares []*api.Share, namesOf func(move) []string) []*api.Impact {
+	groups, out := s.groups(namesOf), make([]*api.Impact, len(shares))
 	for i, share := range shares {
 		out[i] = groups[share.GetName()].Impact(share.GetPaths())
 		out[i].Name, out[i].Weight = share.GetName(), share.GetWeight()
@@ -100,14 +121,14 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 	if len(s) == 0 {
 		return &api.Impact{Paths: paths, Unknown: paths}
 	}
-	var broken, unknown int
+	var broken float64
+	var unreached int
+	trust := s.trust()
 	var before, after []time.Duration
 	for _, m := range s {
 		switch {
-		case !m.known:
-			unknown++
-		case m.broken():
-			broken++
+		case !m.known, m.broken():
+			broken, unreached = broken+m.lost(trust), unreached+1
 		default:
 			if was, is := m.delays(); was > 0 {
 				before, after = append(before, was), append(after, is)
@@ -117,13 +138,15 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 	if len(before) < min(leastTimed, len(s)) {
 		before, after = nil, nil
 	}
-	out := &api.Impact{Paths: paths, Unreachable: s.scale(broken, paths), Timed: uint32(len(before))}
-	out.Unknown, out.RttBeforeMs, out.RttAfterMs = s.scale(broken+unknown, paths)-out.Unreachable, median(before), median(after)
+	out := &api.Impact{Paths: paths, Unreachable: s.scaleShare(broken, paths), Timed: uint32(len(before))}
+	out.Unknown, out.RttBeforeMs, out.RttAfterMs = s.scale(unreached, paths)-out.Unreachable, median(before), median(after)
 	return out
 }
 
-func (s Sample) scale(n int, paths uint32) uint32 {
-	return uint32(math.Round(float64(n) * float64(paths) / float64(len(s))))
+func (s Sample) scale(n int, paths uint32) uint32 { return s.scaleShare(float64(n), paths) }
+
+func (s Sample) scaleShare(n float64, paths uint32) uint32 {
+	return uint32(math.Round(n * float64(paths) / float64(len(s))))
 }
 
 func (m move) broken() bool {

@@ -1,6 +1,9 @@
 package digest
 
 import (
+	"cmp"
+	"slices"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -42,13 +45,37 @@ func (s Sample) EffectOf(res *api.GetEventResponse) *api.Effect {
 	return Effect(e.GetRound(), s.Impact(e.GetTally().GetReported()), uint32(len(s)), res.GetTopLabels(), res.GetTopOrigins(), res.GetTopVantagePoints())
 }
 
+// CutOff ranks the labels or, failing those, the origins or vantage points by their unreachable paths.
+// Those with the most moved paths may have lost none. The sample stands for so many paths.
+func (s Sample) CutOff(paths uint32, dir Directory) (hit []*api.Share) {
+	for _, namesOf := range []func(move) []string{dir.labelsOf, dir.originOf, vantagePointOf} {
+		for name, group := range s.groups(namesOf) {
+			var lost, weight float64
+			trust := group.trust()
+			for _, m := range group {
+				lost, weight = lost+m.lost(trust), weight+m.lost(trust)*dir.Weight(m.dest)
+			}
+			if n := s.scaleShare(lost, paths); n > 0 {
+				hit = append(hit, &api.Share{Name: name, Paths: n, Weight: weight * float64(paths) / float64(len(s))})
+			}
+		}
+		if len(hit) > 0 {
+			break
+		}
+	}
+	slices.SortFunc(hit, func(a, b *api.Share) int {
+		return cmp.Or(cmp.Compare(b.Weight, a.Weight), cmp.Compare(b.Paths, a.Paths), cmp.Compare(a.Name, b.Name))
+	})
+	return hit[:min(mostHit, len(hit))]
+}
+
 // UnreachableShare returns how much of the sample's weight no longer arrives.
 func (s Sample) UnreachableShare(weight func(route.Addr) float64) float64 {
 	var all, broken float64
+	trust := s.trust()
 	for _, m := range s {
-		if all += weight(m.dest); m.broken() {
-			broken += weight(m.dest)
-		}
+		w := weight(m.dest)
+		all, broken = all+w, broken+w*m.lost(trust)
 	}
 	if broken == 0 {
 		return 0

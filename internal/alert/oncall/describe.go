@@ -7,7 +7,6 @@ import (
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/report"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -43,26 +42,28 @@ func (d *Desk) describe(ctx context.Context, req *api.DescribeEventRequest) (*ap
 	if err != nil {
 		return nil, nil, err
 	}
-	var origins *asn.Table
 	var progress []byte
-	d.peek(func(c *catalog.State) {
-		origins, progress = c.Origins(), c.Setting(progressKey(res.GetEvent().GetId()))
-	})
+	d.peek(func(c *catalog.State) { progress = c.Setting(progressKey(res.GetEvent().GetId())) })
 	notes := d.annotator()
 	notes.headlines = true
 	notes.annotate(res)
-	out := sample.Describe(res, digest.Directory{
-		Origin: origins.Of,
-		Name:   notes.inventory.name,
-		Labels: func(dest route.Addr) (labels map[string]string) {
-			d.peek(func(c *catalog.State) { labels = c.Labels(dest) })
-			return labels
-		},
-	})
+	dir := d.directory()
+	dir.Name = notes.inventory.name
+	out := sample.Describe(res, dir)
 	course, err := decodeCourse(progress)
 	out.Example, out.Progress = res.GetExample(), course.messages()
 	out.Recovery, out.MergedFrom = res.GetRecovery(), res.GetMergedFrom()
 	return res, out, err
+}
+
+// directory has all but the names of hops.
+func (d *Desk) directory() (dir digest.Directory) {
+	d.peek(func(c *catalog.State) { dir.Origin, dir.Weight = c.Origins().Of, c.Weights().Of })
+	dir.Labels = func(dest route.Addr) (labels map[string]string) {
+		d.peek(func(c *catalog.State) { labels = c.Labels(dest) })
+		return labels
+	}
+	return dir
 }
 
 // sample reads about sampleSize of an event's reported paths. The event's tally must count those that pass the filter.

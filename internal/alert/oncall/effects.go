@@ -149,10 +149,18 @@ func (d *Desk) addEffect(ctx context.Context, e *api.Event, filter *api.PathFilt
 	} else if err != nil {
 		return err
 	}
-	x := sample.EffectOf(res)
+	x := d.effectOf(sample, res)
 	d.effects.put(key, now, x)
 	e.Effect = scaled(x, now.reported)
 	return nil
+}
+
+func (d *Desk) effectOf(sample digest.Sample, res *api.GetEventResponse) *api.Effect {
+	x := sample.EffectOf(res)
+	if x.Unreachable > 0 && x.Unreachable < x.Paths {
+		x.Hit = sample.CutOff(x.Paths, d.directory())
+	}
+	return x
 }
 
 // assess fills in a ranked event's effect and, if it is closed, its recovery. It returns the sample that they rest on.
@@ -162,7 +170,7 @@ func (d *Desk) assess(ctx context.Context, res *api.GetEventResponse, filter *ap
 	if err != nil {
 		return nil, err
 	}
-	if e.Effect = sample.EffectOf(res); e.GetClosedAt() != nil && len(paths) > 0 {
+	if e.Effect = d.effectOf(sample, res); e.GetClosedAt() != nil && len(paths) > 0 {
 		if res.Recovery, err = d.recovery(ctx, e, paths); err != nil {
 			return nil, err
 		}

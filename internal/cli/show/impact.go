@@ -42,7 +42,8 @@ func harm(x *api.Effect) string {
 	switch x.GetHarm() {
 	case api.Harm_HARM_UNREACHABLE:
 		if x.GetUnreachable() < x.GetPaths() {
-			text = estimate(x.GetUnreachable(), x.GetSampled(), x.GetPaths()) + " of " + text
+			judged := min(x.GetSampled(), x.GetPaths()-x.GetUnknown())
+			text = estimate(x.GetUnreachable(), judged, x.GetPaths()) + " of " + text
 		}
 		text += " unreachable"
 	case api.Harm_HARM_SLOWER:

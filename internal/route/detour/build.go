@@ -188,6 +188,9 @@ func (b *builder) relate(trace traceID, l *link) {
 	for _, r := range [...]routerID{l.from, l.to} {
 		if b.crossedBy[r] != trace+1 {
 			b.crossedBy[r], b.crossers = trace+1, append(b.crossers, entry[traceID]{r, trace})
+			if b.lessons[trace].stop.Broken() {
+				b.routers[r].broken++
+			}
 		}
 	}
 }

@@ -285,6 +285,20 @@ func (c *composer) rejoins(id linkID, least int) int {
 	return none
 }
 
+// disputes reports whether over a tenth of the traces that share the path's furthest old router ended otherwise than it is said to.
+func (c *composer) disputes(broken bool) bool {
+	for _, at := range slices.Backward(c.at) {
+		if r := max(at[0], at[1]); r != none && len(c.kin.of(r)) > 0 {
+			all, others := len(c.kin.of(r)), int(c.routers[r].broken)
+			if broken {
+				others = all - others
+			}
+			return 10*others > all
+		}
+	}
+	return false
+}
+
 // basis returns what the last walk rests on.
 func (c *composer) basis(found bool) (b Basis) {
 	// Work back to the furthest hop that a trace has shared.

@@ -73,6 +73,8 @@ func (l *link) abandoned() bool { return l.left > 4*l.taken }
 type router struct {
 	// turned counts the visits that left their old route here.
 	turned int32
+	// broken counts those of its kin whose new route breaks off.
+	broken int32
 	// forks is set unless every visit takes the same link.
 	forks bool
 }

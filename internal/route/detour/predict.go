@@ -21,6 +21,8 @@ type Prediction struct {
 	Choices []Choice
 	// CheckedTTL is that of the path's probe if the route agrees with it, and otherwise 0.
 	CheckedTTL int
+	// Disputed says that a fair share of the traces most like the path got through where the route does not, or the reverse.
+	Disputed bool
 }
 
 // Choice lists the other hops that may answer a TTL.
@@ -62,6 +64,7 @@ func (b *Book) Weigh(p Path) (Prediction, Basis, bool) {
 	c := b.model().composer(p)
 	defer c.release()
 	r, ok := c.predict()
+	r.Disputed = ok && c.disputes(r.Stop.Broken())
 	return r, c.basis(ok), ok
 }
 

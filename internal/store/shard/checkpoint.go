@@ -156,7 +156,7 @@ func (n *notes) encode() []byte {
 			w.Uint(uint64(d - lastDest))
 			w.Int(int64(x.at - lastAt))
 			w.Uint(uint64(x.hop))
-			w.Uint(uint64(x.ttl))
+			w.Uint(packManner(int(x.ttl), x.manner))
 			lastDest, lastAt = d, x.at
 		}
 	}
@@ -170,7 +170,9 @@ func (n *notes) decode(value []byte, table *routeset.Table) error {
 	var at route.Time
 	for range in.Len() {
 		d, at = d+routeset.Dest(in.Uint()), at+route.Time(in.Int())
-		n.doubts.add(d, doubt{at, routeset.HopID(in.Below(table.Hops())), uint8(in.Uint())})
+		x := doubt{at: at, hop: routeset.HopID(in.Below(table.Hops()))}
+		x.ttl, x.manner = unpackManner(in.Uint())
+		n.doubts.add(d, x)
 	}
 	return in.End()
 }

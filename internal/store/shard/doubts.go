@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -15,13 +16,21 @@ type Doubt struct {
 	At  route.Time
 	TTL int
 	Hop route.Addr
+	// Manner is known only of a check.
+	Manner probe.Manner
 }
 
 type doubt struct {
-	at  route.Time
-	hop routeset.HopID
-	ttl uint8
+	at     route.Time
+	hop    routeset.HopID
+	ttl    uint8
+	manner probe.Manner
 }
+
+// packManner puts a manner above a TTL, where format 1 has zeros.
+func packManner(ttl int, m probe.Manner) uint64 { return uint64(m)<<8 | uint64(ttl) }
+
+func unpackManner(n uint64) (ttl uint8, m probe.Manner) { return uint8(n), probe.Manner(n >> 8) }
 
 // doubts holds, for each path, the last mismatch at each TTL that nothing has settled. Few paths have more than one.
 type doubts struct {
@@ -89,14 +98,14 @@ func (v *VantagePoint) Doubt(d routeset.Dest) (Doubt, bool) {
 }
 
 func (v *VantagePoint) spell(x doubt) Doubt {
-	return Doubt{At: x.at, TTL: int(x.ttl), Hop: v.table.Hop(x.hop)}
+	return Doubt{At: x.at, TTL: int(x.ttl), Hop: v.table.Hop(x.hop), Manner: x.manner}
 }
 
 // Contradicted returns the paths that have a Doubt. It is read-only, and good until the next entry.
 func (v *VantagePoint) Contradicted() *roaring.Bitmap { return v.notes.doubts.paths }
 
 func (v *VantagePoint) raiseDoubt(d routeset.Dest, x Doubt) {
-	v.notes.doubts.add(d, doubt{x.At, v.table.AddHop(x.Hop), uint8(x.TTL)})
+	v.notes.doubts.add(d, doubt{x.At, v.table.AddHop(x.Hop), uint8(x.TTL), x.Manner})
 	v.notes.unsaved = true
 }
 

@@ -136,10 +136,7 @@ func (m move) serve(vp *VantagePoint, d routeset.Dest, book *detour.Book) EventP
 			p.New.CheckedTTL = m.seen.TTL
 		}
 	default:
-		p.New, path.TTL, path.Hop = Served{}, m.seen.TTL, m.seen.Hop
-		if guess, ok := book.Predict(path); ok {
-			p.New = predicted(guess)
-		}
+		p.New = guessNew(book, path, m.seen)
 	}
 	return p
 }

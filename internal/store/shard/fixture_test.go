@@ -174,7 +174,7 @@ func (f *fixture) answers() string {
 			f.ok(err)
 			measured, checked := vp.Routes.Times(d)
 			doubt, _ := vp.Doubt(d)
-			line := fmt.Sprintln(vp.Name, f.table.Addr(d), current, routed, measured, checked, doubt, vp.Staleness(d, f.now), vp.Reporting(d))
+			line := fmt.Sprintln(vp.Name, f.table.Addr(d), current, routed, measured, checked, fmt.Sprintf("{%v %v %v}", doubt.At, doubt.TTL, doubt.Hop), vp.Staleness(d, f.now), vp.Reporting(d))
 			for _, s := range steps {
 				line += fmt.Sprintln("   ", s.Trace, s.Source, s.Zones, s.Fate, s.Event, s.Aside)
 			}
@@ -192,7 +192,8 @@ func (f *fixture) dump() string {
 	for _, vp := range f.VPs() {
 		fmt.Fprintln(&b, vp.Name, vp.Heard, vp.LastResult, vp.Lease, vp.Removed, vp.Routes.Overlay(), vp.Doubted())
 		for d := range routeset.Dests(vp.Routes.Tracked()) {
-			fmt.Fprintln(&b, vp.Question(d), vp.course(d))
+			doubt, _ := vp.Doubt(d)
+			fmt.Fprintln(&b, vp.Question(d), vp.course(d), doubt.Manner)
 		}
 		for p := range routeset.Pos(vp.Routes.Tree().Paths()) {
 			fmt.Fprintln(&b, vp.Routes.Tree().Dest(p), vp.Routes.Tree().Route(p, nil))

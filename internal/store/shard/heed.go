@@ -23,7 +23,7 @@ func differs(r route.Route, x Doubt) bool {
 
 // heedCheck takes in an answered check. agrees says that it is known to agree with the stored route.
 func (a *applier) heedCheck(vp *VantagePoint, d routeset.Dest, x Doubt, agrees bool) {
-	p := reply{at: x.At, ttls: ttlSet(x.TTL), hop: x.Hop}
+	p := reply{at: x.At, ttls: ttlSet(x.TTL), hop: x.Hop, manner: x.Manner}
 	if agrees && !vp.questioned(d) {
 		vp.replies.add(d, p)
 	} else if r, ok := vp.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1)); ok {
@@ -95,7 +95,7 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 				vp.contradict(d, r, firstDifference(r, t.Trace, z))
 				for i, hop := range z.New { // the stored way may have changed further on
 					if ttl := z.NewAt + i + 1; measured(t.Trace, ttl) {
-						vp.contradict(d, r, Doubt{t.At, ttl, hop})
+						vp.contradict(d, r, Doubt{At: t.At, TTL: ttl, Hop: hop})
 					}
 				}
 			}
@@ -104,7 +104,7 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	}
 	for i, hop := range t.Route.Hops {
 		if measured(t.Trace, i+1) && hop != r.At(i+1) {
-			vp.heed(d, r, reply{t.At, ttlSet(i + 1), hop, true, own.overrun})
+			vp.heed(d, r, reply{at: t.At, ttls: ttlSet(i + 1), hop: hop, traced: true, overrun: own.overrun})
 		}
 	}
 	if ttl := turnedAt(r, t.Trace); ttl > 0 {
@@ -172,7 +172,7 @@ func (a *applier) heedNewRoute(vp *VantagePoint, d routeset.Dest, t storedTrace)
 		a.listLate(vp, d, r, t.At)
 	}
 	a.recastUndos(vp, d, c, t.At, 0)
-	if ttl := turnedAt(old, t.Trace); ttl > 0 && t.checked > t.At { // a remembered reply does not say in what manner it came
+	if ttl := turnedAt(old, t.Trace); ttl > 0 && t.checked > t.At { // a remembered reply need not say in what manner it came
 		vp.contradict(d, r, Doubt{At: t.checked, TTL: ttl})
 	}
 	if t.checked > t.At && vp.replies.forgotten > t.At {
@@ -190,7 +190,7 @@ func (v *VantagePoint) reheed(d routeset.Dest, old, r route.Route, imported bool
 		for ttl := range eachTTL(p.ttls) {
 			if was := old.Expect(ttl); was != r.Expect(ttl) || ttl > min(len(old.Hops), len(r.Hops)) {
 				if p.ttls &^= ttlSet(ttl); ttl <= len(old.Hops) && was.Answers() {
-					singles = append(singles, reply{p.at, ttlSet(ttl), was, true, p.overrun})
+					singles = append(singles, reply{at: p.at, ttls: ttlSet(ttl), hop: was, traced: true, overrun: p.overrun})
 				}
 			}
 		}

@@ -27,11 +27,15 @@ type proof struct {
 
 func writeProbe(w *blob.Writer, x Doubt) {
 	w.Int(int64(x.At))
-	w.Uint(uint64(x.TTL))
+	w.Uint(packManner(x.TTL, x.Manner))
 	w.Addr(x.Hop)
 }
 
-func readProbe(in *blob.Reader) Doubt { return Doubt{route.Time(in.Int()), int(in.Uint()), in.Addr()} }
+func readProbe(in *blob.Reader) Doubt {
+	at := route.Time(in.Int())
+	ttl, manner := unpackManner(in.Uint())
+	return Doubt{at, int(ttl), in.Addr(), manner}
+}
 
 func (acc *account) proof(d routeset.Dest) (p proof) {
 	if acc == nil {

@@ -29,6 +29,7 @@ type reply struct {
 	// hop answered the only one of ttls. It is silent if each was answered by the hop that the stored route has.
 	hop    route.Addr
 	traced bool
+	manner probe.Manner
 	// overrun is how much earlier still than traceSpan allows a slow trace may have heard it.
 	overrun time.Duration
 }
@@ -46,7 +47,9 @@ func eachTTL(s probe.TTLSet) iter.Seq[int] {
 }
 
 // single returns the reply of one hop.
-func (p reply) single() Doubt { return Doubt{p.at, bits.TrailingZeros64(uint64(p.ttls)) + 1, p.hop} }
+func (p reply) single() Doubt {
+	return Doubt{p.at, bits.TrailingZeros64(uint64(p.ttls)) + 1, p.hop, p.manner}
+}
 
 // confirms returns the TTLs at which the reply agrees with r, the stored route.
 func (p reply) confirms(r route.Route) probe.TTLSet {
@@ -152,7 +155,7 @@ func (rs *replies) encode() []byte {
 		w.Int(int64(p.at - last))
 		w.Uint(uint64(p.ttls))
 		w.Addr(p.hop)
-		w.Uint(uint64(p.overrun.Milliseconds())<<1 | bitIf(p.traced, 1))
+		w.Uint(uint64(p.overrun.Milliseconds())<<3 | uint64(p.manner&3)<<1 | bitIf(p.traced, 1))
 		last = p.at
 	}
 	return w
@@ -166,7 +169,7 @@ func (rs *replies) decode(value []byte) error {
 		d := routeset.Dest(in.Uint())
 		at += route.Time(in.Int())
 		ttls, hop, how := probe.TTLSet(in.Uint()), in.Addr(), in.Uint()
-		rs.add(d, reply{at, ttls, hop, how&1 != 0, time.Duration(how>>1) * time.Millisecond})
+		rs.add(d, reply{at, ttls, hop, how&1 != 0, probe.Manner(how >> 1 & 3), time.Duration(how>>3) * time.Millisecond})
 	}
 	rs.unsaved = false
 	return in.End()

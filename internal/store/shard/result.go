@@ -100,7 +100,7 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 	}
 	vp.replies.forget(result.At, a.now)
 	if result.Trace == nil {
-		x := Doubt{result.At, int(result.TTL), result.Hop}
+		x := Doubt{result.At, int(result.TTL), result.Hop, result.Manner}
 		switch f.Verdict = a.storeCheck(vp, d, x); {
 		case a.format1:
 			a.heedCheck1(vp, d, x, f.Verdict)
@@ -323,7 +323,7 @@ func reprise(r route.Route, t route.Trace) route.Trace {
 func firstDifference(r route.Route, t route.Trace, z route.Zone) Doubt {
 	for i := z.NewAt; i < len(t.Route.Hops); i++ {
 		if hop := t.Route.Hops[i]; hop.Answers() && hop != r.At(i+1) {
-			return Doubt{t.At, i + 1, hop}
+			return Doubt{At: t.At, TTL: i + 1, Hop: hop}
 		}
 	}
 	return Doubt{At: t.At, TTL: z.NewAt + 1}
