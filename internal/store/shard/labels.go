@@ -80,12 +80,17 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 	m, proven, fresh := l.mover(vp), roaring.New(), roaring.New()
 	for d := range routeset.Dests(paths) {
 		c := vp.course(d)
+		if l.reclaim(c) {
+			vp.setCourse(d, c)
+		}
 		p, ok := l.freshProof(vp, d, c)
 		if !ok {
 			continue
 		}
-		p.via = m.via(d, c[c.inForce(p.before)])
-		if p.via != nil && p.seen.TTL != 0 && p.via.Expect(p.seen.TTL) == p.seen.Hop {
+		old := c.inForce(p.before)
+		next := l.newLeg(c, old, p)
+		p.via = m.via(d, c, old, next)
+		if p.via != nil && (p.seen.TTL != 0 && p.via.Expect(p.seen.TTL) == p.seen.Hop || p.seen.TTL == 0 && alike(*p.via, c[next].route)) {
 			continue // the probe shows only the earlier event's move
 		}
 		m.setProof(d, p)
@@ -252,7 +257,8 @@ func (a *applier) repredict(l *EventLedger, vp *VantagePoint, paths *roaring.Bit
 	for d := range routeset.Dests(roaring.And(paths, l.Account(vp).Paths(ledger.Changed))) {
 		if p := m.proof(d); p.via != nil {
 			c := vp.course(d)
-			p.via = m.via(d, c[c.inForce(p.before)])
+			old := c.inForce(p.before)
+			p.via = m.via(d, c, old, l.newLeg(c, old, p))
 			m.setProof(d, p)
 		}
 	}

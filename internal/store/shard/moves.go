@@ -82,10 +82,16 @@ func (l *EventLedger) oldLeg(c course, p proof) int {
 		}
 	}
 	// An undone event's detour is not what the path left, unless it was seen there between that event and this one.
-	for i > 0 && c[i].undone && (c[i].event == l.ID || c[i].at <= c[i].closed || i == len(c)-1 && c[i].at >= l.earliest()) {
+	for i > 0 && c[i].undone && (c[i].event == l.ID || c[i].at <= c[i].closed || i == len(c)-1 && l.mayHaveFound(&c[i])) {
 		i--
 	}
 	return l.beforeBreak(c, i)
+}
+
+// mayHaveFound reports whether an undone detour was traced so lately that this round may have put the path there again.
+// A path that was still cut off before the round's first sign had never been repaired.
+func (l *EventLedger) mayHaveFound(g *leg) bool {
+	return g.at >= l.began || g.at >= l.earliest() && !g.route.Stop.Broken()
 }
 
 // beforeBreak steps back over legs that broke as the round began. Those were routers converging, whatever triage made of them.
@@ -108,7 +114,7 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 			if following && found > old {
 				found = j
 			}
-		case g.undone, g.began == p.seen.At:
+		case g.undone, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && found == old && p.shows(g, c[old].route):
 			found = j
 		case g.how == replaced:
 			return found
@@ -120,6 +126,11 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 		}
 	}
 	return found
+}
+
+// shows reports whether a leg is where the proof's check found the path. Triage may have taken it for a return from some other event.
+func (p proof) shows(g *leg, old route.Route) bool {
+	return p.seen.TTL != 0 && g.route.Expect(p.seen.TTL) == p.seen.Hop && old.Expect(p.seen.TTL) != p.seen.Hop
 }
 
 // owns reports whether the change that led to a leg was given to the event, or left one of its sites.
@@ -154,6 +165,12 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 	next := l.newLeg(c, old, proof{})
 	if c[old].at == 0 {
 		return proof{}, false
+	}
+	if g := &c[next]; next > old && next == len(c)-1 && g.undone && !g.stale() && g.at < l.began {
+		// The path was seen on an undone detour before the round, and has since been found on a third route.
+		if x := vp.dissent(d, g.route, l.began); x.At != 0 && x.rulesOut(c[old].route) {
+			return proof{before: g.at, seen: x}, true
+		}
 	}
 	if next > old && !c[next].stale() {
 		first := old + 1 + slices.IndexFunc(c[old+1:next+1], func(g leg) bool { return g.how == changed })
@@ -219,8 +236,34 @@ func (l *EventLedger) follows(o *EventLedger) bool {
 	return o.ID != l.ID && byBeginning(o, l) < 0 && (!o.Closed || o.ClosedAt > l.began)
 }
 
-// via takes a measured route through the detours of the earlier rounds that began after it. It returns nil if none did.
-func (m mover) via(d routeset.Dest, from leg) (r *route.Route) {
+// via predicts the route that the earlier rounds had put a path on, from c[old]. It returns nil if there were none.
+//
+// Their books may hold traces that this round had already moved on, and then predict the very route that it has led to, c[next].
+// The guess is then made again without those. One that crosses the round's sites stands: that trace shows only the earlier move.
+func (m mover) via(d routeset.Dest, c course, old, next int) *route.Route {
+	guess, left := m.through(d, c[old], (*detour.Book).Predict), m.ledger.sites.left
+	if guess == nil || next == old || !alike(*guess, c[next].route) || slices.ContainsFunc(left, guess.Crosses) {
+		return guess
+	}
+	joined := slices.DeleteFunc(slices.Clone(c[next].route.Hops), c[old].route.Crosses)
+	for _, site := range left[:min(len(left), sitesTried)] {
+		guess = m.through(d, c[old], func(b *detour.Book, p detour.Path) (detour.Prediction, bool) {
+			return b.Without(joined, site).Predict(p)
+		})
+		if guess != nil && guess.Crosses(site) {
+			return guess
+		}
+	}
+	return nil
+}
+
+// sitesTried bounds the work for one path, since each try reads a whole book.
+const sitesTried = 4
+
+func alike(a, b route.Route) bool { return len(route.Diff(a, b)) == 0 }
+
+// through takes a measured route through the detours of the earlier rounds that began after it. It returns nil if none did.
+func (m mover) through(d routeset.Dest, from leg, predict func(*detour.Book, detour.Path) (detour.Prediction, bool)) (r *route.Route) {
 	rounds := &m.vp.holdings
 	if m.ledger.Closed {
 		rounds = &m.freezing.pinned
@@ -230,7 +273,7 @@ func (m mover) via(d routeset.Dest, from leg) (r *route.Route) {
 	})
 	slices.SortFunc(earlier, byBeginning)
 	for _, o := range earlier {
-		if guess, ok := o.Detours.Predict(detour.Path{VP: m.vp.Name, Old: from.route}); ok {
+		if guess, ok := predict(o.Detours, detour.Path{VP: m.vp.Name, Old: from.route}); ok {
 			from.route, r = guess.Route, &guess.Route
 		}
 	}
@@ -248,7 +291,7 @@ func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
 	}
 	mv.old = route.Trace{Route: c[old].route, At: cmp.Or(p.before, c[old].at)}
 	if p.before == 0 {
-		p.via = m.via(d, c[old])
+		p.via = m.via(d, c, old, next)
 	}
 	if p.via != nil && !l.sites.outOfReach(*p.via, c[old].route) {
 		mv.old = route.Trace{Route: *p.via}
@@ -261,14 +304,26 @@ func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
 	}
 	switch g := &c[next]; {
 	case next == old:
-	case !g.stale():
+	case mv.old.At == 0 && alike(mv.old.Route, g.route): // the trace shows only an earlier event's move
+	case !g.stale() && (!g.undone || g.at >= l.began):
 		mv.next = route.Trace{Route: g.route, At: g.at}
-	case mv.seen.TTL == 0 && g.event == l.ID || mv.seen.TTL != 0 && g.route.Expect(mv.seen.TTL) == mv.seen.Hop:
+	case mv.seen.TTL == 0 && g.event == l.ID || mv.seen.TTL != 0 && g.route.Expect(mv.seen.TTL) == mv.seen.Hop && !mv.seen.rulesOut(g.route):
 		mv.next = route.Trace{Route: g.route}
 	default:
 		next = old
 	}
 	return mv, c, old, next
+}
+
+// reclaim takes back the ruling that a change only corrected an import, once the planner says that the round has moved the path.
+// Until the round had a site, triage could not tell the two apart. It reports whether the course has changed.
+func (l *EventLedger) reclaim(c course) (changed bool) {
+	for i := c.inForce(l.earliest()-1) + 1; i < len(c); i++ {
+		if c[i].fate == Correction && c[i].closed == 0 && l.sites.leftBy(c[i-1].route, c[i].route) {
+			c[i].fate, c[i].event, changed = InEvent, l.ID, true
+		}
+	}
+	return changed
 }
 
 // Before returns the measured route that a path had before an open round. It is empty if there was none.

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+)
+
+// open opens a round whose site is one hop.
+func (f *fixture) open(id event.ID, began int, site string, moves ...Move) *event.Event {
+	f.update(EventUpdate{ID: id, Round: 1, Began: second(began), Left: reached(site).Hops, Moves: moves})
+	return &event.Event{ID: id, Round: 1}
+}
+
+func TestTheRouteAfterADetourIsNotPredictedAsTheOneBefore(t *testing.T) {
+	for _, state := range []ledger.State{ledger.Changed, ledger.InferredChanged} {
+		f, _ := failB(t)
+		for range 4 { // traced after E had failed too, and before that had an event
+			f.update(EventUpdate{ID: 1, Round: 1, Detours: detourOf("A B C D u", "A F C D u")})
+		}
+		f.trace("A F C D z", 31)
+		f.want(f.served(f.open(2, 30, "E", f.moves(state, "z"))), state.String()+": A E C D z? > A F C D z")
+	}
+}
+
+func TestATraceOfAnEarlierEventsDetourProvesNoSecondMove(t *testing.T) {
+	f, _ := failB(t)
+	f.trace("A E C D z", 31)
+	f.want(f.served(f.open(2, 30, "E", f.moves(ledger.Changed, "z"))), "inferred_changed: A E C D z? > -")
+}
+
+func TestAChangeThatWasTakenForACorrectionCanStillBeAMove(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x", "A B G y")
+	for _, hops := range []string{"A E C x", "A B C y"} {
+		f.decide(Decisions{Fates: []Fate{{f.trace(hops, 11).Change.Key, Correction, 0}}})
+	}
+	e := f.open(1, 10, "B", f.moves(ledger.Changed, "x y"))
+	f.want(f.served(e), "changed: A B C x > A E C x; inferred_changed: A B C y > -")
+}
+
+// leftBehind returns a shard in which an undone event has left x on a route, where it was last traced at second 95.
+func leftBehind(t *testing.T, r route.Route) *fixture {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.traceOf("x", route.Trace{Route: r, At: second(10)})
+	f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	f.undo(1, 1, 50)
+	f.traceOf("x", route.Trace{Route: r, At: second(95)})
+	return f
+}
+
+func TestARouteThatAnUndoneEventLeftBehindIsTheNextOnesOldRoute(t *testing.T) {
+	for hops, r := range map[string]route.Route{"A": refused("A"), "A F C x": reached("A F C x")} {
+		f := leftBehind(t, r)
+		f.checkIn(probe.Admitted, "x", 2, "E", 101)
+		e := f.open(2, 100, "B", f.moves(ledger.Changed, "x"))
+		f.want(f.served(e), "changed: "+hops+" > -")
+		f.decide(Decisions{Fates: []Fate{{f.trace("A E C x", 103).Change.Key, Undo, 1}}})
+		f.want(f.served(e), "changed: "+hops+" > A E C x")
+	}
+}
+
+func TestAnUndoneDetourThatWasTracedBeforeARoundIsNotItsNewRoute(t *testing.T) {
+	for want, r := range map[string]route.Route{"A": refused("A"), "A B C x": reached("A F C x")} {
+		f := leftBehind(t, r)
+		f.want(f.served(f.open(2, 100, "B", f.moves(ledger.InferredChanged, "x"))), "inferred_changed: "+want+" > -")
+	}
+}
