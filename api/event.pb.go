@@ -1869,6 +1869,9 @@ type ListPathsResponse struct {
 	// Empty on the last page. A page may be short, or empty, without being the last.
 	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	HopTable      []string `protobuf:"bytes,4,rep,name=hop_table,json=hopTable,proto3" json:"hop_table,omitempty"`
+	// With event_id: the event and round that are listed. Every page has those of the first.
+	EventId       uint64 `protobuf:"varint,5,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	Round         uint32 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1932,20 @@ func (x *ListPathsResponse) GetHopTable() []string {
 		return x.HopTable
 	}
 	return nil
+}
+
+func (x *ListPathsResponse) GetEventId() uint64 {
+	if x != nil {
+		return x.EventId
+	}
+	return 0
+}
+
+func (x *ListPathsResponse) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type Path struct {
@@ -3087,12 +3104,14 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\vunreachable\x18\x14 \x01(\bR\vunreachable\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
-	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xb5\x01\n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xe6\x01\n" +
 	"\x11ListPathsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12*\n" +
 	"\x05paths\x18\x02 \x03(\v2\x14.changewatch.v1.PathR\x05paths\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
-	"\thop_table\x18\x04 \x03(\tR\bhopTable\"\x96\x04\n" +
+	"\thop_table\x18\x04 \x03(\tR\bhopTable\x12\x19\n" +
+	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\rR\x05round\"\x96\x04\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +

@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -142,7 +143,8 @@ func (d *Desk) recovery(ctx context.Context, e *api.Event, sample []*api.Path) (
 
 // unreturnedOfEvent sifts one page of an event's paths.
 func (d *Desk) unreturnedOfEvent(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
-	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: req.GetEventId()})
+	_, pin, _ := wire.Unpin(req.GetPageToken()) // ListPaths refuses a bad one
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: cmp.Or(pin.Event, req.GetEventId()), Round: pin.Round})
 	if err != nil {
 		return nil, err
 	}

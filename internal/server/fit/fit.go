@@ -146,8 +146,9 @@ func splitPaths(page *api.ListPathsResponse) *api.ListPathsResponse {
 	}
 	// A compact page's rows share its table, so they cannot be measured one by one.
 	n := max(1, int(0.95*room/float64(size)*float64(len(page.Paths))))
-	rest := &api.ListPathsResponse{AsOf: page.AsOf, Paths: page.Paths[n:], NextPageToken: page.NextPageToken, HopTable: page.HopTable}
-	page.Paths, page.NextPageToken = page.Paths[:n], wire.PlaceOf(rest.Paths[0]).Token()
+	rest := &api.ListPathsResponse{AsOf: page.AsOf, Paths: page.Paths[n:], NextPageToken: page.NextPageToken, HopTable: page.HopTable, EventId: page.EventId, Round: page.Round}
+	page.Paths = page.Paths[:n]
+	wire.SetNextPage(page, wire.PlaceOf(rest.Paths[0]).Token())
 	wire.TrimHopTable(page)
 	wire.TrimHopTable(rest)
 	return rest

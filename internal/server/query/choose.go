@@ -57,7 +57,7 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	}
 	switch {
 	case req.GetEventId() != 0:
-		e, err := a.findEvent(req.GetEventId(), req.GetRound())
+		e, err := a.listedEvent(req)
 		if err != nil {
 			return c, err
 		}

@@ -259,14 +259,16 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 
 // deltas returns the news of the accounts from a place on, as far as there is room, and where that leaves off.
 func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int) (deltas []delta, rest *midway, err error) {
-	ledgers := s.Events()
-	if q.Event != 0 {
-		ledgers = []*shard.EventLedger{{ID: q.Event}}
+	ids, unread := []event.ID{q.Event}, event.ID(0)
+	if q.Event == 0 {
+		// A new reader is owed nothing from before its first update.
+		read := cmp.Or(q.From.Book.Now, from.Then.Book.Now, s.Now())
+		ids, unread, err = s.Revised(q.From.Version, read, from.Event, 1+max(room, 0)/accountBytes)
 	}
-	events := make([]*event.Event, len(ledgers))
+	events := make([]*event.Event, len(ids))
 	r.store.Catalog(func(c *catalog.State) {
-		for i := 0; i < len(ledgers) && err == nil; i++ {
-			events[i], err = c.Event(ledgers[i].ID)
+		for i := 0; i < len(ids) && err == nil; i++ {
+			events[i], err = c.Event(ids[i])
 		}
 	})
 	if err != nil {
@@ -299,7 +301,10 @@ func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int
 			deltas = append(deltas, d)
 		}
 	}
-	return deltas, nil, nil
+	if unread != 0 {
+		rest = &midway{Event: unread, Then: from.Then}
+	}
+	return deltas, rest, nil
 }
 
 func (d delta) size(states []ledger.State) int {
@@ -387,7 +392,10 @@ func (a *answer) recounted(from cursor) (events []*event.Event, marks []shardMar
 	for _, part := range parts {
 		marks = append(marks, shardMark{Version: part.Version})
 		for _, id := range part.Events {
-			events = append(events, a.event(id))
+			// A ledger lingers after its round. Its final total comes through the catalog, and is no news to a watch that began later.
+			if e := a.event(id); e != nil && (e.Status.Live() || from.Book.Version > 0 && !e.Counted()) {
+				events = append(events, e)
+			}
 		}
 	}
 	return events, marks, nil

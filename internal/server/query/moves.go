@@ -96,13 +96,16 @@ func (s *Service) streamMoves(ctx context.Context, req *api.ListPathsRequest, ah
 		if s.store.Now().Sub(d.asOf) > oldestSent {
 			return false, nil
 		}
-		if d.page.NextPageToken, d.page.AsOf = d.Next, wire.Stamp(d.asOf); !req.GetCompact() {
+		if err := s.seal(ctx, d.page, &d.q.Choice, d.Next); err != nil {
+			return false, err
+		}
+		if d.page.AsOf = wire.Stamp(d.asOf); !req.GetCompact() {
 			d.page.Expand()
 		}
 		if err := send(d.page); err != nil || d.Next == "" {
 			return true, err
 		}
-		req.PageToken = d.Next
+		req.PageToken = d.q.Choice.pin().On(d.Next)
 	}
 	return false, ctx.Err()
 }
@@ -116,7 +119,7 @@ func (m *movesStream) draftAll(ctx context.Context, req *api.ListPathsRequest) {
 		}
 		for _, d := range drafts {
 			server, ok := m.freeServer(ctx, d.shard)
-			if d.done, req.PageToken = make(chan struct{}), d.Next; !ok || !put(ctx, m.ahead, d) {
+			if d.done, req.PageToken = make(chan struct{}), d.q.Choice.pin().On(d.Next); !ok || !put(ctx, m.ahead, d) {
 				return
 			}
 			m.running.Go(func() { put(ctx, m.written, outcome{server, m.write(ctx, d, server)}) })

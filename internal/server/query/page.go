@@ -52,7 +52,11 @@ func (a *answer) turnPage(req pageRequest, shards []int, fill func(pageQuestion)
 	if err != nil {
 		return "", err
 	}
-	from, err := a.positionOf(req.GetPageToken(), shards[0])
+	place, _, ok := wire.Unpin(req.GetPageToken())
+	if !ok {
+		return "", errToken
+	}
+	from, err := a.positionOf(place, shards[0])
 	if err != nil {
 		return "", err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
@@ -45,12 +46,17 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 	}
 	shards := s.shardsOf(q.Choice.Filter.VP)
 	scout := &scout{answer: a, shards: shards, q: q}
-	res.NextPageToken, err = a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
+	next, err := a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)
 		appendPage(res, part)
 		return len(part.GetPaths()), part.GetNextPageToken(), err
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.seal(ctx, res, &q.Choice, next); connect.CodeOf(err) == connect.CodeNotFound && req.GetPageToken() == "" {
+		return s.ListPaths(ctx, req) // nothing has been sent, so the merge can be followed
+	} else if err != nil {
 		return nil, err
 	}
 	if res.AsOf = a.asOf(); !req.GetCompact() {

@@ -5,6 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
@@ -69,4 +70,18 @@ func TestAnUndoneDetourThatWasTracedBeforeARoundIsNotItsNewRoute(t *testing.T) {
 		f := leftBehind(t, r)
 		f.want(f.served(f.open(2, 100, "B", f.moves(ledger.InferredChanged, "x"))), "inferred_changed: "+want+" > -")
 	}
+}
+
+func TestAnEarlierEventsUntracedDetourIsNotTheNextOnesNewRoute(t *testing.T) {
+	f, _ := failB(t)
+	f.undo(1, 1, 50)
+	f.want(f.served(f.open(2, 58, "C", f.moves(ledger.InferredChanged, "x"))), "inferred_changed: A B C x > -")
+}
+
+func TestALoopOfTheUndoDoesNotReplaceTheDetour(t *testing.T) {
+	f, e := failB(t)
+	loop := f.traceOf("x", route.Trace{Route: routetest.Ending("A B A B", route.Loop), At: second(60)}).Change
+	f.decide(Decisions{Fates: []Fate{{loop.Key, Undo, 1}}})
+	f.undo(1, 1, 62)
+	f.want(f.served(e), servedB+"undone: A B C w > -")
 }
