@@ -1,0 +1,16 @@
+# A customer that was cut off inside a reroute paged nobody
+
+**Found by.** An independent model testing the clients and alerts.
+
+**How it showed.** One link failed under 3,000 paths. 20 were refused, and were served with the others' detour, against their own proof. Their rule never fired.
+
+**Cause.** The shard did not keep how a check was answered, and a check that fitted no prediction was set aside as a passing loop.
+
+**Fix.** Doubts and proofs keep the manner of the reply. A refused check ends the new route at its hop, and any other prediction that the check rules out is withheld.
+Where refusals are the exception, the planner traces such paths soon, since routers may only have been converging.
+
+**Test.** `TestARefusedCheckOutranksTheOtherPathsDetour`, `TestNoPredictionContradictsThePathsCheck`.
+
+**Cost.** Two bits for each stored reply. A path whose check met a passing loop has no new route until it is traced. One whose check met a passing refusal counts as unreachable until then.
+
+**Attempts that failed.** None.
