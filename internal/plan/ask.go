@@ -212,9 +212,10 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) ta
 			if int(f.Result.TTL) == x.own {
 				x.offHop.Add(uint32(f.Dest))
 			}
-			// It counts as unreachable until a trace says otherwise, and may only have met routers that were converging.
-			if f.Result.Manner == probe.Refused && !x.e.cuts() {
-				x.e.p.traceSoon(now, x.v, suspect{dest: f.Dest, ttl: int(f.Result.TTL)}, f.Result.Hop)
+			if f.Result.Manner == probe.Refused {
+				x.refused.Add(uint32(f.Dest))
+			} else {
+				x.passedOn = true
 			}
 			x.record(now, i, f.Result.At, checked, fair)
 			x.share(now, i, f.Result.At, checked, fair)

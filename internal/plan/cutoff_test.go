@@ -51,3 +51,20 @@ func TestABlackHoleBeforeSilentHostsKeepsItsPaths(t *testing.T) {
 		w.wantCutOff(id, west, route.Dark)
 	})
 }
+
+func TestPathsThatWereRefusedWhileRoutersConvergedAreTraced(t *testing.T) {
+	play(t, setup{}, func(w *world) {
+		w.run(warmUp)
+		heal := w.reroute(everywhere, "w1 w2", "deny")
+		id := w.awaitEvent(20*second, 1)
+		w.run(5 * second)
+		heal()
+		w.failWest()
+		w.run(70 * second)
+		for p := range w.paths(west) {
+			if got := w.served(id, p).New; got.Route.Stop.Broken() {
+				w.Fatalf("%v is still served as %s", p, got.Route)
+			}
+		}
+	})
+}

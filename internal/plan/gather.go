@@ -260,7 +260,7 @@ func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*acco
 	}
 	if a.foreign(d) && q.mayBeMoved(a, d) && !slices.ContainsFunc(later(), func(o *account) bool { return o.reported.Contains(uint32(d)) }) {
 		p.work += 50
-		guess := p.state.Prediction(v.VantagePoint, d)
+		guess := p.state.BestGuess(v.VantagePoint, d)
 		if !guess.Route.Crosses(q.Cell.Hop) && q.Cell.Wide() && !q.Implied {
 			if earlier := q.detourAtOnset(v, d, v.stored(d)); earlier.Crosses(q.Cell.Hop) {
 				guess.Route, guess.Choices, guess.Evidence = earlier.Route, earlier.Choices, shard.Predicted

@@ -269,6 +269,9 @@ func (a *account) want(now route.Time) {
 	}
 	a.wantedAt = now
 	untraced, n := roaring.AndNot(&a.reported, &a.traced), int(max(a.v.restShare(now), lessonShare)*float64(a.v.budget)*perTrace)+1
+	if a.wantRefused(untraced); len(a.wanted) > 0 {
+		return
+	}
 	// Half a minute of the routes' share traces them all. The others are left to the predictions until the event has lasted.
 	if int(untraced.GetCardinality()) > 30*n && now.Sub(e.Began) < pursuit {
 		a.wanted = e.routes().Wanted(now, a.v.VantagePoint, untraced, n)
@@ -280,6 +283,20 @@ func (a *account) want(now route.Time) {
 		d := p.some(untraced)
 		a.wanted = append(a.wanted, d)
 		untraced.Remove(uint32(d))
+	}
+}
+
+// wantRefused lists paths whose check was refused, at sites where others get through. Each counts as unreachable until
+// it is traced, and may only have met routers that were converging.
+func (a *account) wantRefused(untraced *roaring.Bitmap) {
+	for _, t := range a.parts {
+		if t.refused.And(untraced); t.passedOn {
+			for d := range routeset.Dests(&t.refused) {
+				if len(a.wanted) < a.v.budget/4+1 && a.e.p.mayProbe(a.v, d) && t.moved.Contains(uint32(d)) {
+					a.wanted = append(a.wanted, d)
+				}
+			}
+		}
 	}
 }
 

@@ -34,6 +34,9 @@ type part struct {
 	offHop roaring.Bitmap
 	// guests are the members that only another event's detour brought here. They may never come back.
 	guests roaring.Bitmap
+	// refused are the members whose check was, until they are traced. passedOn says that a moved one's was not.
+	refused  roaring.Bitmap
+	passedOn bool
 
 	// picks are the members to sample next, the most useful last. unclear ones need a trace.
 	// referred ones have differed at some other check.

@@ -112,6 +112,10 @@ func (s *State) moves(l *EventLedger, vp *VantagePoint, dests []routeset.Dest, v
 
 // serve adds what the round's detours predict.
 func (m move) serve(vp *VantagePoint, d routeset.Dest, book *detour.Book) EventPath {
+	return m.serveWith(guessNew, vp, d, book)
+}
+
+func (m move) serveWith(guess guesser, vp *VantagePoint, d routeset.Dest, book *detour.Book) EventPath {
 	p := EventPath{Dest: d, State: m.state, Old: served(m.old), New: served(m.next)}
 	if m.state == ledger.Changed {
 		p.Proof = m.seen
@@ -136,7 +140,7 @@ func (m move) serve(vp *VantagePoint, d routeset.Dest, book *detour.Book) EventP
 			p.New.CheckedTTL = m.seen.TTL
 		}
 	default:
-		p.New = guessNew(book, path, m.seen)
+		p.New = guess(book, path, m.seen)
 	}
 	return p
 }
@@ -171,21 +175,26 @@ func predicted(p detour.Prediction) Served {
 }
 
 // Prediction returns the route that the latest of the open events that report a path put it on, unless it has been traced there.
-func (s *State) Prediction(vp *VantagePoint, d routeset.Dest) Served {
-	reporting := vp.reporting(d)
+func (s *State) Prediction(vp *VantagePoint, d routeset.Dest) Served { return vp.predict(d, guessNew) }
+
+// BestGuess is Prediction with nothing withheld. It is for choosing what to probe, and no answer.
+func (s *State) BestGuess(vp *VantagePoint, d routeset.Dest) Served { return vp.predict(d, likeliest) }
+
+func (v *VantagePoint) predict(d routeset.Dest, how guesser) Served {
+	reporting := v.reporting(d)
 	if len(reporting) == 0 {
 		return Served{}
 	}
 	l := slices.MaxFunc(reporting, byBeginning)
-	m, c, _, next := l.mover(vp).move(d)
+	m, c, _, next := l.mover(v).move(d)
 	// A round of format 1 has no course to tell that by.
 	if traced := c[len(c)-1].at; m.next.At != 0 || next < len(c)-1 && !c[len(c)-1].stale() || l.format1 && traced >= l.began {
 		return Served{}
 	}
-	if x, _ := vp.Doubt(d); x.At > m.seen.At && x.At >= l.earliest() && x.Hop.Answers() {
+	if x, _ := v.Doubt(d); x.At > m.seen.At && x.At >= l.earliest() && x.Hop.Answers() {
 		m.seen, m.next = x, route.Trace{}
 	}
-	guess := m.serve(vp, d, l.Detours).New
+	guess := m.serveWith(how, v, d, l.Detours).New
 	if m.seen.At <= c[len(c)-1].at { // a later trace may have found another hop there
 		guess.CheckedTTL = 0
 	}

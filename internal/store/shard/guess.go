@@ -8,8 +8,19 @@ import (
 	"changewatch.dev/changewatch/internal/route/detour"
 )
 
-// guessNew predicts the new route of a path that has not been traced on it. seen may have no TTL.
-// The path's own check outranks any other path's trace, and no route is better than one that may be wrong about an outage.
+// guesser predicts the new route of a path that has not been traced on it. seen may have no TTL.
+type guesser func(book *detour.Book, path detour.Path, seen Doubt) Served
+
+func likeliest(book *detour.Book, path detour.Path, seen Doubt) Served {
+	path.TTL, path.Hop = seen.TTL, seen.Hop
+	if guess, ok := book.Predict(path); ok {
+		return predicted(guess)
+	}
+	return Served{}
+}
+
+// guessNew is the guesser for answers. The path's own check outranks any other path's trace,
+// and it gives no route rather than one that may be wrong about an outage.
 func guessNew(book *detour.Book, path detour.Path, seen Doubt) Served {
 	path.TTL, path.Hop = seen.TTL, seen.Hop
 	guess, ok := book.Predict(path)
