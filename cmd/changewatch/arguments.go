@@ -23,7 +23,7 @@ type pathFilter struct {
 	VP     string            `name:"vp" help:"Only paths from this vantage point."`
 	Prefix string            `help:"Only paths to this address or prefix."`
 	AS     asNumber          `name:"as" help:"Only paths to this origin AS."`
-	Label  map[string]string `help:"Only paths to destinations with this label." placeholder:"KEY=VALUE"`
+	Label  map[string]string `help:"Only paths to destinations with this label." placeholder:"KEY=VALUE" mapsep:"none"`
 }
 
 func (f pathFilter) message() *api.PathFilter {
