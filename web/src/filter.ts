@@ -1,17 +1,41 @@
 // Reads what a person types into a search or a filter.
-import type { CallOptions } from "@connectrpc/connect";
+import { Code, ConnectError, type CallOptions } from "@connectrpc/connect";
 import { api, type Filter, type PathQuery } from "./api";
 import { link, pathLink, searchLink } from "./router";
 
 export const isAddress = (text: string) => /^(\d+\.\d+\.\d+\.\d+|[\da-f]*:[\da-f]*:[\da-f:.]*)$/i.test(text);
 
+/** One spelling for each address. */
+export function canonical(address: string): string {
+  try {
+    return new URL(`http://[${address}]`).hostname.slice(1, -1);
+  } catch {
+    return address; // it is not IPv6
+  }
+}
+
+const vantageMark = "vp:";
+
+/** The text that picks a vantage point, even one that is named like something else. */
+export const vantageText = (name: string) => (filterOf(name).vantagePoint === name ? name : vantageMark + name);
+
 /** Reads what a person typed as an AS, an address or prefix, a label, or else a vantage point. */
 export function filterOf(text: string): Filter {
+  if (text.startsWith(vantageMark) && text !== vantageMark) return { vantagePoint: text.slice(vantageMark.length) };
   const asn = Number(/^(?:as ?)?(\d+)$/i.exec(text)?.[1]);
   if (asn > 0 && asn < 2 ** 32) return { asn };
   if (isAddress(text.split("/")[0]!)) return { prefix: text };
   const [, key, value] = /^([^=]+)=(.+)$/s.exec(text) ?? [];
   return key && value ? { labels: { [key]: value } } : { vantagePoint: text };
+}
+
+/** A label may hold spaces, so only the lack of such a label shows that several things were meant. */
+export async function refuseSeveral(filter: Filter, call: CallOptions) {
+  const [key = "", value = ""] = Object.entries(filter.labels ?? {})[0] ?? [];
+  if (/\s/.test(key + value) && !(await api.countPaths({ filter }, call)).paths) {
+    const lack = `no path leads to the label "${key}" with the value "${value}"`;
+    throw new ConnectError(`${lack}. If you meant several things, give one thing at a time`, Code.InvalidArgument);
+  }
 }
 
 /** Where a search leads: straight to an event or a path if it names one. */
@@ -28,8 +52,11 @@ export function destinationOf(text: string): string {
 /** Reads a filter on an event's paths. An address or a name that is no end of any path is taken for a hop. */
 export async function narrowing(text: string, call: CallOptions): Promise<Pick<PathQuery, "filter" | "through">> {
   const filter = filterOf(text);
+  await refuseSeveral(filter, call);
   const isEnd = isAddress(text)
     ? (await api.countPaths({ filter }, call)).paths > 0
-    : !filter.vantagePoint || (await api.listVantagePoints({}, call)).vantagePoints.some((vp) => vp.name === text);
+    : filter.vantagePoint !== text ||
+      !text ||
+      (await api.listVantagePoints({}, call)).vantagePoints.some((vp) => vp.name === text);
   return isEnd ? { filter } : { through: text };
 }

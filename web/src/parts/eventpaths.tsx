@@ -1,5 +1,5 @@
 // An event's paths, with their filters and their export.
-import type { CallOptions } from "@connectrpc/connect";
+import { Code, ConnectError, type CallOptions } from "@connectrpc/connect";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { api, type PathQuery } from "../api";
 import { narrowing } from "../filter";
@@ -7,15 +7,26 @@ import { movedStates, period, stateNames, stateOf, words } from "../format";
 import type { Event, ListPathsResponse } from "../messages";
 import { go, varied, type Params } from "../router";
 import { Download, pathsAsCSV } from "./export";
+import { Namesake } from "./namesake";
 import { Moves, PagedPaths, PathTable } from "./paths";
 import { evidenceNote } from "./summary";
 import { Card } from "./ui";
 
 export const roundOf = (params: Params) => Number(/^\d{1,9}$/.exec(params.round ?? "")?.[0] ?? 0);
 
+/** The choices in the list of states that are no state of the ledger. */
+const groupings = ["", "all", "unreachable", "unreturned"];
+
+function statesOf(text: string) {
+  if (groupings.includes(text)) return text === "all" ? [] : movedStates;
+  return text.split(",").map((name) => {
+    if (!stateNames.some((known) => known === name)) throw new ConnectError(`there is no state "${name}"`, Code.InvalidArgument);
+    return stateOf(name);
+  });
+}
+
 async function queryOf(eventId: bigint, params: Params, call: CallOptions): Promise<PathQuery> {
-  const state = stateNames.find((name) => name === params.state);
-  const states = state ? [stateOf(state)] : params.state === "all" ? [] : movedStates;
+  const states = statesOf(params.state ?? "");
   const unreachable = params.state === "unreachable";
   return { eventId, round: roundOf(params), states, unreachable, ...(await narrowing(params.only ?? "", call)) };
 }
@@ -23,16 +34,28 @@ async function queryOf(eventId: bigint, params: Params, call: CallOptions): Prom
 export function EventPaths({ event, params }: { event: Event; params: Params }) {
   const { id } = event;
   const box = useRef<HTMLInputElement>(null);
-  useLayoutEffect(() => void (box.current && (box.current.value = params.only ?? "")), [params.only, params.state]);
+  // The box is left alone when the address only catches up with it, since more may have been typed.
+  const entered = useRef<string | undefined>(undefined);
+  useLayoutEffect(() => {
+    if (box.current && entered.current !== (params.only ?? "")) box.current.value = params.only ?? "";
+    entered.current = undefined;
+  }, [params.only, params.state]);
   // What has been typed counts as entered as soon as anything else in the card is used.
   const typed = () => (box.current ? box.current.value.trim() : params.only);
   const set = (change: Params) => go(varied({ only: typed(), ...change, paths: "", show: "paths" }));
+  const enter = () => {
+    if (typed() !== (params.only ?? "")) entered.current = typed();
+    set({});
+  };
+  const unreturned = params.state === "unreturned";
+  // The rows, their count, the file and a path's page stay with this round, even when the event happens again.
+  const from = { event: String(id), round: String((!unreturned && roundOf(params)) || event.round) };
+  const asked = { ...params, round: from.round };
   const save = async (signal: AbortSignal, progress: (text: string) => void) => {
     const only = typed();
     if (only !== (params.only ?? "")) set({});
-    return pathsAsCSV(await queryOf(id, { ...params, only }, { signal }), signal, progress);
+    return pathsAsCSV(await queryOf(id, { ...asked, only }, { signal }), signal, progress);
   };
-  const unreturned = params.state === "unreturned";
   const tools = (
     <>
       {!unreturned && (
@@ -41,7 +64,8 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
           type="search"
           aria-label="Narrow the paths"
           placeholder="Vantage point, prefix, AS, label or hop"
-          onKeyDown={(key) => key.key === "Enter" && set({})}
+          onKeyDown={(key) => key.key === "Enter" && enter()}
+          onInput={() => !typed() && params.only && enter()}
         />
       )}
       {!unreturned && event.rounds.length > 1 && (
@@ -60,12 +84,13 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
         {stateNames.map((name) => (
           <option value={name}>{words(name)}</option>
         ))}
+        {![...groupings, ...stateNames].includes(params.state ?? "") && (
+          <option value={params.state}>{words(params.state).replaceAll(",", ", ")}</option>
+        )}
       </select>
       {!unreturned && <Download label="Export CSV" name={`event-${id}.csv`} make={save} />}
     </>
   );
-  // A path's page stays with this round, even when the event happens again.
-  const from = { event: String(id), round: String((!unreturned && roundOf(params)) || event.round) };
   const paging = {
     id: JSON.stringify([from, params.state, params.only]),
     name: "paths",
@@ -83,10 +108,11 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
         </>
       }
     >
+      {!unreturned && <Namesake text={params.only ?? ""} hrefOf={(only) => varied({ only, paths: "", show: "paths" })} />}
       {unreturned ? (
         <PagedPaths {...paging} list={(page, call) => api.listUnreturned({ ...page, eventId: id }, call)} />
       ) : (
-        <PathTable {...paging} query={(call) => queryOf(id, params, call)} />
+        <PathTable {...paging} query={(call) => queryOf(id, asked, call)} />
       )}
     </Card>
   );

@@ -13,3 +13,6 @@ export function Await<T>({ live, show }: { live: Live<T>; show: (data: T) => Com
     <p class="empty">Loading…</p>
   );
 }
+
+/** Says why an answer is missing, for a part that may rightly show nothing. */
+export const Failure = ({ live }: { live: Live<unknown> }) => (live.error ? <Await live={live} show={() => null} /> : null);

@@ -7,7 +7,7 @@ import { useLive } from "../live";
 import type { ListPathsResponse, Path, Route } from "../messages";
 import { go, pathLink, varied, type Params } from "../router";
 import { Await } from "./loading";
-import { Swap } from "./routes";
+import { Swap, swapped } from "./routes";
 import { Badge, Empty, StateLabel, Table, type Column } from "./ui";
 
 const pageSize = 25;
@@ -23,6 +23,16 @@ async function read(list: Lister, paths: number, pageToken: string, routes: bool
     const more = await ask(paths - page.paths.length, page.nextPageToken);
     page.paths.push(...more.paths);
     page.nextPageToken = more.nextPageToken;
+  }
+  return page;
+}
+
+/** Reads a page to show. A server may give a token with the last page too, so it looks beyond. */
+async function readPage(list: Lister, pageToken: string, call: CallOptions) {
+  const page = await read(list, pageSize, pageToken, true, call);
+  if (page.nextPageToken) {
+    const beyond = await list({ pageSize: 1, pageToken: page.nextPageToken, routes: false }, call);
+    if (!beyond.paths.length) page.nextPageToken = beyond.nextPageToken;
   }
   return page;
 }
@@ -43,11 +53,9 @@ const ends = (from?: (p: Path) => Params | undefined): Column<Path>[] => [
 
 function Move({ path: { oldRoute, newRoute } }: { path: Path }) {
   if (!oldRoute || !newRoute) return null;
-  const only = (a: string[], b: string[]) => a.filter((hop) => hop !== "*" && !b.includes(hop));
   return (
     <>
-      <Swap left={only(oldRoute.hops, newRoute.hops)} joined={only(newRoute.hops, oldRoute.hops)} />{" "}
-      {broken(newRoute) && <Badge tone="bad">{ending(newRoute)}</Badge>}
+      <Swap {...swapped(oldRoute, newRoute)} /> {broken(newRoute) && <Badge tone="bad">{ending(newRoute)}</Badge>}
     </>
   );
 }
@@ -118,7 +126,7 @@ interface Paging {
 export function PagedPaths({ id, params, name, show, list, total }: Paging & { list: Lister; total?: number }) {
   const [, before = "0", token = ""] = /^(\d+)\.(.+)$/s.exec(params[name] ?? "") ?? [];
   const skipped = Number(before);
-  const live = useLive(id + token, 3000, (call) => read(list, pageSize, token, true, call));
+  const live = useLive(id + token, 3000, (call) => readPage(list, token, call));
   const turnTo = (rows: number, token: string) => go(varied({ [name]: token && `${rows}.${token}`, show: name }));
   // Tokens lead only forwards, so the way back is counted out from the first row.
   const back = async (rows: number) => turnTo(rows, rows > 0 ? (await read(list, rows, "", false, {})).nextPageToken : "");
@@ -129,13 +137,18 @@ export function PagedPaths({ id, params, name, show, list, total }: Paging & { l
   );
   const [shown, next] = [live.data?.paths.length, live.data?.nextPageToken];
   const range = shown && (token || next) ? `${number(skipped + 1)} to ${number(skipped + shown)}` : "";
+  // The count is asked for apart from the rows, and may be of another moment.
+  const whole = !token && !next ? shown : total !== undefined && total >= skipped + (shown ?? 0) ? total : undefined;
   return (
     <>
       <div class={token || next ? "paged" : ""}>
-        <Await live={live} show={(page) => (page.paths.length ? show(page) : <Empty>No path matches.</Empty>)} />
+        <Await
+          live={live}
+          show={(page) => (page.paths.length ? show(page) : <Empty>No {token && "further "}path matches.</Empty>)}
+        />
       </div>
       <p class="pager">
-        <span class="faint">{[range, total !== undefined && count(total, "path")].filter(Boolean).join(" of ")}</span>
+        <span class="faint">{[range, whole !== undefined && count(whole, "path")].filter(Boolean).join(" of ")}</span>
         {turn("First", token, () => turnTo(0, ""))}
         {turn("Previous", token, () => back(skipped - pageSize).catch(() => turnTo(0, "")))}
         {turn("Next", next, () => turnTo(skipped + pageSize, next!))}

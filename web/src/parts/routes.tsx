@@ -69,6 +69,13 @@ function align(before: Route, after: Route): Row[] {
 
 export const differ = (a: Route, b: Route) => broken(a) !== broken(b) || align(a, b).some((row) => row.changed);
 
+/** The hops of each route where the two differ. */
+export function swapped(before: Route, after: Route) {
+  const rows = align(before, after).filter((row) => row.changed);
+  const hops = (route: Route, side: number) => rows.flatMap((row) => route.hops[row.indexes[side] ?? -1] ?? []);
+  return { left: hops(before, 0), joined: hops(after, 1) };
+}
+
 export function Routes({ sides, hrefOf }: { sides: [string, Route][]; hrefOf?: HrefOf }) {
   const routes = sides.map(([, route]) => route);
   const rows = routes[1] ? align(routes[0]!, routes[1]) : routes[0]!.hops.map((_, i) => ({ indexes: [i], changed: false }));

@@ -207,7 +207,15 @@ export function Impacts({
         },
         {
           head: "Unreachable",
-          cell: (i) => (i.unreachable ? <b class="bad">{roughly(estimated(d), i.unreachable)}</b> : "–"),
+          cell: (i) =>
+            i.unreachable || i.unknown ? (
+              <>
+                {i.unreachable > 0 && <b class="bad">{roughly(estimated(d), i.unreachable)}</b>}{" "}
+                {i.unknown > 0 && <span class="warn">{roughly(estimated(d) && i.unknown < i.paths, i.unknown)} unknown</span>}
+              </>
+            ) : (
+              "–"
+            ),
           class: "num",
         },
         { head: "ms before", cell: (i) => ms(i, i.rttBeforeMs), class: "num" },

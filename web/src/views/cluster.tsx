@@ -1,5 +1,6 @@
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { api } from "../api";
+import { vantageText } from "../filter";
 import { ago, count, millis, number, percent, short, sum, when } from "../format";
 import { useLive, type Live } from "../live";
 import type { GetStatusResponse, Server, VantagePoint } from "../messages";
@@ -151,7 +152,7 @@ export function VantagePointTable({ rows, asOf }: { rows: VantagePoint[]; asOf?:
       rows={rows.toSorted((a, b) => well(a) - well(b))}
       keyOf={(vp) => vp.name}
       columns={[
-        { head: "Vantage point", cell: (vp) => <a href={searchLink(vp.name)}>{vp.name}</a>, plain: true },
+        { head: "Vantage point", cell: (vp) => <a href={searchLink(vantageText(vp.name))}>{vp.name}</a>, plain: true },
         { head: "State", cell: (vp) => <ProberState vp={vp} />, plain: true },
         { head: "Shard", cell: (vp) => vp.shard, class: "num" },
         { head: "Paths", cell: (vp) => number(vp.paths), class: "num" },

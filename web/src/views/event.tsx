@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import { api } from "../api";
+import { vantageText } from "../filter";
 import { useLive } from "../live";
 import { NodeKind, type Description, type GraphNode } from "../messages";
 import { EventPaths, roundOf } from "../parts/eventpaths";
@@ -45,6 +46,7 @@ const narrowed = (params: Params) => varied({ ...params, paths: "", show: "paths
 function nodeLink(n: GraphNode) {
   if (n.kind === NodeKind.UNREACHABLE) return narrowed({ state: "unreachable" });
   if (!n.id) return undefined;
+  if (n.kind === NodeKind.VANTAGE_POINT) return narrowed({ only: vantageText(n.id) });
   return n.kind === NodeKind.NETWORK ? searchLink(n.id) : narrowed({ only: n.id });
 }
 
@@ -151,7 +153,12 @@ function Who({ d, params }: { d: Description; params: Params }) {
       }
     >
       <div class="capped">
-        <Impacts d={d} head={group.head} rows={group.rows} hrefOf={(only) => narrowed({ only })} />
+        <Impacts
+          d={d}
+          head={group.head}
+          rows={group.rows}
+          hrefOf={(name) => narrowed({ only: group.rows === d.vantagePoints ? vantageText(name) : name })}
+        />
       </div>
     </Card>
   );

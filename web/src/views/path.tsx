@@ -1,6 +1,6 @@
 import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { ConnectError } from "@connectrpc/connect";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { api, explain } from "../api";
 import { ago, broken, ending, iso, millis, movedStates, period, stateName, states, when, whyStale, words } from "../format";
 import { useLive } from "../live";
@@ -40,7 +40,7 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
           </h1>
           <p class="sub">{now && standing(now)}</p>
         </div>
-        <TraceNow path={path} />
+        <TraceNow path={path} current={now?.current} />
       </div>
       {event && <InEvent path={path} id={event} round={roundOf(params)} now={now} />}
       <div class="columns">
@@ -70,7 +70,7 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
 /** The event from which the path was opened, or else the last that moved it. */
 function eventOf(params: Params, why?: ExplainPathResponse, history?: GetHistoryResponse): bigint | undefined {
   if (/^\d{1,18}$/.test(params.event ?? "")) return BigInt(params.event!);
-  return why?.route?.eventIds.at(-1) ?? (history?.changes.at(-1)?.eventId || undefined);
+  return why?.route?.eventIds.at(-1) ?? (history?.changes.findLast((c) => c.zones.length)?.eventId || undefined);
 }
 
 /** What one round of an event did to the path, whatever has happened since. */
@@ -132,19 +132,23 @@ function standing(r: GetRouteResponse): string {
   );
 }
 
-function TraceNow({ path }: { path: Key }) {
-  const [said, say] = useState("");
+/** A server gives a trace 20 s. */
+const traceTimeout = 25_000;
+
+function TraceNow({ path, current }: { path: Key; current?: boolean }) {
+  const [said, say] = useState<{ text: string; failed?: boolean }>();
+  useEffect(() => void (current && say((old) => (old?.failed ? undefined : old))), [current]);
   const trace = () => {
-    say("Tracing…");
-    api.trace(path).then(
-      (r) => say(`Traced at ${when(r.route?.measuredAt)} UTC.`),
-      (thrown) => say(explain(ConnectError.from(thrown))),
+    say({ text: "Tracing…" });
+    api.trace(path, { timeoutMs: traceTimeout }).then(
+      (r) => say({ text: `Traced at ${when(r.route?.measuredAt)} UTC.` }),
+      (thrown) => say({ text: explain(ConnectError.from(thrown)), failed: true }),
     );
   };
   return (
     <div class="tools">
       <span class="faint" role="status">
-        {said}
+        {said?.text}
       </span>
       <button type="button" onClick={trace}>
         Trace now
@@ -182,11 +186,11 @@ function Reasons({ e }: { e: ExplainPathResponse }) {
 
 const timeOf = (c: Change | undefined) => millis(c?.route?.measuredAt);
 
-/** The times of the two routes to compare: those in the address, or else the last two. */
-const chosen = (h: GetHistoryResponse, params: Params): [number, number] => [
-  Date.parse(params.a ?? "") || timeOf(h.changes.at(-2)),
-  Date.parse(params.b ?? "") || timeOf(h.changes.at(-1)),
-];
+/** The times of the two routes to compare: those in the address, or else the one before the last change, and the latest. */
+function chosen({ changes }: GetHistoryResponse, params: Params): [number, number] {
+  const before = changes[changes.findLastIndex((c) => c.zones.length) - 1] ?? changes.at(-2);
+  return [Date.parse(params.a ?? "") || timeOf(before), Date.parse(params.b ?? "") || timeOf(changes.at(-1))];
+}
 
 function Cause({ c }: { c: Change }) {
   if (c.eventId) return <a href={eventLink(c.eventId)}>{`${c.fate === Fate.UNDO ? "undo of event" : "event"} ${c.eventId}`}</a>;
@@ -194,7 +198,10 @@ function Cause({ c }: { c: Change }) {
 }
 
 function Difference({ c }: { c: Change }) {
-  if (!c.zones.length) return <span class="faint">{c.previous ? ending(c.route!) : "first route"}</span>;
+  if (!c.zones.length) {
+    const end = c.previous?.stop === c.route!.stop ? "" : `; ${ending(c.route!)}`;
+    return <span class="faint">{c.previous ? "same route" + end : "first route"}</span>;
+  }
   return (
     <>
       <Swap left={c.zones.flatMap((z) => z.oldHops)} joined={c.zones.flatMap((z) => z.newHops)} />{" "}

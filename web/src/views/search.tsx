@@ -1,18 +1,20 @@
-import type { CallOptions } from "@connectrpc/connect";
+import { Code, type CallOptions } from "@connectrpc/connect";
 import { api, type Filter } from "../api";
-import { filterOf, isAddress } from "../filter";
+import { canonical, filterOf, isAddress, refuseSeveral, vantageText } from "../filter";
 import { ago, count, millis, movedStates, number, period, roundsHit } from "../format";
 import { useLive } from "../live";
 import type { Event, ListEventsResponse, ListPathsResponse, Path, Suspect } from "../messages";
 import { EventTable, lastHit } from "../parts/eventlist";
 import { roundOf } from "../parts/eventpaths";
-import { Await } from "../parts/loading";
+import { Await, Failure } from "../parts/loading";
+import { Namesake } from "../parts/namesake";
 import { Latest, PathTable } from "../parts/paths";
 import { Badge, Card, Empty, Table } from "../parts/ui";
 import { pathLink, searchLink, varied, type Params } from "../router";
 import { VantagePointTable } from "./cluster";
 
 const eventsShown = 20;
+const portsShown = 1000;
 
 export function SearchView({ params }: { params: Params }) {
   const q = params.q ?? "";
@@ -22,15 +24,16 @@ export function SearchView({ params }: { params: Params }) {
       <h1>
         <span class="faint">Search</span> {q}
       </h1>
+      <Namesake text={q} hrefOf={searchLink} />
       {!q ? (
         <Empty>Search by address, prefix, AS, label (customer=acme), vantage point or router.</Empty>
       ) : filter.vantagePoint ? (
-        <ByName name={q} params={params} />
+        <ByName name={filter.vantagePoint} params={params} />
       ) : (
         <>
           <Matching q={q} filter={filter} params={params} way="to" />
           {filter.asn && <Suspected id={q} test={(s) => s.asn === filter.asn} />}
-          {isAddress(q) && <Suspected id={q} test={(s) => s.address === q.toLowerCase()} />}
+          {isAddress(q) && <Suspected id={q} test={(s) => canonical(s.address) === canonical(q)} />}
           {isAddress(q) && <Through hop={q} params={params} />}
         </>
       )}
@@ -60,6 +63,7 @@ interface Search {
 
 /** Lists a page of events. With their effects, a server may send a short one before the last. */
 async function listHits(filter: Filter, pageToken: string, call: CallOptions) {
+  await refuseSeveral(filter, call);
   const list = await api.listEvents({ filter, effects: true, pageSize: eventsShown, pageToken }, call);
   while (!list.events.length && list.nextPageToken) {
     const more = await api.listEvents({ filter, effects: true, pageSize: eventsShown, pageToken: list.nextPageToken }, call);
@@ -87,10 +91,10 @@ function Matching({ params, ...search }: Search & { params: Params }) {
             </>
           }
         >
-          <EventTable events={events} asOf={asOf} only={q} />
+          <EventTable events={events} asOf={asOf} only={filter.vantagePoint ? vantageText(q) : q} />
         </Card>
       )}
-      {coverage?.paths !== 0 && (
+      {coverage?.paths !== 0 && live.error?.code !== Code.InvalidArgument && (
         <Card
           id="paths"
           title={`Paths ${way} it`}
@@ -178,7 +182,8 @@ function Marked({ page, events }: { page: ListPathsResponse; events: Event[] }) 
 const recent = 1000;
 
 function Suspected({ id, test }: { id: string; test: (s: Suspect) => boolean }) {
-  const { data } = useLive(id, 4000, (call) => api.listEvents({ pageSize: recent, noBackground: true }, call));
+  const live = useLive(id, 4000, (call) => api.listEvents({ pageSize: recent, noBackground: true }, call));
+  const { data } = live;
   const events = data?.events.filter((e) => [...e.suspects, ...(e.cause?.ends ?? [])].some(test));
   return events?.length ? (
     <Card
@@ -189,12 +194,16 @@ function Suspected({ id, test }: { id: string; test: (s: Suspect) => boolean }) 
         <EventTable events={events} asOf={data?.asOf} />
       </div>
     </Card>
-  ) : null;
+  ) : (
+    <Failure live={live} />
+  );
 }
 
 function ByName({ name, params }: { name: string; params: Params }) {
   const all = useLive("vantage points", 4000, (call) => api.listVantagePoints({}, call));
-  const ports = useLive(name, 4000, (call) => api.listInventory({ search: name, limit: 100 }, call)).data?.interfaces ?? [];
+  const inventory = useLive(name, 4000, (call) => api.listInventory({ search: name, limit: portsShown + 1 }, call));
+  const ports = inventory.data?.interfaces.slice(0, portsShown) ?? [];
+  const cut = (inventory.data?.interfaces.length ?? 0) > portsShown;
   const like = (all.data?.vantagePoints ?? []).filter((vp) => vp.name.toLowerCase().includes(name.toLowerCase()));
   const exact = like.filter((vp) => vp.name === name);
   return (
@@ -206,7 +215,10 @@ function ByName({ name, params }: { name: string; params: Params }) {
         </Card>
       )}
       {ports.length > 0 && (
-        <Card title="Inventory">
+        <Card
+          title="Inventory"
+          note={cut && `Only the first ${number(portsShown)} interfaces are shown and looked for in events.`}
+        >
           <Table
             rows={ports}
             keyOf={(p) => p.address}
@@ -228,8 +240,16 @@ function ByName({ name, params }: { name: string; params: Params }) {
       )}
       {ports.length > 0 && <Suspected id={name} test={(s) => ports.some((p) => p.address === s.address)} />}
       {ports.some((p) => p.router === name) && <Through hop={name} params={params} />}
-      {like.length + ports.length === 0 && (
-        <Await live={all} show={() => <Empty>No vantage point or router has such a name.</Empty>} />
+      {like.length + ports.length === 0 ? (
+        <Await
+          live={all}
+          show={() => <Await live={inventory} show={() => <Empty>No vantage point or router has such a name.</Empty>} />}
+        />
+      ) : (
+        <>
+          <Failure live={all} />
+          <Failure live={inventory} />
+        </>
       )}
     </>
   );
