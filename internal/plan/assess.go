@@ -82,6 +82,12 @@ func (q *inquiry) unproven() bool {
 	return q.Implied && q.paths > manyPaths/30 && q.model.Fresh().Total() < 8
 }
 
+// witnessed reports whether a probe from the part's own vantage point has met the event. Until then nothing is inferred
+// there: a router may treat the packets of one neighbour alone another way, however alike the paths look.
+func (t *part) witnessed() bool {
+	return !t.shown.IsEmpty() || slices.ContainsFunc(t.groups, func(g group) bool { return g.seen > 0 })
+}
+
 // tally adds a group's open members to the site's totals, and returns the chance that its standing is wrong.
 func (q *inquiry) tally(g *group) (wrong float64) {
 	open, chance := float64(g.open), float64(g.chance)
@@ -99,6 +105,7 @@ func (t *part) assess(room int) (best []candidate) {
 	q, p := t.q, t.e.p
 	restate, bar := false, float32(0)
 	t.picks = t.picks[:0]
+	witnessed := t.witnessed()
 	for i := range t.groups {
 		g := &t.groups[i]
 		if i%4096 == 4095 {
@@ -128,7 +135,7 @@ func (t *part) assess(room int) (best []candidate) {
 			}
 		}
 		switch g.chance, g.tried = float32(e.Chance), e.OnLeg >= 8; {
-		case e.Chance >= reportAt, was == inferredMoved && e.Chance+2/float64(e.Like+2) >= retractAt:
+		case e.Chance >= reportAt && witnessed, was == inferredMoved && e.Chance+2/float64(e.Like+2) >= retractAt:
 			g.standing = inferredMoved
 		case e.Chance >= doubtAt, was == inDoubt && e.Chance >= doubtAt/2:
 			g.standing = inDoubt

@@ -80,6 +80,7 @@ func (p *Planner) callRoll(now route.Time, call *pool.Call) {
 }
 
 // judges reports whether a path is one by which a call's cell is judged: in it, and in none of the narrower ones.
+// A shared hop's cell for one vantage point has no narrower ones.
 func (p *Planner) judges(cell cause.Cell, c *cause.Change, v *vantage, d routeset.Dest) bool {
 	dest, origin := p.table.Addr(d), p.atlas.Class(d).Origin
 	switch {
@@ -87,7 +88,7 @@ func (p *Planner) judges(cell cause.Cell, c *cause.Change, v *vantage, d routese
 		return false
 	case cell.Dest.Answers():
 		return v.Name != c.VP
-	case cell.Wide():
+	case cell.Wide() && (cell.Only == "" || cell.Hop.Local()):
 		own, _ := p.table.DestOf(c.Dest)
 		return dest != c.Dest && origin != p.atlas.Class(own).Origin
 	}
@@ -154,6 +155,9 @@ func (p *Planner) population(cell cause.Cell, own routeset.Dest) (int, func(int)
 	var stretches []stretch
 	total := 0
 	for _, v := range p.vantages {
+		if cell.Only != "" && cell.Only != v.Name {
+			continue
+		}
 		for _, n := range v.Routes.Tree().Find(cell.Hop) {
 			lo, hi := v.Routes.Tree().Span(n)
 			total += int(hi - lo)

@@ -32,6 +32,8 @@ type rollCall struct {
 	answers  []Answer // by shard
 	// lasting says that its swap has been seen for longer than an AS takes to converge.
 	lasting bool
+	// shared is the number of its cells that come before those of the vantage point alone.
+	shared int
 }
 
 // callRolls starts a call for each sighting that is unlike those under way. The others wait.
@@ -60,7 +62,11 @@ func (p *Pool) call(now route.Time, s Sighting) {
 	p.lastCall++
 	p.called[s.as]++
 	c := &Call{ID: p.lastCall, Change: s.Change, Imported: s.Imported, MayWaver: s.MayWaver, Cells: p.cellsOf(&s.Change)}
-	p.calls = append(p.calls, &rollCall{c, s, now, make([]Answer, len(p.shards)), now.Sub(p.swapOf(now, &s.Change).first) > lastingSwap})
+	swap, shared := p.swapOf(now, &s.Change), len(c.Cells)
+	if (s.Again || swap.calls > 1) && p.whole().vantages > 1 {
+		c.Cells = append(c.Cells, ownCells(&s.Change, c.Cells)...)
+	}
+	p.calls = append(p.calls, &rollCall{c, s, now, make([]Answer, len(p.shards)), now.Sub(swap.first) > lastingSwap, shared})
 }
 
 func (p *Pool) originOf(c *cause.Change) atlas.Origin {
@@ -224,13 +230,13 @@ func (c *rollCall) widen(best estimate, vantages int) estimate {
 }
 
 func (c *rollCall) best() (best estimate, ok bool) {
-	for i := range c.Cells {
+	for i := range c.shared {
 		e := c.estimate(i)
 		if !e.real() {
 			continue
 		}
 		// It was judged without the narrower cells' paths, but has those too.
-		for j := i + 1; j < len(c.Cells) && c.Cells[j].Hop == e.Hop && c.Cells[j].Past == e.Past; j++ {
+		for j := i + 1; j < c.shared && c.Cells[j].Hop == e.Hop && c.Cells[j].Past == e.Past; j++ {
 			narrow := c.estimate(j)
 			e.paths, e.moved = e.paths+narrow.paths, e.moved+narrow.moved
 		}
@@ -269,7 +275,8 @@ func (p *Pool) closeRolls(now route.Time) (closed bool) {
 		if waits && !sure && now.Sub(c.began) < CallLife {
 			return false
 		}
-		p.conclude(now, c, c.widen(best, p.whole().vantages), found)
+		best, found = c.oneSided(c.widen(best, p.whole().vantages), found)
+		p.conclude(now, c, best, found)
 		closed = true
 		return true
 	})
@@ -339,7 +346,7 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 	if swap := p.swapOf(now, &change); (found && !best.Wide() || !found && len(novel) > 0) && !p.lost(marks) &&
 		swap.spread(p.originOf(&change), len(novel) > 0 || change.Dark()) {
 		whole := c.estimate(0)
-		if last := len(c.Cells) - 3; change.Dark() && last >= 0 && c.Cells[last].Past {
+		if last := c.shared - 3; change.Dark() && last >= 0 && c.Cells[last].Past {
 			whole = c.estimate(last)
 		}
 		site := cause.NewSite(whole.Cell, change.At)
