@@ -31,6 +31,7 @@ const (
 const (
 	suspectWeight  = 4
 	hintWeight     = 4
+	requestWeight  = 2
 	learnWeight    = 12
 	surveyWeight   = 6
 	routesWeight   = 1
@@ -73,6 +74,14 @@ func (p *Planner) Orders(now route.Time, vp *shard.VantagePoint, budget int, bac
 		if o, ok := p.order(now, v, t); ok {
 			orders, room = append(orders, o), room-o.Cost()
 		}
+	}
+	requested := v.requests.share.limit(now, requestShare, budget, func() (task, bool) { return v.requests.next(now) })
+	for room > -budget {
+		t, ok := requested()
+		if !ok {
+			break
+		}
+		give(t)
 	}
 	// Urgent checks may run ahead of the others, since the prober serves them first.
 	for len(v.urgent) > 0 && room > -budget {
@@ -138,6 +147,9 @@ func (v *vantage) roomy() bool {
 func (p *Planner) lanes(now route.Time, v *vantage) (lanes []lane) {
 	if len(v.suspects) > 0 {
 		lanes = append(lanes, lane{suspectWeight * perTrace, v.forSuspects.limit(now, v.suspectShare(now), v.budget, func() (task, bool) { return p.nextSuspect(now, v) })})
+	}
+	if len(v.requests.waiting) > 0 {
+		lanes = append(lanes, lane{requestWeight * perTrace, func() (task, bool) { return v.requests.next(now) }})
 	}
 	if len(v.hinted) > 0 {
 		lanes = append(lanes, lane{hintWeight * perTrace, v.forHints.limit(now, hintShare, v.budget, func() (task, bool) { return p.nextHinted(now, v) })})
@@ -238,10 +250,4 @@ func traceTask(d routeset.Dest, ttl int, purpose probe.Purpose) task {
 
 func checkTask(d routeset.Dest, at ttls, purpose probe.Purpose, done func(route.Time, *shard.Finding)) task {
 	return task{job: job{dest: d, done: done}, purpose: purpose, ttls: at}
-}
-
-// Request has a path traced at once.
-func (p *Planner) Request(_ route.Time, vp *shard.VantagePoint, d routeset.Dest) {
-	v := p.vantage(vp)
-	v.urgent = slices.Insert(v.urgent, 0, traceTask(d, 0, probe.Request))
 }

@@ -36,7 +36,8 @@ type vantage struct {
 	// urgent tasks go first. suspects wait for a trace, and hinted for the hints' share.
 	urgent   []task
 	suspects []suspect
-	hinted   []task
+	hinted   hintQueue
+	requests requests
 	chores   chores
 	// The shares that some kinds of work are held to.
 	forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share

@@ -72,7 +72,7 @@ func bmpStreams() map[string]struct{ stream, want string } {
 
 func unplugged() *Feeds { return must(Open(Config{}, nil, nil)) }
 
-func describe(subjects []subject) string {
+func describe(subjects []mention) string {
 	var all []string
 	for _, s := range subjects {
 		all = append(all, s.hint().Prefix+strings.Trim(fmt.Sprint(s.hint().Hops), "[]"))

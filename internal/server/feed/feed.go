@@ -169,6 +169,7 @@ func (f *Feeds) send(ctx context.Context) {
 	hints := make([]event.Hint, len(subjects))
 	for i, s := range subjects {
 		hints[i] = s.hint()
+		hints[i].Speaker = s.speaker.id()
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()

@@ -2,7 +2,9 @@ package feed
 
 import (
 	"container/list"
+	"hash/crc32"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +39,16 @@ func (s subject) hint() event.Hint {
 // speaker is a router, with the BGP peer whose routes it passes on if there is one.
 type speaker struct{ router, peer netip.Addr }
 
+func (s speaker) id() uint32 {
+	return max(crc32.ChecksumIEEE(slices.Concat(s.router.AsSlice(), s.peer.AsSlice())), 1)
+}
+
+// mention is a subject with the one who spoke of it.
+type mention struct {
+	subject
+	speaker speaker
+}
+
 // lane holds one speaker's subjects. The newest go first, since their changes are the least likely to be known.
 type lane struct {
 	speaker speaker
@@ -52,6 +64,8 @@ type pending struct {
 	heard time.Time
 	// news says that it has been heard of since it was last sent.
 	news bool
+	// speaker is the last that spoke of it.
+	speaker speaker
 }
 
 // queue merges subjects and serves speakers in turn, so that one's flood does not hold up another's news.
@@ -136,11 +150,11 @@ func (q *queue) put(now time.Time, who speaker, s subject) {
 		}
 		l.waiting = append(l.waiting, s)
 	}
-	q.pending[s] = pending{heard: now, news: true}
+	q.pending[s] = pending{heard: now, news: true, speaker: who}
 }
 
 // take returns the next subjects to send.
-func (q *queue) take(now time.Time, most int) (subjects []subject) {
+func (q *queue) take(now time.Time, most int) (subjects []mention) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for idle := 0; len(subjects) < most && idle < q.turns.Len(); {
@@ -150,8 +164,9 @@ func (q *queue) take(now time.Time, most int) (subjects []subject) {
 		s, ok := q.next(now, l)
 		switch {
 		case ok:
+			m := mention{s, q.pending[s].speaker}
 			if idle = 0; q.release(now, s) {
-				subjects = append(subjects, s)
+				subjects = append(subjects, m)
 			}
 		case l == nil || l.inFlood(now):
 			idle++
@@ -186,18 +201,19 @@ func (q *queue) release(now time.Time, s subject) bool {
 		return false
 	}
 	if p.news {
-		q.pending[s], q.repeats = pending{heard: p.heard}, append(q.repeats, repeat{s, now.Add(repeatAfter)})
+		q.pending[s], q.repeats = pending{heard: p.heard, speaker: p.speaker}, append(q.repeats, repeat{s, now.Add(repeatAfter)})
 	}
 	return true
 }
 
 // failed has subjects that did not reach the catalog tried again until they are stale.
-func (q *queue) failed(subjects []subject) {
+func (q *queue) failed(subjects []mention) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, s := range subjects {
-		if p, ok := q.pending[s]; ok {
-			q.pending[s] = pending{heard: p.heard, news: true}
+		if p, ok := q.pending[s.subject]; ok {
+			p.news = true
+			q.pending[s.subject] = p
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (c *clocked) run(d time.Duration, each func()) {
 	for end := c.now + d; c.now < end; c.now += sendEvery {
 		each()
 		for _, s := range c.take(c.time(), batchSize) {
-			c.sent[s] = append(c.sent[s], c.now)
+			c.sent[s.subject] = append(c.sent[s.subject], c.now)
 		}
 	}
 }

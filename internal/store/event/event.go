@@ -161,4 +161,6 @@ type Hint struct {
 	AS   route.ASN    `cbor:"2,keyasint,omitempty"`
 	// Prefix is a range of destinations in CIDR form.
 	Prefix string `cbor:"3,keyasint,omitempty"`
+	// Speaker tells the routers of a feed apart, so that they can take turns. Zero is an operator.
+	Speaker uint32 `cbor:"4,keyasint,omitempty"`
 }
