@@ -11,11 +11,11 @@ import (
 )
 
 // A link fails while one of two vantage points is away, and some destinations are excluded before it is back.
-// Where the other's probes show that a path has moved, that inference is its reason for being deferred,
-// and its explanation says what keeps it from being verified.
+// The other's probes do not speak for it. Where its own show that a path has moved, that inference is the path's reason
+// for being deferred, and its explanation says what keeps it from being verified.
 func TestDeferredPathsAreListedWithTheirReasonsAndTakenUp(t *testing.T) {
 	for strategy, reason := range map[string]struct{ away, excluded api.PathState }{
-		"changewatch": {api.PathState_PATH_STATE_INFERRED_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED},
+		"changewatch": {api.PathState_PATH_STATE_VANTAGE_POINT_OFFLINE, api.PathState_PATH_STATE_INFERRED_CHANGED},
 		"zones":       {api.PathState_PATH_STATE_VANTAGE_POINT_OFFLINE, api.PathState_PATH_STATE_EXCLUDED},
 	} {
 		t.Run(strategy, func(t *testing.T) {
