@@ -325,6 +325,13 @@ func (e *dossier) stalled(now route.Time) bool {
 	})
 }
 
+// unanswerable reports whether none of the event's paths here can be asked, for longer than a prober takes to reconnect.
+func (e *dossier) unanswerable() bool {
+	return e.reported > 0 && !slices.ContainsFunc(e.accounts, func(a *account) bool {
+		return !a.v.offline && a.reported.Intersects(a.v.Routes.Tracked())
+	})
+}
+
 // regained reports whether a change takes a path back into one of the event's cells.
 func (e *dossier) regained(old, next route.Route) bool {
 	return slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(next) && !q.Cell.Holds(old) })

@@ -74,6 +74,9 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 		if e.Status == event.Forming && e.stalled(now) {
 			r.Stalled = append(r.Stalled, e.ID)
 		}
+		if e.stirring(now) && e.unanswerable() {
+			r.Unanswerable = append(r.Unanswerable, e.ID)
+		}
 		if e.untold || !m.tallied[e.ID] {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}

@@ -172,7 +172,7 @@ func (p *Pool) review(now route.Time, f *file) {
 		p.describe(f)
 	}
 	switch {
-	case f.returns.over(now, f.paths, f.cause.Failed()), f.Status == event.Forming && (f.returns.refuted(now) || f.reviewed == now && p.undoes(now, f)):
+	case f.returns.over(now, p.answerable(f), f.cause.Failed()), f.Status == event.Forming && (f.returns.refuted(now) || f.reviewed == now && p.undoes(now, f)):
 		f.close(now, event.Undone)
 	case f.settled(now), f.echoed(), p.givenUp(now, f):
 		f.close(now, event.Settled)

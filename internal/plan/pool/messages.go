@@ -28,6 +28,8 @@ type Report struct {
 	Bulletin  Bulletin   `cbor:"11,keyasint"`
 	// Stalled are the forming events whose paths in this shard are all at vantage points that send no results.
 	Stalled []event.ID `cbor:"12,keyasint,omitempty"`
+	// Unanswerable are the events whose paths are returning elsewhere, and in this shard are all removed or at offline vantage points.
+	Unanswerable []event.ID `cbor:"13,keyasint,omitempty"`
 }
 
 // Cursor is a place in one pool's run of bulletins.

@@ -32,6 +32,18 @@ func (p *Pool) measurable(now route.Time, f *file) bool {
 	return none
 }
 
+// answerable returns an event's paths by shard, less those of shards that have said that they cannot ask any.
+func (p *Pool) answerable(f *file) []int {
+	paths := f.paths
+	for i, s := range p.shards {
+		if slices.Contains(s.unanswerable, f.ID) {
+			paths = slices.Clone(paths)
+			paths[i] = 0
+		}
+	}
+	return paths
+}
+
 // settled reports whether an event has lasted so long that its routes are the new normal.
 // One that an outage kept from being shown is first given time to find its paths.
 func (f *file) settled(now route.Time) bool {

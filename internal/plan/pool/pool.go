@@ -48,7 +48,7 @@ type caller struct {
 	planner, number         uint64
 	at                      route.Time
 	vantages, paths, budget int
-	stalled                 []event.ID
+	stalled, unanswerable   []event.ID
 }
 
 // absentAfter is several missed calls. Nothing waits for a shard that has been silent so long.
@@ -74,7 +74,7 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 		return &News{}
 	}
 	if last := &p.shards[r.Shard]; r.Planner > last.planner || r.Planner == last.planner && r.Number > last.number {
-		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget, r.Stalled}
+		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget, r.Stalled, r.Unanswerable}
 		p.absorb(now, r)
 	}
 	news := &News{Cursor: Cursor{Pool: p.began}}

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -17,11 +15,12 @@ import (
 func (s *State) doubtTraced(l *EventLedger) {
 	dests := l.ownDests()
 	for _, vp := range s.vps {
-		paths := dests
+		paths := vp.tracedSince(dests, l.earliest())
 		if !l.background {
-			paths = routeset.Bitmap(vp.Routes.MeasuredAfter(l.earliest() - 1))
+			paths = routeset.Bitmap(vp.Routes.MeasuredAfter(l.began - 1)) // by another tool too
+			paths.Or(vp.tracedSince(routeset.Bitmap(vp.Routes.MeasuredAfter(l.earliest()-1)), l.earliest()))
 		}
-		paths = vp.tracedSince(roaring.AndNot(paths, l.Account(vp).Paths(ledger.Changed)), l.earliest())
+		paths.AndNot(l.Account(vp).Paths(ledger.Changed))
 		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, paths})
 	}
 }
