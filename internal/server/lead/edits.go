@@ -12,19 +12,25 @@ import (
 // editedAtOnce bounds the size of one entry's edits. A larger edit has an entry to itself.
 const editedAtOnce = 20_000
 
-// follow adds to e the catalog's edits that the shard lacks, and the common list for vantage points that e's grants bring.
+// follow adds to e the catalog's edits that the shard lacks, and the common list for vantage points that e's grants or results bring.
 // Both come from one reading of the catalog, and rounds go one at a time: so no edit can fall between a vantage point's list
 // and its arrival. The tray must be locked.
 func (l *Leader) follow(e *shard.Entry) {
 	news := &l.tray.news
 	var newcomers []route.VP
-	for _, g := range e.Grants {
-		if l.state.VP(g.VP) == nil && !news.rules.VPs[g.VP].Removed {
-			newcomers = append(newcomers, g.VP)
+	meet := func(name route.VP) {
+		if l.state.VP(name) == nil && !news.rules.VPs[name].Removed && !slices.Contains(newcomers, name) {
+			newcomers = append(newcomers, name)
 		}
 	}
+	for _, g := range e.Grants {
+		meet(g.VP)
+	}
+	for _, save := range e.Saves { // after a restore they come before the grant
+		meet(save.VP)
+	}
 	if len(newcomers) > 0 && len(news.common) > 0 {
-		e.Tracking = &shard.Tracking{VPs: newcomers, Add: news.common}
+		e.Newcomers = &shard.Tracking{VPs: newcomers, Add: news.common}
 	}
 	lacking := catalog.EditsAfter(news.edits, l.state.Edited())
 	if len(lacking) == 0 {

@@ -19,7 +19,9 @@ type Entry struct {
 	Decisions *Decisions    `cbor:"2,keyasint,omitempty"`
 	Grants    []lease.Grant `cbor:"3,keyasint,omitempty"`
 	Heard     []Heard       `cbor:"4,keyasint,omitempty"`
-	Saves     Saves         `cbor:"5,keyasint,omitempty"`
+	// Newcomers get the common list, before their results are judged by what they track.
+	Newcomers *Tracking `cbor:"33,keyasint,omitempty"`
+	Saves     Saves     `cbor:"5,keyasint,omitempty"`
 
 	AddVPs    []route.VP `cbor:"6,keyasint,omitempty"`
 	RemoveVPs []route.VP `cbor:"7,keyasint,omitempty"`
@@ -146,6 +148,9 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 		if vp := s.VP(h.VP); vp != nil {
 			vp.Heard = max(vp.Heard, h.At)
 		}
+	}
+	if e.Newcomers != nil {
+		a.trackAt(*e.Newcomers)
 	}
 	a.saveAll(e.Saves)
 	a.manage(e)
