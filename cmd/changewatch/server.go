@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -89,7 +90,7 @@ func (c *serverCmd) Run(ctx context.Context, line *kong.Context) error {
 	}
 	go config.Reloader{
 		Server: s, Started: c.file, Load: func() (*config.File, error) { return reloadServer(line.Args[1:]) },
-		Dir: c.Data, InForce: s.Metrics().ConfigInForce, Log: cfg.Log,
+		Name: cmp.Or(c.Advertise, c.Listen), Dir: c.Data, InForce: s.Metrics().ConfigInForce, Log: cfg.Log,
 	}.Run(ctx, lists, hangups)
 	return s.Run(ctx)
 }

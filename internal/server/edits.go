@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/listsync"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/edit"
@@ -37,8 +38,10 @@ func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, er
 	if err != nil {
 		return nil, err
 	}
-	if err := s.awaitEdit(ctx, out.Edit, slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs, e.Edit.VPs)); err != nil {
-		return nil, unavailable("the change is saved, and a shard will take it up once it can: %w", err)
+	if !listsync.Hurried(ctx) {
+		if err := s.awaitEdit(ctx, out.Edit, slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs, e.Edit.VPs)); err != nil {
+			return nil, unavailable("%w, and a shard will take it up once it can: %w", listsync.ErrSaved, err)
+		}
 	}
 	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
 }

@@ -33,8 +33,8 @@ type Reloader struct {
 	// Started is the file that the server started with, and Load reads it again.
 	Started *File
 	Load    func() (*File, error)
-	// Dir is the server's data directory.
-	Dir string
+	// Name is the server's in the cluster, and Dir its data directory.
+	Name, Dir string
 	// InForce is told whether all that the file says has taken effect.
 	InForce func(bool)
 	Log     *slog.Logger
@@ -94,7 +94,13 @@ func (r Reloader) send(ctx context.Context, lists []listsync.List) (unsent []lis
 			unsent = append(unsent, list)
 			continue
 		}
+		list.Server = r.Name
+		warned := list.Unsure
 		switch changed, err := list.Send(ctx, r.Server, r.Dir); {
+		case errors.Is(err, listsync.ErrUnsure):
+			if unsent = append(unsent, list); !warned {
+				r.Log.Warn("did not load a list whole", "list", list.Kind, "error", err)
+			}
 		case errors.Is(err, listsync.ErrStale):
 			stale = true
 			r.Log.Warn("did not load a list", "list", list.Kind, "error", err)

@@ -5,7 +5,6 @@
 package listsync
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -33,6 +32,10 @@ type List struct {
 	Size int
 	// Asked says that an operator asked for the file to be read, which a mere restart does not.
 	Asked bool
+	// Server names the one that read it.
+	Server string
+	// Unsure is set once Send has returned ErrUnsure. Another server may yet load the same version.
+	Unsure bool
 
 	path    string
 	request proto.Message
@@ -96,25 +99,11 @@ func union(lists ...[]string) []string {
 
 // WaitsFor reports whether the list must not be sent before another.
 func (l List) WaitsFor(other List) bool {
-	return l.Kind == "destinations" && other.Kind == "exclusions"
+	return l.Kind == "destinations" && other.Kind == "exclusions" && !other.Unsure
 }
 
 // Lacks reports whether it is a list of destinations of which none has all the labels.
 func (l List) Lacks(labels map[string]string) bool {
 	req, ok := l.request.(*api.UpdateDestinationsRequest)
 	return ok && len(labels) > 0 && !slices.ContainsFunc(req.GetAdd(), func(d *api.Destination) bool { return wire.HasLabels(d.GetLabels(), labels) })
-}
-
-func (l List) call(ctx context.Context, to Cluster, gone []string) (err error) {
-	switch req := l.request.(type) {
-	case *api.UpdateExclusionsRequest:
-		_, err = to.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: req.GetAdd(), Remove: gone})
-	case *api.UpdateDestinationsRequest:
-		_, err = SendDestinations(ctx, to, &api.UpdateDestinationsRequest{Add: req.GetAdd(), Remove: gone})
-	case *api.SetOriginsRequest:
-		_, err = to.SetOrigins(ctx, req)
-	case *api.SetInventoryRequest:
-		_, err = to.SetInventory(ctx, req)
-	}
-	return err
 }

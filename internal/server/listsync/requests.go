@@ -53,8 +53,17 @@ func Addresses(list []*api.Destination) []string {
 
 // SendDestinations makes a request in parts, which keeps each call short however many vantage points it is for.
 func SendDestinations(ctx context.Context, to Cluster, req *api.UpdateDestinationsRequest) (ack *api.Ack, err error) {
+	ack = &api.Ack{}
+	for _, part := range split(req) {
+		if ack, err = to.UpdateDestinations(ctx, part); err != nil {
+			break
+		}
+	}
+	return ack, err
+}
+
+func split(req *api.UpdateDestinationsRequest) (parts []*api.UpdateDestinationsRequest) {
 	const atOnce, bytesAtOnce = 20_000, 4 << 20
-	var parts []*api.UpdateDestinationsRequest
 	for add := req.GetAdd(); len(add) > 0; {
 		n := 0
 		for size := 0; n < min(len(add), atOnce) && size < bytesAtOnce; n++ {
@@ -65,13 +74,7 @@ func SendDestinations(ctx context.Context, to Cluster, req *api.UpdateDestinatio
 	for remove := range slices.Chunk(req.GetRemove(), atOnce) {
 		parts = append(parts, &api.UpdateDestinationsRequest{VantagePoints: req.GetVantagePoints(), Remove: remove})
 	}
-	ack = &api.Ack{}
-	for _, part := range parts {
-		if ack, err = to.UpdateDestinations(ctx, part); err != nil {
-			break
-		}
-	}
-	return ack, err
+	return parts
 }
 
 // Origins reads a prefix-to-AS table as the request that loads it.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -24,8 +25,8 @@ type Host interface {
 // ErrStale refuses an old copy of a list.
 var ErrStale = errors.New("the cluster has had another version of it since this file was written; to load this one, touch the file and reload")
 
-// mostEarlier is how many versions of a list are known for old ones.
-const mostEarlier = 1000
+// ErrUnsure says that a file of exclusions was loaded only in part.
+var ErrUnsure = errors.New("it may be an old copy, so its networks were added and none was lifted; to load it whole, touch the file and reload")
 
 // loaded is what the catalog remembers of a list.
 type loaded struct {
@@ -35,6 +36,13 @@ type loaded struct {
 	// Members may have been added from a file and not removed since. While it is Unfinished, that includes those of earlier versions.
 	Members    []string `cbor:"4,keyasint,omitempty"`
 	Unfinished bool     `cbor:"5,keyasint,omitempty"`
+	// By is the server whose file it was, and Load counts the versions.
+	By   string `cbor:"6,keyasint,omitempty"`
+	Load uint64 `cbor:"7,keyasint,omitempty"`
+	// Inherited says that nothing has been sent since release 0.1.0, where another server may have sent a later version.
+	Inherited bool `cbor:"8,keyasint,omitempty"`
+	// Added are the versions that were found unsure.
+	Added []digest `cbor:"9,keyasint,omitempty"`
 }
 
 func (c *loaded) knows(d digest) bool { return d == c.Digest || slices.Contains(c.Earlier, d) }
@@ -57,19 +65,6 @@ func readSeen(path string) (last seen, err error) {
 	return last, nil
 }
 
-// newer tells an edit from an old copy, for a file that differs from what the cluster has.
-func (l *List) newer(c *loaded, last seen) bool {
-	switch {
-	case l.begun: // another server has loaded its own since
-		return false
-	case last.Digest == c.Digest: // the file has changed here, if only back to what it was
-		return true
-	case !c.knows(l.digest) && l.digest != last.Digest:
-		return true
-	}
-	return l.Asked && (c.Unfinished || l.written > c.Written)
-}
-
 // Send brings the cluster up to date with the list, and reports whether it had changed. After a failure it may be called again.
 // The server keeps its own part of the memory in dir.
 func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err error) {
@@ -89,14 +84,11 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 		return false, err
 	}
 	if r.Digest != l.digest {
-		if !l.newer(&r.loaded, last) && r.stored != nil {
-			return false, ErrStale
-		}
-		if err := r.write(ctx, l.after(&r.loaded, last)); err != nil {
+		if err := l.begin(ctx, r, last); err != nil {
 			return false, err
 		}
 	}
-	l.begun = true
+	l.begun, l.Unsure = true, false
 	if remembered != l.digest {
 		data, _ := codec.Marshal(seen{Digest: l.digest}) // plain data always encodes
 		if err := durable.WriteFile(memory, data); err != nil {
@@ -106,36 +98,41 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 	if !r.Unfinished {
 		return false, nil
 	}
-	gone := slices.DeleteFunc(r.Members, func(member string) bool {
-		_, stays := slices.BinarySearch(l.members, member)
-		return stays
-	})
-	if err := l.call(context.WithValue(ctx, guardKey{}, catalog.GuardOf(r.key, r.stored)), to, gone); err != nil {
+	if err := l.sendRest(ctx, r); err != nil {
 		return true, err
 	}
-	return true, r.write(ctx, loaded{Digest: r.Digest, Written: r.Written, Earlier: r.Earlier, Members: l.members})
+	next := r.loaded
+	next.Members, next.Unfinished = l.members, false
+	return true, r.write(ctx, next)
 }
 
-// after returns what the catalog must hold before the list's first part is sent.
-func (l *List) after(c *loaded, last seen) loaded {
-	next := loaded{Digest: l.digest, Written: l.written, Members: union(c.Members, l.members), Unfinished: true}
-	if !c.knows(last.Digest) {
-		next.Members = union(next.Members, last.Members)
+// begin makes the list the catalog's version, or says why not.
+func (l *List) begin(ctx context.Context, r *record, last seen) error {
+	next := r.loaded
+	switch v := l.judge(&r.loaded, last); v {
+	case stale:
+		if !r.knows(l.digest) { // so that it is still known once its server has lost its disk
+			next.Earlier = noting(r.Earlier, l.digest)
+			if err := r.write(ctx, next); err != nil {
+				return err
+			}
+		}
+		return ErrStale
+	case unsure:
+		if !slices.Contains(r.Added, l.digest) {
+			if _, err := r.host.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: without(l.members, r.Members)}); err != nil {
+				return err
+			}
+			next.Added = noting(r.Added, l.digest)
+			if err := r.write(ctx, next); err != nil {
+				return err
+			}
+		}
+		l.Unsure = true
+		return ErrUnsure
+	default:
+		return r.write(ctx, l.after(&r.loaded, last, v))
 	}
-	if c.Digest == (digest{}) {
-		next.Unfinished = last.Digest != l.digest // or else an earlier release has sent it
-		return next
-	}
-	next.Earlier = append(slices.Clone(c.Earlier[max(len(c.Earlier)+1-mostEarlier, 0):]), c.Digest)
-	return next
-}
-
-type guardKey struct{}
-
-// Guard returns the condition, if any, of the writes made under ctx. It keeps a late part of a list from landing after a newer list.
-func Guard(ctx context.Context) *catalog.Guard {
-	guard, _ := ctx.Value(guardKey{}).(*catalog.Guard)
-	return guard
 }
 
 // record is one list's setting in the catalog.
@@ -144,10 +141,14 @@ type record struct {
 	key    string
 	stored []byte
 	loaded
+	// progress is a setting of its own, since the record may be long.
+	progress []byte
 }
 
+func (r *record) progressKey() string { return r.key + "/progress" }
+
 func (r *record) read(ctx context.Context) error {
-	if _, err := r.host.ReadCatalog(ctx, func(c *catalog.State) { r.stored = c.Setting(r.key) }); err != nil || r.stored == nil {
+	if _, err := r.host.ReadCatalog(ctx, func(c *catalog.State) { r.stored, r.progress = c.Setting(r.key), c.Setting(r.progressKey()) }); err != nil || r.stored == nil {
 		return err
 	}
 	return codec.Unmarshal(r.stored, &r.loaded)

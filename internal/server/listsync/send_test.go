@@ -70,7 +70,7 @@ func TestOnlyANewerFileIsSent(t *testing.T) {
 		"an edit is taken back":                        {edit, {server: "a", file: "12", want: "+12-"}},
 		"an edit is taken back at another server":      {edit, {server: "b", file: "12", minute: 2, reload: true, want: "+12-"}},
 		"cut short, and put back":                      {cut, {server: "a", file: "12", want: "+12-3"}},
-		"cut short, and put back at another server":    {cut, {server: "b", file: "12", reload: true, want: "+12-3"}},
+		"cut short, and put back at another server":    {cut, {server: "b", file: "12", minute: 2, reload: true, want: "+12-3"}},
 		"cut short, and finished by another server":    {cut, {server: "b", file: "3", want: "+3-12"}, {server: "a", file: "3"}},
 	} {
 		dir, state := t.TempDir(), catalog.New()

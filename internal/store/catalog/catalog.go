@@ -156,6 +156,9 @@ func (s *State) do(e *Entry) Outcome {
 	if e.Swap != nil {
 		out.Swapped = s.swap(e.Swap)
 	}
+	if e.Guard != nil && e.Guard.Step != nil && (e.Swap == nil || out.Swapped) {
+		s.swap(e.Guard.Step)
+	}
 	s.events.Put(e.Events...)
 	for _, snapshot := range e.Events {
 		s.newest = max(s.newest, snapshot.FirstSeen)

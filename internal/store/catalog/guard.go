@@ -3,18 +3,23 @@ package catalog
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 )
 
 // Guard is the condition that a setting still has some value.
 type Guard struct {
 	Key string            `cbor:"1,keyasint"`
 	Sum [sha256.Size]byte `cbor:"2,keyasint"`
+	// Step must succeed too, and is done along with the entry, unless that has a Swap which fails. So a copy of the entry does nothing.
+	Step *Swap `cbor:"3,keyasint,omitempty"`
 }
 
 // ErrOvertaken says that an entry did nothing, because the setting that it counted on had changed.
 var ErrOvertaken = errors.New("another server changed it meanwhile")
 
 // GuardOf returns the Guard that holds while a setting has this value.
-func GuardOf(key string, value []byte) *Guard { return &Guard{key, sha256.Sum256(value)} }
+func GuardOf(key string, value []byte) *Guard { return &Guard{Key: key, Sum: sha256.Sum256(value)} }
 
-func (s *State) holds(g *Guard) bool { return g == nil || *g == *GuardOf(g.Key, s.settings[g.Key]) }
+func (s *State) holds(g *Guard) bool {
+	return g == nil || g.Sum == sha256.Sum256(s.settings[g.Key]) && (g.Step == nil || slices.Equal(s.settings[g.Step.Key], g.Step.Old))
+}
