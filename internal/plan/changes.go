@@ -36,6 +36,8 @@ type change struct {
 	// due is when it is next looked at, and sight whether it is then to be sent to the pool.
 	due   route.Time
 	sight bool
+	// undoes is the event, if any, that it takes the path back from besides.
+	undoes *dossier
 	// decideBy is when it gets a fate if no event has taken it.
 	decideBy route.Time
 }
@@ -118,13 +120,17 @@ func (p *Planner) afoot(z route.Zone) bool {
 func (p *Planner) rule(now route.Time, c *change, j job) {
 	v := c.v
 	c.hinted = c.hinted || j.hinted
-	if by := p.returned(now, c); by != nil {
+	by := p.returned(now, c)
+	if by != nil && len(c.zones) == 0 {
 		p.fate(c, shard.Undo, by.ID)
 		p.echo(c, by)
 		return
 	}
 	healed := c.healing()
-	if c.zones = p.zones(now, c.old, c.new); len(c.zones) == 0 {
+	if c.undoes = by; by == nil {
+		c.zones = p.zones(now, c.old, c.new)
+	}
+	if len(c.zones) == 0 {
 		p.fate(c, shard.Balancing, 0)
 		return
 	}
@@ -189,7 +195,8 @@ func (c *change) healing() *dossier {
 }
 
 // returned finds the event, if any, that a change takes its path back from. If the path's stored route was the
-// detour of an event that is over, the change is taken to start from the route before that.
+// detour of an event that is over, the change is taken to start from the route before that. So is a return that
+// brings another change with it, which is given the zones of that alone.
 func (p *Planner) returned(now route.Time, c *change) *dossier {
 	stack := c.v.detours[c.dest]
 	for i, was := range slices.Backward(stack) {
@@ -210,6 +217,9 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 				c.v.detours[c.dest] = stack
 			}
 			if back {
+				if c.zones = p.alongside(now, c, was.from); len(c.zones) > 0 {
+					c.old = was.from
+				}
 				was.by.stir(now)
 				return was.by
 			}
@@ -236,6 +246,24 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		}
 	}
 	return nil
+}
+
+// alongside returns the zones in which a returning path has left hops that it had both before its event and on the detour.
+// The undo cannot explain those.
+func (p *Planner) alongside(now route.Time, c *change, from route.Route) []route.Zone {
+	if c.new.Stop.Broken() {
+		return nil // routers are still converging
+	}
+	return slices.DeleteFunc(p.zones(now, from, c.new), func(z route.Zone) bool {
+		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.old.Crosses(h) || c.new.Crosses(h) })
+	})
+}
+
+// amidUndo reports whether a change came with a return, and the others that return are still taken to be on the detour.
+// A roll call would then ask them at the detour's TTLs, and find that all had moved.
+func (c *change) amidUndo(now route.Time) bool {
+	e := c.undoes
+	return e != nil && (now.Sub(e.panel.stirred) < time.Second || !e.over && now.Sub(e.panel.stirred) < converging/4)
 }
 
 // echo counts a path's return from one event against each younger one that would have taken it for its own.
@@ -299,7 +327,7 @@ func (p *Planner) runTriage(now route.Time) {
 func (p *Planner) sightCrowds(now route.Time) {
 	crowd, counts := min(max(p.drawn.paths/50, 2), 16), map[route.Addr]int{}
 	for _, c := range p.triage.news {
-		if age := now.Sub(c.key.At); c.stale || len(c.zones) == 0 || age < offerAfter || age > looseLife/2 {
+		if age := now.Sub(c.key.At); c.stale || len(c.zones) == 0 || c.amidUndo(now) || age < offerAfter || age > looseLife/2 {
 			continue
 		}
 		left := c.zones[0].Left()
@@ -336,7 +364,7 @@ func (p *Planner) sightRelapse(now route.Time, o path, r route.Route, at route.T
 func (p *Planner) sighting(c *change, z route.Zone) pool.Sighting {
 	s := pool.Sighting{Change: *p.spellZone(c, z), Imported: c.imported, Hinted: c.hinted, Rehashed: c.otherFlow && p.diamond(z)}
 	s.MayWaver = s.Change.Dark() || p.mayBeFork(c, z)
-	if e := p.predecessor(c); e != nil {
+	if e := p.predecessor(c); e != nil && e != c.undoes {
 		s.After = e.ID
 	}
 	return s
@@ -386,10 +414,16 @@ func (p *Planner) follow(now route.Time, c *change) {
 		return
 	}
 	age := now.Sub(c.key.At)
+	if c.sight && c.amidUndo(now) && now < c.decideBy {
+		return
+	}
 	if c.due = now.Add(offerAfter / 2); c.sight {
 		c.sight, c.due = false, now.Add(offerAfter)
 		if stack := c.v.detours[c.dest]; len(stack) > 0 {
 			stack[len(stack)-1].by.panel.hurried = now
+		}
+		if c.amidUndo(now) {
+			return
 		}
 		p.confirm(now, c, func() {
 			c.confirmed = true
@@ -404,6 +438,8 @@ func (p *Planner) follow(now route.Time, c *change) {
 	}
 	switch {
 	case c.taken || c.decided || now < c.decideBy && !c.stale:
+	case c.undoes != nil:
+		p.fate(c, shard.Undo, c.undoes.ID)
 	case c.back:
 		p.fate(c, shard.Undo, 0)
 	case c.imported && (c.stale || !p.mayHaveFailed(c)):

@@ -119,6 +119,8 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 		case g.how == replaced:
 			return found
 		case !l.mayBeMove(*g), len(route.Diff(c[old].route, g.route)) == 0:
+		case found > old && g.event == 0 && l.sites.leftBy(c[old].route, c[found].route) && !l.sites.leftBy(c[old].route, g.route):
+			// It is back at the sites, though something else has changed too.
 		case l.owns(c, j), g.event == 0 && (following || found == old), g.event < l.ID && (found == old || c[found].undone):
 			found = j
 		default:
