@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
-	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
-	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // When a detour fails, its paths belong to two events. Once the first is undone they go home, and never come back to
 // the second's sites, whatever becomes of those.
 
-func (a *account) home(d routeset.Dest) (r route.Route, ttl int) {
+func (a *account) home(d routeset.Dest) (r route.Route, ok bool) {
 	return a.e.p.state.Home(a.e.ledger(), a.v.VantagePoint, d)
 }
 
@@ -25,7 +23,7 @@ func (e *dossier) deserted(now route.Time) bool {
 		staying := 0
 		for range sample {
 			a, d := e.somePath()
-			if _, ttl := a.home(d); ttl == 0 {
+			if _, ok := a.home(d); !ok {
 				staying++
 			}
 		}
@@ -35,17 +33,14 @@ func (e *dossier) deserted(now route.Time) bool {
 }
 
 // lookHome asks a path whether it has gone home. It reports whether the path has one, and whether it could be asked.
+// That takes a trace, since the same cause may keep it off its home at a hop that is no site.
 func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 	e := a.e
-	home, ttl := a.home(d)
-	if ttl == 0 || !e.deserted(now) || !e.p.mayProbe(a.v, d) || !a.affordsLook(now) {
-		return ttl > 0, false
+	home, has := a.home(d)
+	if !has || !e.deserted(now) || !e.p.mayProbe(a.v, d) || !a.affords(now) {
+		return has, false
 	}
-	a.v.urgent = append(a.v.urgent, checkTask(d, ttls{uint8(ttl), uint8(ttl)}, probe.Reach, func(now route.Time, f *shard.Finding) {
-		if f != nil && !e.over && f.Result.Hop.Answers() {
-			e.looked(now, f.Result.Hop == home.At(ttl))
-		}
-	}))
+	a.lookByTrace(d, func(now route.Time, r route.Route) { e.looked(now, len(e.p.zones(now, home, r)) == 0) })
 	return true, true
 }
 

@@ -133,7 +133,7 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		} else if t.offHop.IsEmpty() && e.stirring(now) && t.shown.Intersects(&t.moved) {
 			d = p.some(roaring.And(&t.shown, &t.moved)) // an earlier leader's proofs
 		}
-		if _, ttl := a.home(d); ttl > 0 || t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
+		if _, has := a.home(d); has || t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
 			return false
 		}
 		// A new leader may have only paths that another event has moved too. A reply from a link that had failed still shows a return.
@@ -146,23 +146,28 @@ func (e *dossier) look(now route.Time, must bool) bool {
 	if !must || a.keptAway(now, d) || !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
 		return false
 	}
-	a.v.routine = a.v.routine.Add(time.Duration(float64(time.Second) / perTrace / (routineShare*float64(a.v.budget) + 1)))
-	job := traceTask(d, 0, probe.Verify)
-	job.done = func(now route.Time, f *shard.Finding) {
-		if f == nil || e.over {
-			return
-		}
+	a.lookByTrace(d, func(now route.Time, r route.Route) {
 		// A path that another event has taken elsewhere says nothing either way.
-		r := f.Result.Trace.Route
 		holds := func(q *inquiry) bool { return q.Cell.Holds(r) && !q.Cell.Past && (q.Empty() || !a.foreign(d)) }
 		if slices.ContainsFunc(e.inquiries, holds) && !r.Stop.Broken() {
 			e.looked(now, true)
 		} else if !a.foreign(d) || slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons }) {
 			e.looked(now, false)
 		}
+	})
+	return true
+}
+
+// lookByTrace has a path traced for the panel, at the price of more looks than one.
+func (a *account) lookByTrace(d routeset.Dest, done func(route.Time, route.Route)) {
+	a.v.routine = a.v.routine.Add(time.Duration(float64(time.Second) / perTrace / (routineShare*float64(a.v.budget) + 1)))
+	e, job := a.e, traceTask(d, 0, probe.Verify)
+	job.done = func(now route.Time, f *shard.Finding) {
+		if f != nil && !e.over {
+			done(now, f.Result.Trace.Route)
+		}
 	}
 	a.v.urgent, e.panel.credit = append(a.v.urgent, job), e.panel.credit-1
-	return true
 }
 
 // panelled returns the parts at which a path may be asked, best first. A path is back only if it is back at all its sites,

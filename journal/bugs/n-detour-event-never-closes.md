@@ -9,7 +9,7 @@ The link's next failure was then taken for the second event's undo, so no event 
 Any change onto that detour looked like a return. A new leader did not know that the second event lay on the first's detour, and never asked those paths.
 
 **Fix.** A path that an earlier event had brought to a site has a *home* once that event is undone: its route from before. If nine in ten of an event's paths have one,
-the panel asks for it, and otherwise only the rest decide. A change that leaves the earlier event's failed link is no return from the later one.
+the panel traces them for it, and otherwise only the rest decide. A change that leaves the earlier event's failed link is no return from the later one.
 A new leader reads the first event's old routes from the shard, and keeps each path's earlier routes in order.
 
 The test showed two more faults. A new pool settled the second event as an echo, since it had counted the returns and not the event's own changes.
@@ -19,4 +19,5 @@ And a path that was traced on an undone detour just as the link failed again was
 
 **Cost.** Two more traces of a path that stays on an undone detour.
 
-**Attempts that failed.** None. A home is known for ten minutes after the first event's undo, which is as long as its ledger stays in memory.
+**Attempts that failed.** At first a home was the oldest route that the shard still had. Beside a long flap that was the event's own detour, and `eval` showed
+false undos. `TestAnEventsOwnDetourIsNoHomeHoweverLongAnotherLinkFlaps` holds that. A home is known for ten minutes after the first event's undo, which is as long as its ledger stays in memory.

@@ -9,10 +9,10 @@ import (
 )
 
 // Home is for a path that only an earlier event's detour had brought to a round's sites. If that event has been undone,
-// it returns the route from before it, and a TTL at which that shows. Otherwise the TTL is zero.
-func (s *State) Home(l *EventLedger, vp *VantagePoint, d routeset.Dest) (r route.Route, ttl int) {
+// it returns the route from before it.
+func (s *State) Home(l *EventLedger, vp *VantagePoint, d routeset.Dest) (r route.Route, ok bool) {
 	if l == nil || l.sites.empty() {
-		return r, 0
+		return r, false
 	}
 	hosts := vp.holdings.of(nil, d, func(o *EventLedger) bool {
 		return o.ClosedAs == event.Undone && l.follows(o) && o.Account(vp).State(d).Reported()
@@ -20,23 +20,18 @@ func (s *State) Home(l *EventLedger, vp *VantagePoint, d routeset.Dest) (r route
 	slices.SortFunc(hosts, byBeginning)
 	for _, o := range hosts {
 		c := vp.course(d)
-		if r = c[o.oldLeg(c, proof{})].route; l.sites.telling(r) == 0 {
-			if ttl = o.sites.telling(r); ttl > 0 {
-				return r, ttl
-			}
+		// A course keeps no leg for a closed round, so in a long flap its first may be this round's own detour.
+		old := o.oldLeg(c, proof{})
+		if len(c) > 1 && (c[old].began >= l.began || old == 0 && c[0].at >= l.began) {
+			continue
+		}
+		if r = c[old].route; o.sites.crossedBy(r) && !l.sites.crossedBy(r) {
+			return r, true
 		}
 	}
-	return route.Route{}, 0
+	return route.Route{}, false
 }
 
-// telling returns the first TTL at which a route would show that it had left the sites, or zero if it crosses none.
-func (s sites) telling(r route.Route) int {
-	pastHole := false
-	for i, hop := range r.Hops {
-		if hop.Answers() && (pastHole || hasAddr(s.left, hop)) {
-			return i + 1
-		}
-		pastHole = pastHole || hasAddr(s.holes, hop)
-	}
-	return 0
+func (s sites) crossedBy(r route.Route) bool {
+	return slices.ContainsFunc(r.Hops, func(hop route.Addr) bool { return hasAddr(s.left, hop) || hasAddr(s.holes, hop) })
 }
