@@ -187,7 +187,7 @@ func (p *pool) write(req *http.Request, body []byte) attempt {
 	}
 }
 
-// fetchWhileAlive gives up on a server that has frozen. One that is only slow still answers a check, if only to refuse it.
+// fetchWhileAlive gives up on a server that has frozen or is cut off. One that is only slow still answers a check, if only to refuse it.
 func (p *pool) fetchWhileAlive(ctx context.Context, req *http.Request, body []byte, server int) attempt {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -197,7 +197,7 @@ func (p *pool) fetchWhileAlive(ctx context.Context, req *http.Request, body []by
 			case <-ctx.Done():
 			case <-time.After(suspectAfter):
 				check, stop := context.WithTimeout(ctx, frozenAfter)
-				if a := p.fetch(check, quorumCheck(check, req.Header), nil, server); a.err != nil && check.Err() != nil {
+				if a := p.fetch(check, quorumCheck(check, req.Header), nil, server); a.err != nil {
 					cancel(errFrozen)
 				}
 				stop()

@@ -17,8 +17,11 @@ import (
 	"changewatch.dev/changewatch/client"
 )
 
+var errCut = errors.New("no route to host")
+
 // failing gives a client of two servers. The first says that it has a quorum until its first call, and then does as it is told.
-func failing(t *testing.T, then http.HandlerFunc) *client.Client {
+// If it is cut off, no new connection to it can be made.
+func failing(t *testing.T, cutOff bool, then http.HandlerFunc) *client.Client {
 	var failed atomic.Bool
 	servers := map[string]*fake{"first:1": {}, "second:1": {}}
 	for address, f := range servers {
@@ -37,6 +40,10 @@ func failing(t *testing.T, then http.HandlerFunc) *client.Client {
 		t.Cleanup(func() { server.Close(); f.Close() })
 	}
 	c, err := client.New([]string{"first:1", "second:1"}, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+		if cutOff && address == "first:1" && failed.Load() {
+			time.Sleep(3 * time.Second)
+			return nil, errCut
+		}
 		near, far := net.Pipe()
 		select {
 		case servers[address].conns <- far:
@@ -60,7 +67,7 @@ func TestAListingOutlivesAServerThatStopsBeforeItsFirstPage(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if err := calls["stream"](t.Context(), failing(t, stop)); err != nil {
+			if err := calls["stream"](t.Context(), failing(t, false, stop)); err != nil {
 				t.Errorf("when the first server %s: %v", name, err)
 			}
 		})
@@ -68,12 +75,15 @@ func TestAListingOutlivesAServerThatStopsBeforeItsFirstPage(t *testing.T) {
 }
 
 func TestAWriteLeavesAServerThatFreezesWithIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		thaw, began := make(chan struct{}), time.Now()
-		defer close(thaw)
-		err := calls["write"](t.Context(), failing(t, func(http.ResponseWriter, *http.Request) { <-thaw }))
-		if took := time.Since(began); err != nil || took > client.MaxAge {
-			t.Errorf("after %v: %v", took, err)
-		}
-	})
+	for _, cutOff := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			thaw, began := make(chan struct{}), time.Now()
+			err := calls["write"](t.Context(), failing(t, cutOff, func(http.ResponseWriter, *http.Request) { <-thaw }))
+			if took := time.Since(began); err != nil || took > client.MaxAge {
+				t.Errorf("cut off: %v; after %v: %v", cutOff, took, err)
+			}
+			close(thaw)
+			time.Sleep(time.Minute) // for the last dial to fail
+		})
+	}
 }

@@ -12,4 +12,5 @@
 
 **Cost.** A small request every 2 s beside a slow write.
 
-**Attempts that failed.** Retrying every stream was rejected: with no server running, a command would take 30 s to say so.
+**Attempts that failed.** The first fix took a check that failed to connect for a sign of life, which an independent model showed with a cut link.
+Retrying every stream was rejected: with no server running, a command would take 30 s to say so.
