@@ -7,3 +7,6 @@
 - **Tests.** `TestACallThatBeganBeforeItsTokenWasRevokedGetsNothing`, `TestABackupEndsWithItsToken`.
 - **Cost.** With a key, one more read of the catalog for each admin call, each entry that it makes, and each MiB of a backup. A backup ends if the catalog has no majority for 4 s.
 - **Failed attempts.** None.
+
+**Afterwards.** An independent model found that `Trace`, which counts as a write but answers with a route, was checked only before it ran.
+It is now checked before its answer too: `TestATraceIsNotAnsweredOnceItsTokenIsRevoked`.

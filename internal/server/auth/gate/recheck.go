@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server/auth"
 )
 
@@ -36,7 +37,9 @@ func (r recheck) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			if err := r.still(ctx, true); err != nil {
 				return nil, err
 			}
-			return next(ctx, req)
+			if req.Spec().Procedure != api.ChangewatchTraceProcedure { // which answers with what it read afterwards
+				return next(ctx, req)
+			}
 		}
 		res, err := next(ctx, req)
 		if refusal := r.still(ctx, false); refusal != nil {
