@@ -67,7 +67,10 @@ func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, 
 		}
 		if len(todo)+len(w.orders)+len(w.core.jobs)+w.core.backlog.Other+len(w.core.Unacked()) == 0 {
 			for dest, r := range found {
-				if r == nil { // its order waited too long, and a planner would give another
+				if r == nil { // in the benchmark's long lists an order may wait too long, and a planner would give another
+					if _, benchmark := t.(*testing.B); !benchmark {
+						t.Fatalf("the order for %v gave no result", dest)
+					}
 					todo = append(todo, dest)
 				}
 			}

@@ -14,3 +14,5 @@
 place of 1.2 on three servers, and 109 in place of 9 on twelve.
 
 **Attempts that failed.** None is on record.
+
+The seeded simulation had seen stale pushed counts only through those reads, so one of its broken builds went uncaught. It now compares the pushed counts too.

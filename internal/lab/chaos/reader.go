@@ -131,10 +131,13 @@ func (p *product) judgeTally(l *life, shown *api.Event, listed int) {
 	if r.counts != now || r.countsSince == 0 {
 		r.counts, r.countsSince = now, p.now
 	}
-	if e.Total != nil {
+	given := [][2]int{{int(shown.GetTally().GetTotal()), int(shown.GetTally().GetReported())}}
+	// A watch goes by the pushed counts while they are recent.
+	if t := e.Total; t != nil && t.Round == int(shown.GetRound()) && l.clocks().Time.Sub(l.catalog().CountedAt()) <= 2*time.Second {
 		p.count("events read with pushed counts")
+		given = append(given, [2]int{t.Sum.Counts.Total(), t.Sum.Counts.Reported()})
 	}
-	if t := shown.GetTally(); p.now-r.countsSince > staleAfter && now != [2]int{int(t.GetTotal()), int(t.GetReported())} {
-		p.breach(Fresh, "%s gave event %d the counts %v, and its ledgers have had %v since %v", l.name, e.ID, t, now, r.countsSince)
+	if p.now-r.countsSince > staleAfter && slices.ContainsFunc(given, func(counts [2]int) bool { return counts != now }) {
+		p.breach(Fresh, "%s has for event %d the counts %v, and its ledgers have had %v since %v", l.name, e.ID, given, now, r.countsSince)
 	}
 }
