@@ -106,7 +106,7 @@ func (t *part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 	for n, from := 0, p.rng.IntN(offsets); n < offsets && !ownFirst; n++ {
 		k := (from + n) % offsets
 		ttl := x.hop + nearest + k
-		if ttl == x.own || !x.was.At(ttl).Answers() || p.forks.Varies(x.was, ttl) {
+		if ttl == x.own || !x.was.At(ttl).Answers() || p.forks.At(x.v.Name).Varies(x.was, ttl) {
 			continue
 		}
 		if x.sure = q.tells.sure(patterns, k); (x.sure || aim == toVerify && q.tells.likely(patterns, k)) && book(ttl) {
@@ -168,9 +168,9 @@ func (x *question) read(now route.Time, f *shard.Finding) reading {
 	case reply == expected && ttl == x.own+1 && !first && x.aim != toReturn && !q.failed() && x.tellsBeyond(ttl):
 		// If a router has run out of replies, only the paths that have left it are answered there.
 		return inPlace
-	case ttl == x.own && !q.failed() && p.forks.Varies(x.was, ttl) && p.forks.Has(reply) && q.familiarity(reply) < typical:
+	case ttl == x.own && !q.failed() && p.forks.At(x.v.Name).Varies(x.was, ttl) && p.forks.At(x.v.Name).Has(reply) && q.familiarity(reply) < typical:
 		return inPlace
-	case reply == expected || p.forks.Explain(x.was, ttl, reply):
+	case reply == expected || p.forks.At(x.v.Name).Explain(x.was, ttl, reply):
 		return unread
 	}
 	k := ttl - x.hop - nearest
@@ -179,7 +179,7 @@ func (x *question) read(now route.Time, f *shard.Finding) reading {
 		sign = typical
 	}
 	switch {
-	case foreign && sign < typical, p.forks.Varies(x.was, ttl) && sign == unfamiliar:
+	case foreign && sign < typical, p.forks.At(x.v.Name).Varies(x.was, ttl) && sign == unfamiliar:
 		return unread
 	case q.Dark && q.Cell.Past && sign == unfamiliar && reply != q.Cell.Hop, !x.marks[x.member].moved() && !q.believes(now, x.chance(x.member), sign):
 		return strange

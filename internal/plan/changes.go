@@ -91,11 +91,11 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 }
 
 // zones returns those in which two routes differ by more than a balancer's whim.
-func (p *Planner) zones(now route.Time, old, next route.Route) []route.Zone {
+func (p *Planner) zones(now route.Time, v *vantage, old, next route.Route) []route.Zone {
 	return slices.DeleteFunc(route.Diff(old, next), func(z route.Zone) bool {
-		opens := p.forks.Opens(z) && p.diamond(z)
+		opens := p.forks.At(v.Name).Opens(z) && p.diamond(z)
 		if fork := atlas.ForkAt(z); opens && !p.afoot(z) {
-			p.learnFork(now, atlas.Fork{Later: fork.Later})
+			p.learnFork(now, v, atlas.Fork{Later: fork.Later})
 		}
 		return opens
 	})
@@ -128,7 +128,7 @@ func (p *Planner) rule(now route.Time, c *change, j job) {
 	}
 	healed := c.healing()
 	if c.undoes = by; by == nil {
-		c.zones = p.zones(now, c.old, c.new)
+		c.zones = p.zones(now, c.v, c.old, c.new)
 	}
 	if len(c.zones) == 0 {
 		p.fate(c, shard.Balancing, 0)
@@ -200,7 +200,7 @@ func (c *change) healing() *dossier {
 func (p *Planner) returned(now route.Time, c *change) *dossier {
 	stack := c.v.detours[c.dest]
 	for i, was := range slices.Backward(stack) {
-		exact := len(p.zones(now, was.from, c.new)) == 0
+		exact := len(p.zones(now, c.v, was.from, c.new)) == 0
 		back := exact || was.by.regained(c.old, c.new)
 		if back && p.relapses(c, was.by) {
 			continue
@@ -254,7 +254,7 @@ func (p *Planner) alongside(now route.Time, c *change, from route.Route) []route
 	if c.new.Stop.Broken() {
 		return nil // routers are still converging
 	}
-	return slices.DeleteFunc(p.zones(now, from, c.new), func(z route.Zone) bool {
+	return slices.DeleteFunc(p.zones(now, c.v, from, c.new), func(z route.Zone) bool {
 		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.old.Crosses(h) || c.new.Crosses(h) })
 	})
 }
@@ -355,7 +355,7 @@ func (p *Planner) sightRelapse(now route.Time, o path, r route.Route, at route.T
 	down := func(q *inquiry) bool {
 		return q.Cell.Wide() && q.First.Stayed == 0 && !q.Cell.Past && q.Cell.Left(from, r) && at.Sub(max(p.heard(q.Cell.Hop), e.Closed)) > silence
 	}
-	if c.zones = p.zones(now, from, r); len(c.zones) > 0 && at.Sub(e.relapsed) > silence && slices.ContainsFunc(e.inquiries, down) {
+	if c.zones = p.zones(now, o.v, from, r); len(c.zones) > 0 && at.Sub(e.relapsed) > silence && slices.ContainsFunc(e.inquiries, down) {
 		e.relapsed = at
 		p.mail.next.Sightings = append(p.mail.next.Sightings, p.sighting(c, c.zones[0]))
 	}

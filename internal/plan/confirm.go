@@ -57,7 +57,7 @@ func (p *Planner) confirmSteady(now route.Time, c *change, from int, sight func(
 		heard := len(replies)
 		switch runs := slices.Compact(replies); {
 		case len(runs) > 2:
-			p.learnFork(now, atlas.ForkAt(c.zones[0]))
+			p.learnFork(now, c.v, atlas.ForkAt(c.zones[0]))
 			p.fate(c, shard.Balancing, 0)
 			c.stale, c.zones = true, nil
 		case slices.Contains(runs, c.old.At(ttl)):

@@ -25,15 +25,15 @@ const burst = 10
 func (p *Planner) weighForks(now route.Time, o path, r route.Route, signs []forkSign, next func(route.Time)) {
 	for i, s := range signs {
 		switch {
-		case p.forks.Varies(r, s.ttl-1):
-			p.learnFork(now, atlas.Fork{Later: s.hops})
-		case slices.ContainsFunc(s.hops, p.forks.First):
-			p.learnFork(now, atlas.Fork{First: s.hops})
+		case p.forks.At(o.v.Name).Varies(r, s.ttl-1):
+			p.learnFork(now, o.v, atlas.Fork{Later: s.hops})
+		case slices.ContainsFunc(s.hops, p.forks.At(o.v.Name).First):
+			p.learnFork(now, o.v, atlas.Fork{First: s.hops})
 		default:
 			p.sendBurst(o, s.ttl, func(now route.Time, replies []route.Addr) {
 				if replies = slices.Compact(replies); len(replies) > 2 {
 					slices.SortFunc(replies, route.Addr.Compare)
-					p.learnFork(now, atlas.Fork{First: slices.Compact(replies)})
+					p.learnFork(now, o.v, atlas.Fork{First: slices.Compact(replies)})
 					p.weighForks(now, o, r, signs[i+1:], next)
 				} else {
 					next(now)
@@ -78,16 +78,22 @@ func (p *Planner) checkMany(o path, ttl int, done func(route.Time, []route.Addr)
 	}
 }
 
-func (p *Planner) learnFork(now route.Time, fork atlas.Fork) {
-	if p.takeFork(now, fork) {
+func (p *Planner) learnFork(now route.Time, v *vantage, fork atlas.Fork) {
+	if fork.VP = v.Name; p.takeFork(now, fork) {
 		p.mail.next.Bulletin.Forks = append(p.mail.next.Bulletin.Forks, fork)
 	}
 }
 
 func (p *Planner) takeFork(now route.Time, fork atlas.Fork) bool {
 	news := p.forks.Add(now, fork)
-	if news {
-		p.decisions.Varying = append(append(p.decisions.Varying, fork.First...), fork.Later...)
+	for _, hop := range slices.Concat(fork.First, fork.Later) {
+		switch {
+		case !news:
+		case !hop.Local():
+			p.decisions.Varying = append(p.decisions.Varying, hop)
+		case p.state.VP(fork.VP) != nil:
+			p.decisions.VaryingAt = append(p.decisions.VaryingAt, shard.SeenHop{VP: fork.VP, Hop: hop})
+		}
 	}
 	return news
 }

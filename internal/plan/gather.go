@@ -103,7 +103,7 @@ func (g *gathering) wayOf(r route.Route) (index uint64, depth int) {
 	source, leg, depth := p.place(r, ttl)
 	if g.guessed {
 		source, leg = predicted, ^leg
-	} else if p.forks.Varies(r, telling(g.q.Cell, r)) {
+	} else if p.forks.At(g.v.Name).Varies(r, telling(g.q.Cell, r)) {
 		source = sprayed
 	}
 	g.ways = append(g.ways, way{g.q.model.Row(source, leg), uint8(ttl)})

@@ -40,7 +40,7 @@ func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 	if !has || !e.deserted(now) || !e.p.mayProbe(a.v, d) || !a.affords(now) {
 		return has, false
 	}
-	a.lookByTrace(d, func(now route.Time, r route.Route) { e.looked(now, len(e.p.zones(now, home, r)) == 0) })
+	a.lookByTrace(d, func(now route.Time, r route.Route) { e.looked(now, len(e.p.zones(now, a.v, home, r)) == 0) })
 	return true, true
 }
 

@@ -96,6 +96,7 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 		clear(m.tallied)
 	}
 	m.cursor = news.Cursor
+	p.watchCap.noteBudgets(sent.Budget, news.Budget)
 	for _, b := range news.Bulletins {
 		p.read(now, b, now)
 		p.pause()

@@ -57,6 +57,7 @@ type Planner struct {
 	drawn    drawing
 	forks    atlas.Forks
 	pacer    pace.Pacer
+	watchCap watchCap
 	hearings hearings
 
 	dossiers []*dossier // the live ones, by ID
@@ -202,6 +203,7 @@ func (p *Planner) tidy(now route.Time) {
 	p.forks.Forget(now, shard.VariesFor)
 	p.forgetEnded(now)
 	p.pacer.Forget(now)
+	p.watchCap.pacer.Forget(now)
 	clear(p.triage.traces)
 }
 

@@ -213,7 +213,7 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 			case f == nil:
 			case f.Result.Hop != was.Expect(int(f.Result.TTL)) && (p.excused(o, was, was.At(ttl), f.Result.Hop) || cell.Past && p.excused(o, was, cell.Hop, f.Result.Hop)):
 				r.answer.Rolls[i].Excused++
-			case f.Result.Hop.Answers() && f.Result.Hop != was.Expect(int(f.Result.TTL)) && (!was.Crosses(f.Result.Hop) || !p.forks.Explain(was, ttl, f.Result.Hop)),
+			case f.Result.Hop.Answers() && f.Result.Hop != was.Expect(int(f.Result.TTL)) && (!was.Crosses(f.Result.Hop) || !p.forks.At(o.v.Name).Explain(was, ttl, f.Result.Hop)),
 				c.New.Stop.Broken() && p.differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached):
 				if p.lone(o, was.At(ttl)) {
 					r.answer.Rolls[i].Lone++

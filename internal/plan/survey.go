@@ -229,7 +229,7 @@ func (a *account) nextLook(now route.Time) (task, bool) {
 		}
 		look := pop(&c.looks)
 		r, _ := v.Routes.Route(look.dest, buf[:0])
-		if look.ttl = min(look.ttl, len(r.Hops)); !r.At(look.ttl).Answers() || !a.open(look.dest) || p.forks.Varies(r, look.ttl) || !p.wanted(v, look.dest) {
+		if look.ttl = min(look.ttl, len(r.Hops)); !r.At(look.ttl).Answers() || !a.open(look.dest) || p.forks.At(v.Name).Varies(r, look.ttl) || !p.wanted(v, look.dest) {
 			continue
 		}
 		if v.busy[look.dest] > 0 || !p.book(now, pace.Idle, p.evenRate()/2, r.At(look.ttl)) {

@@ -57,7 +57,7 @@ func (p *Planner) aimTurn(now route.Time, v *vantage, d routeset.Dest) (ttls, bo
 	case r.Stop == route.Dark:
 		return ttls{beyond, route.MaxHops}, true // the way may be clear again behind hops that never answer
 	default:
-		if at, ok := p.aimWatch(now, r, 0); ok {
+		if at, ok := p.aimWatch(now, v, r, 0); ok {
 			return at, true
 		}
 	}

@@ -45,7 +45,7 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 			continue
 		}
 		r, _ := v.Routes.Route(pick.Dest, buf[:0])
-		if at, ok := p.aimWatch(now, r, int(pick.TTL)); ok {
+		if at, ok := p.aimWatch(now, v, r, int(pick.TTL)); ok {
 			orders = append(orders, probe.Order{ID: v.newID(), Purpose: probe.Watch, Dest: p.table.Addr(pick.Dest), TTLs: at})
 			room--
 		}
@@ -98,7 +98,7 @@ func (p *Planner) novelTTL(v *vantage, d routeset.Dest) (ttl uint8) {
 }
 
 // aimWatch aims at a TTL, or anywhere in the far half of the route if it is zero.
-func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int) (ttls, bool) {
+func (p *Planner) aimWatch(now route.Time, v *vantage, r route.Route, ttl int) (ttls, bool) {
 	n := len(r.Hops)
 	if ttl == 0 || ttl > n {
 		// The last hop shows any route that has grown, and is the only sign of a black hole just before it.
@@ -113,11 +113,11 @@ func (p *Planner) aimWatch(now route.Time, r route.Route, ttl int) (ttls, bool) 
 	if n == 0 {
 		return ttls{}, false
 	}
-	if ttl = answering(r, min(max(ttl, 1), n)); p.forks.Varies(r, ttl) && p.rng.IntN(32) > 0 {
+	if ttl = answering(r, min(max(ttl, 1), n)); p.forks.At(v.Name).Varies(r, ttl) && p.rng.IntN(32) > 0 {
 		return ttls{}, false
 	}
-	// The watch is thin enough not to count, except at a router that has run out of replies.
-	if id := p.router(r.At(ttl)); p.pacer.Rations(id) && !p.book(now, pace.Idle, p.evenRate(), r.At(ttl)) {
+	// At a router that has run out of replies, the watch shares the ration with all other work.
+	if id := p.router(r.At(ttl)); !p.bookWatch(now, r.At(ttl)) || p.pacer.Rations(id) && !p.book(now, pace.Idle, p.evenRate(), r.At(ttl)) {
 		return ttls{}, false
 	}
 	return onward(r, ttl), true
@@ -164,5 +164,5 @@ func (p *Planner) differs(r route.Route, f *shard.Finding) bool {
 	if !reply.Answers() {
 		return f.Result.Unanswered == uint8(len(ttls{})) && !p.pacer.Rations(p.router(r.At(ttl)))
 	}
-	return f.Result.Belies(r) || r.Expect(ttl).Answers() && reply != r.Expect(ttl) && !p.forks.Explain(r, ttl, reply)
+	return f.Result.Belies(r) || r.Expect(ttl).Answers() && reply != r.Expect(ttl) && !p.forks.At(f.VP.Name).Explain(r, ttl, reply)
 }

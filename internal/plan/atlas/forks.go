@@ -13,6 +13,8 @@ type Fork struct {
 	// First holds the first answering hop of each way, and Later the others.
 	First []route.Addr `cbor:"1,keyasint,omitempty"`
 	Later []route.Addr `cbor:"2,keyasint,omitempty"`
+	// VP is the vantage point that saw it. Its local addresses mean nothing at any other.
+	VP route.VP `cbor:"3,keyasint,omitempty"`
 }
 
 // ForkAt returns the fork whose two ways are the sides of a zone.
@@ -27,7 +29,26 @@ func ForkAt(z route.Zone) (f Fork) {
 
 // Forks remembers the routers that balance packet by packet. The zero value knows none.
 // A hop behind one is an ordinary hop to the paths that come by other ways, so it varies only after a fork's first.
-type Forks struct{ hops map[route.Addr]forkHop }
+type Forks struct {
+	hops map[forkKey]forkHop
+	// vp is the one whose local addresses it is asked about.
+	vp route.VP
+}
+
+type forkKey struct {
+	hop route.Addr
+	vp  route.VP
+}
+
+// At returns the forks as a vantage point has them now. It is only for asking.
+func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, vp} }
+
+func (f *Forks) key(hop route.Addr) forkKey {
+	if hop.Local() {
+		return forkKey{hop, f.vp}
+	}
+	return forkKey{hop: hop}
+}
 
 type forkHop struct {
 	first bool
@@ -38,12 +59,13 @@ type forkHop struct {
 // two traces that took the same first way make it look so, and all its other paths would then seem to vary.
 func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 	if f.hops == nil {
-		f.hops = map[route.Addr]forkHop{}
+		f.hops = map[forkKey]forkHop{}
 	}
 	for i, h := range slices.Concat(fork.First, fork.Later) {
-		was, known := f.hops[h]
+		key := f.At(fork.VP).key(h)
+		was, known := f.hops[key]
 		if first := i < len(fork.First); !known || !first && was.first && !slices.Contains(fork.First, h) {
-			f.hops[h], news = forkHop{first, now}, true
+			f.hops[key], news = forkHop{first, now}, true
 		}
 	}
 	return news
@@ -51,22 +73,22 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 
 // Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.
 func (f *Forks) Forget(now route.Time, after time.Duration) {
-	maps.DeleteFunc(f.hops, func(_ route.Addr, h forkHop) bool { return now.Sub(h.seen) > after })
+	maps.DeleteFunc(f.hops, func(_ forkKey, h forkHop) bool { return now.Sub(h.seen) > after })
 }
 
 // Has reports whether a hop is on some fork's way.
 func (f *Forks) Has(hop route.Addr) bool {
-	_, ok := f.hops[hop]
+	_, ok := f.hops[f.key(hop)]
 	return ok
 }
 
 // First reports whether a hop is the first of some fork's way.
-func (f *Forks) First(hop route.Addr) bool { return f.hops[hop].first }
+func (f *Forks) First(hop route.Addr) bool { return f.hops[f.key(hop)].first }
 
 // Varies reports whether a route's hop at a TTL is one of several that packets take by turns.
 func (f *Forks) Varies(r route.Route, ttl int) bool {
-	for ; ttl > 0; ttl-- {
-		if h, known := f.hops[r.At(ttl)]; h.first || !known && r.At(ttl).Answers() {
+	for ; ttl > 0 && len(f.hops) > 0; ttl-- {
+		if h, known := f.hops[f.key(r.At(ttl))]; h.first || !known && r.At(ttl).Answers() {
 			return h.first
 		}
 	}

@@ -46,6 +46,8 @@ type News struct {
 	Calls []*Call `cbor:"3,keyasint,omitempty"`
 	// Stirring are the events whose paths have just been seen to return.
 	Stirring []event.ID `cbor:"4,keyasint,omitempty"`
+	// Budget is that of all vantage points together.
+	Budget int `cbor:"12,keyasint,omitempty"`
 }
 
 // Bulletin is what one shard has learnt that the others can use.

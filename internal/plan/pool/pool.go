@@ -77,7 +77,7 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget, r.Stalled, r.Unanswerable}
 		p.absorb(now, r)
 	}
-	news := &News{Cursor: Cursor{Pool: p.began}}
+	news := &News{Cursor: Cursor{Pool: p.began}, Budget: p.whole().budget}
 	if r.Heard.Pool == p.began {
 		news.Cursor = r.Heard
 	}

@@ -40,6 +40,7 @@ type head struct {
 type varyingHop struct {
 	Hop   route.Addr `cbor:"1,keyasint"`
 	Until route.Time `cbor:"2,keyasint"`
+	VP    route.VP   `cbor:"3,keyasint,omitempty"`
 }
 
 // savedState is what the previous checkpoint held.
@@ -73,8 +74,8 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		LastDay1: s.lastDay1, LastTime1: s.lastTime1, Oldest: maps.Clone(s.oldest), Watermark: s.watermark, Edited: s.edited,
 	}
 	h.Ended, _ = s.ended.ToBytes() // writing to memory cannot fail
-	for _, hop := range slices.SortedFunc(maps.Keys(s.varying), route.Addr.Compare) {
-		h.Varying = append(h.Varying, varyingHop{hop, s.varying[hop]})
+	for _, hop := range slices.SortedFunc(maps.Keys(s.varying), SeenHop.compare) {
+		h.Varying = append(h.Varying, varyingHop{hop.Hop, s.varying[hop], hop.VP})
 	}
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
@@ -210,7 +211,7 @@ func (s *State) load(value []byte) error {
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
 	for _, v := range h.Varying {
-		s.varying[v.Hop] = v.Until
+		s.varying[SeenHop{v.VP, v.Hop}] = v.Until
 	}
 	for _, w := range h.Undecided {
 		s.undecided.add(w)

@@ -193,7 +193,7 @@ func (a *applier) tidy() {
 			vp.foldBatches(a.now)
 		}
 		a.forgetStrays()
-		maps.DeleteFunc(a.varying, func(_ route.Addr, until route.Time) bool { return until <= a.now })
+		maps.DeleteFunc(a.varying, func(_ SeenHop, until route.Time) bool { return until <= a.now })
 		*cur = sweepCursor{Due: a.now.Add(sweepEvery)}
 	}
 }

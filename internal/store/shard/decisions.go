@@ -16,6 +16,8 @@ type Decisions struct {
 	Fates []Fate `cbor:"1,keyasint,omitempty"`
 	// Varying lists hops found to be a per-packet balancer's alternatives. They count as such for VariesFor.
 	Varying []route.Addr `cbor:"2,keyasint,omitempty"`
+	// VaryingAt lists those with local addresses, which are other routers at other vantage points.
+	VaryingAt []SeenHop `cbor:"12,keyasint,omitempty"`
 	// Shown lists the events whose open round clients have just been told of.
 	Shown  []event.ID    `cbor:"5,keyasint,omitempty"`
 	Events []EventUpdate `cbor:"3,keyasint,omitempty"`
@@ -25,7 +27,7 @@ type Decisions struct {
 
 // Empty reports whether there is nothing to commit.
 func (d Decisions) Empty() bool {
-	return len(d.Fates)+len(d.Varying)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
+	return len(d.Fates)+len(d.Varying)+len(d.VaryingAt)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
 }
 
 // EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
@@ -82,9 +84,10 @@ func (a *applier) decide(d *Decisions) {
 	}
 	a.noteStrays(claims)
 	for _, hop := range d.Varying {
-		if hop.Answers() {
-			a.varying[hop] = a.now.Add(VariesFor)
-		}
+		a.noteVarying(SeenHop{Hop: hop})
+	}
+	for _, h := range d.VaryingAt {
+		a.noteVarying(h)
 	}
 	for _, id := range d.Shown {
 		if l := a.Event(id); l != nil && !l.Closed {

@@ -114,7 +114,7 @@ func (a *applier) heedCheck1(vp *VantagePoint, d routeset.Dest, x Doubt, verdict
 
 func (a *applier) heedLate1(vp *VantagePoint, d routeset.Dest, x Doubt) {
 	held := currentOf(vp, d)
-	if held != nil && x.Hop.Answers() && held.At.Sub(x.At) < traceSpan && a.judge(held.Route, x.TTL, x.Hop) == Mismatch {
+	if held != nil && x.Hop.Answers() && held.At.Sub(x.At) < traceSpan && a.judge(vp, held.Route, x.TTL, x.Hop) == Mismatch {
 		vp.raiseDoubt(d, x)
 	}
 }
@@ -138,7 +138,7 @@ func (a *applier) heedTrace1(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 		vp.notes.outdated.Remove(uint32(d))
 	}
 	vp.settleDoubts(d, func(x Doubt) bool {
-		return r.Expect(x.TTL) == x.Hop || x.At <= t.At && (measured(*t.adopted, x.TTL) || a.judge(r, x.TTL, x.Hop) != Mismatch)
+		return r.Expect(x.TTL) == x.Hop || x.At <= t.At && (measured(*t.adopted, x.TTL) || a.judge(vp, r, x.TTL, x.Hop) != Mismatch)
 	})
 	if vp.notes.unsaved = true; len(t.moved) > 0 {
 		if vp.notes.detoured.Remove(uint32(d)); t.checked > t.At {

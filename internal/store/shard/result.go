@@ -178,12 +178,12 @@ func (s *State) storeCheck(vp *VantagePoint, d routeset.Dest, x Doubt) Verdict {
 	}
 	var buf [route.MaxHops + 1]route.Addr
 	current, _ := vp.Routes.Route(d, buf[:0])
-	return s.judge(current, x.TTL, x.Hop)
+	return s.judge(vp, current, x.TTL, x.Hop)
 }
 
 // judge compares one answered probe with a route.
-func (s *State) judge(r route.Route, ttl int, hop route.Addr) Verdict {
-	expected := r.Expect(ttl)
+func (s *State) judge(vp *VantagePoint, r route.Route, ttl int, hop route.Addr) Verdict {
+	expected, varies := r.Expect(ttl), s.variesAt(vp)
 	switch {
 	case hop == expected:
 		return Confirmed
@@ -191,7 +191,7 @@ func (s *State) judge(r route.Route, ttl int, hop route.Addr) Verdict {
 		return Mismatch
 	case !expected.Answers():
 		return Unknown
-	case slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], s.Varies) && (s.Varies(hop) || r.Crosses(hop)):
+	case slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], varies) && (varies(hop) || r.Crosses(hop)):
 		// Another of the balancer's choices, or a later hop that a longer or shorter branch has shifted.
 		// A stranger in a varying hop's place is a mismatch like any other.
 		return Unknown
@@ -218,7 +218,7 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 	if t.zones = route.Diff(held.Route, trace.Route); a.format1 {
 		t.zones = diff1(held.Route, trace.Route)
 	}
-	t.moved = slices.DeleteFunc(slices.Clone(t.zones), a.onlyVaries)
+	t.moved = slices.DeleteFunc(slices.Clone(t.zones), func(z route.Zone) bool { return onlyVaries(z, a.variesAt(vp)) })
 	// One that began before the stored one had ended may have seen the route before that, though it ends later.
 	trace.Mixed = trace.Mixed || len(t.moved) > 0 && t.began != 0 && t.began < held.At && held.At < trace.At
 	t.Trace = trace
@@ -300,10 +300,10 @@ func heardAnything(t route.Trace) bool {
 }
 
 // onlyVaries reports whether a zone is no more than a per-packet balancer's other choice.
-func (s *State) onlyVaries(z route.Zone) bool {
+func onlyVaries(z route.Zone, varies func(route.Addr) bool) bool {
 	hops := slices.Concat(z.Old, z.New)
-	return slices.ContainsFunc(hops, s.Varies) &&
-		!slices.ContainsFunc(hops, func(hop route.Addr) bool { return hop.Answers() && !s.Varies(hop) })
+	return slices.ContainsFunc(hops, varies) &&
+		!slices.ContainsFunc(hops, func(hop route.Addr) bool { return hop.Answers() && !varies(hop) })
 }
 
 // reprise returns r as a trace that agrees with it in substance measured it. Where they differ, r's hop is carried.

@@ -39,7 +39,7 @@ type State struct {
 	table   *routeset.Table
 	vps     []*VantagePoint
 	byName  map[route.VP]*VantagePoint
-	varying map[route.Addr]route.Time // until when
+	varying map[SeenHop]route.Time // until when
 
 	undecided undecided
 	ledgers   []*EventLedger // by ID
@@ -78,7 +78,7 @@ type State struct {
 // New returns an empty shard. Questions about the past need rows, which Load provides.
 func New() *State {
 	return &State{
-		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[route.Addr]route.Time{},
+		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[SeenHop]route.Time{},
 		retainDays: DefaultRetainDays, oldest: map[day]route.Time{},
 		strays: map[event.ID][]ChangeKey{}, books: newBookCache(), old: newOldCache(), frozenAtOnce: usualFrozenAtOnce, smallTree: usualSmallTree,
 		saved: savedState{dropped: map[roundID]bool{}},
@@ -111,5 +111,5 @@ func (s *State) VP(name route.VP) *VantagePoint { return s.byName[name] }
 // so a lesson that was wrong, or has ceased to be true, must not last. A real balancer is simply learnt again.
 const VariesFor = 15 * time.Minute
 
-// Varies reports whether a hop is known to be one of several that a router picks from packet by packet.
-func (s *State) Varies(hop route.Addr) bool { return s.varying[hop] > s.now }
+// Varies reports whether a hop is known, at every vantage point, to be one of several that a router picks from packet by packet.
+func (s *State) Varies(hop route.Addr) bool { return s.varying[SeenHop{Hop: hop}] > s.now }
