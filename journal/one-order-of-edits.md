@@ -11,7 +11,7 @@ its ordinary rounds. The caller only waits.
 - **The catalog says who is removed.** In a shard a lease or an import has always brought a vantage point back, and old logs must keep that
   meaning. So each edit names those that stood removed, which also holds for those that release 0.1.0 had revived.
 - **Imports still go straight to a shard.** One waits for the edits that the catalog had when it came, and an edit waits for the imports
-  that were in line when the leader first saw it. An edit that was given up while the catalog had yet to commit it can still land after a later import.
+  that were in line when the leader first saw it. It first commits an empty entry to the catalog, so an edit that was given up on its way there comes before it too.
 - **Numbers are no less than the time,** since a salvaged catalog may be older than its shards, which would skip numbers that were used again.
 
 Comparing each vantage point's list with the common one was not tried: it would undo edits made with `--vp`.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 )
@@ -40,6 +42,23 @@ func (r *replicas) hearCallers(next http.Handler) http.Handler {
 				r.clock.HearCaller(route.TimeOf(time.UnixMilli(ms)))
 			}
 		}
+		if strings.HasPrefix(req.URL.Path, "/"+api.ChangewatchName+"/") && r.clock.Waiting() {
+			// The log tells how long it was off. If that cannot be read, the call itself will say why.
+			if _, err := r.FreshCatalog(req.Context()); err == nil && holdWhile(req.Context(), r.clock.Outdated) != nil {
+				return
+			}
+		}
 		next.ServeHTTP(w, req)
 	})
+}
+
+func holdWhile(ctx context.Context, holds func() bool) error {
+	for holds() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(leaderPoll):
+		}
+	}
+	return nil
 }

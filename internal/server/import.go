@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -22,6 +23,17 @@ func (s *Server) Import(ctx context.Context, req *api.ImportRequest) (*api.Impor
 	entries, err := s.importEntries(req)
 	if err != nil {
 		return nil, err
+	}
+	// A removal that this caller gave up on may still be on its way. If it lands at all, it does so before this entry.
+	if _, err := s.Commit(ctx, &catalog.Entry{}); err != nil {
+		return nil, err
+	}
+	// A lone server that has just started would take a fresh trace for one from the future.
+	if clock := s.replicas.clock; clock.Waiting() {
+		latest := latestIn(entries)
+		if err := holdWhile(ctx, func() bool { return clock.Waiting() && latest > s.replicas.Now() }); err != nil {
+			return nil, err
+		}
 	}
 	res := &api.ImportResponse{Skipped: map[string]uint32{}}
 	var mu sync.Mutex
@@ -68,6 +80,23 @@ func (s *Server) importEntries(req *api.ImportRequest) (map[int][]shard.Entry, e
 		}
 	}
 	return entries, nil
+}
+
+// latestIn returns when the latest of the imported routes was measured.
+func latestIn(entries map[int][]shard.Entry) (latest route.Time) {
+	for _, list := range entries {
+		for _, e := range list {
+			for _, r := range e.Records {
+				latest = max(latest, r.Trace.At)
+			}
+			if pack, err := routepack.Decode(e.Pack); err == nil { // the shard refuses a bad one
+				for _, p := range pack.Paths {
+					latest = max(latest, p.At)
+				}
+			}
+		}
+	}
+	return latest
 }
 
 func (s *Server) shardOf(vp route.VP) int { return shard.Of(vp, len(s.leaders)) }

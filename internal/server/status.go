@@ -131,7 +131,10 @@ func (s *Server) Ready(ctx context.Context) error {
 	if status := s.Node().Status(); !status.Ready {
 		return unavailable("%s", status.Advice)
 	}
-	return s.survey(ctx, statusWait).refusal
+	if refusal := s.survey(ctx, statusWait).refusal; refusal != nil || !s.replicas.clock.Outdated() {
+		return refusal
+	}
+	return unavailable("this server has been off, and waits a few seconds for a caller to confirm its clock")
 }
 
 // GetStatus describes the cluster, as far as this server can see it.

@@ -46,7 +46,8 @@ type Clock struct {
 	// own holds the least offset in this spell of settle, and in the last.
 	own    [2]reading
 	others map[roster.ID]reading
-	called bool
+	// called means that a caller has told the time, and waited that a lone server has given up on one.
+	called, waited bool
 	// unproven means that this server has yet to lead, so it may only seem to be alone. Meanwhile agreed holds what its callers confirmed.
 	unproven bool
 	agreed   []offset
@@ -131,6 +132,17 @@ func (c *Clock) Hear(from roster.ID, wall route.Time, servers int) {
 // Lone reports whether this server has no peers, so that HearCaller is worth calling.
 func (c *Clock) Lone() bool { return c.lone.Load() }
 
+// Waiting reports whether this is a lone server that still waits for a caller to tell the time.
+// Meanwhile Now lags by as long as it was off.
+func (c *Clock) Waiting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lone.Load() && !c.called && !c.waited
+}
+
+// Outdated reports whether it is Waiting, and lags too far to answer by.
+func (c *Clock) Outdated() bool { return c.Waiting() && c.Wall().Sub(c.Now(c.mono())) > wrongBy }
+
 // HearCaller takes a client's or a prober's wall clock as a lone server's second opinion.
 func (c *Clock) HearCaller(wall route.Time) {
 	c.mu.Lock()
@@ -176,6 +188,7 @@ func (c *Clock) Tend(lone bool) {
 	}
 	if c.lone.Store(lone); lone && !c.unproven && !c.called && r.at >= loneWait {
 		c.believe(c.ownOffset())
+		c.waited = true
 	}
 	if r.at < loneWait {
 		return
