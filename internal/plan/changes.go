@@ -26,6 +26,8 @@ type change struct {
 	imported, stale bool
 	// otherFlow says that it was measured with other ports than ours, which a balancer may have sent another way.
 	otherFlow bool
+	// unsure says that nothing but that speaks for its being stale, so an event may yet be found for it.
+	unsure bool
 	// hinted says that a hint led to it, and back that it takes back the path's last change.
 	hinted, back bool
 	// decided says that it has its fate, and taken that an event has it.
@@ -162,6 +164,7 @@ func (p *Planner) rule(now route.Time, c *change, j job) {
 		if c.stale = len(real) == 0 || c.otherFlow && !j.spreads; !c.stale {
 			c.zones = real
 		}
+		c.unsure = c.stale && len(real) > 0
 	}
 	// The end of something that came and went unnoticed is no beginning.
 	if c.back = v.Retraces(c.stored, looseLife); c.back {
@@ -173,7 +176,7 @@ func (p *Planner) rule(now route.Time, c *change, j job) {
 		// Routers run out of replies, and our own probes can see to that. A destination does not.
 		c.sight, c.due = c.old.Stop == route.Reached || c.hinted, now.Add(darkWait)
 	}
-	if p.follow(now, c); !c.stale {
+	if p.follow(now, c); !c.stale || c.unsure {
 		p.triage.news = append(p.triage.news, c)
 	}
 	v.loose = append(v.loose, c)
@@ -437,7 +440,7 @@ func (p *Planner) follow(now route.Time, c *change) {
 		p.offer(now, c)
 	}
 	switch {
-	case c.taken || c.decided || now < c.decideBy && !c.stale:
+	case c.taken || c.decided || now < c.decideBy && (!c.stale || c.unsure):
 	case c.undoes != nil:
 		p.fate(c, shard.Undo, c.undoes.ID)
 	case c.back:

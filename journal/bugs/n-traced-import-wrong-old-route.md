@@ -7,9 +7,10 @@
 **Cause.** Before the event had a site, triage ruled each change a correction of its import. The ledger stepped over corrections, even once the event had taken them.
 
 **Fix.** When the planner calls a path changed, a correction that left the round's site since just before it began counts as the move.
+And a change that looks stale only because the import had other ports waits for its fate like any other, so the history names the event.
 
-**Test.** `TestAChangeThatWasTakenForACorrectionCanStillBeAMove`.
+**Test.** `TestAChangeThatWasTakenForACorrectionCanStillBeAMove`, `TestAnImportThatIsTracedAsItsLinkFailsIsNoCorrection`.
 
-**Cost.** Nothing.
+**Cost.** Such a correction is `pending` for 14 s.
 
 **Attempts that failed.** None.
