@@ -24,7 +24,12 @@ func (p *Pool) extend(now route.Time, s *Sighting) bool {
 		if !ok || s.MayWaver && !c.Dark() && !f.cause.Failed() && f.Status != event.Open {
 			continue
 		}
-		if !slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return o.Cell.Covers(cell) }) {
+		at := slices.IndexFunc(f.cause, func(o *cause.Place) bool { return o.Cell.Covers(cell) })
+		// A site that has converged takes no path that it has found in place, so those that break later need a call of their own.
+		if at >= 0 && c.At.Sub(f.cause[at].Seen) > settling && (c.New.Stop.Broken() || s.Again) {
+			continue
+		}
+		if at < 0 {
 			site := cause.NewSite(cell, c.At)
 			site.Paths, site.Moved, site.Dark, site.Implied = 2, 1, c.Dark(), true
 			place := cause.NewPlace(site, f.cause.Novel()...)
