@@ -93,6 +93,7 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 		if p.via != nil && (p.seen.TTL != 0 && p.via.Expect(p.seen.TTL) == p.seen.Hop || p.seen.TTL == 0 && alike(*p.via, c[next].route)) {
 			continue // the probe shows only the earlier event's move
 		}
+		p.via = l.withinReach(p.via, c[old])
 		m.setProof(d, p)
 		if proven.Add(uint32(d)); m.State(d) != ledger.InferredChanged || p.seen.TTL != 0 && !vp.suspicions.has(d) {
 			fresh.Add(uint32(d))
@@ -258,7 +259,7 @@ func (a *applier) repredict(l *EventLedger, vp *VantagePoint, paths *roaring.Bit
 		if p := m.proof(d); p.via != nil {
 			c := vp.course(d)
 			old := c.inForce(p.before)
-			p.via = m.via(d, c, old, l.newLeg(c, old, p))
+			p.via = l.withinReach(m.via(d, c, old, l.newLeg(c, old, p)), c[old])
 			m.setProof(d, p)
 		}
 	}

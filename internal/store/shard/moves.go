@@ -282,6 +282,14 @@ func (m mover) through(d routeset.Dest, from leg, predict func(*detour.Book, det
 	return r
 }
 
+// withinReach returns a predicted old route unless the round cannot have moved the path from there. Sites grow, so a proof fixes the answer.
+func (l *EventLedger) withinReach(via *route.Route, measured leg) *route.Route {
+	if via != nil && l.sites.outOfReach(*via, measured.route) {
+		return nil
+	}
+	return via
+}
+
 // move also returns the path's course, and the indexes of its old and new routes there.
 func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
 	l, p := m.ledger, m.proof(d)
@@ -293,9 +301,9 @@ func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
 	}
 	mv.old = route.Trace{Route: c[old].route, At: cmp.Or(p.before, c[old].at)}
 	if p.before == 0 {
-		p.via = m.via(d, c, old, next)
+		p.via = l.withinReach(m.via(d, c, old, next), c[old])
 	}
-	if p.via != nil && !l.sites.outOfReach(*p.via, c[old].route) {
+	if p.via != nil {
 		mv.old = route.Trace{Route: *p.via}
 	}
 	if !mv.state.Reported() {
