@@ -25,8 +25,9 @@ type backupHeader struct {
 
 const (
 	backupMagic = "changewatch backup"
-	// backupReadLimit outlasts an election.
-	backupReadLimit = 10 * time.Second
+	// backupReadLimit is how long a backup waits for each group. It outlasts an election, and a quick restart.
+	backupReadLimit = 15 * time.Second
+	backupRetry     = 100 * time.Millisecond
 )
 
 func backupOrder(shards int) (ids []GroupID) {
@@ -43,12 +44,21 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return errors.New("this server has not joined a cluster yet")
 	}
 	return writeBackup(w, n.cfg.Shards, lineage, func(id GroupID, out io.Writer) error {
-		err := n.groups[id].backup(ctx, out)
-		if errors.Is(err, ErrNotHosted) {
-			return n.groups[id].fetchBackup(ctx, out)
-		}
-		return err
+		return n.groups[id].backupAnywhere(ctx, out)
 	})
+}
+
+// backupAnywhere writes the group from here, or else from its leader. The one that seems to lead may have just died.
+func (g *Group) backupAnywhere(ctx context.Context, w io.Writer) error {
+	for began := time.Now(); ; time.Sleep(backupRetry) {
+		if err := g.backup(ctx, w); !errors.Is(err, ErrNotHosted) {
+			return err
+		}
+		written, err := g.fetchBackup(ctx, w)
+		if err == nil || written > 0 || ctx.Err() != nil || time.Since(began) > backupReadLimit {
+			return err
+		}
+	}
 }
 
 func writeBackup(w io.Writer, shards int, lineage uint64, writeGroup func(GroupID, io.Writer) error) error {
@@ -84,17 +94,17 @@ func (g *Group) backup(ctx context.Context, w io.Writer) error {
 	return rows.Backup(w, view, applied)
 }
 
-func (g *Group) fetchBackup(ctx context.Context, w io.Writer) error {
+func (g *Group) fetchBackup(ctx context.Context, w io.Writer) (written int64, err error) {
 	leader, ok := g.Leader()
 	if !ok {
-		return errors.New("it has no leader")
+		return 0, errors.New("it has no leader")
 	}
 	body, err := g.node.call(ctx, bulkTraffic, g.node.way(leader), leader, http.MethodGet, fmt.Sprintf("%s/%d", backupPath, g.id), nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	_, err = io.Copy(w, body)
-	return errors.Join(err, body.Close())
+	written, err = io.Copy(w, body)
+	return written, errors.Join(err, body.Close())
 }
 
 func (n *Node) serveBackup(w http.ResponseWriter, r *http.Request) {
