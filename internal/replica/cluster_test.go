@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,7 +144,10 @@ func (s severable) Read(p []byte) (int, error) {
 	for s.cut() && s.ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-	return n, cmp.Or(s.ctx.Err(), err)
+	if s.ctx.Err() != nil { // the sender gave up, and nothing may slip through the cut
+		return 0, s.ctx.Err()
+	}
+	return n, err
 }
 
 func (c *cluster) config(name string) replica.Config {

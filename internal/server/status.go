@@ -172,7 +172,7 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 			out.Reachable, out.Version, out.CaughtUp = true, answer.Version, answer.Ready
 			out.StartedAt = wire.Stamp(answer.Started)
 			if answer.Unlisted && !server.Leaving {
-				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has no other server in its peers. Add them and restart it, "+
+				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has too few of the members in its peers. Add the rest and restart it, "+
 					"or with a lost or old disk it may take itself for the whole cluster.", server.Name))
 			}
 		} else {

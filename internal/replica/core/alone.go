@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
@@ -37,6 +36,11 @@ func (p *Packet) claims() bool {
 	return m != nil && m.Roster.Has(p.From) && m.Roster.Has(p.To)
 }
 
+// fromLeader reports whether the packet shows that its sender leads the catalog, so that its cluster works.
+func (p *Packet) fromLeader() bool {
+	return p.Report != nil && p.Report.of(roster.Catalog) != nil && p.Report.of(roster.Catalog).Leading
+}
+
 // catalog returns the catalog's newest members heard of, or nil if the cluster is not known yet.
 func (n *Node) catalog() *roster.Members {
 	if n.hold != nil {
@@ -56,23 +60,54 @@ func (n *Node) meetCallers(packet *Packet) {
 	}
 	n.meet(theirs.Roster)
 	if from := n.peer(packet.From); from != nil {
-		from.awaited = true
+		from.cluster, from.claimed = packet.Cluster, theirs.Index
 	}
 }
 
-// unanswered returns the servers that one with no other voter to ask must hear from.
+// mayJoin reports whether an empty server may take the sender's cluster for its own. The servers in its settings come first:
+// a caller that they do not name may be a survivor of the cluster which those replace.
+func (n *Node) mayJoin(packet *Packet) bool {
+	if n.founders.Has(packet.From) {
+		return true
+	}
+	if !packet.claims() {
+		return false
+	}
+	theirs := packet.catalog().Roster
+	return !slices.ContainsFunc(n.peers, func(p *peer) bool {
+		switch {
+		case !n.founders.Has(p.id):
+			return false
+		case p.cluster != 0:
+			return p.cluster != packet.Cluster
+		case p.answer != nil, theirs.Gone(p.name): // it is empty too, or has no say
+			return false
+		}
+		return !packet.fromLeader() || !theirs.Has(p.id) && incarnations(packet.Incarnations).of(p.id) == 0
+	})
+}
+
+// awaited reports whether a peer may know of members that this server does not.
+func (n *Node) awaited(p *peer) bool {
+	own := n.catalog()
+	return slices.Contains(n.Roster().Staying(), p.id) || p.stranger && !n.Roster().Gone(p.name) ||
+		p.claimed > 0 && (own == nil || p.cluster == n.Cluster() && p.claimed > own.Index)
+}
+
+// unanswered returns the servers that one with too few whole voters to ask must hear from.
 func (n *Node) unanswered() (ids []roster.ID) {
 	for _, p := range n.peers {
-		if (p.awaited || slices.Contains(n.Roster().Staying(), p.id)) && n.answerOf(p.id) == nil {
+		if n.awaited(p) && n.answerOf(p.id) == nil {
 			ids = append(ids, p.id)
 		}
 	}
 	return ids
 }
 
-// surveyAlone is for a group in which this server seems the only voter. Others may have joined it since, or taken it over.
+// surveyBeyond is for a group in which most of the voters that this server knows of may have forgotten, as a sole voter always may.
+// They can still be a minority: others may have joined the group since, or taken it over.
 // The catalog is on every server, so those that are asked about it tell of that.
-func (g *group) surveyAlone(s *survey) {
+func (g *group) surveyBeyond(s *survey) {
 	switch catalog := g.node.groups[roster.Catalog]; {
 	case g.recovered:
 	case g == catalog:
@@ -102,11 +137,22 @@ func withRuns(runs []uint64, more ...uint64) []uint64 {
 func (n *Node) refuseFork(packet *Packet) {
 	theirs, runs := packet.catalog(), n.alone.Runs
 	if theirs != nil && len(runs) > 0 && theirs.Index > n.alone.Members && !slices.Contains(theirs.Roster.LoneRuns, runs[len(runs)-1]) {
-		must(fmt.Errorf("this server's data is from before its cluster grew, and may hold changes that it took alone and the others never got. " +
-			"Move the directory aside, and start with an empty one and the cluster's servers in --peers; `changewatch salvage` can read the old one"))
+		must(errForked)
 	}
 }
 
-// unlisted reports whether the cluster has other servers, but this one's settings name none.
-// With an empty or old disk it then depends on their calling it in time.
-func (n *Node) unlisted() bool { return len(n.founders.Servers) == 1 && len(n.Roster().Staying()) > 1 }
+// unlisted reports whether this server's settings name no other member, or only a minority of them.
+// If those have empty or old disks, they depend on the rest calling in time.
+func (n *Node) unlisted() bool {
+	members := n.Roster().Staying()
+	return len(members) > 1 && (len(n.founders.Servers) == 1 || 2*count(members, n.founders.Has) < len(members))
+}
+
+func count(ids []roster.ID, is func(roster.ID) bool) (n int) {
+	for _, id := range ids {
+		if is(id) {
+			n++
+		}
+	}
+	return n
+}

@@ -34,6 +34,7 @@ type group struct {
 	recovered bool
 	floor     store.Position // zero once the log has reached it
 	votedUpTo uint64         // the last term in which an earlier run may have voted
+	askedAll  bool           // it recovered on the word of every server that it knew of, so each of those knows this run
 
 	// Leadership.
 	leading uint64      // the term announced to the applier, or zero

@@ -39,7 +39,7 @@ func (n *Node) resume(saved *store.Server) error {
 		return n.incarnations.of(id) != 0 || slices.Contains(h.catalog.Roster.Staying(), id)
 	})
 	for _, id := range h.strangers {
-		n.peer(id).awaited = true
+		n.peer(id).stranger = true
 	}
 	if saved.Format == store.Format && len(h.strangers) == 0 {
 		return n.begin(saved.Genesis)
@@ -118,14 +118,19 @@ func (n *Node) setMisfit(p *peer, why string) {
 	p.misfit = why
 }
 
-// refuseClaim stops a server that is a cluster by itself while another counts its address as a member's.
+// refuseClaim stops a server that is a cluster by itself, or with a few others, while another counts them as members.
 // That cluster's clients would come here, and be told that their changes were saved.
 // A restored server yields only to a working cluster, and not to a survivor of the one that it replaces.
 func (n *Node) refuseClaim(foreign *Packet) {
-	if n.genesis == nil || len(n.Roster().Servers) > 1 || !foreign.claims() {
+	if n.genesis == nil || !foreign.claims() {
 		return
 	}
-	if !n.genesis.Restored || foreign.Report != nil && foreign.Report.of(roster.Catalog).Leading {
+	if len(n.Roster().Servers) > 1 {
+		if foreign.fromLeader() && n.outgrownBy(foreign.catalog()) {
+			must(fmt.Errorf("this server's data is of a small cluster, but another cluster is running with most of its servers, %s too, as members. "+
+				"If that is a mistake, remove them from it and start again: the data here is whole. To join it, move this directory aside and list all its servers in --peers", n.cfg.Name))
+		}
+	} else if !n.genesis.Restored || foreign.fromLeader() {
 		must(fmt.Errorf("this server's data makes it a cluster by itself, but another cluster is running with %s as a member. "+
 			"If that is a mistake, remove this address from it and start again: the data here is whole. To join it, move this directory aside and list its servers in --peers", n.cfg.Name))
 	}

@@ -31,6 +31,7 @@ type raftLog struct {
 	cacheBytes int
 	proposed   []Proposed
 	rosterAt   uint64 // the index of the last new roster that was appended
+	changeAt   uint64 // no change of members or roster in the log is past this index
 	// fetched is what was last read from the disk, until the next tick. While Raft probes a follower it asks for the same
 	// entries at each of its answers, and one that was paused gives thousands at once.
 	fetched []*pb.Entry
@@ -48,6 +49,9 @@ func cost(e *pb.Entry) int { return len(e.GetData()) + entryOverhead }
 
 func (l *raftLog) note(e *pb.Entry) {
 	l.terms = append(l.terms, e.GetTerm())
+	if e.GetType() != pb.EntryNormal {
+		l.changeAt = max(l.changeAt, e.GetIndex())
+	}
 	if e.GetType() == pb.EntryConfChange {
 		l.rosterAt = e.GetIndex()
 	}

@@ -71,12 +71,13 @@ func (g *group) know(m *roster.Members) {
 		return
 	}
 	g.record.Known, g.knownSince = m, g.node.now
+	g.node.save() // whoever hears of m from this disk must also hear of the runs that came before it
 	id, record := g.id, g.record
 	g.write(func(w kv.Writer) { record.Write(w, id) }, nil)
 	if m.Roster != nil {
 		g.node.meet(m.Roster)
 		if g.node.unlisted() {
-			g.node.cfg.Log.Warn("this server's peers name no other member: add them, or with a lost or old disk it may take itself for the whole cluster")
+			g.node.cfg.Log.Warn("this server's peers name too few of the members: add the rest, or with a lost or old disk it may take itself for the whole cluster")
 		}
 	}
 	names := g.node.names
@@ -211,13 +212,22 @@ func first(ids []roster.ID, is func(roster.ID) bool) (roster.ID, bool) {
 	return 0, false
 }
 
+// placedHere reports whether the roster in this server's own catalog wants the group here. Nothing is erased on hearsay.
+func (g *group) placedHere() bool {
+	catalog := g.node.groups[roster.Catalog]
+	if catalog.record.DroppedAt > catalog.members.Index { // its roster had removed this server
+		return false
+	}
+	return slices.Contains(catalog.members.Roster.Places[g.id], g.node.id)
+}
+
 // dropIfGone frees the memory and disk of a group that has moved away. No leader can be counting on
 // this copy: none has written to it under a configuration as new as the one that lacks this server,
 // and from now on what leaders and candidates send under older ones is ignored.
 func (g *group) dropIfGone() {
 	n, known := g.node, g.record.Known
 	gone := !known.Has(n.id) && g.neededAt < known.Index && !slices.Contains(g.places(), n.id) && n.now-g.knownSince >= dropTicks
-	if !gone || g.log.last() == store.Origin || g.id == roster.Catalog && n.hasShard(n.id) {
+	if !gone || g.placedHere() || g.log.last() == store.Origin || g.id == roster.Catalog && n.hasShard(n.id) {
 		return
 	}
 	g.drain()

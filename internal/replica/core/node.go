@@ -110,6 +110,9 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		if saved.Name != cfg.Name {
 			return nil, fmt.Errorf("the data belongs to server %q, not %q", saved.Name, cfg.Name)
 		}
+		if saved.Alone.Forked {
+			return nil, errForked
+		}
 		n.incarnations, n.alone = saved.Incarnations, saved.Alone
 		if saved.Genesis != nil {
 			if err := n.resume(saved); err != nil {

@@ -65,8 +65,10 @@ type peer struct {
 	id      roster.ID
 	name    string
 	address string
-	// awaited means that it may know of members that this server's disk does not.
-	awaited bool
+	// stranger means that this server's settings name it, and its disk had never heard of it.
+	stranger bool
+	cluster  uint64 // that of its last packet
+	claimed  uint64 // the index of the catalog's members with which it last called this server one of them
 
 	urgent  []Message
 	appends []Message
@@ -166,7 +168,7 @@ func (n *Node) Receive(packet *Packet) {
 		return
 	}
 	if packet.Report != nil {
-		n.hear(from, packet.Report)
+		n.hear(from, packet)
 	}
 	if packet.Ask {
 		n.answer(from)
@@ -181,8 +183,11 @@ func (n *Node) Receive(packet *Packet) {
 // admit learns a packet's incarnations. It returns the sender, or nil if the packet must be ignored.
 func (n *Node) admit(packet *Packet) *peer {
 	from := n.peer(packet.From)
-	if packet.To != n.id {
+	if packet.To != n.id || n.alone.Forked {
 		return nil
+	}
+	if from != nil {
+		from.cluster = packet.Cluster
 	}
 	if packet.Cluster != 0 && n.Cluster() != 0 && packet.Cluster != n.Cluster() {
 		if n.refuseClaim(packet); from != nil {
@@ -190,7 +195,9 @@ func (n *Node) admit(packet *Packet) *peer {
 		}
 		return nil
 	}
-	n.refuseFork(packet)
+	if n.refuseFork(packet); !n.sharesHistory(packet) {
+		return nil
+	}
 	n.meetCallers(packet)
 	if from = n.peer(packet.From); from == nil {
 		return nil

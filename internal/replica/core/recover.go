@@ -203,6 +203,8 @@ type survey struct {
 	voter   bool        // this server may have been in a quorum
 	missing []roster.ID // servers that could complete the survey; none if it is complete
 	early   bool        // servers that this one does not know of may yet call
+	// unvouched means that too few voters are whole to overlap every quorum.
+	unvouched bool
 }
 
 func (g *group) survey() survey {
@@ -214,15 +216,15 @@ func (g *group) survey() survey {
 		voters = known.Outgoing
 	}
 	g.surveyVoters(&s, voters)
-	if slices.Equal(voters, []roster.ID{g.node.id}) {
-		g.surveyAlone(&s)
-	}
 	g.surveyProposed(&s, g.log.proposed)
 	for _, p := range g.node.peers {
 		if r := g.answerOf(p.id); r != nil {
 			s.term = max(s.term, r.Term)
 			g.surveyProposed(&s, r.Proposed)
 		}
+	}
+	if s.unvouched {
+		g.surveyBeyond(&s)
 	}
 	if restored := (store.Position{Term: store.Origin.Term + 1}); g.node.genesis.Restored && s.floor.Before(restored) {
 		s.floor = restored
@@ -263,7 +265,7 @@ func (g *group) surveyVoters(s *survey, voters []roster.ID) {
 		}
 	}
 	if whole <= len(voters)-quorum(len(voters)) {
-		s.missing = append(s.missing, silent...)
+		s.missing, s.unvouched = append(s.missing, silent...), true
 	}
 }
 
@@ -283,6 +285,7 @@ func (g *group) conclude(s survey) {
 	switch {
 	case !g.recovered:
 		g.recovered, g.floor = true, s.floor
+		g.askedAll = len(s.missing)+len(g.node.unanswered()) == 0
 		g.noteIfAlone()
 		g.raiseTerm(s.term)
 		g.drain()

@@ -86,11 +86,15 @@ func (r *Report) of(g roster.Group) *GroupReport {
 	return &r.Groups[g]
 }
 
-func (n *Node) hear(from *peer, r *Report) {
-	from.report, from.heard = r, n.now
+func (n *Node) hear(from *peer, packet *Packet) {
+	r := packet.Report
 	if n.genesis == nil && r.Genesis != nil {
+		if !n.mayJoin(packet) {
+			return
+		}
 		must(n.begin(r.Genesis))
 	}
+	from.report, from.heard = r, n.now
 	for _, g := range n.groups {
 		if theirs := r.of(g.id); theirs != nil && theirs.Known != nil {
 			g.know(theirs.Known)

@@ -18,7 +18,7 @@ type Status struct {
 	Waiting []string
 	// Advice says why the server is not Ready, and what an operator can do.
 	Advice string
-	// Unlisted means that the cluster has other servers, but this one's Peers name none.
+	// Unlisted means that the cluster has other servers, but this one's Peers name none, or only a minority.
 	Unlisted bool
 	// Replicas is how many servers should hold each shard. Zero means all.
 	Replicas int

@@ -111,6 +111,14 @@ func (r *Roster) Has(id ID) bool {
 	return slices.ContainsFunc(r.Servers, func(s Server) bool { return IDOf(s.Name) == id })
 }
 
+// Gone reports whether a server is leaving, or is among the latest to have left.
+func (r *Roster) Gone(name string) bool {
+	if i := r.index(name); i >= 0 {
+		return r.Servers[i].Leaving
+	}
+	return slices.Contains(r.Left, name)
+}
+
 // Forget returns r without a server that has finished leaving.
 func (r *Roster) Forget(name string) *Roster {
 	next := r.clone()

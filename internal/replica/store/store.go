@@ -96,6 +96,8 @@ type Alone struct {
 	Runs []uint64 `cbor:"1,keyasint,omitempty"`
 	// Members is the index of the catalog's configuration in the last of them.
 	Members uint64 `cbor:"2,keyasint,omitempty"`
+	// Forked is set once the server has found that its logs are not the cluster's.
+	Forked bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Replica is the slowly changing state of one group on one server.
