@@ -85,7 +85,8 @@ type CreateTokenRequest struct {
 	Lifetime *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// A join token enrols only these, in place of any prober they had. With none, it enrols any name that is new.
 	VantagePoints []string `protobuf:"bytes,4,rep,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
-	// Any random text. A request that repeats it gets the same token, rather than ALREADY_EXISTS.
+	// Any random text. A request that repeats it gets the same token. Without it, a repeat makes no second token,
+	// and gets ALREADY_EXISTS.
 	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

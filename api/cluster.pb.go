@@ -480,7 +480,7 @@ type VantagePoint struct {
 	Budget uint32            `protobuf:"varint,3,opt,name=budget,proto3" json:"budget,omitempty"`
 	Paused bool              `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
 	Labels map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// It was heard in the last 10 seconds.
+	// It was heard in the last 9 seconds.
 	Online  bool                   `protobuf:"varint,6,opt,name=online,proto3" json:"online,omitempty"`
 	HeardAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	// When it last delivered a result. One that is online and delivers nothing is in trouble.
@@ -983,7 +983,8 @@ func (x *UpdateDestinationsRequest) GetRemove() []string {
 	return nil
 }
 
-// Prefixes in CIDR form, or addresses. No probe is sent to an excluded destination.
+// Prefixes in CIDR form, or addresses. No probe is sent to an excluded destination from a prober's next sync on,
+// about 0.2 s later. One that is cut off from the servers stops all probing within 8 s.
 type UpdateExclusionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Add           []string               `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`

@@ -94,7 +94,7 @@ const (
 	Evidence_EVIDENCE_UNSPECIFIED Evidence = 0
 	// The hop answered this trace or, on a predicted route, a probe on this path.
 	Evidence_EVIDENCE_MEASURED Evidence = 1
-	// The hop is taken from an earlier trace of this path.
+	// The hop is taken from an earlier trace of this path or, in a discovery and among the first hops, from other paths that share it.
 	Evidence_EVIDENCE_CARRIED Evidence = 2
 	// The hop is taken from another path's detour.
 	Evidence_EVIDENCE_PREDICTED Evidence = 3
@@ -148,7 +148,7 @@ type Staleness int32
 
 const (
 	Staleness_STALENESS_UNSPECIFIED Staleness = 0
-	// The vantage point has not been heard for 10 seconds.
+	// The vantage point has not been heard for 9 seconds, or this server cannot yet tell that it has.
 	Staleness_STALENESS_VANTAGE_POINT_UNHEARD Staleness = 1
 	// A probe on this path was answered by another hop than the route has.
 	Staleness_STALENESS_DOUBTED Staleness = 2
@@ -700,7 +700,7 @@ type GetRouteResponse struct {
 	Destination  string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	// The latest measured route. Unset if there is none.
 	Route *Route `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
-	// When a probe last agreed with the route.
+	// When a probe on this path was last answered. If the reply differed from the route, staleness says so.
 	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// Either current is true, or staleness says why not.
 	Current   bool      `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
@@ -1014,7 +1014,8 @@ type GetHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Oldest first.
-	Changes   []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// As in GetRouteResponse.
 	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// There are older rows: ask again with until set to the first row's time.
 	Truncated     bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
