@@ -67,6 +67,9 @@ func (p *Planner) inherit(now route.Time, changes []*shard.Change) {
 		c := newChange(now, v, stored)
 		if p.start.Sub(stored.Key.At) > overdue {
 			c.decideBy = p.start.Add(decideAfter)
+		}
+		// Probing may have stopped and started again under the earlier leader, which had no time to make up for it.
+		if p.start.Sub(stored.Key.At) > leastGap {
 			v.gaps.add(stored)
 		}
 		p.rule(now, c, job{spreads: true})
