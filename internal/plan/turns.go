@@ -34,21 +34,31 @@ func (v *vantage) oweTurns(now route.Time) {
 	v.turnsOwed, v.turnsCounted = min(v.turnsOwed+rate*now.Sub(v.turnsCounted).Seconds(), rate+1), now
 }
 
-// takeTurn returns the check of the next path in turn, or false if that needs none.
-func (p *Planner) takeTurn(now route.Time, v *vantage) (probe.Order, bool) {
+// takeTurn appends the checks of the next path in turn, if that needs any.
+func (p *Planner) takeTurn(now route.Time, v *vantage, orders []probe.Order) []probe.Order {
 	// Turns ahead of time earn little credit: the bound must hold at every moment, and not on average.
 	v.turnsOwed = max(v.turnsOwed-1, -turnRate(v.budget)/2)
 	d, ok := v.turn.Next(v.Routes, p.rng)
 	if !ok || !p.wanted(v, d) {
-		return probe.Order{}, false
+		return orders
 	}
-	at, ok := p.aimTurn(now, v, d)
-	return probe.Order{Purpose: probe.Watch, Dest: p.table.Addr(d), TTLs: at, Turn: true}, ok
-}
-
-func (p *Planner) aimTurn(now route.Time, v *vantage, d routeset.Dest) (ttls, bool) {
+	check := func(at ttls) {
+		orders = append(orders, probe.Order{ID: v.newID(), Purpose: probe.Watch, Dest: p.table.Addr(d), TTLs: at, Turn: true})
+	}
 	var buf [route.MaxHops + 1]route.Addr
 	r, _ := v.Routes.Route(d, buf[:0])
+	if at, ok := p.aimTurn(now, v, d, r); ok {
+		check(at)
+	}
+	// The destination may have come up, however many silent hops lie before it. This is a check of its own,
+	// since a check ends at its first reply, and this silence is no sign of a black hole.
+	if r.Stop == route.Gap && len(r.Hops) > 0 && v.busy[d] == 0 {
+		check(ttls{route.MaxHops})
+	}
+	return orders
+}
+
+func (p *Planner) aimTurn(now route.Time, v *vantage, d routeset.Dest, r route.Route) (ttls, bool) {
 	beyond := uint8(min(len(r.Hops)+1, route.MaxHops))
 	switch {
 	case v.busy[d] > 0 && now <= v.inHandUntil:

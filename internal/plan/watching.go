@@ -25,10 +25,9 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 	paths := int(v.Routes.Tracked().GetCardinality())
 	room = min(room, paths)
 	turn := func() {
-		if o, ok := p.takeTurn(now, v); ok {
-			o.ID = v.newID()
-			orders, room = append(orders, o), room-1
-		}
+		before := len(orders)
+		orders = p.takeTurn(now, v, orders)
+		room -= len(orders) - before
 	}
 	v.oweTurns(now)
 	for range min(int(v.turnsOwed), paths) {
