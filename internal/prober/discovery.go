@@ -33,6 +33,8 @@ type landmark struct {
 	// before is the answering hop that came before it, and seen how often in a row that was measured.
 	before spot
 	seen   uint8
+	// since counts the paths that had been charted when the spot was first measured, up to firstPaths.
+	since uint16
 	// carried counts the paths that have taken before on trust since then.
 	carried uint8
 	forked  bool
@@ -111,16 +113,17 @@ func (t *tracer) planDiscovery() {
 }
 
 // novelties names the hops that a discovery asks again, since the route may have changed while it went from one to the next.
-// That would make a link that no other path has shown. A thrifty one asks its earlier end, and others all that came before.
+// That would make a link that no other path has shown. A thrifty one asks its earlier end, and others all that had answered by then.
 func (t *tracer) novelties(again func(ttl int)) {
-	var latest uint16
+	var latest, final uint16
 	for here := t.spotAt(t.last); here.ttl > 0; {
 		before, carried := t.stepBack(here)
 		early, late := before.ttl, here.ttl
 		if t.hops[early].nth > t.hops[late].nth {
 			early, late = late, early
 		}
-		if l := t.atlas.marks[here]; !carried && (l.seen == 0 || l.before != before) {
+		final = max(final, t.hops[late].nth)
+		if !carried && !t.vouchedFor(before, here) {
 			if latest = max(latest, t.hops[late].nth); t.hops[early].answered() {
 				again(int(early))
 			}
@@ -128,10 +131,17 @@ func (t *tracer) novelties(again func(ttl int)) {
 		here = before
 	}
 	for _, ttl := range t.stretches {
-		if !t.thrifty && t.hops[ttl].nth < latest {
+		if nth := t.hops[ttl].nth; !t.thrifty && nth <= latest && nth < final {
 			again(ttl)
 		}
 	}
+}
+
+// vouchedFor reports whether other paths have shown a link. Faster ones may have charted the very change that this one
+// straddles, so unless it is thrifty, the link must be older than this discovery, and the only way that is known to here.
+func (t *tracer) vouchedFor(before, here spot) bool {
+	l := t.atlas.marks[here]
+	return l.seen > 0 && l.before == before && (t.thrifty || !l.forked && int(l.since) <= t.charted)
 }
 
 // stepBack returns the answering hop before here, and whether it was taken on trust.
@@ -168,6 +178,9 @@ func (t *tracer) chart(carry func(ttl int, hop route.Addr)) {
 	for here := t.spotAt(t.last); here.ttl > 0; {
 		before, carried := t.stepBack(here)
 		l, arrived := a.marks[here], t.ended && int(here.ttl) == t.last
+		if l.seen == 0 {
+			l.since = uint16(min(a.paths, firstPaths))
+		}
 		switch {
 		case carried:
 			l.carried++

@@ -74,8 +74,9 @@ type tracer struct {
 	gapLimit int
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
-	// A discovery takes hops from the atlas on trust only if it is thrifty.
+	// A discovery takes hops from the atlas on trust only if it is thrifty. charted counts the atlas's paths when it began.
 	atlas   *atlas
+	charted int
 	thrifty bool
 
 	// hops is indexed by TTL. hops[0] is the vantage point.
@@ -109,7 +110,7 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	*t = tracer{purpose: o.Purpose, dest: o.Dest, tries: min(cmp.Or(int(o.Tries), fullTries), fullTries), gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
 	switch {
 	case o.Purpose == probe.Discover:
-		t.style, t.start, t.thrifty = discovery, a.guess(o.Known), a.paths >= firstPaths
+		t.style, t.start, t.charted, t.thrifty = discovery, a.guess(o.Known), a.paths, a.paths >= firstPaths
 	case o.Known != nil && len(o.Known.Hops) <= route.MaxHops:
 		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
