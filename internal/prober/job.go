@@ -201,11 +201,13 @@ func (c *Core) finish(j *job, r probe.Result) {
 	// Silence that the host itself caused would pass for a black hole.
 	side := c.sight.side(j.order.Dest)
 	cut := side.cutOff(c.reviewed) || side.cutAt > j.began
-	if j.order.ID == selfTest || j.unsent > 0 && j.unsent < j.sent || cut && j.replies < j.sent && !r.Hop.Answers() {
+	// A reply speaks for itself, whatever became of a Check's other packets.
+	unsent := j.unsent > 0 && !r.Hop.Answers()
+	if j.order.ID == selfTest || cut && j.replies < j.sent && !r.Hop.Answers() {
 		c.end(j)
 		return
 	}
-	if r.Unanswered = uint8(min(j.sent-j.replies, math.MaxUint8)); j.unsent > 0 {
+	if r.Unanswered = uint8(min(j.sent-min(j.replies+j.unsent, j.sent), math.MaxUint8)); unsent {
 		r = probe.Result{Unsent: true} // the vantage point is still heard, so the shard must learn that this path is not
 	}
 	r.Order, r.Dest, r.At = j.order.ID, j.order.Dest, j.at
