@@ -64,6 +64,13 @@ func (b *budget) hold(now lease.Mono, packets int) {
 	}
 }
 
+// crowded reports whether more packets wait in the host than the budget, or a socket's buffer, can spare.
+func (b *budget) crowded(perSecond int) bool {
+	const share, most = 16, 64
+	n := len(b.held)
+	return n > 0 && b.held[n-1].until == 0 && b.held[n-1].packets > min(perSecond/share, most)
+}
+
 // spend notes that a packet is about to go.
 func (b *budget) spend(now lease.Mono, perSecond int) {
 	b.leaving = true

@@ -30,6 +30,8 @@ type Config struct {
 	GapLimit int
 	// Source is where the probes come from. If it is not set, they can go anywhere and cross no NAT.
 	Source packet.Source
+	// Stalled, if set, reports whether a packet for dest would wait in the host for a next hop that has not answered.
+	Stalled func(dest route.Addr) bool
 	// Step is how often the caller drains Next.
 	Step time.Duration
 	// Spooled holds an earlier run's unacknowledged batches, oldest first.
@@ -114,6 +116,17 @@ func (c *Core) SetProblem(why string) { c.problem = why }
 // Next returns a packet to send at once. The clock must be read afresh for each call, and the calls must go on
 // until one reports false: each also tells the budget that the packet before has left.
 func (c *Core) Next(now lease.Mono) (packet.Probe, bool) {
+	for {
+		// Packets that wait in the host count against the budget, so a dead gateway's would leave none for other paths.
+		// Once a few wait for it, the rest are lost here, as they would be in a full queue.
+		p, ok := c.next(now)
+		if !ok || c.cfg.Stalled == nil || !c.budget.crowded(c.holder.Budget()) || !c.cfg.Stalled(p.Dest) {
+			return p, ok
+		}
+	}
+}
+
+func (c *Core) next(now lease.Mono) (packet.Probe, bool) {
 	if now-c.reviewed >= c.cfg.Step/2 {
 		c.review(now)
 	}

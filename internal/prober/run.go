@@ -73,7 +73,7 @@ func Run(ctx context.Context, o Options) error {
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // it never fails
 	cfg := Config{
-		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Source: o.Source, Spooled: found.Batches,
+		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Source: o.Source, Stalled: o.Conn.Stalled, Spooled: found.Batches,
 		Process: probe.Process{Nonce: binary.BigEndian.Uint64(nonce[:]), Seat: disk.Seat()},
 	}
 	p := &process{

@@ -66,6 +66,8 @@ func (s *site) Receive() (data []byte, age time.Duration) {
 
 func (s *site) Held() int { return 0 }
 
+func (s *site) Stalled(route.Addr) bool { return false }
+
 func (s *site) Holds(route.Addr) error { return nil }
 
 func (s *site) Close() error { return nil }

@@ -19,6 +19,9 @@ type Conn interface {
 	Send(packet []byte) error
 	// Held returns how many packets at most Send has taken that have not left the host yet.
 	Held() int
+	// Stalled reports whether the host is still asking for the link address of dest's next hop. It may go by what
+	// the host knew at the first call since Held.
+	Stalled(dest route.Addr) bool
 	// Holds returns an error if replies to this source address can no longer come.
 	Holds(source route.Addr) error
 	// Receive returns the next packet, valid until the next call, or nil if none waits.
@@ -97,6 +100,8 @@ func (t tunnel) Send(packet []byte) error {
 }
 
 func (tunnel) Held() int { return 0 }
+
+func (tunnel) Stalled(route.Addr) bool { return false }
 
 func (tunnel) Holds(route.Addr) error { return nil }
 

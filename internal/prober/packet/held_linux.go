@@ -1,16 +1,55 @@
 package packet
 
-import "golang.org/x/sys/unix"
+import (
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"changewatch.dev/changewatch/internal/route"
+)
 
 // leastCharge is less than the kernel charges a socket for any packet: its bookkeeping alone takes more.
 const leastCharge = 512
 
 // Held goes by the memory that the senders are charged for, which lasts until a packet has left or is dropped.
 func (r *raw) Held() (packets int) {
+	r.unresolved = nil
 	for _, s := range r.senders {
 		if bytes, err := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ); err == nil {
 			packets += bytes / leastCharge
 		}
 	}
 	return packets
+}
+
+// nextHop is a neighbour on the interface with the index link.
+type nextHop struct {
+	link int
+	ip   string
+}
+
+// Stalled reports false if the kernel will not say. The packet is then sent, and Held counts it.
+func (r *raw) Stalled(dest route.Addr) bool {
+	if r.unresolved == nil {
+		r.unresolved = map[nextHop]bool{}
+		neighbours, _ := netlink.NeighListExecute(netlink.Ndmsg{State: netlink.NUD_INCOMPLETE})
+		for _, n := range neighbours {
+			r.unresolved[nextHop{n.LinkIndex, n.IP.String()}] = true
+		}
+	}
+	sender := r.senders[familyOf(dest)]
+	if len(r.unresolved) == 0 || sender == nil {
+		return false
+	}
+	local, _ := unix.Getsockname(sender.fd)
+	routes, err := netlink.RouteGetWithOptions(dest.IP().AsSlice(), &netlink.RouteGetOptions{Oif: r.device, SrcAddr: addrOf(local).IP().AsSlice()})
+	if err != nil || len(routes) == 0 {
+		return false
+	}
+	next := nextHop{routes[0].LinkIndex, dest.IP().String()}
+	if via, ok := routes[0].Via.(*netlink.Via); ok {
+		next.ip = via.Addr.String()
+	} else if routes[0].Gw != nil {
+		next.ip = routes[0].Gw.String()
+	}
+	return r.unresolved[next]
 }

@@ -16,6 +16,8 @@ type raw struct {
 	device    string
 	senders   map[*family]*socket
 	listeners []listener
+	// unresolved holds the next hops that the host is asking for. It is nil until Stalled needs it.
+	unresolved map[nextHop]bool
 }
 
 type listener struct {

@@ -1,0 +1,39 @@
+package netns
+
+import (
+	"net/netip"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+func TestOnlyDestinationsBehindADeadNextHopAreStalled(t *testing.T) {
+	o := newOffice(t)
+	host := o.hosts["host"]
+	addr := func(s string) route.Addr { return route.AddrOf(netip.MustParseAddr(s)) }
+	// The host asks for longer than the test can take, and need not ask for the live gateway.
+	check(t, host.Sysctl("ipv4/neigh/to-gateway/mcast_solicit=10000", "ipv6/neigh/to-gateway/mcast_solicit=10000"))
+	check(t, host.IP(o.ctx, "route add 198.19.9.0/24 via 198.18.0.9", "route add 2001:db8:9::/48 via 2001:db8::9",
+		"route add 198.19.6.0/24 via inet6 2001:db8::9",
+		"neigh replace 198.18.0.1 lladdr 2:0:0:0:0:1 dev to-gateway", "neigh replace 2001:db8::1 lladdr 2:0:0:0:0:1 dev to-gateway"))
+	stalled := map[string]bool{"198.19.0.1": false, "2001:db8:19::1": false, "198.19.9.1": true, "2001:db8:9::1": true, "198.19.6.1": true, "198.18.0.8": true}
+	for _, device := range []string{"", "to-gateway"} {
+		check(t, host.Do(func() error {
+			source := packet.Source{V4: addr("198.18.0.2"), V6: addr("2001:db8::2"), Flow: packet.DefaultFlow(packet.UDP)}
+			conn, err := packet.OpenRaw(&source, device)
+			if err != nil {
+				return err
+			}
+			for dest, want := range stalled {
+				if err := conn.Send(source.Append(nil, packet.Probe{Dest: addr(dest), TTL: 1, ID: 1})); err != nil {
+					t.Error(err)
+				}
+				if held, got := conn.Held(), conn.Stalled(addr(dest)); got != want || want && held == 0 {
+					t.Errorf("%s, interface %q: stalled is %v, with %d packets held", dest, device, got, held)
+				}
+			}
+			return conn.Close()
+		}))
+	}
+}

@@ -1,0 +1,45 @@
+package prober
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// The host keeps the packets for a dead gateway for 3 s, and then drops them. When it is back they all leave at once.
+func TestADeadGatewayLeavesOtherPathsTheirShareOfTheBudget(t *testing.T) {
+	const dead = 20 * time.Second
+	w := warmWorld(t)
+	var wire, queued []sentProbe
+	back := w.now + dead
+	waits := func(dest route.Addr) bool { return w.now < back && dest != numbered(0) }
+	w.core.cfg.Stalled = func(dest route.Addr) bool { return waits(dest) && len(queued) > 0 }
+	healthy := 0
+	for w.sent = nil; w.now < back+2*time.Second; w.sent = nil {
+		for range 3 {
+			w.checks(3, probe.Watch, 1)
+		}
+		w.core.Held(w.now+DefaultStep, len(queued))
+		if w.step(); w.now >= back {
+			for _, p := range queued {
+				wire = append(wire, sentProbe{p.Probe, w.now})
+			}
+			queued = nil
+		} else if len(queued) > 0 && w.now-queued[0].at >= 3*time.Second {
+			queued = nil
+		}
+		for _, p := range w.sent {
+			if waits(p.Dest) {
+				queued = append(queued, p)
+			} else if wire = append(wire, p); w.now < back {
+				healthy++
+			}
+		}
+	}
+	const fair = probe.DefaultBudget / 3
+	if rate, most := healthy/int(dead/time.Second), busiestSecond(wire); rate < fair*8/10 || most > probe.DefaultBudget {
+		t.Errorf("the healthy path had %d packets a second, of its %d, and the wire up to %d", rate, fair, most)
+	}
+}
