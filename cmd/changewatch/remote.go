@@ -61,7 +61,7 @@ func noEmptyValue(line *kong.Context) error {
 		if pairs, ok := value.Interface().(map[string]string); ok {
 			texts = slices.Collect(maps.Values(pairs))
 		}
-		if k := value.Kind(); (k == reflect.String || k == reflect.Slice || k == reflect.Map) && value.Len() == 0 || slices.Contains(texts, "") {
+		if k := value.Kind(); (k == reflect.String || k == reflect.Slice || k == reflect.Map) && value.Len() == 0 || slices.Contains(texts, "") && !step.Flag.Tag.Has("removes") {
 			return fmt.Errorf("--%s is empty: give it a value, or leave it out", step.Flag.Name)
 		}
 		if given[step.Flag]++; given[step.Flag] > max(1, len(texts)) && !step.Flag.IsSlice() {

@@ -27,7 +27,7 @@ type setVPsCmd struct {
 	remote
 	Names  []string          `arg:"" optional:"" name:"vp" sep:"none" help:"Vantage points. With none, --budget sets the default."`
 	Budget *uint32           `help:"Probes a second; 0 returns to the default."`
-	Label  map[string]string `help:"A label to set. An empty value removes it." placeholder:"KEY=VALUE" mapsep:"none"`
+	Label  map[string]string `help:"A label to set. An empty value removes it." placeholder:"KEY=VALUE" mapsep:"none" removes:""`
 }
 
 func (c *setVPsCmd) Run(ctx context.Context) error {

@@ -13,3 +13,6 @@
 **Cost.** Nothing.
 
 **Attempts that failed.** None is on record.
+
+**Afterwards.** An independent model showed that the first fix took any loss with no new hop for a return, which hid an outage on a detour. A return must now join the
+old hop, and mostly hops that the path had crossed before, or else end in silence there.

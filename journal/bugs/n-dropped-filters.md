@@ -13,3 +13,5 @@
 **Cost.** A script that overrode a flag by repeating it now fails.
 
 **Attempts that failed.** None is on record.
+
+**Afterwards.** An independent model showed that the first fix also refused `vantage-points set --label tier=`, which removes a label. That flag is exempt.

@@ -14,3 +14,6 @@ labels were lost. Both exited 0.
 **Cost.** A space-separated list whose last column is always empty is refused.
 
 **Attempts that failed.** None is on record.
+
+**Afterwards.** An independent model showed that the first fix took a title with commas for a header, so that `203.0.113.0,24` excluded one address. A header now has no
+more names than the widest row has cells: `TestATitleWithCommasIsNoHeader`.

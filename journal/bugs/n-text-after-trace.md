@@ -13,3 +13,6 @@
 **Cost.** Nothing.
 
 **Attempts that failed.** Requiring each TTL to follow the last was rejected: nine hops and `ping -c 10` would pass.
+
+**Afterwards.** An independent model showed that the first fix dropped real rows with two notes, such as `(AS 65001)`, and still took a bullet for a row. Notes no longer
+count, and a star excuses only a numbered row: `TestNotesInARowHideNoHop`.

@@ -24,7 +24,7 @@ type campaign struct {
 	// manyVPs gives every path a vantage point of its own.
 	manyVPs bool
 	// route gives a letter for each hop: capitals are public addresses, small letters private ones,
-	// * is silence and . the destination. An empty route is a missing trace.
+	// * is silence, ! a refusal and . the destination. An empty route is a missing trace.
 	route func(path, round int) string
 }
 
@@ -51,6 +51,9 @@ func (c campaign) records() (records []route.Record) {
 				switch letter {
 				case '*':
 					hop = route.Silent
+				case '!':
+					r.Trace.Route.Stop = route.Unreachable
+					continue
 				case '.':
 					hop, r.Trace.Route.Stop = r.Dest, route.Reached
 				}

@@ -77,7 +77,10 @@ func withoutReturns(losses []*loss) (kept []*loss) {
 
 // gaveWayTo reports whether s began while its path was away from an old hop, and ended with its return, at which that hop may be silent.
 func (s *spell) gaveWayTo(old *spell) bool {
-	return s.first >= old.lost && (old.back == s.lost || old.back > s.lost && len(s.joined) == 0)
+	if s.first < old.lost || old.back < s.lost {
+		return false
+	}
+	return slices.Contains(s.joined, old.hop) && 2*s.novel < len(s.joined) || s.muffled && s.novel == 0
 }
 
 // undone returns when nine in ten of the paths had come back, or zero.

@@ -60,6 +60,9 @@ type spell struct {
 	// lost is the trace that went another way, through the hops in joined. It is zero if none did.
 	lost   route.Time
 	joined []route.Addr
+	// novel counts those of joined that the path had never crossed, and muffled says that a silent hop took this one's place.
+	novel   int
+	muffled bool
 	// back is the first trace after that to show the hop again, or zero.
 	back route.Time
 }
@@ -72,6 +75,7 @@ func (p *path) replay() (spells []*spell, changes int) {
 	p.traces = slices.CompactFunc(p.traces, func(a, b trace) bool { return a.compare(b) == 0 })
 	var known route.Route
 	open, left := map[route.Addr]*spell{}, map[route.Addr]*spell{}
+	crossed := map[route.Addr]bool{}
 	for _, t := range p.traces {
 		zones := route.Diff(known, t.route)
 		if len(zones) > 0 {
@@ -82,6 +86,8 @@ func (p *path) replay() (spells []*spell, changes int) {
 				if s := open[hop]; s != nil && !t.shows(hop) {
 					if ruledOut(z, i, t.route) {
 						s.lost, s.joined = t.at, slices.DeleteFunc(z.Joined(), known.Crosses)
+						s.novel = len(slices.DeleteFunc(slices.Clone(s.joined), func(h route.Addr) bool { return crossed[h] }))
+						s.muffled = slices.Contains(z.New, route.Silent) && !t.route.Stop.Broken()
 						left[hop] = s
 					}
 					delete(open, hop)
@@ -91,7 +97,7 @@ func (p *path) replay() (spells []*spell, changes int) {
 		for _, hop := range t.route.Hops {
 			if hop.Answers() && open[hop] == nil {
 				open[hop] = &spell{path: p, hop: hop, first: t.at}
-				spells = append(spells, open[hop])
+				spells, crossed[hop] = append(spells, open[hop]), true
 				if s := left[hop]; s != nil {
 					s.back = t.at
 					delete(left, hop)

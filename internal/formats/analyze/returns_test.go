@@ -23,6 +23,13 @@ func TestAReturnIsNoEventAndHidesNone(t *testing.T) {
 		"another hop is lost as they return": {story("AXCDEF.", "ABCDYF.", "ABCDYF."), "B>X 20/0 4h0m0s-8h0m17s, E>Y 20/0 8h0m0s"},
 		"the old hop is silent at first":     {story("AXYCDEF.", "A*CDEF.", "ABCDEF."), "B>XY 20/0 4h0m0s-9h0m17s"},
 		"the detour fails too":               {story("AXCDEF.", "AYCDEF.", "AYCDEF."), "B>X 20/0 4h0m0s, X>Y 20/0 8h0m0s"},
+		"the detour is cut before they return": {func(p, round int) string {
+			if round >= 12 {
+				return "ABCDEF."
+			}
+			return story("AXCDEF.", "A!", "A!")(p, round)
+		}, "B>X 20/0 4h0m0s-12h0m17s, CDEFX> 20/0 8h0m0s-12h0m17s"},
+		"half the old way is back": {story("AXYDEF.", "AZCDEF.", "AZCDEF."), "BC>XY 20/0 4h0m0s, XY>CZ 20/0 8h0m0s"},
 		"some are not measured again": {func(p, round int) string {
 			if p < 3 && round >= 6 {
 				return ""

@@ -9,7 +9,7 @@ func TestAHeaderIsNeitherShiftedNorDropped(t *testing.T) {
 	for _, text := range []string{
 		"IP Address  Customer\n192.0.2.2   globex\n192.0.2.1   acme\n",
 		"Customer IP,Customer,,\n192.0.2.2,globex,,\n192.0.2.1,acme,,\n",
-		"Host,Customer,Notes\n192.0.2.2,globex\n192.0.2.1,acme\n",
+		"Host,Customer,Notes\n192.0.2.2,globex\n192.0.2.1,acme,new\n",
 	} {
 		got, err := parseDestinations([]byte(text))
 		if err != nil || len(got) != 2 || got[0].Labels["customer"]+got[1].Labels["customer"] == "" {
@@ -21,5 +21,11 @@ func TestAHeaderIsNeitherShiftedNorDropped(t *testing.T) {
 	}
 	if got, err := parseInventory([]byte("IP Address  Router  Interface  Site\n192.0.2.1  core1  et-0  fra\n")); fmt.Sprint(got, err) != "[{192.0.2.1 core1 et-0 fra}] <nil>" {
 		t.Errorf("the inventory is %v, and %v", got, err)
+	}
+}
+
+func TestATitleWithCommasIsNoHeader(t *testing.T) {
+	if got, err := parseExclusions([]byte("Do not probe, as of Jan 6, 2027\n203.0.113.0,24\n")); err == nil {
+		t.Errorf("a length in a column of its own gives %v", got)
 	}
 }

@@ -59,21 +59,20 @@ func eachRow(data []byte, visit func(row) error) error {
 		return err
 	}
 	var header []string
-	key, title, widest := -1, 0, 0
+	key, title, widest := -1, 0, s.widestRow()
 	err = s.eachRecord(func(line int, cells []string) error {
 		switch {
 		case key < 0 && !meantAsRow(cells) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
 			header, title = s.headerNames(cells), cmp.Or(title, line)
 			return nil
 		case key < 0:
-			if header = s.headerOf(header, line, cells); repeatedName(header) != "" {
+			if header = s.headerOf(header, line, cells, widest); repeatedName(header) != "" {
 				return fmt.Errorf("two columns are headed %q", repeatedName(header))
 			}
 			key = findKey(header, cells)
 		case header != nil && !isPrefix(row{cells: cells}.cell(key)) && slices.Equal(header, s.headerNames(cells)):
 			return nil // Files that were joined repeat their header.
 		}
-		widest = max(widest, len(cells))
 		return visit(row{cells, header, key, s.separator})
 	})
 	if err == nil && s.separator == ' ' && widest > 1 && widest < len(header) {
@@ -85,14 +84,24 @@ func eachRow(data []byte, visit func(row) error) error {
 	return cmp.Or(err, s.rowsAmongRemarks(key))
 }
 
+// widestRow returns the most cells that a row has. It must be called before eachRecord.
+func (s *sheet) widestRow() (widest int) {
+	for _, line := range s.lines {
+		if cells := split(line, s.separator); len(cells) > widest && meantAsRow(cells) {
+			widest = len(cells)
+		}
+	}
+	return widest
+}
+
 // headerOf returns the header of the first row: the line above it unless that is only a title, or else a comment
 // that names its columns.
-func (s *sheet) headerOf(above []string, line int, first []string) []string {
+func (s *sheet) headerOf(above []string, line int, first []string, widest int) []string {
 	named := len(slices.DeleteFunc(slices.Clone(above), func(name string) bool { return name == "" }))
 	switch {
 	case namedKey(above) >= 0, len(above) > 1 && slices.Contains(above, "weight"),
 		len(above) == len(first) && !slices.Contains(above[1:], "") && named > 0,
-		s.separator != ' ' && len(above) >= len(first) && named > 1:
+		s.separator != ' ' && len(above) >= len(first) && named > 1 && named <= widest: // a title may have commas too
 		return above
 	}
 	for _, r := range slices.Backward(s.remarks) {

@@ -15,6 +15,7 @@ func TestTextAroundATraceIsNoHop(t *testing.T) {
 	for _, c := range [][2]string{
 		{pastedStart + " 2  203.0.113.9  2.0 ms\n", "$ ping -c 10 203.0.113.9\n10 packets transmitted, 10 received, 0% packet loss, time 9012ms\n"},
 		{pastedStart + " 2  * * *\n", "\nFrom home, 203.0.113.9 answers in 12 ms as usual.\n"},
+		{pastedStart + " 2  * * *\n", "\n* From home, 203.0.113.9 answers in 12 ms\n"},
 	} {
 		want := readOne(t, c[0]).Trace.Route
 		for _, text := range []string{c[0] + c[1], strings.ReplaceAll(c[0], " ", "\u00a0")} {
@@ -40,4 +41,12 @@ func TestTracesFromAPipeKeepTheirOrderAndAreNotAhead(t *testing.T) {
 			t.Errorf("the last trace is of %d, and the error %v", last, err)
 		}
 	})
+}
+
+func TestNotesInARowHideNoHop(t *testing.T) {
+	for _, notes := range []string{"[*] '-4'", "(AS 65001)"} {
+		if got := readOne(t, pastedStart+" 2  r (203.0.113.9) "+notes+"  1.1 ms\n").Trace.Route; got.Stop != route.Reached {
+			t.Errorf("with %s the route is %v", notes, got)
+		}
+	}
 }

@@ -159,8 +159,8 @@ func parseRow(line string, dest route.Addr) (r row, ok bool) {
 	for i, word := range words {
 		addr, isAddr := bracketed(word)
 		millis, isTime := parseMillis(word, words[i+1:])
-		// Before its first reply a row has a name at most. Two words in a row are some other text.
-		if isAddr || isTime || ok || word == "*" || word[0] == '!' || word == "reports:" || len(r.replies) > 0 {
+		// Before its first reply a row has a name at most, and notes in brackets or quotes. Two words in a row are some other text.
+		if isAddr || isTime || len(r.replies) > 0 || r.ttl > 0 && (ok || named) || word == "reports:" || strings.ContainsAny(word[:1], "*!(['") {
 			plain = 0
 		} else if plain++; plain > 1 {
 			return row{}, false
