@@ -14,3 +14,6 @@ again.
 **Cost.** `PathsNotBack` can fire for a short while after a late undo, and every path of a window's undone events is read.
 
 **Attempts that failed.** The first fix counted only the paths that were seen to be away.
+
+**Afterwards.** An independent model showed that only an event's latest round was read, so a second flap hid what the first had left behind. Every round that began in
+the window is now read: `TestALaterRoundHidesNoPathThatAnEarlierLeftBehind`.

@@ -100,16 +100,22 @@ func (d *Desk) eachUnreturned(ctx context.Context, w *api.Window, from place, vi
 	return nil
 }
 
-// lasting returns, for each vantage point, the window's events that may have left paths there on other routes, oldest first.
+// lasting returns, for each vantage point, the rounds of the window's events that may have left paths there on other routes, oldest first.
 func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Event, error) {
 	events, err := d.allEvents(ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), MinPaths: 1})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(events, func(a, b *api.Event) int { return cmp.Compare(wire.Time(a.GetBeganAt()), wire.Time(b.GetBeganAt())) })
-	byVP := map[string][]*api.Event{}
+	var rounds []*api.Event
 	for _, e := range events {
-		if _, covered := slices.BinarySearch(w.GetEventIds(), e.GetId()); !covered || w.GetEnd() != nil && wire.Time(e.GetBeganAt()) >= wire.Time(w.GetEnd()) {
+		if _, covered := slices.BinarySearch(w.GetEventIds(), e.GetId()); covered {
+			rounds = append(rounds, roundsOf(e)...)
+		}
+	}
+	slices.SortFunc(rounds, func(a, b *api.Event) int { return cmp.Compare(wire.Time(a.GetBeganAt()), wire.Time(b.GetBeganAt())) })
+	byVP := map[string][]*api.Event{}
+	for _, e := range rounds {
+		if began := wire.Time(e.GetBeganAt()); began < wire.Time(w.GetStart()) || w.GetEnd() != nil && began >= wire.Time(w.GetEnd()) {
 			continue
 		}
 		names, err := d.vantagePointsOf(ctx, e)
@@ -123,11 +129,23 @@ func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Ev
 	return byVP, nil
 }
 
+// roundsOf returns an event as it stood at the end of each earlier round, and as it is.
+func roundsOf(e *api.Event) (rounds []*api.Event) {
+	for _, r := range e.GetRounds() {
+		if r.GetNumber() < e.GetRound() {
+			rounds = append(rounds, &api.Event{
+				Id: e.GetId(), Round: r.GetNumber(), Status: api.EventStatus_EVENT_STATUS_UNDONE, BeganAt: r.GetBeganAt(), ClosedAt: r.GetClosedAt(),
+			})
+		}
+	}
+	return append(rounds, e)
+}
+
 // moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
 func (d *Desk) moved(ctx context.Context, vp string, events []*api.Event) (map[string]*api.Path, error) {
 	paths := map[string]*api.Path{}
 	for _, e := range events {
-		req := &api.ListPathsRequest{EventId: e.GetId(), States: reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
+		req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
 		var its []*api.Path
 		err := d.eachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
 		if err == nil && undoneAt(e) != 0 {

@@ -3,6 +3,7 @@ package oncall
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -246,7 +247,7 @@ func (l *looking) vantagePoints(e *api.Event) ([]string, error) {
 
 // vantagePointsOf returns those at which an event moved paths.
 func (d *Desk) vantagePointsOf(ctx context.Context, e *api.Event) (names []string, err error) {
-	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Top: e.GetTally().GetVantagePoints() + 1})
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Top: math.MaxInt32})
 	for _, share := range res.GetTopVantagePoints() {
 		names = append(names, share.GetName())
 	}
