@@ -83,7 +83,8 @@ func (l *Leader) adrift(now Now) bool {
 // The tray must be locked.
 func (l *Leader) watermark(now Now) (mark *shard.Watermark, urgent bool) {
 	mark, last := &shard.Watermark{Events: l.tray.decidedUpTo, Adrift: l.adrift(now)}, l.state.Watermark()
-	if last != nil && *last == *mark {
+	// With none the shard goes by its ledgers, and a first one of zero would make it seem behind with every event.
+	if last != nil && *last == *mark || last == nil && *mark == (shard.Watermark{}) && l.tray.news.version > 0 {
 		return nil, false
 	}
 	return mark, last == nil || last.Adrift != mark.Adrift || last.Events < l.tray.revised
