@@ -60,11 +60,12 @@ func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 		length         int64
 		atOnce         int32
 	}{
-		"the largest uploads":         {api.ChangewatchImportProcedure, "", nil, maxBulkRequest, 1},
-		"usual uploads":               {api.ChangewatchImportProcedure, "", nil, 2 << 20, callers},
-		"uploads of no stated length": {api.ChangewatchImportProcedure, "", make([]byte, peekBytes+1), -1, 1},
-		"calls of no stated length":   {api.ChangewatchCountPathsProcedure, "", make([]byte, 100), -1, callers},
-		"compressed calls":            {api.ChangewatchCountPathsProcedure, "gzip", packed.Bytes(), int64(packed.Len()), requestsInHand / maxRequest},
+		"the largest uploads":            {api.ChangewatchImportProcedure, "", nil, maxBulkRequest, 1},
+		"usual uploads":                  {api.ChangewatchImportProcedure, "", nil, 2 << 20, callers},
+		"uploads of no stated length":    {api.ChangewatchImportProcedure, "", make([]byte, peekBytes+1), -1, 1},
+		"exclusions of no stated length": {api.ChangewatchUpdateExclusionsProcedure, "", make([]byte, peekBytes+1), -1, 2},
+		"calls of no stated length":      {api.ChangewatchCountPathsProcedure, "", make([]byte, 100), -1, callers},
+		"compressed calls":               {api.ChangewatchCountPathsProcedure, "gzip", packed.Bytes(), int64(packed.Len()), requestsInHand / maxRequest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var served atomic.Int32

@@ -80,6 +80,7 @@ func newLimits() limits {
 	bulk := newClass("uploads", maxBulk, maxBulkRequest)
 	// Stopping probes must work however busy the server is.
 	brakes := newClass("changes to pauses and exclusions", maxBulk, maxBulkRequest)
+	brakes.intake = newIntake(2 * maxBulkRequest) // so that one slow upload of no stated length stops no other
 	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
 	return limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,
