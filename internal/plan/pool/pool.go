@@ -101,7 +101,9 @@ func (p *Pool) absorb(now route.Time, r *Report) {
 		p.forks.Add(now, fork)
 	}
 	for i, l := range r.Bulletin.Lessons {
-		if at, ok := p.places[l.Site]; ok && at.place.Add(&r.Bulletin.Lessons[i].Change, p.cfg.ASOf) {
+		at, ok := p.places[l.Site]
+		// Sightings may have filled the place before any lesson came, and the event cannot be shown without some.
+		if ok && (at.place.Add(&r.Bulletin.Lessons[i].Change, p.cfg.ASOf) || at.file.traces.Total() < plain && l.Change.New.Stop != route.Loop) {
 			at.file.learnt = true
 			at.file.traces.Add(!l.Stale)
 		}
