@@ -241,6 +241,12 @@ func (t *part) before(i int32, buf []route.Addr) route.Route {
 			return was.from
 		}
 	}
+	// One that has been traced back is on no detour, and the tree may have been rebuilt while it was.
+	if l := t.e.ledger(); l != nil && cell.Past && t.traced.Contains(uint32(d)) {
+		if r := t.e.p.state.Before(l, t.v.VantagePoint, d); fits(r) {
+			return r
+		}
+	}
 	if pos, planted := t.v.Routes.Tree().Pos(d); planted && fits(t.v.Routes.Tree().Route(pos, buf)) {
 		return t.v.Routes.Tree().Route(pos, buf)
 	}

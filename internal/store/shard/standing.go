@@ -79,11 +79,25 @@ func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) boo
 	}
 	c := v.course(d)
 	for i := c.inForce(now.Add(-coursesKept)) + 1; i < len(c); i++ {
-		if c[i].how == changed && (broken || v.undone.leftBy(c[i-1].route, r)) {
+		if c[i].how == changed && (broken || v.undone.avoidedBy(c, c[i-1].route, r)) {
 			return true
 		}
 	}
 	return false
+}
+
+// avoidedBy reports whether a route keeps off a site that an earlier one of its course had. Detours pass a hole's hop too,
+// so the way back from one looks like leaving there.
+func (s sites) avoidedBy(c course, earlier, r route.Route) bool {
+	if !s.leftBy(earlier, r) {
+		return false
+	}
+	for i := 1; i < len(c); i++ {
+		if c[i].event != 0 && c[i].fate != Undo && len(route.Diff(c[i].route, earlier)) == 0 && len(route.Diff(c[i-1].route, r)) == 0 {
+			return sites{left: s.left}.leftBy(earlier, r)
+		}
+	}
+	return true
 }
 
 // unsound reports whether a route has a shape that an event can give a trace, although no packet takes it. Only silence says
