@@ -174,7 +174,7 @@ func (p *Pool) review(now route.Time, f *file) {
 	switch {
 	case f.returns.over(now, p.answerable(f), f.cause.Failed()), f.Status == event.Forming && (f.returns.refuted(now) || f.reviewed == now && p.undoes(now, f)):
 		f.close(now, event.Undone)
-	case f.settled(now), f.echoed(), p.givenUp(now, f):
+	case f.settled(now), f.echoed(), p.outlasted(now, f), p.givenUp(now, f):
 		f.close(now, event.Settled)
 	case f.Status == event.Forming && p.formed(now, f):
 		f.Status, f.Opened, f.edited = event.Open, now, true
@@ -190,6 +190,14 @@ func (p *Pool) undoes(now route.Time, f *file) bool {
 	}
 	o := p.byID[f.after]
 	return o != nil && o.Status == event.Undone && !f.imported && o.Closed.Sub(f.Began).Abs() < settling && f.mayBeEcho(o)
+}
+
+// outlasted reports whether an event was held back as the echo of an undo that never became whole, and is now over.
+// It is dropped as it would have been had the other closed. Its paths have just moved again, so what it has is out of date.
+func (p *Pool) outlasted(now route.Time, f *file) bool {
+	const converging = 1500 * time.Millisecond // the failure that ends the undo may found an event of its own
+	o := p.byID[f.after]
+	return f.Status == event.Forming && o != nil && o.Status.Live() && !f.imported && f.mayBeEcho(o) && o.returns.fellBack(now, f.founded.Add(converging))
 }
 
 // echoed reports whether most paths that left an event's sites were going back from another. It was then only the

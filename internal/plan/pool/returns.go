@@ -13,6 +13,14 @@ type returns struct {
 	back, all int
 	// ebbed is since when most have been back.
 	ebbed route.Time
+	spell spell
+}
+
+// spell is the latest time in which paths kept being found back.
+type spell struct {
+	from, to route.Time
+	// broad says that a third were at once, which is more than a balancer or a wrong inference brings back.
+	broad bool
 }
 
 type look struct {
@@ -31,11 +39,24 @@ const (
 )
 
 func (r *returns) add(now route.Time, shard, back, away int) {
+	if back > 0 && !r.stirring(now) {
+		r.spell = spell{from: now}
+	}
 	r.back, r.all = r.back+back, r.all+back+away
 	for i := range back + away {
 		r.looks = append(r.looks, look{now, shard, i < back})
 	}
 	r.looks = r.looks[max(len(r.looks)-enough, 0):]
+	if back > 0 {
+		back, all := r.count(now)
+		r.spell.to, r.spell.broad = now, r.spell.broad || all >= enough/3 && 3*back >= all
+	}
+}
+
+// fellBack reports whether many paths had returned for a good while, until after a time, and have all gone again.
+func (r *returns) fellBack(now, after route.Time) bool {
+	_, all := r.count(now)
+	return r.spell.broad && r.spell.to.Sub(r.spell.from) >= lull && r.spell.to > after && all >= enough/3 && !r.stirring(now)
 }
 
 func (r *returns) count(now route.Time) (back, all int) {
