@@ -15,6 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -344,7 +345,7 @@ func TestAWindowEndsOnceAndCoversNoLaterRound(t *testing.T) {
 
 // Whatever events do, and however leaders come, go and lag, each alert reads: opened, any updates, closed.
 func TestNoticesAlternate(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		var late *Look
 		pick := func(t *rapid.T) *api.Event {

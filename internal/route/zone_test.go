@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 func describe(zones []route.Zone) string {
@@ -76,7 +77,7 @@ func anyRoute(t *rapid.T, label string, silence bool) route.Route {
 }
 
 func TestZonesTurnTheOldRouteIntoTheNew(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		prev, next := anyRoute(t, "prev", false), anyRoute(t, "next", false)
 		hops := slices.Clone(prev.Hops)
 		for _, z := range slices.Backward(route.Diff(prev, next)) {
@@ -89,7 +90,7 @@ func TestZonesTurnTheOldRouteIntoTheNew(t *testing.T) {
 }
 
 func TestFillKeepsWhatWasMeasuredAndMarksTheRest(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		prev, next := anyRoute(t, "prev", true), anyRoute(t, "next", true)
 		filled := route.Fill(prev, route.Trace{Route: next}, route.Diff(prev, next))
 		for i, h := range filled.Route.Hops {

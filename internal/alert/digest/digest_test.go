@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 // The third byte of an address is its AS.
@@ -94,7 +95,7 @@ func TestGraphsConservePaths(t *testing.T) {
 	way := rapid.Custom(func(t *rapid.T) *api.Route {
 		return hops(strings.Join(rapid.SliceOfN(hop, 0, 8).Draw(t, "hops"), " "), api.Stop(rapid.IntRange(1, 6).Draw(t, "stop")))
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		paths := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *api.Path {
 			n := rapid.IntRange(0, 9).Draw(t, "ends")
 			return &api.Path{VantagePoint: fmt.Sprint("vp", n), Destination: fmt.Sprint("240.0.", n, ".200"), OldRoute: way.Draw(t, "old"), NewRoute: way.Draw(t, "new")}

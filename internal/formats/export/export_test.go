@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 var anyAddr = rapid.Custom(func(t *rapid.T) route.Addr {
@@ -64,7 +65,7 @@ func pathBytes(t rapid.TB, format Format, rows ...Path) []byte {
 }
 
 func TestJSONLinesLoseNothing(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		want := route.Record{VP: route.VP(rapid.String().Draw(t, "vp")), Dest: anyAddr.Draw(t, "dest"), Trace: anyTrace(t), OwnFlow: rapid.Bool().Draw(t, "own")}
 		got, err := Decode(traceBytes(t, JSONLines, want))
 		if err != nil || !reflect.DeepEqual(got, []route.Record{want}) {

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 func TestDestinationsAsPeopleSaveThem(t *testing.T) {
@@ -231,7 +232,7 @@ func FuzzLists(f *testing.F) {
 
 // Whatever is put around a prefix, on whichever line, it is excluded or the list is refused.
 func TestNoDressHidesAPrefix(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		prefix := rapid.SampledFrom([]string{"192.0.2.0/24", "2001:db8::/32", "192.0.2.7/32"}).Draw(t, "prefix")
 		stray := rapid.StringOfN(rapid.RuneFrom([]rune(" \t,|\"'-*•xé(\u200b\u00a0")), 0, 3, -1)
 		written := strings.Replace(prefix, "/", rapid.SampledFrom([]string{"/", " /", "/ ", ",", "\t", " ", ";"}).Draw(t, "slash"), 1)

@@ -14,6 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/blob"
 )
 
@@ -41,7 +42,7 @@ func same(a, b route.Record) bool {
 }
 
 func TestRoutesRoundTrip(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		ownFlow := rapid.Bool().Draw(t, "own flow")
 		e := NewEncoder("vp", ownFlow)
 		var want []route.Record

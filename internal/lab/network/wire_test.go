@@ -14,6 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 // exchange sends one step's probes, from all vantage points at once.
@@ -133,7 +134,7 @@ func TestLogKeepsWhatItIsGiven(t *testing.T) {
 			Outcome: Outcome(rapid.IntRange(0, 3).Draw(t, "outcome")),
 		}
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		log, want := newLog(1), slices.Repeat(rapid.SliceOf(seen).Draw(t, "probes"), 300)
 		for _, s := range want {
 			log.add(0, s)

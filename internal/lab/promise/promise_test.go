@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 func host(n byte) route.Addr { return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, n})) }
@@ -95,7 +96,7 @@ func TestEachBreachIsCaughtAsItsKind(t *testing.T) {
 
 // The register keeps only two reads of each value. That must not hide a pair that is out of order.
 func TestThinnedReadsGiveTheVerdictOfAll(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		type read struct {
 			Span
 			value route.Time

@@ -10,11 +10,12 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 func TestFloorIsJustEnough(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		held, budget := rapid.SliceOfN(rapid.IntRange(0, 100_000), 1, 50).Draw(t, "held"), rapid.IntRange(1, 1000).Draw(t, "budget")
 		seconds := floor(held, budget)
 		all, probed := 0.0, 0.0

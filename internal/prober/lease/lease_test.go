@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 const start = route.Time(1_800_000_000_000)
@@ -94,7 +95,7 @@ func (w *world) pass(t rapid.TB, d time.Duration) {
 }
 
 func TestNoSecondHoldsPacketsOfTwoProbers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		w := newWorld()
 		w.launch("a")
 		some := func(t *rapid.T) *process { return rapid.SampledFrom(w.probers).Draw(t, "prober") }
@@ -208,7 +209,7 @@ func TestProberClockFollowsTheLeadersDespiteDrift(t *testing.T) {
 }
 
 func TestClockNeverStepsBackAcrossServers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		w := newWorld()
 		for _, wrong := range rapid.SliceOf(rapid.IntRange(-600, 600)).Draw(t, "wall clock errors") {
 			before := w.logged

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 type failer interface{ Fatal(...any) }
@@ -27,7 +29,7 @@ func open(t failer, fs vfs.FS) *Disk {
 // Whichever way a batch is written, a power cut after a synced one must leave what a map would hold.
 func TestBatchesSurviveAsAMapWould(t *testing.T) {
 	keys := rapid.StringMatching("[a-d]{1,2}")
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		fs, want := vfs.NewCrashableMem(), map[string]string{}
 		d := open(t, fs)
 		for round := range 3 {

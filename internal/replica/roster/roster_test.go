@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 func spread(t tally, servers []ID) int {
@@ -14,7 +16,7 @@ func spread(t tally, servers []ID) int {
 }
 
 func TestPlacesStayEvenAndMoveLittle(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		shards, replicas := rapid.IntRange(1, 64).Draw(t, "shards"), rapid.SampledFrom([]int{0, 1, 3, 5}).Draw(t, "replicas")
 		r, err := New(map[string]string{"0": ""}, shards, replicas)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 func TestLongestPrefixSurvivesStorage(t *testing.T) {
@@ -16,7 +17,7 @@ func TestLongestPrefixSurvivesStorage(t *testing.T) {
 		ip, _ := netip.AddrFromSlice(rapid.SliceOfN(rapid.ByteRange(1, 2), size, size).Draw(t, "bytes"))
 		return ip
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		var table, loaded Table
 		origins := map[netip.Prefix]route.ASN{}
 		for _, ip := range rapid.SliceOf(addrs).Draw(t, "prefixes") {

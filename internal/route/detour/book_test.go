@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/blob"
 )
 
@@ -17,7 +18,7 @@ func TestABookGivesBackWhatItWasGiven(t *testing.T) {
 	hop := rapid.OneOf(rapid.Just(route.Silent), rapid.Make[route.Addr](), rapid.Map(rapid.Make[[4]byte](), func(b [4]byte) route.Addr {
 		return route.AddrOf(netip.AddrFrom4(b))
 	}))
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		hops := func() []route.Addr { return append([]route.Addr(nil), rapid.SliceOf(hop).Draw(t, "hops")...) }
 		var b detour.Book
 		var want []detour.Detour

@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/route/detour"
 	. "changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 // origins puts the hops p, q, r and s in one AS, and all others in another.
@@ -198,7 +199,7 @@ func TestDetoursOfFormat1(t *testing.T) {
 
 // A replica that loads a checkpoint must serve what the others do.
 func TestACopyPredictsTheSameAndHeedsTheProbe(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		var b, copied detour.Book
 		// Each route is the trunk with a piece of it replaced, so that they overlap, and may be as long as any can be.
 		trunk := rapid.SliceOfN(rapid.Map(rapid.ByteRange('*', 'z'), Hop), 0, route.MaxHops).Draw(t, "trunk")

@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 const day = 24 * time.Hour
@@ -43,7 +44,7 @@ func exchange(all []*machine) {
 }
 
 func TestAMinorityOfWrongClocksNeverMovesItAhead(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		now, all := new(time.Duration), make([]*machine, rapid.IntRange(2, 7).Draw(t, "servers"))
 		wrong, offs := len(all)/2, rapid.SampledFrom([]time.Duration{-400 * day, -time.Minute, 0, time.Minute, 10 * day})
 		for i := range all {

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 func numbered(i int) subject {
@@ -92,7 +93,7 @@ func TestAQuietPeerGoesAheadOfManyBusyOnes(t *testing.T) {
 }
 
 func TestTheQueueIsBoundedAndDrains(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		c := newClocked()
 		for range rapid.IntRange(1, 20).Draw(t, "bursts") {
 			who, first := speakerOf(rapid.IntRange(0, 5).Draw(t, "peer")), rapid.IntRange(0, 3000).Draw(t, "first")

@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -223,7 +224,7 @@ func TestProbersRestoreTheTimeThatTheServersLost(t *testing.T) {
 }
 
 func TestEveryAcknowledgedResultIsStoredOnce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		c, p := newCluster(t), newCaller(0, "a")
 		p.sync(c)
 		var spool []probe.Batch

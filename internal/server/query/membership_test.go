@@ -15,6 +15,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -26,7 +27,7 @@ import (
 
 // Whatever happens between two polls, and whichever server is asked, a reader's copy equals the ledgers.
 func TestACopyOfTheMembershipStaysTrue(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		servers := []*query.Service{query.New(w.still()), query.New(elsewhere{w.still(), w.still()})}
 		if rapid.Bool().Draw(t, "small updates") {

@@ -34,4 +34,8 @@ func TestAWatcherAsksTheShardsOnlyWhenRecentTotalsHaveMoved(t *testing.T) {
 	holds.Store(0)
 	want(t, "recounted again", len(must(s.EventNews(ctx, &api.WatchEventsRequest{Cursor: news.GetCursor()})).GetEvents()), 0)
 	want(t, "holds", holds.Load(), 0)
+
+	w.pass(2 * time.Second)
+	must(s.EventNews(ctx, &api.WatchEventsRequest{Cursor: news.GetCursor()}))
+	want(t, "the shards are asked once the totals are old", holds.Load() >= shards, true)
 }

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -77,7 +78,7 @@ func TestEventsAreFoundAlikeInMemoryAndInRows(t *testing.T) {
 			t.Fatalf("event %d is %+v (%v), want %+v", id, e, err, want)
 		}
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		moment := rapid.OneOf(rapid.Just(route.Time(0)), rapid.Map(rapid.Int64Range(int64(dawn), int64(r.Now())), func(ms int64) route.Time { return route.Time(ms) }))
 		q := Sieve{
 			Since: moment.Draw(t, "since"), Until: moment.Draw(t, "until"), After: rapid.Uint64Range(0, r.Events().Version()).Draw(t, "after"),

@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -97,7 +98,7 @@ func entries(now route.Time, book *event.Book) *rapid.Generator[Entry] {
 }
 
 func TestARestartedReplicaAgreesWithOneThatRanOn(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		steady, restarted, now := newReplica(t), newReplica(t), route.Time(1_800_000_000_000)
 		for range rapid.IntRange(1, 30).Draw(t, "entries") {
 			now = now.Add(rapid.SampledFrom([]time.Duration{0, time.Millisecond, 9 * time.Second, 2 * time.Hour}).Draw(t, "gap"))

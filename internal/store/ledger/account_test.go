@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -45,7 +46,7 @@ func drawPaths(t *rapid.T) *roaring.Bitmap {
 
 // Every path has one state, and a reader that follows from any version ends with the same, across restarts too.
 func TestAccountAgreesWithAMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		a, want := &Account{}, states{}
 		past := []states{{}}
 		t.Repeat(map[string]func(*rapid.T){

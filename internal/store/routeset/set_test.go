@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -219,7 +220,7 @@ func checkShape(t *rapid.T, tree *routeset.Tree) {
 }
 
 func TestSetAgreesWithBruteForce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		table := routeset.NewTable()
 		t.Repeat(rapid.StateMachineActions(&model{table: table, set: routeset.New(table), paths: map[routeset.Dest]path{}}))
 	})
@@ -242,7 +243,7 @@ func TestRepeatedHopIsIndexedOnce(t *testing.T) {
 }
 
 func TestBitmapTakesAnyOrderAndDensity(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		top := rapid.SampledFrom([]uint32{100, 200_000, 1<<32 - 1}).Draw(t, "top")
 		values := rapid.SliceOfN(rapid.Uint32Range(0, top), 60, 300).Draw(t, "values")
 		var dests []routeset.Dest

@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
@@ -23,7 +24,7 @@ func packOf(records ...route.Record) []byte {
 }
 
 func TestImportIsTheSameInAnyOrderAndAnyNumberOfTimes(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		var records []route.Record
 		for at := range rapid.IntRange(1, 12).Draw(t, "records") {
 			r := record("vp", rapid.SampledFrom([]string{"A B x", "A * x", "A C x", "A B y", "D y"}).Draw(t, "route"), -at)

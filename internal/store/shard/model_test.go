@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -142,7 +143,7 @@ func (s story) drawEntries(t *rapid.T, f *fixture) (entries []Entry) {
 }
 
 func TestAnyOrderOfTheSameFactsGivesTheSameAnswers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		s, f := drawStory(t), newFixture(t)
 		f.load("vp", "A B C x")
 		for _, e := range s.drawEntries(t, f) {
@@ -202,7 +203,7 @@ func (f *fixture) attached() map[string]string {
 
 // Whatever a planner says and whatever comes later, a closed round reads the same, and an attached move keeps its old route and proof.
 func TestWhatWasAnsweredIsNeverRevised(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		f.apply(trackAll)
 		f.load("vp", "A B x", "A B y", "A B z")

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"flag"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -84,15 +84,6 @@ func (f *fixture) importScattered(t *rapid.T, records []route.Record, between fu
 	}
 }
 
-// checkSeeded is rapid.Check with the same cases in every run, unless -rapid.seed asks for others.
-func checkSeeded(t *testing.T, property func(*rapid.T)) {
-	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
-		newFixture(t).ok(seed.Set("1"))
-		t.Cleanup(func() { newFixture(t).ok(seed.Set("0")) })
-	}
-	rapid.Check(t, property)
-}
-
 func trackingXY(t failer) *fixture {
 	f := newFixture(t)
 	f.apply(Entry{Now: start, AddVPs: []route.VP{"vp"}})
@@ -101,7 +92,7 @@ func trackingXY(t failer) *fixture {
 }
 
 func TestNoRemovalChangesAnAnswerAboutThePast(t *testing.T) {
-	checkSeeded(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		records, times := drawTiedRecords(t)
 		kept, f := trackingXY(t), trackingXY(t)
 		kept.apply(Entry{Now: second(86400 * 4), Records: records})
@@ -137,7 +128,7 @@ func TestNoRemovalChangesAnAnswerAboutThePast(t *testing.T) {
 }
 
 func TestTracesThatShareATimeGiveOneHistory(t *testing.T) {
-	checkSeeded(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		records, _ := drawTiedRecords(t)
 		once, scattered, copied := trackingXY(t), trackingXY(t), trackingXY(t)
 		once.apply(Entry{Now: second(86400 * 4), Records: records})

@@ -15,6 +15,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
@@ -99,7 +100,7 @@ var trackAll = Entry{Now: start, Tracking: &Tracking{VPs: []route.VP{"vp", "othe
 // A replica that checkpoints while entries go on, crashes, and applies entries again over rows that
 // already show them, ends the same as one that never stopped.
 func TestReplayAfterACheckpointEqualsAContinuousRun(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		steady, crashing := newFixture(t), newFixture(t)
 		steady.frozenAtOnce = pick(t, 3, "frozen at once")
 		steady.smallTree = pick(t, 3, "small tree")
@@ -137,7 +138,7 @@ func TestReplayAfterACheckpointEqualsAContinuousRun(t *testing.T) {
 }
 
 func TestBatchSizeChangesNoAnswer(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		var results []probe.Result
 		for range 1 + pick(t, 30, "results") {
 			results = append(results, drawResult(t, second(pick(t, 40, "at"))))
@@ -160,7 +161,7 @@ func TestBatchSizeChangesNoAnswer(t *testing.T) {
 
 // Whatever was current at a time is what the rows say of that time, for as long as they are retained.
 func TestThePastIsWhatWasOnceCurrent(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		f.apply(trackAll)
 		f.apply(Entry{RetainDays: 2})
@@ -204,7 +205,7 @@ func (f *fixture) checkPast(vp *VantagePoint, at route.Time, then [4]*sample) {
 
 // A trace that contradicts the route is in the history at its own time, whatever became of it.
 func TestNoDifferingTraceIsLost(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		f.apply(trackAll)
 		f.decide(Decisions{Varying: reached("A B").Hops})

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
@@ -68,7 +69,7 @@ func TestOnlyATraceShowsHowFarAwayTheEndIs(t *testing.T) {
 
 // The path is traced back in some rounds, and meets converging routers in some, and triage makes anything of it.
 func TestAnUndoDoubtsTheDetourOfALongFlap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		f.load("vp", "A B C x")
 		triage := func() {
