@@ -11,7 +11,7 @@ import (
 )
 
 var staleness = map[api.Staleness]string{
-	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 10 s",
+	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 9 s",
 	api.Staleness_STALENESS_DOUBTED:               "a probe was answered by another hop",
 	api.Staleness_STALENESS_OUT_OF_TOUCH:          "a server has lost touch with the rest, and may not know of an event",
 	api.Staleness_STALENESS_SUSPECTED:             "an event has moved it or may have, and no trace has settled that yet",
