@@ -1,0 +1,78 @@
+//go:build knownissues
+
+package knownissues
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// attempt is one try at showing a bug. A failure of its set-up ends it, and proves nothing.
+type attempt struct {
+	*testing.T
+	program string
+}
+
+// Fatalf implements servertest.TB.
+func (a attempt) Fatalf(format string, args ...any) { a.Skipf("the set-up failed: "+format, args...) }
+
+func (a attempt) must(_ any, err error) {
+	if err != nil {
+		a.Fatalf("%v", err)
+	}
+}
+
+// show returns what a user would see go wrong, or nil.
+type show func(attempt) error
+
+// Some bugs show only now and then, so a row that passes is no failure.
+func TestKnownIssues(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "changewatch")
+	if out, err := exec.Command("go", "build", "-o", program, "../cmd/changewatch").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	readme, err := os.ReadFile("../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, show := range issues {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if !strings.Contains(string(readme), "`"+name+"`") {
+				t.Error("the README does not list it")
+			}
+			if bug := show(attempt{t, program}); bug != nil {
+				t.Skipf("fails as expected: %v", bug)
+			}
+			t.Log("it did not show this time")
+		})
+	}
+}
+
+// script runs one that exits 1 if its bug shows, and says so on its last line.
+func script(path string, args ...string) show {
+	return func(a attempt) error {
+		cmd := exec.CommandContext(a.Context(), "python3", append([]string{"-B", filepath.Base(path), a.program}, args...)...)
+		cmd.Dir = filepath.Join("scripts", filepath.Dir(path))
+		out, err := cmd.CombinedOutput()
+		lines := strings.Split(strings.TrimSpace(string(out)), "\n")
+		if last := lines[len(lines)-1]; cmd.ProcessState.ExitCode() == 1 && strings.HasPrefix(last, "FAIL") {
+			return errors.New(last)
+		} else if err != nil {
+			a.Fatalf("%v: %s", err, out)
+		}
+		return nil
+	}
+}
+
+func bugIf(wrong bool, format string, args ...any) error {
+	if wrong {
+		return fmt.Errorf(format, args...)
+	}
+	return nil
+}
