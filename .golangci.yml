@@ -1,4 +1,6 @@
 version: "2"
+run:
+  build-tags: [knownissues]
 linters:
   default: standard
   enable: [bodyclose, errorlint, misspell, nilerr, nolintlint, unconvert, unparam, usestdlibvars, wastedassign]

@@ -6,9 +6,12 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -60,4 +63,15 @@ func eventIDsRepeat(a attempt) error {
 	restored.AwaitReady()
 	id := firstEvent(lost)
 	return bugIf(id == firstEvent(restored), "event %d is one thing in the lost cluster, and another in the restored one", id)
+}
+
+func salvageWithoutManifest(a attempt) error {
+	c := servertest.Start(a, 1, server.Config{Shards: 1})
+	c.Stop(0)
+	manifests, err := filepath.Glob(filepath.Join(c.Config(0).Dir, "MANIFEST-*"))
+	a.must(nil, err)
+	for _, name := range manifests {
+		a.must(nil, os.Remove(name))
+	}
+	return replica.Salvage(replica.Config{Dir: c.Config(0).Dir}, io.Discard)
 }

@@ -2,10 +2,19 @@
 
 package knownissues
 
+const flap = "journal/second-look/flap.yaml"
+
 // issues has a row for each known issue of the README, by the name that it has there.
 var issues = map[string]show{
-	"restart-with-one-down": restartWithOneDown,
-	"founder-alone-again":   founderAloneAgain,
-	"event-ids-repeat":      eventIDsRepeat,
-	"salvage-needs-catalog": script("operator/check_salvage_damaged.py"),
+	"restart-with-one-down":  restartWithOneDown,
+	"founder-alone-again":    founderAloneAgain,
+	"event-ids-repeat":       eventIDsRepeat,
+	"salvage-needs-catalog":  salvageWithoutManifest,
+	"two-causes-one-event":   score(flap, "false_undone", 0, 686, 697),
+	"events-found-late":      score(flap, "reached_share", 1, 686),
+	"false-events":           score("knownissues/noise.yaml", "false_events", 0, 1, 7, 9, 13),
+	"doubts-linger":          score(flap, "not_current_but_true", 0, 686),
+	"discovery-carries-hops": goTest("internal/prober", "TestEveryDiscoveredRouteIsRight"),
+	"over-hop-cap":           goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
+	"addresses-never-freed":  goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

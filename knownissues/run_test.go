@@ -3,6 +3,7 @@
 package knownissues
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -54,17 +55,32 @@ func TestKnownIssues(t *testing.T) {
 	}
 }
 
-// script runs one that exits 1 if its bug shows, and says so on its last line.
-func script(path string, args ...string) show {
+// goTest runs one of another package, which has the build tag because it needs that package's own fixtures.
+func goTest(pkg, name string) show {
 	return func(a attempt) error {
-		cmd := exec.CommandContext(a.Context(), "python3", append([]string{"-B", filepath.Base(path), a.program}, args...)...)
-		cmd.Dir = filepath.Join("scripts", filepath.Dir(path))
-		out, err := cmd.CombinedOutput()
-		lines := strings.Split(strings.TrimSpace(string(out)), "\n")
-		if last := lines[len(lines)-1]; cmd.ProcessState.ExitCode() == 1 && strings.HasPrefix(last, "FAIL") {
-			return errors.New(last)
+		out, err := exec.CommandContext(a.Context(), "go", "test", "-tags", "knownissues", "-run", "^"+name+"$", "../"+pkg).CombinedOutput()
+		if _, said, failed := strings.Cut(string(out), "--- FAIL: "); failed {
+			said, _, _ = strings.Cut(said, "\nFAIL") // which would read as a failure of this run
+			return errors.New(said)
 		} else if err != nil {
-			a.Fatalf("%v: %s", err, out)
+			a.Fatalf("it does not build: %v", err)
+		}
+		return nil
+	}
+}
+
+// score plays a scenario with each seed until one of its scores is not what it should be.
+func score(scenario, name string, want float64, seeds ...int) show {
+	return func(a attempt) error {
+		for _, seed := range seeds {
+			out, _ := exec.CommandContext(a.Context(), a.program, "eval", "../"+scenario, "--seed", fmt.Sprint(seed), "--json").Output() // it exits 1 on a breach
+			var scores map[string]any
+			a.must(nil, json.Unmarshal(out, &scores))
+			if got, ok := scores[name].(float64); !ok {
+				a.Fatalf("there is no score %q", name)
+			} else if got != want {
+				return fmt.Errorf("with seed %d, %s is %v", seed, name, got)
+			}
 		}
 		return nil
 	}

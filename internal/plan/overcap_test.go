@@ -1,3 +1,5 @@
+//go:build knownissues
+
 package plan_test
 
 import (
@@ -7,7 +9,6 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// This is a known fault, and the test is expected to fail: it is skipped for as long as the fault shows.
 // A trace of a path that has no route is booked nowhere, since nobody knows which routers it will meet.
 func TestTracesOfUnknownRoutesKeepToTheHopCap(t *testing.T) {
 	const limit, window = 20, 5 * second
@@ -21,7 +22,6 @@ func TestTracesOfUnknownRoutesKeepToTheHopCap(t *testing.T) {
 		}
 	}
 	if most > limit*int(window/second+1) {
-		t.Skipf("known fault: a router had %d probes in %s, and the cap is %d a second", most, window, limit)
+		t.Errorf("a router had %d probes in %s, and the cap is %d a second", most, window, limit)
 	}
-	t.Error("the fault no longer shows: make this an ordinary test, and take it off the known issues")
 }
