@@ -14,3 +14,9 @@ One that is found only as they go is left alone, since it may be the failure its
 **Test.** `TestTheEchoOfAnUndoThatStoppedHalfWayIsNotShownWhenTheLinkFailsAgain`.
 
 **Cost.** A real change of the same paths in that time gets no event, as during a whole undo. It stands in the paths' histories.
+
+## A second cause
+
+On seed 668 an event was shown a moment after the first sign of a flap's next round, and then merged into it with proofs that were up to 7 s older.
+Only events shown before that sign were kept apart. Now so is one that began while the round's link still answered, at the cost of a possible duplicate.
+`TestAShownEventJoinsNoRoundWhoseLinkStillAnsweredAfterItBegan` shows it.

@@ -274,8 +274,8 @@ func (p *Pool) merge(now route.Time, f *file) {
 			from.cause.Moved() > into.cause.Moved() && (shown || into.Status == event.Forming || from.cause.Moved() > 4*into.cause.Moved()) {
 			from, into = into, from
 		}
-		if from.Status == event.Open && from.Opened <= into.Began {
-			continue // its proofs were shown before the other's first sign, so they are none of that one's
+		if from.Status == event.Open && (from.Opened <= into.Began || into.heldAfter(from.Began)) {
+			continue // it has shown proofs from before the other began, so they are none of that one's
 		}
 		for _, place := range from.cause {
 			p.file(into, place)
@@ -288,6 +288,11 @@ func (p *Pool) merge(now route.Time, f *file) {
 		from.Into, from.cause = into.ID, nil
 		from.close(now, event.Merged)
 	}
+}
+
+// heldAfter reports whether the link whose failure opened a later round still answered after a time.
+func (f *file) heldAfter(t route.Time) bool {
+	return f.Round > 1 && slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return p.Seen == f.Began && p.Held > t })
 }
 
 // describe works out what clients are told of an event.
