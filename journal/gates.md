@@ -95,6 +95,10 @@ The panel had asked each path at its first site, to which it had indeed returned
 The flap's returning paths then made an event of their own, with 80 `false_verified` and one `wrong_current`. Only splitting an event would end that, and none can be split.
 On seeds 601 to 700 the last build had `false_undone` on 3, and no other wrong answer. That is about as often as before these rules, at 3.5%, so they mend only some of its causes.
 
+[Two causes of `false_verified`](bugs/k045-echo-shown-at-next-failure.md) were mended later. Seeds 901 to 1000, which were not used for that, then gave 3 `false_undone` (930, 940) and 9 `false_verified` (903, 930, 940).
+Just before, they gave 1 and 4, both on seed 908, so 100 seeds show no gain. In each of the three a round is shown within 1.5 s of another failure on its paths, and is scored as that one.
+`wrong_current` comes with and without those fixes: on 2 of 400 seeds before, and on 2 of 400 with builds on the way. It was not traced.
+
 A trace that ended in a gap had also made a path `unchanged`, which had gained a hop beyond it. Such a route can no longer be proved to have stayed.
 
 ## A round that no change shows
