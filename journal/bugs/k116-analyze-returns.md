@@ -16,3 +16,6 @@
 
 **Afterwards.** An independent model showed that the first fix took any loss with no new hop for a return, which hid an outage on a detour. A return must now join the
 old hop, and mostly hops that the path had crossed before, or else end in silence there.
+
+That in turn made an event of the return from a detour with a second zone. A hop that is dropped in the very trace that shows the old one back is part of the return,
+unless the route broke.

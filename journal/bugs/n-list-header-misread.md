@@ -16,4 +16,7 @@ labels were lost. Both exited 0.
 **Attempts that failed.** None is on record.
 
 **Afterwards.** An independent model showed that the first fix took a title with commas for a header, so that `203.0.113.0,24` excluded one address. A header now has no
-more names than the widest row has cells: `TestATitleWithCommasIsNoHeader`.
+more names than the widest row has cells: `TestATitleWithCommasHidesNoLength`.
+
+A third look showed that no rule about its shape can tell every title from a header. So in exclusions a number beside an address is now excused only under a header that
+names the address column too, and a line with a known column name is a header however long it is: `TestAHeaderIsKnownByAnyOfItsNames`.

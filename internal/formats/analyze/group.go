@@ -77,10 +77,10 @@ func withoutReturns(losses []*loss) (kept []*loss) {
 
 // gaveWayTo reports whether s began while its path was away from an old hop, and ended with its return, at which that hop may be silent.
 func (s *spell) gaveWayTo(old *spell) bool {
-	if s.first < old.lost || old.back < s.lost {
+	if s.first < old.lost || old.back < s.lost || s.cut && old.back > s.lost {
 		return false
 	}
-	return slices.Contains(s.joined, old.hop) && 2*s.novel < len(s.joined) || s.muffled && s.novel == 0
+	return slices.Contains(s.joined, old.hop) && 2*s.novel < len(s.joined) || s.novel == 0 && !s.cut && (s.muffled || old.back == s.lost)
 }
 
 // undone returns when nine in ten of the paths had come back, or zero.

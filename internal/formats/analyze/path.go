@@ -60,9 +60,9 @@ type spell struct {
 	// lost is the trace that went another way, through the hops in joined. It is zero if none did.
 	lost   route.Time
 	joined []route.Addr
-	// novel counts those of joined that the path had never crossed, and muffled says that a silent hop took this one's place.
-	novel   int
-	muffled bool
+	// novel counts those of joined that the path had never crossed. muffled says that a silent hop took this one's place, and cut that the route broke.
+	novel        int
+	muffled, cut bool
 	// back is the first trace after that to show the hop again, or zero.
 	back route.Time
 }
@@ -87,7 +87,7 @@ func (p *path) replay() (spells []*spell, changes int) {
 					if ruledOut(z, i, t.route) {
 						s.lost, s.joined = t.at, slices.DeleteFunc(z.Joined(), known.Crosses)
 						s.novel = len(slices.DeleteFunc(slices.Clone(s.joined), func(h route.Addr) bool { return crossed[h] }))
-						s.muffled = slices.Contains(z.New, route.Silent) && !t.route.Stop.Broken()
+						s.muffled, s.cut = slices.Contains(z.New, route.Silent), t.route.Stop.Broken()
 						left[hop] = s
 					}
 					delete(open, hop)

@@ -29,7 +29,8 @@ func TestAReturnIsNoEventAndHidesNone(t *testing.T) {
 			}
 			return story("AXCDEF.", "A!", "A!")(p, round)
 		}, "B>X 20/0 4h0m0s-12h0m17s, CDEFX> 20/0 8h0m0s-12h0m17s"},
-		"half the old way is back": {story("AXYDEF.", "AZCDEF.", "AZCDEF."), "BC>XY 20/0 4h0m0s, XY>CZ 20/0 8h0m0s"},
+		"the detour has a second zone": {story("AXCDYEF.", "ABCDEF.", "ABCDEF."), "B>X 20/0 4h0m0s-8h0m17s"},
+		"half the old way is back":     {story("AXYDEF.", "AZCDEF.", "AZCDEF."), "BC>XY 20/0 4h0m0s, XY>CZ 20/0 8h0m0s"},
 		"some are not measured again": {func(p, round int) string {
 			if p < 3 && round >= 6 {
 				return ""

@@ -24,8 +24,16 @@ func TestAHeaderIsNeitherShiftedNorDropped(t *testing.T) {
 	}
 }
 
-func TestATitleWithCommasIsNoHeader(t *testing.T) {
-	if got, err := parseExclusions([]byte("Do not probe, as of Jan 6, 2027\n203.0.113.0,24\n")); err == nil {
-		t.Errorf("a length in a column of its own gives %v", got)
+func TestATitleWithCommasHidesNoLength(t *testing.T) {
+	for _, rows := range []string{"203.0.113.0,24\n", "203.0.113.0,24\n198.51.100.0,25,by mail\n", "198.51.100.0,25,by mail\n"} {
+		if got, err := parseExclusions([]byte("Do not probe, as of Jan 6, 2027\n" + rows)); err == nil {
+			t.Errorf("a length in a column of its own gives %v", got)
+		}
+	}
+}
+
+func TestAHeaderIsKnownByAnyOfItsNames(t *testing.T) {
+	if got, err := parseInventory([]byte("Loopback,Site,Router,Notes\n198.51.100.1,ams,core1\n")); fmt.Sprint(got, err) != "[{198.51.100.1 core1  ams}] <nil>" {
+		t.Errorf("the inventory is %v, and %v", got, err)
 	}
 }

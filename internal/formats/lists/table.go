@@ -84,6 +84,11 @@ func eachRow(data []byte, visit func(row) error) error {
 	return cmp.Or(err, s.rowsAmongRemarks(key))
 }
 
+// knownName reports whether some column has a name that a list gives a meaning.
+func knownName(header []string) bool {
+	return row{header: header}.column(slices.Concat(keyNames, routerNames, originNames, []string{"weight"})...) >= 0
+}
+
 // widestRow returns the most cells that a row has. It must be called before eachRecord.
 func (s *sheet) widestRow() (widest int) {
 	for _, line := range s.lines {
@@ -101,7 +106,7 @@ func (s *sheet) headerOf(above []string, line int, first []string, widest int) [
 	switch {
 	case namedKey(above) >= 0, len(above) > 1 && slices.Contains(above, "weight"),
 		len(above) == len(first) && !slices.Contains(above[1:], "") && named > 0,
-		s.separator != ' ' && len(above) >= len(first) && named > 1 && named <= widest: // a title may have commas too
+		s.separator != ' ' && len(above) >= len(first) && named > 1 && (named <= widest || knownName(above)): // a title may have commas too
 		return above
 	}
 	for _, r := range slices.Backward(s.remarks) {
@@ -114,7 +119,7 @@ func (s *sheet) headerOf(above []string, line int, first []string, widest int) [
 			continue
 		}
 		if isPrefix(row{cells: first}.cell(namedKey(names.header))) ||
-			len(cells) == len(first) && s.separator != ' ' && names.column(slices.Concat(keyNames, routerNames, originNames, []string{"weight"})...) >= 0 {
+			len(cells) == len(first) && s.separator != ' ' && knownName(names.header) {
 			return names.header
 		}
 	}
