@@ -132,13 +132,24 @@ func (p *planner) returnedFrom(v *vantage, c *shard.Change, z zone) *inquiry {
 	for _, hop := range z.Joined {
 		for _, q := range p.leftBy[hop] {
 			// A large event has so many hops that one on each side proves nothing of a path that it never reported.
-			reversed := !q.Status.Live() && 2*count(z.Joined, q.left) > len(z.Joined) && 2*count(z.Left, q.joined) > len(z.Left)
-			if reversed || q.reports(p, v, c.Key.Dest) && (c.Old.Stop.Broken() || count(z.Left, q.joined) > 0) {
+			if !q.Status.Live() && q.reversedBy(z) || q.reports(p, v, c.Key.Dest) && (c.Old.Stop.Broken() || count(z.Left, q.joined) > 0) {
 				return q
 			}
 		}
 	}
 	return nil
+}
+
+// reversedBy reports whether a zone goes from most of the event's new hops to most of its old.
+func (q *inquiry) reversedBy(z zone) bool {
+	return 2*count(z.Joined, q.left) > len(z.Joined) && 2*count(z.Left, q.joined) > len(z.Left)
+}
+
+// reversesAny reports whether that is so of some event.
+func (p *planner) reversesAny(z zone) bool {
+	return slices.ContainsFunc(z.Joined, func(hop route.Addr) bool {
+		return slices.ContainsFunc(p.leftBy[hop], func(q *inquiry) bool { return q.reversedBy(z) })
+	})
 }
 
 func (q *inquiry) reports(p *planner, v *vantage, d routeset.Dest) bool {

@@ -246,6 +246,7 @@ func (p *planner) advance(t *trial) bool {
 		p.unjudged = append(p.unjudged, t.changes...)
 		return true
 	case p.now.Sub(t.began) > trialLife:
+	case t.of == nil && !t.passed && p.reversesAny(t.zone): // the paths that return would pass for its siblings
 	case t.waiting > 0 && p.now.Sub(t.sampled) < stepLife || t.passed:
 		return false
 	case len(t.varying) > 0:
