@@ -35,11 +35,14 @@ func (n *Node) resume(saved *store.Server) error {
 		h.catalog = catalog.Known
 	}
 	others := func(r *roster.Roster) []roster.ID { return without(r.Staying(), n.id) }
-	h.strangers = slices.DeleteFunc(others(n.founders), func(id roster.ID) bool {
-		return n.incarnations.of(id) != 0 || slices.Contains(h.catalog.Roster.Staying(), id)
-	})
-	for _, id := range h.strangers {
-		n.peer(id).stranger = true
+	for _, id := range others(n.founders) {
+		if slices.Contains(h.catalog.Roster.Staying(), id) {
+			continue
+		}
+		// One that the disk has heard of is of no other cluster, but may have joined this one since.
+		if n.peer(id).stranger = true; n.incarnations.of(id) == 0 {
+			h.strangers = append(h.strangers, id)
+		}
 	}
 	if saved.Format == store.Format && len(h.strangers) == 0 {
 		return n.begin(saved.Genesis)
