@@ -37,3 +37,29 @@ func TestOnlyDestinationsBehindADeadNextHopAreStalled(t *testing.T) {
 		}))
 	}
 }
+
+// The kernel may hash a lookup and a packet to different next hops, and a packet that is dropped for it would pass for silence.
+func TestNoDestinationBehindSeveralNextHopsIsStalled(t *testing.T) {
+	o := newOffice(t)
+	host := o.hosts["host"]
+	check(t, host.Sysctl("ipv4/neigh/to-gateway/mcast_solicit=10000"))
+	check(t, host.IP(o.ctx, "route add 198.19.9.0/24 nexthop via 198.18.0.9 nexthop via 198.18.0.1",
+		"neigh replace 198.18.0.1 lladdr 2:0:0:0:0:1 dev to-gateway"))
+	check(t, host.Do(func() error {
+		source := packet.Source{V4: route.AddrOf(netip.MustParseAddr("198.18.0.2")), Flow: packet.DefaultFlow(packet.UDP)}
+		conn, err := packet.OpenRaw(&source, "")
+		if err != nil {
+			return err
+		}
+		for n := range byte(40) {
+			dest := route.AddrOf(netip.AddrFrom4([4]byte{198, 19, 9, n + 1}))
+			if err := conn.Send(source.Append(nil, packet.Probe{Dest: dest, TTL: 1, ID: 1})); err != nil {
+				t.Error(err)
+			}
+			if conn.Held(); conn.Stalled(dest) {
+				t.Errorf("%s is stalled", dest)
+			}
+		}
+		return conn.Close()
+	}))
+}

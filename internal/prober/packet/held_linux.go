@@ -41,8 +41,9 @@ func (r *raw) Stalled(dest route.Addr) bool {
 		return false
 	}
 	local, _ := unix.Getsockname(sender.fd)
-	routes, err := netlink.RouteGetWithOptions(dest.IP().AsSlice(), &netlink.RouteGetOptions{Oif: r.device, SrcAddr: addrOf(local).IP().AsSlice()})
-	if err != nil || len(routes) == 0 {
+	// FIBMatch gives the whole entry. Of several next hops the kernel may pick another for the packet than for a lookup.
+	routes, err := netlink.RouteGetWithOptions(dest.IP().AsSlice(), &netlink.RouteGetOptions{Oif: r.device, SrcAddr: addrOf(local).IP().AsSlice(), FIBMatch: true})
+	if err != nil || len(routes) == 0 || len(routes[0].MultiPath) > 0 {
 		return false
 	}
 	next := nextHop{routes[0].LinkIndex, dest.IP().String()}
