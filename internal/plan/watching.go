@@ -146,7 +146,8 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	r, _ := v.Routes.Route(f.Dest, nil)
 	switch ttl, reply := int(f.Result.TTL), f.Result.Hop; {
 	case !r.Expect(ttl).Answers():
-		if reply.Answers() {
+		// Far beyond a gap only the destination is news. A router there is more than a trace can place.
+		if reply.Answers() && (r.Stop != route.Gap || ttl < route.MaxHops || reply == p.table.Addr(f.Dest)) {
 			v.chores.add(suspect{dest: f.Dest, ttl: min(ttl, len(r.Hops)+1)})
 		}
 	case p.differs(r, f):
