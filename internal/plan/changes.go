@@ -204,7 +204,9 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 	stack := c.v.detours[c.dest]
 	for i, was := range slices.Backward(stack) {
 		exact := len(p.zones(now, c.v, was.from, c.new)) == 0
-		back := exact || was.by.regained(c.old, c.new)
+		// Once routers have converged, a route that breaks is news however much of the old way it has.
+		broke := c.new.Stop.Broken() && was.by.over && now.Sub(was.by.Closed) > converging
+		back := exact || !broke && was.by.regained(c.old, c.new)
 		if back && p.relapses(c, was.by) {
 			continue
 		}
