@@ -11,7 +11,6 @@ var issues = map[string]show{
 	"shrunk-disk-returns":    script("cluster/check_old_disk_knew_its_peers.py", "--regrown"),
 	"old-copy-of-a-list":     script("cluster/check_plain_reload_lifts_exclusion.py"),
 	"outage-beside-undo":     script("events/check_repaired_router_refuses.py"),
-	"wrong-route-current":    score("knownissues/noise.yaml", "wrong_current", 0, 1, 41, 124, 125),
 	"event-ids-repeat":       eventIDsRepeat,
 	"salvage-needs-catalog":  salvageWithoutManifest,
 	"two-causes-one-event":   score(flap, "false_undone", 0, 697, 930, 940),

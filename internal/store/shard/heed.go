@@ -93,9 +93,9 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 		if vp.doubtReported(d, r, own); len(t.moved) == 0 {
 			for _, z := range t.zones { // a balancer's other choice, unless the stored one has ceased to be a choice
 				vp.contradict(d, r, firstDifference(r, t.Trace, z))
-				for i, hop := range z.New { // the stored way may have changed further on
-					if ttl := z.NewAt + i + 1; measured(t.Trace, ttl) {
-						vp.contradict(d, r, Doubt{At: t.At, TTL: ttl, Hop: hop})
+				for i := z.NewAt; i < len(t.Route.Hops); i++ { // a way of another length shifts the hops after it too
+					if measured(t.Trace, i+1) {
+						vp.contradict(d, r, Doubt{At: t.At, TTL: i + 1, Hop: t.Route.Hops[i]})
 					}
 				}
 			}
