@@ -190,7 +190,9 @@ func (c *change) healing() *dossier {
 		return nil
 	}
 	was := stack[len(stack)-1]
-	if was.by.over || was.by.Dark || c.key.At.Sub(was.by.Began) > converging {
+	converges := !was.by.Dark && c.key.At.Sub(was.by.Began) <= converging
+	mended := !c.new.Stop.Broken() && (was.by.cuts() || c.old.Stop == route.Loop)
+	if was.by.over || !converges && !mended {
 		return nil
 	}
 	c.old = was.from
@@ -222,7 +224,7 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 				c.v.detours[c.dest] = stack
 			}
 			if back {
-				if c.zones = p.alongside(now, c, was.from); len(c.zones) > 0 {
+				if c.zones = p.alongside(now, c, was.by, was.from); len(c.zones) > 0 {
 					c.old = was.from
 				}
 				was.by.stir(now)
@@ -255,11 +257,15 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 
 // alongside returns the zones in which a returning path has left hops that it had both before its event and on the detour.
 // The undo cannot explain those.
-func (p *Planner) alongside(now route.Time, c *change, from route.Route) []route.Zone {
+func (p *Planner) alongside(now route.Time, c *change, by *dossier, from route.Route) []route.Zone {
 	if c.new.Stop.Broken() {
 		return nil // routers are still converging
 	}
-	return slices.DeleteFunc(p.zones(now, c.v, from, c.new), func(z route.Zone) bool {
+	zones := p.zones(now, c.v, from, c.new)
+	if by.cuts() && c.old.Stop.Broken() {
+		return zones // it had no detour, and the end of a cut explains no other way
+	}
+	return slices.DeleteFunc(zones, func(z route.Zone) bool {
 		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.old.Crosses(h) || c.new.Crosses(h) })
 	})
 }
@@ -369,7 +375,7 @@ func (p *Planner) sightRelapse(now route.Time, o path, r route.Route, at route.T
 func (p *Planner) sighting(c *change, z route.Zone) pool.Sighting {
 	s := pool.Sighting{Change: *p.spellZone(c, z), Imported: c.imported, Hinted: c.hinted, Rehashed: c.otherFlow && p.diamond(z)}
 	s.MayWaver = s.Change.Dark() || p.mayBeFork(c, z)
-	if e := p.predecessor(c); e != nil && e != c.undoes {
+	if e := p.predecessor(c); e != nil && e != c.undoes && !e.bypassedBy(c) {
 		s.After = e.ID
 	}
 	return s

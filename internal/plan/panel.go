@@ -143,8 +143,13 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		}
 		return (must || t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() || !e.stirring(now)) && p.mayProbe(a.v, d) && a.affordsLook(now) && t.look(now, d)
 	}
-	if !must || a.keptAway(now, d) || !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
+	kept := a.keptAway(now, d)
+	if !must || kept && !e.onlyCuts() || !kept && !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
 		return false
+	}
+	if kept { // the later event may be the detour that has ended the cut
+		a.lookHealed(d)
+		return true
 	}
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
 		// A path that another event has taken elsewhere says nothing either way.
@@ -207,6 +212,9 @@ func (t *part) look(now route.Time, d routeset.Dest) bool {
 			return
 		}
 		switch found := x.read(now, f); {
+		case found != inPlace && x.mayHaveHealed(&f.Result):
+			t.offHop.Add(uint32(d))
+			t.lookHealed(d)
 		case found == gone:
 			t.offHop.Add(uint32(d))
 			t.e.looked(now, false)

@@ -240,9 +240,9 @@ func (c *rollCall) best() (best estimate, ok bool) {
 			narrow := c.estimate(j)
 			e.paths, e.moved = e.paths+narrow.paths, e.moved+narrow.moved
 		}
-		// A refusal loses every later hop too, and a detour will soon be back on those. They must explain far more to be the cause.
-		margin := 1.0
-		if c.Change.New.Stop == route.Unreachable && best.Wide() && best.count.Stayed == 0 {
+		// A route that is cut short loses every later hop too, and a detour will soon be back on those. They must explain far more to be the cause.
+		margin, asWide := 1.0, best.Wide() || !e.Wide() && !best.Dest.Answers()
+		if c.Change.New.Stop.Broken() && asWide && best.count.Stayed == 0 {
 			margin = 2
 		}
 		if e.real() && (!ok || e.worth() > margin*best.worth()) {

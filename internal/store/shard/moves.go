@@ -111,7 +111,7 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 		g, following := &c[j], found == j-1
 		switch {
 		case g.how == refined:
-			if following && found > old {
+			if found > old && (following || l.unveils(c, old, found, j)) {
 				found = j
 			}
 		case g.undone, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && found == old && p.shows(g, c[old].route):
@@ -128,6 +128,13 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 		}
 	}
 	return found
+}
+
+// unveils reports whether c[j] shows a detour in the silent hops of what had passed for a return from the cut at c[cut].
+// A trace that is under way as a cut ends misses just those hops.
+func (l *EventLedger) unveils(c course, old, cut, j int) bool {
+	return c[cut].route.Stop.Broken() && alike(c[old].route, c[cut+1].route) && !alike(c[old].route, c[j].route) && l.sites.leftBy(c[old].route, c[j].route) &&
+		!slices.ContainsFunc(c[cut+2:j], func(g leg) bool { return g.how != refined })
 }
 
 // shows reports whether a leg is where the proof's check found the path. Triage may have taken it for a return from some other event.
