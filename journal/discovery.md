@@ -57,3 +57,7 @@ target, and leaving them out gives the 48% above. We kept the accuracy.
 The vantage points ran one after another, so they did not compete for routers' rations of replies. A hop whose ration is
 spent through two probes is stored as silent. On Linux routers with their default of one reply a second, a rehearsal
 with 30 destinations stored `* * destination` for the path we looked at, and missed a reroute between those hops.
+
+## Since then
+
+The thrift described above was [taken out](bugs/k025-discovery-carries-hops.md), since it gave wrong hops.

@@ -2,6 +2,7 @@ package prober
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,38 +82,32 @@ func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, 
 	return probes / float64(done), right / float64(done)
 }
 
-func TestDiscoveryIsRightAndThrifty(t *testing.T) {
-	if probes, right := discoverAll(t, simulated(t, 4000, 20_000), 0, true); probes > 8 || right < 0.99 {
-		t.Errorf("%.1f probes a path, and %.2f%% of routes right", probes, 100*right)
+// A hop whose three probes are all lost is stored as silent, which the simulated loss does to one route in tens of thousands.
+func TestLongListIsDiscoveredRightly(t *testing.T) {
+	if probes, right := discoverAll(t, simulated(t, 4000, 20_000), 0, true); probes > 20 || right < 0.9999 {
+		t.Errorf("%.1f probes a path, and %.3f%% of routes right", probes, 100*right)
 	}
 }
 
 func TestShortListIsDiscoveredExactly(t *testing.T) {
-	if _, right := discoverAll(t, simulated(t, 4000, firstPaths), 0, true); right != 1 {
+	if _, right := discoverAll(t, simulated(t, 4000, 1000), 0, true); right != 1 {
 		t.Errorf("%.2f%% of routes are right", 100*right)
 	}
 }
 
-func TestDiscoveryMeasuresDiamondsAndCarriesTheRest(t *testing.T) {
-	branches := []route.Route{path("A B x D E F Z"), path("A B y D E F Z"), path("A B u v D E F Z")}
-	const atlases, paths = 40, 300
-	w, wrong := warmWorld(t), 0
-	for i := range atlases * paths {
-		if i%paths == 0 {
-			w.core.atlas = atlas{paths: firstPaths, used: w.now}
+func TestDiscoveryTakesNoHopFromOtherPaths(t *testing.T) {
+	usual, rare := path("A B x D E F Z"), path("A B y D E F Z")
+	w := warmWorld(t)
+	for i := range 1500 {
+		truth := usual
+		if i > 1200 && i%50 == 0 {
+			truth = rare
 		}
-		truth := branches[w.rand.IntN(len(branches))]
 		w.answer = along(truth)
-		got := w.measure(probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Known: &truth})
-		if !got.Route.Equal(truth) {
-			wrong++
+		got := w.measure(probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Known: &usual})
+		if !got.Route.Equal(truth) || slices.ContainsFunc(got.Details, func(d route.Detail) bool { return d.Carried }) {
+			t.Fatalf("path %d is %v, and was found as %v with %+v", i, truth, got.Route, got.Details)
 		}
-		if diamond := len(truth.Hops) == 7; i%paths == paths-1 && diamond && (got.Details[2].Carried || got.probes > 5) {
-			t.Errorf("path %d: %d probes gave %+v", i, got.probes, got.Details)
-		}
-	}
-	if wrong > atlases*paths/100 {
-		t.Errorf("%d of %d routes are wrong", wrong, atlases*paths)
 	}
 }
 

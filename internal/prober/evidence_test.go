@@ -69,7 +69,7 @@ func TestACheckSaysHowItWasAnswered(t *testing.T) {
 
 func TestADiscoveryThatStraddlesAChangeIsRealOrMixed(t *testing.T) {
 	routes := []route.Route{path("A p q r C D E F Z"), path("A B C D E F Z"), path("A u v w C D E F Z")}
-	for _, paths := range []int{0, firstPaths} {
+	for _, paths := range []uint32{0, 1000} {
 		for _, pair := range [][2]int{{0, 1}, {1, 0}, {0, 2}} {
 			old, next := routes[pair[0]], routes[pair[1]]
 			for start := 1; start < 12; start++ {

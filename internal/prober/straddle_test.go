@@ -48,5 +48,5 @@ func (w *world) chart(r route.Route) {
 	for i, addr := range r.Hops {
 		t.hops[i+1] = hop{addr: addr, replies: 1}
 	}
-	t.chart(nil)
+	t.chart()
 }

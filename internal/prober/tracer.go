@@ -19,7 +19,7 @@ const (
 	whole style = iota
 	// local measures outwards from one TTL until it is back on the path's old route.
 	local
-	// discovery measures the far end of a new path, and carries the rest from the atlas where that is safe.
+	// discovery measures every hop of a new path, from its far end.
 	discovery
 )
 
@@ -74,10 +74,9 @@ type tracer struct {
 	gapLimit int
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
-	// A discovery takes hops from the atlas on trust only if it is thrifty. charted counts the atlas's paths when it began.
+	// charted counts the atlas's paths when a discovery began.
 	atlas   *atlas
-	charted int
-	thrifty bool
+	charted uint32
 
 	// hops is indexed by TTL. hops[0] is the vantage point.
 	hops [farSlot + 1]hop
@@ -110,7 +109,7 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	*t = tracer{purpose: o.Purpose, dest: o.Dest, tries: min(cmp.Or(int(o.Tries), fullTries), fullTries), gapLimit: gapLimit, atlas: a, wanted: t.wanted[:0]}
 	switch {
 	case o.Purpose == probe.Discover:
-		t.style, t.start, t.charted, t.thrifty = discovery, a.guess(o.Known), a.paths, a.paths >= firstPaths
+		t.style, t.start, t.charted = discovery, a.guess(o.Known), a.paths
 	case o.Known != nil && len(o.Known.Hops) <= route.MaxHops:
 		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
@@ -367,7 +366,7 @@ func (t *tracer) result() *route.Trace {
 		carry(t.last+1+i, addr)
 	}
 	if t.style == discovery {
-		t.chart(carry)
+		t.chart()
 	}
 	for ttl := 1; ttl <= t.last; ttl++ {
 		if h := &t.hops[ttl]; h.flips > 1 {

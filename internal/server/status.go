@@ -30,7 +30,7 @@ const (
 	// idleAfter is how long a prober that is heard may deliver nothing before that is a problem.
 	idleAfter = 30 * time.Second
 	// discoveryCost is how many probes it takes to discover one route, by the prober's BenchmarkDiscovery.
-	discoveryCost = 9.5
+	discoveryCost = 28
 )
 
 // leadership is what only the leader of a shard knows, for all that one server leads.

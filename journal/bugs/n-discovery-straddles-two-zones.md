@@ -12,4 +12,4 @@
 
 **Cost.** The first 1,000 paths take 18.4 probes each in place of 17.4.
 
-**What remains.** Later discoveries carry hops from other paths, and can still splice. So can one whose new links had all been other paths' only ways before it began.
+**What remains.** Every discovery now [works so](k025-discovery-carries-hops.md). One can still splice if its new links had all been other paths' only ways before it began.
