@@ -15,4 +15,6 @@ Whatever leaves within one second was either sent within a second of the last of
 
 **Not chosen.** Sending nothing until the queue is empty would let one dead destination on the prober's own subnet stop all probing for 3 s at a time.
 
-**What remains.** Packets that a killed prober left in the kernel are not counted by its successor.
+**A successor.** Packets that a killed prober left in the kernel belong to no socket, so its successor could not count them, and they could leave in one of its full seconds.
+This was found by reading. A new prober now sends nothing while any next hop that was unresolved at its start still is, for 4 s at most, and for a second after.
+Linux drops such packets after 3 s unless `mcast_solicit` or `retrans_time_ms` is raised. `TestProbesThatAnEarlierProcessLeftInTheHostFillTheBudget` shows it.

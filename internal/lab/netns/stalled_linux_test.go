@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
@@ -59,6 +60,36 @@ func TestNoDestinationBehindSeveralNextHopsIsStalled(t *testing.T) {
 			if conn.Held(); conn.Stalled(dest) {
 				t.Errorf("%s is stalled", dest)
 			}
+		}
+		return conn.Close()
+	}))
+}
+
+func TestProbesThatAnEarlierProcessLeftInTheHostFillTheBudget(t *testing.T) {
+	o := newOffice(t)
+	host := o.hosts["host"]
+	check(t, host.Sysctl("ipv4/neigh/to-gateway/mcast_solicit=10000"))
+	check(t, host.IP(o.ctx, "route add 198.19.9.0/24 via 198.18.0.9"))
+	source := packet.Source{V4: route.AddrOf(netip.MustParseAddr("198.18.0.2")), Flow: packet.DefaultFlow(packet.UDP)}
+	var conn packet.Conn
+	check(t, host.Do(func() error {
+		earlier, err := packet.OpenRaw(&source, "")
+		if err != nil {
+			return err
+		}
+		err = earlier.Send(source.Append(nil, packet.Probe{Dest: route.AddrOf(netip.MustParseAddr("198.19.9.1")), TTL: 1, ID: 1}))
+		if err := errors.Join(err, earlier.Close()); err != nil {
+			return err
+		}
+		if conn, err = packet.OpenRaw(&source, ""); err == nil && conn.Held() == 0 {
+			t.Error("the earlier process's probe is not counted")
+		}
+		return err
+	}))
+	check(t, host.IP(o.ctx, "neigh replace 198.18.0.9 lladdr 2:0:0:0:0:1 dev to-gateway"))
+	check(t, host.Do(func() error {
+		if held := conn.Held(); held != 0 {
+			t.Errorf("%d packets are held after the next hop has answered", held)
 		}
 		return conn.Close()
 	}))

@@ -1,24 +1,60 @@
 package packet
 
 import (
+	"maps"
+	"time"
+
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// leastCharge is less than the kernel charges a socket for any packet: its bookkeeping alone takes more.
-const leastCharge = 512
+const (
+	// leastCharge is less than the kernel charges a socket for any packet: its bookkeeping alone takes more.
+	leastCharge = 512
+	// longestWait is a second more than Linux keeps packets for a next hop that does not answer.
+	longestWait = 4 * time.Second
+	// uncounted is more packets than any budget.
+	uncounted = 1 << 30
+)
 
 // Held goes by the memory that the senders are charged for, which lasts until a packet has left or is dropped.
 func (r *raw) Held() (packets int) {
 	r.unresolved = nil
+	if r.mayHoldEarlierProbes() {
+		return uncounted
+	}
 	for _, s := range r.senders {
 		if bytes, err := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ); err == nil {
 			packets += bytes / leastCharge
 		}
 	}
 	return packets
+}
+
+// mayHoldEarlierProbes reports whether an earlier process's packets may still wait for a next hop. No socket counts those.
+func (r *raw) mayHoldEarlierProbes() bool {
+	switch {
+	case r.began.IsZero():
+		r.began, r.inherited = time.Now(), unresolvedHops()
+	case len(r.inherited) == 0 || time.Since(r.began) > longestWait:
+		return false
+	default:
+		still := unresolvedHops()
+		maps.DeleteFunc(r.inherited, func(hop nextHop, _ bool) bool { return !still[hop] })
+	}
+	return len(r.inherited) > 0
+}
+
+// unresolvedHops returns the next hops that the host is asking for.
+func unresolvedHops() map[nextHop]bool {
+	hops := map[nextHop]bool{}
+	neighbours, _ := netlink.NeighListExecute(netlink.Ndmsg{State: netlink.NUD_INCOMPLETE})
+	for _, n := range neighbours {
+		hops[nextHop{n.LinkIndex, n.IP.String()}] = true
+	}
+	return hops
 }
 
 // nextHop is a neighbour on the interface with the index link.
@@ -30,11 +66,7 @@ type nextHop struct {
 // Stalled reports false if the kernel will not say. The packet is then sent, and Held counts it.
 func (r *raw) Stalled(dest route.Addr) bool {
 	if r.unresolved == nil {
-		r.unresolved = map[nextHop]bool{}
-		neighbours, _ := netlink.NeighListExecute(netlink.Ndmsg{State: netlink.NUD_INCOMPLETE})
-		for _, n := range neighbours {
-			r.unresolved[nextHop{n.LinkIndex, n.IP.String()}] = true
-		}
+		r.unresolved = unresolvedHops()
 	}
 	sender := r.senders[familyOf(dest)]
 	if len(r.unresolved) == 0 || sender == nil {

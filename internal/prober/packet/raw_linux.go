@@ -18,6 +18,9 @@ type raw struct {
 	listeners []listener
 	// unresolved holds the next hops that the host is asking for. It is nil until Stalled needs it.
 	unresolved map[nextHop]bool
+	// inherited holds those that it has been asking for ever since the first call of Held, at began.
+	inherited map[nextHop]bool
+	began     time.Time
 }
 
 type listener struct {
