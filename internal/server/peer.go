@@ -37,6 +37,8 @@ const (
 	leaderPoll = 50 * time.Millisecond
 	// leaderCall bounds one call to a leader, which may have a queue of imports before it.
 	leaderCall = time.Minute
+	// noQuorum is what a client is told of a group, whether its call was to be answered here or passed on.
+	noQuorum = "%v has no quorum that this server can reach"
 )
 
 func (s *Server) peerRoutes() {
@@ -57,7 +59,7 @@ func (s *Server) peerRoutes() {
 // atLeader calls try with a group's leader, and again with the next one if that refuses or is replaced.
 // So try must be safe to repeat, unless its failure is final.
 func atLeader[Res any](ctx context.Context, m *member, try func(ctx context.Context, leader string) (*Res, error)) (*Res, error) {
-	err := unavailable("%v has no leader that this server can reach", m.group.ID())
+	err := unavailable(noQuorum, m.group.ID())
 	for waited := time.Duration(0); waited < quorumWait; waited += leaderPoll {
 		if leader, ok := m.group.Leader(); ok {
 			call, cancel := m.whileLedBy(ctx, leader)
@@ -73,7 +75,7 @@ func atLeader[Res any](ctx context.Context, m *member, try func(ctx context.Cont
 			case connect.IsWireError(failure) && connect.CodeOf(failure) != connect.CodeUnavailable, isOurs(failure):
 				return nil, plain(failure)
 			default:
-				err = unavailable("the leader of %v, %s, did not take the call: %w", m.group.ID(), leader, failure)
+				err = unavailable(noQuorum+": its leader, %s, did not take the call: %w", m.group.ID(), leader, failure)
 			}
 		}
 		select {

@@ -209,7 +209,7 @@ func (m *member) fresh(ctx context.Context) (route.Time, error) {
 	case errors.Is(err, replica.ErrNotHosted):
 		return 0, query.ErrElsewhere
 	case errors.Is(err, context.DeadlineExceeded):
-		return 0, unavailable("no current answer: %v has no quorum that this server can reach, or is still catching up here", m.group.ID())
+		return 0, unavailable("no current answer: "+noQuorum+", or is still catching up here", m.group.ID())
 	default:
 		return 0, unavailable("%w", err)
 	}

@@ -100,6 +100,15 @@ func TestAServerWithoutAQuorumRefuses(t *testing.T) {
 	must(c.Dial(c.Addresses[2]).GetRoute(t.Context(), routeOf("vp")))
 }
 
+// A read is passed on while this server lacks a shard or is catching up in it, and must then be refused for the same cause.
+func TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Replicas: 1})
+	c.Stop(2)
+	_, err := c.Client.CountPaths(t.Context(), &api.ListPathsRequest{})
+	refusedWith(t, err, connect.CodeUnavailable, "no quorum")
+}
+
 // With one replica of each shard, those of a stopped server have no leader until it is back.
 func TestBackupWaitsForALeader(t *testing.T) {
 	t.Parallel()
