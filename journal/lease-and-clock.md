@@ -77,7 +77,7 @@ follows the logs, and steps only to a time that a majority of wall clocks have r
 may take part, so there is no wait to time out, and a slow link only makes a clock look behind.
 
 - **Following wall clocks while running** lets a cluster that booted in 1970 recover by itself. But one bad time source moves all
-  servers at once, and the old rule was immune to that. So a jump ahead counts only once it has stood for 10 minutes.
+  servers at once, and the old rule was immune to that. So a jump ahead counted only once it had stood for 10 minutes. That was [taken out again](bugs/n-running-clocks-followed.md).
 - **A lone server** cannot tell ten days down from ten days wrong. Refusing to start after a long gap would have punished the right clocks. It takes any
   client's or prober's clock as the second, and its own word after 10 s without one. A new one leads nothing until then: its first entry used to race the first caller, and under load it won.
 - **Stepping back, or running slow until the truth catches up,** was rejected. The first breaks the order of history, and within the 1% that leases allow the second takes three years for ten days.

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// settle is how long a wall clock must stand by a jump ahead before it counts. One bad time source can move them all at once.
-	settle = 10 * time.Minute
 	// heardFor is how long another server's reading counts.
 	heardFor = 5 * time.Second
 	// loneWait is how long a server with no peers waits for a caller to tell the time, before it takes its own word.
@@ -43,9 +41,9 @@ type Clock struct {
 	set, lone atomic.Bool
 
 	mu sync.Mutex
-	// own holds the least offset in this spell of settle, and in the last.
-	own    [2]reading
-	others map[roster.ID]reading
+	// own is never above first, the offset at the start, since one bad time source can set all wall clocks ahead at once.
+	own, first offset
+	others     map[roster.ID]reading
 	// called means that a caller has told the time, and waited that a lone server has given up on one.
 	called, waited bool
 	// unproven means that this server has yet to lead, so it may only seem to be alone. Meanwhile agreed holds what its callers confirmed.
@@ -57,8 +55,8 @@ type Clock struct {
 // New returns a Clock that has seen no log and heard nobody.
 func New(mono func() lease.Mono, wall func() time.Time, log *slog.Logger) *Clock {
 	c := &Clock{mono: mono, wall: wall, log: log, cluster: lease.NewClock(0, 0), others: map[roster.ID]reading{}}
-	first := c.read(route.TimeOf(wall()))
-	c.own = [2]reading{first, first}
+	c.first = c.read(route.TimeOf(wall())).offset
+	c.own = c.first
 	return c
 }
 
@@ -67,8 +65,6 @@ func (c *Clock) read(wall route.Time) reading {
 	now := c.mono()
 	return reading{wall.Sub(0) - now, now}
 }
-
-func (c *Clock) ownOffset() offset { return min(c.own[0].offset, c.own[1].offset) }
 
 func timeAt(now lease.Mono, o offset) route.Time { return route.Time(0).Add(now + o) }
 
@@ -101,7 +97,7 @@ func (c *Clock) believe(o offset) {
 
 // offsets returns this server's and those that still count, least first.
 func (c *Clock) offsets() []offset {
-	offsets, now := []offset{c.ownOffset()}, c.mono()
+	offsets, now := []offset{c.own}, c.mono()
 	for _, r := range c.others {
 		if now-r.at < heardFor {
 			offsets = append(offsets, r.offset)
@@ -111,11 +107,11 @@ func (c *Clock) offsets() []offset {
 	return offsets
 }
 
-// Wall returns this server's wall clock, less any jump ahead that has yet to settle.
+// Wall returns this server's wall clock, less any jump ahead since it started.
 func (c *Clock) Wall() route.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return timeAt(c.mono(), c.ownOffset())
+	return timeAt(c.mono(), c.own)
 }
 
 // Hear takes another server's Wall, and steps to the latest time that a majority, and at least two, have reached.
@@ -148,7 +144,7 @@ func (c *Clock) HearCaller(wall route.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.called = true
-	agreed := min(c.ownOffset(), c.read(wall).offset)
+	agreed := min(c.own, c.read(wall).offset)
 	if c.unproven {
 		c.agreed = []offset{slices.Max(append(c.agreed, agreed))}
 		return
@@ -179,15 +175,12 @@ func (c *Clock) Tend(lone bool) {
 	defer c.mu.Unlock()
 	wall := route.TimeOf(c.wall())
 	r := c.read(wall)
-	if r.at-c.own[0].at >= settle {
-		c.own = [2]reading{r, c.own[0]}
-	}
 	// The difference between two readings of a right clock is only rounding and delay.
-	if r.offset < c.own[0].offset-wrongBy/10 {
-		c.own[0].offset = r.offset
+	if c.own = c.first; r.offset < c.first-wrongBy/10 {
+		c.own = r.offset
 	}
 	if c.lone.Store(lone); lone && !c.unproven && !c.called && r.at >= loneWait {
-		c.believe(c.ownOffset())
+		c.believe(c.own)
 		c.waited = true
 	}
 	if r.at < loneWait {

@@ -73,7 +73,7 @@ func TestAMinorityOfWrongClocksNeverMovesItAhead(t *testing.T) {
 	})
 }
 
-func TestAJumpOfEveryWallClockCountsOnlyIfItLasts(t *testing.T) {
+func TestWallClocksThatAreSetAheadCountOnlyFromARestart(t *testing.T) {
 	now := new(time.Duration)
 	all := []*machine{start(now, -day), start(now, -day), start(now, -day)}
 	run := func(off, lasts time.Duration) time.Duration {
@@ -88,11 +88,17 @@ func TestAJumpOfEveryWallClockCountsOnlyIfItLasts(t *testing.T) {
 	if got := run(-day, time.Minute); got != -day {
 		t.Fatalf("it began off by %v", got)
 	}
-	if got := run(0, 2*settle+time.Minute); got != 0 {
-		t.Errorf("after the wall clocks were put right, it is off by %v", got)
+	if got := run(10*day, time.Hour); got != -day {
+		t.Errorf("an hour of wrong wall clocks left it off by %v", got)
 	}
-	if got := max(run(10*day, settle-time.Minute), run(0, 3*settle)); got != 0 {
-		t.Errorf("a passing jump left it off by %v", got)
+	all[1], all[2] = start(now, 0), start(now, 0)
+	if got := run(0, time.Second); got != 0 {
+		t.Errorf("after two servers restarted with the right time, it is off by %v", got)
+	}
+	run(-day, time.Minute)
+	all[0] = start(now, 0)
+	if got := run(0, time.Second); got != 0 {
+		t.Errorf("a server that started after a passing jump back is off by %v", got)
 	}
 }
 
