@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,14 +40,15 @@ type leadership struct {
 	Ready   bool                     `cbor:"2,keyasint,omitempty"`
 	Work    map[int]uint64           `cbor:"3,keyasint,omitempty"`
 	Probers map[route.VP]lead.Prober `cbor:"4,keyasint,omitempty"`
-	// Unlisted is as in replica.Status.
+	// Unlisted and Removed are as in replica.Status.
 	Unlisted bool       `cbor:"14,keyasint,omitempty"`
+	Removed  []string   `cbor:"16,keyasint,omitempty"`
 	Started  route.Time `cbor:"15,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	node := s.Node().Status()
-	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
+	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
 	res.Started = s.started
 	for _, l := range s.leaders {
 		if ld := l.current.Load(); ld != nil {
@@ -174,6 +176,10 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 			if answer.Unlisted && !server.Leaving {
 				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has too few of the members in its peers. Add the rest and restart it, "+
 					"or with a lost or old disk it may take itself for the whole cluster.", server.Name))
+			}
+			if len(answer.Removed) > 0 && !server.Leaving {
+				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has removed servers in its peers: %s. Take them out, "+
+					"or it may wait for them after a restart.", server.Name, strings.Join(answer.Removed, ", ")))
 			}
 		} else {
 			res.Problems = append(res.Problems, fmt.Sprintf("Server %s does not answer.", server.Name))

@@ -7,8 +7,7 @@ five the fork could reach the good disks.
 
 **Cause.** A configured peer was awaited only if it was a member or wholly unknown. One that the disk had heard from, but that had not joined yet, was neither.
 
-**Fix.** Every configured peer that is no member is awaited, unless it was removed. **Still open:** a disk from when the cluster had shrunk to one, if the removed servers
-were added again.
+**Fix.** Every configured peer that is no member is awaited. Removed ones were at first left out, which lost writes too: see [the disk of a shrunk cluster](n-shrunk-disk-returns.md).
 
 **Test.** `TestAnOldDiskWaitsForPeersThatItHadOnlyHeardOf`.
 

@@ -90,8 +90,29 @@ func (n *Node) mayJoin(packet *Packet) bool {
 // awaited reports whether a peer may know of members that this server does not.
 func (n *Node) awaited(p *peer) bool {
 	own := n.catalog()
-	return slices.Contains(n.Roster().Staying(), p.id) || p.stranger && !n.Roster().Gone(p.name) ||
+	return slices.Contains(n.Roster().Staying(), p.id) || p.stranger && !n.ignored(p) ||
 		p.claimed > 0 && (own == nil || p.cluster == n.Cluster() && p.claimed > own.Index)
+}
+
+// mayHaveRegrown reports whether the settings name so many servers that a majority of the voters known here would be a minority of them.
+// A server that was removed must then be asked like any other: it may have been added again since.
+func (n *Node) mayHaveRegrown() bool {
+	return len(n.founders.Servers) > 2*quorum(len(n.catalog().Voters))
+}
+
+// ignored reports whether a peer is only left over in the settings.
+func (n *Node) ignored(p *peer) bool {
+	return p.stranger && n.Roster().Gone(p.name) && !n.mayHaveRegrown()
+}
+
+// removedPeers names the servers in the settings that were removed, and are not ignored.
+func (n *Node) removedPeers() (names []string) {
+	for _, s := range n.founders.Servers {
+		if s.Name != n.cfg.Name && n.Roster().Gone(s.Name) && n.mayHaveRegrown() {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 // unanswered returns the servers that one with too few whole voters to ask must hear from.
@@ -145,7 +166,11 @@ func (n *Node) refuseFork(packet *Packet) {
 // If those have empty or old disks, they depend on the rest calling in time.
 func (n *Node) unlisted() bool {
 	members := n.Roster().Staying()
-	return len(members) > 1 && (len(n.founders.Servers) == 1 || 2*count(members, n.founders.Has) < len(members))
+	// An old disk may ignore one that once left, unless the settings name every member.
+	asked := count(members, func(id roster.ID) bool {
+		return n.founders.Has(id) && (id == n.id || !slices.Contains(n.Roster().Left, n.Name(id)))
+	})
+	return len(members) > 1 && count(members, n.founders.Has) < len(members) && (len(n.founders.Servers) == 1 || 2*asked < len(members))
 }
 
 func count(ids []roster.ID, is func(roster.ID) bool) (n int) {

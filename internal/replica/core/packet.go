@@ -65,7 +65,7 @@ type peer struct {
 	id      roster.ID
 	name    string
 	address string
-	// stranger means that this server's settings name it, and its disk had never heard of it.
+	// stranger means that this server's settings name it, and its disk did not have it as a member.
 	stranger bool
 	cluster  uint64 // that of its last packet
 	claimed  uint64 // the index of the catalog's members with which it last called this server one of them

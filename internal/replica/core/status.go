@@ -20,6 +20,8 @@ type Status struct {
 	Advice string
 	// Unlisted means that the cluster has other servers, but this one's Peers name none, or only a minority.
 	Unlisted bool
+	// Removed names those of its Peers that have left the cluster, and that it may have to wait for at its next start.
+	Removed []string
 	// Replicas is how many servers should hold each shard. Zero means all.
 	Replicas int
 	// Moving is how many groups are not yet where the roster wants them.
@@ -62,7 +64,7 @@ type GroupStatus struct {
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
-	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Unlisted: n.unlisted()}
+	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Unlisted: n.unlisted(), Removed: n.removedPeers()}
 	var missing []roster.ID
 	if n.genesis == nil {
 		missing, s.Groups = n.unanswered(), WaitingGroups(n.cfg.Shards)
@@ -175,6 +177,9 @@ func (n *Node) advice(s Status) string {
 		return "This server is starting, and listens for a cluster that has it as a member."
 	case n.genesis == nil:
 		return fmt.Sprintf("This server has no data, and waits for %s to found the cluster.", n.founders.Servers[0].Name)
+	case waiting != "" && !slices.ContainsFunc(s.Waiting, func(name string) bool { return !slices.Contains(s.Removed, name) }):
+		return fmt.Sprintf("This server waits for %[1]s, which --peers names. Its disk has them as removed, but would not know if they had been added again. "+
+			"If they are members, start or reconnect them. If not, take %[1]s out of --peers and restart this server.", waiting)
 	case waiting != "":
 		return fmt.Sprintf("This server cannot tell whether its disk is up to date until it hears from %s. Start or reconnect them. "+
 			"If they are lost for good, and this disk is surely the one this server last ran with, restart it with --trust-disk, then remove them from the cluster.", waiting)
