@@ -67,8 +67,10 @@ const (
 // Config describes one server.
 type Config struct {
 	// Dir holds the server's data.
-	Dir  string
-	Name string
+	Dir string
+	// NoteFile, if set, names the members while Peers does not. It should outlive Dir.
+	NoteFile string
+	Name     string
 	// Peers gives each server's base URL by name, this one's included. They found the cluster if there is none.
 	// Afterwards the cluster knows its own members, and an entry only overrides a member's address.
 	Peers map[string]string
@@ -130,6 +132,7 @@ type Node struct {
 	relays      [traffics]*http.Transport // for what goes through a third server, which must not hold up that one's own
 	ways        atomic.Pointer[map[string]*way]
 	genesis     atomic.Pointer[roster.Genesis]
+	note        atomic.Pointer[core.Note]
 	received    atomic.Uint64
 	started     time.Time
 	sends       chan struct{} // a token for each snapshot being sent
@@ -203,6 +206,7 @@ func (n *Node) openCore() (err error) {
 	c := n.cfg
 	n.core, err = core.Open(core.Config{
 		Name: c.Name, Peers: c.Peers, Shards: c.Shards, Replicas: c.Replicas, Seed: rand.Uint64(), Limits: c.Limits, Log: c.Log,
+		Note: readNote(c), NoteFile: c.NoteFile,
 	}, n.disk)
 	return err
 }
@@ -290,6 +294,7 @@ func (n *Node) flush(c *core.Node) {
 	}
 	work := n.flushPaced(c)
 	n.genesis.Store(c.Genesis())
+	n.renewNote(c)
 	if time.Since(n.viewed) >= viewEvery {
 		n.viewed = time.Now()
 		for _, g := range n.groups {
@@ -325,7 +330,9 @@ func (n *Node) flushPaced(c *core.Node) core.Work {
 }
 
 func (n *Node) runWrites() {
+	var noted *core.Note
 	for writes := range n.writes.batches(n.life) {
+		noted = n.keepNote(noted) // first, so that no disk knows of members that the note lacks
 		began := time.Now()
 		if err := core.Save(n.disk, writes); err != nil {
 			n.fail(err)

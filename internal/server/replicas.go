@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,7 +91,11 @@ func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Dur
 	r.clock.DoubtLone()
 	rc := cfg.replicaConfig()
 	rc.Client, rc.Machine, rc.Clock, rc.Locked = r.streams, r.machine, r.clock, locked
-	var err error
+	dir, err := filepath.Abs(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	rc.NoteFile = filepath.Join(dir+".members", "members.json") // beside the directory, so as to outlive it
 	if r.node, err = replica.Open(rc); err != nil {
 		return nil, err
 	}

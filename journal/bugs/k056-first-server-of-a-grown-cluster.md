@@ -30,9 +30,35 @@ then moved the whole cluster's. It now does so only once it leads.
 **Cost.** Founding a cluster, and each start of a lone server, takes 2 s more. A lone server that restarts after `servers add`
 waits for the added one, or for `--trust-disk`. The server's record, the roster and packets each gained a field.
 
-**What remains.** If a server's `peers` name no other, its disk is empty or from when it was alone, and every member is out of reach for
-those 2 s, nothing that it can see differs from a cluster of one. It serves until a member calls, and then stops. If the operator grows that
-second history before then, it may not notice. Listing the peers, as the warning says, closes this.
+## A note beside the directory
 
-**Considered.** Refusing `servers add` until `peers` is edited would close it too, but breaks the documented way to grow. Waiting for every
-configured peer would stall each restart of a server that was left alone by a move to a new machine.
+With every member out of reach for those 2 s, the server still founded a second cluster, or led alone on its old disk. All that it knew of the members was in the directory that it had lost.
+
+**Fix** (`note.go`, in `internal/replica` and its `core`). While a server's `peers` lack a member, it keeps the members in `DATA.members/members.json`.
+If its directory is empty or older than that note, it waits for those members as it would for callers. The note only adds to whom it asks, so a stale one costs time and nothing else.
+That covers a directory that was deleted, moved aside after damage, put back from a copy, or on a volume of its own.
+
+**Tests.** `TestTheFirstServerWaitsForTheRestThoughItsDirectoryHasForgottenThem`, `TestAFormerMemberFoundsAClusterOnceItsNoteIsDeleted`.
+
+**Cost.** One file outside the data directory, and a second state directory in the systemd unit. A server that cannot write it, as in the container image, warns and goes on.
+To found a new cluster in a former member's place while the other members are down, the note must be deleted. The server says so.
+
+## What remains, and why it must
+
+The whole machine is lost or rolled back, note and all; its `peers` name only itself, or a minority that met the same fate; and no member reaches it for 2 s.
+
+Compare two runs of a server `a`, started with no `peers` on a machine that holds nothing. In the first it is new. In the second it was one of three, and the other two are cut off.
+Its settings and files are the same, no server's packet comes in either, and a client that knows only `a` sends the same write in both.
+So it does the same in both. In the first it must acknowledge after some finite time, and the cut can last longer. The same holds for a minority, and for a machine that was rolled back to when it was the whole cluster.
+
+A fix must therefore make one of the inputs differ.
+
+| Input | How | Why not |
+|---|---|---|
+| Settings, at founding | A flag or command that founds, and is then taken away | Every documented first start would stop working. A flag left in the settings fails as before |
+| Settings, at growth | `servers add` refuses until every member's `peers` name a majority | The documented way to grow would be refused, and a lone server must restart first. The settings of a rolled-back machine are old too |
+| Files | Somewhere that outlives the machine | There is none. The key is the same before and after growth, and a cluster on loopback has no key |
+| Callers | They state the cluster that they last saw | A command or `curl` keeps no state. A prober that does cannot tell this from a cluster that was founded anew on purpose, which it must obey |
+| Time | A longer wait | Any wait is shorter than some cut |
+
+So the operator must make the settings differ, by listing the members in `peers`. `status` and the log ask for that from the moment the cluster grows. Its row in `knownissues` shows what happens otherwise.

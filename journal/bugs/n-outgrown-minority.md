@@ -29,7 +29,7 @@ with a higher index, and erased on that word alone.
 **Cost.** A restart of a majority takes 2 s more. It also waits for a server that was added and never started, and for one in `peers` that
 was never a member, until that answers or `--trust-disk` is given. A server that was removed while it was down keeps its data. The server's record gained a field.
 
-**What remains, and why.** Take servers whose `peers` name only each other, whose disks are empty or from when they were the whole cluster, and which no other member reaches for 2 s.
+**What remains, and why.** Take servers that have lost their [note of the members](k056-first-server-of-a-grown-cluster.md#a-note-beside-the-directory) too, whose `peers` name only each other, whose disks are empty or from when they were the whole cluster, and which no other member reaches for 2 s.
 Their settings, disks and packets are exactly those of a small cluster that is being founded or restarted, which must serve. So no rule can keep them from serving until a member calls.
 Then they stop, and what they took is only in their directories. If the operator grows that second history first, or the cluster has shrunk to their size, they may not notice.
 `peers` that name a majority close all this, and `status` asks for that beforehand.

@@ -8,8 +8,8 @@ import (
 )
 
 // A server's settings and disk may date from before its cluster grew, and then say that it has nobody to ask.
-// But the members keep calling it. So it listens before it founds a cluster or leads one by itself, and asks whoever calls.
-// If they were all out of reach meanwhile, it has made a history of its own, and stops when they are back.
+// But the members keep calling it. So it listens before it founds a cluster or leads one by itself, and asks whoever calls or is in its Note.
+// If the note is lost too, and they were all out of reach meanwhile, it has made a history of its own, and stops when they are back.
 
 const (
 	// listenTicks covers a caller's next attempt to connect, and its next report.
@@ -90,7 +90,7 @@ func (n *Node) mayJoin(packet *Packet) bool {
 // awaited reports whether a peer may know of members that this server does not.
 func (n *Node) awaited(p *peer) bool {
 	own := n.catalog()
-	return slices.Contains(n.Roster().Staying(), p.id) || p.stranger && !n.ignored(p) ||
+	return slices.Contains(n.Roster().Staying(), p.id) || p.stranger && !n.ignored(p) || n.noted(p.id) ||
 		p.claimed > 0 && (own == nil || p.cluster == n.Cluster() && p.claimed > own.Index)
 }
 

@@ -39,6 +39,9 @@ type Config struct {
 	Shards int
 	// Replicas is used only when the cluster is founded.
 	Replicas int
+	// Note is the last that an earlier run kept, and NoteFile tells an operator where.
+	Note     Note
+	NoteFile string
 	// Seed must differ at each start.
 	Seed   uint64
 	Limits Limits
@@ -119,6 +122,9 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 				return nil, err
 			}
 		}
+	}
+	if n.noteIsAhead() {
+		n.meet(cfg.Note.Members.Roster)
 	}
 	n.reincarnate()
 	n.recover()

@@ -171,6 +171,9 @@ func (n *Node) advice(s Status) string {
 		return misfit.name + " " + misfit.misfit
 	case n.hold != nil:
 		return n.holdAdvice()
+	case n.genesis == nil && slices.ContainsFunc(n.unanswered(), n.noted):
+		return fmt.Sprintf("This server has no data, but was a member of a cluster with %s, and waits to hear from them. Start or reconnect them. "+
+			"To found a new cluster instead, delete %s and restart this server.", waiting, n.cfg.NoteFile)
 	case n.genesis == nil && waiting != "":
 		return fmt.Sprintf("This server has no data, and has not heard from %s. A new cluster starts once all its servers are up. To join a running one, add this server to it.", waiting)
 	case waiting == "" && n.listening() && s.Groups[roster.Catalog].Phase == Waiting:
