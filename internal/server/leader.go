@@ -173,14 +173,10 @@ func (o *office) takeOver() error {
 		}
 		time.Sleep(leaderPoll)
 	}
-	var restore uint64
-	if id, restored := r.node.Cluster(); restored {
-		restore = id
-	}
 	if err := o.during(func() {
 		o.lead = lead.Unplanned(lead.Config{
 			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
-			Term: probe.Term(t.number), Restore: restore, Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
+			Term: probe.Term(t.number), Restore: r.restore(), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
 			Cleared: o.writes.clearance(),
 		}, o.shard.state, r.now())
 	}); err != nil {

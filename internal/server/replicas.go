@@ -104,6 +104,14 @@ func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Dur
 	return r, nil
 }
 
+// restore returns the cluster's id if it began from a backup, and otherwise zero.
+func (r *replicas) restore() uint64 {
+	if id, restored := r.node.Cluster(); restored {
+		return id
+	}
+	return 0
+}
+
 func (c Config) replicaConfig() replica.Config {
 	urls, net := map[string]string{}, link.New(c.peerTLS, c.Dial)
 	for _, address := range c.Peers {

@@ -41,6 +41,8 @@ type Entry struct {
 	// Edit is numbered, and kept for the shards until a later entry's ForgetEdits reaches that number.
 	Edit        *edit.Edit `cbor:"31,keyasint,omitempty"`
 	ForgetEdits uint64     `cbor:"32,keyasint,omitempty"`
+	// Restore is the id of a cluster that began from a backup. The first entry to name it moves the events' IDs on.
+	Restore uint64 `cbor:"40,keyasint,omitempty"`
 	// Guard must hold, or the entry does nothing.
 	Guard *Guard `cbor:"30,keyasint,omitempty"`
 }
@@ -87,6 +89,7 @@ type State struct {
 	hints             []Hint
 	hinted            uint64
 	settings          map[string][]byte
+	restore           uint64
 	// old groups the reports of a log in format 1. The first entry of a later format ends it.
 	old *format1.Book
 }
@@ -158,6 +161,11 @@ func (s *State) do(e *Entry) Outcome {
 	}
 	if e.Guard != nil && e.Guard.Step != nil && (e.Swap == nil || out.Swapped) {
 		s.swap(e.Guard.Step)
+	}
+	if e.Restore != 0 && e.Restore != s.restore {
+		// The lost cluster went on giving out IDs, but fewer than one a millisecond.
+		s.restore = e.Restore
+		s.events.SkipTo(event.ID(s.now))
 	}
 	s.events.Put(e.Events...)
 	for _, snapshot := range e.Events {

@@ -24,8 +24,11 @@ func NewBook(version uint64, lastID ID, events []*Event) *Book {
 // Version goes up with every change to any event or total.
 func (b *Book) Version() uint64 { return b.version }
 
-// LastID is the highest that any event has had.
+// LastID is the highest that any event may have had.
 func (b *Book) LastID() ID { return b.lastID }
+
+// SkipTo takes the IDs up to one as used.
+func (b *Book) SkipTo(id ID) { b.lastID = max(b.lastID, id) }
 
 // Put stores copies of the snapshots of one decision, each with the next version.
 func (b *Book) Put(snapshots ...*Event) {

@@ -7,7 +7,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// ID names an event for life. IDs count up from 1.
+// ID names an event for life. IDs count up from 1, and leap ahead at a restore.
 type ID uint64
 
 // Status is where an event stands.
