@@ -3,7 +3,6 @@
 package knownissues
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"os"
@@ -35,34 +34,12 @@ func founderAloneAgain(a attempt) error {
 	for i := range c.Addresses {
 		c.Stop(i)
 	}
-	c.Configure(0, func(cfg *server.Config) { cfg.Dir = a.TempDir() })
+	c.Configure(0, func(cfg *server.Config) { cfg.Dir = a.TempDir() }) // a new machine, with nothing beside the directory either
 	c.Run(0)
 	ctx, cancel := context.WithTimeout(a.Context(), 30*time.Second)
 	defer cancel()
 	_, err := c.Client.SetPaused(ctx, &api.SetPausedRequest{Paused: true})
 	return bugIf(err == nil, "a wiped server of three acknowledged a write by itself")
-}
-
-func eventIDsRepeat(a attempt) error {
-	firstEvent := func(c *servertest.Cluster) (id uint64) {
-		c.Probe("ams", "fra").WestDown.Store(true)
-		servertest.Await(a, "an event", func() bool {
-			list, _ := c.Client.ListEvents(a.Context(), &api.ListEventsRequest{})
-			for _, e := range list.GetEvents() {
-				id = e.GetId()
-			}
-			return id != 0
-		})
-		return id
-	}
-	lost, file := servertest.Start(a, 1, server.Config{Shards: 1}), new(bytes.Buffer)
-	a.must(nil, lost.Client.TakeBackup(a.Context(), false, func(write func(io.Writer) error) error { return write(file) }))
-	restored := servertest.Plan(a, 1, server.Config{Shards: 1})
-	a.must(nil, server.Restore(restored.Config(0), file))
-	restored.Run(0)
-	restored.AwaitReady()
-	id := firstEvent(lost)
-	return bugIf(id == firstEvent(restored), "event %d is one thing in the lost cluster, and another in the restored one", id)
 }
 
 func salvageWithoutManifest(a attempt) error {

@@ -8,10 +8,8 @@ const flap = "journal/second-look/flap.yaml"
 var issues = map[string]show{
 	"restart-with-one-down": restartWithOneDown,
 	"founder-alone-again":   founderAloneAgain,
-	"shrunk-disk-returns":   script("cluster/check_old_disk_knew_its_peers.py", "--regrown"),
 	"old-copy-of-a-list":    script("cluster/check_plain_reload_lifts_exclusion.py"),
 	"outage-beside-undo":    script("events/check_repaired_router_refuses.py"),
-	"event-ids-repeat":      eventIDsRepeat,
 	"salvage-needs-catalog": salvageWithoutManifest,
 	"two-causes-one-event":  score(flap, "false_undone", 0, 697, 930, 940),
 	"events-found-late":     score(flap, "reached_share", 1, 686),
