@@ -47,7 +47,7 @@ func TestARestoredClusterUsesNoEventIDThatALostOneMayHave(t *testing.T) {
 			return len(events) > 0
 		})
 		id := events[0].GetId()
-		if id <= last || id >= 1<<53 {
+		if id <= last || id >= 1<<40 {
 			t.Fatalf("after %d restores an event has the id %d, and before that one had %d", restores, id, last)
 		}
 		last = must(c.Client.GetEvent(t.Context(), &api.GetEventRequest{Id: id})).GetEvent().GetId()

@@ -18,12 +18,15 @@ hold unless the cluster began from a backup.
 
 Event ids are such a counter too. The restored cluster gave out again those that the lost one had used after the backup, so a ticket's link, or an alert's `event` label, named another event.
 
-**Fix.** The first pool of a restored cluster logs the cluster's id. The catalog then moves its last event id on to the cluster's time in milliseconds, once for each restore.
-No cluster makes an event a millisecond, so that is beyond every id of the lost cluster, and of earlier restores of the same backup. Ids keep their order, and stay far below 2^53.
+**Fix.** The first pool of a restored cluster logs the cluster's id. The catalog then moves its last event id on to the cluster's time in hundredths of a second, once for each restore.
+No cluster keeps up 100 events a second, so that is beyond every id of the lost cluster, and of earlier restores of the same backup. Ids keep their order, and stay far below 2^53.
 
 **Tests.** `TestARestoredClusterUsesNoEventIDThatALostOneMayHave`, `TestEventIDsLeapOnceAtEachRestore`.
 
-**Cost.** After a restore, new ids have 13 digits, and take 4 or 5 bytes more in each history row that names an event. The catalog's entries and checkpoint gained a field.
+**Cost.** After a restore, new ids have 12 digits, and take 4 or 5 bytes more in each history row that names an event. The catalog's entries and checkpoint gained a field.
 A cluster that was restored earlier leaps once, at the upgrade.
+
+**Attempts that failed.** Milliseconds gave ids of 41 bits, and a shard packs an id and a round into one word with 40 for the id. A simulated flap with such ids left 544 paths unaccounted for.
+With ids of today's size it scores exactly as it does from 1.
 
 **Considered.** A fixed leap gives two restores of one backup the same ids. A random one breaks their order, or the bound.

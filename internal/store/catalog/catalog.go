@@ -22,6 +22,9 @@ import (
 // HintLife is how long a hint is kept for shards that are between leaders.
 const HintLife = 30 * time.Second
 
+// idEvery turns the time of a restore into an event's ID. It keeps those within their 40 bits until the year 2318.
+const idEvery = 10 * time.Millisecond
+
 // Entry is one record of the catalog's log. Fields 1 and 2 are those of format 1.
 type Entry struct {
 	Now route.Time `cbor:"9,keyasint"`
@@ -163,9 +166,9 @@ func (s *State) do(e *Entry) Outcome {
 		s.swap(e.Guard.Step)
 	}
 	if e.Restore != 0 && e.Restore != s.restore {
-		// The lost cluster went on giving out IDs, but fewer than one a millisecond.
+		// The lost cluster went on giving out IDs, but fewer than one in each idEvery.
 		s.restore = e.Restore
-		s.events.SkipTo(event.ID(s.now))
+		s.events.SkipTo(event.ID(s.now.Sub(0) / idEvery))
 	}
 	s.events.Put(e.Events...)
 	for _, snapshot := range e.Events {

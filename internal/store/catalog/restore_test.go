@@ -19,7 +19,7 @@ func TestEventIDsLeapOnceAtEachRestore(t *testing.T) {
 		}
 	}
 	enter(0, dawn, 0)
-	enter(7, dawn, event.ID(dawn))
-	enter(7, later, event.ID(dawn))
-	enter(9, dawn, event.ID(later)) // with a wall clock that is behind
+	enter(7, dawn, event.ID(dawn/10))
+	enter(7, later, event.ID(dawn/10))
+	enter(9, dawn, event.ID(later/10)) // with a wall clock that is behind
 }

@@ -7,7 +7,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// ID names an event for life. IDs count up from 1, and leap ahead at a restore.
+// ID names an event for life. IDs count up from 1, and leap ahead at a restore. A shard has 40 bits for one.
 type ID uint64
 
 // Status is where an event stands.
