@@ -110,6 +110,9 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	case j.reflow != nil: // too late for the trace
 	case j.tracer != nil:
 		j.tracer.heard(f, r, rtt)
+		if known := j.tracer.known; (known.Expect(int(f.slot)).Answers() || known.Stop == route.Dark) && c.isNews(at, f, r, known) {
+			j.news = append(j.news, f.result(r))
+		}
 	case r.From.Answers() && !c.forks.either(at, r.From):
 		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
 		c.finish(j, f.result(r))
@@ -124,12 +127,17 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 // passOn gives a result of its own to a reply that came after its order had ended, unless that order's result has it.
 // It may be the only sign that the route has changed.
 func (c *Core) passOn(at lease.Mono, f *flight, r packet.Reply) {
-	if f.found == nil || f.variant != 0 || f.slot == farSlot || !r.From.Answers() || c.forks.either(at, r.From) {
-		return
+	if f.found != nil && c.isNews(at, f, r, *f.found) {
+		c.outbox.results = append(c.outbox.results, f.result(r))
 	}
-	if result := f.result(r); r.From != f.found.Expect(int(f.slot)) || result.Belies(*f.found) {
-		c.outbox.results = append(c.outbox.results, result)
+}
+
+// isNews reports whether a reply says something of the path that a route does not.
+func (c *Core) isNews(at lease.Mono, f *flight, r packet.Reply, known route.Route) bool {
+	if f.variant != 0 || f.slot == farSlot || !r.From.Answers() || c.forks.either(at, r.From) {
+		return false
 	}
+	return r.From != known.Expect(int(f.slot)) || f.result(r).Belies(known)
 }
 
 // result tells of a reply whose sender is named as a route would name it. A firewall's "port unreachable" is no arrival.

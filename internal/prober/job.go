@@ -25,6 +25,8 @@ type job struct {
 	serial uint64
 	// found outlasts the job in its flights.
 	found *route.Route
+	// news holds a trace's replies that contradict the known route, in case it is given up.
+	news []probe.Result
 	// place is the job's index in Core.jobs. stirred and queued say that Core's other lists hold it.
 	place                 int
 	over, stirred, queued bool
@@ -172,7 +174,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 			return
 		}
 		if j.replies < j.sent && !t.asKnown() && !c.sight.heardThrough(j.began, t.silentAt()) {
-			c.end(j) // what it lacks may as well be the prober's own fault
+			c.giveUp(j) // what it lacks may as well be the prober's own fault
 			return
 		}
 		c.aliases.learn(t.dest, &t.hops[t.last])
@@ -204,11 +206,12 @@ func (c *Core) finish(j *job, r probe.Result) {
 	// A reply speaks for itself, whatever became of a Check's other packets.
 	unsent := j.unsent > 0 && !r.Hop.Answers()
 	if j.order.ID == selfTest || cut && j.replies < j.sent && !r.Hop.Answers() {
-		c.end(j)
+		c.giveUp(j)
 		return
 	}
 	if r.Unanswered = uint8(min(j.sent-min(j.replies+j.unsent, j.sent), math.MaxUint8)); unsent {
 		r = probe.Result{Unsent: true} // the vantage point is still heard, so the shard must learn that this path is not
+		c.outbox.results = append(c.outbox.results, j.news...)
 	}
 	r.Order, r.Dest, r.At = j.order.ID, j.order.Dest, j.at
 	c.outbox.results = append(c.outbox.results, r)
@@ -220,9 +223,15 @@ func (c *Core) finish(j *job, r probe.Result) {
 func (c *Core) abandon(match func(*job) bool) {
 	for i := len(c.jobs) - 1; i >= 0; i-- {
 		if match(c.jobs[i]) {
-			c.end(c.jobs[i])
+			c.giveUp(c.jobs[i])
 		}
 	}
+}
+
+// giveUp ends a job without a result. The replies that it had may be the only sign that the route has changed.
+func (c *Core) giveUp(j *job) {
+	c.outbox.results = append(c.outbox.results, j.news...)
+	c.end(j)
 }
 
 func (c *Core) end(j *job) {

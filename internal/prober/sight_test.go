@@ -120,7 +120,11 @@ func TestNoRouteIsCutShortByTheProbersOwnDeafness(t *testing.T) {
 				w.order(o)
 				w.run(30 * time.Second)
 				for _, r := range w.results {
-					if got := r.Trace.Route; !slices.Equal(got.Hops, whole.Hops) || got.Stop != whole.Stop {
+					if r.Trace == nil { // a reply that was passed on
+						if r.Order != 0 || r.Hop != whole.Expect(int(r.TTL)) {
+							t.Errorf("%s, deaf for %v after %d packets: %+v", name, lasts, heard, r)
+						}
+					} else if got := r.Trace.Route; !slices.Equal(got.Hops, whole.Hops) || got.Stop != whole.Stop {
 						t.Errorf("%s, deaf for %v after %d packets: %v", name, lasts, heard, got)
 					}
 				}

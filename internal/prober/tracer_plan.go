@@ -153,6 +153,8 @@ func (t *tracer) planStretch(lo, hi int) {
 	searching := !unchanged && t.placed(lo) && t.placed(hi) && t.search(lo, hi)
 	for ttl := lo + 1; ttl < hi; ttl++ {
 		switch {
+		case unchanged && t.ended && ttl == t.last-1 && !t.known.At(ttl-t.shift(lo)).Answers():
+			t.press(ttl, t.tries) // one lost packet would hide that the end has come nearer
 		case unchanged && !t.carries(lo, ttl):
 			t.askKnown(ttl, ttl-t.shift(lo))
 		case !unchanged && (t.mustMeasure(ttl) || t.hops[ttl].sent > 0 && !searching):
