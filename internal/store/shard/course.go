@@ -32,6 +32,8 @@ type leg struct {
 	closed route.Time
 	// undone says that the round was undone with the path still stored on its detour.
 	undone bool
+	// overlaid says that the round was undone when the path had moved on, so that it will not come back to this route.
+	overlaid bool
 }
 
 type arrival uint8
@@ -60,7 +62,9 @@ func (v *VantagePoint) course(d routeset.Dest) course {
 	for in := blob.NewReader(record); in.More(); {
 		c[len(c)-1].route, c[len(c)-1].at = v.readRoute(&in, d), route.Time(in.Int())
 		next := leg{began: c[len(c)-1].at + route.Time(in.Int()), how: arrival(in.Uint()), fate: FateKind(in.Uint())}
-		next.event, next.closed, next.undone, next.carried = event.ID(in.Uint()), route.Time(in.Int()), in.Bool(), probe.TTLSet(in.Uint())
+		next.event, next.closed = event.ID(in.Uint()), route.Time(in.Int())
+		flags := in.Uint()
+		next.undone, next.overlaid, next.carried = flags&1 != 0, flags&2 != 0, probe.TTLSet(in.Uint())
 		c = append(c, next)
 	}
 	last := &c[len(c)-1]
@@ -89,7 +93,7 @@ func (v *VantagePoint) setCourse(d routeset.Dest, c course) {
 		w.Uint(uint64(next.fate))
 		w.Uint(uint64(next.event))
 		w.Int(int64(next.closed))
-		w.Bool(next.undone)
+		w.Uint(bitIf(next.undone, 1) | bitIf(next.overlaid, 2))
 		w.Uint(uint64(next.carried))
 	}
 	v.courses.put(d, w)

@@ -154,7 +154,8 @@ func (a *applier) mergeInto(l *EventLedger, u *EventUpdate) event.Status {
 	if into := a.ledgerFor(u.Into, round); into != nil {
 		if u.Unshown {
 			a.voidProofs(l, into.began)
-			a.reportAgain(l)
+		} else {
+			into.began = min(into.began, l.began)
 		}
 		a.merge(l, into)
 	} else if last != nil && last.Closed {

@@ -407,7 +407,7 @@ func TestARouteThatAnEventMayHaveGarbledIsNotCurrentWhileItIsOpen(t *testing.T) 
 		f.label(ledger.Changed, "v w x y z")
 	}
 	f.want(f.stalenesses("v w x y z"), "[suspected suspected suspected suspected fresh]")
-	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Settled})
+	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Settled, Background: true}) // an incident that settles so soon leaves doubts
 	f.want(f.stalenesses("v w x y z"), "[fresh fresh suspected fresh fresh]")
 	f.want(f.stalenessAt(3600), "fresh")
 }

@@ -45,7 +45,7 @@ type closingAccount struct {
 }
 
 func (a *applier) closeLedger(l *EventLedger, status event.Status) {
-	if status == event.Undone {
+	if l.unsettles(status, a.now) {
 		a.listDetoured(l)
 		a.doubtTraced(l)
 	}
@@ -258,7 +258,7 @@ type ending struct {
 // detourDoubt returns the suspicion that a closed round leaves on a path that it found on c[old].
 // One that was merged with nowhere to go may be undone unseen, so it counts as undone.
 func (l *EventLedger) detourDoubt(c course, old int) suspicion {
-	if l.ClosedAs == event.Settled {
+	if l.ClosedAs == event.Settled && !l.unsettled() {
 		return suspicion{}
 	}
 	r := c[len(c)-1].route
@@ -291,6 +291,7 @@ func (v *VantagePoint) end(e ending) {
 	}
 	for i := e.old + 1; i <= e.next; i++ {
 		c[i].event, c[i].closed, c[i].undone = l.ID, l.ClosedAt, l.ClosedAs == event.Undone && e.next == len(c)-1
+		c[i].overlaid = l.ClosedAs == event.Undone && !c[i].undone
 	}
 	v.setCourse(d, c)
 }

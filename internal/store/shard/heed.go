@@ -235,7 +235,7 @@ func (s *State) recastReports(vp *VantagePoint, d routeset.Dest, c course) {
 func (s *State) recastUndos(vp *VantagePoint, d routeset.Dest, c course, changed route.Time, of event.ID) {
 	r := c[len(c)-1].route
 	for _, l := range s.closedSince(changed.Add(-traceSpan)) {
-		if l.ClosedAs == event.Undone && (l.ID == of || l.account(vp).held(d) || l.firstChange(c, 0) > 0 || l.reportsDest(d)) {
+		if l.unsettled() && (l.ID == of || l.account(vp).held(d) || l.firstChange(c, 0) > 0 || l.reportsDest(d)) {
 			vp.suspect(d, r, l.detourDoubt(c, l.oldLeg(c, proof{})))
 		}
 	}

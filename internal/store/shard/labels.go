@@ -188,7 +188,9 @@ func (a *applier) handOver(from, to *EventLedger, vp *VantagePoint, paths *roari
 				target.proofs.put(d, source.proofs.get(d))
 			}
 		}
-		a.move(to, vp, passed, state)
+		if a.move(to, vp, passed, state); state.Reported() { // to clients this is a new report, which may be of a further move
+			a.report(to, vp, passed)
+		}
 	}
 	for d := range routeset.Dests(roaring.And(paths, source.Paths(ledger.Changed))) {
 		source.proofs.put(d, nil)
@@ -238,7 +240,6 @@ func (a *applier) voidProofs(l *EventLedger, before route.Time) {
 
 // merge hands over all that an open round holds.
 func (a *applier) merge(from, to *EventLedger) {
-	to.began = min(to.began, from.began)
 	for _, acc := range from.accounts {
 		paths := acc.all().Clone()
 		passed := roaring.AndNot(paths, to.Account(acc.vp).Paths(ledger.Changed))

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -28,7 +27,7 @@ func (s *State) doubtTraced(l *EventLedger) {
 // recastTraced casts it on a trace that is saved after the undo. r is the stored route.
 func (s *State) recastTraced(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time) {
 	for _, l := range s.closedSince(traced.Add(-traceSpan)) {
-		if l.ClosedAs == event.Undone && traced >= l.earliest() && l.Account(vp).State(d) != ledger.Changed && (!l.background || l.reportsDest(d)) {
+		if l.unsettled() && traced >= l.earliest() && l.Account(vp).State(d) != ledger.Changed && (!l.background || l.reportsDest(d)) {
 			vp.suspect(d, r, suspicion{since: l.ClosedAt.Add(traceSpan)}.on(r))
 		}
 	}

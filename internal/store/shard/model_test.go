@@ -22,6 +22,8 @@ type story struct {
 	// These are zero if it did not happen.
 	reported, withdrawn, closed route.Time
 	closedAs                    event.Status
+	// background is drawn only for a round that settles. So early, an incident leaves the doubts of an undo.
+	background bool
 }
 
 var (
@@ -40,7 +42,7 @@ func drawStory(t *rapid.T) (s story) {
 			s.withdrawn = at(1)
 		}
 		if s.closedAs = rapid.SampledFrom([]event.Status{event.Open, event.Undone, event.Settled}).Draw(t, "end"); s.closedAs != event.Open {
-			s.closed = at(2)
+			s.closed, s.background = at(2), s.closedAs == event.Settled && rapid.Bool().Draw(t, "background")
 		}
 	}
 	for i := 3; i < len(tenths); i++ {
@@ -99,7 +101,7 @@ func (s story) inQuestion() (ttls []int) {
 			report = s.closed
 		}
 		reported := report != 0 && s.closedAs != event.Undone && ttl <= len(r.Hops) && s.traced() <= report
-		midst := s.closedAs == event.Undone && ttl <= len(r.Hops) && s.traced() != 0 && s.traced() <= s.closed+3000
+		midst := s.closed != 0 && !s.background && ttl <= len(r.Hops) && s.traced() != 0 && s.traced() <= s.closed+3000
 		unseconded := len(sights) == 1 && !r.Equal(firstRoute) && ttl <= len(r.Hops) && !heardAfter(sights[0].At, 0)
 		if contradicted || reported || midst || unseconded {
 			ttls = append(ttls, ttl)
@@ -133,7 +135,7 @@ func (s story) drawEntries(t *rapid.T, f *fixture) (entries []Entry) {
 	}
 	update(s.reported, EventUpdate{Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
 	update(s.withdrawn, EventUpdate{Moves: []Move{f.moves(ledger.None, "x")}})
-	update(s.closed, EventUpdate{Close: s.closedAs})
+	update(s.closed, EventUpdate{Close: s.closedAs, Background: s.background})
 	for i, r := range s.results {
 		saved := r.At + route.Time(100*pick(t, 90, "delay"))
 		entries = append(entries, Entry{Now: saved, Saves: []Save{{"vp", probe.Batch{Epoch: probe.Epoch(i + 1), Seq: 1, Results: []probe.Result{r}}}}})

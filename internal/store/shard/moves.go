@@ -66,6 +66,16 @@ func (l *EventLedger) mayBeMove(g leg) bool {
 	return g.how == changed && (g.closed == 0 || g.closed == l.ClosedAt) && g.fate != Correction && g.fate != Balancing && g.fate != Undo
 }
 
+// mayBeReturn reports whether c[i] is a route that some event took the path off, and triage has yet to say whether that is an undo.
+func (c course) mayBeReturn(i int) bool {
+	for j := i - 1; j > 0 && c[i].fate == AwaitsFate && c[i].event == 0 && (c[j].event != 0 || c[j].how == refined); j-- {
+		if c[j].how == changed && alike(c[j-1].route, c[i].route) {
+			return true
+		}
+	}
+	return false
+}
+
 // oldLeg returns the index of the route that a path had before the round.
 func (l *EventLedger) oldLeg(c course, p proof) int {
 	if p.before != 0 {
@@ -81,11 +91,18 @@ func (l *EventLedger) oldLeg(c course, p proof) int {
 			break
 		}
 	}
-	// An undone event's detour is not what the path left, unless it was seen there between that event and this one.
-	for i > 0 && c[i].undone && (c[i].event == l.ID || c[i].at <= c[i].closed || i == len(c)-1 && l.mayHaveFound(&c[i])) {
+	return l.beforeBreak(c, l.beforeUndone(c, i))
+}
+
+// beforeUndone steps back over an undone event's detour, which is not what the path left unless it was seen there between
+// that event and this one. Nor is the detour under it, if that was undone too.
+func (l *EventLedger) beforeUndone(c course, from int) int {
+	i := from
+	for i > 0 && (c[i].overlaid && i < from ||
+		c[i].undone && (c[i].event == l.ID || c[i].at <= c[i].closed || i == len(c)-1 && l.mayHaveFound(&c[i]))) {
 		i--
 	}
-	return l.beforeBreak(c, i)
+	return i
 }
 
 // mayHaveFound reports whether an undone detour was traced so lately that this round may have put the path there again.
@@ -108,20 +125,21 @@ func (l *EventLedger) beforeBreak(c course, i int) int {
 func (l *EventLedger) newLeg(c course, old int, p proof) int {
 	found := old
 	for j := old + 1; j < len(c); j++ {
-		g, following := &c[j], found == j-1
+		g, following, unmoved := &c[j], found == j-1, found == old || c[found].undone
 		switch {
 		case g.how == refined:
 			if found > old && (following || l.unveils(c, old, found, j)) {
 				found = j
 			}
-		case g.undone, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && found == old && p.shows(g, c[old].route):
+		case g.how == changed && alike(c[old].route, g.route):
+		case g.undone && unmoved, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
 			found = j
 		case g.how == replaced:
 			return found
-		case !l.mayBeMove(*g), len(route.Diff(c[old].route, g.route)) == 0:
+		case !l.mayBeMove(*g), c.mayBeReturn(j):
 		case found > old && g.event == 0 && l.sites.leftBy(c[old].route, c[found].route) && !l.sites.leftBy(c[old].route, g.route):
 			// It is back at the sites, though something else has changed too.
-		case l.owns(c, j), g.event == 0 && (following || found == old), g.event < l.ID && (found == old || c[found].undone):
+		case l.owns(c, j), g.event == 0 && (following || found == old), g.event < l.ID && unmoved:
 			found = j
 		default:
 			return found
@@ -195,8 +213,8 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 		return proof{before: c[l.beforeBreak(c, old)].at, seen: x}, true
 	}
 	for j := len(c) - 1; j > 0 && !c[j].undone; j-- {
-		if l.mayBeMove(c[j]) {
-			return proof{before: c[l.beforeBreak(c, j-1)].at, seen: Doubt{At: c[j].began}}, true
+		if from := &c[l.beforeBreak(c, l.beforeUndone(c, j-1))]; l.mayBeMove(c[j]) && !c.mayBeReturn(j) && !alike(from.route, c[j].route) {
+			return proof{before: from.at, seen: Doubt{At: c[j].began}}, true
 		}
 	}
 	return proof{}, false

@@ -85,3 +85,67 @@ func TestALoopOfTheUndoDoesNotReplaceTheDetour(t *testing.T) {
 	f.undo(1, 1, 62)
 	f.want(f.served(e), servedB+"undone: A B C w > -")
 }
+
+// failTwice returns a shard in which x has left B for E, and then E for F.
+func failTwice(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A E C x", 10)
+	f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	f.trace("A F C x", 30)
+	f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
+	return f
+}
+
+func TestNoDetourOfTwoUndoneEventsIsTheNextOnesOldRoute(t *testing.T) {
+	for _, order := range [][2]event.ID{{1, 2}, {2, 1}} {
+		f := failTwice(t)
+		f.undo(order[0], 1, 50)
+		f.undo(order[1], 1, 52)
+		f.restart()
+		f.want(f.served(&event.Event{ID: 1, Round: 1}), "changed: A B C x > A E C x")
+		f.check("x", 2, "E", 101)
+		e := f.open(3, 100, "B", f.moves(ledger.Changed, "x"))
+		f.want(f.served(e), "changed: A B C x > -")
+		f.decide(Decisions{Fates: []Fate{{f.trace("A E C x", 103).Change.Key, Undo, 2}}})
+		f.want(f.served(e), "changed: A B C x > A E C x")
+	}
+}
+
+func TestAnUndoneCutIsNotTheOldRouteOfAnEventThatIsNoticedLate(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.traceOf("x", route.Trace{Route: routetest.Ending("A", route.Dark), At: second(10)})
+	f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	f.undo(1, 1, 50)
+	f.trace("A E C x", 100)
+	f.trace("A E C x", 151)
+	f.want(f.served(f.open(2, 150, "B", f.moves(ledger.Changed, "x"))), "changed: A B C x > A E C x")
+}
+
+func TestAReturnThatAwaitsItsFateIsNoProofAndNoNewRoute(t *testing.T) {
+	f, _ := failB(t)
+	f.check("x", 2, "F", 31)
+	proven := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
+	f.trace("A B C x", 50)
+	f.want(f.served(proven), "changed: A E C x > -")
+
+	f, _ = failB(t)
+	claimed := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
+	back := f.trace("A B C x", 50).Change
+	f.want(f.served(claimed), "inferred_changed: A E C x > -")
+	f.decide(Decisions{Fates: []Fate{{back.Key, InEvent, 2}}, Events: []EventUpdate{{ID: 2, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}}}})
+	f.want(f.served(claimed), "changed: A E C x > A B C x")
+}
+
+func TestAPathThatALaterEventSentBackKeepsItsNewRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A E C x", 10)
+	first := f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 30).Change.Key, InEvent, 2}}})
+	f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
+	f.undo(2, 1, 40)
+	f.trace("A B C x", 45)
+	f.want(f.served(first), "changed: A B C x > A E C x")
+}

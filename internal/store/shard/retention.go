@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -96,7 +95,7 @@ func (s *State) drop(l *EventLedger) {
 	for _, acc := range l.accounts {
 		acc.vp.holdings.remove(l)
 	}
-	if s.saved.dropped[l.roundID()] = true; l.ClosedAs == event.Undone {
+	if s.saved.dropped[l.roundID()] = true; l.unsettled() {
 		s.lastUndone = l.ClosedAt
 	}
 }

@@ -44,6 +44,15 @@ func (s sites) empty() bool { return len(s.left)+len(s.holes) == 0 }
 // undoneIncident reports whether a round was undone, and was no background event.
 func (l *EventLedger) undoneIncident() bool { return l.ClosedAs == event.Undone && !l.background }
 
+// unsettles reports whether a round that ends so at a time leaves its detours in doubt. An incident that settles early was
+// dropped as the echo of some undo, and nothing has shown that its routes last.
+func (l *EventLedger) unsettles(status event.Status, at route.Time) bool {
+	return status == event.Undone || status == event.Settled && !l.background && !l.format1 && at.Sub(l.began) < event.SettleAfter
+}
+
+// unsettled is unsettles for a round that has closed.
+func (l *EventLedger) unsettled() bool { return l.unsettles(l.ClosedAs, l.ClosedAt) }
+
 // gatherUndone must follow any change to which undone incidents are in memory.
 func (s *State) gatherUndone() {
 	s.undone = sites{}

@@ -161,7 +161,7 @@ func (v *VantagePoint) Doubted() *roaring.Bitmap {
 		paths.Or(b.paths)
 	}
 	for _, c := range v.closing {
-		if c.ledger.ClosedAs != event.Settled {
+		if c.ledger.ClosedAs != event.Settled || c.ledger.unsettled() {
 			paths.Or(roaring.And(c.unfrozen, &v.courses.paths))
 		}
 	}
