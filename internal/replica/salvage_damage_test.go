@@ -65,3 +65,30 @@ func TestABadTableCostsOnlyTheShardThatItHolds(t *testing.T) {
 	delete(c.acked, replica.Shard(1))
 	restoreAndCheck(c, file)
 }
+
+func TestTheLossOfAShardsWholeTableSparesTheCatalog(t *testing.T) {
+	c := started(t, 1, "a")
+	bulk(c, replica.Shard(0))
+	c.must(c.stop("a"))
+	c.start("a")
+	c.must(c.stop("a"))
+	file, _ := salvageHarmed(c, largest(c.files(), ".sst"), "zeroed")
+	delete(c.acked, replica.Shard(0))
+	restoreAndCheck(c, file)
+}
+
+func TestABadManifestOrOptionsFileCostsNothing(t *testing.T) {
+	c := started(t, 1, "a")
+	stopWithTables(c, false)
+	good := c.files()
+	whole, _ := salvageHarmed(c, "RECEIPTS", "missing")
+	for _, name := range []string{good.newest("MANIFEST"), good.newest("SPARE"), good.newest("OPTIONS")} {
+		for harm := range harms {
+			c.put(good)
+			if file, _ := salvageHarmed(c, name, harm); !bytes.Equal(file, whole) {
+				t.Errorf("with %s %s, the backup differs", name, harm)
+			}
+		}
+	}
+	restoreAndCheck(c, whole)
+}

@@ -6,11 +6,21 @@
 
 **Cause.** The restarted server's disk may be old, and the dead one may hold the only other copy of a commit. The two that are up cannot tell.
 
-**Fix.** **Open.** The leader could take a voter that has been silent for 10 s out beforehand. But if that one was only cut off and another then dies, the group stops
-where today it goes on. It costs time and never an answer, so it was left for the bugs that do.
+**Fix.** **Open.** While the dead server votes, no rule can let the restarted one vote: the two that are up see the same whether its disk is good or old.
+So the only way is to take the dead one's vote away beforehand, and that was tried.
 
 **Test.** Its row in `knownissues`, which is expected to fail.
 
 **Cost.** Nothing yet.
 
-**Attempts that failed.** None in this code. That model's trial of ten lines on 0.1.0 passed 2,000 simulated seeds.
+**Attempts that failed.** The leader took one of three voters out once it had been silent for 10 s, and added it again when it was back: three lines in `wanted`. The simulation gave:
+
+| Of three servers | Today | With the change |
+|---|---|---|
+| one is dead for 15 s, and a second restarts | waits for the dead one | serves |
+| one is cut off for 15 s, and a second dies as the cut heals | serves | no leader in the 10 minutes watched |
+
+The second row breaks the rule that three servers survive the loss of one. Two servers are up and in touch, and if the third is gone for good the only way on is `salvage`,
+which can lose acknowledged writes. Today's wait is documented, named by `status`, and avoided by removing the dead server first. So the change was not taken.
+
+Taking the vote away only when connections are refused would spare most cuts. But a dead machine refuses nothing, and a firewall may.

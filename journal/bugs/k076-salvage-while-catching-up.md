@@ -12,3 +12,7 @@ that shard [empty and names it](k077-salvage-with-replicas.md), or fails if it i
 **Test.** `TestASnapshotIsNotSalvagedWithoutTheEntriesThatWroteItsRows`.
 
 **Cost.** Such a shard is not salvaged at all. Snapshots gained a field. A directory that 0.1.0 left in that state has no such note, and cannot be told from a good one.
+
+**What remains, and why.** In such a directory, nothing that replication stored says how far the rows reach. The commit index is no help, as a follower caps it at its own last entry.
+Leaving out every shard that 0.1.0 got by snapshot would throw away good history, from what may be its last copy. Loading the shard and looking for rows with unknown numbers
+would catch only some cases, and has not been built. The gap needs a crash of 0.1.0 between a snapshot and the entries after it, and then the loss of every other copy.

@@ -60,7 +60,7 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 		fail(Explain(dir, err))
 	}
 	// Pebble must not see that error. Some of its own goroutines would panic over it, before the cause was told.
-	d.files = &receiptFS{dir: dir, FS: vfs.OnDiskFull(fs, func() {
+	d.files = &receiptFS{dir: dir, FS: vfs.OnDiskFull(spareFS{fs}, func() {
 		d.fail(syscall.ENOSPC)
 		select {}
 	})}
@@ -79,6 +79,7 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
+	d.options.Experimental.SpanPolicyFunc = catalogApart
 	d.options.EnsureDefaults()
 	go func() {
 		var err error
@@ -92,6 +93,11 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 	d.reader = reader{d, d.db}
 	open.Store(true)
 	return d, nil
+}
+
+// catalogApart gives the catalog tables of its own, so that damage to a shard's, which are most of the disk, does not cost it too.
+func catalogApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	return pebble.SpanPolicy{}, store.PartEnd(first), nil
 }
 
 func (d *Disk) openToWrite() (err error) {

@@ -92,7 +92,7 @@ func (fs *receiptFS) Rename(old, path string) error {
 
 func (fs *receiptFS) watch(path string, file vfs.File) vfs.File {
 	name := fs.PathBase(path)
-	if file == nil || !strings.HasSuffix(name, logSuffix) && !strings.HasPrefix(name, "MANIFEST-") {
+	if file == nil || !strings.HasSuffix(name, logSuffix) && !strings.HasPrefix(name, manifestPrefix) {
 		return file
 	}
 	return &watchedFile{File: file, fs: fs, name: name}

@@ -11,11 +11,12 @@ import (
 )
 
 // OpenToRead is Open for a database that must not be changed. Of a damaged one it shows what it can, with a warning:
-// its log ends at the first bad record, and a bad table fails only the reads that need it.
+// its log ends at the first bad record, a bad manifest gives way to its copy, and a bad table fails only the reads that need it.
 func OpenToRead(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, error) {
 	return openWith(fs, dir, log, fail, func(d *Disk) (err error) {
 		d.bearsDamage, d.options.ReadOnly, d.options.DisableConsistencyCheck = true, true, true
 		d.options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // the read returns it too
+		d.options.FS = mended{d.files}
 		_, damage := verify(fs, dir)
 		if d.db, err = pebble.Open(dir, d.options); err != nil && IsDamage(err) {
 			damage, err = err, d.openShortened(err)
@@ -33,7 +34,7 @@ func (d *Disk) openShortened(failure error) error {
 	if err != nil {
 		return err
 	}
-	short := shortened{FS: d.files}
+	short := shortened{FS: d.options.FS}
 	for _, log := range slices.Backward(logs) {
 		_, short.last = log.SegmentLocation(0)
 		if short.size, err = readableSize(log); err != nil {

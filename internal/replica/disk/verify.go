@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"changewatch.dev/changewatch/internal/replica/store"
@@ -63,7 +62,8 @@ func verify(fs vfs.FS, dir string) (receipts, error) {
 	if !has(logSuffix) {
 		return none, damaged("its %s file is missing", logSuffix)
 	}
-	return none, verifyManifest(fs, found.ManifestFilename)
+	_, err = wholeRecords(fs, found.ManifestFilename)
+	return none, err
 }
 
 // later compares the names of two numbered files.
@@ -97,23 +97,4 @@ func (r receipt) verify(fs vfs.FS, dir, name string) error {
 		return damaged("%s no longer holds what was saved in it", name)
 	}
 	return nil
-}
-
-// verifyManifest wants every record whole.
-func verifyManifest(fs vfs.FS, path string) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for records := record.NewReader(file, 0); err == nil; {
-		var next io.Reader
-		if next, err = records.Next(); err == nil {
-			_, err = io.Copy(io.Discard, next)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return damaged("%s has a bad record: %w", fs.PathBase(path), err)
 }

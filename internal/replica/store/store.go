@@ -12,6 +12,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -121,6 +122,16 @@ var serverKey = []byte{'n'}
 
 func groupKey(kind byte, g roster.Group) []byte {
 	return binary.BigEndian.AppendUint16([]byte{kind}, uint16(g))
+}
+
+// PartEnd returns where, after a key, the shards' logs and rows next begin or end. It is nil after the last such place.
+func PartEnd(key []byte) []byte {
+	for _, end := range [][]byte{groupKey('l', roster.Catalog+1), serverKey, groupKey('r', roster.Catalog+1)} {
+		if bytes.Compare(key, end) < 0 {
+			return end
+		}
+	}
+	return nil
 }
 
 // ReadServer returns the disk's Server record, or nil if the disk is empty.
