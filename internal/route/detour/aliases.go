@@ -60,7 +60,8 @@ func jointsOf(lessons []lesson, links int) (joints []joint, seen []int32) {
 				if id == none {
 					continue
 				}
-				if seen[id]++; ttl > 0 && hops[ttl-1] != none && (era(when) == before || ttl != l.again) {
+				// A hop that follows itself is one router that answers twice.
+				if seen[id]++; ttl > 0 && hops[ttl-1] != none && hops[ttl-1] != id && (era(when) == before || ttl != l.again) {
 					meet(finish(hops[ttl-1]), start(id), era(when))
 				}
 			}

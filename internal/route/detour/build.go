@@ -32,7 +32,8 @@ type stretch struct {
 	from, to routerID
 	span     uint8
 	stop     route.Stop
-	code     uint16
+	code     uint8
+	twice    bool
 }
 
 var builders = sync.Pool{New: func() any { return &builder{unnamed: map[stretch]linkID{}, mended: map[hole][]linkID{}} }}
@@ -101,7 +102,7 @@ func (b *builder) learn(trace traceID, l *lesson) {
 	way := b.mend(buf[1][:0], l.next[1:], old, since)
 	if l.stop.Broken() {
 		at := b.links[l.next[len(l.next)-1]].to
-		way = append(way, b.intern(stretch{from: at, to: at, stop: l.stop, code: uint16(l.code)}))
+		way = append(way, b.intern(stretch{from: at, to: at, stop: l.stop, code: l.code, twice: l.twice}))
 	}
 	for _, id := range old {
 		b.relate(trace, &b.links[id])
@@ -153,7 +154,7 @@ func (b *builder) see(id linkID, when era) linkID {
 func (b *builder) intern(s stretch) linkID {
 	id, ok := b.unnamed[s]
 	if !ok {
-		id = b.addLink(link{from: s.from, to: s.to, span: s.span, stop: s.stop, code: uint8(s.code)})
+		id = b.addLink(link{from: s.from, to: s.to, span: s.span, stop: s.stop, code: s.code, twice: s.twice})
 		b.unnamed[s] = id
 	}
 	return id

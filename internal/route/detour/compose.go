@@ -154,6 +154,9 @@ func (c *composer) walk(z zeal) bool {
 
 // turn returns the link by which the path leaves its old route after a TTL, or none.
 func (c *composer) turn(ttl int, z zeal) linkID {
+	if hop := c.Old.At(ttl); hop.Answers() && hop == c.Old.At(ttl+1) && c.own[ttl+1] != none && !c.links[c.own[ttl+1]].abandoned() {
+		return none // the router answers again before it sends the packet on
+	}
 	own, shut := linkID(none), false
 	if ttl+1 < len(c.own) {
 		if own = c.own[ttl+1]; own != none {

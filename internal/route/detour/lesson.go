@@ -12,6 +12,8 @@ type lesson struct {
 	old, next []linkID
 	stop      route.Stop
 	code      uint8
+	// twice says that the last router answered its own TTL and refused the next. That second reply is left out of next.
+	twice bool
 	// turn is the TTL after which the new route first leaves the old one.
 	turn int
 	// again is the TTL of a new hop that came straight after another router before, or 0. That is how a router shows
@@ -26,6 +28,10 @@ func (b *builder) read(d *Detour) lesson {
 	b.old, b.next = d.routes(b.old, b.next)
 	old, next, s := b.old, b.next, b.scopeOf(d.VP)
 	l := lesson{stop: d.Stop, code: d.Code, sameEnd: len(d.After) == 0 && !d.Stop.Broken()}
+	hops := next.Hops
+	if n := len(hops); d.Stop == route.Unreachable && n > 1 && hops[n-1] == hops[n-2] {
+		hops, l.twice = hops[:n-1], true
+	}
 	from := len(b.named)
 	b.named = append(b.named, b.name(s, route.Silent))
 	for _, hop := range old.Hops {
@@ -33,7 +39,7 @@ func (b *builder) read(d *Detour) lesson {
 	}
 	l.old, from = b.named[from:], len(b.named)
 	b.named = append(b.named, l.old[0])
-	for i, hop := range next.Hops {
+	for i, hop := range hops {
 		// Most hops are the old route's, counting from one end or the other.
 		var id linkID
 		switch back := i + len(old.Hops) - len(next.Hops); {

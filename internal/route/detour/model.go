@@ -42,11 +42,12 @@ const none = -1
 type link struct {
 	from, to routerID
 	// hop is silent on a link that stands for a run of silent hops, of which there are span.
-	// A link with no span ends the route, for the reason that stop and code give.
+	// A link with no span ends the route, for the reason that stop and code give. With twice, the last hop is repeated.
 	hop     route.Addr
 	span    uint8
 	stop    route.Stop
 	code    uint8
+	twice   bool
 	network route.ASN
 	// copy is the next link that stands for the same hop after another router, or 0.
 	copy linkID

@@ -72,7 +72,7 @@ func (b *Book) Weigh(p Path) (Prediction, Basis, bool) {
 // The routers on a detour are the likeliest to run out of replies.
 func (b *Book) Complete(p Path, traced route.Route) (Prediction, bool) {
 	if traced.Stop == route.Dark {
-		if r, ok := b.Predict(p); ok && r.Stop == route.Dark && len(r.Hops) > len(traced.Hops) {
+		if r, ok := b.Predict(p); ok && r.Stop == route.Dark && len(r.Hops) > len(traced.Hops) && r.Admits(traced) {
 			return r, true
 		}
 	}

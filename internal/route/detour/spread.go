@@ -69,6 +69,9 @@ func (c *composer) spread() Prediction {
 	shift := len(c.hops) - len(c.Old.Hops)
 	if c.back == none {
 		p.Stop, p.Code = c.end.stop, c.end.code
+		if n := len(p.Hops); c.end.twice && n > 0 && n < route.MaxHops {
+			p.Hops = append(p.Hops, p.Hops[n-1])
+		}
 		if len(c.way) > 0 {
 			last := c.way[len(c.way)-1]
 			t.places[t.place(c.links[last.link].to, last.ttl+int(c.links[last.link].span))].goal = true
