@@ -95,7 +95,9 @@ func (v *vantage) stillDetoured(d routeset.Dest, at route.Time) {
 	}
 	top := &stack[len(stack)-1]
 	i := slices.IndexFunc(v.accounts, func(a *account) bool {
-		return a.reported.Contains(uint32(d)) && !a.traced.Contains(uint32(d)) && a.e.Began > top.by.Began
+		// An event that took the path over has traced it while the other was live.
+		owed := !a.traced.Contains(uint32(d)) || slices.ContainsFunc(a.e.inquiries, func(q *inquiry) bool { return q.tookOver(*top) })
+		return a.reported.Contains(uint32(d)) && owed && a.e.Began > top.by.Began
 	})
 	if i < 0 && at.Sub(top.by.Closed) >= converging {
 		// Two events may stand for one flapping link, and only one of them be taken for undone.

@@ -208,7 +208,9 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		exact := len(p.zones(now, c.v, was.from, c.new)) == 0
 		// Once routers have converged, a route that breaks is news however much of the old way it has.
 		broke := c.new.Stop.Broken() && was.by.over && now.Sub(was.by.Closed) > converging
-		back := exact || !broke && was.by.regained(c.old, c.new)
+		// Where the event before is over too, the route in between was only that one's detour.
+		passed := was.by.over && i > 0 && stack[i-1].by.over
+		back := !passed && (exact || !broke && was.by.regained(c.old, c.new))
 		if back && p.relapses(c, was.by) {
 			continue
 		}
@@ -246,7 +248,7 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 			continue // it was never shown to have moved anything
 		}
 		back := e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour)) ||
-			(ending && e.over || !e.wide && e.survey.has[c.dest]) && cause.Reverses(e.keys, marks(), p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin)
+			(ending && e.over || !e.wide && e.survey.has[c.dest]) && p.spellZone(c, route.Zone{}).Reverses(e.keys, marks(), p.atlas.Class(c.dest).Origin)
 		if back && !p.relapses(c, e) {
 			e.stir(now)
 			return e
@@ -258,15 +260,16 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 // alongside returns the zones in which a returning path has left hops that it had both before its event and on the detour.
 // The undo cannot explain those.
 func (p *Planner) alongside(now route.Time, c *change, by *dossier, from route.Route) []route.Zone {
-	if c.new.Stop.Broken() {
-		return nil // routers are still converging
-	}
 	zones := p.zones(now, c.v, from, c.new)
 	if by.cuts() && c.old.Stop.Broken() {
 		return zones // it had no detour, and the end of a cut explains no other way
 	}
 	return slices.DeleteFunc(zones, func(z route.Zone) bool {
-		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.old.Crosses(h) || c.new.Crosses(h) })
+		if c.new.Stop.Broken() && !z.Join.Answers() {
+			return false
+		}
+		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.old.Crosses(h) }) ||
+			slices.ContainsFunc(z.Left(), c.new.Crosses) && slices.ContainsFunc(z.Joined(), c.old.Crosses)
 	})
 }
 
@@ -376,10 +379,29 @@ func (p *Planner) sighting(c *change, z route.Zone) pool.Sighting {
 	s := pool.Sighting{Change: *p.spellZone(c, z), Imported: c.imported, Hinted: c.hinted, Rehashed: c.otherFlow && p.diamond(z)}
 	s.MayWaver = s.Change.Dark() || p.mayBeFork(c, z)
 	if e := p.predecessor(c); e != nil && e != c.undoes && !e.bypassedBy(c) {
-		s.After = e.ID
+		s.After, s.Home = e.ID, e.spared(c.old)
+	} else if c.undoes != nil && c.new.Stop.Broken() {
+		s.After, s.Home = c.undoes.ID, true
+	}
+	if s.Home || c.undoes != nil {
+		s.Since = p.heldSince(c, z)
 	}
 	return s
 }
+
+// heldSince returns a time from which a site takes in the changes like one that came with an undo, if its own is too late.
+func (p *Planner) heldSince(c *change, z route.Zone) route.Time {
+	i := slices.IndexFunc(p.triage.news, func(o *change) bool {
+		return o.undoes != nil && !o.taken && !o.stale && slices.ContainsFunc(o.zones, func(own route.Zone) bool { return own.Branch == z.Branch }) && o.stands()
+	})
+	if i < 0 || c.key.At.Sub(p.triage.news[i].key.At) < earlySign/2 {
+		return 0
+	}
+	return p.triage.news[i].key.At.Add(earlySign / 2)
+}
+
+// stands reports whether the path is still stored where the change took it.
+func (c *change) stands() bool { return len(route.Diff(c.new, c.v.stored(c.dest))) == 0 }
 
 // predecessor returns the event, if any, whose undo a change may be part of. Routers that converge back move the same
 // origins again, by way of routes that nobody has seen.
@@ -449,7 +471,7 @@ func (p *Planner) follow(now route.Time, c *change) {
 	}
 	switch {
 	case c.taken || c.decided || now < c.decideBy && (!c.stale || c.unsure):
-	case c.undoes != nil:
+	case c.undoes != nil && (!c.new.Stop.Broken() || !c.stands()):
 		p.fate(c, shard.Undo, c.undoes.ID)
 	case c.back:
 		p.fate(c, shard.Undo, 0)

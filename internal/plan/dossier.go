@@ -337,6 +337,13 @@ func (e *dossier) regained(old, next route.Route) bool {
 	return slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(next) && !q.Cell.Holds(old) })
 }
 
+// spared reports whether a route is as the event's were before it: through one of its cells, and on no detour.
+func (e *dossier) spared(r route.Route) bool {
+	onDetour := func(h route.Addr) bool { return 2*e.joined[h] > e.lessons }
+	return !r.Stop.Broken() && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(r) }) &&
+		(e.onlyCuts() || !slices.ContainsFunc(r.Hops, onDetour))
+}
+
 // take makes a traced change part of the event.
 func (e *dossier) take(c *change) {
 	p, a := e.p, e.account(c.v)
@@ -348,7 +355,7 @@ func (e *dossier) take(c *change) {
 	if i := slices.IndexFunc(stack, func(was former) bool { return was.by == e }); i >= 0 {
 		from = stack[i].from
 	} else {
-		c.v.detours[c.dest] = append(stack, former{by: e, from: c.old})
+		c.v.detours[c.dest] = append(stack, former{by: e, from: c.old, left: c.key.At})
 	}
 	// What an earlier event did to the path is part of this one's new routes, but not what a later one did.
 	if !a.foreign(c.dest) || !slices.ContainsFunc(c.v.accounts, func(o *account) bool { return o.e.Began > e.Began && o.reported.Contains(uint32(c.dest)) }) {

@@ -254,7 +254,7 @@ func (q *inquiry) later(a *account) []*account {
 func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*account) route.Route {
 	p, v := q.e.p, a.v
 	for _, was := range v.detours[d] {
-		if was.by == q.e || was.by.over || was.by.Began >= q.Seen {
+		if was.by == q.e || was.by.over || was.by.Began >= q.Seen || q.tookOver(was) {
 			return was.from
 		}
 	}
@@ -272,6 +272,11 @@ func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*acco
 	}
 	r, _ := v.Routes.Route(d, nil)
 	return r
+}
+
+// tookOver reports whether an earlier event at the same cell took a path only as this site began. It was the site's first sign.
+func (q *inquiry) tookOver(was former) bool {
+	return was.left >= q.Seen.Add(-earlySign) && slices.ContainsFunc(was.by.inquiries, func(o *inquiry) bool { return o.Cell == q.Cell })
 }
 
 // mayBeMoved reports whether some event that has a path has been seen to move any onto the site's hop, or off it.

@@ -49,7 +49,7 @@ func (p *Planner) relapses(c *change, from *dossier) bool {
 	joined := func(hop route.Addr) bool { return from.joined[hop] > 0 }
 	return slices.ContainsFunc(slices.Concat(p.ended, p.dossiers), func(o *dossier) bool {
 		return cause.During(o.Event, from.Event) && slices.ContainsFunc(o.inquiries, func(q *inquiry) bool {
-			return q.FailsAgain(c.old, c.new, from.Event, joined)
+			return q.Cell.FailsAgain(c.old, c.new, from.Event, joined)
 		})
 	})
 }

@@ -74,8 +74,9 @@ type vantage struct {
 type former struct {
 	by   *dossier
 	from route.Route
-	// lingered is when the path was first traced on the detour long after the event had ended.
-	lingered route.Time
+	// left is when the path was first traced on the detour, if this leader saw that.
+	// lingered is when it was first traced there long after the event had ended.
+	left, lingered route.Time
 }
 
 // job is an order in flight.

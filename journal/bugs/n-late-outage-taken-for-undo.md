@@ -6,8 +6,7 @@
 
 **Cause.** Stranded paths are now remembered without end, and any route through the old site counted as a return, a broken one too.
 
-**Fix.** Once routers have converged after the undo, a broken route is no return. **Still open:** an outage or an added hop that comes with the undo, and a repaired
-router that refuses soon afterwards.
+**Fix.** Once routers have converged after the undo, a broken route is no return. [An outage beside the undo](n-outage-beside-undo.md) was fixed later.
 
 **Test.** `TestAnOutageThatALateProberFindsIsNoUndo`.
 

@@ -42,6 +42,9 @@ func (c *Change) Joined() []route.Addr {
 	return c.Zone.Joined()
 }
 
+// Breaks reports whether it cut short a route that had got through.
+func (c *Change) Breaks() bool { return c.New.Stop.Broken() && !c.Old.Stop.Broken() }
+
 // Dark reports whether it broke off in silence, with no new hop.
 func (c *Change) Dark() bool {
 	return c.New.Stop == route.Dark && !c.Zone.Join.Answers() && !c.Arrival().Answers()

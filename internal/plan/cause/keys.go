@@ -163,14 +163,18 @@ func Opens(keys []Key, marks []Mark, dest route.Addr, origin atlas.Origin) (key 
 func (c Cause) Restores(keys []Key) bool {
 	moved := 0
 	for _, p := range c {
-		if slices.ContainsFunc(keys, func(k Key) bool { return k.Sure && !k.Mark.Joined && p.share(k.Mark.Reversed()) > 0.4 }) {
+		if !p.Cut() && slices.ContainsFunc(keys, func(k Key) bool { return k.Sure && !k.Mark.Joined && p.share(k.Mark.Reversed()) > 0.4 }) {
 			moved += p.Moved
 		}
 	}
 	return 2*moved > c.Moved()
 }
 
-// Reverses reports whether some marks of a path are those of the way back from one of the keys.
-func Reverses(keys []Key, marks []Mark, dest route.Addr, origin atlas.Origin) bool {
-	return slices.ContainsFunc(keys, func(k Key) bool { return k.Admits(dest, origin) && slices.Contains(marks, k.Mark.Reversed()) })
+// Reverses reports whether a change, which has some marks, is the way back from one of the keys.
+// One that breaks a route is not, though it loses every later hop, and a router that refuses it may answer twice.
+func (c *Change) Reverses(keys []Key, marks []Mark, origin atlas.Origin) bool {
+	return !c.Breaks() && slices.ContainsFunc(keys, func(k Key) bool {
+		kept := !k.Mark.IsBorder() && c.Old.Crosses(k.Mark.Hop) && c.New.Crosses(k.Mark.Hop)
+		return k.Admits(c.Dest, origin) && slices.Contains(marks, k.Mark.Reversed()) && !kept
+	})
 }

@@ -10,7 +10,8 @@ import (
 // Place is a site with what its changes have in common.
 type Place struct {
 	Site
-	changes int
+	// breaks counts those of its changes that cut a route short.
+	changes, breaks int
 	// marks counts the changes with each mark, and order lists those marks as they came.
 	marks map[Mark]int
 	order []Mark
@@ -43,7 +44,9 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	if p.changes >= mostChanges || p.changes > 0 && c.New.Stop == route.Loop {
 		return false
 	}
-	p.changes++
+	if p.changes++; c.Breaks() {
+		p.breaks++
+	}
 	for _, m := range c.Marks(asOf) {
 		if p.marks[m]++; p.marks[m] == 1 {
 			p.order = append(p.order, m)
@@ -78,6 +81,9 @@ func (p *Place) share(m Mark) float64 { return float64(p.marks[m]) / float64(max
 
 // has reports whether most of its changes have a mark.
 func (p *Place) has(m Mark) bool { return p.share(m) > 0.6 }
+
+// Cut reports whether most of its paths no longer get through.
+func (p *Place) Cut() bool { return 2*p.breaks > p.changes }
 
 // Joined reports whether any of its paths have been seen to join a hop.
 func (p *Place) Joined(hop route.Addr) bool { return p.marks[Mark{Hop: hop, Joined: true}] > 0 }

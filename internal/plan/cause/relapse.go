@@ -14,10 +14,10 @@ func During(host, e *event.Event) bool {
 	return host.ID != e.ID && (host.Status == event.Undone && spans(last) || slices.ContainsFunc(host.Rounds, spans))
 }
 
-// FailsAgain reports whether a change leaves the site of a link that had failed, and a later event has not taken paths there.
+// FailsAgain reports whether a change leaves a wide cell of an earlier event, and a later event has not taken paths there.
 // Such a change is no return from that event, though it may lead onto its sites.
-func (s *Site) FailsAgain(old, next route.Route, later *event.Event, joined func(route.Addr) bool) bool {
-	hop, example := s.Cell.Hop, later.Example
+func (c Cell) FailsAgain(old, next route.Route, later *event.Event, joined func(route.Addr) bool) bool {
+	hop, example := c.Hop, later.Example
 	onDetour := joined(hop) || example.New.Crosses(hop) && !example.Old.Crosses(hop)
-	return s.Cell.Wide() && s.First.Stayed == 0 && !onDetour && s.Cell.Left(old, next)
+	return c.Wide() && !onDetour && c.Left(old, next)
 }

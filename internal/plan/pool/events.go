@@ -40,10 +40,11 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 			// One that is still not shown may be some other thing's remains, whose proofs must not pass for this one's.
 			outgrows = outgrows || f.Status == event.Forming && site.Moved > f.cause.Moved() && site.Seen.Sub(f.Began) > 2*time.Second
 			if now.Sub(f.grew) < grouping && !outgrows && len(f.cause) < mostSites && (owner == nil || f.cause.Moved() > owner.cause.Moved()) &&
-				!f.outreachedBy(place.Moved) && pace.Together(f.cause, cause.Cause{place}) {
+				(!f.outreachedBy(place.Moved) || slices.Contains(f.cells(), site.Cell)) && pace.Together(f.cause, cause.Cause{place}) {
 				owner = f
 			}
 		case f.Status != event.Undone:
+		case from.Home && place.Cut() && !f.cause.Repeats(place):
 		case now.Sub(f.Closed) < settling && 4*site.Moved < f.cause.Moved() && f.cause.Touches(place) && (!place.Empty() || site.Held <= f.Closed.Add(-lull) || !f.cause.Repeats(place)):
 			return // the last routers to hear of the undo
 		case f.Opened != 0 && f.cause.Repeats(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark || 20*site.Moved > f.cause.Moved()):
@@ -60,7 +61,7 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 	case sound && (from.Hinted || site.Moved >= slight || 100*site.Moved >= p.whole().paths) || site.First.Total() >= 4 && site.Moved > max(10*vantages, 40*slight):
 		p.lastID++
 		owner = p.newFile(event.Event{ID: p.lastID, Round: 1, FirstSeen: site.Seen, Began: site.Seen, Example: c.Sighting})
-		owner.after, owner.imported = from.After, from.Imported && !from.Hinted
+		owner.after, owner.home, owner.imported = from.After, from.Home, from.Imported && !from.Hinted
 	default:
 		return
 	}
@@ -93,6 +94,19 @@ func (f *file) outgrownBy(moved int, seen route.Time, dark bool) bool {
 
 // outreachedBy reports whether some paths are too many to be new to an event that has come before, and shown its reach.
 func (f *file) outreachedBy(moved int) bool { return f.Round > 1 && 10*moved > f.cause.Moved() }
+
+// cells returns those of its sites, and of the leads of its earlier rounds, which the latest may have yet to find.
+func (f *file) cells() (cells []cause.Cell) {
+	for _, place := range f.cause {
+		cells = append(cells, place.Cell)
+	}
+	for _, r := range f.Rounds {
+		for _, l := range r.Leads {
+			cells = append(cells, cause.Cell{Hop: l.Hop, Only: l.Only, Past: l.Hole})
+		}
+	}
+	return cells
+}
 
 func (f *file) lead(now route.Time, place *cause.Place) {
 	lead := event.Lead{Hop: place.Cell.Hop, Only: place.Cell.Only, Hole: place.Cell.Past}
@@ -138,7 +152,7 @@ func (p *Pool) echoes(now route.Time, c *cause.Change) bool {
 		if ending && (f.Status.Live() || now.Sub(f.Closed) < lull) && slices.ContainsFunc(c.Left(), f.cause.Detour) {
 			return true
 		}
-		back := ending && cause.Reverses(f.keys, marks, c.Dest, origin) || (ending || f.Status.Live() && f.cause.Wide()) && f.cause.UndoneBy(c, ending)
+		back := ending && c.Reverses(f.keys, marks, origin) || (ending || f.Status.Live() && f.cause.Wide()) && f.cause.UndoneBy(c, ending)
 		return back && !p.relapses(c, f)
 	})
 }
@@ -149,8 +163,8 @@ func (p *Pool) relapses(c *cause.Change, from *file) bool {
 		return slices.ContainsFunc(from.cause, func(at *cause.Place) bool { return at.Joined(hop) })
 	}
 	return slices.ContainsFunc(p.files, func(o *file) bool {
-		return cause.During(&o.Event, &from.Event) && slices.ContainsFunc(o.cause, func(at *cause.Place) bool {
-			return at.FailsAgain(c.Old, c.New, &from.Event, joined)
+		return cause.During(&o.Event, &from.Event) && slices.ContainsFunc(o.cells(), func(cell cause.Cell) bool {
+			return cell.FailsAgain(c.Old, c.New, &from.Event, joined)
 		})
 	})
 }
@@ -189,7 +203,7 @@ func (p *Pool) undoes(now route.Time, f *file) bool {
 		return true
 	}
 	o := p.byID[f.after]
-	return o != nil && o.Status == event.Undone && !f.imported && o.Closed.Sub(f.Began).Abs() < settling && f.mayBeEcho(o)
+	return o != nil && o.Status == event.Undone && !f.imported && !f.home && o.Closed.Sub(f.Began).Abs() < settling && f.mayBeEcho(o)
 }
 
 // outlasted reports whether an event was held back as the echo of an undo that never became whole, and is now over.
@@ -210,6 +224,17 @@ func (f *file) echoed() bool {
 // mayBeEcho reports whether an event is too slight, beside another, to be more than some of that one's paths.
 func (f *file) mayBeEcho(o *file) bool { return f.cause.Moved() < 2*o.cause.Moved() }
 
+// awaitsUndo reports whether an event may still be only the routers that converge after another's undo.
+// That may never become whole, so one that took its paths from home does not wait until it is given up.
+func (f *file) awaitsUndo(now route.Time, o *file) bool {
+	const least, most = 3 * time.Second, 25 * time.Second
+	waited := now.Sub(f.founded)
+	if o == nil || !f.mayBeEcho(o) || f.home && waited >= most {
+		return false
+	}
+	return waited < least || o.Status.Live() && o.returns.stirring(now) || o.Status == event.Undone && now.Sub(o.Closed) < lull
+}
+
 // formed reports whether an event can be shown. One that may yet prove to be part of a larger waits for a few traces.
 func (p *Pool) formed(now route.Time, f *file) bool {
 	const plenty, brief, long = 5000, 1500 * time.Millisecond, 5 * time.Second
@@ -222,7 +247,7 @@ func (p *Pool) formed(now route.Time, f *file) bool {
 	}) {
 		wait = max(2*wait, brief)
 	}
-	if o := p.byID[f.after]; o != nil && f.mayBeEcho(o) && (now.Sub(f.founded) < 2*brief || o.Status.Live() && o.returns.stirring(now) || o.Status == event.Undone && now.Sub(o.Closed) < lull) {
+	if f.awaitsUndo(now, p.byID[f.after]) {
 		return false
 	}
 	if wait > 0 && sum(f.paths) < f.least {

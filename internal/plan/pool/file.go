@@ -27,8 +27,9 @@ type file struct {
 	// resumed says that an earlier pool had some of those counts.
 	resumed bool
 	// after is the event on whose detour its first path was, if any, and imported says that the path's old route was.
-	after    event.ID
-	imported bool
+	// home says that the path had left its route from before that event, and not the detour.
+	after          event.ID
+	imported, home bool
 	// least is the number of paths that it needs to be shown.
 	least int
 	// founded and grew are when it gained its first site and its latest, and reviewed when its cause was last worked out.

@@ -105,6 +105,10 @@ type Sighting struct {
 	MayWaver bool `cbor:"7,keyasint,omitempty"`
 	// After is the event, if any, whose undo the change may be part of.
 	After event.ID `cbor:"8,keyasint,omitempty"`
+	// Home says that the old route is the one from before that event. If the change lasts, it is no part of the undo.
+	Home bool `cbor:"9,keyasint,omitempty"`
+	// Since is how far back a site must be dated, to take in like changes that have waited for an undo to end.
+	Since route.Time `cbor:"10,keyasint,omitempty"`
 
 	// as is that of its first old hop. The pool fills it in.
 	as route.ASN

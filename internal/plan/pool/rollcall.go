@@ -327,7 +327,7 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 		return
 	}
 	if found {
-		site := cause.NewSite(best.Cell, change.At)
+		site := cause.NewSite(best.Cell, cmp.Or(c.sighting.Since, change.At))
 		site.Paths, site.Moved, site.First, site.Dark = int(best.paths)+1, int(best.moved)+1, best.count, change.Dark()
 		// The shards sample unevenly, so where some stayed the count is brought to the weighted rate.
 		if n := min(best.count.Total(), rollsWorth); best.count.Stayed > 0 {
