@@ -42,13 +42,13 @@ func founderAloneAgain(a attempt) error {
 	return bugIf(err == nil, "a wiped server of three acknowledged a write by itself")
 }
 
-func salvageWithoutManifest(a attempt) error {
+func salvageWithoutCatalog(a attempt) error {
 	c := servertest.Start(a, 1, server.Config{Shards: 1})
 	c.Stop(0)
-	manifests, err := filepath.Glob(filepath.Join(c.Config(0).Dir, "MANIFEST-*"))
+	c.Run(0) // which moves the log into tables, the catalog's first
+	c.Stop(0)
+	tables, err := filepath.Glob(filepath.Join(c.Config(0).Dir, "*.sst"))
 	a.must(nil, err)
-	for _, name := range manifests {
-		a.must(nil, os.Remove(name))
-	}
+	a.must(nil, os.Truncate(tables[0], 0))
 	return replica.Salvage(replica.Config{Dir: c.Config(0).Dir}, io.Discard)
 }
