@@ -8,7 +8,6 @@ const flap = "journal/second-look/flap.yaml"
 var issues = map[string]show{
 	"restart-with-one-down": restartWithOneDown,
 	"founder-alone-again":   founderAloneAgain,
-	"old-copy-of-a-list":    script("cluster/check_plain_reload_lifts_exclusion.py"),
 	"salvage-needs-catalog": salvageWithoutCatalog,
 	"two-causes-one-event":  score(flap, "false_undone", 0, 697, 930, 940),
 	"events-found-late":     score(flap, "reached_share", 1, 686),

@@ -32,7 +32,7 @@ func TestAnUpgradeSendsAListOnlyIfItsFileHasChanged(t *testing.T) {
 		write(t, files.Destinations, c.file)
 		add := []*api.Destination{{Address: "192.0.2.1", Labels: c.sent[0]}, {Address: "192.0.2.2", Labels: c.sent[1]}}
 		request, errRequest := proto.MarshalOptions{Deterministic: true}.Marshal(&api.UpdateDestinationsRequest{Add: add})
-		memory, errMemory := codec.Marshal(seen{sha256.Sum256(request), Addresses(add)})
+		memory, errMemory := codec.Marshal(seen{Digest: sha256.Sum256(request), Members: Addresses(add)})
 		if err := errors.Join(errRequest, errMemory, durable.WriteFile(filepath.Join(dir, "lists", "destinations.1"), memory)); err != nil {
 			t.Fatal(err)
 		}

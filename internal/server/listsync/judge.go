@@ -15,43 +15,36 @@ const (
 	inherited
 	// stale files are old copies.
 	stale
-	// unsure files hold exclusions, and may be either an edit or an old copy. Their networks are added, and none is lifted.
-	unsure
 )
 
-// judge tells an edit from an old copy. A file's time is good evidence that it is old, and poor evidence that it is new:
-// a machine that is set up afresh gives today's date to any copy.
+// judge tells an edit from an old copy, for the lists that are loaded whole or not at all. A file's time is good evidence
+// that it is old, and poor evidence that it is new: a machine that is set up afresh gives today's date to any copy.
 func (l *List) judge(c *loaded, last seen) verdict {
-	remembers, sent := last.Digest != digest{}, last.Digest == l.digest
-	later, earlier := l.written > c.Written, l.written < c.Written
+	remembers, same, later := last.Digest != digest{}, last.Digest == l.digest, l.written > c.Written
 	switch first := c.Digest == (digest{}); {
-	case first && sent:
+	case first && same:
 		return inherited
 	case first:
 		return edited
 	case l.begun: // another server has loaded its own since
 		return stale
-	case last.Digest == c.Digest: // the file has changed here, if only back to what it was
+	case last.Digest == c.Digest && last.Load == c.Load: // the file has changed here, if only back to what it was
 		return edited
-	case sent && c.Inherited && later && !c.knows(l.digest):
+	case same && c.Inherited && later && !c.knows(l.digest):
 		return inherited
-	case l.Asked && (later || c.Unfinished && c.By == l.Server): // another server's load may be under way
+	case l.Asked && c.Unfinished && c.By == l.Server: // another server's load may be under way
 		return edited
-	case sent || c.knows(l.digest):
+	case later && (l.touched(last) || l.Asked && remembers && !same):
+		return edited
+	case same || c.knows(l.digest) || l.written < c.Written:
 		return stale
-	case earlier && remembers && l.Kind == "exclusions":
-		return unsure
-	case earlier:
-		return stale
-	case l.Kind == "exclusions" && !remembers && !l.Asked && c.By != l.Server && len(without(c.Members, l.members)) > 0:
-		return unsure
 	}
 	return edited
 }
 
 // after returns what the catalog must hold before the list's first part is sent.
 func (l *List) after(c *loaded, last seen, v verdict) loaded {
-	next := loaded{Digest: l.digest, Written: l.written, By: l.Server, Load: c.Load + 1, Members: l.members, Earlier: noting(c.Earlier, c.Digest), Added: c.Added}
+	next := loaded{Digest: l.digest, Written: l.written, By: l.Server, Load: c.Load + 1, Members: l.members, Earlier: noting(c.Earlier, c.Digest)}
 	if next.Inherited = v == inherited; next.Inherited {
 		return next
 	}

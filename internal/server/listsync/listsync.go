@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,7 +35,7 @@ type List struct {
 	Asked bool
 	// Server names the one that read it.
 	Server string
-	// Unsure is set once Send has returned ErrUnsure. Another server may yet load the same version.
+	// Unsure is set once Send has returned ErrUnsure. Another server may yet lift the rest.
 	Unsure bool
 
 	path    string
@@ -42,8 +43,9 @@ type List struct {
 	// members are what must be removed from the cluster once they leave the file. They are sorted.
 	members []string
 	digest  digest
-	written route.Time
-	// begun is set once the catalog has recorded it.
+	// written is the file's date, and read when it was read.
+	written, read route.Time
+	// begun is set once it has been judged, and the outcome recorded.
 	begun bool
 }
 
@@ -84,6 +86,7 @@ func (l *List) identify(path string) error {
 		return err
 	}
 	l.path, l.written, l.members = path, route.TimeOf(info.ModTime()), union(l.members)
+	l.read = route.TimeOf(time.Now())
 	l.digest, err = digestOf(l.request)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,23 +19,50 @@ type cluster struct {
 	catalog *catalog.State
 	down    bool
 	asked   string
+	// log has the entries that it committed.
+	log []*catalog.Entry
+	// held is the last entry that was refused while it was down.
+	held *catalog.Entry
 	// meanwhile, if set, runs once just before a list's entry commits.
 	meanwhile func()
 }
 
 func (c *cluster) UpdateExclusions(ctx context.Context, req *api.UpdateExclusionsRequest) (*api.Ack, error) {
+	change := &catalog.RuleChange{Exclude: prefixes(req.GetAdd()), Allow: prefixes(req.GetRemove())}
+	return c.take(ctx, &catalog.Entry{Rules: change}, fmt.Sprintf("+%v -%v", req.GetAdd(), req.GetRemove()))
+}
+
+func prefixes(texts []string) (list []netip.Prefix) {
+	for _, text := range texts {
+		list = append(list, netip.MustParsePrefix(text))
+	}
+	return list
+}
+
+func (c *cluster) take(ctx context.Context, e *catalog.Entry, note string) (*api.Ack, error) {
 	if c.down {
+		e.Guard, c.held = Guard(ctx), e
 		return nil, errors.New("no quorum")
 	}
 	if f := c.meanwhile; f != nil {
 		c.meanwhile = nil
 		f()
 	}
-	if _, err := c.Commit(ctx, &catalog.Entry{}); err != nil {
+	if _, err := c.Commit(ctx, e); err != nil {
 		return nil, err
 	}
-	c.asked += fmt.Sprintf("+%v -%v", req.GetAdd(), req.GetRemove())
+	c.asked += note
 	return &api.Ack{}, nil
+}
+
+// spelling is a cluster that notes destinations as it does exclusions.
+type spelling struct{ *cluster }
+
+func (c spelling) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
+	if len(req.GetAdd()) == 0 {
+		return c.take(ctx, &catalog.Entry{}, fmt.Sprint(req.GetRemove()))
+	}
+	return c.take(ctx, &catalog.Entry{}, fmt.Sprintf("+%v -", Addresses(req.GetAdd())))
 }
 
 func (c *cluster) UpdateDestinations(_ context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
@@ -52,14 +80,15 @@ func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
 	dir, state := t.TempDir(), catalog.New()
 	files := Files{Exclusions: filepath.Join(dir, "exclusions.txt")}
 	for _, step := range []struct {
-		story, text, want string
-		down, damaged     bool
+		story, text, want     string
+		down, damaged, unsure bool
 	}{
 		{story: "first", text: "10.1.0.0/16\n10.2.0.0/16", want: "+[10.1.0.0/16 10.2.0.0/16] -[]"},
 		{story: "only a comment is new", text: "# ours\n10.1.0.0/16\n10.2.0.0/16"},
 		{story: "the cluster is down", text: "10.2.0.0/16", down: true},
 		{story: "the removal is still owed", text: "10.2.0.0/16", want: "+[10.2.0.0/16] -[10.1.0.0/16]"},
-		{story: "the memory is damaged", text: "10.3.0.0/16", damaged: true, want: "+[10.3.0.0/16] -[10.2.0.0/16]"},
+		{story: "the memory is damaged", text: "10.3.0.0/16", damaged: true, unsure: true, want: "+[10.3.0.0/16] -[]"},
+		{story: "it is mended", text: "10.2.0.0/16", want: "+[10.2.0.0/16] -[10.3.0.0/16]"},
 	} {
 		if write(t, files.Exclusions, step.text); step.damaged {
 			write(t, filepath.Join(dir, "lists", "exclusions.1"), "torn")
@@ -69,7 +98,7 @@ func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
 			t.Fatal(err)
 		}
 		to := &cluster{catalog: state, down: step.down}
-		if _, err := lists[0].Send(t.Context(), to, dir); to.asked != step.want || (err != nil) != step.down {
+		if _, err := lists[0].Send(t.Context(), to, dir); to.asked != step.want || (err != nil) != (step.down || step.unsure) {
 			t.Errorf("%s: asked for %q, want %q; error %v", step.story, to.asked, step.want, err)
 		}
 	}

@@ -71,8 +71,6 @@ func partOf[Req any](call func(context.Context, Req) (*api.Ack, error), req Req)
 // parts are the same at every server that has this version of the list.
 func (l *List) parts(to Cluster, gone []string) (all []part) {
 	switch req := l.request.(type) {
-	case *api.UpdateExclusionsRequest:
-		return []part{partOf(to.UpdateExclusions, &api.UpdateExclusionsRequest{Add: req.GetAdd(), Remove: gone})}
 	case *api.UpdateDestinationsRequest:
 		for _, some := range split(&api.UpdateDestinationsRequest{Add: req.GetAdd(), Remove: gone}) {
 			all = append(all, partOf(to.UpdateDestinations, some))

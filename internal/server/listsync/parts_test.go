@@ -63,14 +63,14 @@ func TestNoPartOfAListIsSentTwice(t *testing.T) {
 }
 
 func TestTwoServersWithOneFileSendItOnce(t *testing.T) {
-	to := &cluster{catalog: catalog.New()}
+	to := spelling{&cluster{catalog: catalog.New()}}
 	to.meanwhile = func() { // the other has sent it, but has yet to record that it has finished
-		r := &record{host: to, key: "list/exclusions"}
-		if err := errors.Join(r.read(t.Context()), exclusions(t, "1", 0).sendRest(t.Context(), r)); err != nil {
+		r := &record{host: to, key: "list/destinations"}
+		if err := errors.Join(r.read(t.Context()), listOf(t, "destinations", "1", 0).sendRest(t.Context(), r)); err != nil {
 			t.Error(err)
 		}
 	}
-	list, dir := exclusions(t, "1", 0), t.TempDir()
+	list, dir := listOf(t, "destinations", "1", 0), t.TempDir()
 	for _, want := range []error{catalog.ErrOvertaken, nil} {
 		if _, err := list.Send(t.Context(), to, dir); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)

@@ -1,18 +1,16 @@
 package listsync
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"net/netip"
 	"slices"
 
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
-	"changewatch.dev/changewatch/internal/store/durable"
 )
 
 // Host is the server that reads the files. Its Commit must give each entry the Guard of its context.
@@ -25,12 +23,10 @@ type Host interface {
 // ErrStale refuses an old copy of a list.
 var ErrStale = errors.New("the cluster has had another version of it since this file was written; to load this one, touch the file and reload")
 
-// ErrUnsure says that a file of exclusions was loaded only in part.
-var ErrUnsure = errors.New("it may be an old copy, so its networks were added and none was lifted; to load it whole, touch the file and reload")
-
 // loaded is what the catalog remembers of a list.
 type loaded struct {
-	Digest  digest     `cbor:"1,keyasint"`
+	Digest digest `cbor:"1,keyasint"`
+	// Written is the date of its file. For exclusions it is when a server last saw them edited.
 	Written route.Time `cbor:"2,keyasint"`
 	Earlier []digest   `cbor:"3,keyasint,omitempty"`
 	// Members may have been added from a file and not removed since. While it is Unfinished, that includes those of earlier versions.
@@ -41,62 +37,41 @@ type loaded struct {
 	Load uint64 `cbor:"7,keyasint,omitempty"`
 	// Inherited says that nothing has been sent since release 0.1.0, where another server may have sent a later version.
 	Inherited bool `cbor:"8,keyasint,omitempty"`
-	// Added are the versions that were found unsure.
-	Added []digest `cbor:"9,keyasint,omitempty"`
 }
 
 func (c *loaded) knows(d digest) bool { return d == c.Digest || slices.Contains(c.Earlier, d) }
 
-// seen is the version of a list that a server last had in force. The number in its file's name is the format.
-type seen struct {
-	Digest digest `cbor:"1,keyasint"`
-	// Members were kept here by release 0.1.0.
-	Members []string `cbor:"2,keyasint,omitempty"`
-}
-
-func readSeen(path string) (last seen, err error) {
-	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return last, err
-	}
-	if codec.Unmarshal(data, &last) != nil { // damaged is as good as lost
-		last = seen{}
-	}
-	return last, nil
-}
-
 // Send brings the cluster up to date with the list, and reports whether it had changed. After a failure it may be called again.
 // The server keeps its own part of the memory in dir.
 func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err error) {
-	memory := filepath.Join(dir, "lists", l.Kind+".1")
-	last, err := readSeen(memory)
+	r, m := &record{host: to, key: "list/" + l.Kind}, memoryOf(dir, l.Kind)
+	if err := r.read(ctx); err != nil {
+		return false, err
+	}
+	last, err := m.read(&r.loaded)
 	if err != nil {
 		return false, err
 	}
-	remembered := last.Digest
+	if l.Kind == "exclusions" {
+		return l.sendExclusions(ctx, r, m, last)
+	}
 	if same, err := l.sentByFirstRelease(last); err != nil {
 		return false, err
 	} else if same {
 		last.Digest = l.digest
 	}
-	r := &record{host: to, key: "list/" + l.Kind}
-	if err := r.read(ctx); err != nil {
-		return false, err
-	}
 	if r.Digest != l.digest {
-		if err := l.begin(ctx, r, last); err != nil {
+		if err = l.begin(ctx, r, last); err != nil && !errors.Is(err, ErrStale) {
 			return false, err
 		}
 	}
-	l.begun, l.Unsure = true, false
-	if remembered != l.digest {
-		data, _ := codec.Marshal(seen{Digest: l.digest}) // plain data always encodes
-		if err := durable.WriteFile(memory, data); err != nil {
+	if !l.begun {
+		if err := m.write(l.asSeen(&r.loaded)); err != nil {
 			return false, err
 		}
 	}
-	if !r.Unfinished {
-		return false, nil
+	if l.begun = true; err != nil || !r.Unfinished {
+		return false, err
 	}
 	if err := l.sendRest(ctx, r); err != nil {
 		return true, err
@@ -108,31 +83,14 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 
 // begin makes the list the catalog's version, or says why not.
 func (l *List) begin(ctx context.Context, r *record, last seen) error {
-	next := r.loaded
-	switch v := l.judge(&r.loaded, last); v {
-	case stale:
-		if !r.knows(l.digest) { // so that it is still known once its server has lost its disk
-			next.Earlier = noting(r.Earlier, l.digest)
-			if err := r.write(ctx, next); err != nil {
-				return err
-			}
-		}
-		return ErrStale
-	case unsure:
-		if !slices.Contains(r.Added, l.digest) {
-			if _, err := r.host.UpdateExclusions(ctx, &api.UpdateExclusionsRequest{Add: without(l.members, r.Members)}); err != nil {
-				return err
-			}
-			next.Added = noting(r.Added, l.digest)
-			if err := r.write(ctx, next); err != nil {
-				return err
-			}
-		}
-		l.Unsure = true
-		return ErrUnsure
-	default:
+	if v := l.judge(&r.loaded, last); v != stale {
 		return r.write(ctx, l.after(&r.loaded, last, v))
 	}
+	next := r.loaded
+	if !r.knows(l.digest) { // so that it is still known once its server has lost its disk
+		next.Earlier = noting(r.Earlier, l.digest)
+	}
+	return cmp.Or(r.write(ctx, next), ErrStale)
 }
 
 // record is one list's setting in the catalog.
@@ -143,12 +101,17 @@ type record struct {
 	loaded
 	// progress is a setting of its own, since the record may be long.
 	progress []byte
+	// excluded are all the networks that are, by hand too.
+	excluded []netip.Prefix
 }
 
 func (r *record) progressKey() string { return r.key + "/progress" }
 
 func (r *record) read(ctx context.Context) error {
-	if _, err := r.host.ReadCatalog(ctx, func(c *catalog.State) { r.stored, r.progress = c.Setting(r.key), c.Setting(r.progressKey()) }); err != nil || r.stored == nil {
+	_, err := r.host.ReadCatalog(ctx, func(c *catalog.State) {
+		r.stored, r.progress, r.excluded = c.Setting(r.key), c.Setting(r.progressKey()), c.Rules().Excluded
+	})
+	if err != nil || r.stored == nil {
 		return err
 	}
 	return codec.Unmarshal(r.stored, &r.loaded)
@@ -156,6 +119,9 @@ func (r *record) read(ctx context.Context) error {
 
 func (r *record) write(ctx context.Context, next loaded) error {
 	data, _ := codec.Marshal(next) // plain data always encodes
+	if bytes.Equal(data, r.stored) {
+		return nil
+	}
 	out, err := r.host.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: r.key, Old: r.stored, New: data}})
 	if err != nil {
 		return err

@@ -11,8 +11,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
-	"changewatch.dev/changewatch/internal/store/codec"
-	"changewatch.dev/changewatch/internal/store/durable"
 )
 
 func (c *cluster) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
@@ -22,6 +20,7 @@ func (c *cluster) ReadCatalog(_ context.Context, read func(*catalog.State)) (rou
 
 func (c *cluster) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
 	e.Guard = Guard(ctx)
+	c.log = append(c.log, e)
 	out := c.catalog.Do(e)
 	if out.Overtaken {
 		return nil, catalog.ErrOvertaken
@@ -29,99 +28,88 @@ func (c *cluster) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcom
 	return &out, nil
 }
 
-// exclusions reads a file, written in the given minute, in which each digit N stands for 10.N.0.0/16.
-func exclusions(t *testing.T, digits string, minute int) *List {
+var kinds = []string{"destinations", "exclusions"}
+
+// listOf reads a file in the minute in which it was written. Each digit N stands for 10.N.0.0/16, or for its first host.
+func listOf(t *testing.T, kind, digits string, minute int) *List {
 	t.Helper()
-	files, text := Files{Exclusions: filepath.Join(t.TempDir(), "exclusions.txt")}, ""
+	path, text, at := filepath.Join(t.TempDir(), "list.txt"), "", time.Date(2027, 1, 1, 0, minute, 0, 0, time.UTC)
 	for _, n := range digits {
 		text += "10." + string(n) + ".0.0/16\n"
 	}
-	write(t, files.Exclusions, text)
-	if err := os.Chtimes(files.Exclusions, time.Time{}, time.Date(2027, 1, 1, 0, minute, 0, 0, time.UTC)); err != nil {
+	write(t, path, text)
+	if err := os.Chtimes(path, time.Time{}, at); err != nil {
 		t.Fatal(err)
 	}
-	lists, err := files.Read()
+	lists, err := map[string]Files{"exclusions": {Exclusions: path}, "destinations": {Destinations: path}}[kind].Read()
 	if err != nil {
 		t.Fatal(err)
 	}
+	lists[0].read = route.TimeOf(at)
 	return &lists[0]
 }
 
-var short = strings.NewReplacer("10.", "", ".0.0/16", "", " ", "", "[", "", "]", "")
+var short = strings.NewReplacer(".0.0/16", "", ".0.1", "", "10.", "", " ", "", "[", "", "]", "")
 
 func TestOnlyANewerFileIsSent(t *testing.T) {
-	type step struct {
-		server, file string
-		minute       int
-		reload, down bool
-		want         string
-	}
-	const stale, failed = "stale", "failed"
-	first := []step{{server: "a", file: "12", want: "+12-"}, {server: "b", file: "12"}}
-	edit := step{server: "a", file: "1", minute: 1, reload: true, want: "+1-2"}
-	cut := step{server: "a", file: "3", minute: 1, reload: true, down: true, want: failed}
-	for story, steps := range map[string][]step{
+	edit := start{server: "a", file: "1", minute: 1, reload: true, want: "+1-2"}
+	cut := start{server: "a", file: "3", minute: 1, reload: true, down: true, want: "failed"}
+	stories := map[string][]start{
 		"a restart with an edit that another has sent": {edit, {server: "b", file: "1", minute: 2}},
-		"a lost disk, and the same file":               {{server: "new", file: "12", minute: 5}},
-		"a lost disk, and an edit":                     {{server: "new", file: "1", minute: 5, want: "+1-2"}},
-		"a lost disk, and an old copy":                 {edit, {server: "new", file: "12", minute: 5, want: stale}},
-		"an old copy is reloaded":                      {edit, {server: "b", file: "12", reload: true, want: stale}},
-		"a server slept through two edits":             {edit, {server: "a", file: "13", minute: 2, want: "+13-"}, {server: "b", file: "1", minute: 1, want: stale}},
-		"an edit is taken back":                        {edit, {server: "a", file: "12", want: "+12-"}},
-		"an edit is taken back at another server":      {edit, {server: "b", file: "12", minute: 2, reload: true, want: "+12-"}},
-		"cut short, and put back":                      {cut, {server: "a", file: "12", want: "+12-3"}},
-		"cut short, and put back at another server":    {cut, {server: "b", file: "12", minute: 2, reload: true, want: "+12-3"}},
-		"cut short, and finished by another server":    {cut, {server: "b", file: "3", want: "+3-12"}, {server: "a", file: "3"}},
-	} {
-		dir, state := t.TempDir(), catalog.New()
-		for i, s := range append(first, steps...) {
-			to, list := &cluster{catalog: state, down: s.down}, exclusions(t, s.file, s.minute)
-			list.Asked = s.reload
-			_, err := list.Send(t.Context(), to, filepath.Join(dir, s.server))
-			got := short.Replace(to.asked)
-			if errors.Is(err, ErrStale) {
-				got += stale
-			} else if err != nil {
-				got += failed
-			}
-			if got != s.want {
-				t.Errorf("%s, step %d: got %q, want %q; error %v", story, i, got, s.want, err)
-			}
-		}
+		"a lost disk, and the same file":               {{server: "b", wiped: true, file: "12", minute: 5}},
+		"a lost disk, and an edit":                     {{server: "a", wiped: true, file: "1", minute: 5, want: "+1-2", excluding: "unsure"}},
+		"a lost disk, and an old copy":                 {edit, {server: "b", wiped: true, file: "12", want: "stale"}},
+		"a lost disk, and an old copy dated today":     {edit, {server: "b", wiped: true, file: "12", minute: 5, want: "stale", excluding: "+2-"}},
+		"an old copy is reloaded":                      {edit, {server: "b", file: "12", reload: true, want: "stale"}},
+		"an old copy gets today's date":                {edit, {server: "b", file: "12", minute: 5, want: "stale"}, {server: "b", file: "12", minute: 5, reload: true, want: "stale"}},
+		"a server slept through two edits": {
+			edit, {server: "a", file: "13", minute: 2, want: "+13-"}, {server: "b", file: "1", minute: 1, want: "stale", excluding: "unsure"},
+		},
+		"a server slept through an edit and its reversal": {
+			edit, {server: "a", file: "12", minute: 2, want: "+12-"}, {server: "b", file: "1", minute: 1, want: "stale", excluding: "unsure"},
+		},
+		"an edit is taken back":                   {edit, {server: "a", file: "12", want: "+12-"}},
+		"an edit is taken back at another server": {edit, {server: "b", file: "12", minute: 2, reload: true, want: "+12-"}},
+		// A change of exclusions is one entry, so one that failed has left nothing to undo or finish.
+		"cut short, and put back":                   {cut, {server: "a", file: "12", want: "+12-3", excluding: "nothing"}},
+		"cut short, and put back at another server": {cut, {server: "b", file: "12", minute: 2, reload: true, want: "+12-3", excluding: "nothing"}},
+		"cut short, and an old copy is reloaded": {
+			cut, {server: "b", file: "12", reload: true, want: "stale", excluding: "nothing"}, {server: "a", file: "3", minute: 1, want: "+3-12"},
+		},
+		"cut short, and finished by another server": {cut, {server: "b", file: "3", want: "+3-12"}, {server: "a", file: "3"}},
 	}
+	for story, starts := range stories {
+		stories[story] = append([]start{{server: "a", file: "12", want: "+12-"}, {server: "b", file: "12"}}, starts...)
+	}
+	play(t, stories, kinds...)
 }
 
 func TestALatePartDoesNotLandAfterANewerList(t *testing.T) {
-	to, slow, dir := &cluster{catalog: catalog.New()}, exclusions(t, "12", 0), t.TempDir()
-	slow.Asked = true
-	to.meanwhile = func() {
-		if _, err := exclusions(t, "13", 1).Send(t.Context(), to, t.TempDir()); err != nil {
-			t.Error(err)
+	for kind, want := range map[string]string{"destinations": "+13-2", "exclusions": "+13-+2-"} {
+		to, slow, dir := spelling{&cluster{catalog: catalog.New()}}, listOf(t, kind, "12", 0), t.TempDir()
+		slow.Asked = true
+		to.meanwhile = func() {
+			if _, err := listOf(t, kind, "13", 1).Send(t.Context(), to, t.TempDir()); err != nil {
+				t.Error(err)
+			}
 		}
-	}
-	for _, want := range []error{catalog.ErrOvertaken, ErrStale} {
-		if _, err := slow.Send(t.Context(), to, dir); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
+		for _, want := range []error{catalog.ErrOvertaken, map[string]error{"destinations": ErrStale, "exclusions": ErrUnsure}[kind]} {
+			if _, err := slow.Send(t.Context(), to, dir); !errors.Is(err, want) {
+				t.Errorf("%s: got %v, want %v", kind, err, want)
+			}
 		}
-	}
-	if got := short.Replace(to.asked); got != "+13-2" {
-		t.Errorf("asked for %q", got)
+		if got := short.Replace(to.asked); got != want {
+			t.Errorf("%s: asked for %q", kind, got)
+		}
 	}
 }
 
 func TestTheMemoryOfTheFirstReleaseIsTakenOver(t *testing.T) {
-	for file, want := range map[string]string{"12": "+3-12", "1": "+1-2+3-1"} {
-		to, dir, old := &cluster{catalog: catalog.New()}, t.TempDir(), exclusions(t, "12", 0)
-		data, err := codec.Marshal(seen{old.digest, old.members})
-		if err := errors.Join(err, durable.WriteFile(filepath.Join(dir, "lists", "exclusions.1"), data)); err != nil {
-			t.Fatal(err)
-		}
-		_, errUpgraded := exclusions(t, file, 1).Send(t.Context(), to, dir)
-		_, errOther := exclusions(t, "3", 2).Send(t.Context(), to, t.TempDir())
-		if got, err := short.Replace(to.asked), errors.Join(errUpgraded, errOther); got != want || err != nil {
-			t.Errorf("upgraded with %s: asked for %q, want %q; error %v", file, got, want, err)
-		}
-	}
+	play(t, map[string][]start{
+		"unchanged, and replaced elsewhere": {{server: "a", file: "12", formerly: "12", minute: 1}, {server: "b", file: "3", minute: 2, want: "+3-12", excluding: "+3-unsure"}},
+		"unchanged, and edited later":       {{server: "a", file: "12", formerly: "12", minute: 1}, {server: "a", file: "3", minute: 2, want: "+3-12"}},
+		"edited":                            {{server: "a", file: "1", formerly: "12", minute: 1, want: "+1-2"}, {server: "a", file: "3", minute: 2, want: "+3-1"}},
+	}, kinds...)
 }
 
 func TestAnInventoryThatTheClusterWouldRefuseIsNotRead(t *testing.T) {

@@ -1,0 +1,107 @@
+package listsync
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+func TestOnlyANetworkThatLeftAServersOwnFileIsLifted(t *testing.T) {
+	first, doubtful := start{server: "a", file: "12", want: "+12-"}, start{server: "c", file: "14", minute: 9, want: "+4-unsure"}
+	cut := start{server: "a", file: "3", minute: 1, down: true, want: "failed"}
+	play(t, map[string][]start{
+		"restored, with the replaced copy of the server that loaded the backup's": {
+			first, {server: "a", wiped: true, file: "1", minute: 1, want: "unsure"}, {server: "b", file: "12", minute: 2},
+		},
+		"restored, and a network was put back after the backup": {
+			first, {server: "a", file: "1", minute: 1, want: "+1-2"}, {server: "a", wiped: true, file: "12", minute: 2, want: "+2-"},
+		},
+		"restored, and an old copy with today's date starts first": {
+			first, {server: "c", file: "123", minute: 9, want: "+3-"}, {server: "a", wiped: true, file: "1234", minute: 2, want: "+4-"},
+		},
+		"a doubtful copy is corrected": {first, doubtful, {server: "c", file: "12", minute: 10, want: "+12-4"}, {server: "a", file: "12"}},
+		"a doubtful copy's server is gone": {
+			first, doubtful, {server: "a", file: "12", want: "unsure"}, {server: "a", file: "12", minute: 10, reload: true, want: "+12-4"},
+		},
+		"an edit leaves what another copy added": {first, doubtful, {server: "a", file: "2", minute: 10, want: "+2-1unsure"}},
+		"a doubtful copy has what was added by hand": {
+			first, {server: "c", byHand: "4", file: "124", minute: 9}, {server: "c", file: "12", minute: 10},
+		},
+		"an old copy is edited": {
+			first, {server: "b", file: "12"}, {server: "a", file: "123", minute: 1, want: "+123-"}, {server: "b", file: "14", minute: 2, reload: true, want: "+14-2unsure"},
+		},
+		"an old copy is written again before any warning": {
+			first, {server: "b", file: "12"}, {server: "a", file: "123", minute: 1, want: "+123-"}, {server: "b", file: "12", minute: 2, reload: true, want: "unsure"},
+		},
+		"an old copy was touched before the last edit": {
+			first, {server: "b", file: "1", want: "unsure"}, {server: "a", file: "123", minute: 2, want: "+123-"}, {server: "b", file: "1", minute: 1, reload: true, want: "unsure"},
+		},
+		"an edit that was given up is put back": {first, cut, {server: "a", file: "12", late: true}},
+		"an edit lands unanswered, and is put back": {
+			first, {server: "a", file: "3", minute: 1, down: true, late: true, want: "landedfailed"}, {server: "a", file: "12", want: "+12-3"},
+		},
+	}, "exclusions")
+}
+
+// Servers edit, copy the newest file, restart, reload and lose their disks, and the cluster is restored. Nobody touches a file.
+func TestNoCopyLiftsWhatTheNewestFileHas(t *testing.T) {
+	type server struct {
+		dir, file string
+		minute    int
+	}
+	for seed := range uint64(6) {
+		random, to, newest := rand.New(rand.NewPCG(seed, 1)), &cluster{catalog: catalog.New()}, "1"
+		servers := []*server{{t.TempDir(), newest, 0}, {t.TempDir(), newest, 0}, {t.TempDir(), newest, 0}}
+		var backup []*catalog.Entry
+		read := func(s *server, reload bool) {
+			start{file: s.file, minute: s.minute, reload: reload}.run(t, "exclusions", s.dir, to)
+		}
+		wipe := func(s *server) {
+			if err := os.RemoveAll(s.dir); err != nil {
+				t.Fatal(err)
+			}
+		}
+		read(servers[0], false)
+		for minute := 1; minute < 30; minute++ {
+			s := servers[random.IntN(len(servers))]
+			switch random.IntN(7) {
+			case 0, 1:
+				if n := string(rune('2' + random.IntN(3))); strings.Contains(newest, n) {
+					newest = strings.Replace(newest, n, "", 1)
+				} else {
+					newest += n
+				}
+				if s.file == newest { // it would be touched
+					wipe(s)
+				}
+				s.file, s.minute = newest, minute
+			case 2:
+				if s.file != newest {
+					s.file, s.minute = newest, minute
+				}
+			case 3:
+				s.minute = minute
+				wipe(s)
+			case 4:
+				backup = slices.Clip(to.log)
+			case 5:
+				to.log, to.catalog = backup, catalog.New()
+				for _, e := range backup {
+					to.catalog.Do(e)
+				}
+				for _, i := range random.Perm(len(servers)) {
+					wipe(servers[i])
+					read(servers[i], false)
+				}
+			}
+			read(s, random.IntN(2) == 0)
+			if lacking := without(listOf(t, "exclusions", newest, 0).members, networks(to.catalog.Rules().Excluded)); len(lacking) > 0 {
+				t.Fatalf("seed %d, minute %d: %v are not excluded", seed, minute, lacking)
+			}
+		}
+	}
+}
