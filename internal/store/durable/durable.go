@@ -3,12 +3,21 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 )
 
 // Replace has write fill a file that only its owner can read. It takes path's place once it is whole and on disk.
+// If path is a symbolic link, the file that it leads to is replaced.
 func Replace(path string, write func(*os.File) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		file, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("the link %s leads nowhere: %w", path, err)
+		}
+		path = file
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return err
