@@ -74,6 +74,8 @@ type Config struct {
 	// Peers gives each server's base URL by name, this one's included. They found the cluster if there is none.
 	// Afterwards the cluster knows its own members, and an entry only overrides a member's address.
 	Peers map[string]string
+	// Locate, if set, gives any known server's base URL. One that the cluster has stored may be from before it had TLS.
+	Locate func(name string) string
 	// Shards is fixed for the life of a cluster.
 	Shards int
 	// Replicas is how many servers hold each shard when the cluster is founded. Zero means all.
@@ -385,7 +387,11 @@ func (n *Node) Address(name string) (address string) {
 }
 
 func (n *Node) address(c *core.Node, name string) string {
-	return strings.TrimSuffix(cmp.Or(n.cfg.Peers[name], c.Address(name)), "/")
+	known := cmp.Or(n.cfg.Peers[name], c.Address(name))
+	if known != "" && n.cfg.Locate != nil {
+		return n.cfg.Locate(name)
+	}
+	return strings.TrimSuffix(known, "/")
 }
 
 // Trust ends the wait for servers that have not answered since this one started. The operator vouches

@@ -114,11 +114,12 @@ func (r *replicas) restore() uint64 {
 
 func (c Config) replicaConfig() replica.Config {
 	urls, net := map[string]string{}, link.New(c.peerTLS, c.Dial)
+	locate := func(address string) string { return net.URL(address, "") }
 	for _, address := range c.Peers {
-		urls[address] = net.URL(address, "")
+		urls[address] = locate(address)
 	}
 	return replica.Config{
-		Dir: c.Dir, Name: c.Advertise, Peers: urls, Shards: c.Shards, Replicas: c.Replicas,
+		Dir: c.Dir, Name: c.Advertise, Peers: urls, Locate: locate, Shards: c.Shards, Replicas: c.Replicas,
 		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log, FS: c.fs,
 	}
 }
