@@ -37,3 +37,28 @@ func TestAHeaderIsKnownByAnyOfItsNames(t *testing.T) {
 		t.Errorf("the inventory is %v, and %v", got, err)
 	}
 }
+
+func TestAHeaderIsFoundAmongOtherLines(t *testing.T) {
+	for _, text := range []string{
+		"Circuit #\taddress\tcustomer\n1042\t192.0.2.1\tacme\n",
+		"address\tcircuit\tcustomer\n192.0.2.1\t#\tacme\n",
+		"Customer IP,Customer,Weight\nEurope,,\n192.0.2.1,acme,5\n",
+		"IPAddress  Customer\n---------  --------\n192.0.2.1  acme\n",
+		"Customers, January\n# address,customer\n192.0.2.1,acme\n",
+		"# Customer IP,Customer\n192.0.2.1,acme\n",
+		"# address,customer\n192.0.2.1,acme,\n",
+		"address\t\tcustomer\n192.0.2.1\tunnamed\tacme\n",
+	} {
+		if got, err := parseDestinations([]byte(text)); err != nil || len(got) != 1 || got[0].Labels["customer"] != "acme" {
+			t.Errorf("%q gives %v, and %v", text, got, err)
+		}
+	}
+}
+
+func TestColumnsThatAreLinedUpByEyeAreRefused(t *testing.T) {
+	for _, row := range []string{"192.0.2.1\tacme\tfra\n", "192.0.2.1\tacme\t\tfra\n"} {
+		if got, err := parseDestinations([]byte("address\t\tcustomer\tsite\n" + row)); err == nil {
+			t.Errorf("%q gives %v", row, got)
+		}
+	}
+}

@@ -33,7 +33,8 @@ type remark struct {
 var (
 	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	// trailing matches a line up to its comment. Within a row a # must stand alone, so "Customer #5" is a label.
-	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?:\s|$)`)
+	// One before a tab ends a cell.
+	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?: |$)`)
 )
 
 func readSheet(data []byte) (*sheet, error) {
@@ -50,7 +51,7 @@ func readSheet(data []byte) (*sheet, error) {
 		if len(line) > maxLine {
 			return nil, fmt.Errorf("line %d: a line may be %d KiB long at most", i+1, maxLine>>10)
 		}
-		if !s.setAside(i, "#", "% ", "// ") && strings.Contains(line, "#") {
+		if !s.setAside(i, "#", "% ", "// ") && strings.Contains(line, "#") && !strings.Contains(line, "\t#\t") {
 			if m := trailing.FindStringSubmatch(line); m != nil {
 				s.lines[i] = m[1] + m[2]
 			}

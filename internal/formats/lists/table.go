@@ -44,6 +44,13 @@ func (r row) aligned() error {
 	if len(r.header) > 1 && slices.ContainsFunc(r.cells[min(len(r.header), len(r.cells)):], filled) {
 		return fmt.Errorf("the row has more cells than the header's %d: put quotes around a cell that holds %q", len(r.header), r.separator)
 	}
+	slipped := false
+	for i, name := range r.header {
+		if slipped && name != "" && !filled(r.cell(i)) {
+			return fmt.Errorf("a cell has no name, and %q has no cell: put one tab between columns", name)
+		}
+		slipped = slipped || r.separator == '\t' && i > r.key && name == "" && filled(r.cell(i))
+	}
 	return nil
 }
 
@@ -59,14 +66,16 @@ func eachRow(data []byte, visit func(row) error) error {
 		return err
 	}
 	var header []string
+	var above [][]string
 	key, title, widest := -1, 0, s.widestRow()
 	err = s.eachRecord(func(line int, cells []string) error {
 		switch {
 		case key < 0 && !meantAsRow(cells) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
 			header, title = s.headerNames(cells), cmp.Or(title, line)
+			above = append(above[max(len(above)-mostAbove, 0):], header)
 			return nil
 		case key < 0:
-			if header = s.headerOf(header, line, cells, widest); repeatedName(header) != "" {
+			if header = s.headerOf(above, line, cells, widest); repeatedName(header) != "" {
 				return fmt.Errorf("two columns are headed %q", repeatedName(header))
 			}
 			key = findKey(header, cells)
@@ -99,15 +108,34 @@ func (s *sheet) widestRow() (widest int) {
 	return widest
 }
 
-// headerOf returns the header of the first row: the line above it unless that is only a title, or else a comment
-// that names its columns.
-func (s *sheet) headerOf(above []string, line int, first []string, widest int) []string {
-	named := len(slices.DeleteFunc(slices.Clone(above), func(name string) bool { return name == "" }))
-	switch {
-	case namedKey(above) >= 0, len(above) > 1 && slices.Contains(above, "weight"),
-		len(above) == len(first) && !slices.Contains(above[1:], "") && named > 0,
-		s.separator != ' ' && len(above) >= len(first) && named > 1 && (named <= widest || knownName(above)): // a title may have commas too
-		return above
+// mostAbove is how many lines, such as a rule or a section's name, may stand between a header and the first row.
+const mostAbove = 3
+
+// headerOf returns the header of the first row: the nearest line above it that is more than a title, or a comment
+// that names its columns. The comment wins unless that line has a known name.
+func (s *sheet) headerOf(above [][]string, line int, first []string, widest int) []string {
+	remarked := s.remarkedHeader(line, first)
+	for _, names := range slices.Backward(above) {
+		if s.heads(names, first, widest) && (remarked == nil || knownName(names)) {
+			return names
+		}
+	}
+	return remarked
+}
+
+// heads reports whether a line of text can be the header of the first row.
+func (s *sheet) heads(names, first []string, widest int) bool {
+	named := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" }))
+	return namedKey(names) >= 0 || len(names) > 1 && slices.Contains(names, "weight") ||
+		len(names) == len(first) && !slices.Contains(names[1:], "") && named > 0 ||
+		s.separator != ' ' && len(names) >= len(first) && named > 1 && (named <= widest || knownName(names)) // a title may have commas too
+}
+
+// remarkedHeader returns the nearest comment above the first row that names its columns, or nil.
+func (s *sheet) remarkedHeader(line int, first []string) []string {
+	width := len(first)
+	for !filled(first[width-1]) {
+		width--
 	}
 	for _, r := range slices.Backward(s.remarks) {
 		if r.line > line {
@@ -115,11 +143,14 @@ func (s *sheet) headerOf(above []string, line int, first []string, widest int) [
 		}
 		cells := split(r.text, s.separator)
 		names := row{header: columnNames(cells)}
-		if len(cells) < max(2, len(first)) || meantAsRow(cells) {
+		if len(cells) < max(2, width) || meantAsRow(cells) {
 			continue
 		}
+		// "Customer IP" names an address, as "ip" does.
+		overAddress := names.name(slices.IndexFunc(first, isPrefix))
+		endsInKey := slices.Contains(keyNames, overAddress[strings.LastIndex(overAddress, "_")+1:])
 		if isPrefix(row{cells: first}.cell(namedKey(names.header))) ||
-			len(cells) == len(first) && s.separator != ' ' && knownName(names.header) {
+			len(cells) <= len(first) && s.separator != ' ' && (knownName(names.header) || endsInKey) {
 			return names.header
 		}
 	}
