@@ -28,15 +28,14 @@ var (
 	remark = regexp.MustCompile(`<MPLS:[^>]*>|\[(MPLS|AS)[^\]]*\]`)
 )
 
-func unquote(line string) string {
-	return strings.TrimSpace(strings.TrimLeft(strings.ReplaceAll(line, "\u00a0", " "), "> \t"))
-}
-
-// splitPrinted emits each trace, from its heading to the next. Rows that start again without one are a trace too.
+// splitPrinted emits each trace, from its heading to the next. Rows without one that do not go on from those above are a trace too.
 func splitPrinted(r io.Reader, emit func(object) error) error {
 	var (
-		o                  object
-		line, skipped, ttl int
+		o       object
+		skipped int
+		// ttl and quotes are those of the trace's last row, and interrupted says that other text has followed it.
+		ttl, quotes int
+		interrupted bool
 	)
 	flush := func() error {
 		if o.text == nil {
@@ -44,23 +43,25 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 		}
 		return emit(o)
 	}
-	lines := bufio.NewScanner(r)
-	for lines.Scan() && skipped < mostPreamble {
-		line++
-		text := unquote(lines.Text())
-		row, isRow := parseRow(text, route.Silent)
-		if isRow = isRow && row.ttl > 0; heading.MatchString(text) || isRow && (o.text == nil || row.ttl < ttl) {
+	lines := mailLines{Scanner: bufio.NewScanner(r)}
+	for line := range lines.all {
+		row, isRow := parseRow(line.text, route.Silent)
+		interrupted = interrupted || !isRow && line.text != "" && !strings.HasPrefix(line.text, "MPLS")
+		another := row.ttl < ttl || ttl > 0 && (line.quotes != quotes || interrupted && row.ttl != ttl+1)
+		if isRow = isRow && row.ttl > 0; heading.MatchString(line.text) || isRow && (o.text == nil || another) {
 			if err := flush(); err != nil {
 				return err
 			}
-			o, ttl = object{text: []byte{}, at: place{line, 1}, printed: true}, 0
+			o, ttl = object{text: []byte{}, at: place{line.number, 1}, printed: true}, 0
 		}
 		if isRow {
-			ttl = row.ttl
+			ttl, quotes, interrupted = row.ttl, line.quotes, false
 		}
 		if o.text == nil {
-			skipped += len(lines.Bytes()) + 1
-		} else if o.text = append(append(o.text, text...), '\n'); len(o.text) > maxObject {
+			if skipped += line.size; skipped >= mostPreamble {
+				break
+			}
+		} else if o.text = append(append(o.text, line.text...), '\n'); len(o.text) > maxObject {
 			return o.at.fail(fmt.Errorf("a record is over %d MiB long", maxObject>>20))
 		}
 	}
@@ -68,7 +69,7 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 	case o.text == nil && (err == nil || errors.Is(err, bufio.ErrTooLong)):
 		return place{1, 1}.fail(errUnknownFormat)
 	case err != nil:
-		return place{line + 1, 1}.fail(cutShort(err, "a trace"))
+		return place{lines.read + 1, 1}.fail(cutShort(err, "a trace"))
 	}
 	return flush()
 }
@@ -151,7 +152,8 @@ func parseRow(line string, dest route.Addr) (r row, ok bool) {
 	if len(words) == 0 {
 		return r, false
 	}
-	if ttl, err := strconv.ParseUint(words[0], 10, 8); err == nil {
+	_, timeFirst := parseMillis(words[0], words[1:])
+	if ttl, err := strconv.ParseUint(words[0], 10, 8); err == nil && !timeFirst {
 		r.ttl, words = int(ttl), words[1:]
 	}
 	// Each time belongs to the address before it. Windows alone puts them first.

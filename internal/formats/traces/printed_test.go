@@ -37,6 +37,28 @@ traceroute to 192.0.2.9 (192.0.2.9) from 10.0.0.7, 30 hops max, 52 byte packets
  2  10.0.0.22 (10.0.0.22)  2.000 ms
     b.example.net (10.0.0.2)  3.000 ms  4.000 ms
  3  192.0.2.9 (192.0.2.9)  3.000 ms !`, "10.0.0.1 1ms [16 17], 10.0.0.2 3ms [10.0.0.22], 192.0.2.9 3ms, reached 0"},
+	"wrapped by a mail": {`> traceroute to 192.0.2.9 (192.0.2.9), 30 hops max
+>  1  10.0.0.1  1 ms
+>  2  b.example.net
+> (10.0.0.2)  2 ms
+>  3  c.example.net (10.0.0.3)
+> 3 ms
+>  4  4 ms  4 ms  4 ms  d.example.net
+> [10.0.0.4]
+>  5  10.0.0.5  5 ms
+> 9 ms  9 ms
+>  6  192.0.2.9  6 ms`, "10.0.0.1 1ms, 10.0.0.2 2ms, 10.0.0.3 3ms, 10.0.0.4 4ms, 10.0.0.5 5ms, 192.0.2.9 6ms, reached 0"},
+	"with a remark in between": {`> traceroute to 192.0.2.9 (192.0.2.9)
+>  1  10.0.0.1  1 ms
+That one is ours.
+>  2  192.0.2.9  2 ms`, "10.0.0.1 1ms, 192.0.2.9 2ms, reached 0"},
+	"answered with other rows": {`> traceroute to 192.0.2.9 (192.0.2.9)
+>  1  10.0.0.1  1 ms
+ 2  192.0.2.9  2 ms`, "10.0.0.1 1ms, gap 0"},
+	"followed by other rows": {`traceroute to 192.0.2.9 (192.0.2.9)
+ 1  10.0.0.1  1 ms
+From our side it ends:
+ 7  192.0.2.9  2 ms`, "10.0.0.1 1ms, gap 0"},
 	"IOS": {`Type escape sequence to abort.
 Tracing the route to example.org (192.0.2.9)
 VRF info: (vrf in name/id, vrf out name/id)
