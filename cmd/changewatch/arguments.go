@@ -40,7 +40,7 @@ type period struct {
 type moment struct{ stamp *timestamppb.Timestamp }
 
 func (m *moment) UnmarshalText(text []byte) error {
-	if d, err := time.ParseDuration(string(text)); err == nil {
+	if d, err := time.ParseDuration(string(text)); err == nil && text[0] != '+' {
 		m.stamp = timestamppb.New(time.Now().Add(-d.Abs()))
 		return nil
 	}

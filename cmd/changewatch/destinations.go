@@ -40,7 +40,7 @@ func (c *destinationListCmd) Run(ctx context.Context) error {
 	return report(&c.remote, ack, say("Destinations added: %d.", len(req.Add)))
 }
 
-// drop says how many paths went, since a destination that was never tracked is no error.
+// drop gives the count of paths, since a destination that was never tracked is no error. Others may be changing it too.
 func (c *destinationListCmd) drop(ctx context.Context, req *api.UpdateDestinationsRequest) error {
 	before, errBefore := c.api.CountPaths(ctx, &api.ListPathsRequest{})
 	ack, err := listsync.SendDestinations(ctx, c.api, req)
@@ -48,11 +48,9 @@ func (c *destinationListCmd) drop(ctx context.Context, req *api.UpdateDestinatio
 		return err
 	}
 	after, errAfter := c.api.CountPaths(ctx, &api.ListPathsRequest{})
-	done := say("Destinations removed: %d, with %s.", len(req.Remove), show.Count(before.GetPaths()-min(before.GetPaths(), after.GetPaths()), "path"))
+	done := say("Saved. The cluster had %s before, and has %s now.", show.Count(before.GetPaths(), "path"), show.Count(after.GetPaths(), "path"))
 	if errBefore != nil || errAfter != nil {
 		done = say("Saved.")
-	} else if before.GetPaths() == after.GetPaths() {
-		done = say("No path was removed, since none of these destinations was tracked.")
 	}
 	return report(&c.remote, ack, done)
 }

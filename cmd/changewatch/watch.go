@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
@@ -25,7 +28,7 @@ func (c *watchCmd) Run(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return nil
 			}
-			if err != nil && cursor == "" {
+			if err != nil && (cursor == "" || refusedForGood(err)) {
 				return err
 			}
 			if err != nil {
@@ -39,6 +42,12 @@ func (c *watchCmd) Run(ctx context.Context) error {
 			cursor = update.GetCursor()
 		}
 	}
+}
+
+// refusedForGood is true of a token that has ended, and of a cursor from before a restore.
+func refusedForGood(err error) bool {
+	final := []connect.Code{connect.CodeInvalidArgument, connect.CodeUnauthenticated, connect.CodePermissionDenied}
+	return connect.IsWireError(err) && slices.Contains(final, connect.CodeOf(err))
 }
 
 // print passes over an event whose line would tell nothing new. shown holds the gist of each one's last line.

@@ -1,11 +1,20 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/client"
 )
 
 func TestWatchPrintsAClosedEventAgainOnlyIfItsCountChanged(t *testing.T) {
@@ -35,5 +44,39 @@ func TestWatchTellsOfVerificationOnlyAtHalfAndAll(t *testing.T) {
 	}
 	if !regexp.MustCompile(`^.*100 paths.* 0% verified\n.* 50% verified\n.* 100% verified\n$`).MatchString(out.String()) {
 		t.Errorf("it printed:\n%s", &out)
+	}
+}
+
+// restored gives out a cursor, and then refuses it.
+type restored struct {
+	api.UnimplementedChangewatchHandler
+}
+
+func (restored) WatchEvents(_ context.Context, req *api.WatchEventsRequest, stream *connect.ServerStream[api.WatchEventsResponse]) error {
+	if req.GetCursor() != "" {
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("the cursor is from another cluster"))
+	}
+	return stream.Send(&api.WatchEventsResponse{Cursor: "old", AsOf: timestamppb.Now()})
+}
+
+func TestWatchEndsWhenItsCursorIsRefused(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewChangewatchHandler(restored{}))
+	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	cl, err := client.New([]string{server.Listener.Addr().String()}, client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cl.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := (&watchCmd{remote: remote{api: cl}}).Run(ctx); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -2,7 +2,6 @@
 package upload
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -83,9 +82,12 @@ func (u *Upload) file(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	content := bufio.NewReader(file)
+	content, err := input.Decompress(u.reader.Counted(file))
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
 	if head, _ := content.Peek(len(routepack.Magic)); string(head) == routepack.Magic { // a read error shows again below
-		return u.packs(ctx, name, u.reader.Counted(content))
+		return u.packs(ctx, name, content)
 	}
 	return u.reader.Read(ctx, traces.Source{Name: name, Content: content, Saved: saved}, func(r route.Record) error {
 		u.add(ctx, r)

@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +13,8 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/formats/routepack"
+	"changewatch.dev/changewatch/internal/route/routetest"
 )
 
 // cluster counts how often it is sent each destination.
@@ -64,5 +68,20 @@ func TestARefusalEndsTheUpload(t *testing.T) {
 	total, err := New(to, "").Files(t.Context(), []string{atlasFile(t, 30*recordsAtOnce, ""), "never opened"})
 	if !errors.Is(err, to.refusal) || errors.Is(err, os.ErrNotExist) || total.GetStored() != 0 || to.calls >= 30 {
 		t.Errorf("after %d calls the total is %v, and the error %v", to.calls, total, err)
+	}
+}
+
+func TestABulkFileMayBeCompressed(t *testing.T) {
+	packs := routepack.NewEncoder("vp", false)
+	packs.Add(routetest.Hop('Z'), routetest.Route("AZ"), 1)
+	var file bytes.Buffer
+	w, path := gzip.NewWriter(&file), filepath.Join(t.TempDir(), "routes.gz")
+	_, err := w.Write(packs.Packs()[0])
+	if err := errors.Join(err, w.Close(), os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	to := &cluster{}
+	if _, err := New(to, "").Files(t.Context(), []string{path}); err != nil || to.calls != 1 {
+		t.Errorf("%d calls, and %v", to.calls, err)
 	}
 }

@@ -59,7 +59,7 @@ func (r *Reader) ReadFile(ctx context.Context, path string, yield func(route.Rec
 	if err != nil {
 		return err
 	}
-	return r.Read(ctx, Source{Name: name, Content: file, Saved: saved}, yield)
+	return r.Read(ctx, Source{Name: name, Content: r.Counted(file), Saved: saved}, yield)
 }
 
 // SavedAt returns a file's Source.Saved: when it was last written, or now if it is a pipe.
@@ -80,12 +80,11 @@ type Source struct {
 	Saved route.Time
 }
 
-// Read is ReadFile for any stream. It decodes on several cores, and calls yield on the caller's goroutine.
+// Read is ReadFile for any stream, which the caller may have Counted. It decodes on several cores, and calls yield on the caller's goroutine.
 func (r *Reader) Read(ctx context.Context, src Source, yield func(route.Record) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches := make(chan *batch, 2*min(runtime.GOMAXPROCS(0), maxCores))
-	src.Content = r.Counted(src.Content)
 	room := semaphore.NewWeighted(maxObject)
 	go produce(ctx, src, room, batches)
 
