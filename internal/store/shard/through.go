@@ -24,7 +24,7 @@ func (s *State) ThroughAt(vp *VantagePoint, t route.Time, hops ...route.Addr) (*
 	return paths, err
 }
 
-// CrossedSince returns the paths that have crossed a hop at some time since a round began. It reads no row.
+// CrossedSince returns the paths that have crossed a hop at some time since a round began, or may have gone back to it unseen. It reads no row.
 // The caller owns the result.
 func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.Bitmap {
 	paths := v.Routes.Through(hop)
@@ -32,11 +32,25 @@ func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.B
 		if paths.Contains(uint32(d)) {
 			continue
 		}
-		if c := v.course(d); slices.ContainsFunc(c[c.inForce(began-1):], func(g leg) bool { return g.route.Crosses(hop) }) {
+		if c := v.course(d); slices.ContainsFunc(c[v.firstPossible(d, c, began):], func(g leg) bool { return g.route.Crosses(hop) }) {
 			paths.Add(uint32(d))
 		}
 	}
 	return paths
+}
+
+// firstPossible returns the index of the earliest leg that a path may have been on as a round began.
+// One that was stored on an undone detour had gone back, whether or not triage gave its change to that event.
+func (v *VantagePoint) firstPossible(d routeset.Dest, c course, began route.Time) int {
+	byUndo := func(s suspicion) bool { return s.report == roundID{} }
+	if slices.ContainsFunc(v.suspicions.of(d, c[len(c)-1].route), byUndo) || len(v.dueSuspicions(d)) > 0 {
+		return 0
+	}
+	i := c.inForce(began - 1)
+	for i > 0 && (c[i].undone || c[i].overlaid) {
+		i--
+	}
+	return i
 }
 
 // Retraces reports whether a change takes its path back to the route that it left at most some time before.
