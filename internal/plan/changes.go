@@ -242,7 +242,8 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 	}
 	marks := sync.OnceValue(func() []cause.Mark { return p.marks(c, route.Diff(c.old, c.new)) })
 	for _, e := range slices.Concat(p.ended, p.dossiers) {
-		offDetour := func(h route.Addr) bool { return e.joined[h] > 0 && !c.new.Crosses(h) }
+		// A few odd paths may have joined a hop that most have left.
+		offDetour := func(h route.Addr) bool { return e.joined[h] > e.left[h] && !c.new.Crosses(h) }
 		ending := now.Sub(e.panel.stirred) < converging
 		if e.over && e.Opened == 0 {
 			continue // it was never shown to have moved anything

@@ -28,5 +28,4 @@ The panel asked at the old TTL and found the paths away, while a trace found the
 and some of its paths have the broken route as their old one.
 
 On seeds 1 to 160 of [n-healed-black-hole.yaml](n-healed-black-hole.yaml), five runs broke a promise before the fix, each with one `false_undone`.
-Five do after it: three with one `false_undone`, and two with one `wrong_current`. On seed 21 an event closes while its detour lasts, and one
-route on that detour is still current after the undo. Why it closes is not traced. The fix stays, since the old bug showed in two ordinary runs of three.
+Five do after it: three with one `false_undone`, and two with one `wrong_current`. The `wrong_current` had [a cause of its own](n-move-between-sites.md).

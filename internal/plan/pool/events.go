@@ -119,7 +119,7 @@ func (f *file) lead(now route.Time, place *cause.Place) {
 func (p *Pool) reopen(now route.Time, f *file, first *cause.Place, c *cause.Change) {
 	earlier := f.cause
 	p.unfile(f)
-	*f = file{paths: make([]int, len(p.shards)), hashed: make([]bool, len(p.shards)), Event: event.Event{
+	*f = file{reopened: first.Seen, paths: make([]int, len(p.shards)), hashed: make([]bool, len(p.shards)), Event: event.Event{
 		ID: f.ID, Status: event.Open, Opened: now, Round: f.Round + 1, FirstSeen: f.FirstSeen, Began: first.Seen, Example: f.Example,
 		Rounds: append(slices.Clone(f.Rounds), event.Round{Began: f.Began, Opened: f.Opened, Closed: f.Closed, Leads: f.Leads}),
 	}}
@@ -310,14 +310,19 @@ func (p *Pool) merge(now route.Time, f *file) {
 		if from.Status == event.Open && into.Status == event.Forming {
 			into.Status, into.Opened = event.Open, now // or the paths that clients were told of would vanish
 		}
+		if from.Status == event.Open { // its proofs stand, and none may be older than its round
+			into.Began, into.FirstSeen = min(into.Began, from.Began), min(into.FirstSeen, from.Began)
+		}
 		from.Into, from.cause = into.ID, nil
 		from.close(now, event.Merged)
 	}
 }
 
-// heldAfter reports whether the link whose failure opened a later round still answered after a time.
+// heldAfter reports whether the link whose failure opened a later round still answered after a time, or the round before went on.
 func (f *file) heldAfter(t route.Time) bool {
-	return f.Round > 1 && slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return p.Seen == f.Began && p.Held > t })
+	first := cmp.Or(f.reopened, f.Began)
+	return len(f.Rounds) > 0 && f.Rounds[len(f.Rounds)-1].Closed > t && t < f.Began ||
+		f.Round > 1 && slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return p.Seen == first && p.Held > t })
 }
 
 // describe works out what clients are told of an event.

@@ -35,6 +35,8 @@ type file struct {
 	// founded and grew are when it gained its first site and its latest, and reviewed when its cause was last worked out.
 	// rekeyed is when its sites or its keys last changed, which is when it may prove to be part of another.
 	founded, grew, reviewed, rekeyed route.Time
+	// reopened is the sign that this pool opened a later round on. A merge may date the round earlier.
+	reopened route.Time
 	// waited is for how long, since it last grew, it has been measured without being shown.
 	waited time.Duration
 	// learnt says that there is something to review, and edited something to log.

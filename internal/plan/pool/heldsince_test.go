@@ -53,5 +53,8 @@ func TestAShownEventJoinsNoRoundWhoseLinkStillAnsweredAfterItBegan(t *testing.T)
 		if d.log[1].Round != 2 || d.log[2].Status != want {
 			t.Errorf("the link answered %s after the second event began: that is %s, and the first in round %d; want %s and 2", heard, d.log[2].Status, d.log[1].Round, want)
 		}
+		if late := d.log[1].Began.Sub(began); (late == 0) != (want == event.Merged) {
+			t.Errorf("the round began %s after an event that is %s", late, want)
+		}
 	}
 }
