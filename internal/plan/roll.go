@@ -32,6 +32,8 @@ type rollCell struct {
 const (
 	// rollDraw is the most samples that a shard takes of one cell: enough to show a rate of a third, if it alone has the cell.
 	rollDraw = 14
+	// repeated is how many of the samples that have moved are asked again, where some have stayed.
+	repeated = 4
 	// manyPaths in one shard get more samples from the start, since that shard may hold most of the cell.
 	manyPaths = 3000
 )
@@ -59,7 +61,7 @@ func (p *Planner) callRoll(now route.Time, call *pool.Call) {
 		got := &r.answer.Rolls[i]
 		r.cells[i].unasked, got.Paths = p.drawCell(cell, c, d)
 		got.Heard = p.heard(cell.Hop)
-		p.countTraced(cell, c, got)
+		p.countTraced(r, i)
 		first := 1
 		if own := p.state.VP(c.VP) != nil; own && cell.Wide() && got.Paths >= manyPaths/10 {
 			first = 4
@@ -96,15 +98,27 @@ func (p *Planner) judges(cell cause.Cell, c *cause.Change, v *vantage, d routese
 }
 
 // countTraced adds the paths that have been traced off the cell already, if they are too many to leave out.
-func (p *Planner) countTraced(cell cause.Cell, c *cause.Change, got *pool.Roll) {
-	n := 0
+func (p *Planner) countTraced(r *roll, i int) {
+	cell, c, got := r.call.Cells[i], &r.call.Change, &r.answer.Rolls[i]
+	var traced []*change
 	for _, o := range p.triage.news {
 		if !o.stale && !o.taken && o.key.At > c.At.Add(-earlySign) && o.old.Crosses(cell.Hop) && p.judges(cell, c, o.v, o.dest) && cell.Left(o.old, o.new) {
-			n++
+			traced = append(traced, o)
 		}
 	}
-	if 4*n > got.Paths {
-		got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, rollDraw))
+	n := len(traced)
+	if 4*n <= got.Paths {
+		return
+	}
+	got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, rollDraw))
+	// They take the place of the first samples, which would have been repeated to rule out a balancer.
+	if r.call.MayWaver && n >= repeated {
+		for _, o := range traced[n-repeated:] {
+			if ttl := telling(cell, o.old); ttl > 0 && o.new.Expect(ttl) != o.old.Expect(ttl) {
+				p.askAgain(r, i, o.path, o.old, ttl, o.new.Expect(ttl))
+				p.askAgain(r, i, o.path, o.old, ttl, o.new.Expect(ttl))
+			}
+		}
 	}
 }
 
@@ -219,7 +233,7 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 					r.answer.Rolls[i].Lone++
 				}
 				// In a black hole, a path that goes on by another way has been moved by something else.
-				if count.Add(!cell.Past || !c.Dark() || !f.Result.Hop.Answers() || f.Result.Hop == cell.Hop); r.call.MayWaver && (count.Moved <= 2 || count.Moved <= 4 && count.Stayed > 0) {
+				if count.Add(!cell.Past || !c.Dark() || !f.Result.Hop.Answers() || f.Result.Hop == cell.Hop); r.call.MayWaver && (count.Moved <= 2 || count.Moved <= repeated && count.Stayed > 0) {
 					p.askAgain(r, i, o, was, int(f.Result.TTL), f.Result.Hop)
 					if count.Stayed > 0 || count.Moved == 1 && len(state.unasked) > 0 {
 						p.askAgain(r, i, o, was, int(f.Result.TTL), f.Result.Hop)
