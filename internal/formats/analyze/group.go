@@ -69,7 +69,7 @@ func withoutReturns(losses []*loss) (kept []*loss) {
 		}
 		kept = append(kept, l)
 		for _, s := range l.lost {
-			away[s.path] = append(away[s.path], s)
+			away[s.path] = append(away[s.path], s.absences()...)
 		}
 	}
 	return kept
@@ -87,8 +87,8 @@ func (s *spell) gaveWayTo(old *spell) bool {
 func (g *group) undone() route.Time {
 	var returns []route.Time
 	for _, s := range g.moved {
-		if s.back != 0 {
-			returns = append(returns, s.back)
+		if all := s.absences(); all[len(all)-1].back != 0 {
+			returns = append(returns, all[len(all)-1].back)
 		}
 	}
 	slices.Sort(returns)

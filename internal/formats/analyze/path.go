@@ -63,8 +63,18 @@ type spell struct {
 	// novel counts those of joined that the path had never crossed. muffled says that a silent hop took this one's place, and cut that the route broke.
 	novel        int
 	muffled, cut bool
-	// back is the first trace after that to show the hop again, or zero.
+	// back is the first trace after that to show the hop again, or zero. It began the spell next.
 	back route.Time
+	next *spell
+}
+
+// absences returns s, and the spells after it that were lost again before they were steady. Those make no event of their own.
+func (s *spell) absences() []*spell {
+	all := []*spell{s}
+	for s = s.next; s != nil && s.lost != 0 && !s.steady(); s = s.next {
+		all = append(all, s)
+	}
+	return all
 }
 
 func (s *spell) steady() bool { return s.seen >= steadyAfter }
@@ -99,7 +109,7 @@ func (p *path) replay() (spells []*spell, changes int) {
 				open[hop] = &spell{path: p, hop: hop, first: t.at}
 				spells, crossed[hop] = append(spells, open[hop]), true
 				if s := left[hop]; s != nil {
-					s.back = t.at
+					s.back, s.next = t.at, open[hop]
 					delete(left, hop)
 				}
 			}

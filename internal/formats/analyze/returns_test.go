@@ -16,6 +16,9 @@ func TestAReturnIsNoEventAndHidesNone(t *testing.T) {
 			return after
 		}
 	}
+	byRound := func(ways string) func(int, int) string {
+		return func(_, round int) string { return map[byte]string{'A': "ABCDEF.", 'B': "AXCDEF."}[ways[round]] }
+	}
 	for name, c := range map[string]struct {
 		route func(int, int) string
 		want  string
@@ -31,6 +34,8 @@ func TestAReturnIsNoEventAndHidesNone(t *testing.T) {
 		}, "B>X 20/0 4h0m0s-12h0m17s, CDEFX> 20/0 8h0m0s-12h0m17s"},
 		"the detour has a second zone": {story("AXCDYEF.", "ABCDEF.", "ABCDEF."), "B>X 20/0 4h0m0s-8h0m17s"},
 		"half the old way is back":     {story("AXYDEF.", "AZCDEF.", "AZCDEF."), "BC>XY 20/0 4h0m0s, XY>CZ 20/0 8h0m0s"},
+		"back for one round":           {byRound("AAAABBBBABBBAA"), "B>X 20/0 4h0m0s-12h0m17s"},
+		"back for one round only":      {byRound("AAAABBBBABBBBB"), "B>X 20/0 4h0m0s"},
 		"some are not measured again": {func(p, round int) string {
 			if p < 3 && round >= 6 {
 				return ""
