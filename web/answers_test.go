@@ -61,6 +61,12 @@ func picked(req *api.ListPathsRequest) int {
 		return 10 + slices.Index(oddNames, f.GetVantagePoint())
 	case f.GetLabels()["customer"] == oddLabel:
 		return 7
+	case f.GetPrefix() == "10.0.0.4" && req.GetEventId() == 0, f.GetPrefix() == "10.0.0.6":
+		return 2
+	case req.GetThrough() == "10.0.0.4":
+		return 4
+	case req.GetThrough() == "10.0.0.6":
+		return 6
 	case f.GetAsn() != 0 || f.GetPrefix() != "" || len(f.GetLabels()) > 0:
 		return 0
 	case slices.Equal(req.GetStates(), []api.PathState{api.PathState_PATH_STATE_UNCHANGED, api.PathState_PATH_STATE_PENDING}):
@@ -194,6 +200,15 @@ func TestAVantagePointLeadsToItsPathsWhateverItsName(t *testing.T) {
 		b.choose("Show its paths")
 		b.counts(11)
 	}
+}
+
+func TestAHopThatIsADestinationTooPicksThePathsThroughIt(t *testing.T) {
+	b, _ := visitOddities(t, "#/event/1?only=10.0.0.4")
+	b.counts(4)
+	b.open("#/event/1?only=10.0.0.6")
+	b.counts(2)
+	b.open("#/event/1?only=hop:10.0.0.6")
+	b.counts(6)
 }
 
 func TestPathsWhoseFateIsUnknownAreNotShownAsReachable(t *testing.T) {

@@ -17,7 +17,8 @@ export function canonical(address: string): string {
 const vantageMark = "vp:";
 
 /** The text that picks a vantage point, even one that is named like something else. */
-export const vantageText = (name: string) => (filterOf(name).vantagePoint === name ? name : vantageMark + name);
+export const vantageText = (name: string) =>
+  filterOf(name).vantagePoint === name && !name.startsWith(hopMark) ? name : vantageMark + name;
 
 /** Reads what a person typed as an AS, an address or prefix, a label, or else a vantage point. */
 export function filterOf(text: string): Filter {
@@ -49,12 +50,22 @@ export function destinationOf(text: string): string {
       : searchLink(text);
 }
 
-/** Reads a filter on an event's paths. An address or a name that is no end of any path is taken for a hop. */
-export async function narrowing(text: string, call: CallOptions): Promise<Pick<PathQuery, "filter" | "through">> {
+const hopMark = "hop:";
+
+/** The text that picks a hop, even one that is a destination too. */
+export const hopText = (name: string) => hopMark + name;
+
+/** Reads a filter on an event's paths. An address that none of them leads to, or a name of no vantage point, is taken for a hop. */
+export async function narrowing(
+  text: string,
+  among: Pick<PathQuery, "eventId" | "round">,
+  call: CallOptions,
+): Promise<Pick<PathQuery, "filter" | "through">> {
+  if (text.startsWith(hopMark) && text !== hopMark) return { through: text.slice(hopMark.length) };
   const filter = filterOf(text);
   await refuseSeveral(filter, call);
   const isEnd = isAddress(text)
-    ? (await api.countPaths({ filter }, call)).paths > 0
+    ? (await api.countPaths({ ...among, filter }, call)).paths > 0
     : filter.vantagePoint !== text ||
       !text ||
       (await api.listVantagePoints({}, call)).vantagePoints.some((vp) => vp.name === text);

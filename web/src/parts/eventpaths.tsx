@@ -28,7 +28,8 @@ function statesOf(text: string) {
 async function queryOf(eventId: bigint, params: Params, call: CallOptions): Promise<PathQuery> {
   const states = statesOf(params.state ?? "");
   const unreachable = params.state === "unreachable";
-  return { eventId, round: roundOf(params), states, unreachable, ...(await narrowing(params.only ?? "", call)) };
+  const among = { eventId, round: roundOf(params) };
+  return { ...among, states, unreachable, ...(await narrowing(params.only ?? "", among, call)) };
 }
 
 export function EventPaths({ event, params }: { event: Event; params: Params }) {

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { api } from "../api";
-import { vantageText } from "../filter";
+import { hopText, vantageText } from "../filter";
 import { useLive } from "../live";
 import { NodeKind, type Description, type GraphNode } from "../messages";
 import { EventPaths, roundOf } from "../parts/eventpaths";
@@ -47,7 +47,7 @@ function nodeLink(n: GraphNode) {
   if (n.kind === NodeKind.UNREACHABLE) return narrowed({ state: "unreachable" });
   if (!n.id) return undefined;
   if (n.kind === NodeKind.VANTAGE_POINT) return narrowed({ only: vantageText(n.id) });
-  return n.kind === NodeKind.NETWORK ? searchLink(n.id) : narrowed({ only: n.id });
+  return n.kind === NodeKind.NETWORK ? searchLink(n.id) : narrowed({ only: hopText(n.id) });
 }
 
 function Described({ d, latest, asked, params }: View & { d: Description }) {
