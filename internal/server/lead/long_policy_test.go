@@ -10,7 +10,12 @@ import (
 )
 
 func TestAProberOnASlowLinkStartsUnderALongListOfExclusions(t *testing.T) {
-	const exclusions, bytesASecond = 150_000, 10e6 / 8
+	t.Run("10 Mbit", func(t *testing.T) { startOnALink(t, 10e6/8) })
+	t.Run("the list outlasts a lease", func(t *testing.T) { startOnALink(t, 500e3/8) })
+}
+
+func startOnALink(t *testing.T, bytesASecond time.Duration) {
+	const exclusions = 150_000
 	c, p, change := newCluster(t), newCaller(1, "a"), &catalog.RuleChange{}
 	for n := range exclusions {
 		ip := netip.AddrFrom16([16]byte{0x3f, 0xff, 0, byte(n >> 16), byte(n >> 8), byte(n), 0, 1})

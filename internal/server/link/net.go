@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -89,7 +90,31 @@ func (n *Net) Do(req *http.Request) (*http.Response, error) {
 		return nil, connect.NewError(connect.CodeUnauthenticated,
 			fmt.Errorf("%s needs TLS and credentials: a client's token, or a prober's join token", req.URL.Host))
 	}
+	if heard, ok := req.Context().Value(progressKey{}).(func()); ok && err == nil {
+		res.Body = progressing{res.Body, heard}
+	}
 	return res, err
+}
+
+type progressKey struct{}
+
+// onProgress has heard called whenever more of the reply to a call has come.
+func onProgress(ctx context.Context, heard func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, heard)
+}
+
+type progressing struct {
+	io.ReadCloser
+	heard func()
+}
+
+func (p progressing) Read(b []byte) (int, error) {
+	const piece = 4 << 10 // a read of a chunked body returns only once it is full
+	n, err := p.ReadCloser.Read(b[:min(len(b), piece)])
+	if n > 0 {
+		p.heard()
+	}
+	return n, err
 }
 
 // URL returns the address of a path at a server, which is given as host:port.

@@ -3,9 +3,12 @@ package link
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -21,7 +24,8 @@ const (
 	// doubtAfter is how often a prober that waits for a reply asks whether its server still leads.
 	doubtAfter  = 400 * time.Millisecond
 	doubtAtLast = time.Second
-	// syncTimeout ends the wait even if it does. It is shorter than a lease.
+	// syncTimeout ends the wait even if it does. It is shorter than a lease. It starts again with each piece of a reply,
+	// since a long list of exclusions may take any time on a slow link.
 	syncTimeout = 6 * time.Second
 	// polled is how many servers it asks. If every prober kept a connection to each, a slow cluster would get slower.
 	polled = 2
@@ -46,10 +50,10 @@ func NewProber(servers []string, n *Net) *Prober {
 
 // Sync makes one attempt. After an error, the next one goes to the leader that was named, or else the next server.
 func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
+	silence := time.AfterFunc(syncTimeout, func() { giveUp(context.DeadlineExceeded) })
+	defer silence.Stop()
 	asked, vp, began := p.server, req.VP, time.Now()
 	// A leader that is known to be slow is not doubted for being so again, until it could have been replaced.
 	doubt := time.AfterFunc(min(max(doubtAfter, 2*p.took), doubtAtLast), func() {
@@ -60,7 +64,7 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 		giveUp(NotLeader(leader))
 	})
 	defer doubt.Stop()
-	reply, err := Sync.Call(ctx, p.net, asked, req)
+	reply, err := Sync.Call(onProgress(ctx, func() { silence.Reset(syncTimeout) }), p.net, asked, req)
 	if p.took = 0; err == nil {
 		p.took, p.silent = time.Since(began), ""
 		return reply, nil
@@ -70,6 +74,9 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	}
 	if p.server = cmp.Or(leaderIn(err), leaderIn(context.Cause(ctx))); p.server == "" {
 		p.server = p.after(asked)
+	}
+	if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	}
 	return nil, fmt.Errorf("%s: %w", asked, err)
 }

@@ -22,6 +22,8 @@ type servers struct {
 	paused bool
 	// lag is how long the other calls take.
 	lag time.Duration
+	// drip is how long each KiB of a prober's reply takes.
+	drip time.Duration
 }
 
 func (s *servers) leader() string {
@@ -38,7 +40,7 @@ func (s *servers) RoundTrip(r *http.Request) (*http.Response, error) {
 		if self != s.leader() {
 			return nil, link.NotLeader(s.leader())
 		}
-		return &probe.SyncReply{}, nil
+		return &probe.SyncReply{Acked: make([]probe.BatchID, 20_000)}, nil
 	})
 	delay := s.lag
 	if self == "a:1" && (s.paused || r.URL.Path == string(link.Sync)) {
@@ -55,7 +57,40 @@ func (s *servers) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	w := httptest.NewRecorder()
 	mux.ServeHTTP(w, r)
-	return w.Result(), nil
+	res := w.Result()
+	if s.drip > 0 && r.URL.Path == string(link.Sync) {
+		res.Body = dripping{res.Body, r.Context(), s.drip}
+	}
+	return res, nil
+}
+
+type dripping struct {
+	io.ReadCloser
+	ctx  context.Context
+	each time.Duration
+}
+
+// Read fills p, as the reader of a chunked body does.
+func (d dripping) Read(p []byte) (int, error) {
+	select {
+	case <-time.After(d.each * time.Duration(len(p)) >> 10):
+		return d.ReadCloser.Read(p)
+	case <-d.ctx.Done():
+		return 0, d.ctx.Err()
+	}
+}
+
+func TestAProberWaitsForAReplyWhileItIsComing(t *testing.T) {
+	for drip, arrives := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			net, began := link.New(nil, nil), time.Now()
+			net.Transport = &servers{drip: drip}
+			_, err := link.NewProber([]string{"a:1", "b:1"}, net).Sync(t.Context(), &probe.SyncRequest{VP: "vp"})
+			if took := time.Since(began); (err == nil) != arrives || (took > 6*time.Second) != arrives {
+				t.Errorf("with a KiB every %v, it ended after %v: %v", drip, took, err)
+			}
+		})
+	}
 }
 
 func TestAProberWaitsForABusyLeaderAndLeavesAPausedOne(t *testing.T) {
