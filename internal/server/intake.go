@@ -5,10 +5,14 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -28,6 +32,94 @@ type intake struct {
 }
 
 func newIntake(size int64) intake { return intake{size, semaphore.NewWeighted(size)} }
+
+// takeIn finds room for a request, or says why there is none. release must be called in either case.
+func (c *class) takeIn(r *http.Request) (release func(), err error) {
+	var held []func()
+	release = func() {
+		for _, give := range held {
+			give()
+		}
+	}
+	full := func(in *intake) error {
+		_, _ = io.Copy(io.Discard, r.Body) // a client that is still sending would miss the refusal
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("this server is at its limit of %d MiB of %s at once", in.size>>20, c.name))
+	}
+	admit := func(in *intake, size int64) error {
+		give := in.admit(r, size)
+		if give == nil {
+			return full(in)
+		}
+		held = append(held, give)
+		return nil
+	}
+	var body []byte
+	if c.arrivals != nil {
+		paying := &payingBody{ReadCloser: r.Body, free: c.arrivals.free}
+		r.Body, held = paying, append(held, paying.release)
+		if body, err = whole(r); errors.Is(err, errNoRoom) {
+			paying.release()
+			r.Body = paying.ReadCloser
+			return release, full(c.arrivals)
+		} else if err != nil {
+			return release, err
+		}
+	}
+	size := requestSize(r, c.maxBytes)
+	if size > c.maxBytes {
+		return release, invalid("once decompressed, the request is over the limit of %d bytes", c.maxBytes)
+	}
+	if err := admit(&c.intake, size); err != nil || c.decoded == nil {
+		return release, err
+	}
+	if c.arrivals == nil {
+		if body, err = whole(r); err != nil {
+			return release, err
+		}
+	}
+	weight := weigh(r, body, c.maxBytes)
+	if weight > maxWeight {
+		return release, invalid("the request has too many entries: it would take %d MiB once decoded, and the limit is %d; send it in parts", weight>>20, maxWeight>>20)
+	}
+	return release, admit(c.decoded, weight)
+}
+
+// whole reads a request's body, and leaves it to be read again.
+func whole(r *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(r.Body)
+	if _, long := errors.AsType[*http.MaxBytesError](err); long {
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is over the limit of %d bytes", maxBulkRequest))
+	} else if err != nil {
+		return nil, unavailable("the request did not arrive whole: %w", err)
+	}
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return body, nil
+}
+
+var errNoRoom = errors.New("there is no room for it")
+
+// payingBody takes room for its bytes as they come. It does not wait, since two that did could wait for each other.
+type payingBody struct {
+	io.ReadCloser
+	free       *semaphore.Weighted
+	held, read int64
+}
+
+func (b *payingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.read += int64(n); b.read > tinyRequest {
+		if !b.free.TryAcquire(b.read - b.held) {
+			return n, errNoRoom
+		}
+		b.held = b.read
+	}
+	return n, err
+}
+
+func (b *payingBody) release() {
+	b.free.Release(b.held)
+	b.held = 0
+}
 
 // admit waits a while for room for a request, and returns how to give it back, or nil.
 func (in intake) admit(r *http.Request, size int64) (release func()) {
@@ -93,12 +185,25 @@ func requestSize(r *http.Request, most int64) int64 {
 	if size == peekBytes {
 		return most
 	}
-	// In a stream, a few bytes come before the message.
-	if at := bytes.Index(head, []byte{0x1f, 0x8b}); at >= 0 && compressed(r) {
-		if plain, err := gzip.NewReader(bytes.NewReader(head[at:])); err == nil {
-			inflated, _ := io.CopyN(io.Discard, plain, most+1) // the handler reports any damage
-			size = max(size, inflated)
-		}
+	if plain := inflating(r, head); plain != nil {
+		inflated, _ := io.CopyN(io.Discard, plain, most+1) // the handler reports any damage
+		size = max(size, inflated)
 	}
 	return size
+}
+
+// inflating returns a reader of the message that a body begins with, or nil if that is not compressed.
+func inflating(r *http.Request, body []byte) io.Reader {
+	if plain, err := gzip.NewReader(bytes.NewReader(unframed(r, body))); err == nil && compressed(r) {
+		return plain
+	}
+	return nil
+}
+
+// unframed skips the few bytes that come before a message in gRPC and in streams.
+func unframed(r *http.Request, body []byte) []byte {
+	if kind := strings.ToLower(r.Header.Get("Content-Type")); strings.Contains(kind, "/grpc") || strings.Contains(kind, "/connect+") {
+		return body[min(5, len(body)):]
+	}
+	return body
 }

@@ -62,8 +62,7 @@ func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 	}{
 		"the largest uploads":            {api.ChangewatchImportProcedure, "", nil, maxBulkRequest, 1},
 		"usual uploads":                  {api.ChangewatchImportProcedure, "", nil, 2 << 20, callers},
-		"uploads of no stated length":    {api.ChangewatchImportProcedure, "", make([]byte, peekBytes+1), -1, 1},
-		"exclusions of no stated length": {api.ChangewatchUpdateExclusionsProcedure, "", make([]byte, peekBytes+1), -1, 2},
+		"long calls of no stated length": {api.ChangewatchCountPathsProcedure, "", make([]byte, peekBytes+1), -1, requestsInHand / maxRequest},
 		"calls of no stated length":      {api.ChangewatchCountPathsProcedure, "", make([]byte, 100), -1, callers},
 		"compressed calls":               {api.ChangewatchCountPathsProcedure, "gzip", packed.Bytes(), int64(packed.Len()), requestsInHand / maxRequest},
 	} {
@@ -89,6 +88,50 @@ func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 			close(finish)
 			if calls.Wait(); atOnce != c.atOnce || served.Load() != callers {
 				t.Errorf("%s: %d were served at once, and %d in all; want %d and %d", name, atOnce, served.Load(), c.atOnce, callers)
+			}
+		})
+	}
+}
+
+// trickle starts a request that sends some bytes, and then waits for the test to end.
+func trickle(t *testing.T, handler http.Handler, procedure string, sent int, length int64) {
+	body, sender := io.Pipe()
+	t.Cleanup(func() {
+		sender.CloseWithError(io.ErrUnexpectedEOF)
+		synctest.Wait()
+	})
+	r := httptest.NewRequest(http.MethodPost, procedure, body)
+	r.ContentLength = length
+	go handler.ServeHTTP(httptest.NewRecorder(), r)
+	go func() { _, _ = sender.Write(make([]byte, sent)) }()
+	synctest.Wait()
+}
+
+func TestSlowUploadsHoldBackNoExclusions(t *testing.T) {
+	for name, c := range map[string]struct {
+		procedure  string
+		slow, sent int
+		length     int64
+		served     bool
+	}{
+		"of no stated length":          {api.ChangewatchUpdateExclusionsProcedure, 2 * maxBulk, peekBytes + 1, -1, true},
+		"of the greatest length":       {api.ChangewatchUpdateExclusionsProcedure, 2 * maxBulk, peekBytes + 1, maxBulkRequest, true},
+		"that have filled their room":  {api.ChangewatchUpdateExclusionsProcedure, 4, maxBulkRequest, -1, false},
+		"imports, which do take turns": {api.ChangewatchImportProcedure, 1, peekBytes + 1, -1, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+			for range c.slow {
+				trickle(t, handler, c.procedure, c.sent, c.length)
+			}
+			call := func(procedure string, size int) bool {
+				w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, procedure, bytes.NewReader(make([]byte, size)))
+				r.ProtoMajor = 2 // which gives up before the slow ones are dropped
+				handler.ServeHTTP(w, r)
+				return w.Code == http.StatusOK
+			}
+			if long, pause := call(c.procedure, 2*tinyRequest), call(api.ChangewatchSetPausedProcedure, 2); long != c.served || !pause {
+				t.Errorf("beside uploads %s, a long one was served: %v, and a pause: %v", name, long, pause)
 			}
 		})
 	}

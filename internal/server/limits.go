@@ -28,6 +28,8 @@ const (
 	maxBulkRequest = 64 << 20
 	// requestsInHand is the bytes of calls, or of streams, that may be in hand. Uploads have room for one of the largest.
 	requestsInHand = 8 * maxRequest
+	// brakesInHand is the bytes of pauses and exclusions that may have arrived.
+	brakesInHand   = 4 * maxBulkRequest
 	maxSyncRequest = 16 << 20
 	maxBudget      = 100_000
 
@@ -44,6 +46,10 @@ type class struct {
 	maxBytes int64
 	intake   intake
 	watchers watchers
+	// arrivals, if set, holds requests until they are whole, so that a slow one takes no room in the intake.
+	arrivals *intake
+	// decoded, if set, admits requests by their weight too.
+	decoded *intake
 }
 
 func newClass(name string, slots int, maxBytes int64) *class {
@@ -78,9 +84,10 @@ func newLimits() limits {
 	calls := newClass("calls", maxCalls, maxRequest)
 	streams := newClass("streams", maxStreams, maxRequest)
 	bulk := newClass("uploads", maxBulk, maxBulkRequest)
+	bulk.decoded = new(newIntake(maxWeight))
 	// Stopping probes must work however busy the server is.
-	brakes := newClass("changes to pauses and exclusions", maxBulk, maxBulkRequest)
-	brakes.intake = newIntake(2 * maxBulkRequest) // so that one slow upload of no stated length stops no other
+	brakes := newClass("changes to pauses and exclusions", maxCalls, maxBulkRequest)
+	brakes.arrivals, brakes.decoded = new(newIntake(brakesInHand)), new(newIntake(maxWeight))
 	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
 	return limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,
@@ -129,18 +136,12 @@ func (l limits) guard(next http.Handler) http.Handler {
 		}
 		impatient := &impatient{w, http.NewResponseController(w)}
 		r.Body = impatientBody{http.MaxBytesReader(w, r.Body, c.maxBytes), impatient.control}
-		size := requestSize(r, c.maxBytes)
-		if size > c.maxBytes {
-			refuse(connect.CodeInvalidArgument, "once decompressed, the request is over the limit of %d bytes", c.maxBytes)
-			return
-		}
-		release := c.intake.admit(r, size)
-		if release == nil {
-			_, _ = io.Copy(io.Discard, r.Body) // a client that is still sending would miss the refusal
-			refuse(connect.CodeResourceExhausted, "this server is at its limit of %d MiB of %s at once", c.intake.size>>20, c.name)
-			return
-		}
+		release, err := c.takeIn(r)
 		defer release()
+		if err != nil {
+			_ = refusals.Write(w, r, err) // the caller has gone
+			return
+		}
 		if r.ProtoMajor == 1 && (r.URL.Path == api.ChangewatchWatchEventsProcedure || r.URL.Path == api.ChangewatchFollowMembershipProcedure) {
 			ctx, leave := c.watchers.join(r.Context())
 			defer leave()
