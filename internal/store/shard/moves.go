@@ -66,9 +66,10 @@ func (l *EventLedger) mayBeMove(g leg) bool {
 	return g.how == changed && (g.closed == 0 || g.closed == l.ClosedAt) && g.fate != Correction && g.fate != Balancing && g.fate != Undo
 }
 
-// mayBeReturn reports whether c[i] is a route that some event took the path off, and triage has yet to say whether that is an undo.
-func (c course) mayBeReturn(i int) bool {
-	for j := i - 1; j > 0 && c[i].fate == AwaitsFate && c[i].event == 0 && (c[j].event != 0 || c[j].how == refined); j-- {
+// mayBeReturn reports whether c[i] is a route from before the events that had put the path on c[old], and triage has not given it to any.
+func (c course) mayBeReturn(old, i int) bool {
+	loose := c[i].event == 0 && (c[i].fate == AwaitsFate || c[i].fate == Undo)
+	for j := old; j > 0 && loose && (c[j].event != 0 || c[j].how == refined); j-- {
 		if c[j].how == changed && alike(c[j-1].route, c[i].route) {
 			return true
 		}
@@ -131,12 +132,12 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 			if found > old && (following || l.unveils(c, old, found, j)) {
 				found = j
 			}
-		case g.how == changed && alike(c[old].route, g.route):
+		case g.how == changed && (alike(c[old].route, g.route) || c.mayBeReturn(old, j)):
 		case g.undone && unmoved, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
 			found = j
 		case g.how == replaced:
 			return found
-		case !l.mayBeMove(*g), c.mayBeReturn(j):
+		case !l.mayBeMove(*g):
 		case found > old && g.event == 0 && l.sites.leftBy(c[old].route, c[found].route) && !l.sites.leftBy(c[old].route, g.route):
 			// It is back at the sites, though something else has changed too.
 		case l.owns(c, j), g.event == 0 && (following || found == old), g.event < l.ID && unmoved:
@@ -213,7 +214,7 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 		return proof{before: c[l.beforeBreak(c, old)].at, seen: x}, true
 	}
 	for j := len(c) - 1; j > 0 && !c[j].undone; j-- {
-		if from := &c[l.beforeBreak(c, l.beforeUndone(c, j-1))]; l.mayBeMove(c[j]) && !c.mayBeReturn(j) && !alike(from.route, c[j].route) {
+		if from := &c[l.beforeBreak(c, l.beforeUndone(c, j-1))]; l.mayBeMove(c[j]) && !c.mayBeReturn(j-1, j) && !alike(from.route, c[j].route) {
 			return proof{before: from.at, seen: Doubt{At: c[j].began}}, true
 		}
 	}

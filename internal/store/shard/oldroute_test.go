@@ -149,3 +149,11 @@ func TestAPathThatALaterEventSentBackKeepsItsNewRoute(t *testing.T) {
 	f.trace("A B C x", 45)
 	f.want(f.served(first), "changed: A B C x > A E C x")
 }
+
+func TestAReturnIsNoNewRouteThoughItsCheckWasTheProof(t *testing.T) {
+	f, _ := failB(t)
+	f.check("x", 2, "B", 49)
+	e := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
+	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 50).Change.Key, Undo, 1}}})
+	f.want(f.served(e), "changed: A E C x > -")
+}

@@ -39,14 +39,14 @@ func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.B
 	return paths
 }
 
-// firstPossible returns the index of the earliest leg that a path may have been on as a round began.
+// firstPossible returns the index of the earliest leg that a path may have been on as a round began, which is before its first sign.
 // One that was stored on an undone detour had gone back, whether or not triage gave its change to that event.
 func (v *VantagePoint) firstPossible(d routeset.Dest, c course, began route.Time) int {
 	byUndo := func(s suspicion) bool { return s.report == roundID{} }
 	if slices.ContainsFunc(v.suspicions.of(d, c[len(c)-1].route), byUndo) || len(v.dueSuspicions(d)) > 0 {
 		return 0
 	}
-	i := c.inForce(began - 1)
+	i := c.inForce(began.Add(-EarlySighting))
 	for i > 0 && (c[i].undone || c[i].overlaid) {
 		i--
 	}
