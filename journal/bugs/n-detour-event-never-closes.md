@@ -21,3 +21,10 @@ And a path that was traced on an undone detour just as the link failed again was
 
 **Attempts that failed.** At first a home was the oldest route that the shard still had. Beside a long flap that was the event's own detour, and `eval` showed
 false undos. `TestAnEventsOwnDetourIsNoHomeHoweverLongAnotherLinkFlaps` holds that. A home is known for ten minutes after the first event's undo, which is as long as its ledger stays in memory.
+
+## In a later round
+
+A record made under faults showed it again, where the link had failed once before and many paths were still stored on that round's route. It needs no fault.
+The second round's detour was not marked as undone, since the path had moved on from it. So it passed for the home, and the second event stayed open
+and lent its routes to later rounds. Such a detour is [now marked](n-old-route-is-an-undone-detour.md), and a home is sought before it.
+`TestTheFailureOfALaterRoundsDetourEndsWithIt` shows it.

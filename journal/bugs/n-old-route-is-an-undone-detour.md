@@ -13,10 +13,10 @@ A few had the route that they had returned to as their new one, or the same rout
 - Any undone detour counted as the new route, a later event's too, even if it was the old route.
 
 **Fix.** A detour is marked when its round is undone under another, and both ways of finding the old route step back over it.
-A change that may be a return counts only once it has its fate. An undone detour is the new route only while the round has none of its own.
+A change that may be a return counts only once triage has given it to an event. An undone detour is the new route only while the round has none of its own.
 
 **Test.** `TestNoDetourOfTwoUndoneEventsIsTheNextOnesOldRoute`, `TestAnUndoneCutIsNotTheOldRouteOfAnEventThatIsNoticedLate`,
-`TestAReturnThatAwaitsItsFateIsNoProofAndNoNewRoute`, `TestAPathThatALaterEventSentBackKeepsItsNewRoute`.
+`TestAReturnThatAwaitsItsFateIsNoProofAndNoNewRoute`, `TestAReturnIsNoNewRouteThoughItsCheckWasTheProof`, `TestAPathThatALaterEventSentBackKeepsItsNewRoute`.
 
 **Cost.** One more bit in a stored course, within format 2.
 

@@ -99,7 +99,7 @@ func (l *EventLedger) oldLeg(c course, p proof) int {
 // that event and this one. Nor is the detour under it, if that was undone too.
 func (l *EventLedger) beforeUndone(c course, from int) int {
 	i := from
-	for i > 0 && (c[i].overlaid && i < from ||
+	for i > 0 && (c[i].overlaid && (i < from || c[i].event == l.ID) ||
 		c[i].undone && (c[i].event == l.ID || c[i].at <= c[i].closed || i == len(c)-1 && l.mayHaveFound(&c[i]))) {
 		i--
 	}
