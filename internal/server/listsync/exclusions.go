@@ -27,7 +27,8 @@ func (l *List) exclusionsChange(c *loaded, last seen, excluded []string) (add, l
 		lift = without(c.Members, l.members)
 	case last.Digest == l.digest && !l.touched(last), !since && c.knows(l.digest):
 		return nil, nil
-	case since:
+	case since && (last.Written != 0 || last.Load != 0 && !c.Inherited):
+		// Under release 0.1.0 another server may have lifted them long ago, and they may have been excluded again by hand.
 		lift = within(without(last.Members, l.members), c.Members)
 	}
 	add = without(l.members, c.Members)

@@ -47,6 +47,16 @@ func TestOnlyANetworkThatLeftAServersOwnFileIsLifted(t *testing.T) {
 	}, "exclusions")
 }
 
+func TestTheUpgradeLiftsNothingThatMayHaveBeenExcludedAgainByHand(t *testing.T) {
+	reloaded, missed := start{server: "a", formerly: "1", file: "1", byHand: "2"}, start{server: "b", formerly: "12", file: "1", want: "unsure"}
+	later := start{server: "b", formerly: "12", file: "1", minute: 1, want: "unsure"}
+	play(t, map[string][]start{
+		"the server that missed the reload starts first": {missed, {server: "a", formerly: "1", file: "1", want: "unsure"}},
+		"its copy has the later date":                    {reloaded, later},
+		"the operator wants it lifted":                   {missed, {server: "b", file: "1", minute: 1, reload: true, want: "+1-2"}},
+	}, "exclusions")
+}
+
 // Servers edit, copy the newest file, restart, reload and lose their disks, and the cluster is restored. Nobody touches a file.
 func TestNoCopyLiftsWhatTheNewestFileHas(t *testing.T) {
 	type server struct {

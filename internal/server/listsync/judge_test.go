@@ -88,7 +88,7 @@ func TestTheLatestCopyThatTheFirstReleaseSentIsInForce(t *testing.T) {
 			latest, {server: "b", file: "12", formerly: "12", want: "stale", excluding: "unsure"}, reloaded,
 			{server: "b", wiped: true, file: "12", minute: 9, want: "stale", excluding: "unsure"},
 		},
-		"the latest is edited during the upgrade": {old, {server: "a", file: "14", formerly: "13", minute: 2, want: "+14-3"}},
+		"the latest is edited during the upgrade": {old, {server: "a", file: "14", formerly: "13", minute: 2, want: "+14-3", excluding: "+14-unsure"}},
 		"a list was loaded since the upgrade": {
 			old, {server: "b", file: "124", want: "+124-"}, {server: "a", file: "13", formerly: "13", minute: 1, want: "stale", excluding: "unsure"},
 		},

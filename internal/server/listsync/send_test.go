@@ -108,7 +108,10 @@ func TestTheMemoryOfTheFirstReleaseIsTakenOver(t *testing.T) {
 	play(t, map[string][]start{
 		"unchanged, and replaced elsewhere": {{server: "a", file: "12", formerly: "12", minute: 1}, {server: "b", file: "3", minute: 2, want: "+3-12", excluding: "+3-unsure"}},
 		"unchanged, and edited later":       {{server: "a", file: "12", formerly: "12", minute: 1}, {server: "a", file: "3", minute: 2, want: "+3-12"}},
-		"edited":                            {{server: "a", file: "1", formerly: "12", minute: 1, want: "+1-2"}, {server: "a", file: "3", minute: 2, want: "+3-1"}},
+		"edited": {
+			{server: "a", file: "1", formerly: "12", minute: 1, want: "+1-2", excluding: "unsure"},
+			{server: "a", file: "3", minute: 2, want: "+3-1", excluding: "+3-1unsure"},
+		},
 	}, kinds...)
 }
 
