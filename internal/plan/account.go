@@ -75,14 +75,18 @@ func (e *dossier) enlist() {
 // recall finds the paths that an earlier leader traced onto the event's detours.
 func (a *account) recall() {
 	for d := range routeset.Dests(roaring.And(&a.shown, a.v.Routes.Overlay())) {
-		if measured, _ := a.v.Routes.Times(d); measured >= a.e.Began.Add(-earlySign) && (a.e.Closed == 0 || measured <= a.e.Closed) {
-			a.traced.Add(uint32(d))
-			from, ok := a.home(d)
-			if !ok || len(route.Diff(from, a.v.stored(d))) > 0 {
-				from = a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d)
-			}
-			a.v.detours[d] = append(a.v.detours[d], former{by: a.e, from: from})
+		a.recallPath(d)
+	}
+}
+
+func (a *account) recallPath(d routeset.Dest) {
+	if measured, _ := a.v.Routes.Times(d); measured >= a.e.Began.Add(-earlySign) && (a.e.Closed == 0 || measured <= a.e.Closed) {
+		a.traced.Add(uint32(d))
+		from, ok := a.home(d)
+		if !ok || len(route.Diff(from, a.v.stored(d))) > 0 {
+			from = a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d)
 		}
+		a.v.detours[d] = append(a.v.detours[d], former{by: a.e, from: from})
 	}
 }
 

@@ -112,3 +112,38 @@ func TestAFailureThatPassesToAnotherVantagePointStaysReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultThatComesWithAnUndoOutlivesAnElection(t *testing.T) {
+	for _, fault := range []string{"w2 deny", "drop", "x0 x1"} {
+		for _, wait := range []time.Duration{second, 2 * second, 4 * second} {
+			t.Run(fmt.Sprint(fault, "/", wait), func(t *testing.T) {
+				play(t, smallWorlds["discovered"], func(w *world) {
+					_, undo := w.detourWest()
+					undo()
+					w.reroute(everywhere, "x1", fault)
+					w.run(wait)
+					w.elect()
+					w.awaitOpen(75*second, west)
+				})
+			})
+		}
+	}
+}
+
+// The stored routes end at the first cut, so they do not say that anything beyond it should answer.
+func TestABlackHoleBehindACutIsFoundWhenTheCutEnds(t *testing.T) {
+	for _, cut := range []string{"a1 deny", "drop", "loop"} {
+		t.Run(cut, func(t *testing.T) {
+			play(t, smallWorlds["discovered"], func(w *world) {
+				w.awaitTrueRoutes(time.Minute)
+				w.run(warmUp)
+				undo := w.reroute(everywhere, "w1", cut)
+				w.run(time.Minute)
+				undo()
+				w.reroute(everywhere, "x1", "drop")
+				w.run(20 * second)
+				w.awaitOpen(75*second, west)
+			})
+		})
+	}
+}

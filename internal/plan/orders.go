@@ -183,7 +183,9 @@ func (p *Planner) order(now route.Time, v *vantage, t task) (probe.Order, bool) 
 		}
 		return o, false
 	}
-	if t.kind != probe.Check {
+	if home, ok := v.uncut(t.dest); ok && t.kind != probe.Check {
+		o.Kind, o.TTLs, o.Known, o.Afresh = probe.Trace, ttls{}, &home, v.Question(t.dest).Fleeting
+	} else if t.kind != probe.Check {
 		r, known := v.Routes.Route(t.dest, nil)
 		if o.Known = &r; !known {
 			o.Kind, o.Known = probe.Trace, nil

@@ -38,6 +38,10 @@ func (e *dossier) recallStranded() {
 		by = &dossier{p: e.p, over: true, Event: earlierRound(e.Event, e.Round-1)}
 	}
 	for _, s := range paths {
+		// A tree that was rebuilt during the event has the detour, so the overlay does not show it.
+		if a := e.account(s.v); e.Status.Live() && a.shown.Contains(uint32(s.dest)) && !a.traced.Contains(uint32(s.dest)) {
+			a.recallPath(s.dest)
+		}
 		stack := s.v.detours[s.dest]
 		i := slices.IndexFunc(stack, func(was former) bool { return was.by.ID == e.ID })
 		switch {

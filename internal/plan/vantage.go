@@ -209,6 +209,17 @@ func (v *vantage) undone(d routeset.Dest) (from route.Route, ok bool) {
 	return from, ok
 }
 
+// uncut returns the route that a path had before an event cut it short, if it is stored so.
+// Once the cut ends, only a trace that expects its hops can tell a black hole further on from a destination that never answered.
+func (v *vantage) uncut(d routeset.Dest) (route.Route, bool) {
+	stack := v.detours[d]
+	if len(stack) == 0 {
+		return route.Route{}, false
+	}
+	was := stack[len(stack)-1]
+	return was.from, !was.from.Stop.Broken() && v.stored(d).Stop.Broken()
+}
+
 // believed returns a path's stored route, or the one before if that is the detour of an event that has been undone.
 func (v *vantage) believed(d routeset.Dest, buf []route.Addr) route.Route {
 	r, ok := v.undone(d)

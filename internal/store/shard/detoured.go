@@ -19,12 +19,16 @@ type Displacement struct {
 	From route.Route
 }
 
-// Displaced visits the paths whose last change an event made. If that was undone, it also visits the moves of the
+// Displaced visits the paths whose last decided change an event made. If that was undone, it also visits the moves of the
 // closed rounds that led up to it. It reads rows only for the changes of format 1.
 func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
 	for d := range routeset.Dests(&vp.courses.paths) {
 		c := vp.course(d)
-		for i, first := c.lastChange(len(c)-1), true; i > 0 && c[i].how == changed && c[i].event != 0 && (first || c[i].closed != 0); first = false {
+		decided := c.lastChange(len(c) - 1)
+		for decided > 0 && c[decided].fate == AwaitsFate {
+			decided = c.lastChange(decided - 1)
+		}
+		for i, first := decided, true; i > 0 && c[i].how == changed && c[i].event != 0 && (first || c[i].closed != 0); first = false {
 			last := c[i]
 			// The routes between are routers converging.
 			for j := c.lastChange(i - 1); j > 0 && c[j].event == last.event && c[j].closed == last.closed; j = c.lastChange(i - 1) {
