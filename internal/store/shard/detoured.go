@@ -34,6 +34,9 @@ func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
 			for j := c.lastChange(i - 1); j > 0 && c[j].event == last.event && c[j].closed == last.closed; j = c.lastChange(i - 1) {
 				i = j
 			}
+			if first && c[c.lastChange(len(c)-1)].fate == AwaitsFate && len(route.Diff(c[i-1].route, c[len(c)-1].route)) == 0 {
+				break // it is back
+			}
 			if visit(Displacement{d, last.event, c[i-1].route}); first && !last.undone {
 				break
 			}
