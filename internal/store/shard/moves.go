@@ -87,12 +87,17 @@ func (l *EventLedger) oldLeg(c course, p proof) int {
 		i++
 	}
 	for j := c.inForce(l.earliest()-1) + 1; j < len(c); j++ {
-		if l.mayBeMove(c[j]) && l.owns(c, j) {
+		if l.mayBeMove(c[j]) && l.owns(c, j) || l.passedForReturn(c, j) {
 			i = j - 1
 			break
 		}
 	}
 	return l.beforeBreak(c, l.beforeUndone(c, i))
+}
+
+// passedForReturn reports whether c[i] was ruled a return from an undone detour, though it keeps off the round's sites and the route before did not.
+func (l *EventLedger) passedForReturn(c course, i int) bool {
+	return c[i].fate == Undo && c[i-1].undone && l.sites.leftBy(c[l.beforeUndone(c, i-1)].route, c[i].route)
 }
 
 // beforeUndone steps back over an undone event's detour, which is not what the path left unless it was seen there between
@@ -116,7 +121,7 @@ func (l *EventLedger) mayHaveFound(g *leg) bool {
 func (l *EventLedger) beforeBreak(c course, i int) int {
 	for i > 0 && c[i].how == changed && c[i].route.Stop.Broken() && c[i].began >= l.earliest() && c[i].closed == 0 &&
 		(i+1 == len(c) || len(route.Diff(c[i-1].route, c[len(c)-1].route)) > 0) {
-		i--
+		i = l.beforeUndone(c, i-1)
 	}
 	return i
 }

@@ -157,3 +157,19 @@ func TestAReturnIsNoNewRouteThoughItsCheckWasTheProof(t *testing.T) {
 	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 50).Change.Key, Undo, 1}}})
 	f.want(f.served(e), "changed: A E C x > -")
 }
+
+func TestAnUndoneDetourIsNotTheOldRouteOfAPathThatBrokeJustBeforeTheRound(t *testing.T) {
+	f, _ := failB(t)
+	f.undo(1, 1, 50)
+	for _, at := range []int{95, 101} {
+		f.traceOf("x", route.Trace{Route: routetest.Ending("A", route.Dark), At: second(at)})
+	}
+	f.want(f.served(f.open(2, 100, "B", f.moves(ledger.Changed, "x"))), "changed: A B C x > A")
+}
+
+func TestAMoveThatWasTakenForAReturnIsNotTheOldRoute(t *testing.T) {
+	f, _ := failB(t)
+	f.undo(1, 1, 50)
+	f.decide(Decisions{Fates: []Fate{{f.trace("A F C x", 103).Change.Key, Undo, 1}}})
+	f.want(f.served(f.open(2, 100, "B", f.moves(ledger.InferredChanged, "x"))), "inferred_changed: A B C x > -")
+}
