@@ -77,7 +77,7 @@ func (n *Node) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+packetsPath, n.serve(n.receivePackets))
 	mux.Handle("POST "+snapshotPath, n.serve(n.receiveSnapshot))
-	mux.HandleFunc("GET "+backupPath+"/{group}", n.serveBackup)
+	mux.HandleFunc("POST "+backupPath+"/{group}", n.serveBackup)
 	mux.HandleFunc(relayPath+"/{traffic}/{server}/{path...}", n.serveRelay)
 	return mux
 }

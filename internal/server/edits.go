@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/listsync"
@@ -21,7 +22,7 @@ const awaitEdit link.Method[awaitedEdit, route.Time] = PeerPath + "AwaitEdit"
 
 const (
 	editPoll = 2 * time.Millisecond
-	// Edits that all shards have are kept for a while, up to a size. A backup reads the catalog last, so that its shards can catch up.
+	// Edits that all shards have are kept for a while, up to a size. The shards of a salvage may lag behind its catalog.
 	editsKeptFor, editsKeptSize = time.Hour, 1 << 20
 	// mostUndone bounds the size of the edits that pile up while a shard is down.
 	mostUndone = 4 * editsKeptSize
@@ -123,22 +124,33 @@ func (l *line) clearance() func(latest uint64) uint64 {
 	}
 }
 
-// forgetEdits frees the edits that are no longer worth keeping, if every shard has done them.
-func (s *Server) forgetEdits(ctx context.Context) {
+// spareEdits says that at some time every shard had done the edits up to a number.
+type spareEdits struct {
+	upTo uint64
+	at   time.Time
+}
+
+// forgetEdits frees the edits that are no longer worth keeping, once every shard has had them for so long that any backup
+// with this catalog has them too. It returns those that are still waiting, for the next call.
+func (s *Server) forgetEdits(ctx context.Context, waiting []spareEdits) []spareEdits {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
 	var edits []*edit.Edit
 	s.replicas.Catalog(func(c *catalog.State) { edits = c.Edits() })
 	upTo := lastSpare(edits, s.replicas.Now())
-	if upTo == 0 {
-		return
+	if upTo != 0 && (len(waiting) == 0 || upTo > waiting[len(waiting)-1].upTo) && s.awaitEdit(ctx, upTo, nil) == nil {
+		waiting = append(waiting, spareEdits{upTo, time.Now()})
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusWait)
-	defer cancel()
-	if s.awaitEdit(ctx, upTo, nil) == nil {
-		_, _ = s.Commit(ctx, &catalog.Entry{ForgetEdits: upTo})
+	for len(waiting) > 0 && time.Since(waiting[0].at) > replica.BackupSkew {
+		if _, err := s.Commit(ctx, &catalog.Entry{ForgetEdits: waiting[0].upTo}); err != nil {
+			break
+		}
+		waiting = waiting[1:]
 	}
+	return waiting
 }
 
-// lastSpare returns the number of the last edit that need not be kept for backups, or zero. A number tells the edit's time.
+// lastSpare returns the number of the last edit that need not be kept for a salvage, or zero. A number tells the edit's time.
 func lastSpare(edits []*edit.Edit, now route.Time) uint64 {
 	size := 0
 	for _, e := range slices.Backward(edits) {

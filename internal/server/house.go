@@ -19,6 +19,7 @@ const (
 // If an entry fails, the same things are found to do again.
 func (s *Server) keepHouse(ctx context.Context) {
 	var pruned time.Time
+	var spare []spareEdits
 	for ticks := time.Tick(tickEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -35,7 +36,7 @@ func (s *Server) keepHouse(ctx context.Context) {
 		if len(servers) == 0 { // it is stopping
 			continue
 		}
-		s.forgetEdits(ctx)
+		spare = s.forgetEdits(ctx, spare)
 		var e *catalog.Entry
 		if s.replicas.Catalog(func(c *catalog.State) { e = grantWishes(c, servers) }); e != nil {
 			_, _ = s.commitCatalogHere(ctx, e)
