@@ -47,7 +47,8 @@ func (s *Server) keepHouse(ctx context.Context) {
 	}
 }
 
-// prune forgets the events that are past retention. It goes by the shards that are here: to miss a day only keeps more.
+// prune forgets the events that are past retention. It goes by the shards that are here: to miss a day only keeps more,
+// and never past the deletion of a ledger, which the Adder hears of.
 func (s *Server) prune(ctx context.Context) {
 	var days []route.Time
 	for index := range s.leaders {

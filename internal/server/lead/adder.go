@@ -28,6 +28,8 @@ type Push struct {
 	// AsOf is a time at which the shard had nothing more committed.
 	AsOf   route.Time    `cbor:"5,keyasint"`
 	Totals []event.Total `cbor:"6,keyasint,omitempty"`
+	// KeptFrom is the shard's. The ledgers of rounds that closed before it may be gone.
+	KeptFrom route.Time `cbor:"7,keyasint,omitempty"`
 }
 
 // Adder adds up the shards' pushes for the catalog's log, so that any server can answer about an event alone.
@@ -38,6 +40,8 @@ type Adder struct {
 	// stirred holds the events whose parts have changed since the last Add.
 	stirred map[event.ID]bool
 	added   route.Time
+	// keptFrom is the latest of any push.
+	keptFrom route.Time
 }
 
 // pushed is the latest push of a shard, with all the totals that still stand.
@@ -67,17 +71,22 @@ func (a *Adder) Take(p *Push) (taken bool) {
 		return false
 	}
 	s.term, s.number, s.asOf = p.Term, p.Number, p.AsOf
+	a.keptFrom = max(a.keptFrom, p.KeptFrom)
 	for _, t := range p.Totals {
 		s.totals[t.Event], a.stirred[t.Event] = &t, true
 	}
 	return true
 }
 
-// Add puts into e, if that is due, the totals that differ from the catalog's, and reports whether it changed e.
-// It waits until every shard has pushed. The catalog must be held still, with every entry from this Adder applied.
+// Add puts into e, if that is due, the totals that differ from the catalog's, or the end of the events whose ledgers some shard has deleted.
+// It reports whether it changed e. Totals wait until every shard has pushed. The catalog must be held still, with every entry from this Adder applied.
 func (a *Adder) Add(cat *catalog.State, e *catalog.Entry) (changed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.keptFrom > cat.Pruned() {
+		e.Prune = a.keptFrom
+		return true
+	}
 	asOf := a.shards[0].asOf
 	for _, s := range a.shards {
 		asOf = min(asOf, s.asOf)

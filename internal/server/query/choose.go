@@ -132,8 +132,8 @@ func (r *read) chooser(c *choice) (*chooser, error) {
 }
 
 func (c *chooser) ledger(s *shard.State) (*shard.EventLedger, error) {
-	if c.closed != nil {
-		return c.closed, nil
+	if err := roundOf(c.Event).keptBy(s); err != nil || c.closed != nil {
+		return c.closed, err
 	}
 	l, err := ledgerOf(s, roundOf(c.Event), s.Summary)
 	if l != nil && l.Closed {

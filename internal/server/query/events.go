@@ -30,7 +30,11 @@ func follow(c *catalog.State, id event.ID, earlier func(own *event.Event) bool) 
 // findEvent returns an event as it was in a round or, if that is zero, in the last that was shown.
 func (a *answer) findEvent(id uint64, round uint32) (e *event.Event, err error) {
 	earlier := func(own *event.Event) bool { return round != 0 && int(round) < own.Round || !shown(own) }
-	if failed := a.catalog(func(c *catalog.State) { e, err = follow(c, event.ID(id), earlier) }); failed != nil || err != nil {
+	var pruned route.Time
+	if failed := a.catalog(func(c *catalog.State) {
+		pruned = c.Pruned()
+		e, err = follow(c, event.ID(id), earlier)
+	}); failed != nil || err != nil {
 		return nil, cmp.Or(failed, err)
 	}
 	if e == nil {
@@ -38,6 +42,9 @@ func (a *answer) findEvent(id uint64, round uint32) (e *event.Event, err error) 
 	}
 	if e = inRound(e, cmp.Or(int(round), e.Round)); e == nil {
 		return nil, notFound("event %d has no round %d", id, round)
+	}
+	if roundOf(e).endedBefore(pruned) {
+		return nil, notFound("round %d of event %d is past retention", e.Round, id)
 	}
 	return e, nil
 }

@@ -33,7 +33,7 @@ func (c *Counter) Next(store Store, asOf route.Time) (*lead.Push, error) {
 	var events []*event.Event
 	c.taken = false
 	err := store.Shard(c.Shard, func(s *shard.State) error {
-		p.AsOf = max(asOf, s.Now())
+		p.AsOf, p.KeptFrom = max(asOf, s.Now()), s.KeptFrom()
 		store.Catalog(func(cat *catalog.State) { events = c.stirred(s, cat.Events(), p.Whole) })
 		return nil
 	})

@@ -84,7 +84,7 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 			}
 		}
 		_, addrs = s.Table().Numbered()
-		return err
+		return cmp.Or(err, q.Round.keptBy(s))
 	})
 	if err != nil {
 		return nil, err

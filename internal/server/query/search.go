@@ -88,14 +88,18 @@ func (a *answer) candidates(req *api.ListEventsRequest, q search, from event.ID)
 		Since: q.since, Until: q.until, Foreground: req.GetNoBackground(),
 		Live: slices.Equal(req.GetStatuses(), []api.EventStatus{api.EventStatus_EVENT_STATUS_OPEN}),
 	}
-	if failed := a.catalog(func(c *catalog.State) { events, next, err = c.List(sieve, from) }); failed != nil || err != nil {
+	var pruned route.Time
+	if failed := a.catalog(func(c *catalog.State) {
+		pruned = c.Pruned()
+		events, next, err = c.List(sieve, from)
+	}); failed != nil || err != nil {
 		return nil, 0, cmp.Or(failed, err)
 	}
 	for i, e := range events {
 		events[i] = lastShown(e)
 	}
 	events = slices.DeleteFunc(events, func(e *event.Event) bool {
-		return e == nil ||
+		return e == nil || roundOf(e).endedBefore(pruned) ||
 			len(req.GetStatuses()) > 0 && !slices.Contains(req.GetStatuses(), api.EventStatus(e.Status)) || !q.meets(e)
 	})
 	return events, next, nil
@@ -137,11 +141,15 @@ func (a *answer) hits(events []*event.Event, q search) ([]*api.Event, error) {
 func (a *answer) countRounds(events []*event.Event, messages []*api.Event, q search) error {
 	var asked []*event.Event
 	var rounds []*api.Round
+	var pruned route.Time
+	if err := a.catalog(func(c *catalog.State) { pruned = c.Pruned() }); err != nil {
+		return err
+	}
 	for i, m := range messages {
 		for _, r := range m.GetRounds() {
 			then := inRound(events[i], int(r.GetNumber()))
 			switch {
-			case then == nil || !q.spans(then.Began, then.Closed):
+			case then == nil || roundOf(then).endedBefore(pruned) || !q.spans(then.Began, then.Closed):
 			case r.GetNumber() == m.GetRound():
 				r.Paths = new(m.GetTally().GetReported())
 			default:

@@ -1,7 +1,11 @@
 package query
 
 import (
+	"cmp"
+	"fmt"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -19,10 +23,22 @@ type round struct {
 	Status  event.Status
 	Leads   int
 	Revised uint64
+	Closed  route.Time
 }
 
 func roundOf(e *event.Event) round {
-	return round{ID: e.ID, Number: e.Round, Status: e.Status, Leads: len(e.Leads), Revised: e.Revised}
+	return round{ID: e.ID, Number: e.Round, Status: e.Status, Leads: len(e.Leads), Revised: e.Revised, Closed: e.Closed}
+}
+
+// endedBefore reports whether a round is past a limit of retention.
+func (r round) endedBefore(kept route.Time) bool { return r.Closed != 0 && r.Closed < kept }
+
+// keptBy keeps a deleted ledger from passing for an empty one, in the moment before the catalog drops its round too.
+func (r round) keptBy(s *shard.State) error {
+	if r.endedBefore(s.KeptFrom()) {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("event %d is being deleted by retention: ask again", r.ID))
+	}
+	return nil
 }
 
 // tally is some part of one event's ledgers, added up.
@@ -95,6 +111,11 @@ func (a *answer) gather(events []*event.Event, f filter) ([]tally, error) {
 			sums[i].Add((*part)[i])
 		}
 	}
+	for i, e := range events {
+		if f.empty() && e.Counted() { // a salvage may lack ledgers that were counted
+			sums[i].Missing += max(0, e.Total.Sum.Counts.Reported()-sums[i].Counts.Reported())
+		}
+	}
 	return sums, nil
 }
 
@@ -123,11 +144,13 @@ var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
 		err = hold(func(s *shard.State) (err error) {
 			if !q.Filter.empty() {
 				tallies[i], err = filteredTally(s, q.Rounds[i], q.Filter.VP, dests)
+				err = cmp.Or(err, q.Rounds[i].keptBy(s))
 				i++
 				return err
 			}
 			for end := min(i+talliesAtOnce, len(tallies)); i < end && err == nil; i++ {
 				tallies[i], err = wholeTally(s, q.Rounds[i])
+				err = cmp.Or(err, q.Rounds[i].keptBy(s))
 			}
 			return err
 		})

@@ -113,6 +113,9 @@ func (s *State) sweep(rows kv.Writer) error {
 	return s.shelve(rows, func(e *event.Event) bool { return e.Counted() && s.now.Sub(e.Closed) > inMemoryFor })
 }
 
+// Pruned returns the time before which closed rounds are past retention, even if their event has a later one.
+func (s *State) Pruned() route.Time { return s.archive.Pruned }
+
 // decodeEvent returns nil for an event that has been pruned.
 func (s *State) decodeEvent(row []byte) (*event.Event, error) {
 	e := new(event.Event)

@@ -35,6 +35,14 @@ func (s *State) Days() []route.Time {
 	return starts
 }
 
+// KeptFrom returns the time before which retention may have deleted rows, or zero.
+func (s *State) KeptFrom() route.Time {
+	if len(s.days) <= s.retainDays {
+		return 0
+	}
+	return route.Time(s.days[0]) * msPerDay
+}
+
 // today returns the day to file a row under. It is never before the row's own time, which readers count on.
 func (s *State) today(at route.Time) day { return dayOf(max(s.now, at)) }
 
