@@ -13,6 +13,7 @@ var issues = map[string]show{
 	"events-found-late":     score(flap, "reached_share", 1, 686),
 	"false-events":          score("knownissues/stale.yaml", "false_events", 0, 1, 7, 9, 13),
 	"doubts-linger":         score(flap, "not_current_but_true", 0, 686),
+	"multipath-starves":     goTest("internal/prober", "TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare"),
 	"over-hop-cap":          goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
 	"addresses-never-freed": goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

@@ -55,22 +55,6 @@ func TestKnownIssues(t *testing.T) {
 	}
 }
 
-// script runs one that exits 1 if its bug shows, and says so on its last line.
-func script(path string, args ...string) show {
-	return func(a attempt) error {
-		cmd := exec.CommandContext(a.Context(), "python3", append([]string{"-B", filepath.Base(path), a.program}, args...)...)
-		cmd.Dir = filepath.Join("scripts", filepath.Dir(path))
-		out, err := cmd.CombinedOutput()
-		lines := strings.Split(strings.TrimSpace(string(out)), "\n")
-		if last := lines[len(lines)-1]; cmd.ProcessState.ExitCode() == 1 && strings.HasPrefix(last, "FAIL") {
-			return errors.New(last)
-		} else if err != nil {
-			a.Fatalf("%v: %s", err, out)
-		}
-		return nil
-	}
-}
-
 // goTest runs one of another package, which has the build tag because it needs that package's own fixtures.
 func goTest(pkg, name string) show {
 	return func(a attempt) error {

@@ -11,6 +11,7 @@ would go.
 
 **Test.** `TestNoDestinationBehindSeveralNextHopsIsStalled`.
 
-**Cost.** There a dead gateway again takes most of the budget from healthy paths. That is slow, and not wrong.
+**Cost.** There a dead gateway again takes most of the budget from healthy paths. That is slow, and not wrong. It stays open as `multipath-starves`:
+the kernel hashes a raw packet by a protocol number that a route lookup cannot be given, and learning each destination's gateway from the socket's queue costs the very probe that was to be saved.
 
 **Attempts that failed.** None is on record.

@@ -1,0 +1,7 @@
+//go:build knownissues
+
+package prober
+
+import "testing"
+
+func TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare(t *testing.T) { loseGateway(t, true) }
