@@ -10,6 +10,9 @@ import (
 // MaxAnchorDelay is the slowest round trip from which a prober first sets its clock, and so the most it can lag.
 const MaxAnchorDelay = time.Second
 
+// MaxAhead is how far past the cluster's clock a prober's may be, and still be taken for the same.
+const MaxAhead = time.Minute
+
 // Holder is a prober's side of the protocol: whether it may send, under which policy, and what time it is.
 type Holder struct {
 	vp      route.VP
@@ -65,6 +68,9 @@ func (h *Holder) Accept(now Mono, r *probe.SyncReply) bool {
 		}
 		h.epoch, h.from, h.anchored = r.Epoch, now+Quiet, false
 		h.policy = probe.Policy{}
+		if h.shown.Sub(r.Now) > MaxAhead { // that was another cluster's time, as before a restore
+			h.shown = 0
+		}
 	}
 	h.term, h.until = r.Term, h.asked+Duration
 	h.anchor(now, r.Now)
@@ -92,7 +98,7 @@ func (h *Holder) MaySend(now Mono) bool {
 // Held reports whether the lease is running, though the prober may still be paused or waiting out Quiet.
 func (h *Holder) Held(now Mono) bool { return h.epoch != 0 && now < h.until }
 
-// Now returns the cluster's time, or zero before the first lease. It never steps back.
+// Now returns the cluster's time, or zero before the first lease. It steps back only with a new lease, from beyond MaxAhead.
 func (h *Holder) Now(now Mono) route.Time {
 	if h.anchored {
 		h.shown = max(h.shown, route.Time(0).Add(now+h.offset))

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
+	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
 // maxAhead is how far past both the leader's clock and the prober's a result may be dated.
 // A later one is damaged, and would keep its path from ever being updated.
-const maxAhead = time.Minute
+const maxAhead = lease.MaxAhead
 
 // Check says why a call cannot be served. The prober keeps its results, and sending them again will not help.
 func Check(now route.Time, call *probe.SyncRequest) error {

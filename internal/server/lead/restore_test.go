@@ -102,3 +102,28 @@ func TestASpoolThatIsDatedAheadHoldsNothingUp(t *testing.T) {
 		t.Errorf("the reply is %+v, and %v were stored", reply, c.stored)
 	}
 }
+
+func TestAProberBringsNoTimeFromAClusterWhoseClockHadLeapt(t *testing.T) {
+	lost, p := newCluster(t), newCaller(1, "a")
+	p.sync(lost)
+	leapt := start.Add(7 * 24 * time.Hour)
+	call := p.request(lost)
+	p.Accept(lost.mono, &probe.SyncReply{Nonce: 1, Call: call.Call, Epoch: call.Epoch, Term: call.Term, Now: leapt})
+
+	c := restored(t, probe.Process{Nonce: 1, Seat: "a"}, lost.mono, 1<<20, 7)
+	spool := []probe.Batch{{Epoch: call.Epoch, Seq: 1, Results: []probe.Result{{Order: 1, Dest: host(9, 1), At: leapt, TTL: 1, Hop: host(0, 1)}}}}
+	for end := c.mono + 2*lease.Duration; c.mono < end; {
+		call := p.request(c)
+		call.Batches = spool
+		DropAhead(c.now().Time, call)
+		if len(p.accept(c, c.round(call)[0]).Acked) > 0 {
+			spool = nil
+		}
+	}
+	if ahead := max(c.state.Now(), p.Now(c.mono)).Sub(c.now().Time); ahead > time.Second || !p.MaySend(c.mono) {
+		t.Errorf("a clock is %v ahead, or it does not probe", ahead)
+	}
+	if spool != nil || c.stored[1] != 0 {
+		t.Errorf("its spool is %v, and a result from next week was stored %d times", spool, c.stored[1])
+	}
+}

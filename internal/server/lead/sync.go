@@ -131,6 +131,10 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	}
 	// Results are stored whoever holds the lease now: they were measured under it.
 	for _, b := range call.Batches {
+		// Only the holder's clock can vouch for a time ahead of ours. The rest wait until it has a lease, and so has set its clock.
+		if (epoch == 0 || call.Epoch != epoch) && slices.ContainsFunc(b.Results, func(r probe.Result) bool { return r.At.Sub(now.Time) > maxAhead }) {
+			break
+		}
 		if !record.Has(b.ID()) {
 			e.Saves = append(e.Saves, shard.Save{VP: call.VP, Batch: b})
 		}
@@ -160,7 +164,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	r := probe.SyncReply{Nonce: call.Process.Nonce, Call: call.Call, Term: l.cfg.Term, Now: now.Time}
 	vp := l.state.VP(call.VP)
 	for _, b := range call.Batches {
-		if vp.Lease.Has(b.ID()) {
+		if vp != nil && vp.Lease.Has(b.ID()) {
 			r.Acked = append(r.Acked, b.ID())
 		}
 	}
