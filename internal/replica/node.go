@@ -22,6 +22,7 @@ import (
 	"changewatch.dev/changewatch/internal/replica/disk"
 	"changewatch.dev/changewatch/internal/replica/reach"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/kv"
 )
@@ -185,6 +186,9 @@ func Open(cfg Config) (*Node, error) {
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.life, n.end = context.WithCancel(n.failed)
 	n.close = sync.OnceValue(n.shutDown)
+	if disk.Unfinished(cfg.FS, cfg.Dir) {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, store.ErrRestoring)
+	}
 	if n.disk, err = disk.Open(cfg.FS, cfg.Dir, cfg.Log, n.fail); err != nil {
 		return nil, err
 	}

@@ -56,10 +56,13 @@ func Restore(cfg Config, backup io.Reader) error {
 	if cfg.KeepLineage {
 		genesis.Lineage = header.Lineage
 	}
+	if err := disk.MarkUnfinished(cfg.FS, cfg.Dir); err != nil {
+		return fmt.Errorf("%w; %s must be an empty directory that this user may write to, or one that it may make", err, cfg.Dir)
+	}
 	if err := withDisk(cfg, disk.Open, func(d *disk.Disk) error { return restoreGroups(d, from, cfg.Name, genesis) }); err != nil {
 		return fmt.Errorf("%w; delete %s before trying again", err, cfg.Dir)
 	}
-	return nil
+	return disk.MarkFinished(cfg.FS, cfg.Dir)
 }
 
 func readBackupHeader(from io.Reader) (header backupHeader, err error) {

@@ -2,10 +2,12 @@ package replica_test
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,5 +58,34 @@ func TestSalvageGivesTheShardsThatAServerHeldAndNamesTheRest(t *testing.T) {
 		t.Errorf("it lacks %v, and said: %s", lacked, &log)
 	}
 	maps.DeleteFunc(c.acked, func(id replica.GroupID, _ []string) bool { return id == lacked })
+	restoreAndCheck(c, file.Bytes())
+}
+
+// unlockable is a disk on which no lock file can be made.
+type unlockable struct {
+	vfs.FS
+	err error
+}
+
+func (fs unlockable) Lock(string) (io.Closer, error) { return nil, fs.err }
+
+func TestARestoreThatEndsBeforeItsFirstRowFoundsNoEmptyCluster(t *testing.T) {
+	file, c := backup(started(t, 1, "a"), "a"), newCluster(t, 1, "x")
+	cfg := c.config("x")
+	cfg.FS = unlockable{cfg.FS, syscall.EIO}
+	if replica.Restore(cfg, bytes.NewReader(file)) == nil {
+		t.Fatal("the restore went on")
+	}
+	c.disks["x"] = c.copyDisk("x")
+	if _, err := c.open("x"); err == nil || !strings.Contains(err.Error(), "did not finish") {
+		t.Errorf("opening it gave %v", err)
+	}
+}
+
+func TestAReadOnlyDiskCanBeSalvaged(t *testing.T) {
+	c := started(t, 1, "a")
+	c.write(3)
+	var file bytes.Buffer
+	c.must(replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: unlockable{c.copyDisk("a"), syscall.EROFS}}, &file))
 	restoreAndCheck(c, file.Bytes())
 }

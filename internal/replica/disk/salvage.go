@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +18,7 @@ func OpenToRead(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Dis
 	return openWith(fs, dir, log, fail, func(d *Disk) (err error) {
 		d.bearsDamage, d.options.ReadOnly, d.options.DisableConsistencyCheck = true, true, true
 		d.options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // the read returns it too
-		d.options.FS = mended{d.files}
+		d.options.FS = lockless{mended{d.files}}
 		_, damage := verify(fs, dir)
 		if d.db, err = pebble.Open(dir, d.options); err != nil && IsDamage(err) {
 			damage, err = err, d.openShortened(err)
@@ -26,6 +28,17 @@ func OpenToRead(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Dis
 		}
 		return err
 	})
+}
+
+// lockless does without a lock on a read-only file system, where none can be taken and no server can be writing.
+type lockless struct{ vfs.FS }
+
+func (fs lockless) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	if errors.Is(err, syscall.EROFS) {
+		return io.NopCloser(nil), nil
+	}
+	return lock, err
 }
 
 // openShortened ends the log in its latest file that lets the database open. Nothing after a gap is used, since it may depend on what is lost.

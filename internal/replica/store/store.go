@@ -91,6 +91,9 @@ type Server struct {
 	Alone     Alone `cbor:"6,keyasint"`
 }
 
+// ErrRestoring refuses a directory that has only part of a backup.
+var ErrRestoring = errors.New("a restore into this directory did not finish: delete it and restore again")
+
 // Alone lists the latest runs in which a server took itself for the whole cluster.
 type Alone struct {
 	// Runs are numbers of incarnations, oldest first.
@@ -141,7 +144,7 @@ func ReadServer(r kv.Reader) (*Server, error) {
 		return nil, err
 	}
 	if s.Restoring {
-		return nil, errors.New("a restore into this directory did not finish: delete it and restore again")
+		return nil, ErrRestoring
 	}
 	return s, CheckFormat("data", s.Format)
 }
