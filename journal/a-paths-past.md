@@ -20,7 +20,7 @@ Traces of one time were ordered by arrival, or by a checksum, and two of one rou
 ## Format 1
 Its entries are applied as they were, and its ties keep their order. It noted no removal, so at the upgrade every destination without a
 route counts as removed then, and a listing of changes since before the upgrade reads every path. The last time of a path that it
-removed is only in the rows, so an older trace can still become that path's route.
+removed is only in the rows, so the leader reads it there and puts it in the entry.
 
 ## Cost
 Removing a vantage point with 250,000 imported routes writes as many rows, and keeps some 50 bytes of memory for each until they age out.

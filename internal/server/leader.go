@@ -220,6 +220,9 @@ func (o *office) round(calls []*syncCall) error {
 	if err != nil || round.Entry == nil {
 		return err
 	}
+	if err := o.recall(round.Entry); err != nil && o.term.live() { // the results cannot be replaced, so they are saved all the same
+		o.server.cfg.Log.Warn("cannot read the history of removed paths", "shard", o.shard.index, "error", err)
+	}
 	stored := onApply(func(outcome any) { o.lead.Stored(round, outcome.(shard.Outcome)) })
 	if _, err := propose[shard.Outcome](o.term.ctx, &o.shard.member, o.term, round.Entry, stored); err != nil {
 		return err

@@ -246,6 +246,9 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	defer leave()
 	// Any entry may end a day, and a shard without a prober hears of retention in no other way.
 	stamped := req.Entry
+	if err := l.recall(&stamped); err != nil {
+		return nil, err
+	}
 	s.replicas.Catalog(func(c *catalog.State) { stamped.RetainDays = s.daysToKeep(c) })
 	stamped.Now = s.replicas.Now()
 	out, err := propose[shard.Outcome](ctx, &l.shard.member, t, &stamped, nil)

@@ -48,7 +48,7 @@ func (s *State) Crossing(v *VantagePoint, t route.Time, hops ...route.Addr) (now
 	for _, hop := range hops {
 		now.Or(v.Routes.Through(hop))
 	}
-	if s.format1 || v.departures.possible(t, hops) {
+	if s.format1 || s.HasRows1() || v.departures.possible(t, hops) {
 		_, unsure = s.Routed(v, t)
 		return now, unsure
 	}
@@ -63,5 +63,5 @@ func (s *State) Crossing(v *VantagePoint, t route.Time, hops ...route.Addr) (now
 
 // Routed is Crossing for the paths that have any route.
 func (s *State) Routed(v *VantagePoint, t route.Time) (now, unsure *roaring.Bitmap) {
-	return v.routed(), roaring.Or(s.removedPaths(v), routeset.Bitmap(v.Routes.MeasuredAfter(t)))
+	return v.routed(), roaring.FastOr(s.removedPaths(v), s.lagging(v), routeset.Bitmap(v.Routes.MeasuredAfter(t)))
 }

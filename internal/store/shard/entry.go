@@ -19,6 +19,8 @@ type Entry struct {
 	Decisions *Decisions    `cbor:"2,keyasint,omitempty"`
 	Grants    []lease.Grant `cbor:"3,keyasint,omitempty"`
 	Heard     []Heard       `cbor:"4,keyasint,omitempty"`
+	// LastRoutes are those that format 1 removed from paths of which the entry has a trace.
+	LastRoutes []LastRoute `cbor:"47,keyasint,omitempty"`
 	// Newcomers get the common list, before their results are judged by what they track.
 	Newcomers *Tracking `cbor:"33,keyasint,omitempty"`
 	Saves     Saves     `cbor:"5,keyasint,omitempty"`
@@ -149,6 +151,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 			vp.Heard = max(vp.Heard, h.At)
 		}
 	}
+	a.noteLastRoutes(e.LastRoutes)
 	if e.Newcomers != nil {
 		a.trackAt(*e.Newcomers)
 	}

@@ -186,11 +186,14 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 // readPastRemovals reads every day for those paths whose route at a time the lines may lack.
 func (s *State) readPastRemovals(vp *VantagePoint, dests []routeset.Dest, t route.Time, lines []timeline) error {
 	skipped := len(s.days) > 0 && s.days[0] < dayOf(t)
+	lagging := s.lagging(vp)
 	var again []routeset.Dest
 	for i, d := range dests {
-		// A removal of format 1 was not noted, and shows only by the lack of a route.
+		// A removal of format 1 was not noted, so a skipped day may have a later route than any from that time.
 		measured, _ := vp.Routes.Times(d)
-		if vp.past.removed.Contains(uint32(d)) || skipped && (measured > t || measured == 0) && lines[i].at(t) == nil {
+		p := lines[i].at(t)
+		doubtful := p == nil || s.HasRows1() && (s.format1 || p.At <= s.lastTime1)
+		if vp.past.removed.Contains(uint32(d)) || lagging.Contains(uint32(d)) || skipped && (measured > t || measured == 0) && doubtful {
 			again = append(again, d)
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -25,6 +26,8 @@ type past struct {
 	// upgraded is when format 1 was left behind, while its rows last. It noted none of this.
 	upgraded route.Time
 	unsaved  bool
+	// lagging is not stored. The first reader that needs it fills it in.
+	lagging atomic.Pointer[laggards]
 }
 
 // turn is a time at which paths were removed, or were given back a route from before their removal.

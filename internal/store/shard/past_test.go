@@ -227,7 +227,7 @@ func TestWhatFormat1RemovedIsFoundInThePast(t *testing.T) {
 	}
 }
 
-// Format 1 noted no last route, so this older one is taken. The past must still be told by the history.
+// An entry that is not told the last route takes this older one. The past must still be told by the history.
 func TestAnOlderImportAfterARemovalOfFormat1HidesNoLaterRoute(t *testing.T) {
 	f := newFixture(t)
 	f.format1 = true
