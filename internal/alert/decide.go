@@ -68,8 +68,10 @@ type Sight struct {
 	Rules, Piercing []string
 	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
 	Description *api.Description
-	// Names are what the inventory calls the routers and interfaces among its Places.
-	Names []string
+	// Places are the hops at or next to its cause. Shifts has, for some of its paths, the hops that each left or took.
+	// They are needed only while a window is open.
+	Places []Place
+	Shifts [][]Place
 	// VantagePoints are those at which it moved paths. They are needed only while a window names some.
 	VantagePoints []string
 }
@@ -140,8 +142,9 @@ func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
 		a = s.open(now, e, a)
 	}
 	a.follow(now, sight)
+	var behind []string
 	if len(rules) > 0 && sight.Description != nil {
-		s.widen(cfg, now, a, rules, sight.Description)
+		behind = s.widen(cfg, now, a, rules, sight.Description)
 	}
 	switch {
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED,
@@ -150,6 +153,8 @@ func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()):
 		a.describe(sight.Description)
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
+	case len(behind) > 0:
+		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, behind)
 	}
 }
 
@@ -192,8 +197,10 @@ func (a *Alert) hold(cfg Config) time.Duration {
 }
 
 // widen adds the rules that match now, and announces the alert to the webhooks that they bring in.
-func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *api.Description) {
+// It returns those that knew of the alert already, and must hear of a further rule.
+func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *api.Description) (behind []string) {
 	var newcomers []string
+	knew := slices.Clone(a.To)
 	for _, rule := range cfg.InForce() {
 		if !slices.Contains(rules, rule.Name) {
 			continue
@@ -201,6 +208,11 @@ func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *a
 		if !slices.Contains(a.Rules, rule.Name) {
 			a.Rules = append(a.Rules, rule.Name)
 			a.describe(d)
+			for _, name := range knew {
+				if rule.Tells(name) && !slices.Contains(behind, name) {
+					behind = append(behind, name)
+				}
+			}
 			for _, name := range cfg.alertmanagers() {
 				if rule.Tells(name) {
 					a.Hearing.owe(name)
@@ -216,6 +228,7 @@ func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *a
 	if len(newcomers) > 0 || a.Told.At == 0 {
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_OPENED, newcomers)
 	}
+	return behind
 }
 
 func (c Config) webhooks() []string { return c.receivers(true) }

@@ -99,6 +99,10 @@ func (w *world) look(s *State) *Look {
 			continue
 		}
 		sight := &Sight{Event: proto.CloneOf(e), VantagePoints: []string{"ams", "fra"}}
+		for _, suspect := range e.Suspects {
+			addr, _ := route.ParseAddr(suspect.Address)
+			sight.Places = append(sight.Places, Place{Addr: addr, AS: suspect.Asn})
+		}
 		if look.Events = append(look.Events, sight); !w.cfg.Ripe(e, w.now.Std()) {
 			continue
 		}
@@ -196,6 +200,7 @@ func TestSmallEventsAreQuietAndCostNoWrites(t *testing.T) {
 
 func TestUpdatesComeOnlyWithLargeChanges(t *testing.T) {
 	w := newWorld(t)
+	w.cfg.Rules = DefaultRules[:1] // a further rule is told at once
 	e := w.begin(100_000)
 	w.run(time.Minute)
 	e.Tally.Reported = 190_000
@@ -236,7 +241,7 @@ func TestEachReceiverHearsOfItsOwnRules(t *testing.T) {
 	w.end(e, settled)
 	w.run(time.Second)
 	w.expect("pager", "opened 1", "closed 1")
-	for _, n := range w.expect("chat", "opened 1", "closed 1") {
+	for _, n := range w.expect("chat", "opened 1", "updated 1", "closed 1") {
 		w.edit(func(s *State) { s.Accepted("chat", n.Id) })
 	}
 	w.expect("chat")
@@ -246,6 +251,22 @@ func TestEachReceiverHearsOfItsOwnRules(t *testing.T) {
 	w.leaderless = false
 	w.run(time.Minute)
 	w.expect("pager")
+}
+
+func TestAWebhookHearsOfEachRuleThatTellsIt(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.Receivers = append(w.cfg.Receivers, Receiver{Name: "chat", Webhook: "y"})
+	w.cfg.Rules = []Rule{{Name: "large", MinPaths: 500}, {Name: "cut", MinUnreachable: 10, Receivers: []string{"pager"}}}
+	e := w.begin(1000)
+	w.run(DefaultWait)
+	w.broken[e.Id] = 30
+	w.run(time.Second)
+	w.expect("pager", "opened 1", "updated 1")
+	w.run(5 * time.Minute)
+	w.expect("chat", "opened 1")
+	if n := w.expect("pager", "opened 1", "updated 1")[1]; len(n.Alert.Rules) != 2 || !strings.Contains(n.Summary, "30 of 1,000 paths unreachable") {
+		t.Errorf("the update names the rules %q, and says %q", n.Alert.Rules, n.Summary)
+	}
 }
 
 func TestMerges(t *testing.T) {

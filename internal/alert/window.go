@@ -179,29 +179,42 @@ func (s *State) tag(sight *Sight) {
 	}
 }
 
-// Places returns the hops at or next to an event's cause.
-func Places(e *api.Event) []*api.Suspect {
-	return slices.Concat(e.GetCause().GetEnds(), e.GetSuspects())
+// Place is a hop, with all that a window may call it by.
+type Place struct {
+	Addr  route.Addr
+	AS    uint32
+	Names []string
+}
+
+// NeedsShifts reports whether the hops that an event's paths left or took could bring it into a further window.
+func (s *State) NeedsShifts(sight *Sight) bool {
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool {
+		return !w.Sealed && w.spans(wire.Time(sight.Event.GetBeganAt())) && len(w.Plan.Is.GetHops())+len(w.Plan.Is.GetAsns()) > 0 && !w.covers(sight)
+	})
 }
 
 func (w *Window) covers(sight *Sight) bool {
 	plan := w.Plan.Is
-	for _, hop := range plan.GetHops() {
-		if slices.ContainsFunc(sight.Names, func(name string) bool { return strings.EqualFold(name, hop) }) {
-			return true
+	// An event has five suspects at most, so in a long detour it is chance whether the window's hop is one.
+	shifted := 0
+	for _, hops := range sight.Shifts {
+		if slices.ContainsFunc(hops, w.names) {
+			shifted++
 		}
 	}
 	unnamed := func(vp string) bool { return !slices.Contains(plan.GetVantagePoints(), vp) }
 	namedAS := func(as uint32) bool { return slices.Contains(plan.GetAsns(), as) }
-	return slices.ContainsFunc(Places(sight.Event), w.names) || slices.ContainsFunc(sight.Event.GetCause().GetAsns(), namedAS) ||
+	return slices.ContainsFunc(sight.Places, w.names) || slices.ContainsFunc(sight.Event.GetCause().GetAsns(), namedAS) ||
+		shifted > 0 && 4*shifted >= 3*len(sight.Shifts) ||
 		len(sight.VantagePoints) > 0 && !slices.ContainsFunc(sight.VantagePoints, unnamed)
 }
 
-func (w *Window) names(suspect *api.Suspect) bool {
-	addr, _ := route.ParseAddr(suspect.GetAddress())
-	return slices.Contains(w.Plan.Is.GetAsns(), suspect.GetAsn()) || slices.ContainsFunc(w.Plan.Is.GetHops(), func(hop string) bool {
+// names is false for a private address, which is another router at each vantage point.
+// It is the window's own only in an event at the window's vantage points alone, and that is covered anyway.
+func (w *Window) names(p Place) bool {
+	return slices.Contains(w.Plan.Is.GetAsns(), p.AS) || !p.Addr.Local() && slices.ContainsFunc(w.Plan.Is.GetHops(), func(hop string) bool {
 		prefix, err := wire.ParsePrefix(hop)
-		return err == nil && prefix.Contains(addr.IP())
+		return err == nil && prefix.Contains(p.Addr.IP()) || slices.ContainsFunc(p.Names, func(name string) bool { return strings.EqualFold(name, hop) })
 	})
 }
 

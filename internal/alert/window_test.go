@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +79,21 @@ func TestWeightIsAThreshold(t *testing.T) {
 	} {
 		if c.rule.Matches(x) != c.matches || c.rule.Pierces(x) != c.pierces {
 			t.Errorf("%+v: matches %v, pierces %v", c.rule, c.rule.Matches(x), c.rule.Pierces(x))
+		}
+	}
+}
+
+func TestAPrivateHopIsAWindowsOwnOnlyAtItsVantagePoints(t *testing.T) {
+	for vps, covered := range map[string]bool{"ams": false, "lon": false, "ams fra": true} {
+		w := newWorld(t)
+		if err := w.plan(&api.Window{Name: "work", Hops: []string{"192.168.1.1"}, VantagePoints: strings.Fields(vps)}, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		e := w.begin(100_000) // at ams and fra
+		e.Suspects = []*api.Suspect{{Address: "192.168.1.1"}}
+		w.run(time.Minute)
+		if s := w.state(); (s.Covering(e) != "") != covered || (len(s.Outbox) == 0) != covered {
+			t.Errorf("a window at %s: the event is tagged %q, with %d notices", vps, s.Covering(e), len(s.Outbox))
 		}
 	}
 }

@@ -68,10 +68,14 @@ func (d *Desk) directory() (dir digest.Directory) {
 
 // sample reads about sampleSize of an event's reported paths. The event's tally must count those that pass the filter.
 func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter) (digest.Sample, []*api.Path, error) {
+	return d.sampleOf(ctx, e, filter, sampleSize)
+}
+
+func (d *Desk) sampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32) (digest.Sample, []*api.Path, error) {
 	var paths []*api.Path
 	err := d.eachPath(ctx, &api.ListPathsRequest{
 		EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: filter, Details: true,
-		OneIn: (e.GetTally().GetReported() + sampleSize/2) / sampleSize,
+		OneIn: (e.GetTally().GetReported() + size/2) / size,
 	}, func(p *api.Path) { paths = append(paths, p) })
 	if err != nil {
 		return nil, nil, err

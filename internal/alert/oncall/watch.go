@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,8 @@ const (
 	describeEvery = 10 * time.Second
 	// recountEvery spaces the counts of the tracked paths that pass a rule's filters.
 	recountEvery = time.Minute
+	// shiftsRead is how many of an event's paths say whether it left a window's hops. Every event in a window is asked.
+	shiftsRead = 64
 )
 
 // ListAlerts returns the alerts that fire or have lately closed.
@@ -47,10 +50,21 @@ type question struct {
 	event  uint64
 	round  uint32
 	closed bool
-	// vantagePoints is set to ask for their names, and weight for that of the paths.
+	topic  topic
+	// vantagePoints is their number, when their names are asked for.
 	vantagePoints uint32
-	weight        bool
 }
+
+type topic uint8
+
+const (
+	trackedPaths topic = iota
+	weightOfPaths
+	harmToPaths
+	shiftsOfPaths
+	namesOfVantagePoints
+	description
+)
 
 type answer struct {
 	at    route.Time
@@ -110,8 +124,20 @@ func remember[T any](l *looking, q question, life time.Duration, ask func() (T, 
 	return a.value.(T), nil
 }
 
-func about(e *api.Event, rule string) question {
-	return question{rule: rule, event: e.GetId(), round: e.GetRound(), closed: e.GetClosedAt() != nil}
+func about(e *api.Event, t topic, rule string) question {
+	return question{topic: t, rule: rule, event: e.GetId(), round: e.GetRound(), closed: e.GetClosedAt() != nil}
+}
+
+// asItMatches is a question that is asked anew when another rule matches, lest its notice rest on what was known before.
+func asItMatches(s *alert.Sight, t topic) question {
+	return about(s.Event, t, strings.Join(s.Rules, "\n"))
+}
+
+func lifeOf(e *api.Event) time.Duration {
+	if e.GetClosedAt() != nil {
+		return recountEvery
+	}
+	return describeEvery
 }
 
 func (l *looking) sight(e *api.Event) *alert.Sight {
@@ -160,7 +186,7 @@ func (l *looking) match(rule alert.Rule) error {
 func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err error) {
 	x.Paths = e.GetTally().GetReported()
 	if rule.MinPercent > 0 {
-		x.Tracked, err = remember(l, question{rule: rule.Name}, recountEvery, func() (uint32, error) {
+		x.Tracked, err = remember(l, question{topic: trackedPaths, rule: rule.Name}, recountEvery, func() (uint32, error) {
 			tracked, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
 			return tracked.GetPaths(), err
 		})
@@ -169,9 +195,7 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 		return x, err
 	}
 	if rule.MinWeight > 0 {
-		q := about(e, rule.Name)
-		q.weight = true
-		x.Weight, err = remember(l, q, describeEvery, func() (float64, error) {
+		x.Weight, err = remember(l, about(e, weightOfPaths, rule.Name), describeEvery, func() (float64, error) {
 			res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Filter: rule.Filter(), Top: 1})
 			return res.GetWeight(), err
 		})
@@ -179,7 +203,7 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 	if err != nil || x.Weight < rule.MinWeight || rule.MinUnreachable == 0 && !l.state.MayCover(e, l.now) {
 		return x, err
 	}
-	harm, err := remember(l, about(e, rule.Name), describeEvery, func() (alert.Extent, error) {
+	harm, err := remember(l, about(e, harmToPaths, rule.Name), describeEvery, func() (alert.Extent, error) {
 		var weights *catalog.Weights
 		l.peek(func(c *catalog.State) { weights = c.Weights() })
 		sample, _, err := l.sample(l.ctx, e, rule.Filter())
@@ -223,24 +247,51 @@ func (l *looking) planned() error {
 		return err
 	}
 	for _, e := range events {
-		s := l.sight(e)
-		for _, suspect := range alert.Places(s.Event) {
-			addr, _ := route.ParseAddr(suspect.GetAddress())
-			if p := inv.Ports[addr]; p.Router != "" {
-				s.Names = append(s.Names, p.Router, p.Router+" "+p.Name, p.Router+":"+p.Name, p.String())
-			}
-		}
-		if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
-			if s.VantagePoints, err = l.vantagePoints(e); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-				return err
-			}
+		if err := l.situate(l.sight(e), inv, vantagePoints); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return err
 		}
 	}
 	return nil
 }
 
+// situate finds where an event is, as far as a window can ask. No window names more than so many vantage points.
+func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err error) {
+	e, origin := s.Event, l.directory().Origin
+	placeAt := func(addr route.Addr) alert.Place {
+		place := alert.Place{Addr: addr, AS: uint32(origin(addr))}
+		if p := inv.Ports[addr]; p.Router != "" {
+			place.Names = []string{p.Router, p.Router + " " + p.Name, p.Router + ":" + p.Name, p.String()}
+		}
+		return place
+	}
+	for _, suspect := range slices.Concat(e.GetCause().GetEnds(), e.GetSuspects()) {
+		addr, _ := route.ParseAddr(suspect.GetAddress())
+		s.Places = append(s.Places, placeAt(addr))
+	}
+	if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
+		if s.VantagePoints, err = l.vantagePoints(e); err != nil {
+			return err
+		}
+	}
+	if e.GetTally().GetReported() == 0 || !l.state.NeedsShifts(s) {
+		return nil
+	}
+	shifts, err := remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() ([][]route.Addr, error) {
+		sample, _, err := l.sampleOf(l.ctx, e, nil, shiftsRead)
+		return sample.Shifts(), err
+	})
+	for _, hops := range shifts {
+		places := make([]alert.Place, len(hops))
+		for i, hop := range hops {
+			places[i] = placeAt(hop)
+		}
+		s.Shifts = append(s.Shifts, places)
+	}
+	return err
+}
+
 func (l *looking) vantagePoints(e *api.Event) ([]string, error) {
-	q := about(e, "")
+	q := about(e, namesOfVantagePoints, "")
 	q.vantagePoints = e.GetTally().GetVantagePoints()
 	return remember(l, q, recountEvery, func() ([]string, error) { return l.vantagePointsOf(l.ctx, e) })
 }
@@ -262,11 +313,7 @@ func (l *looking) describe() error {
 		if len(s.Rules) == 0 && !firing || !l.cfg.Ripe(e, l.now.Std()) {
 			continue
 		}
-		life := describeEvery
-		if e.GetClosedAt() != nil {
-			life = recountEvery
-		}
-		d, err := remember(l, about(e, ""), life, func() (*api.Description, error) {
+		d, err := remember(l, asItMatches(s, description), lifeOf(e), func() (*api.Description, error) {
 			return l.DescribeEvent(l.ctx, &api.DescribeEventRequest{Id: id})
 		})
 		if connect.CodeOf(err) == connect.CodeNotFound { // it is forming anew
@@ -274,7 +321,7 @@ func (l *looking) describe() error {
 		} else if err != nil {
 			return err
 		}
-		if about(d.GetEvent(), "") != about(e, "") { // it has moved on meanwhile, and the next look will catch up
+		if about(d.GetEvent(), description, "") != about(e, description, "") { // it has moved on meanwhile, and the next look will catch up
 			delete(l.sights, id)
 			continue
 		}

@@ -3,6 +3,8 @@ package oncall
 import (
 	"context"
 	"errors"
+	"net/netip"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,8 +22,15 @@ func (d *Desk) SetWindow(ctx context.Context, req *api.SetWindowRequest) (*api.A
 		return nil, err
 	}
 	for _, hop := range req.GetWindow().GetHops() {
-		if _, err := wire.ParsePrefix(hop); err != nil && inv.addresses(hop) == nil {
+		addrs := inv.addresses(hop)
+		private := slices.ContainsFunc(addrs, route.Addr.Local)
+		if prefix, err := wire.ParsePrefix(hop); err == nil {
+			private = allLocal(prefix)
+		} else if addrs == nil {
 			return nil, refuse(connect.CodeInvalidArgument, "%q is not an address, a prefix or a router of the inventory", hop)
+		}
+		if private && len(req.GetWindow().GetVantagePoints()) == 0 {
+			return nil, refuse(connect.CodeInvalidArgument, "%q has a private address, which may be another router at each vantage point: name one, or name public addresses", hop)
 		}
 	}
 	for _, name := range req.GetWindow().GetVantagePoints() {
@@ -38,6 +47,16 @@ func (d *Desk) SetWindow(ctx context.Context, req *api.SetWindowRequest) (*api.A
 		}
 		return nil
 	}))
+}
+
+// allLocal reports whether a prefix begins and ends among the private addresses.
+func allLocal(p netip.Prefix) bool {
+	first := route.AddrOf(p.Masked().Addr())
+	last := first
+	for bit := range p.Addr().BitLen() - p.Bits() {
+		last[len(last)-1-bit/8] |= 1 << (bit % 8)
+	}
+	return first.Local() && last.Local()
 }
 
 // EndWindow ends maintenance now, or cancels it.

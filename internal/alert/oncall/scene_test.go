@@ -1,0 +1,148 @@
+package oncall
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// scene is a cluster with one event at most, and a clock that the test moves. A watcher looks at it each second.
+type scene struct {
+	Host
+	t       *testing.T
+	catalog *catalog.State
+	now     route.Time
+	watcher *watcher
+	event   *api.Event
+	// paths have their routes in the event, and their present ones.
+	paths []*api.Path
+}
+
+func newScene(t *testing.T, rules ...alert.Rule) *scene {
+	s := &scene{t: t, catalog: catalog.New(), now: 1_800_000_000_000}
+	d := New(s, func(read func(*catalog.State)) { read(s.catalog) }, slog.New(slog.DiscardHandler))
+	d.setup.Store(&setup{Config: alert.Config{Rules: rules, Receivers: []alert.Receiver{{Name: "pager", Webhook: "x"}}}})
+	s.watcher = &watcher{Desk: d}
+	s.run(time.Second)
+	return s
+}
+
+// way is a route that was traced just now through hops of 192.0.2.0/24. It is refused unless the last is 99.
+func (s *scene) way(hops ...int) *api.Route {
+	r := &api.Route{Stop: api.Stop_STOP_UNREACHABLE, MeasuredAt: wire.Stamp(s.now)}
+	for _, hop := range hops {
+		r.Hops = append(r.Hops, fmt.Sprint("192.0.2.", hop))
+	}
+	if hops[len(hops)-1] == 99 {
+		r.Stop = api.Stop_STOP_REACHED
+	}
+	return r
+}
+
+// move puts so many paths of a vantage point in the event, which it opens if need be.
+func (s *scene) move(vp string, paths int, from, to *api.Route) {
+	if s.event == nil {
+		s.event = &api.Event{Id: 1, Round: 1, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now)}
+	}
+	for range paths {
+		s.paths = append(s.paths, &api.Path{
+			VantagePoint: vp, Destination: fmt.Sprint("203.0.113.", len(s.paths)), OldRoute: from, NewRoute: to, Route: to, Current: new(true),
+		})
+	}
+}
+
+func (s *scene) run(d time.Duration) {
+	s.t.Helper()
+	for end := s.now.Add(d); s.now < end; {
+		s.now = s.now.Add(time.Second)
+		if err := s.watcher.step(s.t.Context()); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+}
+
+func (s *scene) state() *alert.State {
+	state, _, err := s.watcher.readAlerts(s.t.Context())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return state
+}
+
+// expect checks the kinds of the notices so far.
+func (s *scene) expect(kinds string) []*api.Notice {
+	s.t.Helper()
+	var got []string
+	notices := s.state().Waiting("pager")
+	for _, n := range notices {
+		got = append(got, api.Name(n.GetKind()))
+	}
+	if strings.Join(got, " ") != kinds {
+		s.t.Fatalf("the webhook is told %q, want %q", got, kinds)
+	}
+	return notices
+}
+
+func (s *scene) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
+	read(s.catalog)
+	return s.now, nil
+}
+
+func (s *scene) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+	return new(s.catalog.Do(e)), nil
+}
+
+func (s *scene) chosen(f *api.PathFilter) (paths []*api.Path, err error) {
+	for _, p := range s.paths {
+		if f.GetVantagePoint() == "" || f.GetVantagePoint() == p.GetVantagePoint() {
+			paths = append(paths, proto.CloneOf(p))
+		}
+	}
+	return paths, nil
+}
+
+func (s *scene) GetEvent(_ context.Context, req *api.GetEventRequest) (*api.GetEventResponse, error) {
+	paths, err := s.chosen(req.GetFilter())
+	res := &api.GetEventResponse{AsOf: wire.Stamp(s.now), Event: proto.CloneOf(s.event), Weight: float64(len(paths))}
+	for _, p := range paths {
+		if !slices.ContainsFunc(res.TopVantagePoints, func(vp *api.Share) bool { return vp.GetName() == p.GetVantagePoint() }) {
+			res.TopVantagePoints = append(res.TopVantagePoints, &api.Share{Name: p.GetVantagePoint()})
+		}
+	}
+	res.Event.Tally = &api.Tally{Reported: uint32(len(paths)), VantagePoints: uint32(len(res.TopVantagePoints))}
+	return res, err
+}
+
+func (s *scene) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	if s.event == nil || s.event.GetClosedAt() != nil && wire.Time(s.event.GetClosedAt()) < wire.Time(req.GetSince()) {
+		return &api.ListEventsResponse{}, nil
+	}
+	res, err := s.GetEvent(ctx, &api.GetEventRequest{Filter: req.GetFilter()})
+	return &api.ListEventsResponse{Events: []*api.Event{res.GetEvent()}}, err
+}
+
+func (s *scene) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	paths, err := s.chosen(req.GetFilter())
+	return &api.ListPathsResponse{Paths: paths}, err
+}
+
+func (s *scene) CountPaths(_ context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
+	paths, err := s.chosen(req.GetFilter())
+	return &api.CountPathsResponse{Paths: uint32(len(paths))}, err
+}
+
+func (*scene) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	return &api.GetHistoryResponse{}, nil
+}

@@ -1,0 +1,76 @@
+package oncall
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+)
+
+func (s *scene) plan(w *api.Window) error {
+	w.Name = "work"
+	_, err := s.watcher.SetWindow(s.t.Context(), &api.SetWindowRequest{Window: w, Length: durationpb.New(time.Hour)})
+	return err
+}
+
+func TestAWindowCoversTheEventWhosePathsLeftItsHop(t *testing.T) {
+	usual, detour := []int{2, 3, 4, 5, 99}, []int{2, 31, 32, 33, 99}
+	for name, c := range map[string]struct {
+		from, to []int
+		others   int
+		covered  bool
+	}{
+		"a long detour":          {usual, detour, 0, true},
+		"the way back":           {detour, usual, 0, true},
+		"a break before the hop": {usual, []int{2, 3}, 0, true},
+		"a break further up":     {usual, []int{2}, 0, false},
+		"a detour behind it":     {usual, []int{2, 3, 4, 35, 99}, 0, false},
+		"a much wider event":     {usual, detour, 20, false},
+	} {
+		s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})
+		if err := s.plan(&api.Window{Hops: []string{"192.0.2.4"}, AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		s.move("ams", 20, s.way(c.from...), s.way(c.to...))
+		s.move("ams", c.others, s.way(2, 3, 7, 99), s.way(detour...))
+		s.run(time.Minute)
+		if state := s.state(); (state.Covering(s.event) != "") != c.covered || (len(state.Outbox) == 0) != c.covered {
+			t.Errorf("%s: the event is tagged %q, with %d notices", name, state.Covering(s.event), len(state.Outbox))
+		}
+	}
+}
+
+func TestAWindowOnAPrivateHopNeedsAVantagePoint(t *testing.T) {
+	s := newScene(t)
+	ports := []*api.Interface{{Address: "10.0.0.1", Router: "gw"}, {Address: "10.0.0.2", Router: "core"}, {Address: "192.0.2.1", Router: "core", Name: "xe-0"}}
+	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
+		t.Fatal(err)
+	}
+	for hop, private := range map[string]bool{
+		"192.168.1.1": true, "10.0.0.0/8": true, "fd00::/8": true, "gw": true, "core": true, "core xe-0": false, "10.0.0.0/7": false, "192.0.2.0/24": false,
+	} {
+		if err := s.plan(&api.Window{Hops: []string{hop}}); (connect.CodeOf(err) == connect.CodeInvalidArgument) != private {
+			t.Errorf("%s: got %v", hop, err)
+		}
+		if err := s.plan(&api.Window{Hops: []string{hop}, VantagePoints: []string{"ams"}}); err != nil {
+			t.Errorf("%s at ams: got %v", hop, err)
+		}
+	}
+}
+
+func TestTheNoticeOfAFurtherRuleHasTheFiguresThatItMatched(t *testing.T) {
+	for lag := range describeEvery / time.Second {
+		s := newScene(t, alert.Rule{Name: "large", MinPaths: 100}, alert.Rule{Name: "cut", VantagePoint: "fra", MinUnreachable: 3})
+		s.move("ams", 100, s.way(2, 3, 99), s.way(2, 4, 99))
+		s.run(alert.DefaultWait + lag*time.Second)
+		s.move("fra", 3, s.way(2, 3, 99), s.way(2))
+		s.run(time.Second)
+		if got := s.expect("opened updated")[1].GetAlert().GetDescription().GetAll(); got.GetUnreachable() != 3 {
+			t.Errorf("the update says %v", got)
+		}
+	}
+}
