@@ -1226,14 +1226,14 @@ func (x *Backlog) GetOldest() *timestamppb.Timestamp {
 	return nil
 }
 
-// Window is planned maintenance. It covers the events that begin during it and have a suspect among
-// its hops or ASes, or move paths at its vantage points alone. They are measured, but raise no alert.
+// Window is planned maintenance. It covers the events that begin during it and have a suspect among its hops or ASes,
+// move most of their paths off or onto them, or move paths at its vantage points alone. They are measured, but raise no alert.
 type Window struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Start *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// Addresses, prefixes, or routers of the inventory.
+	// Addresses, prefixes, or routers of the inventory. A private one needs vantage_points.
 	Hops          []string `protobuf:"bytes,4,rep,name=hops,proto3" json:"hops,omitempty"`
 	Asns          []uint32 `protobuf:"varint,5,rep,packed,name=asns,proto3" json:"asns,omitempty"`
 	VantagePoints []string `protobuf:"bytes,6,rep,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
