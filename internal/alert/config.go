@@ -91,6 +91,11 @@ func (c Config) Ripe(e *api.Event, now time.Time) bool {
 	return e.GetClosedAt() != nil || now.Sub(e.GetOpenedAt().AsTime()) >= c.wait()
 }
 
+// Over reports whether an event has ended for long enough that its alert might close.
+func (c Config) Over(e *api.Event, now time.Time) bool {
+	return e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetClosedAt() != nil && now.Sub(e.GetClosedAt().AsTime()) >= c.hold()
+}
+
 // Link returns the address of a view of the web page, or "" if the page's own is not known.
 func (c Config) Link(view string) string {
 	if c.PageURL == "" {

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,6 +45,9 @@ type Alert struct {
 	Hearing     Hearing                  `cbor:"12,keyasint,omitempty"`
 	// Postings are by rule.
 	Postings map[string]Posting `cbor:"13,keyasint,omitempty"`
+	// CutOff is as in the latest Sight, and Shards are those of every Sight.
+	CutOff uint32 `cbor:"14,keyasint,omitempty"`
+	Shards []int  `cbor:"15,keyasint,omitempty"`
 }
 
 type told struct {
@@ -59,6 +63,11 @@ type Look struct {
 	Events []*Sight
 	// Merged leads from events that firing alerts follow to those that they have joined.
 	Merged map[uint64]uint64
+	// Partial says that it lacks the paths of the Silent shards, or some event that could not be read.
+	Partial bool
+	Silent  []int
+	// Tracked is as in State.
+	Tracked map[string]uint32
 }
 
 // Sight is one event in a Look.
@@ -68,6 +77,10 @@ type Sight struct {
 	Rules, Piercing []string
 	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
 	Description *api.Description
+	// Shards come with it. They hold the paths that its rules count.
+	Shards []int
+	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
+	CutOff uint32
 	// Places are the hops at or next to its cause. Shifts has, for some of its paths, the hops that each left or took.
 	// They are needed only while a window is open.
 	Places []Place
@@ -84,6 +97,14 @@ func (s *State) Since(now route.Time) route.Time {
 	return s.Through.Add(-overlap)
 }
 
+// SinceWhole is Since for a Look at every shard, which makes up for the partial ones before it.
+func (s *State) SinceWhole(now route.Time) route.Time {
+	if s.Whole == 0 {
+		return s.Since(now)
+	}
+	return s.Whole.Add(-overlap)
+}
+
 // Advance takes in a Look. It returns the letters that it gave up on.
 // The state stays as it is while nothing happens, but for Through once a minute.
 func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
@@ -97,12 +118,17 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 		}
 	}
 	for _, sight := range look.Events {
-		s.judge(cfg, look.At, sight)
+		s.judge(cfg, look, sight)
 	}
 	for _, a := range s.Alerts {
 		a.notePostings(cfg)
 	}
 	abandoned = s.expire(cfg, look)
+	if look.Partial {
+		s.Whole = cmp.Or(s.Whole, s.Through, look.At)
+	} else {
+		s.Whole, s.Tracked = 0, look.Tracked
+	}
 	if after, _ := s.Encode(); !bytes.Equal(before, after) || look.At.Sub(s.Through) >= overlap {
 		s.Through = look.At
 	}
@@ -124,15 +150,17 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 	if other := s.following(into); other != nil && other.Closed == 0 {
 		e := a.Description.Is.GetEvent()
 		e.Status, e.MergedInto = api.EventStatus_EVENT_STATUS_MERGED, into
+		a.CutOff = 0
 		s.close(cfg, now, a)
+		other.spread(a.Shards)
 		other.Told.At = min(other.Told.At, now.Add(-updateEvery)) // or the closing would be the last word on those paths for a while
 		return
 	}
 	a.Event, a.Round, a.Ended = into, 0, 0
 }
 
-func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
-	e, a := sight.Event, s.following(sight.Event.GetId())
+func (s *State) judge(cfg Config, look *Look, sight *Sight) {
+	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
 	s.tag(sight)
 	rules := s.unexcused(now, sight)
 	if a == nil || a.Closed != 0 {
@@ -141,14 +169,18 @@ func (s *State) judge(cfg Config, now route.Time, sight *Sight) {
 		}
 		a = s.open(now, e, a)
 	}
-	a.follow(now, sight)
+	// While some of its paths cannot be read, an alert can only get worse.
+	blind := slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
+	if a.follow(sight); !blind {
+		a.refresh(now, sight)
+	}
 	var behind []string
 	if len(rules) > 0 && sight.Description != nil {
 		behind = s.widen(cfg, now, a, rules, sight.Description)
 	}
+	over := e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && now.Sub(a.Ended) >= a.hold(cfg)
 	switch {
-	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED,
-		e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && now.Sub(a.Ended) >= a.hold(cfg):
+	case over && !blind && sight.CutOff == 0:
 		s.close(cfg, now, a)
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()):
 		a.describe(sight.Description)
@@ -168,18 +200,28 @@ func (s *State) open(now route.Time, e *api.Event, earlier *Alert) *Alert {
 	return a
 }
 
-// follow keeps up with the event's rounds, and with its description.
-func (a *Alert) follow(now route.Time, sight *Sight) {
+// follow keeps up with the event's rounds and shards.
+func (a *Alert) follow(sight *Sight) {
 	e := sight.Event
 	if rounds := int(e.GetRound()) - int(a.Round); rounds > 0 && a.Ended != 0 {
 		a.Lull = max(a.Lull, wire.Time(e.GetBeganAt()).Sub(a.Ended)/time.Duration(rounds))
 	}
 	a.Round, a.Ended = e.GetRound(), max(a.Ended, wire.Time(e.GetClosedAt()))
-	held := a.Description.Is
-	moved := held.GetEvent().GetId() != e.GetId() || held.GetEvent().GetRound() != e.GetRound() || held.GetEvent().GetStatus() != e.GetStatus()
+	a.spread(sight.Shards)
+}
+
+func (a *Alert) spread(shards []int) {
+	a.Shards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Shards, shards))))
+}
+
+// refresh keeps up with what is said of the event.
+func (a *Alert) refresh(now route.Time, sight *Sight) {
+	e, held := sight.Event, a.Description.Is
+	moved := (a.CutOff == 0) != (sight.CutOff == 0) || held.GetEvent().GetId() != e.GetId() || held.GetEvent().GetRound() != e.GetRound() || held.GetEvent().GetStatus() != e.GetStatus()
 	if sight.Description != nil && (moved || now.Sub(wire.Time(held.GetAsOf())) >= refreshEvery) {
 		a.describe(sight.Description)
 	}
+	a.CutOff = sight.CutOff
 }
 
 func (a *Alert) describe(d *api.Description) {
@@ -272,7 +314,7 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	for _, a := range s.Alerts {
 		seen := slices.ContainsFunc(look.Events, func(sight *Sight) bool { return sight.Event.GetId() == a.Event })
 		// An event is out of sight for a moment at the start of each round, and for good once retention has ended.
-		if a.Closed == 0 && !seen && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
+		if a.Closed == 0 && !seen && !look.Partial && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
 			s.close(cfg, now, a)
 		}
 	}
@@ -281,7 +323,8 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 		if a.Hearing.owedToAny() {
 			keep = KeepLetters
 		}
-		old := a.Closed != 0 && s.Through.Sub(a.Closed) > keep
+		// An event that is to be judged again would raise a second alert if its first were forgotten.
+		old := a.Closed != 0 && cmp.Or(s.Whole, s.Through).Sub(a.Closed) > keep
 		for name := range a.Hearing {
 			if old && a.Hearing.Owed(name) {
 				s.giveUp(name, a.Opened, now)
@@ -290,7 +333,7 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 		return old
 	})
 	maps.DeleteFunc(s.Losses, func(_ string, loss Loss) bool { return s.Through.Sub(loss.Last) > keepLosses })
-	s.ageWindows(now)
+	s.ageWindows(look)
 	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
 		old := s.Through.Sub(wire.Time(l.Notice.Is.GetAt())) > KeepLetters
 		if old {

@@ -25,6 +25,10 @@ type State struct {
 	Format int `cbor:"1,keyasint"`
 	// Through is the time of the last Look that was stored. Events that closed well before it have been judged.
 	Through route.Time `cbor:"2,keyasint,omitempty"`
+	// Whole is set while looks are partial, to Through as it was before. What closed since then is judged again afterwards.
+	Whole route.Time `cbor:"13,keyasint,omitempty"`
+	// Tracked is, by rule, the latest count of all the paths that pass its filters. It stands in while shards are silent.
+	Tracked map[string]uint32 `cbor:"14,keyasint,omitempty"`
 	// Alerts and Outbox are oldest first, and Windows by start.
 	Alerts  []*Alert  `cbor:"3,keyasint,omitempty"`
 	Windows []*Window `cbor:"4,keyasint,omitempty"`

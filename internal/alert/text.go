@@ -38,6 +38,9 @@ func (a *Alert) summary() string {
 	if a.Round > 1 {
 		head += fmt.Sprintf(" (it has happened %d times)", a.Round)
 	}
+	if a.CutOff > 0 {
+		return fmt.Sprintf("Event %d has left %s unreachable, or not seen to be back. In all: %s", a.ID, show.Count(a.CutOff, "path"), show.Happened(withEffect(d)))
+	}
 	return head + ": " + show.Happened(withEffect(d))
 }
 
@@ -67,6 +70,9 @@ func (a *Alert) details() string {
 			all.GetRttBeforeMs(), all.GetRttAfterMs(), show.Count(all.GetTimed(), "path")))
 	}
 	lines = append(lines, "Suspects: "+show.Suspects(e), "Evidence: "+show.Evidence(tally))
+	if n := tally.GetShardsBehind(); n > 0 {
+		lines = append(lines, "Not counted in full: the paths of "+show.Count(n, "shard"))
+	}
 	return strings.Join(append(lines, show.Rounds(e, roundsTold)...), "\n")
 }
 

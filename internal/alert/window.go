@@ -218,9 +218,10 @@ func (w *Window) names(p Place) bool {
 	})
 }
 
-func (s *State) ageWindows(now route.Time) {
+func (s *State) ageWindows(look *Look) {
+	now := look.At
 	s.Windows = slices.DeleteFunc(s.Windows, func(w *Window) bool {
-		w.Sealed = w.Sealed || now.Sub(w.end()) >= sealAfter
+		w.Sealed = w.Sealed || !look.Partial && now.Sub(w.end()) >= sealAfter
 		return w.Plan.Is.GetAftermath() != nil && now.Sub(w.end()) > keepWindows
 	})
 }

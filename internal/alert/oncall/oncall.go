@@ -38,6 +38,11 @@ type Host interface {
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
 	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
 
+	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
+	Silent(context.Context) []int
+	Without(shards []int) Host
+	ShardOf(route.VP) int
+
 	LeadsCatalog() bool
 	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
 	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)

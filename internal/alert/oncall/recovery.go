@@ -26,6 +26,22 @@ const (
 // over is when the paths' event was undone, or zero. It leaves out those with no old route, and those no longer tracked.
 func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (map[*api.Path]whereabouts, error) {
 	found := map[*api.Path]whereabouts{}
+	err := d.eachAsItIs(ctx, paths, func(p, now *api.Path) {
+		if p.GetOldRoute() == nil {
+			return
+		}
+		if found[p] = unsure; !telling(now, p.GetOldRoute(), over) {
+			return
+		}
+		if p.NewRoute, found[p] = now.GetRoute(), away; sameWay(p.GetOldRoute(), p.GetNewRoute()) {
+			found[p] = back
+		}
+	})
+	return found, err
+}
+
+// eachAsItIs visits those of some paths that are still tracked, each with what is stored of it now.
+func (d *Desk) eachAsItIs(ctx context.Context, paths []*api.Path, visit func(p, now *api.Path)) error {
 	for some := range slices.Chunk(paths, mostNamed) {
 		req, byName := &api.ListPathsRequest{Routes: true}, map[place]*api.Path{}
 		for _, p := range some {
@@ -36,22 +52,15 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (
 			req.Filter = &api.PathFilter{VantagePoint: vp} // which spares the other shards
 		}
 		err := d.eachPath(ctx, req, func(now *api.Path) {
-			p := byName[placeOf(now)]
-			if p == nil || p.GetOldRoute() == nil {
-				return
-			}
-			if found[p] = unsure; !telling(now, p.GetOldRoute(), over) {
-				return
-			}
-			if p.NewRoute, found[p] = now.GetRoute(), away; sameWay(p.GetOldRoute(), p.GetNewRoute()) {
-				found[p] = back
+			if p := byName[placeOf(now)]; p != nil {
+				visit(p, now)
 			}
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return found, nil
+	return nil
 }
 
 // telling reports whether a path's stored route says where it went after an event.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
@@ -20,6 +21,12 @@ import (
 
 // scene is a cluster with one event at most, and a clock that the test moves. A watcher looks at it each second.
 type scene struct {
+	*stage
+	omitted []int
+}
+
+// stage is what a scene shares with those that omit some of its shards.
+type stage struct {
 	Host
 	t       *testing.T
 	catalog *catalog.State
@@ -28,10 +35,20 @@ type scene struct {
 	event   *api.Event
 	// paths have their routes in the event, and their present ones.
 	paths []*api.Path
+	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
+	silent []int
 }
 
+var vantagePoints = []route.VP{"ams", "fra"}
+
+func (*scene) ShardOf(vp route.VP) int { return slices.Index(vantagePoints, vp) }
+
+func (s *scene) Silent(context.Context) []int { return s.silent }
+
+func (s *scene) Without(shards []int) Host { return &scene{s.stage, shards} }
+
 func newScene(t *testing.T, rules ...alert.Rule) *scene {
-	s := &scene{t: t, catalog: catalog.New(), now: 1_800_000_000_000}
+	s := &scene{stage: &stage{t: t, catalog: catalog.New(), now: 1_800_000_000_000}}
 	d := New(s, func(read func(*catalog.State)) { read(s.catalog) }, slog.New(slog.DiscardHandler))
 	d.setup.Store(&setup{Config: alert.Config{Rules: rules, Receivers: []alert.Receiver{{Name: "pager", Webhook: "x"}}}})
 	s.watcher = &watcher{Desk: d}
@@ -60,6 +77,18 @@ func (s *scene) move(vp string, paths int, from, to *api.Route) {
 		s.paths = append(s.paths, &api.Path{
 			VantagePoint: vp, Destination: fmt.Sprint("203.0.113.", len(s.paths)), OldRoute: from, NewRoute: to, Route: to, Current: new(true),
 		})
+	}
+}
+
+func (s *scene) end(status api.EventStatus) {
+	s.event.Status, s.event.ClosedAt = status, wire.Stamp(s.now)
+}
+
+// mend has some paths traced on their old routes.
+func (s *scene) mend(paths []*api.Path) {
+	for _, p := range paths {
+		p.Route, p.Current = proto.CloneOf(p.GetOldRoute()), new(true)
+		p.Route.MeasuredAt = wire.Stamp(s.now)
 	}
 }
 
@@ -105,9 +134,16 @@ func (s *scene) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome, e
 }
 
 func (s *scene) chosen(f *api.PathFilter) (paths []*api.Path, err error) {
-	for _, p := range s.paths {
-		if f.GetVantagePoint() == "" || f.GetVantagePoint() == p.GetVantagePoint() {
-			paths = append(paths, proto.CloneOf(p))
+	for index, vp := range vantagePoints {
+		if slices.Contains(s.omitted, index) || f.GetVantagePoint() != "" && f.GetVantagePoint() != string(vp) {
+			continue
+		} else if slices.Contains(s.silent, index) {
+			return nil, refuse(connect.CodeUnavailable, "shard %d has no quorum", index)
+		}
+		for _, p := range s.paths {
+			if p.GetVantagePoint() == string(vp) {
+				paths = append(paths, proto.CloneOf(p))
+			}
 		}
 	}
 	return paths, nil

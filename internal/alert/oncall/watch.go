@@ -1,7 +1,9 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -39,8 +41,11 @@ func (d *Desk) ListAlerts(ctx context.Context, _ *api.ListAlertsRequest) (*api.L
 // watcher shows the state of alerts what events are doing. It holds nothing but answers that are dear to get again.
 type watcher struct {
 	*Desk
-	// known has the answers of the last look, and asked those of the one in hand.
-	known, asked map[question]answer
+	// reading is the Desk that does without the silent shards, and asked has its answers in the last look.
+	reading    *Desk
+	silent     []int
+	asked      map[question]answer
+	complained time.Time
 }
 
 // question is about an event's round, a rule, or both.
@@ -53,17 +58,21 @@ type question struct {
 	topic  topic
 	// vantagePoints is their number, when their names are asked for.
 	vantagePoints uint32
+	cutOff        bool
 }
 
 type topic uint8
 
 const (
 	trackedPaths topic = iota
+	// trackedInReserve is counted all the time, for when shards fall silent. trackedPaths is counted afresh for an event.
+	trackedInReserve
 	weightOfPaths
 	harmToPaths
 	shiftsOfPaths
 	namesOfVantagePoints
 	description
+	leftCutOff
 )
 
 type answer struct {
@@ -73,28 +82,55 @@ type answer struct {
 
 // looking is one look in the making.
 type looking struct {
-	*watcher
-	ctx    context.Context
-	cfg    *setup
-	state  *alert.State
-	now    route.Time
-	sights map[uint64]*alert.Sight
-	merged map[uint64]uint64
+	// Desk reads the shards that answer.
+	*Desk
+	known, asked map[question]answer
+	ctx          context.Context
+	cfg          *setup
+	state        *alert.State
+	now, since   route.Time
+	look         *alert.Look
+	sights       map[uint64]*alert.Sight
+	// unread are the events that could not be read, with why.
+	unread map[uint64]error
+}
+
+// heed makes the watcher do without the shards that are silent, and only those.
+func (w *watcher) heed(silent []int) {
+	if w.reading != nil && slices.Equal(silent, w.silent) {
+		return
+	}
+	if w.silent, w.reading, w.asked = silent, w.Desk, nil; len(silent) > 0 {
+		w.reading = New(w.host.Without(silent), w.peek, w.log) // with caches of its own, which clients never see
+		w.log.Warn("alerts are judged without the paths of some shards, until those answer", "shards", silent)
+	}
 }
 
 func (w *watcher) step(ctx context.Context) error {
+	silent := w.host.Silent(ctx)
 	state, now, err := w.readAlerts(ctx)
 	if err != nil {
 		return err
 	}
-	w.known, w.asked = w.asked, map[question]answer{}
-	l := &looking{w, ctx, w.setup.Load(), state, now, map[uint64]*alert.Sight{}, map[uint64]uint64{}}
+	w.heed(silent)
+	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}}
+	l := &looking{
+		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,
+		now: now, since: state.SinceWhole(now), look: look, sights: map[uint64]*alert.Sight{}, unread: map[uint64]error{},
+	}
+	if w.asked = l.asked; len(silent) > 0 {
+		l.since = state.Since(now)
+	}
 	for _, part := range []func() error{l.matching, l.followed, l.planned, l.describe} {
 		if err := part(); err != nil {
 			return err
 		}
 	}
-	look := &alert.Look{At: now, Merged: l.merged}
+	for id, err := range l.unread {
+		delete(l.sights, id)
+		w.complain(&w.complained, fmt.Sprint("judging event ", id), err)
+	}
+	look.Partial = len(silent)+len(l.unread) > 0
 	for _, id := range slices.Sorted(maps.Keys(l.sights)) {
 		look.Events = append(look.Events, l.sights[id])
 	}
@@ -128,9 +164,11 @@ func about(e *api.Event, t topic, rule string) question {
 	return question{topic: t, rule: rule, event: e.GetId(), round: e.GetRound(), closed: e.GetClosedAt() != nil}
 }
 
-// asItMatches is a question that is asked anew when another rule matches, lest its notice rest on what was known before.
+// asItMatches is a question that is asked anew when the rules that match change, lest a notice rest on what was known before.
 func asItMatches(s *alert.Sight, t topic) question {
-	return about(s.Event, t, strings.Join(s.Rules, "\n"))
+	q := about(s.Event, t, strings.Join(s.Rules, "\n"))
+	q.cutOff = s.CutOff > 0
+	return q
 }
 
 func lifeOf(e *api.Event) time.Duration {
@@ -159,7 +197,12 @@ func (l *looking) matching() error {
 }
 
 func (l *looking) match(rule alert.Rule) error {
-	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.state.Since(l.now)), Filter: rule.Filter(), MinPaths: rule.Least(0)})
+	if n, err := l.count(rule, trackedInReserve); err != nil {
+		return err
+	} else if n > 0 {
+		l.look.Tracked[rule.Name] = n
+	}
+	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: rule.Least(0)})
 	if err != nil {
 		return err
 	}
@@ -168,10 +211,10 @@ func (l *looking) match(rule alert.Rule) error {
 			continue
 		}
 		x, err := l.extent(rule, e)
-		if err != nil {
+		if err := l.setAside(e.GetId(), err); err != nil {
 			return err
 		}
-		if !rule.Matches(x) {
+		if err != nil || !rule.Matches(x) {
 			continue
 		}
 		s := l.sight(e)
@@ -182,16 +225,29 @@ func (l *looking) match(rule alert.Rule) error {
 	return nil
 }
 
+// tracked returns how many paths a rule's percentage is of.
+func (l *looking) tracked(rule alert.Rule) (uint32, error) {
+	n, err := l.count(rule, trackedPaths)
+	if len(l.look.Silent) > 0 {
+		n = max(n, l.state.Tracked[rule.Name])
+	}
+	return n, err
+}
+
+func (l *looking) count(rule alert.Rule, t topic) (uint32, error) {
+	if rule.MinPercent == 0 {
+		return 0, nil
+	}
+	return remember(l, question{topic: t, rule: rule.Name}, recountEvery, func() (uint32, error) {
+		res, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
+		return res.GetPaths(), err
+	})
+}
+
 // extent measures an event for a rule, but only as far as can matter.
 func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err error) {
 	x.Paths = e.GetTally().GetReported()
-	if rule.MinPercent > 0 {
-		x.Tracked, err = remember(l, question{topic: trackedPaths, rule: rule.Name}, recountEvery, func() (uint32, error) {
-			tracked, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
-			return tracked.GetPaths(), err
-		})
-	}
-	if err != nil || x.Paths < rule.Least(x.Tracked) {
+	if x.Tracked, err = l.tracked(rule); err != nil || x.Paths < rule.Least(x.Tracked) {
 		return x, err
 	}
 	if rule.MinWeight > 0 {
@@ -220,13 +276,14 @@ func (l *looking) followed() error {
 			continue
 		}
 		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: a.Event})
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			continue
-		} else if err != nil {
+		if err := l.setAside(a.Event, err); err != nil {
 			return err
 		}
+		if err != nil {
+			continue
+		}
 		if l.sight(res.GetEvent()); res.GetEvent().GetId() != a.Event {
-			l.merged[a.Event] = res.GetEvent().GetId()
+			l.look.Merged[a.Event] = res.GetEvent().GetId()
 		}
 	}
 	return nil
@@ -242,12 +299,12 @@ func (l *looking) planned() error {
 	if err != nil {
 		return err
 	}
-	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.state.Since(l.now))})
+	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since)})
 	if err != nil {
 		return err
 	}
 	for _, e := range events {
-		if err := l.situate(l.sight(e), inv, vantagePoints); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		if err := l.setAside(e.GetId(), l.situate(l.sight(e), inv, vantagePoints)); err != nil {
 			return err
 		}
 	}
@@ -308,24 +365,64 @@ func (d *Desk) vantagePointsOf(ctx context.Context, e *api.Event) (names []strin
 // describe adds descriptions where an alert may need one.
 func (l *looking) describe() error {
 	for id, s := range l.sights {
-		e := s.Event
-		firing := slices.ContainsFunc(l.state.Alerts, func(a *alert.Alert) bool { return a.Closed == 0 && (a.Event == id || l.merged[a.Event] == id) })
-		if len(s.Rules) == 0 && !firing || !l.cfg.Ripe(e, l.now.Std()) {
+		rules := slices.Clone(s.Rules)
+		for _, a := range l.state.Alerts {
+			if a.Closed == 0 && (a.Event == id || l.look.Merged[a.Event] == id) {
+				rules = append(rules, a.Rules...)
+			}
+		}
+		if len(rules) == 0 || !l.cfg.Ripe(s.Event, l.now.Std()) {
 			continue
 		}
-		d, err := remember(l, asItMatches(s, description), lifeOf(e), func() (*api.Description, error) {
-			return l.DescribeEvent(l.ctx, &api.DescribeEventRequest{Id: id})
-		})
-		if connect.CodeOf(err) == connect.CodeNotFound { // it is forming anew
-			continue
-		} else if err != nil {
+		if err := l.setAside(id, l.sumUp(s, rules)); err != nil {
 			return err
 		}
-		if about(d.GetEvent(), description, "") != about(e, description, "") { // it has moved on meanwhile, and the next look will catch up
-			delete(l.sights, id)
-			continue
+	}
+	return nil
+}
+
+// sumUp describes an event for the alert of some rules.
+func (l *looking) sumUp(s *alert.Sight, rules []string) error {
+	e := s.Event
+	if err := l.cutOff(s, rules); err != nil {
+		return err
+	}
+	names, err := l.vantagePoints(e)
+	if err != nil {
+		return err
+	}
+	for _, vp := range names {
+		counts := func(r alert.Rule) bool { return slices.Contains(rules, r.Name) && cmp.Or(r.VantagePoint, vp) == vp }
+		if slices.ContainsFunc(l.cfg.InForce(), counts) {
+			s.Shards = append(s.Shards, l.host.ShardOf(route.VP(vp)))
 		}
-		s.Description = proto.CloneOf(d)
+	}
+	d, err := remember(l, asItMatches(s, description), lifeOf(e), func() (*api.Description, error) {
+		return l.DescribeEvent(l.ctx, &api.DescribeEventRequest{Id: e.GetId()})
+	})
+	if err != nil {
+		return err
+	}
+	if about(d.GetEvent(), description, "") != about(e, description, "") { // it has moved on meanwhile, and the next look will catch up
+		delete(l.sights, e.GetId())
+		return nil
+	}
+	s.Description = proto.CloneOf(d)
+	if tally := s.Description.GetEvent().GetTally(); tally != nil {
+		tally.ShardsBehind += uint32(len(l.look.Silent))
+	}
+	return nil
+}
+
+// setAside keeps one event that cannot be read from holding up the others. It returns a failure only if that would
+// befall them too, as when a shard has just fallen silent. An event that is not found is forming anew, or gone.
+func (l *looking) setAside(id uint64, err error) error {
+	switch code := connect.CodeOf(err); {
+	case err == nil || code == connect.CodeNotFound:
+	case code == connect.CodeUnavailable || l.ctx.Err() != nil:
+		return err
+	default:
+		l.unread[id] = err
 	}
 	return nil
 }

@@ -200,14 +200,14 @@ func (a *answer) catalog(read func(*catalog.State)) error {
 
 // shardsOf returns the shard of a vantage point, or every shard if none is named.
 func (s *Service) shardsOf(vp route.VP) []int {
-	if vp != "" {
-		return []int{shard.Of(vp, s.store.Shards())}
+	shards := []int{s.ShardOf(vp)}
+	if vp == "" {
+		shards = make([]int, s.store.Shards())
+		for i := range shards {
+			shards[i] = i
+		}
 	}
-	all := make([]int, s.store.Shards())
-	for i := range all {
-		all[i] = i
-	}
-	return all
+	return slices.DeleteFunc(shards, func(index int) bool { return slices.Contains(s.omitted, index) })
 }
 
 // read is an op's access to a shard and the catalog, which have been brought up to date.

@@ -37,14 +37,17 @@ func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
 // ListPaths returns a page of paths.
 func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	a, res := s.begin(ctx), &api.ListPathsResponse{}
+	shards := s.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
+	if len(shards) == 0 { // all are omitted
+		return res, nil
+	}
 	if req.GetEventId() != 0 && req.GetPageToken() == "" {
-		a.warm(s.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))[:1]) // while the catalog is asked for the event
+		a.warm(shards[:1]) // while the catalog is asked for the event
 	}
 	q, err := a.parsePaths(req)
 	if err != nil {
 		return nil, err
 	}
-	shards := s.shardsOf(q.Choice.Filter.VP)
 	scout := &scout{answer: a, shards: shards, q: q}
 	next, err := a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)

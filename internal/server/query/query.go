@@ -55,6 +55,8 @@ type Service struct {
 	// updateBytes is smaller in tests.
 	updateBytes int
 	matches     *matchCache
+	// omitted are the shards that answers do without.
+	omitted []int
 }
 
 // New returns a Service that reads from store.

@@ -1,0 +1,93 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// An event closes when most of its paths are back, or when it has lasted long enough. A rule's own paths may be among the rest.
+
+// cutOff finds whether an event that is over has left enough paths unreachable to match one of some rules still.
+func (l *looking) cutOff(s *alert.Sight, rules []string) error {
+	if !l.cfg.Over(s.Event, l.now.Std()) {
+		return nil
+	}
+	// What one round of a flap left behind is no change in the next, and so not among its paths.
+	rounds := roundsOf(s.Event)
+	if len(rounds) > roundsAssessed {
+		rounds = slices.Delete(rounds, 1, len(rounds)-roundsAssessed+1)
+	}
+	for _, rule := range l.cfg.InForce() {
+		if rule.MinUnreachable == 0 || !slices.Contains(rules, rule.Name) {
+			continue
+		}
+		for _, round := range slices.Backward(rounds) {
+			x, err := remember(l, about(round, leftCutOff, rule.Name), describeEvery, func() (alert.Extent, error) {
+				return l.stillUnreachable(l.ctx, round, rule.Filter())
+			})
+			if err == nil && x.Unreachable > 0 {
+				x.Tracked, err = l.tracked(rule)
+			}
+			if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // the round or the vantage point may be gone
+				return err
+			}
+			if rule.Matches(x) {
+				s.CutOff = max(s.CutOff, x.Unreachable)
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// stillUnreachable measures a closed round with the routes that its paths have now. A path that nothing has shown
+// to have moved since stays where the round put it.
+func (d *Desk) stillUnreachable(ctx context.Context, round *api.Event, filter *api.PathFilter) (x alert.Extent, err error) {
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: round.GetId(), Round: round.GetRound(), Filter: filter, Top: 1})
+	if err != nil {
+		return x, err
+	}
+	_, paths, err := d.sample(ctx, res.GetEvent(), filter)
+	if err != nil {
+		return x, err
+	}
+	tracked := map[*api.Path]bool{}
+	err = d.eachAsItIs(ctx, paths, func(p, now *api.Path) {
+		if tracked[p] = true; now.GetRoute() != nil && (now.GetCurrent() || wire.Time(now.GetRoute().GetMeasuredAt()) > lastSign(round, p)) {
+			p.NewRoute = now.GetRoute()
+		}
+	})
+	if err != nil {
+		return x, err
+	}
+	for _, p := range paths {
+		if !tracked[p] {
+			p.NewRoute = nil
+		}
+	}
+	sample, err := digest.Read(paths)
+	var weights *catalog.Weights
+	d.peek(func(c *catalog.State) { weights = c.Weights() })
+	x.Paths, x.Weight = res.GetEvent().GetTally().GetReported(), res.GetWeight()
+	x.Unreachable, x.UnreachableWeight = sample.Impact(x.Paths).GetUnreachable(), x.Weight*sample.UnreachableShare(weights.Of)
+	return x, err
+}
+
+// lastSign is when a path was last seen on its new route or, if it never was, when the round ended.
+func lastSign(round *api.Event, p *api.Path) route.Time {
+	seen := wire.Time(p.GetProof().GetAt())
+	if !p.GetNewRoute().GetPredicted() {
+		seen = max(seen, wire.Time(p.GetNewRoute().GetMeasuredAt()))
+	}
+	return cmp.Or(seen, wire.Time(round.GetClosedAt()))
+}
