@@ -44,9 +44,17 @@ const (
 	changed arrival = iota
 	// refined legs only fill in what the one before had missed.
 	refined
-	// replaced legs came of an import, or stand for the path's removal.
+	// replaced legs stand for the path's removal, or came of an import that contradicts no hop of the one before.
 	replaced
+	// imported legs came of an import that found another route. Its flow may not be the prober's, so only an event's sites show it to be a move.
+	imported
 )
+
+// differs reports whether a trace, the prober's or another tool's, found another route than the one before.
+func (how arrival) differs() bool { return how == changed || how == imported }
+
+// foreign reports whether a leg came of no probe.
+func (how arrival) foreign() bool { return how == replaced || how == imported }
 
 const (
 	// coursesKept outlasts the longest round, so that a flap's next one still finds the route before the last.
@@ -128,6 +136,9 @@ func (c course) inForce(t route.Time) int {
 func (a *applier) extendCourse(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	next := leg{began: t.At, how: changed, fate: AwaitsFate}
 	switch {
+	case t.imported && !alike(t.held.Route, t.adopted.Route) && (a.now.Sub(t.At) < coursesKept || vp.courses.has(d) || vp.inOpenEvent(d)):
+		next = leg{began: t.At, how: imported}
+		vp.changeIndex.note(d, t.held.Route, t.adopted.Route)
 	case t.imported && (vp.courses.has(d) || vp.inOpenEvent(d)):
 		next = leg{began: t.At, how: replaced}
 	case !t.imported && len(t.moved) == 0 && vp.inOpenEvent(d):

@@ -78,13 +78,15 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	own := reply{at: t.At, ttls: agreeing(r, t.Trace), traced: true, overrun: t.overrun()}
 	if t.imported {
 		vp.confirm(d, r, own)
+		a.recastTraced(vp, d, r, t.At, true)
+		vp.doubtReported(d, r, own)
 		return
 	}
 	if own.ttls != 0 {
 		vp.heed(d, r, own)
 	}
-	if a.recastTraced(vp, d, r, t.At); own.overrun > 0 { // an undo may have come after its first replies
-		a.recastTraced(vp, d, r, t.At.Add(-own.overrun))
+	if a.recastTraced(vp, d, r, t.At, false); own.overrun > 0 { // an undo may have come after its first replies
+		a.recastTraced(vp, d, r, t.At.Add(-own.overrun), false)
 	}
 	if t.adopted != nil && t.held != nil && len(t.zones) == 0 && r.Stop != route.Gap && (suspicion{}).on(r).ttls&^own.ttls == 0 {
 		a.verifyStay(vp, d, t.At)
@@ -159,13 +161,22 @@ func agreeing(r route.Route, t route.Trace) (ttls probe.TTLSet) {
 func (a *applier) heedNewRoute(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	old, r := t.held.Route, t.adopted.Route
 	a.extendCourse(vp, d, t)
-	vp.reviseSuspicions(d, old, func(s *suspicion) { s.ttls = shifted(s.ttls, old, r) })
+	vp.reviseSuspicions(d, old, func(s *suspicion) {
+		if s.ttls = shifted(s.ttls, old, r); t.imported && t.At <= s.since { // it is too old to answer for its own hops
+			s.ttls |= strayed(old, r)
+		}
+	})
 	vp.settleDoubts(d, func(x Doubt) bool { return !differs(r, x) })
 	vp.reheed(d, old, r, t.imported)
-	if t.imported {
-		return
-	}
 	c := vp.course(d)
+	if t.imported && len(c) == 1 {
+		if vp.LastResult == 0 {
+			return // an archive: no reply or event can be waiting to be held against it
+		}
+		c = course{{route: old, at: t.held.At}, {route: r, at: t.At, began: t.At, how: imported}}
+	} else if t.imported {
+		a.markUndone(vp, d, c)
+	}
 	if len(t.moved) > 0 {
 		vp.doubtFirstSight(d, c)
 		a.recastReports(vp, d, c)
@@ -241,6 +252,17 @@ func (s *State) recastUndos(vp *VantagePoint, d routeset.Dest, c course, changed
 	}
 	if changed <= s.lastUndone { // the round has left memory, and may have held any path
 		vp.suspect(d, r, suspicion{ttls: strayed(c[c.inForce(changed-1)].route, r), since: s.lastUndone})
+	}
+}
+
+// markUndone marks an import that shows the detour of an undone round, as that round's end would have.
+func (s *State) markUndone(vp *VantagePoint, d routeset.Dest, c course) {
+	last := &c[len(c)-1]
+	for _, l := range s.closedSince(last.began) {
+		if l.ClosedAs == event.Undone && l.importsMove(c, len(c)-1) {
+			last.event, last.closed, last.undone = l.ID, l.ClosedAt, true
+			vp.setCourse(d, c)
+		}
 	}
 }
 

@@ -70,6 +70,7 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		a.writeRow(vp, d, r)
 	case held == nil && bare && !vp.past.removed.Contains(uint32(d)):
 		vp.Routes.Put(d, r.Route, r.At, r.source)
+		a.recastTraced(vp, d, r.Route, r.At, true)
 	case held != nil && r.At == held.At && r.Route.Equal(held.Route):
 		if vp.Routes.Refresh(d, r.At, min(r.source, held.source)); !bare {
 			a.writeRow(vp, d, r)
@@ -88,7 +89,9 @@ func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t stored
 	r.beside = t.held
 	a.adopt(vp, d, r)
 	t.imported, t.adopted = true, &r.Trace
-	a.heedTrace(vp, d, t)
+	if a.heedTrace(vp, d, t); !a.format1 {
+		a.retryClaims(vp, d)
+	}
 }
 
 // finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
@@ -118,7 +121,7 @@ func (a *applier) importPack(data []byte) error {
 	a.freezeAny(vp, roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths)))))
 	var singly []routepack.Path
 	pack.Paths = slices.DeleteFunc(pack.Paths, func(p routepack.Path) bool {
-		plain := a.format1 || a.mayGraft(vp, p)
+		plain := a.format1 || a.mayGraft(vp, p) && !a.importedInMidst(p.At)
 		if !plain {
 			singly = append(singly, p)
 		}

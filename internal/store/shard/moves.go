@@ -66,6 +66,16 @@ func (l *EventLedger) mayBeMove(g leg) bool {
 	return g.how == changed && (g.closed == 0 || g.closed == l.ClosedAt) && g.fate != Correction && g.fate != Balancing && g.fate != Undo
 }
 
+// importedDuring reports whether another tool found a leg in the round's time, and no other closed round has taken it.
+func (l *EventLedger) importedDuring(g leg) bool {
+	return g.how == imported && g.began >= l.earliest() && (g.closed == 0 || g.closed == l.ClosedAt)
+}
+
+// importsMove reports whether c[i] is another tool's trace of the round's move.
+func (l *EventLedger) importsMove(c course, i int) bool {
+	return l.importedDuring(c[i]) && l.sites.leftBy(c[i-1].route, c[i].route)
+}
+
 // mayBeReturn reports whether c[i] is a route from before the events that had put the path on c[old], and triage has not given it to any.
 func (c course) mayBeReturn(old, i int) bool {
 	loose := c[i].event == 0 && (c[i].fate == AwaitsFate || c[i].fate == Undo)
@@ -83,11 +93,11 @@ func (l *EventLedger) oldLeg(c course, p proof) int {
 		return c.inForce(p.before)
 	}
 	i := c.inForce(l.began - 1)
-	for i+1 < len(c) && c[i+1].how != replaced && !l.mayBeMove(c[i+1]) {
+	for i+1 < len(c) && !c[i+1].how.foreign() && !l.mayBeMove(c[i+1]) {
 		i++
 	}
 	for j := c.inForce(l.earliest()-1) + 1; j < len(c); j++ {
-		if l.mayBeMove(c[j]) && l.owns(c, j) || l.passedForReturn(c, j) {
+		if l.mayBeMove(c[j]) && l.owns(c, j) || l.importsMove(c, j) || l.passedForReturn(c, j) {
 			i = j - 1
 			break
 		}
@@ -140,7 +150,9 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 		case g.how == changed && (alike(c[old].route, g.route) || c.mayBeReturn(old, j)):
 		case g.undone && unmoved, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
 			found = j
-		case g.how == replaced:
+		case l.importsMove(c, j):
+			found = j
+		case g.how.foreign():
 			return found
 		case !l.mayBeMove(*g):
 		case found > old && g.event == 0 && l.sites.leftBy(c[old].route, c[found].route) && !l.sites.leftBy(c[old].route, g.route):
@@ -206,7 +218,7 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 		}
 	}
 	if next > old && !c[next].stale() {
-		first := old + 1 + slices.IndexFunc(c[old+1:next+1], func(g leg) bool { return g.how == changed })
+		first := old + 1 + slices.IndexFunc(c[old+1:next+1], func(g leg) bool { return g.how.differs() })
 		if c[first].undone {
 			return proof{before: c[old].at, seen: Doubt{At: c[next].at}}, true
 		}
@@ -215,10 +227,14 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 	if next == old {
 		old = len(c) - 1
 	}
-	if x := vp.dissent(d, c[old].route, max(l.earliest(), c[old].at)); x.At != 0 && c[old].at != 0 {
+	if x := vp.dissent(d, c[old].route, max(l.earliest(), c[old].at)); x.At != 0 && c[old].at != 0 &&
+		(!l.importedDuring(c[old]) || x.rulesOut(c[old-1].route)) { // or else it only finds the path back
 		return proof{before: c[l.beforeBreak(c, old)].at, seen: x}, true
 	}
 	for j := len(c) - 1; j > 0 && !c[j].undone; j-- {
+		if l.importedDuring(c[j-1]) && alike(c[j-2].route, c[j].route) {
+			continue
+		}
 		if from := &c[l.beforeBreak(c, l.beforeUndone(c, j-1))]; l.mayBeMove(c[j]) && !c.mayBeReturn(j-1, j) && !alike(from.route, c[j].route) {
 			return proof{before: from.at, seen: Doubt{At: c[j].began}}, true
 		}

@@ -153,7 +153,7 @@ func (l *EventLedger) onset() route.Time { return cmp.Or(l.firstBegan, l.began).
 func (l *EventLedger) firstChange(c course, after route.Time) int {
 	for i := c.inForce(after) + 1; i < len(c); i++ {
 		during := !l.background && c[i].began >= l.onset()
-		if c[i].how == changed && (during || l.sites.leftBy(c[i-1].route, c[i].route)) {
+		if c[i].how.differs() && (during || l.sites.leftBy(c[i-1].route, c[i].route)) {
 			return i
 		}
 	}

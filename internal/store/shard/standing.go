@@ -79,7 +79,7 @@ func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) boo
 	}
 	c := v.course(d)
 	for i := c.inForce(now.Add(-coursesKept)) + 1; i < len(c); i++ {
-		if c[i].how == changed && (broken || v.undone.avoidedBy(c, c[i-1].route, r)) {
+		if c[i].how.differs() && (broken || v.undone.avoidedBy(c, c[i-1].route, r)) {
 			return true
 		}
 	}
