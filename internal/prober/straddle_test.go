@@ -50,3 +50,60 @@ func (w *world) chart(r route.Route) {
 	}
 	t.chart()
 }
+
+// The probes for the destination's own TTL are lost in the hole, and the next TTL's is sent after the repair.
+func TestATraceThatStraddlesARepairInventsNoSilentHop(t *testing.T) {
+	whole, dark := path("A B C Z"), route.Route{Hops: path("A B C Z").Hops[:3], Stop: route.Dark}
+	for _, o := range []probe.Order{trace(dark), remap(dark, 3), {Kind: probe.Trace, Purpose: probe.Discover}} {
+		for after := range 16 {
+			w := newWorld(t, nil)
+			w.answer = func(p packet.Probe) packet.Reply {
+				if len(w.sent) <= after {
+					return along(dark)(p)
+				}
+				return along(whole)(p)
+			}
+			if got := w.measure(o); !got.Mixed && len(got.Route.Hops) > len(whole.Hops) {
+				t.Errorf("%v, with a repair after %d packets: %v", o.Purpose, after, got.Route)
+			}
+		}
+	}
+}
+
+func TestAFewLostRepliesOfTheDestinationInventNoSilentHop(t *testing.T) {
+	whole := path("A B C Z")
+	for _, o := range []probe.Order{trace(whole), trace(path("A E F C Z")), {Kind: probe.Trace, Purpose: probe.Discover}} {
+		for _, o.Tries = range []uint8{1, 3} {
+			w, lost := newWorld(t, nil), 0
+			w.answer = func(p packet.Probe) packet.Reply {
+				if p.TTL == 4 && lost < 4 {
+					lost++
+					return packet.Reply{}
+				}
+				return along(whole)(p)
+			}
+			if got := w.measure(o); !got.Route.Equal(whole) {
+				t.Errorf("from %v, with %d tries: %v", o.Known, o.Tries, got.Route)
+			}
+		}
+	}
+}
+
+// The detour ends just before the TTL of its silent hop is asked, and the reply that would show it is lost.
+func TestASecondLookIsNotPassedByALostReply(t *testing.T) {
+	detour, home := path("A E F G * Z"), path("A B C Z")
+	w, lost := newWorld(t, nil), false
+	w.answer = func(p packet.Probe) packet.Reply {
+		switch {
+		case len(w.sent) <= 4:
+			return along(detour)(p)
+		case p.TTL == 4 && !lost:
+			lost = true
+			return packet.Reply{}
+		}
+		return along(home)(p)
+	}
+	if got := w.measure(trace(detour)); !got.Mixed && !got.Route.Equal(home) {
+		t.Errorf("got %v", got.Route)
+	}
+}

@@ -51,6 +51,9 @@ type hop struct {
 	sent, pending, replies uint8
 	// wanted counts packets asked for and not yet sent; owed is the value that sent must reach for a second look.
 	wanted, owed uint8
+	// repliesBefore counts those from before its second look, if it is beside a change.
+	// lastTry is like owed, for a silent TTL just before the end.
+	repliesBefore, lastTry uint8
 	// pos is where addr is on the known route, or zero on new ground.
 	pos int
 }

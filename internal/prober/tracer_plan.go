@@ -11,6 +11,8 @@ import (
 const (
 	// fullTries leaves one hop in 15,000 wrongly silent at 4% loss.
 	fullTries = 3
+	// endTries leaves one route in 100,000 with a silent hop that is really its end, at 10% loss.
+	endTries = 5
 	// darkProbes must go unanswered, among at most darkWitnesses hops, the destination included, for a route to be dark.
 	darkProbes, darkWitnesses = 6, 3
 	// darkSpan is the least time over which they are sent. A router that has used up its ration of replies is
@@ -56,8 +58,24 @@ func (t *tracer) planRoute() {
 // planProof asks hops again until it is clear whether the route held still.
 func (t *tracer) planProof() {
 	t.planRepeats()
+	t.planLastSilence()
 	if !t.open && t.takeSecondLook() {
 		t.planRepeats()
+	}
+}
+
+// planLastSilence asks a silent TTL just before a newly found end again, once the rest is settled. The end answers
+// every TTL from its own on, so replies that were lost there, or a hole that has healed since, would add a hop that is none.
+func (t *tracer) planLastSilence() {
+	if t.stop != route.Reached && t.stop != route.Unreachable || t.last < 2 || t.asKnown() {
+		return
+	}
+	h := &t.hops[t.last-1]
+	if !t.open && h.lastTry == 0 {
+		h.lastTry = max(h.sent+2, endTries)
+	}
+	if h.lastTry > 0 {
+		t.press(t.last-1, int(h.lastTry))
 	}
 }
 
@@ -357,6 +375,9 @@ func (t *tracer) planRepeats() {
 		}
 		if h.answered() && h.owed > 0 {
 			t.send(ttl, int(h.owed)-int(h.sent))
+			if h.replies == h.repliesBefore && h.pending == 0 && h.sent < h.owed+fullTries-1 {
+				t.send(ttl, 1) // a second look that draws no reply shows nothing
+			}
 			t.open = t.open || h.pending > 0
 		}
 	}
@@ -383,7 +404,10 @@ func (t *tracer) takeSecondLook() (found bool) {
 		t.novelties(again)
 	case !t.lookedAgain:
 		t.lookedAgain = true
-		t.suspects(again)
+		t.suspects(func(ttl int) {
+			again(ttl)
+			t.hops[ttl].repliesBefore = t.hops[ttl].replies
+		})
 		found = t.testForks() || found
 	}
 	return found

@@ -359,7 +359,7 @@ func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
 	if x, _ := m.vp.Doubt(d); p.before == 0 && x.At >= l.earliest() && x.Hop.Answers() && x.Hop != mv.old.Route.Expect(x.TTL) {
 		mv.seen = x
 	}
-	switch g := &c[next]; {
+	switch g := &c[l.unspliced(c, old, next, p)]; {
 	case next == old:
 	case mv.old.At == 0 && alike(mv.old.Route, g.route): // the trace shows only an earlier event's move
 	case !g.stale() && (!g.undone || g.at >= l.began):
