@@ -252,7 +252,7 @@ func (q *inquiry) take(now route.Time, c *change) {
 		return
 	}
 	z := c.zones[max(slices.IndexFunc(c.zones, q.Cell.Has), 0)]
-	lesson := pool.Lesson{Site: q.ID, Leg: leg, Change: *p.spellZone(c, z), Stale: q.e.Opened == 0 && p.looksStale(c, z)}
+	lesson := pool.Lesson{Site: q.ID, Leg: leg, Change: *p.spellZone(c, z), Stale: q.e.Opened == 0 && (p.looksStale(c, z) || q.e.mayBePatch() && p.uncorroborated(c, z))}
 	p.mail.next.Bulletin.Lessons = append(p.mail.next.Bulletin.Lessons, lesson)
 	q.study(&lesson)
 }

@@ -61,3 +61,25 @@ func TestFailureIsFoundThoughItsDetourIsSwamped(t *testing.T) {
 		})
 	})
 }
+
+// In each origin a few imports have a link that is in use, and the rest the one that all of its paths really take.
+func TestStaleImportsThatTheirSiblingsContradictAreNoEvent(t *testing.T) {
+	layout := func(p path) string {
+		if p.origin() == 0 {
+			return forkWith("w2", "z1")(p)
+		}
+		return fork(p)
+	}
+	imported := func(p path) string {
+		if p.origin() < 20 && p.dest%10 < 3 {
+			return forkWith("w2", "z1")(p)
+		}
+		return layout(p)
+	}
+	play(t, setup{layout: layout, imported: imported, dests: 600}, func(w *world) {
+		w.run(2 * time.Minute)
+		if w.wantEvents(0); w.changesSince(0) < 20 {
+			w.Errorf("only %d imports were put right", w.changesSince(0))
+		}
+	})
+}

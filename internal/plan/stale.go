@@ -80,3 +80,27 @@ func (p *Planner) excused(o path, r route.Route, hop, reply route.Addr) bool {
 	p.work += uint64(4 * (siblings.routes + others.routes))
 	return !others.attests() && (siblings.next+others.next > siblings.old+others.old || shifted && siblings.routes+others.routes >= mostSiblings/2)
 }
+
+// mayBePatch reports whether stale imports could have made all of an event's sites. They do not add up to very many paths,
+// or to most of a large origin's at a hop, and those of different vantage points do not agree on one destination.
+func (e *dossier) mayBePatch() bool {
+	const many, busy, several = 500, 100, 4
+	return e.size() <= many && !slices.ContainsFunc(e.inquiries, func(q *inquiry) bool {
+		return 3*q.Moved >= 2*q.Paths && (q.Moved >= busy && !q.Cell.Wide() || q.Cell.Dest.Answers() && q.First.Moved >= several)
+	})
+}
+
+// uncorroborated reports whether nothing but a path's own import says that it ever went a zone's old way. Imports go
+// stale one by one, while an event moves like paths together. Such a change may be an event's, but cannot vouch for one.
+func (p *Planner) uncorroborated(c *change, z route.Zone) bool {
+	left, joined := z.Left(), z.Joined()
+	if !c.imported || c.new.Stop.Broken() || len(left) == 0 {
+		return false
+	}
+	var next routeset.HopID
+	if len(joined) > 0 {
+		next = p.atlas.ID(joined[0])
+	}
+	siblings := p.siblings(c.path, p.atlas.ID(left[0]), next)
+	return siblings.next > siblings.old || siblings.routes >= mostSiblings/2 && 3*siblings.old < siblings.routes
+}
