@@ -110,6 +110,7 @@ func (r Pace) Together(a, b Cause) bool {
 				if r.follows(p, o, false, gap) && p.Dark || r.follows(o, p, false, gap) && o.Dark || (p.Empty() && !p.Dark || o.Empty() && !o.Dark) && p.beside(o) && seen <= atOnce {
 					return true
 				}
+			case (p.outlived(o) || o.outlived(p)) && !r.follows(p, o, false, gap) && !r.follows(o, p, false, gap):
 			case shares && (seen <= searching && gap <= atOnce || shared.IsBorder() && seen <= betweenASes && !a.strange(b, seen) && !b.strange(a, seen)):
 				return true
 			case p.darkBeside(o), p.failedBeside(o), sameDest && seen <= betweenASes:

@@ -2,6 +2,7 @@ package cause
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/route"
@@ -124,6 +125,13 @@ func (p *Place) failedBeside(o *Place) bool {
 		within = unheard
 	}
 	return p.Seen.Sub(o.Seen) <= within && p.Held <= o.Seen
+}
+
+// outlived reports whether two links have lost all their paths, and this one still answered well after the other had.
+// A link's two ends, or a router's links, fall silent together.
+func (p *Place) outlived(o *Place) bool {
+	const clearly = time.Second / 2 // for replies that were on their way
+	return o.Cell.Wide() && o.Empty() && p.Held.Sub(o.Seen) > clearly
 }
 
 // sharesKey returns a mark that best explains both places, though each has only shown it for its own origin.
