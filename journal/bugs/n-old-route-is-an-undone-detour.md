@@ -23,3 +23,6 @@ A change that may be a return counts only once triage has given it to an event. 
 **Cost.** One more bit in a stored course, within format 2.
 
 **Attempts that failed.** None.
+
+**What is left.** In one record of a link and its detour that failed three times, with an outage of the servers every 20 s, three paths had their return as the second event's new route.
+Triage had taken their move onto the first detour for a return, and then gave the true return to that event. The shard goes by those rulings. No fix was tried.

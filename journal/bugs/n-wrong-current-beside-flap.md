@@ -14,3 +14,5 @@ Each of the four seeds that were traced had a cause of its own. Seeds move with 
 The last two fixes need upgraded probers. No change of format or protocol.
 
 **Attempts that failed.** None.
+
+After the fixes, seeds 1 to 200 gave no `wrong_current`, nor did seeds 1 to 160 of [n-healed-black-hole.yaml](n-healed-black-hole.yaml). At so low a rate that shows little, and other causes may remain.
