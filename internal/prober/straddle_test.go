@@ -107,3 +107,22 @@ func TestASecondLookIsNotPassedByALostReply(t *testing.T) {
 		t.Errorf("got %v", got.Route)
 	}
 }
+
+// The hop beside the change has no second reply to give, since the route that the path is back on is silent at its TTL.
+func TestASecondLookThatMeetsSilenceGoesFurtherBack(t *testing.T) {
+	detour, home := path("A E F C * Z"), path("A B C * Z")
+	for _, o := range []probe.Order{trace(detour), remap(detour, 2), remap(detour, 4), trace(home), remap(home, 2)} {
+		for after := range 20 {
+			w := newWorld(t, nil)
+			w.answer = func(p packet.Probe) packet.Reply {
+				if len(w.sent) <= after {
+					return along(detour)(p)
+				}
+				return along(home)(p)
+			}
+			if got := w.measure(o); !got.Mixed && len(route.Diff(got.Route, detour)) > 0 && len(route.Diff(got.Route, home)) > 0 {
+				t.Errorf("from TTL %d of %v, with an undo after %d packets: %v", o.TTLs[0], o.Known, after, got.Route)
+			}
+		}
+	}
+}

@@ -368,6 +368,12 @@ func (t *tracer) planVigil(witness int) {
 
 // planRepeats sends the packets that are owed to hops which have answered already.
 func (t *tracer) planRepeats() {
+	for lo, hi := range t.stretches {
+		// A hop that has fallen silent may have left the route, which the one before it can show.
+		if h := &t.hops[hi]; lo > 0 && h.replies == h.repliesBefore && h.sent >= h.owed && h.pending == 0 && t.hops[lo].repliesBefore == 0 {
+			t.insist(lo)
+		}
+	}
 	for ttl := 1; ttl <= t.last; ttl++ {
 		h := &t.hops[ttl]
 		if h.flips == 1 {
@@ -381,6 +387,12 @@ func (t *tracer) planRepeats() {
 			t.open = t.open || h.pending > 0
 		}
 	}
+}
+
+// insist asks a hop again, and does not take silence for agreement.
+func (t *tracer) insist(ttl int) {
+	h := &t.hops[ttl]
+	h.owed, h.repliesBefore = max(h.owed, h.sent+1), h.replies
 }
 
 // takeSecondLook picks hops to ask again, to show that the route held still while it was measured.
@@ -405,8 +417,10 @@ func (t *tracer) takeSecondLook() (found bool) {
 	case !t.lookedAgain:
 		t.lookedAgain = true
 		t.suspects(func(ttl int) {
-			again(ttl)
-			t.hops[ttl].repliesBefore = t.hops[ttl].replies
+			if ttl > 0 {
+				t.insist(ttl)
+				found = true
+			}
 		})
 		found = t.testForks() || found
 	}

@@ -9,11 +9,12 @@ At 5% loss such a hop was served as current. A detour that ended during a trace 
 and took a second look that drew no reply for agreement. A round then kept the last route that it had seen, though only once.
 
 **Fix.** A trace that finds a new route asks the silent TTL before its end twice more once all else is settled, and five times in all.
-A second look beside a change is tried three times. A round passes over a route that was seen once as the path came back, if it has no hop of its own and the detour before it was seen twice.
+A second look beside a change is tried three times, and if it meets silence the hop before is asked too. A round passes over a route that was seen once as the path came back, if it has no hop of its own and the detour before it was seen twice.
 
 **Test.** `TestATraceThatStraddlesARepairInventsNoSilentHop`, `TestAFewLostRepliesOfTheDestinationInventNoSilentHop`, `TestASecondLookIsNotPassedByALostReply`,
-`TestATraceThatStraddledTheUndoIsNotFrozenAsTheNewRoute`.
+`TestASecondLookThatMeetsSilenceGoesFurtherBack`, `TestATraceThatStraddledTheUndoIsNotFrozenAsTheNewRoute`.
 
 **Cost.** Two more probes, and one more wait, for a discovery or a change whose last router is silent.
 
 **Attempts that failed.** Retrying every second look took a trace of random replies past its bound of 400 probes.
+Retries alone left 3 of 450 paths a hop short, where the route that they came back to is silent at that TTL.
