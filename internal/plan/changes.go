@@ -82,6 +82,7 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 	}
 	if f.Verdict == shard.Confirmed {
 		p.sightRelapse(now, path{v, f.Dest}, t.Route, f.Result.At)
+		p.leftOver(now, path{v, f.Dest}, t.Route, f.Result.At)
 		v.stillDetoured(f.Dest, f.Result.At)
 	}
 	change := f.Change
@@ -284,6 +285,10 @@ func (c *change) amidUndo(now route.Time) bool {
 // echo counts a path's return from one event against each younger one that would have taken it for its own.
 func (p *Planner) echo(c *change, from *dossier) {
 	for _, e := range p.dossiers {
+		// The end of one path's cut is no reason why others are cut off.
+		if c.old.Stop.Broken() && e.Example.New.Stop.Broken() {
+			continue
+		}
 		if e.Began > from.Began && c.key.At.Sub(e.Began) < converging && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.concerns(c) }) {
 			e.echoes, e.untold = e.echoes+1, true
 		}
@@ -476,6 +481,7 @@ func (p *Planner) follow(now route.Time, c *change) {
 		p.fate(c, shard.Undo, c.undoes.ID)
 	case c.back:
 		p.fate(c, shard.Undo, 0)
+	case p.tracedLate(c):
 	case c.imported && (c.stale || !p.mayHaveFailed(c)):
 		p.fate(c, shard.Correction, 0)
 	default:

@@ -55,9 +55,10 @@ type dossier struct {
 	left, joined     map[route.Addr]int
 	lessons, refused int
 
-	survey survey
-	nearby nearby
-	panel  panel
+	survey    survey
+	nearby    nearby
+	panel     panel
+	leftovers leftovers
 	// reported is the number of its paths in this shard, and written how much of it the ledger has been told.
 	reported int
 	written  written
@@ -212,6 +213,7 @@ func (e *dossier) absorb(from *dossier) {
 		e.noteMoved(d)
 	}
 	e.lessons, e.refused = e.lessons+from.lessons, e.refused+from.refused
+	e.leftovers.imported = e.leftovers.imported || from.leftovers.imported
 }
 
 // closeLedger closes the ledger of an event that was merged before this planner had any work on it.
@@ -235,6 +237,7 @@ func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
 	e.inheritDetours()
 	if status == event.Undone {
 		e.remember()
+		e.noteUntraced()
 	}
 	p.retire(e)
 	if e.panel.stirred, e.accounts = now, nil; status == event.Undone {
@@ -351,6 +354,7 @@ func (e *dossier) take(c *change) {
 	if c.taken = true; c.key.At.Sub(e.Began) < converging {
 		e.own++
 	}
+	e.leftovers.imported = e.leftovers.imported || c.imported
 	from, stack := c.old, c.v.detours[c.dest]
 	if i := slices.IndexFunc(stack, func(was former) bool { return was.by == e }); i >= 0 {
 		from = stack[i].from

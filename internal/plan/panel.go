@@ -144,19 +144,20 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		return (must || t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() || !e.stirring(now)) && p.mayProbe(a.v, d) && a.affordsLook(now) && t.look(now, d)
 	}
 	kept := a.keptAway(now, d)
-	if !must || kept && !e.onlyCuts() || !kept && !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
+	if !must || !kept && !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
 		return false
 	}
-	if kept { // the later event may be the detour that has ended the cut
+	if kept && e.onlyCuts() { // the later event may be the detour that has ended the cut
 		a.lookHealed(d)
 		return true
 	}
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
 		// A path that another event has taken elsewhere says nothing either way.
 		holds := func(q *inquiry) bool { return q.Cell.Holds(r) && !q.Cell.Past && (q.Empty() || !a.foreign(d)) }
-		if slices.ContainsFunc(e.inquiries, holds) && !r.Stop.Broken() {
+		// A later event may cut it short further along.
+		if slices.ContainsFunc(e.inquiries, holds) && (!r.Stop.Broken() || kept) {
 			e.looked(now, true)
-		} else if !a.foreign(d) || slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons }) {
+		} else if !kept && !a.foreign(d) || slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons }) {
 			e.looked(now, false)
 		}
 	})

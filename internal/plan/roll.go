@@ -177,7 +177,7 @@ func (p *Planner) population(cell cause.Cell, own routeset.Dest) (int, func(int)
 			total += int(hi - lo)
 			stretches = append(stretches, stretch{v: v, first: lo, end: total})
 		}
-		gained := slices.DeleteFunc(v.Routes.ThroughOverlay(cell.Hop), func(d routeset.Dest) bool {
+		gained := slices.DeleteFunc(slices.Concat(v.Routes.ThroughOverlay(cell.Hop), p.leftoversThrough(v, cell.Hop)), func(d routeset.Dest) bool {
 			pos, planted := v.Routes.Tree().Pos(d)
 			return planted && below(v.Routes.Tree(), v.Routes.Tree().Find(cell.Hop), pos)
 		})

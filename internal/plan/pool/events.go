@@ -45,6 +45,12 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 			}
 		case f.Status != event.Undone:
 		case from.Home && place.Cut() && !f.cause.Repeats(place):
+		case from.LeftBy != 0:
+			// A cut shows at any hop beyond it. But another hop that is empty would bring back all the last round's sites.
+			same := slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return o.Cell == site.Cell })
+			if f.ID == from.LeftBy && site.Cell.Wide() && (same || c.New.Stop.Broken() && !place.Empty()) {
+				earlier = f
+			}
 		case now.Sub(f.Closed) < settling && 4*site.Moved < f.cause.Moved() && f.cause.Touches(place) && (!place.Empty() || site.Held <= f.Closed.Add(-lull) || !f.cause.Repeats(place)):
 			return // the last routers to hear of the undo
 		case f.Opened != 0 && f.cause.Repeats(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark || 20*site.Moved > f.cause.Moved()):

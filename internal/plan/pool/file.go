@@ -20,6 +20,8 @@ type file struct {
 	paths   []int
 	hashed  []bool
 	returns returns
+	// cutOff counts by shard the paths that its undo has left cut off.
+	cutOff map[int]int
 	// traces counts its traced changes: as stayed, those that look like stale imports.
 	traces belief.Count
 	// own and echoes add up the shards' counts of those names.

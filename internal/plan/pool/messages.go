@@ -109,6 +109,10 @@ type Sighting struct {
 	Home bool `cbor:"9,keyasint,omitempty"`
 	// Since is how far back a site must be dated, to take in like changes that have waited for an undo to end.
 	Since route.Time `cbor:"10,keyasint,omitempty"`
+	// LeftBy is the undone event, if any, that the path has not come back from. The change is then as old as that.
+	// CutOff counts the shard's paths that are known to be so, and to lead nowhere.
+	LeftBy event.ID `cbor:"11,keyasint,omitempty"`
+	CutOff int      `cbor:"12,keyasint,omitempty"`
 
 	// as is that of its first old hop. The pool fills it in.
 	as route.ASN

@@ -315,12 +315,15 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 	if c.sighting.Imported && votes.Stale() && (!found || best.heard == 0 || best.count.Moved < plain/4 || best.count.Stayed > 0 || !best.Wide()) {
 		return
 	}
-	if len(c.Cells) == 0 {
+	if len(c.Cells) == 0 || p.adopted(&c.sighting) {
 		return
 	}
 	// Imports of other flows leave a balancer's every way for the others, but never empty one.
 	if whole := c.estimate(0); c.sighting.Rehashed && len(novel) == 0 && (whole.count.Stayed > 0 || whole.count.Moved < plain/4) {
 		return
+	}
+	if rest, ok := p.scattered(c, best, found); ok {
+		best, found = rest, true
 	}
 	// The panel may have seen an undo begin while the call was out.
 	if found && (p.covered(&change) || !c.sighting.Imported && p.echoes(now, &change)) {

@@ -62,6 +62,13 @@ type Fate struct {
 	Event  event.ID  `cbor:"3,keyasint,omitempty"`
 }
 
+// LateMove decides a change, in place of a Fate: it is a move of an undone round, and was traced too late for that.
+type LateMove struct {
+	Change ChangeKey  `cbor:"1,keyasint"`
+	Event  event.ID   `cbor:"2,keyasint"`
+	Closed route.Time `cbor:"3,keyasint"`
+}
+
 // Undecided returns the changes that have no Fate yet, oldest first.
 func (s *State) Undecided() []*Change {
 	changes := make([]*Change, 0, len(s.undecided.byKey))
@@ -133,6 +140,21 @@ func (a *applier) noteFate(f Fate) {
 		if c[i].fate = f.Kind; f.Kind == InEvent {
 			c[i].event = f.Event
 		}
+		vp.setCourse(d, c)
+	}
+}
+
+// noteLateMove leaves a path as if it had been stored on the detour when the round closed.
+func (a *applier) noteLateMove(m LateMove) {
+	f := Fate{m.Change, InEvent, m.Event}
+	if a.settle(f) == nil {
+		return
+	}
+	a.noteFate(f)
+	vp, d := a.VP(m.Change.VP), m.Change.Dest
+	c := vp.course(d)
+	if i := c.find(m.Change.At); i > 0 {
+		c[i].closed, c[i].undone = m.Closed, true
 		vp.setCourse(d, c)
 	}
 }
