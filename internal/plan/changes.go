@@ -260,14 +260,14 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 }
 
 // alongside returns the zones in which a returning path has left hops that it had both before its event and on the detour.
-// The undo cannot explain those.
+// The undo cannot explain those, nor one in which it avoids a link that is still down.
 func (p *Planner) alongside(now route.Time, c *change, by *dossier, from route.Route) []route.Zone {
 	zones := p.zones(now, c.v, from, c.new)
 	if by.cuts() && c.old.Stop.Broken() {
 		return zones // it had no detour, and the end of a cut explains no other way
 	}
 	return slices.DeleteFunc(zones, func(z route.Zone) bool {
-		if c.new.Stop.Broken() && !z.Join.Answers() {
+		if c.new.Stop.Broken() && !z.Join.Answers() || p.stillFailed(now, z, by) {
 			return false
 		}
 		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.old.Crosses(h) }) ||

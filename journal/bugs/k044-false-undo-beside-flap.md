@@ -16,6 +16,18 @@ The event then closed with the larger part, or stayed open for both.
 **Open.** Links that fail within a second or two are still one event, and so are two that the same paths leave in one trace.
 Parting them when one is mended takes a new event with the old one's proofs, which was not built. `TestALinkThatFailsWithItsNeighbourOutlastsIt` is expected to fail.
 
+## Paths came back to a failure that their detour had hidden
+
+**Cause.** A returning path's other differences were ignored at hops that its detour had bypassed. One that now avoided another failed link was ruled a plain return,
+and that link's event did not have it, or had it as `inferred_unchanged`.
+
+**Fix.** A difference at a link that a shown event has emptied is kept, so that event takes the path once it is traced. **Test.** `TestPathsThatComeBackToAnotherFailureAreReportedInThatOne`.
+
+**Cost.** The scorer does not count these paths as the second failure's, so its precision falls. On 43 seeds of a flap, 443 paths were in no event before the next round, against 549.
+There were 22 duplicates against 19, and one `false_undone` against none, whose paths were back on their routes from 9 s before its round.
+
+**Open.** Such paths are not inferred, so each waits for its trace.
+
 ## What the scorer counts
 
 **Open.** It takes a path to be held away by an occurrence whenever the path is off the route that it had just before that occurrence. For a failure on another's detour, that route is the detour.
