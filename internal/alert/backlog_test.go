@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// skip passes time with two looks, of which the first sets Through.
+// skip passes time with as few looks as make no long break.
 func (w *world) skip(d time.Duration) {
-	w.now = w.now.Add(d)
-	w.run(2 * time.Second)
+	for end := w.now.Add(d); w.now < end; w.run(time.Second) {
+		w.now = min(end, w.now.Add(longBreak-2*overlap))
+	}
+	w.run(time.Second)
 }
 
 func TestOnlyConfiguredReceiversHaveABacklog(t *testing.T) {
@@ -38,4 +40,20 @@ func TestWhatWasGivenUpIsShown(t *testing.T) {
 	if w.skip(keepLosses); len(w.state().List(w.now).GetGivenUp()) != 0 {
 		t.Error("the loss is shown for ever")
 	}
+}
+
+func TestTimeInWhichNothingWasSentDoesNotCountAgainstANotice(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.Receivers = append(w.cfg.Receivers, Receiver{Name: "am", Alertmanager: "y"})
+	e := w.begin(100_000)
+	w.run(time.Minute)
+	w.end(e, settled)
+	w.run(time.Minute)
+	w.now = w.now.Add(2 * KeepLetters)
+	w.skip(KeepLetters - time.Hour)
+	if w.expect("pager", "opened 1", "closed 1"); !w.state().Owes("am") {
+		t.Error("the alert was given up for the Alertmanager")
+	}
+	w.skip(2 * time.Hour)
+	w.expect("pager")
 }

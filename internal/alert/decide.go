@@ -24,6 +24,8 @@ const (
 	keepAlerts = 2 * event.SettleAfter
 	// KeepLetters is how long a notice waits for a webhook.
 	KeepLetters = 3 * 24 * time.Hour
+	// longBreak is a time without looks after which that wait starts again.
+	longBreak = 15 * time.Minute
 )
 
 // Alert is one event that a rule has matched, over all its rounds.
@@ -122,6 +124,9 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 	}
 	for _, a := range s.Alerts {
 		a.notePostings(cfg)
+	}
+	if s.Through != 0 && look.At.Sub(s.Through) > longBreak {
+		s.Resumed = look.At
 	}
 	abandoned = s.expire(cfg, look)
 	if look.Partial {
@@ -308,6 +313,11 @@ func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, 
 // Link returns the address of the event on the web page, or "".
 func (a *Alert) Link(cfg Config) string { return cfg.Link(fmt.Sprint("event/", a.Event)) }
 
+// triedEnough reports whether what has been owed since a time may be given up.
+func (s *State) triedEnough(since route.Time) bool {
+	return s.Through.Sub(max(since, s.Resumed)) > KeepLetters
+}
+
 // expire forgets what is old, and returns the letters that were never accepted.
 func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	now := look.At
@@ -319,12 +329,8 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 		}
 	}
 	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool {
-		keep := keepAlerts
-		if a.Hearing.owedToAny() {
-			keep = KeepLetters
-		}
 		// An event that is to be judged again would raise a second alert if its first were forgotten.
-		old := a.Closed != 0 && cmp.Or(s.Whole, s.Through).Sub(a.Closed) > keep
+		old := a.Closed != 0 && cmp.Or(s.Whole, s.Through).Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() || s.triedEnough(a.Closed))
 		for name := range a.Hearing {
 			if old && a.Hearing.Owed(name) {
 				s.giveUp(name, a.Opened, now)
@@ -335,7 +341,7 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	maps.DeleteFunc(s.Losses, func(_ string, loss Loss) bool { return s.Through.Sub(loss.Last) > keepLosses })
 	s.ageWindows(look)
 	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
-		old := s.Through.Sub(wire.Time(l.Notice.Is.GetAt())) > KeepLetters
+		old := s.triedEnough(wire.Time(l.Notice.Is.GetAt()))
 		if old {
 			abandoned = append(abandoned, l)
 			for _, name := range l.To {

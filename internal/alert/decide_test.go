@@ -246,9 +246,7 @@ func TestEachReceiverHearsOfItsOwnRules(t *testing.T) {
 	}
 	w.expect("chat")
 	w.expect("pager", "opened 1", "closed 1")
-	w.leaderless = true
-	w.run(KeepLetters)
-	w.leaderless = false
+	w.skip(KeepLetters)
 	w.run(time.Minute)
 	w.expect("pager")
 }

@@ -29,6 +29,8 @@ type State struct {
 	Whole route.Time `cbor:"13,keyasint,omitempty"`
 	// Tracked is, by rule, the latest count of all the paths that pass its filters. It stands in while shards are silent.
 	Tracked map[string]uint32 `cbor:"14,keyasint,omitempty"`
+	// Resumed is when looks last began again after a long break, in which nothing was sent either.
+	Resumed route.Time `cbor:"15,keyasint,omitempty"`
 	// Alerts and Outbox are oldest first, and Windows by start.
 	Alerts  []*Alert  `cbor:"3,keyasint,omitempty"`
 	Windows []*Window `cbor:"4,keyasint,omitempty"`
