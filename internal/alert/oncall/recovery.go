@@ -102,14 +102,22 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 	}
 	var group errgroup.Group
 	group.SetLimit(historiesAtOnce)
-	wasBack := make([]bool, len(paths))
+	was := make([]whereabouts, len(paths))
 	for i, p := range paths {
-		if found[p] != away || undoneAt(e) == 0 && sameWay(detours[i], p.GetNewRoute()) {
+		if was[i] = found[p]; found[p] != away || undoneAt(e) == 0 && sameWay(detours[i], p.GetNewRoute()) {
 			continue
 		}
 		group.Go(func() error {
 			h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Since: e.GetBeganAt()})
-			wasBack[i] = slices.ContainsFunc(h.GetChanges(), func(c *api.Change) bool { return showsReturn(c, p.GetOldRoute(), undoneAt(e)) })
+			for _, c := range h.GetChanges() {
+				switch {
+				case !showsReturn(c, p.GetOldRoute(), undoneAt(e)) || was[i] == back:
+				case c.GetEventId() != e.GetId() && sameWay(c.GetRoute(), detours[i]):
+					was[i] = unsure // its first trace since, and the other event may be just the paths that this one left behind
+				default:
+					was[i] = back
+				}
+			}
 			if connect.CodeOf(err) == connect.CodeNotFound {
 				return nil
 			}
@@ -118,8 +126,8 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 	}
 	err = group.Wait()
 	for i, p := range paths {
-		if wasBack[i] {
-			found[p] = back
+		if found[p] == away {
+			found[p] = was[i]
 		}
 	}
 	return found, err

@@ -76,3 +76,18 @@ func TestAWindowCountsThePathsThatAnUndoLeftBehind(t *testing.T) {
 		t.Errorf("got %v and %v", got, err)
 	}
 }
+
+// leftBehind is movedOn, where a later event has found every path on the first one's detour.
+type leftBehind struct{ movedOn }
+
+func (leftBehind) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	return &api.GetHistoryResponse{Changes: []*api.Change{{Previous: via("2", 1), Route: via("3", 30), Fate: api.Fate_FATE_IN_EVENT, EventId: 2}}}, nil
+}
+
+func TestAPathFirstTracedOnItsDetourAfterTheUndoIsNotBack(t *testing.T) {
+	p := &api.Path{Destination: "203.0.113.5", OldRoute: via("2", 1), NewRoute: via("3", 11)}
+	found, err := (&Desk{host: leftBehind{}}).afterEvent(t.Context(), undoneEvent(), []*api.Path{p})
+	if err != nil || found[p] == back {
+		t.Errorf("got %v and %v", found[p], err)
+	}
+}
