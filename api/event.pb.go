@@ -1661,7 +1661,7 @@ type ListPathsRequest struct {
 	OneIn uint32 `protobuf:"varint,14,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
 	// With event_id: this round of it; the latest if zero.
 	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
-	// Only the paths that are refused, loop or go dark: in an event, those that it made so.
+	// With event_id: only the paths that it left refused, looping or dark.
 	Unreachable   bool `protobuf:"varint,20,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

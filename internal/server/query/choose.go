@@ -41,8 +41,8 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 		return c, invalid("ask for the paths of an event, those of a change's zones, or those at a time, but not two of these; and a change's zones take no hop")
 	case !accounted && len(req.GetStates()) > 0:
 		return c, invalid("paths have states only in an event, or in the zones of a change")
-	case req.GetZonesOf() != nil && req.GetUnreachable():
-		return c, invalid("the paths of a change's zones have no new routes by which to find the unreachable ones")
+	case req.GetEventId() == 0 && req.GetUnreachable():
+		return c, invalid("unreachable paths are listed only for an event: most of a large one's are never traced, so their stored routes do not show it")
 	case len(req.GetOnly()) > largestPage:
 		return c, invalid("at most %d paths can be named, not %d", largestPage, len(req.GetOnly()))
 	}

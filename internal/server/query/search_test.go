@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/api"
@@ -100,14 +101,17 @@ func TestPathsCanBeSiftedForTheUnreachable(t *testing.T) {
 		out := w.save(0, probe.Result{Dest: dest(2), Trace: &route.Trace{Route: refused, At: w.now}})
 		w.do(0, shard.Entry{Decisions: &shard.Decisions{Fates: []shard.Fate{{Change: out.Findings[0].Change.Key, Kind: shard.InEvent, Event: e.ID}}}})
 		w.move(e, 0, ledger.Changed, roaring.BitmapOf(0, 2))
-		for _, id := range []uint64{0, uint64(e.ID)} {
-			req := &api.ListPathsRequest{EventId: id, Unreachable: true}
-			paths := listAll(s, req)
-			want(t, "listed", len(paths), 1)
-			want(t, "which", paths[0].GetDestination(), dest(2).String())
-			want(t, "routes that were not asked for", paths[0].GetRoute() == nil && paths[0].GetNewRoute() == nil, true)
-			want(t, "counted", must(s.CountPaths(t.Context(), req)).GetPaths(), 1)
-		}
+		req := &api.ListPathsRequest{EventId: uint64(e.ID), Unreachable: true}
+		paths := listAll(s, req)
+		want(t, "listed", len(paths), 1)
+		want(t, "which", paths[0].GetDestination(), dest(2).String())
+		want(t, "routes that were not asked for", paths[0].GetRoute() == nil && paths[0].GetNewRoute() == nil, true)
+		want(t, "counted", must(s.CountPaths(t.Context(), req)).GetPaths(), 1)
+		req.EventId = 0 // stored routes would give only the few that were traced
+		_, err := s.ListPaths(t.Context(), req)
+		want(t, "a list with no event", connect.CodeOf(err), connect.CodeInvalidArgument)
+		_, err = s.CountPaths(t.Context(), req)
+		want(t, "a count with no event", connect.CodeOf(err), connect.CodeInvalidArgument)
 	})
 }
 

@@ -28,7 +28,7 @@ func (q *pathsQuestion) sift(page *api.ListPathsResponse) *api.ListPathsResponse
 		return slices.ContainsFunc(r.GetHopRefs(), func(ref uint32) bool { return slices.Contains(hops, page.HopTable[ref]) })
 	}
 	page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool {
-		broken := wire.Broken(p.GetRoute()) || wire.Broken(p.GetNewRoute()) && !wire.Broken(p.GetOldRoute())
+		broken := wire.Broken(p.GetNewRoute()) && !wire.Broken(p.GetOldRoute())
 		return q.Unreachable && !broken || byHop && !crosses(p.GetOldRoute()) && !crosses(p.GetNewRoute())
 	})
 	if q.Bare {
