@@ -6,15 +6,17 @@ const flap = "journal/second-look/flap.yaml"
 
 // issues has a row for each known issue of the README, by the name that it has there.
 var issues = map[string]show{
-	"restart-with-one-down": restartWithOneDown,
-	"founder-alone-again":   founderAloneAgain,
-	"salvage-needs-catalog": salvageWithoutCatalog,
-	"two-causes-one-event":  goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
-	"undone-by-another":     score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 77, 210),
-	"events-found-late":     score(flap, "reached_share", 1, 686),
-	"false-events":          score("knownissues/stale.yaml", "false_events", 0, 1, 3, 7, 28),
-	"doubts-linger":         score(flap, "not_current_but_true", 0, 686),
-	"multipath-starves":     goTest("internal/prober", "TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare"),
-	"over-hop-cap":          goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
-	"addresses-never-freed": goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
+	"restart-with-one-down":           restartWithOneDown,
+	"founder-alone-again":             founderAloneAgain,
+	"salvage-needs-catalog":           salvageWithoutCatalog,
+	"two-causes-one-event":            goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
+	"undone-by-another":               score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 77, 210),
+	"events-found-late":               score(flap, "reached_share", 1, 686),
+	"false-events":                    score("knownissues/stale.yaml", "false_events", 0, 1, 3, 7, 28),
+	"doubts-linger":                   score(flap, "not_current_but_true", 0, 686),
+	"multipath-starves":               goTest("internal/prober", "TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare"),
+	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
+	"notices-given-up":                goTest("internal/alert", "TestANoticeOutlastsItsWebhooksLongOutage"),
+	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
+	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }
