@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 const exchangeReport link.Method[lead.Report, lead.News] = PeerPath + "Exchange"
@@ -34,7 +35,7 @@ func (s *Server) keepPool(ctx context.Context) {
 	}
 }
 
-// runPool returns when the term ends, or an entry fails.
+// runPool returns when the term ends, an entry fails, or events were closed behind the pool's back.
 func (s *Server) runPool(t *term) error {
 	r := s.replicas
 	log := func(e *catalog.Entry) error {
@@ -60,6 +61,10 @@ func (s *Server) runPool(t *term) error {
 		}
 		if p.Broken() {
 			return errPanicked
+		}
+		var outrun []*event.Event
+		if r.Catalog(func(c *catalog.State) { outrun = adder.Outrun(c) }); len(outrun) > 0 {
+			return log(&catalog.Entry{Now: r.Now(), Events: outrun})
 		}
 		r.Catalog(p.Brief)
 		e := cmp.Or(p.Decide(r.Now()), &catalog.Entry{Now: r.Now()})

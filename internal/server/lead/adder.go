@@ -30,6 +30,7 @@ type Push struct {
 	Totals []event.Total `cbor:"6,keyasint,omitempty"`
 	// KeptFrom is the shard's. The ledgers of rounds that closed before it may be gone.
 	KeptFrom route.Time `cbor:"7,keyasint,omitempty"`
+	Endings  []Ending   `cbor:"8,keyasint,omitempty"`
 }
 
 // Adder adds up the shards' pushes for the catalog's log, so that any server can answer about an event alone.
@@ -42,6 +43,7 @@ type Adder struct {
 	added   route.Time
 	// keptFrom is the latest of any push.
 	keptFrom route.Time
+	endings  []Ending
 }
 
 // pushed is the latest push of a shard, with all the totals that still stand.
@@ -71,7 +73,7 @@ func (a *Adder) Take(p *Push) (taken bool) {
 		return false
 	}
 	s.term, s.number, s.asOf = p.Term, p.Number, p.AsOf
-	a.keptFrom = max(a.keptFrom, p.KeptFrom)
+	a.keptFrom, a.endings = max(a.keptFrom, p.KeptFrom), append(a.endings, p.Endings...)
 	for _, t := range p.Totals {
 		s.totals[t.Event], a.stirred[t.Event] = &t, true
 	}

@@ -21,6 +21,8 @@ type planning struct {
 	hinted, excluded, version, revised uint64
 	// shown holds the events that clients were told of since the last decision, and that have a ledger here.
 	shown []event.ID
+	// orphans go with the next decision.
+	orphans []shard.EventUpdate
 	// requests holds the paths that operators have lately asked to be traced.
 	requests requests
 }
@@ -63,6 +65,9 @@ func (l *Leader) learn(now route.Time) {
 		if e.Status == event.Open && e.Shown > p.version && !l.state.Watermark().Knows(e.Shown) && l.state.Event(e.ID) != nil {
 			p.shown = append(p.shown, e.ID)
 		}
+	}
+	if !p.learnt && n.briefed && l.cfg.Restore != 0 {
+		p.orphans = orphans(l.state, n.events)
 	}
 	p.learnt, p.version = true, n.version
 	p.Describe(n.origins, n.weights)
@@ -137,6 +142,7 @@ func (l *Leader) Decide(now Now) {
 	l.learn(now.Time)
 	d := l.planning.Decide(now.Time)
 	d.Shown, l.planning.shown = l.planning.shown, nil
+	d.Events, l.planning.orphans = append(d.Events, l.planning.orphans...), nil
 	l.tray.with(func() {
 		l.tray.decidedUpTo, l.tray.revised = l.planning.version, l.planning.revised
 		if l.tray.work = l.planning.Work(); !d.Empty() {

@@ -27,11 +27,11 @@ func NewPool(strategy Strategy, shards int, cat *catalog.State, now route.Time) 
 	p, book := &Pool{}, cat.Events()
 	p.Brief(cat)
 	if strategy != nil {
-		p.pool = strategy.NewGrouper(book.Recent(now), book.LastID())
+		p.pool = strategy.NewGrouper(resumable(cat, now), book.LastID())
 		return p
 	}
 	asOf := func(a route.Addr) route.ASN { return p.origins.Load().Of(a) }
-	p.pool = ownPool{pool.New(pool.Config{Shards: shards, ASOf: asOf}, book.Recent(now), book.LastID(), now)}
+	p.pool = ownPool{pool.New(pool.Config{Shards: shards, ASOf: asOf}, resumable(cat, now), book.LastID(), now)}
 	return p
 }
 

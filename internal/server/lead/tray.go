@@ -39,6 +39,8 @@ type news struct {
 	common  []route.Addr
 	// events holds those that the planner has not had.
 	events []*event.Event
+	// briefed says that with those it has had all.
+	briefed bool
 	// version is that of the book of events, and current when all this was last known to be up to date.
 	version uint64
 	current lease.Mono
@@ -52,7 +54,7 @@ func (t *tray) with(f func()) {
 
 // forgetPlanner drops what waits for the planner, so that another is told everything afresh. The tray must be locked.
 func (t *tray) forgetPlanner() {
-	t.findings, t.hungry, t.news.events, t.news.version = nil, nil, nil, 0
+	t.findings, t.hungry, t.news.events, t.news.version, t.news.briefed = nil, nil, nil, 0, false
 	for _, p := range t.probers {
 		p.adopted, p.want, p.inHand, p.orders = false, nil, nil, nil
 	}
@@ -67,7 +69,7 @@ func (l *Leader) Brief(cat *catalog.State) {
 		t.news.current = l.cfg.CatalogCurrent()
 	}
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
-	t.news.edits, t.news.common = cat.Edits(), cat.Common()
+	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
 	if book := cat.Events(); book.Version() > t.news.version {
 		t.news.events = append(t.news.events, book.Since(t.news.version)...)
 		t.news.version = book.Version()

@@ -68,6 +68,11 @@ func (c *Counter) count(s *shard.State, events []*event.Event, p *lead.Push) err
 		if err != nil {
 			return err
 		}
+		if end, err := lead.EndingOf(s, e); err != nil {
+			return err
+		} else if end != nil {
+			p.Endings = append(p.Endings, *end)
+		}
 		if p.Totals = append(p.Totals, event.TotalOf(e, sum)); sum.Behind > 0 {
 			c.behind[e.ID] = true
 		}

@@ -93,6 +93,8 @@ type State struct {
 	hinted            uint64
 	settings          map[string][]byte
 	restore           uint64
+	// inherited is the highest ID that an event from before that restore may have.
+	inherited event.ID
 	// old groups the reports of a log in format 1. The first entry of a later format ends it.
 	old *format1.Book
 }
@@ -169,6 +171,7 @@ func (s *State) do(e *Entry) Outcome {
 		// The lost cluster went on giving out IDs, but fewer than one in each idEvery.
 		s.restore = e.Restore
 		s.events.SkipTo(event.ID(s.now.Sub(0) / idEvery))
+		s.inherited = s.events.LastID()
 	}
 	s.events.Put(e.Events...)
 	for _, snapshot := range e.Events {
@@ -209,6 +212,9 @@ func (s *State) swap(w *Swap) bool {
 
 // Now is the latest time of any entry.
 func (s *State) Now() route.Time { return s.now }
+
+// Inherited reports whether an event is from before the latest restore.
+func (s *State) Inherited(e *event.Event) bool { return e.ID <= s.inherited }
 
 // Newest is when the latest event was first seen, or zero.
 func (s *State) Newest() route.Time { return s.newest }

@@ -36,6 +36,7 @@ type checkpoint struct {
 	Retired   map[route.Addr]route.Time        `cbor:"16,keyasint,omitempty"`
 	Edits     edits                            `cbor:"30,keyasint"`
 	Restore   uint64                           `cbor:"40,keyasint,omitempty"`
+	Inherited event.ID                         `cbor:"41,keyasint,omitempty"`
 }
 
 // Checkpoint implements kv.Machine.
@@ -50,7 +51,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		Version: s.events.Version(), LastID: s.events.LastID(), Events: s.events.All(),
 		Labels: maps.Clone(s.labels), Hints: s.hints, Hinted: s.hinted, Settings: maps.Clone(s.settings),
 		Archive: s.archive, Newest: s.newest, CountedAt: s.countedAt, Retired: maps.Clone(s.retired), Edits: s.edits,
-		Restore: s.restore,
+		Restore: s.restore, Inherited: s.inherited,
 	}
 	c.Archive.Shelves = slices.Clone(c.Archive.Shelves)
 	return func(rows kv.Writer) error {
@@ -95,7 +96,7 @@ func (s *State) decode(data []byte) error {
 	s.hints, s.hinted, s.weights = c.Hints, c.Hinted, weightsOf(s.labels)
 	s.events = event.NewBook(c.Version, c.LastID, c.Events)
 	s.archive, s.newest, s.countedAt = c.Archive, c.Newest, c.CountedAt
-	s.edits, s.restore = c.Edits, c.Restore
+	s.edits, s.restore, s.inherited = c.Edits, c.Restore, c.Inherited
 	if err := s.adoptOldCommon(); err != nil {
 		return err
 	}

@@ -17,6 +17,9 @@ func (s *State) Watermark() *Watermark { return s.watermark }
 // Without a watermark, only its ledgers can say otherwise.
 func (w *Watermark) Knows(version uint64) bool { return w == nil || w.Events >= version }
 
+// Ended reports whether the shard has closed the round that an event is in.
+func (s *State) Ended(e *event.Event) bool { return s.ended.has(roundID{e.ID, e.Round}) }
+
 // Owes reports whether the shard has yet to close its account of the round that an event is in, which has ended.
 // Format 1 had no watermark and no list of the rounds that it had filed, and a new account would hide the filed one.
 func (s *State) Owes(e *event.Event) bool {
