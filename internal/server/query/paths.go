@@ -247,7 +247,7 @@ func (l *lister) listStates(s *shard.State, vp *shard.VantagePoint, dests []rout
 	if len(listed) == 0 {
 		return nil
 	}
-	return s.RoutesAt(vp, dests, l.Zones.At-1, func(d routeset.Dest, then route.Trace) {
+	return s.Traces(vp, dests, l.Zones.At-1, l.q.Details, func(d routeset.Dest, then route.Trace, _ routeset.Source) {
 		if p := listed[d]; p != nil {
 			p.OldRoute = l.route(then)
 		}

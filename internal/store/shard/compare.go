@@ -33,6 +33,7 @@ func (t timeline) compare(from, to route.Time) Comparison {
 		if p.kind == asideRow {
 			continue
 		}
+		p.Trace = p.attested()
 		var zones []route.Zone
 		if last.stored != nil {
 			zones = route.Diff(last.known.Route, p.Route)

@@ -163,7 +163,7 @@ func (s *State) addDetails(vp *VantagePoint, paths []EventPath) error {
 	return s.timelines(vp, dests, reading{details: true}, func(_ routeset.Dest, line timeline) {
 		for _, r := range [...]*Served{&paths[0].Old, &paths[0].New} {
 			if p := line.at(r.At); p != nil && r.Evidence == Measured && p.Route.Equal(r.Route) {
-				r.Details = p.Details
+				r.Details = p.attested().Details
 			}
 		}
 		paths = paths[1:]

@@ -41,10 +41,10 @@ func (s *State) Current(vp *VantagePoint, d routeset.Dest) (route.Trace, bool, e
 	if held == nil {
 		return route.Trace{}, false, nil
 	}
-	trace := held.Trace
+	trace := (&point{sample: *held, kind: witnessed}).attested()
 	err := s.timelines(vp, []routeset.Dest{d}, reading{since: held.At, onlyThen: true, details: true}, func(_ routeset.Dest, t timeline) {
 		if p := t.at(held.At); p.Route.Equal(held.Route) {
-			trace = p.Trace
+			trace = p.attested()
 		}
 	})
 	return trace, err == nil, err
@@ -66,7 +66,9 @@ func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, de
 	how := readFrom(t, details)
 	how.pastRemovals = !details // with those, every day is read
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
-		if p := line.at(t); p != nil {
+		if p := line.at(t); p != nil && details {
+			visit(d, p.attested(), p.source)
+		} else if p != nil {
 			visit(d, p.Trace, p.source)
 		}
 	})
@@ -78,6 +80,14 @@ type point struct {
 	kind rowKind
 	// tier is set by sorted.
 	tier tier
+}
+
+// attested returns the trace of a point that was read with details. If it is no longer known which hops that measured, none is claimed.
+func (p *point) attested() route.Trace {
+	if p.kind == witnessed && p.source == routeset.Probed && len(p.Details) == 0 {
+		return reprise(p.Route, route.Trace{At: p.At})
+	}
+	return p.Trace
 }
 
 // timeline is all that is known of a path's routes, by time. The same trace may be in it more than once.
@@ -222,14 +232,10 @@ func (t timeline) steps() []Step {
 	var known route.Trace
 	for i := range t {
 		p := &t[i]
-		step := Step{Trace: p.Trace, Source: p.source, Fate: p.fate, Event: p.event, Aside: p.kind == asideRow}
+		step := Step{Trace: p.attested(), Source: p.source, Fate: p.fate, Event: p.event, Aside: p.kind == asideRow}
 		if step.Aside {
 			steps = append(steps, step)
 			continue
-		}
-		if p.kind == witnessed && p.source == routeset.Probed && len(p.Details) == 0 {
-			// Which hops that trace measured is no longer known, so none is claimed.
-			step.Trace = reprise(p.Route, route.Trace{At: p.At})
 		}
 		if step.Previous = last; last != nil {
 			step.Zones = route.Diff(known.Route, p.Route)

@@ -50,20 +50,15 @@ func (p *past) addTurn(t turn) {
 	p.turns = append(p.turns, t)
 }
 
-// keepHistory comes before paths are removed. An imported route may be nowhere but in memory, and so may one that has outlasted its row.
+// keepHistory comes before paths are removed. An imported route may be nowhere but in memory, and the row of an earlier day's trace may go tomorrow.
 func (a *applier) keepHistory(vp *VantagePoint, paths *roaring.Bitmap) {
 	routed := roaring.And(paths, vp.routed())
 	if a.format1 || routed.IsEmpty() {
 		return
 	}
-	// Rows that are written here open a day, which must not pass for that of a row that has aged out.
-	oldest := dayOf(routeset.MaxTime)
-	if len(a.days) > 0 {
-		oldest = a.days[0]
-	}
 	for d := range routeset.Dests(routed) {
 		held := currentOf(vp, d)
-		if held.source != routeset.Probed || dayOf(held.At) < oldest {
+		if held.source != routeset.Probed || dayOf(held.At) < a.today(held.At) {
 			a.writeRow(vp, d, row{kind: droppedRow, sample: *held})
 		}
 		last := mark{placeOf(held), a.today(held.At)}

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// steadyForADay has x traced on the first day and never again, and keeps one day beside today.
+func steadyForADay(t *testing.T) *fixture {
+	f := trackingXY(t)
+	f.apply(Entry{RetainDays: 1})
+	f.carrying("A B x", 10, 2)
+	f.trace("A B y", 86400)
+	return f
+}
+
+func TestNoHopIsCalledMeasuredOnceItsTraceHasAgedOut(t *testing.T) {
+	f := steadyForADay(t)
+	carried := func(trace route.Trace, _ bool, err error) (hops []bool) {
+		f.ok(err)
+		for _, d := range trace.Details {
+			hops = append(hops, d.Carried)
+		}
+		return hops
+	}
+	vp, x := f.VP("vp"), f.dest("x")
+	before := fmt.Sprint(carried(f.Current(vp, x)))
+	f.want(before != "[true true true]" && before != "[]", "true")
+	f.trace("A C y", 2*86400)
+	f.want(carried(f.Current(vp, x)), "[true true true]")
+	f.want(carried(f.RouteAt(vp, x, second(86400))), "[true true true]")
+	c, err := f.Compare(vp, x, second(86400), f.now)
+	f.want(carried(*c.Old, true, err), "[true true true]")
+}
+
+func TestARemovedRouteOutlastsTheRowOfItsTrace(t *testing.T) {
+	f := steadyForADay(t)
+	f.untrackAt(second(86400+10), "x")
+	f.trace("A C y", 2*86400)
+	f.restart()
+	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(86400))
+	f.ok(err)
+	f.want(then.Route.Equal(reached("A B x")), "true")
+}
