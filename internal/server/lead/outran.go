@@ -20,9 +20,11 @@ type Ending struct {
 	At     route.Time   `cbor:"4,keyasint"`
 }
 
+func outran(s *shard.State, e *event.Event) bool { return e.Status.Live() && s.Ended(e) }
+
 // EndingOf returns nil unless the shard has outrun the catalog with an event.
 func EndingOf(s *shard.State, e *event.Event) (*Ending, error) {
-	if !e.Status.Live() || !s.Ended(e) {
+	if !outran(s, e) {
 		return nil, nil
 	}
 	l, err := s.Summary(e.ID, e.Round)
@@ -53,12 +55,12 @@ func resumable(cat *catalog.State, now route.Time) []*event.Event {
 	return slices.DeleteFunc(cat.Events().Recent(now), func(e *event.Event) bool { return !e.Status.Live() && cat.Inherited(e) })
 }
 
-// orphans closes the shard's open rounds that are not among all the catalog's events. Nobody would work on them, and as undone
-// their paths are in doubt until they are measured again.
+// orphans closes the shard's open rounds that are not among all the catalog's events. Nobody would work on them, or notice their undo.
+// Once they are settled, a return is a change like any other.
 func orphans(s *shard.State, all []*event.Event) (closings []shard.EventUpdate) {
 	for _, l := range s.Events() {
 		if !l.Closed && !slices.ContainsFunc(all, func(e *event.Event) bool { return e.ID == l.ID && e.Round >= l.Round }) {
-			closings = append(closings, shard.EventUpdate{ID: l.ID, Round: l.Round, Missing: l.Missing, Close: event.Undone})
+			closings = append(closings, shard.EventUpdate{ID: l.ID, Round: l.Round, Missing: l.Missing, Close: event.Settled})
 		}
 	}
 	return closings

@@ -1,6 +1,8 @@
 package lead
 
 import (
+	"slices"
+
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -68,6 +70,9 @@ func (l *Leader) learn(now route.Time) {
 	}
 	if !p.learnt && n.briefed && l.cfg.Restore != 0 {
 		p.orphans = orphans(l.state, n.events)
+	}
+	if l.cfg.Restore != 0 { // it hears of these once the catalog has closed them too
+		n.events = slices.DeleteFunc(n.events, func(e *event.Event) bool { return outran(l.state, e) })
 	}
 	p.learnt, p.version = true, n.version
 	p.Describe(n.origins, n.weights)
