@@ -18,5 +18,6 @@ var issues = map[string]show{
 	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
 	"notices-given-up":                goTest("internal/alert", "TestANoticeOutlastsItsWebhooksLongOutage"),
 	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
+	"lists-from-0.1.0":                goTest("internal/server/listsync", "TestABackupOfTheFirstReleaseIsNotSentItsListAgain"),
 	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }
