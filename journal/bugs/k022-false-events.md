@@ -10,7 +10,7 @@ so one with no like routes at its branch vouched for the event. That is just wha
 
 **Fix.** **In part.** In an event of up to 500 paths, an import vouches only if a third of the vantage point's other routes to that origin had the old hop, and no more had the new one.
 Imports that agree need no such support: those of several vantage points to one destination, or 100 to one origin. The same seeds, on which the rule was worked out, now show 24 events, 4 of them false.
-Seeds 101 to 130 show 18 and 4, against 159 and 16.
+Seeds 101 to 130 show 18 and 4, against 159 and 16. Seeds 201 to 250 show 40 and 10.
 
 **Test.** `TestStaleImportsThatTheirSiblingsContradictAreNoEvent`. Its row in `knownissues` shows what is left.
 
