@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -146,4 +147,26 @@ func TestABlackHoleBehindACutIsFoundWhenTheCutEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A hop that the prober takes on trust, and that the stored route lacks, would have every trace of the return set aside.
+func TestATraceOfACutPathAsksEveryHopFromTheCutOn(t *testing.T) {
+	play(t, smallWorlds["discovered"], func(w *world) {
+		w.awaitTrueRoutes(time.Minute)
+		w.run(warmUp)
+		undo := w.reroute(everywhere, "w1", "a1 deny")
+		w.run(time.Minute)
+		undo()
+		w.started = nil
+		w.run(20 * second)
+		asked := 0
+		for _, o := range w.started {
+			if o.Kind == probe.Trace && o.Known != nil && !o.Known.Stop.Broken() && o.Afresh != 0 {
+				asked++
+			}
+		}
+		if asked == 0 {
+			w.Fatalf("none of %d orders makes the prober ask the hops behind the cut", len(w.started))
+		}
+	})
 }

@@ -185,6 +185,10 @@ func (p *Planner) order(now route.Time, v *vantage, t task) (probe.Order, bool) 
 	}
 	if home, ok := v.uncut(t.dest); ok && t.kind != probe.Check {
 		o.Kind, o.TTLs, o.Known, o.Afresh = probe.Trace, ttls{}, &home, v.Question(t.dest).Fleeting
+		// The store sets a trace aside if it takes hops on trust where it departs from the stored route.
+		for _, z := range route.Diff(v.stored(t.dest), home) {
+			o.Afresh.Add(max(z.NewAt, 1))
+		}
 	} else if t.kind != probe.Check {
 		r, known := v.Routes.Route(t.dest, nil)
 		if o.Known = &r; !known {
