@@ -28,6 +28,8 @@ const (
 	mostWindows   = 1000
 	// alarmFor bounds the alert about paths that are not back, since the work may have been meant to move them.
 	alarmFor = 15 * time.Minute
+	// countWithin bounds the wait for a window's first count, which tells whether its last event is the way back.
+	countWithin = time.Minute
 )
 
 // lastTime is the last that the API can write as JSON.
@@ -43,6 +45,8 @@ type Window struct {
 	// Raised is when paths were first found not to be back.
 	Raised  route.Time `cbor:"3,keyasint,omitempty"`
 	Hearing Hearing    `cbor:"4,keyasint,omitempty"`
+	// Settled says that the routes of one of its events have come to count as normal.
+	Settled bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (w *Window) start() route.Time { return wire.Time(w.Plan.Is.GetStart()) }
@@ -74,7 +78,7 @@ func (s *State) SetWindow(now route.Time, req *api.SetWindowRequest) error {
 		return errors.New("a window needs either an end or a length")
 	}
 	plan.End = cmp.Or(plan.GetEnd(), wire.Stamp(from.Add(req.GetLength().AsDuration())))
-	w := &Window{Plan: Stored[*api.Window]{plan}}
+	w := &Window{Plan: Stored[*api.Window]{plan}, Settled: old != nil && old.Settled}
 	switch {
 	case !windowName.MatchString(plan.GetName()):
 		return errors.New("a window needs a name of up to 128 printable characters")
@@ -123,12 +127,20 @@ func (s *State) Watching(now route.Time) (some bool, vantagePoints int) {
 
 // MayCover reports whether a window that is still in force spans the start of an event's present round.
 func (s *State) MayCover(e *api.Event, now route.Time) bool {
-	return slices.ContainsFunc(s.Windows, func(w *Window) bool { return w.spans(wire.Time(e.GetBeganAt())) && w.inForce(e, now) })
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool {
+		return w.spans(wire.Time(e.GetBeganAt())) && (w.inForce(e, now) || w.returning(e, now))
+	})
 }
 
 // inForce reports whether the window can still excuse an event. One that outlasts it is judged like any other.
 func (w *Window) inForce(e *api.Event, now route.Time) bool {
 	return cmp.Or(wire.Time(e.GetClosedAt()), now).Sub(w.end()) < sealAfter
+}
+
+// returning reports whether an event that outlasts the window is the way back from its work, or may yet be found to be.
+// Once a detour has settled its undoing is an event of its own, which stays open although every path is back.
+func (w *Window) returning(e *api.Event, now route.Time) bool {
+	return w.Settled && w.has(e) && (w.AllBack() || w.Plan.Is.GetAftermath() == nil && now.Sub(w.end()) < countWithin)
 }
 
 func (w *Window) has(e *api.Event) bool {
@@ -150,13 +162,12 @@ func (s *State) Covering(e *api.Event) string {
 func (s *State) unexcused(now route.Time, sight *Sight) []string {
 	rules := sight.Rules
 	for _, w := range s.Windows {
-		if !w.has(sight.Event) || !w.inForce(sight.Event, now) {
-			continue
-		}
-		if w.Plan.Is.GetAllowUnreachable() {
+		switch inForce := w.has(sight.Event) && w.inForce(sight.Event, now); {
+		case inForce && w.Plan.Is.GetAllowUnreachable():
 			return nil
+		case inForce || w.returning(sight.Event, now):
+			rules = sight.Piercing
 		}
-		rules = sight.Piercing
 	}
 	return rules
 }
@@ -176,6 +187,7 @@ func (s *State) tag(sight *Sight) {
 		} else if !covers && tagged && e.GetTally().GetReported() > 0 {
 			plan.EventIds = slices.Delete(plan.EventIds, i, i+1)
 		}
+		w.Settled = w.Settled || w.has(e) && e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED
 	}
 }
 

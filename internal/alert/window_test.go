@@ -97,3 +97,26 @@ func TestAPrivateHopIsAWindowsOwnOnlyAtItsVantagePoints(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayBackFromLongWorkWakesNoOne(t *testing.T) {
+	for _, c := range []struct {
+		left, broken uint32
+		want         []string
+	}{
+		{0, 0, []string{"window_ended 0"}},
+		{7, 0, []string{"window_ended 0", "opened 2"}},
+		{0, 90_000, []string{"window_ended 0", "opened 2"}},
+	} {
+		w := newWorld(t)
+		w.planWork(time.Minute, true)
+		detour := w.begin(100_000)
+		w.run(30 * time.Second)
+		w.end(detour, settled)
+		back := w.begin(100_000)
+		w.run(30*time.Second + sealAfter + 2*time.Second)
+		w.edit(func(s *State) { s.Conclude(w.cfg, "work", &api.Aftermath{At: wire.Stamp(w.now), Paths: c.left}) })
+		w.broken[back.Id] = c.broken
+		w.run(5 * time.Minute)
+		w.expect("pager", c.want...)
+	}
+}
