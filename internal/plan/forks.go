@@ -95,5 +95,14 @@ func (p *Planner) takeFork(now route.Time, fork atlas.Fork) bool {
 			p.decisions.VaryingAt = append(p.decisions.VaryingAt, shard.SeenHop{VP: fork.VP, Hop: hop})
 		}
 	}
+	p.ways.note(now, fork)
+	for _, hop := range fork.Gone {
+		p.decisions.Unvarying = append(p.decisions.Unvarying, seenHop(fork.VP, hop))
+	}
 	return news
+}
+
+// balanced reports whether a change is only the choice of a balancer, which may have been learnt since.
+func (p *Planner) balanced(c *change) bool {
+	return !slices.ContainsFunc(c.zones, func(z route.Zone) bool { return !p.forks.At(c.v.Name).Opens(z) || !p.diamond(z) })
 }

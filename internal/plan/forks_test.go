@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // A few paths meet w2 as one of a balancer's choices. All the others cross it steadily, until it is swapped for w3.
@@ -64,5 +67,45 @@ func TestRoutersThatDisagreeForAMomentAreNoBalancer(t *testing.T) {
 				w.Fatalf("at %s a steady hop was taken for a balancer", w.now)
 			}
 		}
+	})
+}
+
+// A way of a per-packet balancer is taken out, or falls silent. Each reply from the other way is one that the balancer explains.
+func TestTheLossOfABalancersWayIsFound(t *testing.T) {
+	layout := forkWith("w2", "w2|w9")
+	for name, c := range map[string]struct {
+		left  string
+		elect bool
+	}{"by the planner that learnt it": {"w9", false}, "by the next one": {"w9", true}, "when it falls silent": {"*|w9", false}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, setup{layout: layout, dests: 200, shards: 3}, func(w *world) {
+				w.await(3*time.Minute, "w2 is known to vary", func() bool { return w.members[0].state.Varies(w.hop("w2")) })
+				if w.run(time.Minute); !w.members[0].state.Varies(w.hop("w2")) {
+					w.Fatal("a way that packets still take was given up")
+				}
+				if w.wantEvents(0); c.elect {
+					w.elect()
+				}
+				w.reroute(everywhere, "w2|w9", c.left)
+				w.await(time.Minute, "no route through w2 is current", func() bool {
+					_, found := w.first(func(p path) bool {
+						_, vp, d := w.locate(p)
+						return w.stored(p).Crosses(w.hop("w2")) && vp.Staleness(d, w.moment().Time) == shard.Fresh
+					})
+					return !found
+				})
+			})
+		})
+	}
+}
+
+func TestTheLossOfABalancersWayIsUndoneWhenItIsChosenAgain(t *testing.T) {
+	play(t, setup{layout: forkWith("w2", "w2|w9"), dests: 1000}, func(w *world) {
+		w.run(2 * time.Minute)
+		undo := w.reroute(everywhere, "w2|w9", "w9")
+		id := w.awaitEvent(time.Minute, 1)
+		w.run(30 * second)
+		undo()
+		w.awaitStatus(time.Minute, id, event.Undone)
 	})
 }

@@ -167,7 +167,7 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		if c.old.Crosses(q.Cell.Hop) && q.Cell.Wide() {
 			crossing.Add(uint32(c.dest))
 		}
-		if !c.taken && len(c.zones) > 0 && (!c.stale || q.Empty()) && q.concerns(c) {
+		if !c.taken && len(c.zones) > 0 && (!c.stale || q.Empty()) && q.concerns(c) && !p.balanced(c) {
 			early = append(early, c)
 			consider(c.dest, c.old)
 		}

@@ -56,6 +56,7 @@ type Planner struct {
 	atlas    *atlas.Atlas
 	drawn    drawing
 	forks    atlas.Forks
+	ways     ways
 	pacer    pace.Pacer
 	watchCap watchCap
 	hearings hearings
@@ -88,6 +89,7 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 		rng:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
 		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
 		triage: triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
+		ways:   ways{hopTimes{}, hopTimes{}},
 		mail:   mail{tallied: map[event.ID]bool{}},
 	}
 	p.atlas = atlas.Blank(p.table, p.asOf)
@@ -125,6 +127,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 			f = nil // as if the order were lost: its silence shows nothing
 		case f.Result.Trace == nil:
 			p.hear(f.Result.Hop, f.Result.At)
+			p.regainWay(now, v, f)
 		case p.noteDiscovery(v, f):
 			p.traced(now, v, f, j)
 		}
@@ -201,6 +204,7 @@ func (p *Planner) refresh(now route.Time) {
 func (p *Planner) tidy(now route.Time) {
 	p.tidied = now
 	p.forks.Forget(now, shard.VariesFor)
+	p.ways.forget(now)
 	p.forgetEnded(now)
 	p.pacer.Forget(now)
 	p.watchCap.pacer.Forget(now)

@@ -112,7 +112,7 @@ func (p *Planner) aimWatch(now route.Time, v *vantage, r route.Route, ttl int) (
 	if n == 0 {
 		return ttls{}, false
 	}
-	if ttl = answering(r, min(max(ttl, 1), n)); p.forks.At(v.Name).Varies(r, ttl) && p.rng.IntN(32) > 0 {
+	if ttl = answering(r, min(max(ttl, 1), n)); p.forks.At(v.Name).Varies(r, ttl) && p.rng.IntN(32) > 0 && !p.wayDue(now, v, r.At(ttl)) {
 		return ttls{}, false
 	}
 	// At a router that has run out of replies, the watch shares the ration with all other work.
@@ -144,6 +144,7 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 		return
 	}
 	r, _ := v.Routes.Route(f.Dest, nil)
+	p.testWay(now, v, f, r)
 	switch ttl, reply := int(f.Result.TTL), f.Result.Hop; {
 	case !r.Expect(ttl).Answers():
 		// Far beyond a gap only the destination is news. A router there is more than a trace can place.

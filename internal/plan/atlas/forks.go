@@ -15,6 +15,8 @@ type Fork struct {
 	Later []route.Addr `cbor:"2,keyasint,omitempty"`
 	// VP is the vantage point that saw it. Its local addresses mean nothing at any other.
 	VP route.VP `cbor:"3,keyasint,omitempty"`
+	// Gone holds hops that packets have ceased to take.
+	Gone []route.Addr `cbor:"4,keyasint,omitempty"`
 }
 
 // ForkAt returns the fork whose two ways are the sides of a zone.
@@ -68,7 +70,10 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 			f.hops[key], news = forkHop{first, now}, true
 		}
 	}
-	return news
+	for _, h := range fork.Gone {
+		delete(f.hops, f.At(fork.VP).key(h))
+	}
+	return news || len(fork.Gone) > 0
 }
 
 // Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.

@@ -19,6 +19,8 @@ type Decisions struct {
 	Varying []route.Addr `cbor:"2,keyasint,omitempty"`
 	// VaryingAt lists those with local addresses, which are other routers at other vantage points.
 	VaryingAt []SeenHop `cbor:"12,keyasint,omitempty"`
+	// Unvarying lists hops that a balancer has ceased to choose. A change that leaves one is a change again.
+	Unvarying []SeenHop `cbor:"24,keyasint,omitempty"`
 	// Shown lists the events whose open round clients have just been told of.
 	Shown  []event.ID    `cbor:"5,keyasint,omitempty"`
 	Events []EventUpdate `cbor:"3,keyasint,omitempty"`
@@ -28,7 +30,7 @@ type Decisions struct {
 
 // Empty reports whether there is nothing to commit.
 func (d Decisions) Empty() bool {
-	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
+	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
 }
 
 // EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
@@ -92,6 +94,9 @@ func (a *applier) decide(d *Decisions) {
 	}
 	for _, h := range d.VaryingAt {
 		a.noteVarying(h)
+	}
+	for _, h := range d.Unvarying {
+		delete(a.varying, h)
 	}
 	for _, id := range d.Shown {
 		if l := a.Event(id); l != nil && !l.Closed {
