@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 
 	"changewatch.dev/changewatch/internal/store/durable"
 )
@@ -19,11 +20,11 @@ func writeFile(path string, write func(io.Writer) error) error {
 		}
 		return w.Flush()
 	}
-	if path == "-" {
-		return buffered(os.Stdout)
+	if f := standardStream(path); f != nil {
+		return buffered(f)
 	}
 	if !replaceable(path) {
-		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return err
 		}
@@ -32,8 +33,31 @@ func writeFile(path string, write func(io.Writer) error) error {
 	return durable.Replace(path, buffered)
 }
 
-// replaceable is false of standard output, a pipe or a device, where what was written cannot be taken back.
+// replaceable is false of a pipe, a device or a file that the shell opened, where what was written cannot be taken back.
 func replaceable(path string) bool {
+	if standardStream(path) != nil || leadsTo(filepath.Dir(path), "/dev/fd") {
+		return false
+	}
 	info, err := os.Stat(path)
-	return path != "-" && (err != nil || info.Mode().IsRegular())
+	return err != nil || info.Mode().IsRegular()
+}
+
+// standardStream returns standard output or error if path is another name for it, as /dev/stdout is.
+func standardStream(path string) *os.File {
+	if path == "-" {
+		return os.Stdout
+	}
+	named, _ := os.Stat(path)
+	for _, f := range []*os.File{os.Stdout, os.Stderr} {
+		if open, _ := f.Stat(); os.SameFile(named, open) {
+			return f
+		}
+	}
+	return nil
+}
+
+func leadsTo(path, other string) bool {
+	a, _ := os.Stat(path)
+	b, _ := os.Stat(other)
+	return os.SameFile(a, b)
 }
