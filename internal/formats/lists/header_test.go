@@ -62,3 +62,18 @@ func TestColumnsThatAreLinedUpByEyeAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACommentNeitherReplacesAHeaderNorBecomesACell(t *testing.T) {
+	for _, text := range []string{
+		"# sorted by customer, weight\nHost,Customer\n192.0.2.1,acme\n",
+		"# address,owner\nHost,Customer\n192.0.2.1,acme\n",
+		"Host,Customer\n# Frankfurt, site\n192.0.2.1,acme\n",
+		"Customer IP,Customer\n# old IP, do not use\n192.0.2.1,acme\n",
+		"# address\tcustomer\n192.0.2.1\tacme\t#\tsince May\n",
+		"address customer\n192.0.2.1 acme #\tsince May\n",
+	} {
+		if got, err := parseDestinations([]byte(text)); err != nil || len(got) != 1 || len(got[0].Labels) != 1 || got[0].Labels["customer"] != "acme" {
+			t.Errorf("%q gives %v, and %v", text, got, err)
+		}
+	}
+}

@@ -33,8 +33,7 @@ type remark struct {
 var (
 	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	// trailing matches a line up to its comment. Within a row a # must stand alone, so "Customer #5" is a label.
-	// One before a tab ends a cell.
-	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?: |$)`)
+	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?:\s|$)`)
 )
 
 func readSheet(data []byte) (*sheet, error) {
@@ -47,11 +46,20 @@ func readSheet(data []byte) (*sheet, error) {
 	if len(s.lines) > maxLines && s.lines[maxLines] != "" {
 		return nil, fmt.Errorf("a list may have %d lines at most", maxLines)
 	}
+	// In a table with tabs and a header, a # before a tab ends a cell.
+	tabbed, inRows := false, false
 	for i, line := range s.lines {
 		if len(line) > maxLine {
 			return nil, fmt.Errorf("line %d: a line may be %d KiB long at most", i+1, maxLine>>10)
 		}
-		if !s.setAside(i, "#", "% ", "// ") && strings.Contains(line, "#") && !strings.Contains(line, "\t#\t") {
+		if s.setAside(i, "#", "% ", "// ") {
+			continue
+		}
+		if !inRows {
+			inRows = slices.ContainsFunc(strings.FieldsFunc(line, separates), meantAsAddress)
+			tabbed = tabbed || !inRows && strings.Contains(strings.TrimSpace(line), "\t")
+		}
+		if _, after, found := strings.Cut(line, "#"); found && (!tabbed || !strings.HasPrefix(after, "\t")) {
 			if m := trailing.FindStringSubmatch(line); m != nil {
 				s.lines[i] = m[1] + m[2]
 			}
@@ -96,10 +104,14 @@ func split(line string, sep rune) []string {
 	return cells
 }
 
+const separators = "\t;,| "
+
+func separates(r rune) bool { return strings.ContainsRune(separators, r) }
+
 // separator returns whatever first sets an address apart from other cells.
 func separator(lines []string) rune {
 	for _, line := range lines {
-		candidates := "\t;,| "
+		candidates := separators
 		if strings.HasPrefix(line, ";") {
 			candidates = ";" // With any other separator, the line is a comment.
 		}

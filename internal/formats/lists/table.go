@@ -66,13 +66,13 @@ func eachRow(data []byte, visit func(row) error) error {
 		return err
 	}
 	var header []string
-	var above [][]string
+	var above []heading
 	key, title, widest := -1, 0, s.widestRow()
 	err = s.eachRecord(func(line int, cells []string) error {
 		switch {
 		case key < 0 && !meantAsRow(cells) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
 			header, title = s.headerNames(cells), cmp.Or(title, line)
-			above = append(above[max(len(above)-mostAbove, 0):], header)
+			above = append(above[max(len(above)-mostAbove, 0):], heading{line, header})
 			return nil
 		case key < 0:
 			if header = s.headerOf(above, line, cells, widest); repeatedName(header) != "" {
@@ -111,16 +111,29 @@ func (s *sheet) widestRow() (widest int) {
 // mostAbove is how many lines, such as a rule or a section's name, may stand between a header and the first row.
 const mostAbove = 3
 
-// headerOf returns the header of the first row: the nearest line above it that is more than a title, or a comment
-// that names its columns. The comment wins unless that line has a known name.
-func (s *sheet) headerOf(above [][]string, line int, first []string, widest int) []string {
+// heading is a line above the first row, read as the names of columns.
+type heading struct {
+	line  int
+	names []string
+}
+
+// headerOf returns the header of the first row: the nearest line above it that is more than a title, or else a comment
+// that names its columns. A line with no known name is a title after all if such a comment follows it and names the address.
+func (s *sheet) headerOf(above []heading, line int, first []string, widest int) []string {
 	remarked := s.remarkedHeader(line, first)
-	for _, names := range slices.Backward(above) {
-		if s.heads(names, first, widest) && (remarked == nil || knownName(names)) {
-			return names
+	for _, h := range slices.Backward(above) {
+		title := remarked.line > h.line && namesAddress(remarked.names, first) && !knownName(h.names) && !namesAddress(h.names, first)
+		if s.heads(h.names, first, widest) && !title {
+			return h.names
 		}
 	}
-	return remarked
+	return remarked.names
+}
+
+// namesAddress reports whether the name over a row's address is one such as "ip" or "Customer IP".
+func namesAddress(names, cells []string) bool {
+	name := row{header: names}.name(slices.IndexFunc(cells, isPrefix))
+	return slices.Contains(keyNames, name[strings.LastIndex(name, "_")+1:])
 }
 
 // heads reports whether a line of text can be the header of the first row.
@@ -131,8 +144,8 @@ func (s *sheet) heads(names, first []string, widest int) bool {
 		s.separator != ' ' && len(names) >= len(first) && named > 1 && (named <= widest || knownName(names)) // a title may have commas too
 }
 
-// remarkedHeader returns the nearest comment above the first row that names its columns, or nil.
-func (s *sheet) remarkedHeader(line int, first []string) []string {
+// remarkedHeader returns the nearest comment above the first row that names its columns, if there is one.
+func (s *sheet) remarkedHeader(line int, first []string) heading {
 	width := len(first)
 	for !filled(first[width-1]) {
 		width--
@@ -146,15 +159,12 @@ func (s *sheet) remarkedHeader(line int, first []string) []string {
 		if len(cells) < max(2, width) || meantAsRow(cells) {
 			continue
 		}
-		// "Customer IP" names an address, as "ip" does.
-		overAddress := names.name(slices.IndexFunc(first, isPrefix))
-		endsInKey := slices.Contains(keyNames, overAddress[strings.LastIndex(overAddress, "_")+1:])
 		if isPrefix(row{cells: first}.cell(namedKey(names.header))) ||
-			len(cells) <= len(first) && s.separator != ' ' && (knownName(names.header) || endsInKey) {
-			return names.header
+			len(cells) <= len(first) && s.separator != ' ' && (knownName(names.header) || namesAddress(names.header, first)) {
+			return heading{r.line, names.header}
 		}
 	}
-	return nil
+	return heading{}
 }
 
 // rowsAmongRemarks refuses a comment that may be a row whose first cell begins with the comment's mark, as "#1042" does.
