@@ -32,8 +32,7 @@ func (m *mailLines) all(yield func(mailLine) bool) {
 		text := strings.TrimLeft(raw, "> \t")
 		line := mailLine{strings.TrimSpace(text), m.read, strings.Count(raw[:len(raw)-len(text)], ">"), len(m.Bytes()) + 1}
 		if held != nil {
-			next, isRow := parseRow(line.text, route.Silent)
-			if joined := held.text + " " + line.text; (!isRow || next.ttl == 0) && !heading.MatchString(line.text) && hasHop(joined) {
+			if joined := held.text + " " + line.text; line.quotes <= held.quotes && restOfRow(line.text) && hasHop(joined) {
 				line = mailLine{joined, held.number, held.quotes, held.size + line.size}
 			} else if !yield(*held) {
 				return
@@ -49,6 +48,23 @@ func (m *mailLines) all(yield func(mailLine) bool) {
 	if held != nil {
 		yield(*held)
 	}
+}
+
+// restOfRow reports whether a line holds only what a row has behind its TTL. A sentence may name addresses and times too.
+func restOfRow(line string) bool {
+	words := strings.Fields(remark.ReplaceAllString(line, " "))
+	for i, word := range words {
+		_, isAddr := bracketed(word)
+		_, isTime := parseMillis(word, words[i+1:])
+		isName := strings.Contains(strings.TrimRight(word, "."), ".") || i+1 < len(words) && strings.ContainsAny(words[i+1][:1], "([")
+		if word == "reports:" {
+			break
+		}
+		if !isAddr && !isTime && word != "ms" && word != "msec" && !strings.ContainsAny(word[:1], "*!") && (!isName || numbered.MatchString(word+" ")) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasHop reports whether a line is a row that says who answered, or that nobody did.

@@ -46,6 +46,9 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 	lines := mailLines{Scanner: bufio.NewScanner(r)}
 	for line := range lines.all {
 		row, isRow := parseRow(line.text, route.Silent)
+		if !isRow && ttl > 0 && line.quotes == quotes && strings.HasPrefix(line.text, strconv.Itoa(ttl+1)+" ") {
+			ttl++ // The next row, though it cannot be read.
+		}
 		interrupted = interrupted || !isRow && line.text != "" && !strings.HasPrefix(line.text, "MPLS")
 		another := row.ttl < ttl || ttl > 0 && (line.quotes != quotes || interrupted && row.ttl != ttl+1)
 		if isRow = isRow && row.ttl > 0; heading.MatchString(line.text) || isRow && (o.text == nil || another) {

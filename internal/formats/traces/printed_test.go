@@ -48,6 +48,15 @@ traceroute to 192.0.2.9 (192.0.2.9) from 10.0.0.7, 30 hops max, 52 byte packets
 >  5  10.0.0.5  5 ms
 > 9 ms  9 ms
 >  6  192.0.2.9  6 ms`, "10.0.0.1 1ms, 10.0.0.2 2ms, 10.0.0.3 3ms, 10.0.0.4 4ms, 10.0.0.5 5ms, 192.0.2.9 6ms, reached 0"},
+	"with a sentence under a row that has no address": {`Tracing route to 192.0.2.9
+  1     1 ms     1 ms     1 ms  10.0.0.1
+  2     2 ms     2 ms     2 ms  b.example.net
+We think that 10.9.9.9 is at fault.
+  3     3 ms     3 ms     3 ms  192.0.2.9`, "10.0.0.1 1ms, *, 192.0.2.9 3ms, reached 0"},
+	"with a row that cannot be read": {`traceroute to 192.0.2.9 (192.0.2.9)
+ 1  10.0.0.1  1 ms
+ 2  (left out)
+ 3  192.0.2.9  3 ms`, "10.0.0.1 1ms, *, 192.0.2.9 3ms, reached 0"},
 	"with a remark in between": {`> traceroute to 192.0.2.9 (192.0.2.9)
 >  1  10.0.0.1  1 ms
 That one is ours.
