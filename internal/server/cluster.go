@@ -81,7 +81,7 @@ func (s *Server) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.
 	}
 	w := bufio.NewWriterSize(chunks{out}, backupChunk)
 	if err := s.Node().Backup(ctx, w); err != nil {
-		return err
+		return unavailable("%w", err)
 	}
 	return w.Flush()
 }
@@ -104,6 +104,9 @@ func (c chunks) Write(p []byte) (int, error) {
 	}
 	return len(p), nil
 }
+
+// RestoredAs returns the cluster's id if it began from a backup, and otherwise zero.
+func (s *Server) RestoredAs() uint64 { return s.replicas.restore() }
 
 // Restore fills the empty directory cfg.Dir from a backup, which founds a new cluster of cfg.Peers.
 func Restore(cfg Config, backup io.Reader) error {

@@ -44,6 +44,9 @@ func (l *List) exclusionsChange(c *loaded, last seen, excluded []string) (add, l
 // sendExclusions is Send for them. The change and its record are one entry.
 func (l *List) sendExclusions(ctx context.Context, r *record, m memory, last seen) (changed bool, err error) {
 	excluded, next := networks(r.excluded), r.loaded
+	if id := r.host.RestoredAs(); next.Restore != id { // the lost cluster may have gone back to any of them
+		next.Earlier, next.Restore = nil, id
+	}
 	if next.Unfinished { // an older release recorded networks before it added them
 		next.Members = within(next.Members, excluded)
 	}
@@ -95,7 +98,7 @@ func (l *List) sendExclusions(ctx context.Context, r *record, m memory, last see
 
 // replacedBy returns the record of the next version of the exclusions.
 func (c *loaded) replacedBy(d digest, members []string) loaded {
-	return loaded{Digest: d, Written: c.Written, Load: c.Load + 1, Members: members, Earlier: noting(c.Earlier, c.Digest)}
+	return loaded{Digest: d, Written: c.Written, Load: c.Load + 1, Members: members, Earlier: noting(c.Earlier, c.Digest), Restore: c.Restore}
 }
 
 func (r *record) exclude(ctx context.Context, req *api.UpdateExclusionsRequest, next loaded) error {

@@ -115,3 +115,19 @@ func TestNoCopyLiftsWhatTheNewestFileHas(t *testing.T) {
 		}
 	}
 }
+
+// A file that is put back with mv or cp -p keeps its old date.
+func TestABackupCannotTellThatAVersionWasNotPutBack(t *testing.T) {
+	first, edit := start{server: "a", file: "12", want: "+12-"}, start{server: "a", file: "1", minute: 1, want: "+1-2"}
+	play(t, map[string][]start{
+		"it starts first": {first, edit, {server: "c", restored: true, file: "12", want: "+2-"}},
+		"it starts last":  {first, edit, {server: "b", restored: true, file: "1", minute: 1}, {server: "c", file: "12", want: "+2-"}},
+		"it is older than the backup's last edit": {
+			first, {server: "a", file: "13", minute: 1, want: "+13-2"}, {server: "c", restored: true, file: "12", want: "+2-unsure"},
+		},
+		"the restored cluster replaces it": {
+			first, edit, {server: "c", restored: true, file: "12", want: "+2-"}, {server: "c", file: "1", minute: 2, want: "+1-2"},
+			{server: "b", file: "12", want: "stale"},
+		},
+	}, "exclusions")
+}

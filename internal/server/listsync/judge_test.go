@@ -14,6 +14,8 @@ type start struct {
 	server, file, formerly string
 	minute                 int
 	wiped, reload, down    bool
+	// restored begins a new cluster from the catalog as it is.
+	restored bool
 	// byHand is excluded first, and with late the last entry that failed lands afterwards.
 	byHand string
 	late   bool
@@ -33,6 +35,9 @@ func (s start) run(t *testing.T, kind, dir string, to *cluster) string {
 	}
 	if s.byHand != "" {
 		to.catalog.Do(&catalog.Entry{Rules: &catalog.RuleChange{Exclude: prefixes(listOf(t, kind, s.byHand, 0).members)}})
+	}
+	if s.restored {
+		to.restore++
 	}
 	list := listOf(t, kind, s.file, s.minute)
 	list.Server, list.Asked, to.down, to.asked = s.server, s.reload, s.down, ""

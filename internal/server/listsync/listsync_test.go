@@ -19,6 +19,7 @@ type cluster struct {
 	catalog *catalog.State
 	down    bool
 	asked   string
+	restore uint64
 	// log has the entries that it committed.
 	log []*catalog.Entry
 	// held is the last entry that was refused while it was down.

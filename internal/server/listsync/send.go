@@ -18,6 +18,8 @@ type Host interface {
 	Cluster
 	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)
 	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
+	// RestoredAs is the cluster's id if it began from a backup, and otherwise zero. It is known once the catalog has been read.
+	RestoredAs() uint64
 }
 
 // ErrStale refuses an old copy of a list.
@@ -37,6 +39,8 @@ type loaded struct {
 	Load uint64 `cbor:"7,keyasint,omitempty"`
 	// Inherited says that nothing has been sent since release 0.1.0, where another server may have sent a later version.
 	Inherited bool `cbor:"8,keyasint,omitempty"`
+	// Restore is the RestoredAs of the cluster that saw the Earlier exclusions replaced.
+	Restore uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 func (c *loaded) knows(d digest) bool { return d == c.Digest || slices.Contains(c.Earlier, d) }

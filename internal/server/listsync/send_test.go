@@ -18,6 +18,8 @@ func (c *cluster) ReadCatalog(_ context.Context, read func(*catalog.State)) (rou
 	return 1, nil
 }
 
+func (c *cluster) RestoredAs() uint64 { return c.restore }
+
 func (c *cluster) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
 	e.Guard = Guard(ctx)
 	c.log = append(c.log, e)
