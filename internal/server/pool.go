@@ -42,6 +42,10 @@ func (s *Server) runPool(t *term) error {
 		_, err := propose[catalog.Outcome](t.ctx, &r.catalog.member, t, e, nil)
 		return err
 	}
+	// A restore numbers events from the time of this entry, and until a lone server has been told the time, that is the backup's.
+	if err := holdWhile(t.ctx, func() bool { return r.restore() != 0 && r.clock.Waiting() }); err != nil {
+		return err
+	}
 	// Once this has committed, no entry of an earlier pool is still to come.
 	if err := log(&catalog.Entry{Now: r.Now(), Restore: r.restore()}); err != nil {
 		return err
