@@ -64,8 +64,12 @@ func (s *State) LastRoutes(traces []Dated) (found []LastRoute, err error) {
 		if vp == nil || !known || !s.format1 && t.At > vp.past.upgraded {
 			continue
 		}
-		_, noted := vp.past.dropped.of[d]
-		if measured, _ := vp.Routes.Times(d); measured == 0 && !noted {
+		// A route in memory, or one noted at a later removal, may itself be older than the last.
+		measured, _ := vp.Routes.Times(d)
+		if t.At < max(measured, vp.past.dropped.of[d].at) {
+			continue
+		}
+		if measured == 0 || s.lagging(vp).Contains(uint32(d)) {
 			if unknown[vp] == nil {
 				unknown[vp] = roaring.New()
 			}

@@ -80,3 +80,27 @@ func TestRoutesOfOneTimeAroundARemovalOfFormat1AreListedAsTheHistoryHasThem(t *t
 		f.want([]any{listed, err}, "[{0} <nil>]")
 	}
 }
+
+func TestAnOlderRouteThatFormat1TookLetsInNoOtherOldOne(t *testing.T) {
+	last, between := timed(record("vp", "A B x", 5), 1), record("vp", "A D x", 3)
+	for _, removedAgain := range []bool{false, true} {
+		for _, old := range []Entry{{Records: []route.Record{between}}, {Pack: packOf(between)}} {
+			f := removedByFormat1(t, last)
+			f.do(&Entry{Records: []route.Record{record("vp", "A C x", 2)}}, f.rows)
+			if f.apply(Entry{}); removedAgain {
+				f.apply(Entry{Tracking: &Tracking{Remove: reached("x").Hops}})
+				f.restart()
+			}
+			for _, e := range []Entry{old, {Records: []route.Record{last}}} {
+				var err error
+				e.LastRoutes, err = f.LastRoutes(e.Traces())
+				f.ok(err)
+				f.apply(e)
+				if held := currentOf(f.VP("vp"), 0); held != nil && held.Route.Crosses(addr("D")) {
+					t.Errorf("removed again %v: the route is from before the last one", removedAgain)
+				}
+			}
+			f.want(currentOf(f.VP("vp"), 0).At == second(5), "true")
+		}
+	}
+}

@@ -82,7 +82,11 @@ func (p *past) outdated(d routeset.Dest, s *sample) bool {
 
 // fileBeforeRemoval reports whether a prober's trace is no newer than the route that its path lost by a removal. It is then history only.
 func (a *applier) fileBeforeRemoval(vp *VantagePoint, d routeset.Dest, trace route.Trace) bool {
-	if last, ok := vp.past.dropped.of[d]; !ok || trace.At > last.at {
+	last, ok := vp.past.dropped.of[d]
+	if !ok || trace.At > last.at {
+		return false
+	}
+	if measured, _ := vp.Routes.Times(d); measured >= last.at {
 		return false
 	}
 	r := row{kind: lateRow, sample: sample{Trace: trace}}

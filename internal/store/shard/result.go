@@ -118,7 +118,7 @@ func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) 
 	}
 	t := beforeStoring(vp, d, *result.Trace)
 	t.At, t.began = result.At, result.Began
-	if t.held == nil && a.fileBeforeRemoval(vp, d, t.Trace) {
+	if a.fileBeforeRemoval(vp, d, t.Trace) {
 		f.Verdict = Late
 		return f
 	}
