@@ -12,20 +12,27 @@ import (
 	"changewatch.dev/changewatch/api"
 )
 
-// backupSilence outlasts a server's wait for its shards' leaders, before a backup and during one.
-const backupSilence = 45 * time.Second
+const (
+	// backupSilence outlasts a server's wait for its shards' leaders, before a backup and during one.
+	backupSilence = 45 * time.Second
+	// backupRepeats is how often a server that lost some other is asked again, if no new one is ready.
+	backupRepeats = 2
+)
 
 // TakeBackup gives save a function that writes a backup, from a server that is ready if any is.
-// If that server fails, save is called again for another: while nothing has been written, or at any point if it can start afresh.
+// If that or another server fails, save is called again: while nothing has been written, or at any point if it can start afresh.
 func (c *Client) TakeBackup(ctx context.Context, startsAfresh bool, save func(write func(io.Writer) error) error) error {
 	from, untried := c, slices.Clone(c.pool.servers)
 	var err error
-	for tried := false; len(untried) > 0; tried = true {
+	for repeats := 0; ; {
 		if ready, ok := c.firstReady(ctx, untried); ok {
 			from = over(newPool(c.pool.net, []string{ready}, c.pool.token))
 			untried = slices.DeleteFunc(untried, func(server string) bool { return server == ready })
-		} else if tried {
-			break
+		} else if err != nil {
+			// One that was ready, and still answers, waits for the shards' new leaders.
+			if repeats++; from == c || !connect.IsWireError(err) || repeats > backupRepeats {
+				break
+			}
 		}
 		var written, broke bool
 		err = save(func(w io.Writer) (err error) {
@@ -40,6 +47,9 @@ func (c *Client) TakeBackup(ctx context.Context, startsAfresh bool, save func(wr
 }
 
 func (c *Client) firstReady(ctx context.Context, servers []string) (string, bool) {
+	if len(servers) == 0 {
+		return "", false
+	}
 	ctx, cancel := context.WithTimeout(ctx, secondOpinionWait)
 	defer cancel()
 	check := quorumCheck(ctx, map[string][]string{})
@@ -70,6 +80,6 @@ func (c *Client) copyBackup(ctx context.Context, w io.Writer) (written, broke bo
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		err = errStalled
 	}
-	// A server that loses a shard part way says so under no particular code.
+	// A server of 0.1.0 that loses a shard part way says so under no particular code.
 	return written, err != nil && (passing(err) || connect.CodeOf(err) == connect.CodeUnknown), err
 }

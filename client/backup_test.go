@@ -19,6 +19,9 @@ func (f *fake) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.Se
 		if f.unready || f.breakAfter > 0 && i >= f.breakAfter {
 			return connect.NewError(connect.CodeUnavailable, errors.New("not ready"))
 		}
+		if i == 1 && f.loses.Add(-1) >= 0 {
+			return connect.NewError(connect.CodeUnavailable, errors.New("a shard's holder has died"))
+		}
 		if f.stallAfter > 0 && i >= f.stallAfter {
 			<-ctx.Done()
 			return ctx.Err()
@@ -55,6 +58,23 @@ func TestABackupTurnsToAnotherServerOrFails(t *testing.T) {
 					t.Errorf("it wrote %q, and returned %v", file.String(), err)
 				}
 			})
+		})
+	}
+}
+
+func TestABackupStartsAgainAtItsOnlyServerButNotForEver(t *testing.T) {
+	for losses, want := range map[int32]string{1: "aaaaaa", 100: "a"} {
+		synctest.Test(t, func(t *testing.T) {
+			only := &fake{name: "a"}
+			only.loses.Store(losses)
+			var file strings.Builder
+			err := cluster(t, only).TakeBackup(t.Context(), true, func(write func(io.Writer) error) error {
+				file.Reset()
+				return write(&file)
+			})
+			if whole := len(want) == pages; file.String() != want || whole != (err == nil) {
+				t.Errorf("it wrote %q, and returned %v", file.String(), err)
+			}
 		})
 	}
 }

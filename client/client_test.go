@@ -31,6 +31,7 @@ type fake struct {
 	unready    bool
 	breakAfter int // pages
 	stallAfter int
+	loses      atomic.Int32  // so many backups lose a shard after their first page
 	fullFor    time.Duration // refuses all calls as past a limit, from the start
 	holders    string        // names other servers as those that hold every shard
 	deadFor    time.Duration // answers nothing, from the start

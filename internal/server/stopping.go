@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"syscall"
 
 	"connectrpc.com/connect"
 )
@@ -12,10 +13,17 @@ import (
 type retryable struct{}
 
 func (retryable) blame(ctx context.Context, err error) error {
-	if ctx.Err() == nil && (errors.Is(err, context.Canceled) || connect.CodeOf(err) == connect.CodeCanceled) {
+	if ctx.Err() == nil && seemsCanceled(err) {
 		return unavailable("a server that had a part in the call has stopped, or no longer leads")
 	}
 	return err
+}
+
+// seemsCanceled allows for Connect, which takes any broken connection in an error without a code for the caller's.
+func seemsCanceled(err error) bool {
+	code := connect.CodeOf(err)
+	broken := errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	return errors.Is(err, context.Canceled) || code == connect.CodeCanceled || code == connect.CodeUnknown && broken
 }
 
 func (r retryable) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
