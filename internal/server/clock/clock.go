@@ -42,6 +42,7 @@ type Clock struct {
 
 	mu sync.Mutex
 	// own is never above first, the offset at the start, since one bad time source can set all wall clocks ahead at once.
+	// A wall clock that is set back takes first with it, as far as the cluster's: that much was wrong, or was never believed.
 	own, first offset
 	others     map[roster.ID]reading
 	// called means that a caller has told the time, and waited that a lone server has given up on one.
@@ -178,6 +179,7 @@ func (c *Clock) Tend(lone bool) {
 	// The difference between two readings of a right clock is only rounding and delay.
 	if c.own = c.first; r.offset < c.first-wrongBy/10 {
 		c.own = r.offset
+		c.first = min(c.first, max(r.offset, c.cluster.Now(r.at).Sub(0)-r.at))
 	}
 	if c.lone.Store(lone); lone && !c.unproven && !c.called && r.at >= loneWait {
 		c.believe(c.own)

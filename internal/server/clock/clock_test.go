@@ -127,3 +127,29 @@ func TestALoneServerGoesOnFromItsLogUntilItIsSecondedOrNobodyCalls(t *testing.T)
 		}
 	}
 }
+
+func TestAClockThatWasCorrectedFollowsNoLaterJump(t *testing.T) {
+	for _, servers := range []int{1, 2, 3} {
+		now := new(time.Duration)
+		all := []*machine{start(now, 10*day), start(now, 0), start(now, 0)}[:servers]
+		run := func(caller time.Duration) {
+			for range 20 {
+				if exchange(all); servers == 1 {
+					all[0].Tend(true)
+					all[0].HearCaller(route.TimeOf(dawn.Add(*now + caller)))
+				}
+				*now += time.Second
+			}
+		}
+		run(0)
+		all[0].off = 0
+		run(0)
+		all[0].off = 5 * day
+		if servers > 1 {
+			all[1] = start(now, 5*day)
+		}
+		if run(5 * day); all[0].error() != 0 {
+			t.Errorf("of %d servers, the clock is off by %v", servers, all[0].error())
+		}
+	}
+}
