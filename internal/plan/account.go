@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 	"time"
-	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -25,11 +24,10 @@ type account struct {
 	proofs []routeset.Dest
 	// inherited are the paths that an earlier leader inferred to have moved, and that no part has taken over.
 	inherited roaring.Bitmap
-	// orphans are those that it left waiting for a probe, until every site has been gathered.
-	orphans roaring.Bitmap
-	// latecomers were found to cross a site after it was gathered, and tree is the one in which they were last looked for.
+	orphans   orphans
+	// latecomers were found to cross a site after it was gathered. searched is the reading of imports that they were last looked for in.
 	latecomers []routeset.Dest
-	tree       weak.Pointer[routeset.Tree]
+	searched   route.Time
 	// recanted are reported paths that are no longer believed to have moved, since recantedAt.
 	recanted   roaring.Bitmap
 	recantedAt route.Time
@@ -59,12 +57,12 @@ const writeEvery = 300 * time.Millisecond
 func (e *dossier) enlist() {
 	for len(e.accounts) < len(e.p.vantages) {
 		v := e.p.vantages[len(e.accounts)]
-		a := &account{e: e, v: v, tree: weak.Make(v.Routes.Tree())}
+		a := &account{e: e, v: v, searched: v.imports.read}
 		v.awake = append(v.awake, a)
 		e.accounts, a.v.accounts = append(e.accounts, a), append(a.v.accounts, a)
 		if held := e.ledger().Account(a.v.VantagePoint); held != nil {
 			a.shown.Or(held.Paths(ledger.Changed))
-			a.orphans.Or(held.In(ledger.Pending, ledger.Budget, ledger.NoAnswer, ledger.Offline))
+			a.orphans.recall(held)
 			a.inherited.Or(held.Paths(ledger.InferredChanged))
 			a.report(held.In(ledger.Changed, ledger.InferredChanged))
 			a.recall()
@@ -204,7 +202,9 @@ func (a *account) absorb(from *account) {
 	a.covered.Or(from.unlisted())
 	a.shown.Or(&from.shown)
 	a.inherited.Or(&from.inherited)
-	a.orphans.Or(&from.orphans)
+	a.orphans.waiting.Or(&from.orphans.waiting)
+	a.orphans.mute.Or(&from.orphans.mute)
+	a.latecomers, a.searched = append(a.latecomers, from.latecomers...), min(a.searched, from.searched)
 	a.report(roaring.Or(&a.reported, &from.reported))
 	for d := range routeset.Dests(&from.traced) {
 		stack := a.v.detours[d]
@@ -244,17 +244,6 @@ func (a *account) unlisted() *roaring.Bitmap {
 	return paths
 }
 
-// adoptOrphans has the paths traced that an earlier leader had at some site, and this one at none.
-func (a *account) adoptOrphans() {
-	a.orphans.AndNot(&a.covered)
-	for d := range routeset.Dests(&a.orphans) {
-		a.stray(suspect{dest: d})
-	}
-	a.covered.Or(&a.orphans)
-	a.orphans.Clear()
-	a.touch()
-}
-
 // list appends a move for those of some paths that have no state.
 func (a *account) list(moves []shard.Move, paths *roaring.Bitmap, as ledger.State) []shard.Move {
 	if paths.IsEmpty() {
@@ -267,21 +256,22 @@ func (a *account) list(moves []shard.Move, paths *roaring.Bitmap, as ledger.Stat
 
 // write appends the moves that are due. Proofs and latecomers wait for a batch, and nothing waits for the last time.
 func (a *account) write(now route.Time, moves []shard.Move, batch, last bool) []shard.Move {
+	if a.searched != a.v.imports.read && a.e.written.leads == len(a.e.Leads) && !last {
+		a.searched = a.v.imports.read
+		a.findImported()
+	}
+	if len(a.latecomers) > 0 && batch {
+		latecomers := routeset.Bitmap(a.latecomers)
+		a.place(slices.Collect(routeset.Dests(latecomers)))
+		moves, a.latecomers = a.list(moves, latecomers, ledger.InferredUnchanged), nil
+	}
 	judged := !slices.ContainsFunc(a.parts, func(t *part) bool { return t.q.assessed == 0 })
 	rewrite := (a.stale || a.mayRecant(now)) && (judged || last)
 	if len(a.proofs) > 0 && (batch || rewrite) {
 		moves, a.proofs = append(moves, shard.Move{VP: a.v.Name, To: ledger.Changed, Paths: routeset.Bitmap(a.proofs)}), nil
 	}
-	if len(a.latecomers) > 0 && batch {
-		moves, a.latecomers = a.list(moves, routeset.Bitmap(a.latecomers), ledger.InferredUnchanged), nil
-	}
 	if last {
 		moves = a.list(moves, a.unlisted(), ledger.Pending)
-	} else if tree := a.v.Routes.Tree(); weak.Make(tree) != a.tree && a.e.written.leads == len(a.e.Leads) {
-		// An import brings routes that no trace has shown.
-		imported := a.unlisted()
-		a.covered.Or(imported)
-		a.tree, moves = weak.Make(tree), a.list(moves, imported, ledger.InferredUnchanged)
 	}
 	if rewrite {
 		moves = a.moves(now, moves)
@@ -303,8 +293,8 @@ func (e *dossier) publish(now route.Time, last bool) {
 	u.Missing = int(missing + 0.5)
 	proofs := last || now.Sub(e.written.at) >= writeEvery
 	for _, a := range e.accounts {
-		if gathered && !a.orphans.IsEmpty() {
-			a.adoptOrphans()
+		if gathered && !a.orphans.waiting.IsEmpty() {
+			a.adoptOrphans(now)
 		}
 		u.Moves = a.write(now, u.Moves, proofs, last)
 	}
@@ -351,7 +341,7 @@ func (a *account) keep(now route.Time, moved *roaring.Bitmap) {
 // takenElsewhere picks the paths that gave no usable reply, and have been traced onto another event's detour, away from all sites.
 // No reply of theirs can tell of this event, so waiting for one would keep a true route from ever being current.
 func (a *account) takenElsewhere(paths *roaring.Bitmap) *roaring.Bitmap {
-	taken, silenced := roaring.New(), roaring.New()
+	taken, silenced := roaring.New(), a.orphans.mute.Clone()
 	for _, t := range a.parts {
 		silenced.Or(&t.silenced)
 	}
@@ -372,7 +362,7 @@ func (a *account) takenElsewhere(paths *roaring.Bitmap) *roaring.Bitmap {
 func (a *account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	a.stale = false
 	held := a.e.ledger().Account(a.v.VantagePoint)
-	moved, unsure, mute := roaring.AndNot(&a.reported, &a.covered), roaring.New(), roaring.New()
+	moved, unsure, mute := roaring.AndNot(&a.reported, &a.covered), a.orphans.waiting.Clone(), a.orphans.mute.Clone()
 	moved.Or(&a.inherited)
 	for _, part := range a.parts {
 		if part.q.assessed == 0 {

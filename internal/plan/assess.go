@@ -129,9 +129,13 @@ func (t *part) assess(room int) (best []candidate) {
 		if q.unproven() {
 			e.Chance = min(e.Chance, 0.5)
 		}
-		if g.inherited {
-			if w, near := q.model.Witness(g.row, g.class); w.Nearness < belief.SameLegAndAlike || near.Stayed == 0 {
+		if g.inherited || g.doubted {
+			switch w, near := q.model.Witness(g.row, g.class); {
+			case w.Nearness >= belief.SameLegAndAlike && near.Stayed > 0:
+			case g.inherited:
 				e.Chance = max(e.Chance, reportAt)
+			default:
+				e.Chance = max(e.Chance, doubtAt)
 			}
 		}
 		switch g.chance, g.tried = float32(e.Chance), e.OnLeg >= 8; {

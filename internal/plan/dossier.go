@@ -238,6 +238,9 @@ func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
 	if status == event.Undone {
 		e.remember()
 		e.noteUntraced()
+		for _, v := range p.vantages {
+			e.noteImportedDetours(v)
+		}
 	}
 	p.retire(e)
 	if e.panel.stirred, e.accounts = now, nil; status == event.Undone {

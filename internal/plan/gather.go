@@ -172,6 +172,9 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 			consider(c.dest, c.old)
 		}
 	}
+	for _, m := range q.importedOff(v) {
+		consider(m.Dest, m.From)
+	}
 	var buf [route.MaxHops + 1]route.Addr
 	later := sync.OnceValue(func() []*account { return q.later(a) })
 	if q.Cell.Wide() {
@@ -192,10 +195,7 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		}
 		g.addTree(roaring.Or(special, v.Routes.Overlay()))
 	} else {
-		dests := p.atlas.Dests(q.Cell.Origin)
-		if d, ok := p.table.DestOf(q.Cell.Dest); ok && q.Cell.Dest.Answers() {
-			dests = []routeset.Dest{d}
-		}
+		dests := q.dests()
 		for _, d := range dests {
 			if v.claimed(d) > 0 || len(v.detours[d]) > 0 {
 				consider(d, q.routeAtOnset(a, d, later))
@@ -216,6 +216,14 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		q.take(now, c)
 	}
 	p.work += uint64(2*len(g.members) + 20*len(g.ways))
+}
+
+// dests returns the destinations of a site that is not wide. The result is read-only.
+func (q *inquiry) dests() []routeset.Dest {
+	if d, ok := q.e.p.table.DestOf(q.Cell.Dest); ok && q.Cell.Dest.Answers() {
+		return []routeset.Dest{d}
+	}
+	return q.e.p.atlas.Dests(q.Cell.Origin)
 }
 
 // mayBeGuest reports whether an earlier event has had a path. A new leader gathers a site when later ones have moved its paths too.
@@ -407,7 +415,7 @@ func (g *gathering) part(a *account) *part {
 		at, ok := index[key{w, class.Alike}]
 		if !ok {
 			at, index[key{w, class.Alike}] = int32(len(t.groups)), int32(len(t.groups))
-			t.groups = append(t.groups, group{row: w.row, class: class, ttl: w.ttl, first: -1, chance: float32(q.model.Rate())})
+			t.groups = append(t.groups, group{row: w.row, class: class, ttl: w.ttl, first: -1, judgement: judgement{chance: float32(q.model.Rate())}})
 		}
 		grp := &t.groups[at]
 		t.dests[i], t.groupOf[i], t.next[i], grp.first, grp.open = d, at, grp.first, int32(i), grp.open+1
@@ -418,10 +426,11 @@ func (g *gathering) part(a *account) *part {
 	slices.SortStableFunc(t.heavy, func(i, j int32) int {
 		return cmp.Compare(p.weights.Of(p.table.Addr(t.dests[j])), p.weights.Of(p.table.Addr(t.dests[i])))
 	})
-	for i := range t.groups {
+	for i := 0; i < len(t.groups) && !q.concluded; i++ {
 		q.legPaths[t.groups[i].row.Leg] += int(t.groups[i].open)
 	}
 	t.inherit()
+	t.inheritDoubts()
 	a.parts, q.paths, q.groups = append(a.parts, t), q.paths+n, q.groups+len(t.groups)
 	return t
 }

@@ -52,14 +52,20 @@ type group struct {
 	class atlas.Class
 	// first is the head of its list. open counts the members that no probe has settled, and seen those that one showed to have moved.
 	first, open, seen int32
-	chance            float32
 	// ttl is that of the site's hop.
-	ttl      uint8
+	ttl uint8
+	judgement
+}
+
+// judgement is what is believed of a group's open members.
+type judgement struct {
+	chance   float32
 	standing standing
 	// tried says that its leg has had enough samples like it.
 	tried bool
 	// inherited says that an earlier leader reported it, on samples that this one may never hear of.
-	inherited bool
+	// doubted says that it left some of them waiting for a probe.
+	inherited, doubted bool
 }
 
 // standing is what the ledger is told of a group's open members.

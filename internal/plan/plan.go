@@ -183,6 +183,7 @@ func (p *Planner) refresh(now route.Time) {
 			v.offline = offline
 			v.touch()
 		}
+		p.readImports(now, v)
 		p.refreeze(now, v)
 		paths += vp.Routes.Tree().Paths()
 	}

@@ -26,8 +26,7 @@ func (q *inquiry) shed(now route.Time) {
 			return !t.marks[i].moved() && (t.marks[i] == stayed || t.group(i).standing == inferredStayed)
 		})
 		q.groups += len(lean.groups) - len(t.groups)
-		t.v.doubting = slices.DeleteFunc(t.v.doubting, func(o *part) bool { return o == t })
-		t.parts = slices.DeleteFunc(t.parts, func(o *part) bool { return o == t })
+		t.drop()
 		if q.parts[i] = nil; len(lean.dests) > 0 {
 			q.parts[i], t.parts = lean, append(t.parts, lean)
 			lean.restate()

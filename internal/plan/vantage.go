@@ -55,7 +55,8 @@ type vantage struct {
 	// loose holds its recent changes that no event has taken, oldest first.
 	loose []*change
 
-	gaps gaps
+	gaps    gaps
+	imports imports
 
 	accounts []*account
 	// awake lists those that may have something to probe, and alarms is when the others are next looked through.

@@ -28,7 +28,7 @@ func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
 		for decided > 0 && c[decided].fate == AwaitsFate {
 			decided = c.lastChange(decided - 1)
 		}
-		for i, first := decided, true; i > 0 && c[i].how == changed && c[i].event != 0 && (first || c[i].closed != 0); first = false {
+		for i, first := decided, true; i > 0 && c[i].how.differs() && c[i].event != 0 && (first || c[i].closed != 0); first = false {
 			last := c[i]
 			// The routes between are routers converging.
 			for j := c.lastChange(i - 1); j > 0 && c[j].event == last.event && c[j].closed == last.closed; j = c.lastChange(i - 1) {
@@ -44,6 +44,26 @@ func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
 		}
 	}
 	return s.displaced1(vp, visit)
+}
+
+// ImportedMove says that another tool found a path off a route, and that no trace of ours has found a further change.
+type ImportedMove struct {
+	Dest routeset.Dest
+	From route.Route
+	At   route.Time
+}
+
+// ImportedOff returns those since a time that were off a route through a hop, each path's oldest first. One may come twice.
+func (v *VantagePoint) ImportedOff(hop route.Addr, since route.Time) (moves []ImportedMove) {
+	for _, d := range v.changeIndex.find(nil, hop) {
+		c, first := v.course(d), len(moves)
+		for i := len(c) - 1; i > 0 && c[i].how != changed && c[i].began >= since; i-- {
+			if c[i].how == imported && c[i-1].route.Crosses(hop) {
+				moves = slices.Insert(moves, first, ImportedMove{d, c[i-1].route, c[i].began})
+			}
+		}
+	}
+	return moves
 }
 
 // lastChange returns the index of the last leg up to one that does more than fill in the one before.

@@ -21,7 +21,7 @@ func detourOf(old, next string) []detour.Detour {
 // failB sets up event 1: B is replaced by E at second 10. x is traced, y checked, z inferred and w pending.
 func failB(t *testing.T) (*fixture, *event.Event) {
 	f := newFixture(t)
-	f.load("vp", "A B C x", "A B C y", "A B C D z", "A B C w", "A v")
+	f.loadAt(longBefore, "vp", "A B C x", "A B C y", "A B C D z", "A B C w", "A v")
 	c := f.trace("A E C x", 10).Change
 	f.check("y", 2, "E", 11)
 	f.decide(Decisions{Fates: []Fate{{c.Key, InEvent, 1}}, Events: []EventUpdate{{

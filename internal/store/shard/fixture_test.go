@@ -76,10 +76,15 @@ func record(vp route.VP, hops string, at int) route.Record {
 	return route.Record{VP: vp, Dest: r.Hops[len(r.Hops)-1], Trace: route.Trace{Route: r, At: second(at)}, OwnFlow: true}
 }
 
-func (f *fixture) load(vp route.VP, routes ...string) {
+func (f *fixture) load(vp route.VP, routes ...string) { f.loadAt(0, vp, routes...) }
+
+// longBefore is too early for a trace to have met an event of the first minute.
+const longBefore = -60
+
+func (f *fixture) loadAt(at int, vp route.VP, routes ...string) {
 	e := Entry{Now: start}
 	for _, hops := range routes {
-		e.Records = append(e.Records, record(vp, hops, 0))
+		e.Records = append(e.Records, record(vp, hops, at))
 	}
 	f.apply(e)
 }

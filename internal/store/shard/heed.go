@@ -78,15 +78,15 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	own := reply{at: t.At, ttls: agreeing(r, t.Trace), traced: true, overrun: t.overrun()}
 	if t.imported {
 		vp.confirm(d, r, own)
-		a.recastTraced(vp, d, r, t.At, true)
+		a.recastTraced(vp, d, r, t.At)
 		vp.doubtReported(d, r, own)
 		return
 	}
 	if own.ttls != 0 {
 		vp.heed(d, r, own)
 	}
-	if a.recastTraced(vp, d, r, t.At, false); own.overrun > 0 { // an undo may have come after its first replies
-		a.recastTraced(vp, d, r, t.At.Add(-own.overrun), false)
+	if a.recastTraced(vp, d, r, t.At); own.overrun > 0 { // an undo may have come after its first replies
+		a.recastTraced(vp, d, r, t.At.Add(-own.overrun))
 	}
 	if t.adopted != nil && t.held != nil && len(t.zones) == 0 && r.Stop != route.Gap && (suspicion{}).on(r).ttls&^own.ttls == 0 {
 		a.verifyStay(vp, d, t.At)

@@ -70,7 +70,7 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		a.writeRow(vp, d, r)
 	case held == nil && bare && !vp.past.removed.Contains(uint32(d)):
 		vp.Routes.Put(d, r.Route, r.At, r.source)
-		a.recastTraced(vp, d, r.Route, r.At, true)
+		a.recastTraced(vp, d, r.Route, r.At)
 	case held != nil && r.At == held.At && r.Route.Equal(held.Route):
 		if vp.Routes.Refresh(d, r.At, min(r.source, held.source)); !bare {
 			a.writeRow(vp, d, r)

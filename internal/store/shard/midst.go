@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -16,15 +18,14 @@ import (
 func (s *State) doubtTraced(l *EventLedger) {
 	dests := l.ownDests()
 	for _, vp := range s.vps {
-		paths := vp.tracedSince(dests, l.earliest())
+		paths := roaring.New()
 		for d := range routeset.Dests(dests) {
-			if measured, _ := vp.Routes.Times(d); measured >= l.began { // by another tool too
+			if measured, _ := vp.Routes.Times(d); measured >= l.earliest() {
 				paths.Add(uint32(d))
 			}
 		}
 		if !l.background {
-			paths = routeset.Bitmap(vp.Routes.MeasuredAfter(l.began - 1))
-			paths.Or(vp.tracedSince(routeset.Bitmap(vp.Routes.MeasuredAfter(l.earliest()-1)), l.earliest()))
+			paths = routeset.Bitmap(vp.Routes.MeasuredAfter(l.earliest() - 1))
 		}
 		paths.AndNot(l.Account(vp).Paths(ledger.Changed))
 		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, paths})
@@ -32,20 +33,20 @@ func (s *State) doubtTraced(l *EventLedger) {
 }
 
 // recastTraced casts it on a trace that is saved after the undo. r is the stored route.
-func (s *State) recastTraced(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time, byImport bool) {
+func (s *State) recastTraced(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time) {
 	for _, l := range s.closedSince(traced.Add(-traceSpan)) {
-		if l.inMidst(traced, byImport) && l.Account(vp).State(d) != ledger.Changed && (!l.background || l.reportsDest(d)) {
+		if l.inMidst(traced) && l.Account(vp).State(d) != ledger.Changed && (!l.background || l.reportsDest(d)) {
 			vp.suspect(d, r, suspicion{since: l.ClosedAt.Add(traceSpan)}.on(r))
 		}
 	}
 }
 
 // inMidst reports whether a closed round's end casts that doubt on a trace that did not come after it.
-func (l *EventLedger) inMidst(traced route.Time, byImport bool) bool {
-	return l.unsettled() && (traced >= l.began || !byImport && traced >= l.earliest())
+func (l *EventLedger) inMidst(traced route.Time) bool {
+	return l.unsettled() && traced >= l.earliest()
 }
 
 // importedInMidst reports whether some round's end may cast it on another tool's trace.
 func (s *State) importedInMidst(traced route.Time) bool {
-	return slices.ContainsFunc(s.closedSince(traced.Add(-traceSpan)), func(l *EventLedger) bool { return l.inMidst(traced, true) })
+	return slices.ContainsFunc(s.closedSince(traced.Add(-traceSpan)), func(l *EventLedger) bool { return l.inMidst(traced) })
 }

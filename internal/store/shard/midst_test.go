@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
@@ -103,5 +104,20 @@ func TestWhatWasTracedWhileAnEventFormedIsInDoubtOnceItIsShown(t *testing.T) {
 			f.trace("A E C x", 16)
 			f.want(f.stalenesses("x"), "[fresh]")
 		})
+	}
+}
+
+// A round's first sign comes some seconds after its cause.
+func TestAnImportFromJustBeforeARoundsFirstSignIsInDoubtAfterItsUndo(t *testing.T) {
+	for _, savedLate := range []bool{false, true} {
+		f, _ := failB(t)
+		cut := route.Record{VP: "vp", Dest: addr("w"), Trace: route.Trace{Route: routetest.Ending("A", route.Gap), At: second(7)}}
+		story := []func(){func() { f.apply(Entry{Records: []route.Record{cut}}) }, func() { f.undo(1, 1, 60) }}
+		if savedLate {
+			slices.Reverse(story)
+		}
+		story[0]()
+		story[1]()
+		f.want(f.stalenesses("w v"), "[suspected fresh]")
 	}
 }

@@ -40,6 +40,7 @@ type VantagePoint struct {
 
 	departures departures
 	past       past
+	imports    uint64
 }
 
 // notes hold the replies that contradict routes.
@@ -53,6 +54,9 @@ type notes struct {
 
 // Ledgers returns the open ledgers that have an account here, by ID. It is read-only.
 func (v *VantagePoint) Ledgers() []*EventLedger { return v.ledgers }
+
+// Imports changes whenever paths or routes do, other than by a result. It is not stored.
+func (v *VantagePoint) Imports() uint64 { return v.imports }
 
 // addVP returns a vantage point, adding it or bringing it back if need be.
 func (s *State) addVP(name route.VP) *VantagePoint {
@@ -178,7 +182,7 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 }
 
 func (a *applier) imported(vp *VantagePoint) {
-	if !slices.Contains(a.out.Imported, vp) {
+	if vp.imports++; !slices.Contains(a.out.Imported, vp) {
 		a.out.Imported = append(a.out.Imported, vp)
 	}
 }
