@@ -68,6 +68,9 @@ type Look struct {
 	// Partial says that it lacks the paths of the Silent shards, or some event that could not be read.
 	Partial bool
 	Silent  []int
+	// Resumed is since when this server has looked without a break, and LastSilent when it has found each shard silent since.
+	Resumed    route.Time
+	LastSilent map[int]route.Time
 	// Tracked is as in State.
 	Tracked map[string]uint32
 }
@@ -167,9 +170,9 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
 	s.tag(sight)
-	rules := s.unexcused(now, sight)
+	rules := s.untold(sight, s.unexcused(now, sight))
 	if a == nil || a.Closed != 0 {
-		if len(rules) == 0 || sight.Description == nil || a != nil && e.GetRound() <= a.Round {
+		if len(rules) == 0 || sight.Description == nil {
 			return
 		}
 		a = s.open(now, e, a)
@@ -183,7 +186,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	if len(rules) > 0 && sight.Description != nil {
 		behind = s.widen(cfg, now, a, rules, sight.Description)
 	}
-	over := e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && now.Sub(a.Ended) >= a.hold(cfg)
+	over := e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look)
 	switch {
 	case over && !blind && sight.CutOff == 0:
 		s.close(cfg, now, a)
@@ -193,6 +196,22 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	case len(behind) > 0:
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, behind)
 	}
+}
+
+// untold leaves out the rules under which an event's present round has had an alert that is closed.
+// Those that were described without some shards get the figures that are known now.
+func (s *State) untold(sight *Sight, rules []string) []string {
+	lacks := func(d *api.Description) uint32 { return d.GetEvent().GetTally().GetShardsBehind() }
+	for _, a := range s.Alerts {
+		if a.Closed == 0 || a.Event != sight.Event.GetId() || a.Round < sight.Event.GetRound() {
+			continue
+		}
+		rules = slices.DeleteFunc(slices.Clone(rules), func(rule string) bool { return slices.Contains(a.Rules, rule) })
+		if d := sight.Description; d != nil && d.GetEvent().GetClosedAt() != nil && lacks(d) < lacks(a.Description.Is) {
+			a.describe(d)
+		}
+	}
+	return rules
 }
 
 // open starts an alert. It learns from an earlier one of the same event how slowly the event flaps.
@@ -236,6 +255,16 @@ func (a *Alert) describe(d *api.Description) {
 		AsOf: d.GetAsOf(), Event: d.GetEvent(), Sampled: d.GetSampled(), All: d.GetAll(), Recovery: d.GetRecovery(),
 		VantagePoints: first(d.GetVantagePoints()), Origins: first(d.GetOrigins()), Labels: first(d.GetLabels()),
 	}
+}
+
+// held reports whether an undone event has been seen to stay away for the hold. If it came back during an outage,
+// that shows only once its paths have been probed again for a while.
+func (a *Alert) held(cfg Config, look *Look) bool {
+	watched := look.Resumed
+	for _, index := range a.Shards {
+		watched = max(watched, look.LastSilent[index])
+	}
+	return look.At.Sub(a.Ended) >= a.hold(cfg) && look.At.Sub(watched) >= min(cfg.hold(), DefaultHold)
 }
 
 // hold grows with the lulls that the event has shown, so that a slow flap becomes one alert too.

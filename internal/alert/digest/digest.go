@@ -54,6 +54,7 @@ type move struct {
 	known    bool
 	zones    []route.Zone
 	basis    basis
+	since    fate
 }
 
 // Read takes in paths that were listed with their details.
@@ -127,7 +128,7 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 	var before, after []time.Duration
 	for _, m := range s {
 		switch {
-		case !m.known, m.broken():
+		case !m.known, m.broken(), m.since == cutOff:
 			broken, unreached = broken+m.lost(trust), unreached+1
 		default:
 			if was, is := m.delays(); was > 0 {

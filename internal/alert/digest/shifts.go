@@ -7,8 +7,16 @@ import (
 )
 
 // Shifts returns, for each path whose new route is known, the hops that it left or took.
-// Where a route breaks off, only the first hop that it lacks is among them: the rest merely lie behind that one.
-func (s Sample) Shifts() (all [][]route.Addr) {
+// Where a route breaks off, only the first hop that it lacks is among them. The rest merely lie behind that one,
+// and are returned apart unless another path left or took them.
+func (s Sample) Shifts() (all [][]route.Addr, behind map[route.Addr]bool) {
+	behind = map[route.Addr]bool{}
+	first := func(lacking []route.Addr) []route.Addr {
+		for _, hop := range lacking {
+			behind[hop] = true
+		}
+		return lacking[:min(1, len(lacking))]
+	}
 	for _, m := range s {
 		if !m.known {
 			continue
@@ -16,14 +24,17 @@ func (s Sample) Shifts() (all [][]route.Addr) {
 		var hops []route.Addr
 		for _, z := range m.zones {
 			if !z.Join.Answers() && m.new.Route.Stop.Broken() {
-				z.Old = z.Old[:min(1, len(z.Old))]
+				z.Old = first(z.Old)
 			}
 			if !z.Join.Answers() && m.old.Route.Stop.Broken() {
-				z.New = z.New[:min(1, len(z.New))]
+				z.New = first(z.New)
 			}
 			hops = slices.Concat(hops, z.Old, z.New)
 		}
 		all = append(all, slices.DeleteFunc(hops, func(hop route.Addr) bool { return !hop.Answers() }))
 	}
-	return all
+	for _, hop := range slices.Concat(all...) {
+		delete(behind, hop)
+	}
+	return all, behind
 }

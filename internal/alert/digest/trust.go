@@ -49,7 +49,9 @@ func (s Sample) trust() float64 {
 // lost returns for how much of an unreachable path one counts.
 func (m move) lost(trust float64) float64 {
 	switch {
-	case !m.broken():
+	case m.since == cutOff:
+		return 1
+	case m.since == through || !m.broken():
 		return 0
 	case m.basis == guessed:
 		return trust

@@ -32,17 +32,11 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 			continue
 		}
 		for _, round := range slices.Backward(rounds) {
-			x, err := remember(l, about(round, leftCutOff, rule.Name), describeEvery, func() (alert.Extent, error) {
-				return l.stillUnreachable(l.ctx, round, rule.Filter())
-			})
-			if err == nil && x.Unreachable > 0 {
-				x.Tracked, err = l.tracked(rule)
-			}
-			if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // the round or the vantage point may be gone
+			n, err := l.stillMatches(rule, round)
+			if err != nil {
 				return err
 			}
-			if rule.Matches(x) {
-				s.CutOff = max(s.CutOff, x.Unreachable)
+			if s.CutOff = max(s.CutOff, n); n > 0 {
 				break
 			}
 		}
@@ -50,44 +44,72 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 	return nil
 }
 
-// stillUnreachable measures a closed round with the routes that its paths have now. A path that nothing has shown
+// stillMatches returns how many paths a round has left unreachable, if they match a rule, or else zero.
+func (l *looking) stillMatches(rule alert.Rule, round *api.Event) (uint32, error) {
+	x, err := remember(l, about(round, leftCutOff, rule.Name), describeEvery, func() (alert.Extent, error) {
+		return l.stillUnreachable(l.ctx, round, rule.Filter())
+	})
+	if err == nil && x.Unreachable > 0 {
+		x.Tracked, err = l.tracked(rule)
+	}
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // the round or the vantage point may be gone
+		return 0, err
+	}
+	if !rule.Matches(x) {
+		return 0, nil
+	}
+	return x.Unreachable, nil
+}
+
+// stillUnreachable measures a round with the routes that its paths have now. A path that nothing has shown
 // to have moved since stays where the round put it.
-func (d *Desk) stillUnreachable(ctx context.Context, round *api.Event, filter *api.PathFilter) (x alert.Extent, err error) {
+func (d *Desk) stillUnreachable(ctx context.Context, round *api.Event, filter *api.PathFilter) (alert.Extent, error) {
+	return d.unreachableOf(ctx, round, filter, func(paths []*api.Path, sample digest.Sample) error {
+		tracked := map[*api.Path]*api.Path{}
+		err := d.eachAsItIs(ctx, paths, func(p, now *api.Path) { tracked[p] = now })
+		for i, p := range paths {
+			switch now := tracked[p]; {
+			case now == nil:
+				sample.Dismiss(i)
+			case now.GetRoute() != nil && (now.GetCurrent() || wire.Time(now.GetRoute().GetMeasuredAt()) > lastSign(round, p)):
+				sample.Revise(i, hopsOf(now.GetRoute()))
+			}
+		}
+		return err
+	})
+}
+
+// unreachableOf measures a round by a sample of its paths, once that has been amended.
+func (d *Desk) unreachableOf(ctx context.Context, round *api.Event, filter *api.PathFilter, amend func([]*api.Path, digest.Sample) error) (x alert.Extent, err error) {
 	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: round.GetId(), Round: round.GetRound(), Filter: filter, Top: 1})
 	if err != nil {
 		return x, err
 	}
-	_, paths, err := d.sample(ctx, res.GetEvent(), filter)
+	sample, paths, err := d.sample(ctx, res.GetEvent(), filter)
 	if err != nil {
 		return x, err
 	}
-	tracked := map[*api.Path]bool{}
-	err = d.eachAsItIs(ctx, paths, func(p, now *api.Path) {
-		if tracked[p] = true; now.GetRoute() != nil && (now.GetCurrent() || wire.Time(now.GetRoute().GetMeasuredAt()) > lastSign(round, p)) {
-			p.NewRoute = now.GetRoute()
-		}
-	})
-	if err != nil {
+	if err := amend(paths, sample); err != nil {
 		return x, err
 	}
-	for _, p := range paths {
-		if !tracked[p] {
-			p.NewRoute = nil
-		}
-	}
-	sample, err := digest.Read(paths)
 	var weights *catalog.Weights
 	d.peek(func(c *catalog.State) { weights = c.Weights() })
 	x.Paths, x.Weight = res.GetEvent().GetTally().GetReported(), res.GetWeight()
 	x.Unreachable, x.UnreachableWeight = sample.Impact(x.Paths).GetUnreachable(), x.Weight*sample.UnreachableShare(weights.Of)
-	return x, err
+	return x, nil
 }
 
-// lastSign is when a path was last seen on its new route or, if it never was, when the round ended.
+// hopsOf returns a route that the server wrote, or the empty one for none.
+func hopsOf(r *api.Route) route.Route {
+	t, _ := wire.ParseTrace(r)
+	return t.Route
+}
+
+// lastSign is when a path was last seen on its new route or, if it never was, when the round ended or opened.
 func lastSign(round *api.Event, p *api.Path) route.Time {
 	seen := wire.Time(p.GetProof().GetAt())
 	if !p.GetNewRoute().GetPredicted() {
 		seen = max(seen, wire.Time(p.GetNewRoute().GetMeasuredAt()))
 	}
-	return cmp.Or(seen, wire.Time(round.GetClosedAt()))
+	return cmp.Or(seen, wire.Time(round.GetClosedAt()), wire.Time(round.GetOpenedAt()))
 }

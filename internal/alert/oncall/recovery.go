@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -31,6 +32,9 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (
 			return
 		}
 		if found[p] = unsure; !telling(now, p.GetOldRoute(), over) {
+			return
+		}
+		if digest.FadesAtBreak(hopsOf(p.GetOldRoute()), hopsOf(p.GetNewRoute()), hopsOf(now.GetRoute())) {
 			return
 		}
 		if p.NewRoute, found[p] = now.GetRoute(), away; sameWay(p.GetOldRoute(), p.GetNewRoute()) {

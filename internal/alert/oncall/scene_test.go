@@ -19,7 +19,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
-// scene is a cluster with one event at most, and a clock that the test moves. A watcher looks at it each second.
+// scene is a cluster with one event at most and perhaps an earlier one, and a clock that the test moves. A watcher looks at it each second.
 type scene struct {
 	*stage
 	omitted []int
@@ -35,6 +35,9 @@ type stage struct {
 	event   *api.Event
 	// paths have their routes in the event, and their present ones.
 	paths []*api.Path
+	// earlier is found only by its id.
+	earlier      *api.Event
+	earlierPaths []*api.Path
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
 	silent []int
 }
@@ -102,6 +105,12 @@ func (s *scene) run(d time.Duration) {
 	}
 }
 
+// skip stands for a long run of looks at which nothing happens.
+func (s *scene) skip(d time.Duration) {
+	s.now = s.now.Add(d)
+	s.watcher.looked = s.now
+}
+
 func (s *scene) state() *alert.State {
 	state, _, err := s.watcher.readAlerts(s.t.Context())
 	if err != nil {
@@ -133,14 +142,22 @@ func (s *scene) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome, e
 	return new(s.catalog.Do(e)), nil
 }
 
-func (s *scene) chosen(f *api.PathFilter) (paths []*api.Path, err error) {
+func (s *scene) byID(id uint64) (*api.Event, []*api.Path) {
+	if s.earlier != nil && id == s.earlier.GetId() {
+		return s.earlier, s.earlierPaths
+	}
+	return s.event, s.paths
+}
+
+func (s *scene) chosen(id uint64, f *api.PathFilter) (paths []*api.Path, err error) {
+	_, all := s.byID(id)
 	for index, vp := range vantagePoints {
 		if slices.Contains(s.omitted, index) || f.GetVantagePoint() != "" && f.GetVantagePoint() != string(vp) {
 			continue
 		} else if slices.Contains(s.silent, index) {
 			return nil, refuse(connect.CodeUnavailable, "shard %d has no quorum", index)
 		}
-		for _, p := range s.paths {
+		for _, p := range all {
 			if p.GetVantagePoint() == string(vp) {
 				paths = append(paths, proto.CloneOf(p))
 			}
@@ -150,8 +167,9 @@ func (s *scene) chosen(f *api.PathFilter) (paths []*api.Path, err error) {
 }
 
 func (s *scene) GetEvent(_ context.Context, req *api.GetEventRequest) (*api.GetEventResponse, error) {
-	paths, err := s.chosen(req.GetFilter())
-	res := &api.GetEventResponse{AsOf: wire.Stamp(s.now), Event: proto.CloneOf(s.event), Weight: float64(len(paths))}
+	e, _ := s.byID(req.GetId())
+	paths, err := s.chosen(req.GetId(), req.GetFilter())
+	res := &api.GetEventResponse{AsOf: wire.Stamp(s.now), Event: proto.CloneOf(e), Weight: float64(len(paths))}
 	for _, p := range paths {
 		if !slices.ContainsFunc(res.TopVantagePoints, func(vp *api.Share) bool { return vp.GetName() == p.GetVantagePoint() }) {
 			res.TopVantagePoints = append(res.TopVantagePoints, &api.Share{Name: p.GetVantagePoint()})
@@ -170,12 +188,12 @@ func (s *scene) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*ap
 }
 
 func (s *scene) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
-	paths, err := s.chosen(req.GetFilter())
+	paths, err := s.chosen(req.GetEventId(), req.GetFilter())
 	return &api.ListPathsResponse{Paths: paths}, err
 }
 
 func (s *scene) CountPaths(_ context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
-	paths, err := s.chosen(req.GetFilter())
+	paths, err := s.chosen(req.GetEventId(), req.GetFilter())
 	return &api.CountPathsResponse{Paths: uint32(len(paths))}, err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -27,6 +28,8 @@ const (
 	recountEvery = time.Minute
 	// shiftsRead is how many of an event's paths say whether it left a window's hops. Every event in a window is asked.
 	shiftsRead = 64
+	// longestLapse between two looks allows for the rest, and for finding shards to be silent. A longer one is an outage.
+	longestLapse = 12 * time.Second
 )
 
 // ListAlerts returns the alerts that fire or have lately closed.
@@ -46,6 +49,9 @@ type watcher struct {
 	silent     []int
 	asked      map[question]answer
 	complained time.Time
+	// looked is when its last look ended. resumed and lastSilent are as in a Look.
+	looked, resumed route.Time
+	lastSilent      map[int]route.Time
 }
 
 // question is about an event's round, a rule, or both.
@@ -59,6 +65,9 @@ type question struct {
 	// vantagePoints is their number, when their names are asked for.
 	vantagePoints uint32
 	cutOff        bool
+	// earlier is another event that it is compared with, when it has cut off so many paths.
+	earlier uint64
+	paths   uint32
 }
 
 type topic uint8
@@ -73,6 +82,7 @@ const (
 	namesOfVantagePoints
 	description
 	leftCutOff
+	beyondEarlierEvent
 )
 
 type answer struct {
@@ -106,6 +116,17 @@ func (w *watcher) heed(silent []int) {
 	}
 }
 
+// noteLapses keeps track of when nothing may have been probed.
+func (w *watcher) noteLapses(look *alert.Look) {
+	if look.At.Sub(w.looked) > longestLapse {
+		w.resumed, w.lastSilent = look.At, map[int]route.Time{}
+	}
+	for _, index := range look.Silent {
+		w.lastSilent[index] = look.At
+	}
+	look.Resumed, look.LastSilent = w.resumed, w.lastSilent
+}
+
 func (w *watcher) step(ctx context.Context) error {
 	silent := w.host.Silent(ctx)
 	state, now, err := w.readAlerts(ctx)
@@ -114,6 +135,7 @@ func (w *watcher) step(ctx context.Context) error {
 	}
 	w.heed(silent)
 	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}}
+	w.noteLapses(look)
 	l := &looking{
 		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,
 		now: now, since: state.SinceWhole(now), look: look, sights: map[uint64]*alert.Sight{}, unread: map[uint64]error{},
@@ -135,10 +157,13 @@ func (w *watcher) step(ctx context.Context) error {
 		look.Events = append(look.Events, l.sights[id])
 	}
 	var abandoned []*alert.Letter
-	_, err = w.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
+	ended, err := w.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
 		abandoned = s.Advance(l.cfg.Config, look)
 		return nil
 	})
+	if err == nil {
+		w.looked = ended
+	}
 	for _, letter := range abandoned {
 		w.log.Error("giving up on a notice that was never accepted", "id", letter.Notice.Is.GetId(), "receivers", letter.To, "after", alert.KeepLetters)
 	}
@@ -211,10 +236,14 @@ func (l *looking) match(rule alert.Rule) error {
 			continue
 		}
 		x, err := l.extent(rule, e)
+		told := false
+		if err == nil && rule.Matches(x) {
+			told, err = l.toldAlready(rule, e, x)
+		}
 		if err := l.setAside(e.GetId(), err); err != nil {
 			return err
 		}
-		if err != nil || !rule.Matches(x) {
+		if err != nil || told || !rule.Matches(x) {
 			continue
 		}
 		s := l.sight(e)
@@ -321,22 +350,29 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 		}
 		return place
 	}
-	for _, suspect := range slices.Concat(e.GetCause().GetEnds(), e.GetSuspects()) {
-		addr, _ := route.ParseAddr(suspect.GetAddress())
-		s.Places = append(s.Places, placeAt(addr))
+	place := func(suspects []*api.Suspect, unless map[route.Addr]bool) {
+		for _, suspect := range suspects {
+			if addr, _ := route.ParseAddr(suspect.GetAddress()); !unless[addr] {
+				s.Places = append(s.Places, placeAt(addr))
+			}
+		}
 	}
+	place(e.GetCause().GetEnds(), nil)
 	if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
 		if s.VantagePoints, err = l.vantagePoints(e); err != nil {
 			return err
 		}
 	}
 	if e.GetTally().GetReported() == 0 || !l.state.NeedsShifts(s) {
+		place(e.GetSuspects(), nil)
 		return nil
 	}
-	shifts, err := remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() ([][]route.Addr, error) {
+	sample, err := remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() (digest.Sample, error) {
 		sample, _, err := l.sampleOf(l.ctx, e, nil, shiftsRead)
-		return sample.Shifts(), err
+		return sample, err
 	})
+	shifts, behind := sample.Shifts()
+	place(e.GetSuspects(), behind)
 	for _, hops := range shifts {
 		places := make([]alert.Place, len(hops))
 		for i, hop := range hops {

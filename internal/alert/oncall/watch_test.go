@@ -51,6 +51,8 @@ func TestAnAlertStaysWhileItsOwnShardIsSilent(t *testing.T) {
 	}
 	s.silent = nil
 	s.run(time.Second)
+	s.expect("opened")
+	s.run(alert.DefaultHold)
 	s.expect("opened closed")
 }
 
@@ -65,6 +67,8 @@ func TestWhatASilentShardHidIsJudgedOnItsReturn(t *testing.T) {
 	s.expect("")
 	s.silent = nil
 	s.run(time.Second)
+	s.expect("opened")
+	s.run(alert.DefaultHold)
 	s.expect("opened closed")
 }
 
@@ -117,7 +121,7 @@ func TestAnAlertStaysWhileItsPathsAreCutOff(t *testing.T) {
 			s.mend(s.paths[6:])
 			s.end(c.status)
 			s.run(alert.DefaultHold)
-			s.now = s.now.Add(3 * time.Hour)
+			s.skip(3 * time.Hour)
 			s.run(5 * time.Second)
 			if s.expect("opened"); !strings.Contains(s.state().Alerts[0].Message().GetSummary(), "has left 6 paths unreachable") {
 				t.Errorf("the alert now says %q", s.state().Alerts[0].Message().GetSummary())

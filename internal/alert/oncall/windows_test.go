@@ -74,3 +74,18 @@ func TestTheNoticeOfAFurtherRuleHasTheFiguresThatItMatched(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspectFarBehindABreakIsNotWhereAnEventIs(t *testing.T) {
+	for hop, covered := range map[string]bool{"192.0.2.2": true, "192.0.2.3": true, "192.0.2.5": false} {
+		s := newScene(t, cut)
+		if err := s.plan(&api.Window{Hops: []string{hop}, AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		s.move("ams", 20, s.way(2, 3, 4, 5, 99), s.way(2))
+		s.event.Suspects = []*api.Suspect{{Address: "192.0.2.3"}, {Address: "192.0.2.5"}, {Address: "192.0.2.2"}}
+		s.run(time.Minute)
+		if state := s.state(); (len(state.Outbox) == 0) != covered {
+			t.Errorf("with work on %s there are %d notices", hop, len(state.Outbox))
+		}
+	}
+}

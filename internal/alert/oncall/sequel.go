@@ -1,0 +1,80 @@
+package oncall
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// The paths that an undo leaves cut off become an event of their own, while they also hold the first event's alert.
+// It is one failure, and pages once.
+
+// toldAlready reports whether an event matches a rule only by paths for which an earlier event's alert fires.
+func (l *looking) toldAlready(rule alert.Rule, e *api.Event, x alert.Extent) (bool, error) {
+	underRule := func(a *alert.Alert) bool { return slices.Contains(a.Rules, rule.Name) }
+	its := func(a *alert.Alert) bool { return underRule(a) && a.Event == e.GetId() && a.Closed == 0 }
+	if rule.MinUnreachable == 0 || slices.ContainsFunc(l.state.Alerts, its) {
+		return false, nil
+	}
+	for _, a := range l.state.Alerts {
+		if !underRule(a) || a.Event == e.GetId() || a.Ended == 0 || a.Closed != 0 && a.Closed < wire.Time(e.GetOpenedAt()) {
+			continue
+		}
+		q := about(e, beyondEarlierEvent, rule.Name)
+		q.earlier, q.paths = a.Event, x.Unreachable
+		fresh, err := remember(l, q, describeEvery, func() (alert.Extent, error) { return l.beyond(l.ctx, e, a.Event, rule.Filter()) })
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		if fresh.Tracked = x.Tracked; rule.Matches(fresh) || fresh.Unreachable > x.Unreachable/10 {
+			continue
+		}
+		if a.Closed == 0 {
+			return true, nil
+		}
+		// That alert no longer speaks for any that are cut off still.
+		still, err := l.stillMatches(rule, e)
+		return still == 0, err
+	}
+	return false, nil
+}
+
+// beyond measures an event without the paths that an earlier one cut off, and that were not seen to be back between.
+func (d *Desk) beyond(ctx context.Context, e *api.Event, earlier uint64, filter *api.PathFilter) (alert.Extent, error) {
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: earlier})
+	if err != nil {
+		return alert.Extent{}, err
+	}
+	rounds := slices.DeleteFunc(roundsOf(res.GetEvent()), func(r *api.Event) bool {
+		return undoneAt(r) == 0 || undoneAt(r) > wire.Time(e.GetOpenedAt())
+	})
+	return d.unreachableOf(ctx, e, filter, func(paths []*api.Path, sample digest.Sample) error {
+		if len(rounds) == 0 {
+			return nil
+		}
+		round, index := rounds[len(rounds)-1], map[place]int{}
+		req := &api.ListPathsRequest{EventId: round.GetId(), Round: round.GetRound(), States: reported, Filter: filter, Routes: true}
+		for i, p := range paths[:min(len(paths), mostNamed)] {
+			if wire.Time(p.GetOldRoute().GetMeasuredAt()) <= wire.Time(round.GetBeganAt()) {
+				req.Only = append(req.Only, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+				index[placeOf(p)] = i
+			}
+		}
+		if len(index) == 0 {
+			return nil
+		}
+		return d.eachPath(ctx, req, func(then *api.Path) {
+			if i, asked := index[placeOf(then)]; asked && hopsOf(then.GetNewRoute()).Stop.Broken() {
+				sample.Dismiss(i)
+			}
+		})
+	})
+}
