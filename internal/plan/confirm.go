@@ -56,6 +56,8 @@ func (p *Planner) confirmSteady(now route.Time, c *change, from int, sight func(
 	p.sendBurst(c.path, ttl, func(now route.Time, replies []route.Addr) {
 		heard := len(replies)
 		switch runs := slices.Compact(replies); {
+		case len(runs) > 2 && p.wayGone(c.v, c.old.At(ttl)) && !slices.Contains(runs, c.old.At(ttl)):
+			sight() // it is the ways that are left which waver
 		case len(runs) > 2:
 			p.learnFork(now, c.v, atlas.ForkAt(c.zones[0]))
 			p.fate(c, shard.Balancing, 0)

@@ -85,6 +85,12 @@ func (p *Planner) learnFork(now route.Time, v *vantage, fork atlas.Fork) {
 }
 
 func (p *Planner) takeFork(now route.Time, fork atlas.Fork) bool {
+	for _, hop := range slices.Concat(fork.First, fork.Later) {
+		// The shard may know of a loss that this planner has not learnt.
+		if vp := p.state.VP(fork.VP); vp != nil && p.state.Lost(vp, hop) {
+			p.decisions.Ways = append(p.decisions.Ways, shard.Way{VP: fork.VP, Hop: hop})
+		}
+	}
 	news := p.forks.Add(now, fork)
 	for _, hop := range slices.Concat(fork.First, fork.Later) {
 		switch {

@@ -89,7 +89,7 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 		rng:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
 		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
 		triage: triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
-		ways:   ways{hopTimes{}, hopTimes{}},
+		ways:   ways{hopTimes{}, hopTimes{}, hopTimes{}},
 		mail:   mail{tallied: map[event.ID]bool{}},
 	}
 	p.atlas = atlas.Blank(p.table, p.asOf)

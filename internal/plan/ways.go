@@ -16,7 +16,8 @@ import (
 // The way's hop then ceases to count as varying, and triage takes its paths' changes like any others.
 
 const (
-	// A balancer's hop is put to the test once it has gone unheard for wayQuiet. It may answer on other paths, so also every wayEvery.
+	// A balancer's hop is put to the test once it has gone unheard for wayQuiet. It may answer on other paths,
+	// so each vantage point also tests it every wayEvery.
 	wayQuiet, wayEvery = 15 * time.Second, 2 * time.Minute
 	// wayReplies for each way must all be the others'. That misses a way with a fifth of the packets once in 40,000 tests.
 	wayReplies = 24
@@ -24,8 +25,8 @@ const (
 	mostWays = 16
 )
 
-// ways holds when each hop of a balancer was last tested, and when those that have gone were given up.
-type ways struct{ tested, gone hopTimes }
+// ways holds when each hop of a balancer was last tested, by the shard and by each vantage point, and when those that have gone were given up.
+type ways struct{ tested, testedAt, gone hopTimes }
 
 type hopTimes map[shard.SeenHop]route.Time
 
@@ -46,26 +47,59 @@ func (w ways) note(now route.Time, fork atlas.Fork) {
 }
 
 func (w ways) forget(now route.Time) {
-	maps.DeleteFunc(w.tested, func(_ shard.SeenHop, at route.Time) bool { return now.Sub(at) >= wayEvery })
+	for _, tested := range [...]hopTimes{w.tested, w.testedAt} {
+		maps.DeleteFunc(tested, func(_ shard.SeenHop, at route.Time) bool { return now.Sub(at) >= wayEvery })
+	}
 	maps.DeleteFunc(w.gone, func(_ shard.SeenHop, at route.Time) bool { return now.Sub(at) >= event.SettleAfter })
 }
 
-func (p *Planner) wayDue(now route.Time, v *vantage, hop route.Addr) bool {
-	tested := p.ways.tested[seenHop(v.Name, hop)]
-	return now.Sub(tested) >= wayEvery || now.Sub(max(tested, p.heard(hop))) >= wayQuiet
+// wayGone reports whether a balancer has ceased to choose a hop, for this vantage point or another.
+func (p *Planner) wayGone(v *vantage, hop route.Addr) bool {
+	return p.ways.gone[seenHop(v.Name, hop)] != 0 || p.state.Lost(v.VantagePoint, hop)
 }
 
-// testWay follows up a check whose reply was put down to a balancer. The shard may know of one that this planner has not learnt.
+func (p *Planner) wayDue(now route.Time, v *vantage, hop route.Addr) bool {
+	key, own := seenHop(v.Name, hop), p.ways.testedAt[shard.SeenHop{VP: v.Name, Hop: hop}]
+	return now.Sub(own) >= wayEvery || p.ways.gone[key].Sub(own) >= wayQuiet || now.Sub(max(p.ways.tested[key], p.heard(hop))) >= wayQuiet
+}
+
+func (w ways) noteTest(now route.Time, v *vantage, hop route.Addr) {
+	w.tested[seenHop(v.Name, hop)], w.testedAt[shard.SeenHop{VP: v.Name, Hop: hop}] = now, now
+}
+
+// testWay follows up a check whose reply was put down to a balancer, or would have been until the hop was given up elsewhere.
+// The shard may know of one that this planner has not learnt.
 func (p *Planner) testWay(now route.Time, v *vantage, f *shard.Finding, r route.Route) {
 	ttl, reply := int(f.Result.TTL), f.Result.Hop
 	hop, forks := r.At(ttl), p.forks.At(v.Name)
-	if !hop.Answers() || !reply.Answers() || reply == hop || ttl == len(r.Hops) {
+	if !hop.Answers() || !reply.Answers() || reply == hop || ttl == len(r.Hops) || p.state.Lost(v.VantagePoint, hop) {
 		return
 	}
-	if (f.Verdict == shard.Unknown || forks.Explain(r, ttl, reply)) && p.wayDue(now, v, hop) {
-		p.ways.tested[seenHop(v.Name, hop)] = now
-		p.seekWay(&wayTest{path: path{v, f.Dest}, ttl: ttl, hop: hop, asked: 1, others: map[route.Addr]bool{}})
+	if (f.Verdict == shard.Unknown || forks.Explain(r, ttl, reply) || p.wayGone(v, hop)) && p.wayDue(now, v, hop) {
+		p.ways.noteTest(now, v, hop)
+		p.seekWay(path{v, f.Dest}, ttl, hop, func(now route.Time) {
+			p.learnFork(now, v, atlas.Fork{Gone: []route.Addr{hop}})
+			v.chores.add(suspect{dest: f.Dest, ttl: ttl})
+			p.loseWay(now, path{v, f.Dest}, r.At(ttl-1), hop)
+		})
 	}
+}
+
+// loseWay has the shard doubt all of a vantage point's routes through a way, if a second of its paths has lost it too.
+func (p *Planner) loseWay(now route.Time, first path, after, hop route.Addr) {
+	v := first.v
+	lose := func(now route.Time) {
+		p.learnFork(now, v, atlas.Fork{Lost: []route.Addr{hop}})
+		p.decisions.Ways = append(p.decisions.Ways, shard.Way{VP: v.Name, Hop: hop, Lost: true, After: after})
+	}
+	others := v.OnWay(after, hop)
+	others.AndNot(p.barred())
+	if others.Remove(uint32(first.dest)); others.IsEmpty() {
+		lose(now)
+		return
+	}
+	d := p.some(others)
+	p.seekWay(path{v, d}, slices.Index(v.stored(d).Hops, hop)+1, hop, lose)
 }
 
 // wayTest asks a TTL of one path until its hop answers.
@@ -77,10 +111,16 @@ type wayTest struct {
 	asked, replies int
 	others         map[route.Addr]bool
 	over           bool
+	// gone is called if it never does.
+	gone func(route.Time)
 }
 
-// seekWay sends a test's next batch. They grow, so that a way which is there costs few probes.
-func (p *Planner) seekWay(t *wayTest) {
+func (p *Planner) seekWay(o path, ttl int, hop route.Addr, gone func(route.Time)) {
+	p.askWay(&wayTest{path: o, ttl: ttl, hop: hop, asked: 1, others: map[route.Addr]bool{}, gone: gone})
+}
+
+// askWay sends a test's next batch. They grow, so that a way which is there costs few probes.
+func (p *Planner) askWay(t *wayTest) {
 	waiting := min((t.asked+1)/2, burst)
 	t.asked += waiting
 	for range waiting {
@@ -90,6 +130,9 @@ func (p *Planner) seekWay(t *wayTest) {
 				t.over = true
 			case f.Result.Hop.Answers():
 				t.replies, t.others[f.Result.Hop] = t.replies+1, true
+				if !p.wayGone(t.v, f.Result.Hop) { // that way has passed its own test
+					p.ways.noteTest(now, t.v, f.Result.Hop)
+				}
 			case p.pacer.Rations(p.router(t.hop)) && now.Sub(max(p.heard(t.hop), p.start)) < wayQuiet: // it may only be out of replies
 				t.over = true
 			}
@@ -97,10 +140,9 @@ func (p *Planner) seekWay(t *wayTest) {
 			switch waiting--; {
 			case waiting > 0 || t.over:
 			case t.replies >= needed:
-				p.learnFork(now, t.v, atlas.Fork{Gone: []route.Addr{t.hop}})
-				t.v.chores.add(suspect{dest: t.dest, ttl: t.ttl})
+				t.gone(now)
 			case t.asked < 3*needed:
-				p.seekWay(t)
+				p.askWay(t)
 			}
 		}))
 	}
@@ -110,11 +152,10 @@ func (p *Planner) seekWay(t *wayTest) {
 // never be undone, since only some of the packets come back.
 func (p *Planner) regainWay(now route.Time, v *vantage, f *shard.Finding) {
 	hop := f.Result.Hop
-	key := seenHop(v.Name, hop)
-	if p.ways.gone[key] == 0 || now.Sub(p.ways.tested[key]) < wayQuiet {
+	if !p.wayGone(v, hop) || now.Sub(p.ways.testedAt[shard.SeenHop{VP: v.Name, Hop: hop}]) < wayQuiet {
 		return
 	}
-	p.ways.tested[key] = now
+	p.ways.noteTest(now, v, hop)
 	p.sendBurst(path{v, f.Dest}, int(f.Result.TTL), func(now route.Time, replies []route.Addr) {
 		if replies = slices.Compact(replies); len(replies) > 2 {
 			replies = append(replies, hop)

@@ -17,6 +17,8 @@ type Fork struct {
 	VP route.VP `cbor:"3,keyasint,omitempty"`
 	// Gone holds hops that packets have ceased to take.
 	Gone []route.Addr `cbor:"4,keyasint,omitempty"`
+	// Lost holds those that stay gone at the vantage point, whatever others see, until it finds them in a fork again.
+	Lost []route.Addr `cbor:"5,keyasint,omitempty"`
 }
 
 // ForkAt returns the fork whose two ways are the sides of a zone.
@@ -33,6 +35,7 @@ func ForkAt(z route.Zone) (f Fork) {
 // A hop behind one is an ordinary hop to the paths that come by other ways, so it varies only after a fork's first.
 type Forks struct {
 	hops map[forkKey]forkHop
+	lost map[forkKey]route.Time
 	// vp is the one whose local addresses it is asked about.
 	vp route.VP
 }
@@ -43,7 +46,7 @@ type forkKey struct {
 }
 
 // At returns the forks as a vantage point has them now. It is only for asking.
-func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, vp} }
+func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, f.lost, vp} }
 
 func (f *Forks) key(hop route.Addr) forkKey {
 	if hop.Local() {
@@ -61,10 +64,14 @@ type forkHop struct {
 // two traces that took the same first way make it look so, and all its other paths would then seem to vary.
 func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 	if f.hops == nil {
-		f.hops = map[forkKey]forkHop{}
+		f.hops, f.lost = map[forkKey]forkHop{}, map[forkKey]route.Time{}
 	}
 	for i, h := range slices.Concat(fork.First, fork.Later) {
 		key := f.At(fork.VP).key(h)
+		if f.At(fork.VP).Lost(h) {
+			delete(f.lost, forkKey{h, fork.VP})
+			news = true
+		}
 		was, known := f.hops[key]
 		if first := i < len(fork.First); !known || !first && was.first && !slices.Contains(fork.First, h) {
 			f.hops[key], news = forkHop{first, now}, true
@@ -73,27 +80,44 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 	for _, h := range fork.Gone {
 		delete(f.hops, f.At(fork.VP).key(h))
 	}
-	return news || len(fork.Gone) > 0
+	for _, h := range fork.Lost {
+		f.lost[forkKey{h, fork.VP}] = now
+	}
+	return news || len(fork.Gone)+len(fork.Lost) > 0
 }
 
 // Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.
 func (f *Forks) Forget(now route.Time, after time.Duration) {
 	maps.DeleteFunc(f.hops, func(_ forkKey, h forkHop) bool { return now.Sub(h.seen) > after })
+	maps.DeleteFunc(f.lost, func(_ forkKey, at route.Time) bool { return now.Sub(at) > after })
+}
+
+// Lost reports whether the vantage point has lost a way that others may still have.
+func (f *Forks) Lost(hop route.Addr) bool { return f.lost[forkKey{hop, f.vp}] != 0 }
+
+func (f *Forks) find(hop route.Addr) (forkHop, bool) {
+	if h, ok := f.hops[f.key(hop)]; ok && !f.Lost(hop) {
+		return h, true
+	}
+	return forkHop{}, false
 }
 
 // Has reports whether a hop is on some fork's way.
 func (f *Forks) Has(hop route.Addr) bool {
-	_, ok := f.hops[f.key(hop)]
+	_, ok := f.find(hop)
 	return ok
 }
 
 // First reports whether a hop is the first of some fork's way.
-func (f *Forks) First(hop route.Addr) bool { return f.hops[f.key(hop)].first }
+func (f *Forks) First(hop route.Addr) bool {
+	h, _ := f.find(hop)
+	return h.first
+}
 
 // Varies reports whether a route's hop at a TTL is one of several that packets take by turns.
 func (f *Forks) Varies(r route.Route, ttl int) bool {
 	for ; ttl > 0 && len(f.hops) > 0; ttl-- {
-		if h, known := f.hops[f.key(r.At(ttl))]; h.first || !known && r.At(ttl).Answers() {
+		if h, known := f.find(r.At(ttl)); h.first || !known && r.At(ttl).Answers() {
 			return h.first
 		}
 	}

@@ -23,6 +23,7 @@ type head struct {
 	Days       []day                    `cbor:"5,keyasint,omitempty"`
 	VPs        []VantagePoint           `cbor:"6,keyasint,omitempty"`
 	Varying    []varyingHop             `cbor:"7,keyasint,omitempty"`
+	Lost       []varyingHop             `cbor:"52,keyasint,omitempty"`
 	Undecided  []*waitingChange         `cbor:"8,keyasint,omitempty"`
 	Ended      []byte                   `cbor:"9,keyasint,omitempty"`
 	LastUndone route.Time               `cbor:"10,keyasint,omitempty"`
@@ -41,6 +42,21 @@ type varyingHop struct {
 	Hop   route.Addr `cbor:"1,keyasint"`
 	Until route.Time `cbor:"2,keyasint"`
 	VP    route.VP   `cbor:"3,keyasint,omitempty"`
+}
+
+func listHops(hops map[SeenHop]route.Time) (list []varyingHop) {
+	for _, h := range slices.SortedFunc(maps.Keys(hops), SeenHop.compare) {
+		list = append(list, varyingHop{h.Hop, hops[h], h.VP})
+	}
+	return list
+}
+
+func mapHops(list []varyingHop) map[SeenHop]route.Time {
+	hops := map[SeenHop]route.Time{}
+	for _, v := range list {
+		hops[SeenHop{v.VP, v.Hop}] = v.Until
+	}
+	return hops
 }
 
 // savedState is what the previous checkpoint held.
@@ -74,9 +90,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		LastDay1: s.lastDay1, LastTime1: s.lastTime1, Oldest: maps.Clone(s.oldest), Watermark: s.watermark, Edited: s.edited,
 	}
 	h.Ended, _ = s.ended.ToBytes() // writing to memory cannot fail
-	for _, hop := range slices.SortedFunc(maps.Keys(s.varying), SeenHop.compare) {
-		h.Varying = append(h.Varying, varyingHop{hop.Hop, s.varying[hop], hop.VP})
-	}
+	h.Varying, h.Lost = listHops(s.varying), listHops(s.lost)
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
 	for _, vp := range s.vps {
@@ -210,9 +224,7 @@ func (s *State) load(value []byte) error {
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
-	for _, v := range h.Varying {
-		s.varying[SeenHop{v.VP, v.Hop}] = v.Until
-	}
+	s.varying, s.lost = mapHops(h.Varying), mapHops(h.Lost)
 	for _, w := range h.Undecided {
 		s.undecided.add(w)
 	}

@@ -208,7 +208,9 @@ func (a *applier) tidy() {
 			vp.foldBatches(a.now)
 		}
 		a.forgetStrays()
-		maps.DeleteFunc(a.varying, func(_ SeenHop, until route.Time) bool { return until <= a.now })
+		for _, hops := range [...]map[SeenHop]route.Time{a.varying, a.lost} {
+			maps.DeleteFunc(hops, func(_ SeenHop, until route.Time) bool { return until <= a.now })
+		}
 		*cur = sweepCursor{Due: a.now.Add(sweepEvery)}
 	}
 }

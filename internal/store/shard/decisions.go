@@ -21,6 +21,8 @@ type Decisions struct {
 	VaryingAt []SeenHop `cbor:"12,keyasint,omitempty"`
 	// Unvarying lists hops that a balancer has ceased to choose. A change that leaves one is a change again.
 	Unvarying []SeenHop `cbor:"24,keyasint,omitempty"`
+	// Ways says which of a balancer's hops a vantage point's own packets have ceased to take, or take again.
+	Ways []Way `cbor:"52,keyasint,omitempty"`
 	// Shown lists the events whose open round clients have just been told of.
 	Shown  []event.ID    `cbor:"5,keyasint,omitempty"`
 	Events []EventUpdate `cbor:"3,keyasint,omitempty"`
@@ -30,7 +32,7 @@ type Decisions struct {
 
 // Empty reports whether there is nothing to commit.
 func (d Decisions) Empty() bool {
-	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
+	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
 }
 
 // EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
@@ -97,6 +99,9 @@ func (a *applier) decide(d *Decisions) {
 	}
 	for _, h := range d.Unvarying {
 		delete(a.varying, h)
+	}
+	for _, w := range d.Ways {
+		a.noteWay(w)
 	}
 	for _, id := range d.Shown {
 		if l := a.Event(id); l != nil && !l.Closed {

@@ -40,6 +40,8 @@ type State struct {
 	vps     []*VantagePoint
 	byName  map[route.VP]*VantagePoint
 	varying map[SeenHop]route.Time // until when
+	// lost holds the hops that do not vary at one vantage point, whatever they do at the others.
+	lost map[SeenHop]route.Time
 
 	undecided undecided
 	ledgers   []*EventLedger // by ID
@@ -78,7 +80,7 @@ type State struct {
 // New returns an empty shard. Questions about the past need rows, which Load provides.
 func New() *State {
 	return &State{
-		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[SeenHop]route.Time{},
+		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[SeenHop]route.Time{}, lost: map[SeenHop]route.Time{},
 		retainDays: DefaultRetainDays, oldest: map[day]route.Time{},
 		strays: map[event.ID][]ChangeKey{}, books: newBookCache(), old: newOldCache(), frozenAtOnce: usualFrozenAtOnce, smallTree: usualSmallTree,
 		saved: savedState{dropped: map[roundID]bool{}},

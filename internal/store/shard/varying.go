@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -17,12 +19,45 @@ func (h SeenHop) compare(o SeenHop) int { return cmp.Or(h.Hop.Compare(o.Hop), cm
 // variesAt is like Varies, but knows the local addresses of one vantage point too.
 func (s *State) variesAt(vp *VantagePoint) func(route.Addr) bool {
 	return func(hop route.Addr) bool {
-		return s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now
+		return (s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now) && !s.Lost(vp, hop)
 	}
+}
+
+// Lost reports whether a vantage point's packets have lately ceased to take one of a balancer's hops.
+func (s *State) Lost(vp *VantagePoint, hop route.Addr) bool {
+	return s.lost[SeenHop{vp.Name, hop}] > s.now
 }
 
 func (a *applier) noteVarying(h SeenHop) {
 	if h.Hop.Answers() {
 		a.varying[h] = a.now.Add(VariesFor)
 	}
+}
+
+// Way is one of a balancer's choices at one vantage point.
+type Way struct {
+	VP  route.VP   `cbor:"1,keyasint"`
+	Hop route.Addr `cbor:"2,keyasint"`
+	// Lost says that no packet goes on to it from the hop After, which may be silent.
+	Lost  bool       `cbor:"3,keyasint,omitempty"`
+	After route.Addr `cbor:"4,keyasint"`
+}
+
+// noteWay doubts the routes through a way that is lost. No event need come of it, since the other ways may still waver.
+func (a *applier) noteWay(w Way) {
+	vp, key := a.VP(w.VP), SeenHop{w.VP, w.Hop}
+	if delete(a.lost, key); vp == nil || !w.Lost {
+		return
+	}
+	a.lost[key] = a.now.Add(VariesFor)
+	vp.suspectAll(batchSuspicion{suspicion{since: a.now}, vp.OnWay(w.After, w.Hop)})
+}
+
+// OnWay returns the paths that are stored through a hop, and through one before it unless that is silent. The caller owns the result.
+func (v *VantagePoint) OnWay(after, hop route.Addr) *roaring.Bitmap {
+	paths := v.Routes.Through(hop)
+	if after.Answers() {
+		paths.And(v.Routes.Through(after))
+	}
+	return paths
 }
