@@ -1095,7 +1095,9 @@ type ListAlertsResponse struct {
 	// The windows that have ended with paths that are still not back. Each is an alert too.
 	NotBack []*Window `protobuf:"bytes,4,rep,name=not_back,json=notBack,proto3" json:"not_back,omitempty"`
 	// What was given up after three days. It is listed until a week after the last.
-	GivenUp       []*Backlog `protobuf:"bytes,5,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp []*Backlog `protobuf:"bytes,5,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// Set if alerts may be missing: events since then have not been judged on all their paths, as while a shard is down.
+	PartialSince  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=partial_since,json=partialSince,proto3" json:"partial_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,13 @@ func (x *ListAlertsResponse) GetNotBack() []*Window {
 func (x *ListAlertsResponse) GetGivenUp() []*Backlog {
 	if x != nil {
 		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *ListAlertsResponse) GetPartialSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PartialSince
 	}
 	return nil
 }
@@ -1994,13 +2003,14 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12+\n" +
 	"\x05alert\x18\x06 \x01(\v2\x15.changewatch.v1.AlertR\x05alert\x12.\n" +
 	"\x06window\x18\a \x01(\v2\x16.changewatch.v1.WindowR\x06window\"\x13\n" +
-	"\x11ListAlertsRequest\"\x90\x02\n" +
+	"\x11ListAlertsRequest\"\xd1\x02\n" +
 	"\x12ListAlertsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06alerts\x18\x02 \x03(\v2\x15.changewatch.v1.AlertR\x06alerts\x123\n" +
 	"\bbacklogs\x18\x03 \x03(\v2\x17.changewatch.v1.BacklogR\bbacklogs\x121\n" +
 	"\bnot_back\x18\x04 \x03(\v2\x16.changewatch.v1.WindowR\anotBack\x122\n" +
-	"\bgiven_up\x18\x05 \x03(\v2\x17.changewatch.v1.BacklogR\agivenUp\"s\n" +
+	"\bgiven_up\x18\x05 \x03(\v2\x17.changewatch.v1.BacklogR\agivenUp\x12?\n" +
+	"\rpartial_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fpartialSince\"s\n" +
 	"\aBacklog\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x18\n" +
 	"\anotices\x18\x02 \x01(\rR\anotices\x122\n" +
@@ -2156,24 +2166,25 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	15, // 26: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
 	16, // 27: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
 	15, // 28: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
-	27, // 29: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	27, // 30: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	27, // 31: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	17, // 32: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	27, // 33: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	31, // 34: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	16, // 35: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	32, // 36: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	27, // 37: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	16, // 38: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	24, // 39: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	27, // 40: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	24, // 41: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 29: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
+	27, // 30: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	27, // 31: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	27, // 32: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	17, // 33: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	27, // 34: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	31, // 35: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	16, // 36: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	32, // 37: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	27, // 38: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	16, // 39: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	24, // 40: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	27, // 41: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	24, // 42: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -56,6 +57,9 @@ func exportRows[T any](f exportFlags, open func(io.Writer, export.Format) (expor
 }
 
 func (f exportFlags) eachPath(ctx context.Context, req *api.ListPathsRequest, visit func(*api.Path) error) error {
+	if err := f.warnIfBehind(ctx, os.Stderr, req); err != nil {
+		return err
+	}
 	req.Routes, req.Details = true, true
 	for page, err := range f.api.Paths(ctx, req) {
 		if err != nil {

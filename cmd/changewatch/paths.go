@@ -67,6 +67,9 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.warnIfBehind(ctx, os.Stderr, req); err != nil {
+		return err
+	}
 	if c.NotBack {
 		if c.Event == 0 || c.Count || c.Limit > 0 || !reflect.DeepEqual(c.pathChoice, pathChoice{Event: c.Event}) {
 			return errors.New("--not-back needs --event, and takes no other flag but --routes")
@@ -97,4 +100,18 @@ func (c *pathsCmd) countListed(ctx context.Context, req *api.ListPathsRequest) (
 		count.Add(page)
 	}
 	return count, nil
+}
+
+// warnIfBehind says so if a list of an event's paths may be partial. Ask before listing: a shard may catch up half way through.
+func (r *remote) warnIfBehind(ctx context.Context, w io.Writer, req *api.ListPathsRequest) error {
+	if req.GetEventId() == 0 {
+		return nil
+	}
+	res, err := r.api.GetEvent(ctx, &api.GetEventRequest{
+		Id: req.GetEventId(), Round: req.GetRound(), Filter: &api.PathFilter{VantagePoint: req.GetFilter().GetVantagePoint()},
+	})
+	if n := res.GetEvent().GetTally().GetShardsBehind(); n > 0 {
+		fmt.Fprintf(w, "Warning: this may be partial, since the event as it now stands has yet to reach %s. Ask again in a moment.\n", show.Count(n, "shard"))
+	}
+	return err
 }

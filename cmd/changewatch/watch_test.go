@@ -59,21 +59,26 @@ func (restored) WatchEvents(_ context.Context, req *api.WatchEventsRequest, stre
 	return stream.Send(&api.WatchEventsResponse{Cursor: "old", AsOf: timestamppb.Now()})
 }
 
-func TestWatchEndsWhenItsCursorIsRefused(t *testing.T) {
+func clientOf(t *testing.T, mock api.ChangewatchHandler) *client.Client {
 	mux := http.NewServeMux()
-	mux.Handle(api.NewChangewatchHandler(restored{}))
+	mux.Handle(api.NewChangewatchHandler(mock))
 	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	cl, err := client.New([]string{server.Listener.Addr().String()}, client.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cl.Close()
+	t.Cleanup(func() { cl.Close() })
+	return cl
+}
+
+func TestWatchEndsWhenItsCursorIsRefused(t *testing.T) {
+	cl := clientOf(t, restored{})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := (&watchCmd{remote: remote{api: cl}}).Run(ctx); connect.CodeOf(err) != connect.CodeInvalidArgument {

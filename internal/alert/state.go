@@ -112,7 +112,10 @@ func (s *State) Accepted(receiver, id string) {
 
 // List returns the alerts, newest first, and what each receiver is owed.
 func (s *State) List(now route.Time) *api.ListAlertsResponse {
-	res := &api.ListAlertsResponse{AsOf: wire.Stamp(now), Backlogs: s.backlogs(), GivenUp: s.givenUp()}
+	res := &api.ListAlertsResponse{AsOf: wire.Stamp(now), Backlogs: s.backlogs(), GivenUp: s.givenUp(), PartialSince: wire.Stamp(s.Whole)}
+	if s.Whole == 0 && now.Sub(s.Through) > 2*overlap { // no look has succeeded, not even a partial one
+		res.PartialSince = wire.Stamp(s.Through)
+	}
 	for _, a := range slices.Backward(s.Alerts) {
 		res.Alerts = append(res.Alerts, a.Message())
 	}

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/cli/show"
 )
 
 const (
@@ -142,4 +143,27 @@ func TestARuleOnMovedPathsClosesWithItsEvent(t *testing.T) {
 	s.end(settled)
 	s.run(time.Second)
 	s.expect("opened closed")
+}
+
+func TestTheListOfAlertsSaysWhenItIsPartial(t *testing.T) {
+	s := newScene(t, cut)
+	expect := func(when string, partial bool) {
+		var out strings.Builder
+		list, err := s.watcher.ListAlerts(t.Context(), &api.ListAlertsRequest{})
+		if show.Alerts(&out, list); err != nil || strings.Contains(out.String(), "may be missing") != partial {
+			t.Errorf("%s it says %q, %v", when, &out, err)
+		}
+	}
+	for range 150 {
+		s.run(time.Second)
+		expect("while all is well", false)
+	}
+	s.silent = []int{1}
+	s.run(time.Second)
+	expect("while a shard is silent", true)
+	s.silent = nil
+	s.run(time.Second)
+	expect("afterwards", false)
+	s.now = s.now.Add(3 * time.Minute)
+	expect("while nobody looks", true)
 }

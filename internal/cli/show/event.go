@@ -144,6 +144,9 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	t.row("Suspects", Suspects(e))
 	t.row("Extent", fmt.Sprintf("%s, %s of them verified", Extent(tally), verified(tally)))
 	t.row("Complete", fmt.Sprintf("about %s, with an estimated %s not found yet", percent(tally.GetCompleteness()), Count(tally.GetMissing(), "path")))
+	if n := tally.GetShardsBehind(); n > 0 {
+		t.row("", "not counted in full: the paths of "+Count(n, "shard"))
+	}
 	if c := r.GetExample(); c != nil {
 		t.row("First seen", c.GetVantagePoint()+" to "+c.GetDestination()+", "+difference(c))
 	}

@@ -27,6 +27,9 @@ func Alerts(w io.Writer, list *api.ListAlertsResponse) {
 		}
 		t.Flush()
 	}
+	if since := list.GetPartialSince(); since != nil {
+		fmt.Fprintf(w, "\nAlerts may be missing: events have not been judged on all their paths since %s. See `changewatch status`.\n", When(since))
+	}
 	for _, b := range list.GetBacklogs() {
 		fmt.Fprintf(w, "\nNotices that receiver %q has not accepted: %d, the oldest from %s.\n", b.GetReceiver(), b.GetNotices(), ago(b.GetOldest(), list.GetAsOf()))
 	}

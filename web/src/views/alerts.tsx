@@ -14,6 +14,11 @@ export function AlertsView() {
   return (
     <>
       <h1>Alerts</h1>
+      {alerts.data?.partialSince && (
+        <p class="banner warn">
+          Alerts may be missing: events have not been judged on all their paths since {when(alerts.data.partialSince)}.
+        </p>
+      )}
       {alerts.data?.backlogs.map((b) => (
         <p class="banner warn">
           Receiver {b.receiver} has not accepted {count(b.notices, "notice")}, the oldest from {ago(b.oldest, alerts.data?.asOf)}.
