@@ -2,8 +2,9 @@ package main
 
 import (
 	"io"
+	"log/slog"
 
-	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/server"
 )
 
 func init() {
@@ -16,5 +17,5 @@ type salvageCmd struct {
 }
 
 func (c *salvageCmd) Run() error {
-	return writeFile(c.File, func(w io.Writer) error { return replica.Salvage(replica.Config{Dir: c.Data}, w) })
+	return writeFile(c.File, func(w io.Writer) error { return server.Salvage(c.Data, slog.Default(), w) })
 }

@@ -96,6 +96,8 @@ type Config struct {
 	KeepLineage bool
 	// NewLineage is the one that Restore begins otherwise. Zero leaves it to chance.
 	NewLineage uint64
+	// Examiner, if set, helps Salvage.
+	Examiner Examiner
 
 	// The rest have defaults.
 	Log    *slog.Logger

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
@@ -109,36 +108,4 @@ func restoreGroups(d store.Disk, from io.Reader, name string, genesis *roster.Ge
 		}
 	}
 	return mark(store.Server{Name: name, Genesis: genesis})
-}
-
-// Salvage makes a backup from the directory of a stopped server, for when a majority is lost for good.
-// It lacks whatever only the others had, and changes nothing. A shard that the server has no whole copy of
-// is left empty, with a warning. Of cfg it needs only Dir.
-func Salvage(cfg Config, w io.Writer) error {
-	cfg = cfg.withDefaults()
-	if found, err := pebble.Peek(cfg.Dir, cfg.FS); err != nil || !found.Exists {
-		return errors.Join(fmt.Errorf("%s holds no server's data", cfg.Dir), err)
-	}
-	return withDisk(cfg, disk.OpenToRead, func(d *disk.Disk) error {
-		server, err := store.ReadServer(d)
-		if err != nil {
-			return err
-		}
-		if server == nil || server.Genesis == nil {
-			return fmt.Errorf("the server of %s never joined a cluster", cfg.Dir)
-		}
-		view := d.View()
-		defer view.Close()
-		return writeBackup(w, len(server.Genesis.Roster.Places)-1, server.Genesis.Lineage, func(id GroupID, out io.Writer) error {
-			err := store.Salvage(io.Discard, view, id) // what is written cannot be taken back
-			if err == nil {
-				return store.Salvage(out, view, id)
-			}
-			if id == Catalog || !errors.Is(err, store.ErrNoCopy) && !errors.Is(err, store.ErrRowsAhead) && !disk.IsDamage(err) {
-				return err
-			}
-			cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", err)
-			return store.BackupEmpty(out, id)
-		})
-	})
 }

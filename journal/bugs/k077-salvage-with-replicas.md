@@ -6,7 +6,7 @@
 
 **Cause.** The first shard that the server did not hold ended the whole backup.
 
-**Fix.** Such a shard is written empty, and a warning names it. Without the catalog it still fails.
+**Fix.** Such a shard is written empty, and a warning names it.
 
 **Test.** `TestSalvageGivesTheShardsThatAServerHeldAndNamesTheRest`.
 

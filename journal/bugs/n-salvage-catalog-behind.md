@@ -5,5 +5,5 @@
 - **Cause:** salvage takes each group as far as it goes, and everything else counts on the catalog being the newest.
 - **Fix:** in a restored cluster a shard settles the open rounds that the catalog lacks. It tells the catalog of live rounds that it has closed, and its planner hears of those only once they are closed there too. A new pool takes up no closed event from before the restore, whose next round may have been used.
 - **Test:** `TestASalvagedShardClosesTheRoundsThatItsCatalogLacks`, `TestASalvagedCatalogUsesNoRoundThatAShardHasClosed`. What the planner is kept from hearing was checked only on real processes.
-- **Cost:** a flap across a restore goes on as a new event. The catalog's checkpoint and the pushes have a new field. A round that the shard had merged into a lost event is shown as settled, without that shard's paths. A shard that lags behind edits that the catalog has forgotten still lacks them.
+- **Cost:** a flap across a restore goes on as a new event. The catalog's checkpoint and the pushes have a new field. A round that the shard had merged into a lost event is shown as settled, without that shard's paths. A shard that lags behind edits that the catalog has forgotten still lacks them, and `salvage` says so.
 - **Failed attempts:** closing the lost rounds as undone left their paths not current for as long as the failure lasted.

@@ -11,7 +11,7 @@
 That left the manifest, and the catalog's blocks, which it shared with the shards' far larger entries. Each manifest is now written twice, and `salvage` reads the copy with more whole records
 (`internal/replica/disk/spare.go`). It does not read the options file. Pebble ends a table wherever the catalog's keys begin or end, so no damage to a shard's table reaches the catalog.
 
-**Still open:** damage to one of the catalog's own tables gives no backup. Nor does a bad manifest in a directory that this release has never opened.
+Damage to the catalog's own tables was [dealt with later](n-salvage-unexamined.md). A bad manifest in a directory that this release has never opened still gives no backup.
 
 **Test.** `TestALogIsSalvagedAsFarAsItsFirstBadRecord`, `TestABadTableCostsOnlyTheShardThatItHolds`, `TestABadManifestOrOptionsFileCostsNothing`, `TestTheLossOfAShardsWholeTableSparesTheCatalog`.
 

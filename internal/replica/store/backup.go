@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // restoredTerms is added to a group's term when it is restored. Orders are numbered by term,
@@ -31,16 +33,12 @@ type backupHeader struct {
 // Backup writes the group's exact state after entry applied: its rows, and the entries since their checkpoint.
 // No later entry may have been applied to the view.
 func (r Rows) Backup(w io.Writer, view View, applied Position) error {
-	checkpoint, err := r.ReadCheckpoint(view)
+	next, err := r.firstUnsaved(view)
 	if err != nil {
 		return err
 	}
 	if reach, err := r.readReach(view); err != nil || applied.Index < reach {
 		return cmp.Or(err, ErrRowsAhead)
-	}
-	next := Origin.Index + 1
-	if checkpoint != nil {
-		next = checkpoint.At.Index + 1
 	}
 	if err := WriteFrame(w, Encode(backupHeader{r.Group, applied.Term})); err != nil {
 		return err
@@ -63,6 +61,15 @@ func (r Rows) Backup(w io.Writer, view View, applied Position) error {
 		return fmt.Errorf("%v was being replaced by a snapshot: try again", r.Group)
 	}
 	return WriteFrame(w, nil)
+}
+
+// firstUnsaved returns the index of the first entry that the rows' checkpoint lacks.
+func (r Rows) firstUnsaved(view View) (uint64, error) {
+	checkpoint, err := r.ReadCheckpoint(view)
+	if checkpoint == nil {
+		return Origin.Index + 1, err
+	}
+	return checkpoint.At.Index + 1, nil
 }
 
 // Salvage is Backup for a server that is not running. It takes the whole log, since any entry may have been acknowledged.
@@ -91,9 +98,41 @@ func lastEntry(view View, g roster.Group, from Position) (last Position, err err
 	return last, err
 }
 
-// BackupEmpty writes a group that has no rows and no entries.
-func BackupEmpty(w io.Writer, g roster.Group) error {
-	return errors.Join(WriteFrame(w, Encode(backupHeader{g, Origin.Term})), WriteFrame(w, nil), WriteFrame(w, nil))
+// Replay brings a machine to the state that Salvage writes, and changes no row.
+func Replay(m kv.Machine, view View, g roster.Group) error {
+	rec, err := ReadReplica(view, g)
+	if err != nil {
+		return err
+	}
+	rows := Rows{g, rec.Generation}
+	next, err := rows.firstUnsaved(view)
+	if err != nil {
+		return err
+	}
+	failed := m.Load(rows.Reader(view))
+	err = ScanEntries(view, g, next, math.MaxUint64, func(e *pb.Entry) bool {
+		if failed == nil && ForMachine(e) {
+			_, failed = m.Apply(e.GetData(), discard{})
+		}
+		return failed == nil
+	})
+	return errors.Join(err, failed)
+}
+
+type discard struct{}
+
+func (discard) Set(_, _ []byte)         {}
+func (discard) Delete([]byte)           {}
+func (discard) DeleteRange(_, _ []byte) {}
+
+// BackupAfresh writes a group that has no rows, and only the entries given.
+func BackupAfresh(w io.Writer, g roster.Group, entries ...[]byte) error {
+	for _, frame := range slices.Concat([][]byte{Encode(backupHeader{g, Origin.Term}), nil}, entries, [][]byte{nil}) {
+		if err := WriteFrame(w, frame); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ForMachine reports whether e is for the group's machine, and not for Raft itself.

@@ -7,6 +7,7 @@
 //	r group generation 0       the Checkpoint record of that generation
 //	r group generation 0 a     the last entry that may have written the rows which its snapshot brought
 //	r group generation 1 key   a machine's row
+//	z n, z g group             spares of those records, for a salvage
 //
 // A snapshot arrives in a new generation, so that one small write puts it in place.
 package store
@@ -152,7 +153,7 @@ func ReadServer(r kv.Reader) (*Server, error) {
 // Write stores s.
 func (s Server) Write(w kv.Writer) {
 	s.Format = Format
-	w.Set(serverKey, Encode(s))
+	setTwice(w, serverKey, Encode(s))
 }
 
 // ReadReplica returns a group's record. A group that has none is at its Origin.
@@ -165,7 +166,7 @@ func ReadReplica(r kv.Reader, g roster.Group) (Replica, error) {
 }
 
 // Write stores rec.
-func (rec Replica) Write(w kv.Writer, g roster.Group) { w.Set(groupKey('g', g), Encode(rec)) }
+func (rec Replica) Write(w kv.Writer, g roster.Group) { setTwice(w, groupKey('g', g), Encode(rec)) }
 
 // Encode encodes a record of plain fields, which cannot fail.
 func Encode(record any) []byte {

@@ -18,6 +18,8 @@ type edits struct {
 	Common []route.Addr `cbor:"1,keyasint,omitempty"`
 	Kept   []*edit.Edit `cbor:"2,keyasint,omitempty"`
 	Last   uint64       `cbor:"3,keyasint,omitempty"`
+	// Forgotten is the number of the last edit that is no longer kept.
+	Forgotten uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Common returns the destinations that a new vantage point starts with, sorted. The slice may be kept.
@@ -30,6 +32,9 @@ func (s *State) LastEdit() uint64 {
 	}
 	return s.edits.Last
 }
+
+// ForgottenEdits returns the number of the latest edit that is forgotten, or zero. Only a salvaged shard can lack it.
+func (s *State) ForgottenEdits() uint64 { return s.edits.Forgotten }
 
 // Edits returns those that are not forgotten, in order. The slice may be kept.
 func (s *State) Edits() []*edit.Edit { return slices.Clip(s.edits.Kept) }
@@ -60,7 +65,7 @@ func (s *State) takeEdit(e edit.Edit) uint64 {
 
 func (s *State) forgetEdits(upTo uint64) {
 	if upTo != 0 {
-		s.edits.Kept = slices.Clone(EditsAfter(s.edits.Kept, upTo))
+		s.edits.Kept, s.edits.Forgotten = slices.Clone(EditsAfter(s.edits.Kept, upTo)), max(s.edits.Forgotten, upTo)
 	}
 }
 
