@@ -4,13 +4,9 @@ package knownissues
 
 import (
 	"context"
-	"io"
-	"os"
-	"path/filepath"
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -40,15 +36,4 @@ func founderAloneAgain(a attempt) error {
 	defer cancel()
 	_, err := c.Client.SetPaused(ctx, &api.SetPausedRequest{Paused: true})
 	return bugIf(err == nil, "a wiped server of three acknowledged a write by itself")
-}
-
-func salvageWithoutCatalog(a attempt) error {
-	c := servertest.Start(a, 1, server.Config{Shards: 1})
-	c.Stop(0)
-	c.Run(0) // which moves the log into tables, the catalog's first
-	c.Stop(0)
-	tables, err := filepath.Glob(filepath.Join(c.Config(0).Dir, "*.sst"))
-	a.must(nil, err)
-	a.must(nil, os.Truncate(tables[0], 0))
-	return replica.Salvage(replica.Config{Dir: c.Config(0).Dir}, io.Discard)
 }

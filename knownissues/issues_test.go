@@ -8,7 +8,6 @@ const flap = "journal/second-look/flap.yaml"
 var issues = map[string]show{
 	"restart-with-one-down":           restartWithOneDown,
 	"founder-alone-again":             founderAloneAgain,
-	"salvage-needs-catalog":           salvageWithoutCatalog,
 	"two-causes-one-event":            goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
 	"undone-by-another":               score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 77, 210),
 	"events-found-late":               score(flap, "reached_share", 1, 686),
