@@ -1,15 +1,12 @@
 package server
 
 import (
-	"bytes"
-	"cmp"
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,7 +50,10 @@ func (c *class) takeIn(r *http.Request) (release func(), err error) {
 		held = append(held, give)
 		return nil
 	}
-	var body []byte
+	if framed(r) {
+		r.Body = &oneMessage{ReadCloser: r.Body}
+	}
+	var body pieces
 	if c.arrivals != nil {
 		paying := &payingBody{ReadCloser: r.Body, free: c.arrivals.free}
 		r.Body, held = paying, append(held, paying.release)
@@ -65,7 +65,8 @@ func (c *class) takeIn(r *http.Request) (release func(), err error) {
 			return release, err
 		}
 	}
-	size := requestSize(r, c.maxBytes)
+	size, peeked := c.requestSize(r)
+	defer peeked()
 	if size > c.maxBytes {
 		return release, invalid("once decompressed, the request is over the limit of %d bytes", c.maxBytes)
 	}
@@ -78,22 +79,10 @@ func (c *class) takeIn(r *http.Request) (release func(), err error) {
 		}
 	}
 	weight := weigh(r, body, c.maxBytes)
-	if weight > maxWeight {
-		return release, invalid("the request has too many entries: it would take %d MiB once decoded, and the limit is %d; send it in parts", weight>>20, maxWeight>>20)
+	if weight > c.decoded.size {
+		return release, invalid("the request has too many entries: it would take %d MiB once decoded, and the limit is %d; send it in parts", weight>>20, c.decoded.size>>20)
 	}
 	return release, admit(c.decoded, weight)
-}
-
-// whole reads a request's body, and leaves it to be read again.
-func whole(r *http.Request) ([]byte, error) {
-	body, err := io.ReadAll(r.Body)
-	if _, long := errors.AsType[*http.MaxBytesError](err); long {
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is over the limit of %d bytes", maxBulkRequest))
-	} else if err != nil {
-		return nil, unavailable("the request did not arrive whole: %w", err)
-	}
-	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	return body, nil
 }
 
 var errNoRoom = errors.New("there is no room for it")
@@ -158,52 +147,26 @@ func (b *measuredBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func compressed(r *http.Request) bool {
-	encoding := cmp.Or(r.Header.Get("Content-Encoding"), r.Header.Get("Connect-Content-Encoding"), r.Header.Get("Grpc-Encoding"))
-	if r.Method == http.MethodGet {
-		encoding = r.URL.Query().Get("compression")
-	}
-	return encoding != "" && encoding != "identity"
-}
-
-// requestSize returns a request's size once decompressed: most if that is not known, and more only if it is known to be more.
-func requestSize(r *http.Request, most int64) int64 {
+// requestSize returns a request's size once decompressed: the class's limit if that is not known, and more only if it is known to be more.
+// Until the request is admitted, what was read to find out holds room among the class's peeks, which release gives back.
+func (c *class) requestSize(r *http.Request) (size int64, release func()) {
 	switch packed := compressed(r); {
 	case r.Method == http.MethodGet && packed:
-		return most
+		return c.maxBytes, func() {}
 	case r.Method == http.MethodGet:
-		return int64(len(r.URL.RawQuery))
+		return int64(len(r.URL.RawQuery)), func() {}
 	case r.ContentLength >= 0 && !packed:
-		return r.ContentLength
+		return r.ContentLength, func() {}
 	}
-	head, _ := io.ReadAll(io.LimitReader(r.Body, peekBytes)) // the handler gets the same error
+	paying := &payingBody{ReadCloser: r.Body, free: c.peeks.free}
+	head, size, err := readPieces(io.LimitReader(paying, peekBytes)) // the handler gets the same error, unless it is for room
 	r.Body = struct {
 		io.Reader
 		io.Closer
-	}{io.MultiReader(bytes.NewReader(head), r.Body), r.Body}
-	size := int64(len(head))
-	if size == peekBytes {
-		return most
+	}{io.MultiReader(new(slices.Clone(head)), r.Body), r.Body}
+	if size == peekBytes || errors.Is(err, errNoRoom) {
+		return c.maxBytes, paying.release
 	}
-	if plain := inflating(r, head); plain != nil {
-		inflated, _ := io.CopyN(io.Discard, plain, most+1) // the handler reports any damage
-		size = max(size, inflated)
-	}
-	return size
-}
-
-// inflating returns a reader of the message that a body begins with, or nil if that is not compressed.
-func inflating(r *http.Request, body []byte) io.Reader {
-	if plain, err := gzip.NewReader(bytes.NewReader(unframed(r, body))); err == nil && compressed(r) {
-		return plain
-	}
-	return nil
-}
-
-// unframed skips the few bytes that come before a message in gRPC and in streams.
-func unframed(r *http.Request, body []byte) []byte {
-	if kind := strings.ToLower(r.Header.Get("Content-Type")); strings.Contains(kind, "/grpc") || strings.Contains(kind, "/connect+") {
-		return body[min(5, len(body)):]
-	}
-	return body
+	inflated, _ := io.Copy(io.Discard, messageIn(r, head, c.maxBytes+1))
+	return max(size, inflated), paying.release
 }

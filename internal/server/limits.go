@@ -45,6 +45,8 @@ type class struct {
 	slots    chan struct{}
 	maxBytes int64
 	intake   intake
+	// peeks holds the beginnings of requests that are read to learn their size.
+	peeks    intake
 	watchers watchers
 	// arrivals, if set, holds requests until they are whole, so that a slow one takes no room in the intake.
 	arrivals *intake
@@ -53,7 +55,7 @@ type class struct {
 }
 
 func newClass(name string, slots int, maxBytes int64) *class {
-	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(max(maxBytes, requestsInHand))}
+	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(max(maxBytes, requestsInHand)), peeks: newIntake(requestsInHand)}
 }
 
 // enter takes a slot, if one is free or a watcher gives way.
@@ -87,7 +89,7 @@ func newLimits() limits {
 	bulk.decoded = new(newIntake(maxWeight))
 	// Stopping probes must work however busy the server is.
 	brakes := newClass("changes to pauses and exclusions", maxCalls, maxBulkRequest)
-	brakes.arrivals, brakes.decoded = new(newIntake(brakesInHand)), new(newIntake(maxWeight))
+	brakes.arrivals, brakes.decoded = new(newIntake(brakesInHand)), new(newIntake(brakesWeight))
 	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
 	return limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,

@@ -57,7 +57,7 @@ func TestTheLargestUploadOfRealRecordsIsNotTooHeavy(t *testing.T) {
 		r.Hops, r.Details = append(r.Hops, "10.1.2.3"), append(r.Details, &api.Hop{RttMs: 1.5})
 	}
 	body, err := proto.Marshal(&api.ImportRequest{Records: []*api.Record{{VantagePoint: "a", Destination: "10.1.2.3", Route: r}}})
-	if weight := weigh(upload("application/proto", nil), body, maxBulkRequest) * int64(maxBulkRequest/len(body)); weight > maxWeight || err != nil {
+	if weight := weigh(upload("application/proto", nil), pieces{body}, maxBulkRequest) * int64(maxBulkRequest/len(body)); weight > maxWeight || err != nil {
 		t.Errorf("it weighs %d: %v", weight, err)
 	}
 }

@@ -98,11 +98,16 @@ func (r *resolver) one(text *string) {
 }
 
 func (r *resolver) each(texts []string) (all []string) {
+	met := map[string]bool{}
 	for _, text := range texts {
-		if addrs := r.named(text); addrs != nil {
-			all = append(all, wire.Addrs(addrs)...)
-		} else {
+		if _, err := wire.ParsePrefix(text); err == nil {
 			all = append(all, text)
+		} else if name := strings.ToLower(text); !met[name] { // a name that is repeated must not multiply the request
+			addrs := r.named(text)
+			if addrs == nil {
+				return []string{text} // the call is refused for it, and looking up the rest could take hours
+			}
+			all, met[name] = append(all, wire.Addrs(addrs)...), true
 		}
 	}
 	return all
