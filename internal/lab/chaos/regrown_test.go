@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
 )
 
 // shrunk is a cluster that has removed all but its first few servers. Their settings still name every founder.
@@ -151,5 +152,41 @@ func TestPeersThatWereOnceRemovedDoNotCountAsAMajority(t *testing.T) {
 	s.restart(few)
 	if status := few[0].life.node.Status(); !status.Ready || !status.Unlisted {
 		t.Errorf("its status is %+v", status)
+	}
+}
+
+// Release 0.1.0 kept no list of the servers that had left.
+func TestAFounderThatTheFirstReleaseRemovedIsNotAwaited(t *testing.T) {
+	s, few, _ := shrunk(t, 4, 3)
+	for _, server := range few {
+		server.crash()
+		catalog, err := store.ReadReplica(server.disk, roster.Catalog)
+		if err != nil {
+			t.Fatal(err)
+		}
+		catalog.Known.Roster.Left = nil
+		batch := server.disk.Batch()
+		if catalog.Write(batch, roster.Catalog); batch.Commit(true) != nil {
+			t.Fatal("the disk failed")
+		}
+	}
+	for _, server := range few {
+		server.start()
+	}
+	s.runFor(10 * time.Second)
+	if status := few[0].life.node.Status(); !status.Ready {
+		t.Errorf("it says: %s", status.Advice)
+	}
+}
+
+func TestAServerThatWaitsForNoMemberSaysToMendItsPeers(t *testing.T) {
+	s, few, _ := shrunk(t, 3, 3)
+	stranger := s.addServer()
+	for _, server := range few {
+		server.peers = append(slices.Clone(few), stranger)
+	}
+	s.restart(few)
+	if advice := few[0].life.node.Status().Advice; !strings.Contains(advice, "take s3 out of --peers") {
+		t.Errorf("it says: %s", advice)
 	}
 }

@@ -100,15 +100,21 @@ func (n *Node) mayHaveRegrown() bool {
 	return len(n.founders.Servers) > 2*quorum(len(n.catalog().Voters))
 }
 
+// gone reports whether a server is known to have been removed. Release 0.1.0 kept no list of those, but a founder was a member.
+func (n *Node) gone(name string) bool {
+	id, genesis := roster.IDOf(name), n.Genesis()
+	return n.Roster().Gone(name) || genesis != nil && genesis.Roster.Has(id) && !n.Roster().Has(id)
+}
+
 // ignored reports whether a peer is only left over in the settings.
 func (n *Node) ignored(p *peer) bool {
-	return p.stranger && n.Roster().Gone(p.name) && !n.mayHaveRegrown()
+	return p.stranger && n.gone(p.name) && !n.mayHaveRegrown()
 }
 
 // removedPeers names the servers in the settings that were removed, and are not ignored.
 func (n *Node) removedPeers() (names []string) {
 	for _, s := range n.founders.Servers {
-		if s.Name != n.cfg.Name && n.Roster().Gone(s.Name) && n.mayHaveRegrown() {
+		if s.Name != n.cfg.Name && n.gone(s.Name) && n.mayHaveRegrown() {
 			names = append(names, s.Name)
 		}
 	}

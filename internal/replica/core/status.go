@@ -159,6 +159,11 @@ func (n *Node) names(ids []roster.ID) []string {
 	return slices.Compact(names)
 }
 
+func (n *Node) onlyInSettings(name string) bool {
+	id := roster.IDOf(name)
+	return n.founders.Has(id) && !slices.Contains(n.Roster().Staying(), id)
+}
+
 func (n *Node) advice(s Status) string {
 	waiting := strings.Join(s.Waiting, ", ")
 	count := func(is func(GroupStatus) bool) int {
@@ -180,8 +185,8 @@ func (n *Node) advice(s Status) string {
 		return "This server is starting, and listens for a cluster that has it as a member."
 	case n.genesis == nil:
 		return fmt.Sprintf("This server has no data, and waits for %s to found the cluster.", n.founders.Servers[0].Name)
-	case waiting != "" && !slices.ContainsFunc(s.Waiting, func(name string) bool { return !slices.Contains(s.Removed, name) }):
-		return fmt.Sprintf("This server waits for %[1]s, which --peers names. Its disk has them as removed, but would not know if they had been added again. "+
+	case waiting != "" && !slices.ContainsFunc(s.Waiting, func(name string) bool { return !n.onlyInSettings(name) }):
+		return fmt.Sprintf("This server waits for %[1]s, which --peers names. Its disk does not have them as members, but would not know if they had been added since. "+
 			"If they are members, start or reconnect them. If not, take %[1]s out of --peers and restart this server.", waiting)
 	case waiting != "":
 		return fmt.Sprintf("This server cannot tell whether its disk is up to date until it hears from %s. Start or reconnect them. "+

@@ -1,6 +1,7 @@
 package listsync
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -130,4 +131,35 @@ func TestABackupCannotTellThatAVersionWasNotPutBack(t *testing.T) {
 			{server: "b", file: "12", want: "stale"},
 		},
 	}, "exclusions")
+}
+
+func TestTwoServersWithOneFileOfExclusionsSendItOnce(t *testing.T) {
+	to := &cluster{catalog: catalog.New()}
+	to.meanwhile = func() {
+		if _, err := listOf(t, "exclusions", "1", 0).Send(t.Context(), to, t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+	list, dir := listOf(t, "exclusions", "1", 0), t.TempDir()
+	for _, want := range []error{catalog.ErrOvertaken, nil} {
+		if _, err := list.Send(t.Context(), to, dir); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+	if got := short.Replace(to.asked); got != "+1-" {
+		t.Errorf("asked for %q", got)
+	}
+}
+
+// The edit is one entry, so until that commits the other copy is the one in force.
+func TestOldExclusionsThatAreReloadedDoNotOvertakeAnEdit(t *testing.T) {
+	to, dirA, dirB := &cluster{catalog: catalog.New()}, t.TempDir(), t.TempDir()
+	old := start{server: "b", file: "1", reload: true}
+	got := []string{start{server: "a", file: "1"}.run(t, "exclusions", dirA, to), old.run(t, "exclusions", dirB, to)}
+	to.meanwhile = func() { got = append(got, old.run(t, "exclusions", dirB, to)) }
+	edit := start{server: "a", file: "12", minute: 1, reload: true}.run(t, "exclusions", dirA, to)
+	got = append(got, edit, old.run(t, "exclusions", dirB, to))
+	if !slices.Equal(got, []string{"+1- ", " ", " ", "+12- ", "unsure"}) || len(to.catalog.Rules().Excluded) != 2 {
+		t.Errorf("got %q, and %v are excluded", got, to.catalog.Rules().Excluded)
+	}
 }

@@ -99,7 +99,7 @@ func TestOnlyWhatLeftTheFileIsRemoved(t *testing.T) {
 			t.Fatal(err)
 		}
 		to := &cluster{catalog: state, down: step.down}
-		if _, err := lists[0].Send(t.Context(), to, dir); to.asked != step.want || (err != nil) != (step.down || step.unsure) {
+		if _, err := lists[0].Send(t.Context(), to, dir); to.asked != step.want || (err != nil) != (step.down || step.unsure) || errors.Is(err, ErrUnsure) != step.unsure {
 			t.Errorf("%s: asked for %q, want %q; error %v", step.story, to.asked, step.want, err)
 		}
 	}
