@@ -50,6 +50,8 @@ type Alert struct {
 	// CutOff is as in the latest Sight, and Shards are those of every Sight.
 	CutOff uint32 `cbor:"14,keyasint,omitempty"`
 	Shards []int  `cbor:"15,keyasint,omitempty"`
+	// Mended says that CutOff has fallen to zero.
+	Mended bool `cbor:"16,keyasint,omitempty"`
 }
 
 type told struct {
@@ -80,6 +82,8 @@ type Sight struct {
 	Event *api.Event
 	// Rules are those that it matches, and Piercing those of them that its unreachable paths match.
 	Rules, Piercing []string
+	// Outlasting are those of them that match the paths which it has left unreachable beyond its window's end.
+	Outlasting []string
 	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
 	Description *api.Description
 	// Shards come with it. They hold the paths that its rules count.
@@ -245,7 +249,7 @@ func (a *Alert) refresh(now route.Time, sight *Sight) {
 	if sight.Description != nil && (moved || now.Sub(wire.Time(held.GetAsOf())) >= refreshEvery) {
 		a.describe(sight.Description)
 	}
-	a.CutOff = sight.CutOff
+	a.CutOff, a.Mended = sight.CutOff, sight.CutOff == 0 && (a.Mended || a.CutOff > 0)
 }
 
 func (a *Alert) describe(d *api.Description) {

@@ -30,6 +30,8 @@ func (a *Alert) summary() string {
 	switch {
 	case e.GetMergedInto() != 0:
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
+	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED && a.Mended:
+		head += " no longer leaves enough paths unreachable for an alert. In all"
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED:
 		head += fmt.Sprintf(" has lasted %.0f minutes, and its routes now count as normal", event.SettleAfter.Minutes())
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && e.GetRound() == a.Round:

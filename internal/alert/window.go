@@ -139,8 +139,9 @@ func (w *Window) inForce(e *api.Event, now route.Time) bool {
 
 // returning reports whether an event that outlasts the window is the way back from its work, or may yet be found to be.
 // Once a detour has settled its undoing is an event of its own, which stays open although every path is back.
+// If that is undone in turn, the paths have left again.
 func (w *Window) returning(e *api.Event, now route.Time) bool {
-	return w.Settled && w.has(e) && (w.AllBack() || w.Plan.Is.GetAftermath() == nil && now.Sub(w.end()) < countWithin)
+	return w.Settled && (e.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE || w.inForce(e, now)) && w.has(e) && (w.AllBack() || w.Plan.Is.GetAftermath() == nil && now.Sub(w.end()) < countWithin)
 }
 
 func (w *Window) has(e *api.Event) bool {
@@ -164,9 +165,9 @@ func (s *State) unexcused(now route.Time, sight *Sight) []string {
 	for _, w := range s.Windows {
 		switch inForce := w.has(sight.Event) && w.inForce(sight.Event, now); {
 		case inForce && w.Plan.Is.GetAllowUnreachable():
-			return nil
+			return sight.Outlasting
 		case inForce || w.returning(sight.Event, now):
-			rules = sight.Piercing
+			rules = slices.Concat(sight.Piercing, sight.Outlasting)
 		}
 	}
 	return rules

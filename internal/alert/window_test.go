@@ -120,3 +120,20 @@ func TestTheWayBackFromLongWorkWakesNoOne(t *testing.T) {
 		w.expect("pager", c.want...)
 	}
 }
+
+func TestAFailureThatUndoesTheWayBackAfterTheWindowIsTold(t *testing.T) {
+	for status, want := range map[api.EventStatus][]string{undone: {"window_ended 0", "opened 2", "closed 2"}, settled: {"window_ended 0"}} {
+		w := newWorld(t)
+		w.planWork(time.Minute, true)
+		detour := w.begin(100_000)
+		w.run(30 * time.Second)
+		w.end(detour, settled)
+		back := w.begin(100_000)
+		w.run(30*time.Second + sealAfter + 2*time.Second)
+		w.edit(func(s *State) { s.Conclude(w.cfg, "work", &api.Aftermath{At: wire.Stamp(w.now)}) })
+		w.run(2 * time.Minute)
+		w.end(back, status)
+		w.run(5 * time.Minute)
+		w.expect("pager", want...)
+	}
+}

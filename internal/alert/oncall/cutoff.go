@@ -44,6 +44,48 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 	return nil
 }
 
+// outlasting adds the events that settled under a window, and whose paths are still cut off when it has ended.
+// Such an event is no longer open, so nothing else would judge it again.
+func (l *looking) outlasting() error {
+	for _, w := range l.state.Windows {
+		if _, ends := w.Alarm(); l.now >= ends || !w.Settled {
+			continue
+		}
+		for _, rule := range l.cfg.InForce() {
+			if rule.MinUnreachable == 0 || w.Plan.Is.GetAftermath().GetPaths() < rule.MinUnreachable {
+				continue
+			}
+			if err := l.outlast(w.Plan.Is, rule); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *looking) outlast(w *api.Window, rule alert.Rule) error {
+	events, err := remember(l, question{topic: eventsOfWindow, rule: w.GetName() + "\n" + rule.Name}, recountEvery, func() ([]*api.Event, error) {
+		return l.allEvents(l.ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), Filter: rule.Filter(), MinPaths: rule.Least(0)})
+	})
+	for _, e := range events {
+		goesOn := func(other *alert.Window) bool {
+			return !other.Sealed && slices.Contains(other.Plan.Is.GetEventIds(), e.GetId())
+		}
+		if e.GetStatus() != api.EventStatus_EVENT_STATUS_SETTLED || !slices.Contains(w.GetEventIds(), e.GetId()) || slices.ContainsFunc(l.state.Windows, goesOn) {
+			continue
+		}
+		n, err := l.stillMatches(rule, e)
+		if err := l.setAside(e.GetId(), err); err != nil {
+			return err
+		}
+		if n > 0 {
+			s := l.sight(e)
+			s.Rules, s.Outlasting = append(s.Rules, rule.Name), append(s.Outlasting, rule.Name)
+		}
+	}
+	return err
+}
+
 // stillMatches returns how many paths a round has left unreachable, if they match a rule, or else zero.
 func (l *looking) stillMatches(rule alert.Rule, round *api.Event) (uint32, error) {
 	x, err := remember(l, about(round, leftCutOff, rule.Name), describeEvery, func() (alert.Extent, error) {

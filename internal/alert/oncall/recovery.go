@@ -84,6 +84,8 @@ func sameWay(a, b *api.Route) bool {
 		before.Route.Stop.Broken() == after.Route.Stop.Broken() && len(route.Diff(before.Route, after.Route)) == 0
 }
 
+func bothBroken(a, b *api.Route) bool { return hopsOf(a).Stop.Broken() && hopsOf(b).Stop.Broken() }
+
 func undoneAt(e *api.Event) route.Time {
 	if e.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE {
 		return 0
@@ -116,7 +118,9 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 			for _, c := range h.GetChanges() {
 				switch {
 				case !showsReturn(c, p.GetOldRoute(), undoneAt(e)) || was[i] == back:
-				case c.GetEventId() != e.GetId() && sameWay(c.GetRoute(), detours[i]):
+				case c.GetEventId() == e.GetId() && sameWay(c.GetPrevious(), p.GetOldRoute()) && wire.Time(c.GetPrevious().GetMeasuredAt()) <= undoneAt(e):
+					// It is the event's own move, which was traced only after the undo.
+				case c.GetEventId() != e.GetId() && (sameWay(c.GetRoute(), detours[i]) || bothBroken(c.GetRoute(), detours[i])):
 					was[i] = unsure // its first trace since, and the other event may be just the paths that this one left behind
 				default:
 					was[i] = back

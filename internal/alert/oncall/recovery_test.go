@@ -91,3 +91,18 @@ func TestAPathFirstTracedOnItsDetourAfterTheUndoIsNotBack(t *testing.T) {
 		t.Errorf("got %v and %v", found[p], err)
 	}
 }
+
+// tracedLate is movedOn, where the undone event itself has been given every path's first trace.
+type tracedLate struct{ movedOn }
+
+func (tracedLate) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	return &api.GetHistoryResponse{Changes: []*api.Change{{Previous: via("2", 1), Route: via("3", 30), Fate: api.Fate_FATE_IN_EVENT, EventId: 1}}}, nil
+}
+
+func TestAMoveThatIsTracedOnlyAfterTheUndoIsNoReturn(t *testing.T) {
+	p := &api.Path{Destination: "203.0.113.5", OldRoute: via("2", 1), NewRoute: via("7", 11)}
+	found, err := (&Desk{host: tracedLate{}}).afterEvent(t.Context(), undoneEvent(), []*api.Path{p})
+	if err != nil || found[p] != away {
+		t.Errorf("got %v and %v", found[p], err)
+	}
+}

@@ -83,6 +83,7 @@ const (
 	description
 	leftCutOff
 	beyondEarlierEvent
+	eventsOfWindow
 )
 
 type answer struct {
@@ -143,7 +144,7 @@ func (w *watcher) step(ctx context.Context) error {
 	if w.asked = l.asked; len(silent) > 0 {
 		l.since = state.Since(now)
 	}
-	for _, part := range []func() error{l.matching, l.followed, l.planned, l.describe} {
+	for _, part := range []func() error{l.matching, l.followed, l.planned, l.outlasting, l.describe} {
 		if err := part(); err != nil {
 			return err
 		}

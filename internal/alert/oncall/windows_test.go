@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +87,40 @@ func TestASuspectFarBehindABreakIsNotWhereAnEventIs(t *testing.T) {
 		s.run(time.Minute)
 		if state := s.state(); (len(state.Outbox) == 0) != covered {
 			t.Errorf("with work on %s there are %d notices", hop, len(state.Outbox))
+		}
+	}
+}
+
+func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
+	for _, mended := range []bool{false, true} {
+		s := newScene(t, cut)
+		if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}, AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		s.refuse("ams", 10)
+		s.run(time.Minute)
+		s.end(settled)
+		s.run(3 * time.Minute)
+		if mended {
+			s.mend(s.paths[1:])
+		}
+		s.skip(time.Hour)
+		s.run(time.Second)
+		s.expect("")
+		if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if s.run(time.Minute); mended {
+			s.expect("window_ended")
+			continue
+		}
+		s.skip(time.Hour)
+		s.run(time.Minute)
+		s.expect("window_ended opened")
+		s.mend(s.paths)
+		s.run(time.Minute)
+		if summary := s.expect("window_ended opened closed")[2].GetSummary(); strings.Contains(summary, "count as normal") {
+			t.Errorf("the closing says %q", summary)
 		}
 	}
 }
