@@ -40,7 +40,7 @@ const (
 // ask finds a TTL that serves the aim, at routers that have replies left.
 func (t *part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question, bool) {
 	q, p, g := t.q, t.e.p, t.group(i)
-	x := &question{part: t, member: i, aim: aim, was: t.before(i, nil), sure: true}
+	x := &question{part: t, member: i, aim: aim, was: t.before(i), sure: true}
 	// A route that loops has the hop more than once, and offsets count from the first.
 	x.hop = slices.Index(x.was.Hops, q.Cell.Hop) + 1
 	if d := t.dests[i]; q.Dark && aim != toReturn && t.foreign(d) {

@@ -45,6 +45,7 @@ const (
 	doubtPatience = 6 * time.Second
 	firstRetrial  = 4 * time.Second
 	lastRetrial   = 5 * time.Minute
+	muteAfter     = 10 * time.Second
 	refreezeEvery = 20 * time.Second
 )
 
@@ -68,9 +69,9 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	c.listed, c.share, c.doubted = now, calmChores, c.doubted[:0]
 	p.findShort(now, v)
 	limit := v.budget * int(listEvery/time.Second)
-	// The detours of undone events are plainly wrong, so they go first.
+	// The detours of undone events are plainly wrong, so they go before the other traces.
 	for d, stack := range v.detours {
-		if stack[len(stack)-1].by.over {
+		if stack[len(stack)-1].by.over && !v.forgetIfBack(d) {
 			c.doubted = append(c.doubted, d)
 		}
 	}
@@ -90,12 +91,36 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	} else if len(c.doubted) > 2 || n > 4*limit || suspected {
 		c.share = busyChores
 	}
+	// Doubts that a few checks can lift do not wait behind traces, but leave those half of the share.
+	var quick []routeset.Dest
+	room := int(min(c.share, v.restShare(now)) * float64(limit) / 2)
 	for range min(n, limit/2+1) {
 		d := p.some(doubted)
-		c.doubted = append(c.doubted, d)
+		if q := v.Question(d); room > 0 && checkable(q) && ripe(now, q) && !v.outdated(d) {
+			quick, room = append(quick, d), room-bits.OnesCount64(uint64(q.TTLs))
+		} else {
+			c.doubted = append(c.doubted, d)
+		}
 		doubted.Remove(uint32(d))
 	}
+	c.doubted = append(quick, c.doubted...)
 	p.work += uint64(len(v.detours) + len(c.stubborn) + n/16)
+}
+
+// forgetIfBack lets go of a path's earlier routes if it is stored on the one from before the events that are over, and reports whether it is.
+// It came back while the last of them was live, along with the undo of one before.
+func (v *vantage) forgetIfBack(d routeset.Dest) bool {
+	if from, _ := v.undone(d); len(route.Diff(from, v.stored(d))) > 0 {
+		return false
+	}
+	stack := v.detours[d]
+	for len(stack) > 0 && stack[len(stack)-1].by.over {
+		stack = stack[:len(stack)-1]
+	}
+	if v.detours[d] = stack; len(stack) == 0 {
+		delete(v.detours, d)
+	}
+	return true
 }
 
 // doubted returns the paths in question that are the chores' to see to now.
@@ -185,11 +210,39 @@ func (p *Planner) nextChore(now route.Time, v *vantage) (task, bool) {
 	return task{}, false
 }
 
-// noteProgress has a path wait, ever longer, if its trace leaves the same hops in question.
+// mostChecks cost less than a trace.
+const mostChecks = 4
+
+// checkable reports whether checks can settle a question.
+func checkable(q shard.Question) bool {
+	return q.TTLs != 0 && !q.Untraced && bits.OnesCount64(uint64(q.TTLs)) <= mostChecks
+}
+
+// ripe reports whether a question is worth a probe yet. An event has time to claim a path that has differed.
+func ripe(now route.Time, q shard.Question) bool {
+	return q.TTLs != 0 && q.Since <= now && (!q.Contradicted || now.Sub(q.Since) >= doubtPatience)
+}
+
+// noteProgress has the hops checked that a path's trace only carried over. If the trace asked, and has left
+// the same hops in question, the path waits ever longer.
 func (v *vantage) noteProgress(d routeset.Dest) func(route.Time, *shard.Finding) {
 	before := v.Question(d).TTLs
 	return func(now route.Time, f *shard.Finding) {
-		if f != nil && before != 0 && v.Question(d).TTLs == before {
+		if f == nil {
+			return
+		}
+		var carried probe.TTLSet
+		for i, detail := range f.Result.Trace.Details {
+			if detail.Carried && !f.Result.Missed.Has(i+1) {
+				carried.Add(i + 1)
+			}
+		}
+		switch q := v.Question(d); {
+		case checkable(q) && q.TTLs&^carried == 0:
+			v.chores.doubted = slices.Insert(v.chores.doubted, 0, d)
+		case f.Change != nil:
+			delete(v.chores.stubborn, d)
+		case before != 0 && q.TTLs == before:
 			v.chores.putOff(now, d)
 		}
 	}
@@ -213,17 +266,22 @@ func (p *Planner) choreOf(now route.Time, v *vantage, d routeset.Dest) (task, []
 		if zones := route.Diff(r, was); len(zones) == 1 && !r.Stop.Broken() {
 			return remap(max(answering(r, zones[0].OldAt+1), 1), was)
 		}
-		return remap(0, was)
+		// A hop may be mute since the cut ended. Its silence is no ration, and must not keep the paths stored as cut off.
+		mute := func(hop route.Addr) bool {
+			return r.Stop.Broken() && p.pacer.Rations(p.router(hop)) && now.Sub(p.heard(hop)) > muteAfter
+		}
+		return traceTask(d, 0, probe.Routes), slices.DeleteFunc(slices.Clone(around(was, 0)), mute), true
 	}
 	if retrial, ok := v.chores.short[d]; ok && retrial.due <= now {
 		v.chores.short[d] = retrial.postponed(now)
 		return remap(len(r.Hops), r)
 	}
 	q := v.Question(d)
-	if q.TTLs == 0 || q.Since > now || q.Contradicted && now.Sub(q.Since) < doubtPatience || p.expected(v, d) {
+	if !ripe(now, q) || p.expected(v, d) {
 		return task{}, nil, false
 	}
-	if bits.OnesCount64(uint64(q.TTLs)) > 4 {
+	// A gap may be a black hole's, and a remap of the hops before it would carry it over.
+	if bits.OnesCount64(uint64(q.TTLs)) > mostChecks || r.Stop == route.Gap && (q.Untraced || q.TTLs>>len(r.Hops) != 0) {
 		return remap(0, r)
 	}
 	ttl := bits.TrailingZeros64(uint64(q.TTLs)) + 1

@@ -90,7 +90,7 @@ func (e *dossier) claim(c *change) int {
 	stack := c.v.detours[c.dest]
 	k, keyed := e.key(c)
 	switch {
-	case e.cutBefore(c), e.bypassedBy(c):
+	case e.cutBefore(c), e.bypassedBy(c), e.mendedBy(c):
 	case keyed && k.Sure && !k.Mark.Joined:
 		return 4
 	case !c.confirmed && e.p.mayBeFork(c, c.zones[0]) && !k.Mark.IsBorder():

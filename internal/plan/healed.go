@@ -6,6 +6,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // A path that is cut short has left every hop beyond the cut, so an event's site may lie far behind the fault.
@@ -31,6 +32,13 @@ func (e *dossier) bypassedBy(c *change) bool {
 		!slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Left(c.old, c.new) })
 }
 
+// mendedBy reports whether a change only ends a cut, on a route that the event has spared. It is known by the hop
+// at which the path broke off, but has not left that.
+func (e *dossier) mendedBy(c *change) bool {
+	return c.old.Stop.Broken() && !e.Example.Old.Stop.Broken() && e.spared(c.new) &&
+		!slices.ContainsFunc(route.Diff(c.old, c.new), func(z route.Zone) bool { return slices.ContainsFunc(z.Old, route.Addr.Answers) })
+}
+
 // mayHaveHealed reports whether a look that missed the site's hop got through a cut, by a way that may lead to it.
 func (x *question) mayHaveHealed(r *probe.Result) bool {
 	if !r.Hop.Answers() || r.Manner == probe.Refused || !x.e.onlyCuts() {
@@ -40,10 +48,41 @@ func (x *question) mayHaveHealed(r *probe.Result) bool {
 	return stored.Stop.Broken() || x.passes(x.member, stored)
 }
 
-// passes reports whether a route takes a member through the site as before, at whatever TTL.
+// mayBeBack reports whether a look that missed the site's hop leaves it open that the path passes there.
+// The hop may have ceased to answer, or another event's undo may have brought it to another TTL.
+func (x *question) mayBeBack(f *shard.Finding) bool {
+	d := x.dests[x.member]
+	stored := x.v.stored(d)
+	if x.traced.Contains(uint32(d)) {
+		return f.Verdict == shard.Mismatch || x.passes(x.member, stored)
+	}
+	return stored.At(x.hop) != x.q.Cell.Hop && x.q.Cell.Holds(stored)
+}
+
+// passes reports whether a route takes a member through the site as before, at whatever TTL, and whether or not the hop answers.
 func (t *part) passes(i int32, r route.Route) bool {
-	cell := t.q.Cell
-	return cell.Holds(r) && (!cell.Past || !cell.Left(t.before(i, nil), r))
+	cell, g := t.q.Cell, t.group(i)
+	was := t.before(i)
+	left := cell.Left(was, r)
+	if !cell.Holds(r) {
+		return !left && (r.Stop == route.Reached || r.Stop == route.Gap && len(r.Hops) > int(g.ttl))
+	}
+	// A detour that only adds hops crosses the site's too. An old route that is known only by that hop cannot show them.
+	detoured := slices.ContainsFunc(r.Hops, func(hop route.Addr) bool { return t.q.familiarity(hop) == typical })
+	return !left || !cell.Past && (t.e.onlyCuts() || len(was.Hops) == int(g.ttl) && !detoured)
+}
+
+// cutAsBefore reports whether a route breaks off where the event has been seen to cut paths, and not where only a later one does.
+func (a *account) cutAsBefore(d routeset.Dest, r route.Route) bool {
+	return r.Stop.Broken() && slices.ContainsFunc(a.parts, func(t *part) bool {
+		i, member := t.find(d)
+		if !member {
+			return false
+		}
+		was := t.before(i)
+		lost := slices.IndexFunc(was.Hops, func(hop route.Addr) bool { return hop.Answers() && !r.Crosses(hop) })
+		return lost >= 0 && (a.e.left[was.Hops[lost]] > 0 || lost+1 == telling(t.q.Cell, was))
+	})
 }
 
 // lookHealed has a path traced for the panel. It is back if it gets through, and has left none of its sites.
@@ -53,7 +92,7 @@ func (a *account) lookHealed(d routeset.Dest) {
 			i, member := t.find(d)
 			return member && !t.passes(i, r)
 		})
-		if back || r.Stop.Broken() || !a.keptAway(now, d) {
+		if back || a.cutAsBefore(d, r) || !a.keptAway(now, d) {
 			a.e.looked(now, back)
 		}
 	})

@@ -176,7 +176,7 @@ func (q *inquiry) count(row *belief.Row, d routeset.Dest, at route.Time, moved, 
 func (q *inquiry) concerns(c *change) bool {
 	p := q.e.p
 	return c.key.At >= q.Seen.Add(-earlySign) && c.old.Crosses(q.Cell.Hop) &&
-		q.Cell.Admits(c.v.Name, p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin) && q.Cell.Left(c.old, c.new) && !q.e.cutBefore(c)
+		q.Cell.Admits(c.v.Name, p.table.Addr(c.dest), p.atlas.Class(c.dest).Origin) && q.Cell.Left(c.old, c.new) && !q.e.cutBefore(c) && !q.e.mendedBy(c)
 }
 
 // expects reports whether a change that concerns the site can be taken for its own without more ado.

@@ -213,7 +213,7 @@ func (t *part) look(now route.Time, d routeset.Dest) bool {
 			return
 		}
 		switch found := x.read(now, f); {
-		case found != inPlace && x.mayHaveHealed(&f.Result):
+		case found != inPlace && (x.mayHaveHealed(&f.Result) || x.mayBeBack(f)):
 			t.offHop.Add(uint32(d))
 			t.lookHealed(d)
 		case found == gone:
@@ -251,7 +251,7 @@ func (e *dossier) remember() {
 		for _, t := range a.parts {
 			if !t.moved.IsEmpty() && t.q.Cell.Wide() {
 				i, _ := t.find(e.p.some(&t.moved))
-				pick := watch.Pick{Dest: t.dests[i], TTL: uint8(telling(t.q.Cell, t.before(i, nil)))}
+				pick := watch.Pick{Dest: t.dests[i], TTL: uint8(telling(t.q.Cell, t.before(i)))}
 				a.v.lately = newest(append(a.v.lately, pick), mostLately)
 			}
 		}

@@ -235,11 +235,11 @@ func (t *part) restate() {
 }
 
 // before returns the route that a member had when the site was found. If that was only predicted, it has just the site's hop.
-func (t *part) before(i int32, buf []route.Addr) route.Route {
+func (t *part) before(i int32) route.Route {
 	d, ttl, cell := t.dests[i], int(t.group(i).ttl), t.q.Cell
 	fits := func(r route.Route) bool { return r.At(ttl) == cell.Hop && cell.Holds(r) }
 	// The detour of a traced path may fit as well, as when a tunnel grows.
-	if r, _ := t.v.Routes.Route(d, buf); fits(r) && (!cell.Past || !t.traced.Contains(uint32(d))) {
+	if r, _ := t.v.Routes.Route(d, nil); fits(r) && (!cell.Past || !t.traced.Contains(uint32(d))) {
 		return r
 	}
 	for _, was := range t.v.detours[d] {
@@ -253,8 +253,8 @@ func (t *part) before(i int32, buf []route.Addr) route.Route {
 			return r
 		}
 	}
-	if pos, planted := t.v.Routes.Tree().Pos(d); planted && fits(t.v.Routes.Tree().Route(pos, buf)) {
-		return t.v.Routes.Tree().Route(pos, buf)
+	if pos, planted := t.v.Routes.Tree().Pos(d); planted && fits(t.v.Routes.Tree().Route(pos, nil)) {
+		return t.v.Routes.Tree().Route(pos, nil)
 	}
 	hops := make([]route.Addr, ttl)
 	hops[ttl-1] = cell.Hop

@@ -134,7 +134,7 @@ func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) 
 			n = p.rng.IntN(population)
 		}
 		o := at(n)
-		if tried++; o.v.absent || !p.judges(cell, c, o.v, o.dest) || o.v.claimed(o.dest) > len(o.v.detours[o.dest]) || p.expected(o.v, o.dest) {
+		if tried++; o.v.absent || !p.judges(cell, c, o.v, o.dest) || o.v.claimed(o.dest) > o.v.liveDetours(o.dest) || p.expected(o.v, o.dest) {
 			continue
 		}
 		r := o.v.believed(o.dest, buf[:0])

@@ -199,6 +199,16 @@ func (v *vantage) outdated(d routeset.Dest) bool {
 	return v.claimed(d) > len(stack) || len(stack) > 0 && stack[len(stack)-1].by.over
 }
 
+// liveDetours counts the live events that a path has been traced for.
+func (v *vantage) liveDetours(d routeset.Dest) (n int) {
+	for _, was := range v.detours[d] {
+		if !was.by.over {
+			n++
+		}
+	}
+	return n
+}
+
 // undone returns the route that a path had before the events that it was last traced for, if those are over.
 func (v *vantage) undone(d routeset.Dest) (from route.Route, ok bool) {
 	for _, was := range slices.Backward(v.detours[d]) {

@@ -102,6 +102,7 @@ func (r Pace) Together(a, b Cause) bool {
 				continue
 			}
 			sameDest := p.Cell.Dest.Answers() && p.Cell.Dest == o.Cell.Dest
+			sameCut := p.Cut() && o.Cut() && (p.Cell.Covers(o.Cell) || o.Cell.Covers(p.Cell))
 			shared, shares := p.sharesKey(o)
 			hole := p.Dark != o.Dark && (p.Dark && p.Cell.Past || o.Dark && o.Cell.Past)
 			switch {
@@ -113,7 +114,7 @@ func (r Pace) Together(a, b Cause) bool {
 			case (p.outlived(o) || o.outlived(p)) && !r.follows(p, o, false, gap) && !r.follows(o, p, false, gap):
 			case shares && (seen <= searching && gap <= atOnce || shared.IsBorder() && seen <= betweenASes && !a.strange(b, seen) && !b.strange(a, seen)):
 				return true
-			case p.darkBeside(o), p.failedBeside(o), sameDest && seen <= betweenASes:
+			case p.darkBeside(o), p.failedBeside(o), (sameDest || sameCut) && seen <= betweenASes:
 				return true
 			case p.beside(o) && p.Seen.Sub(o.Seen).Abs() <= betweenASes && (seen <= atOnce || seen <= searching && gap <= 0):
 				return true

@@ -19,5 +19,7 @@ func During(host, e *event.Event) bool {
 func (c Cell) FailsAgain(old, next route.Route, later *event.Event, joined func(route.Addr) bool) bool {
 	hop, example := c.Hop, later.Example
 	onDetour := joined(hop) || example.New.Crosses(hop) && !example.Old.Crosses(hop)
-	return c.Wide() && !onDetour && c.Left(old, next)
+	// The end of a cut just past the hop is known by that hop, but takes no path off it.
+	mended := c.endsAt(old) && !next.Stop.Broken() && next.Crosses(hop)
+	return c.Wide() && !onDetour && !mended && c.Left(old, next)
 }

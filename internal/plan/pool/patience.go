@@ -9,8 +9,10 @@ import (
 
 // givenUp reports whether an event has had its time to form. Only time in which its paths could be measured counts:
 // they have true routes by now, so if it ends unshown nothing will ever report them.
+// A round that is shown and has no paths gets as long to find some. Nothing could show its undo.
 func (p *Pool) givenUp(now route.Time, f *file) bool {
-	if f.Status != event.Forming {
+	if f.Status != event.Forming && sum(f.paths) > 0 {
+		f.waited = 0
 		return false
 	}
 	if p.measurable(now, f) {

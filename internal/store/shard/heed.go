@@ -21,6 +21,11 @@ func differs(r route.Route, x Doubt) bool {
 	return x.Hop != expected && (expected.Answers() || r.Stop == route.Dark && x.TTL > len(r.Hops))
 }
 
+// outdates reports whether a reply rules a route out, or is from the destination that it had given up on.
+func (v *VantagePoint) outdates(d routeset.Dest, r route.Route, x Doubt) bool {
+	return differs(r, x) || r.Stop == route.Gap && x.TTL > len(r.Hops) && x.Hop == v.table.Addr(d)
+}
+
 // heedCheck takes in an answered check. agrees says that it is known to agree with the stored route.
 func (a *applier) heedCheck(vp *VantagePoint, d routeset.Dest, x Doubt, agrees bool) {
 	p := reply{at: x.At, ttls: ttlSet(x.TTL), hop: x.Hop, manner: x.Manner}
@@ -48,7 +53,7 @@ func (v *VantagePoint) confirm(d routeset.Dest, r route.Route, p reply) {
 }
 
 func (v *VantagePoint) contradict(d routeset.Dest, r route.Route, x Doubt) {
-	if !differs(r, x) {
+	if !v.outdates(d, r, x) {
 		return
 	}
 	measured, checked := v.Routes.Times(d)
@@ -166,7 +171,7 @@ func (a *applier) heedNewRoute(vp *VantagePoint, d routeset.Dest, t storedTrace)
 			s.ttls |= strayed(old, r)
 		}
 	})
-	vp.settleDoubts(d, func(x Doubt) bool { return !differs(r, x) })
+	vp.settleDoubts(d, func(x Doubt) bool { return !vp.outdates(d, r, x) })
 	vp.reheed(d, old, r, t.imported)
 	c := vp.course(d)
 	if t.imported && len(c) == 1 {

@@ -58,11 +58,23 @@ func (v *VantagePoint) Staleness(d routeset.Dest, now route.Time) Staleness {
 func (v *VantagePoint) awaited(d routeset.Dest) bool {
 	for l := range v.ledgersOf(d) {
 		acc := l.account(v)
-		if state := acc.State(d); state == ledger.InferredChanged || slices.Contains(waiting, state) || acc.everReported(d) && v.unsound(d) {
+		state := acc.State(d)
+		if (state == ledger.InferredChanged || slices.Contains(waiting, state)) && !v.tracedClear(l, d) || acc.everReported(d) && v.unsound(d) {
 			return true
 		}
 	}
 	return false
+}
+
+// tracedClear reports whether a path has been traced during a round, on a route that another event has put it on or given
+// it back, and that crosses none of the round's sites. The round can never prove that move its own, and has no more to show.
+func (v *VantagePoint) tracedClear(l *EventLedger, d routeset.Dest) bool {
+	if measured, _ := v.Routes.Times(d); measured <= l.began.Add(traceSpan) || l.sites.empty() || !v.courses.has(d) {
+		return false
+	}
+	c := v.course(d)
+	last := c[c.lastChange(len(c)-1)]
+	return (last.fate == Undo || last.fate == InEvent) && !l.sites.crossedBy(c[len(c)-1].route)
 }
 
 // precarious reports whether a path may leave its stored route at any moment, with no event to show for it: it avoids
@@ -89,7 +101,11 @@ func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) boo
 // avoidedBy reports whether a route keeps off a site that an earlier one of its course had. Detours pass a hole's hop too,
 // so the way back from one looks like leaving there.
 func (s sites) avoidedBy(c course, earlier, r route.Route) bool {
-	if !s.leftBy(earlier, r) {
+	if !s.leftBy(earlier, r) || c.undoneDetour(earlier) && !c.undoneDetour(r) {
+		return false
+	}
+	// A hop that has only ceased to answer has not been left.
+	if filled := route.Fill(earlier, route.Trace{Route: r}, route.Diff(earlier, r)); !r.Stop.Broken() && !s.leftBy(earlier, filled.Route) {
 		return false
 	}
 	for i := 1; i < len(c); i++ {
@@ -98,6 +114,11 @@ func (s sites) avoidedBy(c course, earlier, r route.Route) bool {
 		}
 	}
 	return true
+}
+
+// undoneDetour reports whether the path only had a route for a round that has been undone. Nothing draws it back to the sites there.
+func (c course) undoneDetour(r route.Route) bool {
+	return slices.ContainsFunc(c, func(g leg) bool { return (g.undone || g.overlaid) && alike(g.route, r) })
 }
 
 // unsound reports whether a route has a shape that an event can give a trace, although no packet takes it. Only silence says
