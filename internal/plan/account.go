@@ -79,12 +79,14 @@ func (a *account) recall() {
 
 func (a *account) recallPath(d routeset.Dest) {
 	if measured, _ := a.v.Routes.Times(d); measured >= a.e.Began.Add(-earlySign) && (a.e.Closed == 0 || measured <= a.e.Closed) {
-		a.traced.Add(uint32(d))
 		from, ok := a.home(d)
 		if !ok || len(route.Diff(from, a.v.stored(d))) > 0 {
 			from = a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d)
 		}
-		a.v.detours[d] = append(a.v.detours[d], former{by: a.e, from: from})
+		if !a.e.ledger().Spares(from, a.v.stored(d)) {
+			a.traced.Add(uint32(d))
+			a.v.detours[d] = append(a.v.detours[d], former{by: a.e, from: from})
+		}
 	}
 }
 
@@ -99,7 +101,9 @@ func (v *vantage) stillDetoured(d routeset.Dest, at route.Time) {
 	i := slices.IndexFunc(v.accounts, func(a *account) bool {
 		// An event that took the path over has traced it while the other was live.
 		owed := !a.traced.Contains(uint32(d)) || slices.ContainsFunc(a.e.inquiries, func(q *inquiry) bool { return q.tookOver(*top) })
-		return a.reported.Contains(uint32(d)) && owed && a.e.Began > top.by.Began
+		// One that hit the detour itself has not moved a path that is still on it.
+		spared := a.e.ID != top.by.ID && a.e.ledger().Spares(top.from, v.stored(d))
+		return a.reported.Contains(uint32(d)) && owed && !spared && a.e.Began > top.by.Began
 	})
 	if i < 0 && at.Sub(top.by.Closed) >= converging {
 		// Two events may stand for one flapping link, and only one of them be taken for undone.

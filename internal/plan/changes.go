@@ -83,7 +83,10 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 	if f.Verdict == shard.Confirmed {
 		p.sightRelapse(now, path{v, f.Dest}, t.Route, f.Result.At)
 		p.leftOver(now, path{v, f.Dest}, t.Route, f.Result.At)
-		v.stillDetoured(f.Dest, f.Result.At)
+		v.dropReturned(f.Dest, t.Route)
+		if len(v.detours[f.Dest]) < 2 || !v.resumeDetours(f.Dest) {
+			v.stillDetoured(f.Dest, f.Result.At)
+		}
 	}
 	change := f.Change
 	p.weighForks(now, path{v, f.Dest}, t.Route, forks, func(now route.Time) {
@@ -123,6 +126,7 @@ func (p *Planner) afoot(z route.Zone) bool {
 func (p *Planner) rule(now route.Time, c *change, j job) {
 	v := c.v
 	c.hinted = c.hinted || j.hinted
+	stored := c.old
 	by := p.returned(now, c)
 	if by != nil && len(c.zones) == 0 {
 		p.fate(c, shard.Undo, by.ID)
@@ -168,7 +172,7 @@ func (p *Planner) rule(now route.Time, c *change, j job) {
 		c.unsure = c.stale && len(real) > 0
 	}
 	// The end of something that came and went unnoticed is no beginning.
-	if c.back = v.Retraces(c.stored, looseLife); c.back {
+	if c.back = v.Retraces(c.stored, looseLife) && c.old.Equal(stored) && !c.leavesDetour(); c.back {
 		c.stale = true
 	}
 	// A path that has only just been measured, or that joins a link which none had, has not merely been corrected.
@@ -204,6 +208,9 @@ func (c *change) healing() *dossier {
 // detour of an event that is over, the change is taken to start from the route before that. So is a return that
 // brings another change with it, which is given the zones of that alone.
 func (p *Planner) returned(now route.Time, c *change) *dossier {
+	if c.v.dropReturned(c.dest, c.old); c.failsDetour() {
+		c.v.resumeDetours(c.dest)
+	}
 	stack := c.v.detours[c.dest]
 	for i, was := range slices.Backward(stack) {
 		exact := len(p.zones(now, c.v, was.from, c.new)) == 0
@@ -211,6 +218,8 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		broke := c.new.Stop.Broken() && was.by.over && now.Sub(was.by.Closed) > converging
 		// Where the event before is over too, the route in between was only that one's detour.
 		passed := was.by.over && i > 0 && stack[i-1].by.over
+		// So was the route at its sites, if the path was never traced there.
+		passed = passed || was.by.over && !exact && was.by.regained(was.from, c.new)
 		back := !passed && (exact || !broke && was.by.regained(c.old, c.new))
 		if back && p.relapses(c, was.by) {
 			continue
@@ -246,12 +255,12 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		// A few odd paths may have joined a hop that most have left.
 		offDetour := func(h route.Addr) bool { return e.joined[h] > e.left[h] && !c.new.Crosses(h) }
 		ending := now.Sub(e.panel.stirred) < converging
-		if e.over && e.Opened == 0 {
-			continue // it was never shown to have moved anything
+		if e.over && (e.Opened == 0 || p.dossier(e.ID) != nil) {
+			continue // it was never shown to have moved anything, or has come again
 		}
-		back := e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour)) ||
+		back := e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour) || e.restores(c)) ||
 			(ending && e.over || !e.wide && e.survey.has[c.dest]) && p.spellZone(c, route.Zone{}).Reverses(e.keys, marks(), p.atlas.Class(c.dest).Origin)
-		if back && !p.relapses(c, e) {
+		if back && !p.relapses(c, e) && !c.owedBefore(e) {
 			e.stir(now)
 			return e
 		}
@@ -372,6 +381,9 @@ func (p *Planner) sightRelapse(now route.Time, o path, r route.Route, at route.T
 	}
 	stack := o.v.detours[o.dest]
 	e, c := stack[len(stack)-1].by, &change{path: o, key: shard.ChangeKey{Dest: o.dest, At: at}, old: from, new: r}
+	if again := p.dossier(e.ID); again != nil && again.account(o.v).reported.Contains(uint32(o.dest)) {
+		return // a roll call could only choose another hop of the same link, and make a second event of it
+	}
 	down := func(q *inquiry) bool {
 		return q.Cell.Wide() && q.First.Stayed == 0 && !q.Cell.Past && q.Cell.Left(from, r) && at.Sub(max(p.heard(q.Cell.Hop), e.Closed)) > silence
 	}

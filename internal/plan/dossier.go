@@ -134,6 +134,7 @@ func (p *Planner) open(e *event.Event) *dossier {
 	p.dossiers = slices.Insert(p.dossiers, i, d)
 	d.enlist()
 	d.recallStranded()
+	d.recallLessons()
 	return d
 }
 

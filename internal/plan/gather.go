@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/detour"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -261,16 +262,21 @@ func (q *inquiry) later(a *account) []*account {
 // routeAtOnset returns the route that a path which some event has moved is believed to have had when the site began to move.
 func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*account) route.Route {
 	p, v := q.e.p, a.v
+	r := v.stored(d)
 	for _, was := range v.detours[d] {
-		if was.by == q.e || was.by.over || was.by.Began >= q.Seen || q.tookOver(was) {
+		if was.by == q.e || was.by.Began >= q.Seen || q.tookOver(was) {
 			return was.from
+		}
+		if was.by.over {
+			r = was.from // another event may have moved it since, or a later round of that one
+			break
 		}
 	}
 	if a.foreign(d) && q.mayBeMoved(a, d) && !slices.ContainsFunc(later(), func(o *account) bool { return o.reported.Contains(uint32(d)) }) {
 		p.work += 50
 		guess := p.state.BestGuess(v.VantagePoint, d)
 		if !guess.Route.Crosses(q.Cell.Hop) && q.Cell.Wide() && !q.Implied {
-			if earlier := q.detourAtOnset(v, d, v.stored(d)); earlier.Crosses(q.Cell.Hop) {
+			if earlier := q.detourAtOnset(v, d, r); earlier.Crosses(q.Cell.Hop) {
 				guess.Route, guess.Choices, guess.Evidence = earlier.Route, earlier.Choices, shard.Predicted
 			}
 		}
@@ -278,7 +284,6 @@ func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*acco
 			return p.choose(guess.Route, guess.Choices, q.Cell.Hop)
 		}
 	}
-	r, _ := v.Routes.Route(d, nil)
 	return r
 }
 
@@ -341,16 +346,24 @@ func (q *inquiry) overtaken(a *account) iter.Seq2[routeset.Dest, route.Route] {
 	return func(yield func(routeset.Dest, route.Route) bool) {
 		for d, stack := range a.v.detours {
 			top := stack[len(stack)-1]
+			if len(stack) > 1 && top.by.over && top.by.ID == q.e.ID && !top.from.Crosses(q.Cell.Hop) {
+				top = stack[len(stack)-2] // a new leader finds that trace in both events
+			}
 			if top.by == q.e || top.by.over || top.by.Began >= q.Seen.Add(-claimLag) || top.by.joined[q.Cell.Hop] == 0 || top.from.Crosses(q.Cell.Hop) {
 				continue
 			}
-			if measured, _ := a.v.Routes.Times(d); measured >= q.Seen.Add(-claimLag) && !a.v.crosses(d, q.Cell.Hop) && q.Empty() {
+			if measured, _ := a.v.Routes.Times(d); q.wasInForce(measured) && !a.v.crosses(d, q.Cell.Hop) && q.Empty() {
 				if r := q.detourAtOnset(a.v, d, top.from).Route; r.Crosses(q.Cell.Hop) && !yield(d, r) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// wasInForce reports whether the site's paths were away at a time, in this round or an earlier one.
+func (q *inquiry) wasInForce(at route.Time) bool {
+	return at >= q.Seen.Add(-claimLag) || slices.ContainsFunc(q.e.Rounds, func(r event.Round) bool { return r.Began.Add(-claimLag) <= at && at <= r.Closed })
 }
 
 // detoured returns the paths that other events have moved, if they crossed the hop before or may since.

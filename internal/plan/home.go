@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,16 +41,88 @@ func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 	if !has || !e.deserted(now) || !e.p.mayProbe(a.v, d) || !a.affords(now) {
 		return has, false
 	}
-	a.lookByTrace(d, func(now route.Time, r route.Route) { e.looked(now, len(e.p.zones(now, a.v, home, r)) == 0) })
+	a.lookByTrace(d, func(now route.Time, r route.Route) {
+		// The earlier event may have come again, and found its detour mended.
+		atSite := !r.Stop.Broken() && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Empty() && q.Cell.Holds(r) })
+		e.looked(now, atSite || len(e.p.zones(now, a.v, home, r)) == 0)
+	})
 	return true, true
 }
 
 // relapses reports whether a change that looks like a return from an event is the failure, once more, of the link whose detour it had hit.
 func (p *Planner) relapses(c *change, from *dossier) bool {
-	joined := func(hop route.Addr) bool { return from.joined[hop] > 0 }
 	return slices.ContainsFunc(slices.Concat(p.ended, p.dossiers), func(o *dossier) bool {
 		return cause.During(o.Event, from.Event) && slices.ContainsFunc(o.inquiries, func(q *inquiry) bool {
-			return q.Cell.FailsAgain(c.old, c.new, from.Event, joined)
+			return q.Cell.FailsAgain(c.old, c.new, from.Event, from.hasJoined)
 		})
 	})
+}
+
+// dropReturned forgets the events that are over, and that a path went home from together with an earlier one.
+func (v *vantage) dropReturned(d routeset.Dest, r route.Route) {
+	stack := slices.DeleteFunc(v.detours[d], func(was former) bool { return was.by.over && len(route.Diff(was.from, r)) == 0 })
+	if v.detours[d] = stack; len(stack) == 0 {
+		delete(v.detours, d)
+	}
+}
+
+// restores reports whether a change takes a path back to its route from before the event, by the ledger.
+// A new leader has not seen the traces that showed the detour.
+func (e *dossier) restores(c *change) bool {
+	l := e.ledger()
+	return !e.over && e.Began < e.p.start && l != nil && e.account(c.v).reported.Contains(uint32(c.dest)) &&
+		len(route.Diff(e.p.state.Before(l, c.v.VantagePoint, c.dest), c.new)) == 0
+}
+
+// owedBefore reports whether a change is the move that an event before another has reported, and never traced.
+// It leads onto the later one's sites if those are mended, but is no return.
+func (c *change) owedBefore(later *dossier) bool {
+	return slices.ContainsFunc(c.v.accounts, func(a *account) bool {
+		return a.e.Began < later.Began && a.reported.Contains(uint32(c.dest)) && !a.traced.Contains(uint32(c.dest)) &&
+			slices.ContainsFunc(a.e.inquiries, func(q *inquiry) bool {
+				return q.Empty() && q.Cell.FailsAgain(c.old, c.new, later.Event, later.hasJoined)
+			})
+	})
+}
+
+func (e *dossier) hasJoined(hop route.Addr) bool { return e.joined[hop] > 0 }
+
+// leavesDetour reports whether a live event had put a change's path on its old route.
+func (c *change) leavesDetour() bool {
+	stack := c.v.detours[c.dest]
+	if len(stack) == 0 {
+		return false
+	}
+	top := stack[len(stack)-1]
+	return !top.by.over && c.key.At.Sub(cmp.Or(top.left, top.by.p.start)) <= looseLife
+}
+
+// resumeDetours takes a path to have been where it is stored in the present rounds too, of the events that had left it there.
+// It reports whether any of those has come again.
+func (v *vantage) resumeDetours(d routeset.Dest) (resumed bool) {
+	for i, was := range v.detours[d] {
+		for _, a := range v.accounts {
+			if was.by.over && a.e.ID == was.by.ID && a.reported.Contains(uint32(d)) && !a.traced.Contains(uint32(d)) {
+				v.detours[d][i].by, v.detours[d][i].lingered, resumed = a.e, 0, true
+				a.traced.Add(uint32(d))
+				a.prove(d)
+			}
+		}
+	}
+	return resumed
+}
+
+// failsDetour reports whether a change takes a path off an undone detour at a site that has since found it to be there again.
+func (c *change) failsDetour() bool {
+	from, undone := c.v.undone(c.dest)
+	return undone && len(route.Diff(from, c.new)) > 0 && slices.ContainsFunc(c.v.accounts, func(a *account) bool {
+		return slices.ContainsFunc(a.parts, func(t *part) bool {
+			_, member := t.find(c.dest)
+			return member && !from.Crosses(t.q.Cell.Hop) && t.q.concerns(c) && t.e.onDetour(c.new)
+		})
+	})
+}
+
+func (e *dossier) onDetour(r route.Route) bool {
+	return slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons })
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -53,6 +54,24 @@ func (e *dossier) recallStranded() {
 	}
 }
 
+// recallLessons reads from the ledger which hops an earlier leader saw the event's paths leave and join.
+// Most are never traced, so nothing else would show that a later failure lies on their detour.
+func (e *dossier) recallLessons() {
+	const enough = 32
+	l := e.ledger()
+	if l == nil || l.Detours.Len() == 0 {
+		return
+	}
+	for way := range l.Detours.Earliest(enough) {
+		var c cause.Change
+		c.Old, c.New = way.Routes()
+		if zones := route.Diff(c.Old, c.New); len(zones) > 0 {
+			c.Zone = zones[0]
+			e.countLesson(&c)
+		}
+	}
+}
+
 // endRecall puts the routes of each path in the order in which it left them. Live events were taken up first.
 func (p *Planner) endRecall() {
 	p.stranded = nil
@@ -90,4 +109,16 @@ func (v *vantage) forgetDetours(picked func(routeset.Dest, former) bool) {
 		}
 	}
 	maps.DeleteFunc(v.detours, func(_ routeset.Dest, stack []former) bool { return len(stack) == 0 })
+}
+
+func (e *dossier) countLesson(c *cause.Change) {
+	if e.lessons++; c.New.Stop == route.Unreachable {
+		e.refused++
+	}
+	for _, hop := range c.Left() {
+		e.left[hop]++
+	}
+	for _, hop := range c.Joined() {
+		e.joined[hop]++
+	}
 }

@@ -126,7 +126,9 @@ func (p *Pool) tally(now route.Time, f *file, shard int, t Tally) {
 	f.learnt = f.learnt || f.paths[shard] != t.Paths || f.hashed[shard] != t.Hashed
 	f.paths[shard], f.hashed[shard] = t.Paths, t.Hashed
 	f.returns.add(now, shard, t.Back, t.Away)
-	f.own, f.echoes = f.own+t.Own, f.echoes+t.Echoes
+	if f.own += t.Own; f.echoes > 0 || now.Sub(f.Began) < echoLag || f.Status == event.Forming {
+		f.echoes += t.Echoes
+	}
 	for _, s := range t.Sites {
 		at, ok := p.places[s.Site]
 		if !ok {
@@ -141,6 +143,10 @@ func (p *Pool) tally(now route.Time, f *file, shard int, t Tally) {
 		}
 	}
 }
+
+// echoLag is the longest that an undo goes unnoticed while its first paths take ways that nobody has seen.
+// An event whose paths only go home after that is the failure of a detour.
+const echoLag = 15 * time.Second
 
 const (
 	recheckSpan = 4 * time.Second

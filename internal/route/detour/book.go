@@ -88,6 +88,9 @@ func (b *Book) All() (all []Detour) {
 	return all
 }
 
+// Earliest yields up to n of the first detours, each in the memory of the one before.
+func (b *Book) Earliest(n int) iter.Seq[*Detour] { return b.first(min(n, b.Len())) }
+
 // first yields the first n detours, each in the memory of the one before.
 func (b *Book) first(n int) iter.Seq[*Detour] {
 	return func(yield func(*Detour) bool) {

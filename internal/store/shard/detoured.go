@@ -30,11 +30,18 @@ func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
 		}
 		for i, first := decided, true; i > 0 && c[i].how.differs() && c[i].event != 0 && (first || c[i].closed != 0); first = false {
 			last := c[i]
+			if last.fate == Undo { // it came back to the round's detour from later events
+				i = 1 + slices.IndexFunc(c[1:], func(g leg) bool { return g.event == last.event && g.closed == last.closed })
+			}
 			// The routes between are routers converging.
 			for j := c.lastChange(i - 1); j > 0 && c[j].event == last.event && c[j].closed == last.closed; j = c.lastChange(i - 1) {
 				i = j
 			}
-			if first && c[c.lastChange(len(c)-1)].fate == AwaitsFate && len(route.Diff(c[i-1].route, c[len(c)-1].route)) == 0 {
+			// It had gone home unseen from the detours of the rounds that ended before.
+			for began := c[i].began; i > 1 && (c[i-1].stale() || c[i-1].overlaid) && c[i-1].closed < began && c[i-1].closed != last.closed; {
+				i--
+			}
+			if first && !c[i-1].overlaid && c[c.lastChange(len(c)-1)].fate == AwaitsFate && len(route.Diff(c[i-1].route, c[len(c)-1].route)) == 0 {
 				break // it is back
 			}
 			if visit(Displacement{d, last.event, c[i-1].route}); first && !last.undone {

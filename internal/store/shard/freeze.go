@@ -286,11 +286,20 @@ func (v *VantagePoint) end(e ending) {
 		v.liftReport(d, l.roundID())
 	}
 	v.suspect(d, r, doubt)
-	if e.next == e.old || l.ClosedAs == event.Merged || !e.reported && c[e.old+1].event != l.ID {
+	if e.next > e.old && c[e.next].event != l.ID && l.Spares(c[e.old].route, c[e.next].route) {
+		return
+	}
+	rejoined := l.ClosedAs == event.Undone && e.reported && v.markRejoined(e, c)
+	if !rejoined && (e.next == e.old || l.ClosedAs == event.Merged || !e.reported && c[e.old+1].event != l.ID) {
 		return
 	}
 	for i := e.old + 1; i <= e.next; i++ {
-		c[i].event, c[i].closed, c[i].undone = l.ID, l.ClosedAt, l.ClosedAs == event.Undone && e.next == len(c)-1
+		// A path that another round has left on its detour is no less so for this one's end, unless this one has lasted.
+		if c[i].undone && l.ClosedAs == event.Settled && l.ClosedAt.Sub(l.began) < event.SettleAfter {
+			continue
+		}
+		left := e.next == len(c)-1 || c[i].undone && c[i].event != l.ID
+		c[i].event, c[i].closed, c[i].undone = l.ID, l.ClosedAt, l.ClosedAs == event.Undone && left
 		c[i].overlaid = l.ClosedAs == event.Undone && !c[i].undone
 	}
 	v.setCourse(d, c)
