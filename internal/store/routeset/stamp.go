@@ -22,7 +22,15 @@ const (
 	ImportedOwnFlow
 	// ImportedOtherFlow routes were imported, and may differ from the prober's by load balancing alone.
 	ImportedOtherFlow
+	// ImportedInPart routes are like ImportedOwnFlow ones, but their trace had only carried some hops over.
+	ImportedInPart
 )
+
+// Compare puts first the source that counts where several have one trace: the prober's, and then the one that says most of it.
+func (s Source) Compare(o Source) int {
+	rank := [...]int{ImportedInPart: 1, ImportedOwnFlow: 2, ImportedOtherFlow: 3}
+	return rank[s] - rank[o]
+}
 
 // ImportSource returns the source of an imported route.
 func ImportSource(ownFlow bool) Source {

@@ -44,3 +44,26 @@ func TestARemovedRouteOutlastsTheRowOfItsTrace(t *testing.T) {
 	f.ok(err)
 	f.want(then.Route.Equal(reached("A B x")), "true")
 }
+
+func TestNorIsAHopThatAnImportHadCarried(t *testing.T) {
+	f := newFixture(t)
+	f.apply(Entry{RetainDays: 1})
+	carrying, timed := record("vp", "A B x", 10), record("vp", "A B z", 10)
+	carrying.Trace.Details, timed.Trace.Details = []route.Detail{{}, {Carried: true}, {}}, []route.Detail{{RTT: 1000}, {}, {}}
+	f.apply(Entry{Now: second(20), Records: []route.Record{carrying, timed, record("vp", "A B x", 10), record("vp", "A B y", 10)}})
+	carried := func(dest string) (hops []int) {
+		trace, _, err := f.Current(f.VP("vp"), f.dest(dest))
+		f.ok(err)
+		for i, d := range trace.Details {
+			if d.Carried {
+				hops = append(hops, i+1)
+			}
+		}
+		return hops
+	}
+	f.want(carried("x"), "[2]")
+	f.trace("A B y", 86400)
+	f.trace("A C y", 2*86400)
+	f.restart()
+	f.want([][]int{carried("x"), carried("z")}, "[[1 2 3] []]")
+}

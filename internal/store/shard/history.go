@@ -84,7 +84,7 @@ type point struct {
 
 // attested returns the trace of a point that was read with details. If it is no longer known which hops that measured, none is claimed.
 func (p *point) attested() route.Trace {
-	if p.kind == witnessed && p.source == routeset.Probed && len(p.Details) == 0 {
+	if p.kind == witnessed && (p.source == routeset.Probed || p.source == routeset.ImportedInPart) && len(p.Details) == 0 {
 		return reprise(p.Route, route.Trace{At: p.At})
 	}
 	return p.Trace

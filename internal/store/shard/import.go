@@ -63,6 +63,9 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		a.importRecord1(vp, d, r, t)
 		return
 	}
+	if record.OwnFlow && carries(r.Details) { // that must outlast the row
+		r.source = routeset.ImportedInPart
+	}
 	held, bare := t.held, len(r.Details) == 0
 	switch r.kind = importedRow; {
 	case r.Mixed:
@@ -72,7 +75,7 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		vp.Routes.Put(d, r.Route, r.At, r.source)
 		a.recastTraced(vp, d, r.Route, r.At)
 	case held != nil && r.At == held.At && r.Route.Equal(held.Route):
-		if vp.Routes.Refresh(d, r.At, min(r.source, held.source)); !bare {
+		if vp.Routes.Refresh(d, r.At, slices.MinFunc([]routeset.Source{r.source, held.source}, routeset.Source.Compare)); !bare {
 			a.writeRow(vp, d, r)
 		}
 	case (held == nil || r.follows(held)) && !vp.past.outdated(d, &r.sample):

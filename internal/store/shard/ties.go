@@ -99,7 +99,7 @@ func merged(a, b point) point {
 		return a
 	}
 	rank := [...]int{lateRow: 1, importedRow: 2, witnessed: 3} // an adopted row has the fate
-	if cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(rank[a.kind], rank[b.kind])) > 0 {
+	if cmp.Or(a.source.Compare(b.source), cmp.Compare(rank[a.kind], rank[b.kind])) > 0 {
 		a, b = b, a
 	}
 	if own := a.source == routeset.Probed && a.kind != witnessed && len(a.Details) > 0; !own && richer(b.Details, a.Details) {
