@@ -21,7 +21,15 @@ type imports struct {
 
 // readImports spaces its readings, since a large import comes in many entries.
 func (p *Planner) readImports(now route.Time, v *vantage) {
-	if v.imports.count == v.Imports() || now.Sub(v.imports.read) < time.Second {
+	if v.imports.count == v.Imports() {
+		return
+	}
+	// A path that has been removed starts afresh if it is added again.
+	v.forgetDetours(func(d routeset.Dest, _ former) bool {
+		measured, _ := v.Routes.Times(d)
+		return measured == 0
+	})
+	if now.Sub(v.imports.read) < time.Second {
 		return
 	}
 	v.imports = imports{v.Imports(), now}

@@ -114,3 +114,34 @@ func TestAnElectionEndsNoPathsWaitForAProbe(t *testing.T) {
 		}
 	})
 }
+
+func TestAPathThatIsAddedAgainInALaterRoundDoesNotGetTheFailureAsItsOldRoute(t *testing.T) {
+	play(t, setup{dests: 200}, func(w *world) {
+		edit := func(t shard.Tracking) {
+			m := w.members[0]
+			m.state.Do(&shard.Entry{Now: w.moment().Time, Tracking: &t}, m.rows)
+		}
+		var some []route.Addr
+		for d := range 100 {
+			some = append(some, path{dest: d}.addr())
+		}
+		w.run(warmUp)
+		undo := w.reroute(everywhere, "w1 w2", "w1 deny")
+		id := w.awaitEvent(10*second, 1)
+		w.run(10 * second)
+		edit(shard.Tracking{Remove: some})
+		w.run(3 * second)
+		undo()
+		w.awaitStatus(20*second, id, event.Undone)
+		w.run(10 * second)
+		w.reroute(everywhere, "w1 w2", "w1 deny")
+		w.awaitStatus(20*second, id, event.Open)
+		edit(shard.Tracking{Add: some})
+		w.run(30 * second)
+		for p := range w.paths(west) {
+			if got := w.served(id, p); got.State.Reported() && got.Old.Route.Stop.Broken() {
+				w.Fatalf("%v is %s, from %s\n%s", p, got.State, w.spell(got.Old.Route.Hops...), w)
+			}
+		}
+	})
+}
