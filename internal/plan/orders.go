@@ -200,10 +200,27 @@ func (p *Planner) order(now route.Time, v *vantage, t task) (probe.Order, bool) 
 			}
 		}
 		o.Afresh = v.Question(t.dest).Fleeting
+		v.askDetours(&o, t.dest, r)
 		o.Spare &^= o.Afresh
 	}
 	o.ID = v.track(now, t.job)
 	return o, true
+}
+
+// askDetours has a trace ask the hops that events have put on a stored route, r. They may be gone at any moment,
+// and a trace that carried them would join them to whatever it found new.
+func (v *vantage) askDetours(o *probe.Order, d routeset.Dest, r route.Route) {
+	for _, was := range v.detours[d] {
+		for _, z := range route.Diff(was.from, r) {
+			first, last := z.NewAt+1, min(z.NewAt+max(len(z.New), 1), route.MaxHops)
+			if start := int(o.TTLs[0]); o.Kind == probe.Remap && (start < first-1 || start > last+1) {
+				o.Kind, o.TTLs = probe.Trace, ttls{}
+			}
+			for ttl := first; ttl <= last; ttl++ {
+				o.Afresh.Add(ttl)
+			}
+		}
+	}
 }
 
 func (p *Planner) router(hop route.Addr) routeset.HopID { return p.atlas.Router(p.atlas.ID(hop)) }
