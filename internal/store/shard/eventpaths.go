@@ -120,6 +120,9 @@ func (m move) serveWith(guess guesser, vp *VantagePoint, d routeset.Dest, book *
 	if m.state == ledger.Changed {
 		p.Proof = m.seen
 	}
+	if m.seen.At < m.old.At { // it may still stand against a hop which that trace carried, but it met a route before
+		m.seen = Doubt{}
+	}
 	path := detour.Path{VP: vp.Name, Old: m.old.Route}
 	if !m.state.Reported() || p.Old.Evidence == NotKnown {
 		return p

@@ -56,3 +56,11 @@ func TestAnEarlierEventsBreakBeforeTheSiteIsNoOldRoute(t *testing.T) {
 	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(11), Began: second(11), Leads: []event.Lead{{Hop: c.Old.Hops[1]}}}
 	f.want(f.served(e, &event.Event{ID: 1, Status: event.Open}), "changed: A B C x > A E C x")
 }
+
+func TestAReplyFromBeforeTheOldRouteWasTracedSaysNothingOfTheNew(t *testing.T) {
+	old := route.Trace{Route: reached("A B C x"), At: second(10)}
+	m := move{state: ledger.InferredChanged, old: old, seen: Doubt{At: second(2), TTL: 3, Hop: addr("x")}}
+	if p := m.serve(&VantagePoint{}, 0, bookOf(detourOf("A B C y", "A E C y"))); !p.New.Route.Equal(reached("A E C x")) {
+		t.Errorf("it serves %v", p.New.Route)
+	}
+}
