@@ -181,10 +181,18 @@ func (x *question) read(now route.Time, f *shard.Finding) reading {
 	switch {
 	case foreign && sign < typical, p.forks.At(x.v.Name).Varies(x.was, ttl) && sign == unfamiliar:
 		return unread
-	case q.Dark && q.Cell.Past && sign == unfamiliar && reply != q.Cell.Hop, !x.marks[x.member].moved() && !q.believes(now, x.chance(x.member), sign):
+	case q.Dark && q.Cell.Past && sign == unfamiliar && reply != q.Cell.Hop, !x.marks[x.member].moved() && !q.believes(x.asOf(now), x.chance(x.member), sign):
 		return strange
 	}
 	return gone
+}
+
+// asOf returns the time by which the site judges the reply. A vantage point that has been away begins its search when it returns.
+func (x *question) asOf(now route.Time) route.Time {
+	if x.v.returned <= x.q.Seen || x.group(x.member).standing != inDoubt {
+		return now
+	}
+	return min(now, x.q.Seen.Add(x.q.lost+converging+now.Sub(x.v.returned)))
 }
 
 // tellsBeyond reports whether a path that is silent at the site's own TTL, and unchanged at the next, has stayed.

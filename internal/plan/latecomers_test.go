@@ -145,3 +145,22 @@ func TestAPathThatIsAddedAgainInALaterRoundDoesNotGetTheFailureAsItsOldRoute(t *
 		}
 	})
 }
+
+// A hash moves half the paths, so only its own reply can show that one has moved.
+func TestAProberThatReturnsWhenTheSearchIsOverHasItsRepliesBelieved(t *testing.T) {
+	play(t, setup{dests: 400, budget: 40}, func(w *world) {
+		hashed := func(p path) bool { return west(p) && (uint32(p.dest*7+int(p.vp[0]))*2654435761)>>16%2 == 0 }
+		w.agents["cpt"].away = true
+		w.run(15 * second)
+		w.reroute(hashed, "w2", "w3")
+		id := w.awaitEvent(40*second, 1)
+		w.run(4 * time.Minute)
+		w.agents["cpt"].away = false
+		w.await(time.Minute, "its moved paths are reported", func() bool {
+			if w.count(id, everywhere)[ledger.NoAnswer] > 0 {
+				w.Fatalf("a path that answered is said not to have\n%s", w)
+			}
+			return w.reports(id, hashed)
+		})
+	})
+}

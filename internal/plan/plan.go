@@ -117,6 +117,9 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
 		if !f.Result.Unsent {
+			if f.Result.At.Sub(v.gaps.measured) > offlineAfter {
+				v.returned = now
+			}
 			p.noteResult(v, f.Result.At)
 		}
 		switch {

@@ -26,7 +26,9 @@ type vantage struct {
 	*shard.VantagePoint
 	asked           route.Time
 	absent, offline bool
-	budget          int
+	// returned is when its results last began again.
+	returned route.Time
+	budget   int
 
 	nextID probe.OrderID
 	jobs   map[probe.OrderID]job
