@@ -324,7 +324,8 @@ func (m mover) through(d routeset.Dest, from leg, predict func(*detour.Book, det
 	})
 	slices.SortFunc(earlier, byBeginning)
 	for _, o := range earlier {
-		if guess, ok := predict(o.Detours, detour.Path{VP: m.vp.Name, Old: from.route}); ok {
+		// A guess with no hop names no route that this round can have moved the path from.
+		if guess, ok := predict(o.Detours, detour.Path{VP: m.vp.Name, Old: from.route}); ok && len(guess.Hops) > 0 {
 			from.route, r = guess.Route, &guess.Route
 		}
 	}

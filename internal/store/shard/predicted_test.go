@@ -64,3 +64,13 @@ func TestAReplyFromBeforeTheOldRouteWasTracedSaysNothingOfTheNew(t *testing.T) {
 		t.Errorf("it serves %v", p.New.Route)
 	}
 }
+
+func TestAPredictionWithNoHopIsNoOldRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	cut, _ := detour.Traced("vp", reached("A B C y"), route.Route{Stop: route.Dark}, nil)
+	f.update(EventUpdate{ID: 1, Round: 1, Began: second(10), Detours: []detour.Detour{cut}, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
+	f.check("x", 2, "E", 21)
+	f.update(EventUpdate{ID: 2, Round: 1, Began: second(20), Left: reached("D").Hops, Moves: []Move{f.moves(ledger.Changed, "x")}})
+	f.want(f.served(&event.Event{ID: 2, Round: 1}), "changed: A B C x > -")
+}
