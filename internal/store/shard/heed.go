@@ -186,6 +186,8 @@ func (a *applier) heedNewRoute(vp *VantagePoint, d routeset.Dest, t storedTrace)
 		vp.doubtFirstSight(d, c)
 		a.recastReports(vp, d, c)
 		a.listLate(vp, d, r, t.At)
+	} else if !t.imported {
+		vp.doubtEchoes(d, old, r, t.At)
 	}
 	a.recastUndos(vp, d, c, t.At, 0)
 	if ttl := turnedAt(old, t.Trace); ttl > 0 && t.checked > t.At { // a remembered reply need not say in what manner it came

@@ -29,6 +29,18 @@ func (v *VantagePoint) doubtFirstSight(d routeset.Dest, c course) {
 	v.suspect(d, last.route, s)
 }
 
+// doubtEchoes questions the silences that a trace has filled with a hop which the route has elsewhere too.
+// That is no change, but it is what a trace finds if the route grows or shrinks under it.
+func (v *VantagePoint) doubtEchoes(d routeset.Dest, old, r route.Route, traced route.Time) {
+	s := suspicion{since: traced, report: firstSight}
+	for i, hop := range r.Hops {
+		if hop.Answers() && !old.At(i+1).Answers() && (slices.Contains(r.Hops[:i], hop) || slices.Contains(r.Hops[i+1:], hop)) {
+			s.ttls.Add(i + 1)
+		}
+	}
+	v.suspect(d, r, s)
+}
+
 // heedLateSight takes in a trace that is older than r, the stored route. It may have been the first to find that.
 func (v *VantagePoint) heedLateSight(d routeset.Dest, r route.Route) {
 	if measured, _ := v.Routes.Times(d); v.suspicions.single.has(d) && !r.Stop.Broken() && v.tracedTwice(d, r, measured) {

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/seeded"
@@ -181,4 +182,15 @@ func TestALateTraceAcrossALeadListsItsPathAtOnce(t *testing.T) {
 	f, _ := failB(t)
 	f.trace("A B v", 5)
 	f.want(f.Event(1).Account(f.VP("vp")).State(f.dest("v")), "inferred_unchanged")
+}
+
+// A route that grows for a moment as a trace ends has its last router answer once more.
+func TestAHopThatATraceFindsASecondTimeBeyondAGapIsInQuestion(t *testing.T) {
+	f := trackingXY(t)
+	for i, hops := range []string{"A B", "A B B"} {
+		f.result(probe.Result{Dest: addr("x"), At: second(10 * (i + 1)), Trace: &route.Trace{Route: routetest.Ending(hops, route.Gap)}})
+	}
+	f.want([]any{f.stalenesses("x"), f.question("x")}, "[[suspected] [3]]")
+	f.check("x", 3, "B", 30)
+	f.want(f.stalenesses("x"), "[fresh]")
 }
