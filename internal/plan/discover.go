@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"math"
+	"time"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -11,6 +14,39 @@ import (
 
 // rediscoverShare of the budget goes to paths on which nothing has answered, or whose probes could not be sent.
 const rediscoverShare = 0.05
+
+// discoveryCost is how many probes it takes to discover one route, by the prober's BenchmarkDiscovery.
+const discoveryCost = 28
+
+// watchBesideDiscovery returns the watch's part of the budget during a discovery. That is the part of the paths that are known,
+// so each is watched as it will be afterwards. It stops at a half, or the last paths would never be found.
+func watchBesideDiscovery(paths, unrouted, budget int) float64 {
+	if float64(paths) <= 60*probe.WatchShare*float64(budget) { // a fifth gets round them all in a minute
+		return probe.WatchShare
+	}
+	return min(max(1-float64(unrouted)/float64(paths), probe.WatchShare), probe.MostYield)
+}
+
+// DiscoveryTime estimates how long a vantage point needs for its paths that have no route.
+func DiscoveryTime(paths, unrouted, budget int) time.Duration {
+	const steps = 32
+	seconds := 0.0
+	for i := range steps {
+		left := unrouted * (2*i + 1) / (2 * steps)
+		seconds += float64(unrouted) / steps * discoveryCost / (float64(max(budget, 1)) * (1 - watchBesideDiscovery(paths, left, budget)))
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
+
+// yieldToWatch has the discoveries among some orders leave the watch its part. The prober gives them what the watch does not use.
+func (v *vantage) yieldToWatch(orders []probe.Order) {
+	for i := range orders {
+		if orders[i].Purpose == probe.Discover {
+			part := watchBesideDiscovery(int(v.Routes.Tracked().GetCardinality()), int(v.Routes.Unrouted().GetCardinality()), v.budget)
+			orders[i].Yield = uint8(math.Round(100 * part))
+		}
+	}
+}
 
 // discoveries returns the tasks for paths that have no route. The barren ones come last, and slowly.
 func (p *Planner) discoveries(now route.Time, v *vantage) func() (task, bool) {

@@ -21,8 +21,10 @@ const (
 
 func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Order) []probe.Order {
 	var buf [route.MaxHops + 1]route.Addr
+	v.yieldToWatch(orders)
 	// A site with a handful of paths would otherwise probe each of them many times a second.
-	paths := int(v.Routes.Tracked().GetCardinality())
+	v.turn.Barren = &v.barren
+	paths := v.turn.Paths(v.Routes)
 	room = min(room, paths)
 	turn := func() {
 		before := len(orders)

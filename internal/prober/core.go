@@ -143,7 +143,7 @@ func (c *Core) next(now lease.Mono) (packet.Probe, bool) {
 	if j.order.Purpose == probe.Watch {
 		c.watchCredit = max(c.watchCredit-1, -probe.WatchShare)
 	}
-	c.watchCredit = min(c.watchCredit+probe.WatchShare, 2)
+	c.watchCredit = min(c.watchCredit+owedToWatch(j.order), 2)
 	p := c.launch(now, j)
 	if c.sendsTo(p.Dest) {
 		c.sight.sent(now, p.Dest)
@@ -151,6 +151,15 @@ func (c *Core) next(now lease.Mono) (packet.Probe, bool) {
 		j.unsent++
 	}
 	return p, true
+}
+
+// owedToWatch returns the credit that the watch earns by one packet of an order. Each of its own costs it 1 - WatchShare.
+func owedToWatch(o probe.Order) float64 {
+	if o.Yield == 0 {
+		return probe.WatchShare
+	}
+	yield := min(float64(o.Yield)/100, probe.MostYield)
+	return max(probe.WatchShare, (1-probe.WatchShare)*yield/(1-yield))
 }
 
 // Held tells the budget how many packets at most the host has taken and not yet put on the wire.

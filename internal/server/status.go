@@ -14,7 +14,6 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/plan"
-	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -30,8 +29,6 @@ const (
 	statusWait = time.Second
 	// idleAfter is how long a prober that is heard may deliver nothing before that is a problem.
 	idleAfter = 30 * time.Second
-	// discoveryCost is how many probes it takes to discover one route, by the prober's BenchmarkDiscovery.
-	discoveryCost = 28
 )
 
 // leadership is what only the leader of a shard knows, for all that one server leads.
@@ -211,8 +208,7 @@ func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 		if vp.GetOnline() {
 			res.VantagePointsOnline++
 		}
-		budget := float64(vp.GetBudget())
-		res.DiscoveryLeftS = max(res.DiscoveryLeftS, float64(vp.GetUnroutedPaths())*discoveryCost/(budget*(1-probe.WatchShare)))
+		res.DiscoveryLeftS = max(res.DiscoveryLeftS, plan.DiscoveryTime(int(vp.GetPaths()), int(vp.GetUnroutedPaths()), int(vp.GetBudget())).Seconds())
 		if res.GetStrategy() == lead.OwnStrategy {
 			res.RecheckBoundS = max(res.RecheckBoundS, plan.RecheckBound(int(vp.GetPaths()), int(vp.GetBudget())).Seconds())
 		}

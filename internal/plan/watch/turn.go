@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -12,6 +14,8 @@ import (
 // Turn goes round all of a vantage point's paths, which bounds how long any goes unchecked.
 // A path's place in the round depends on nothing else, so it keeps its turn while others are added and removed.
 type Turn struct {
+	// Barren holds the paths that a trace has left with no route. Others that have none wait for their discovery, and take no turn.
+	Barren *roaring.Bitmap
 	// ahead holds the places that are left in the present leg of the round, in order. leg is the next one's number.
 	ahead []place
 	leg   place
@@ -32,16 +36,25 @@ func placeOf(d routeset.Dest) place { return place(d) * golden }
 
 func (p place) dest() routeset.Dest { return routeset.Dest(p * goldenInverse) }
 
+// Paths returns how many take turns.
+func (t *Turn) Paths(routes *routeset.Set) int {
+	n := routes.Tracked().GetCardinality() - routes.Unrouted().GetCardinality()
+	if t.Barren != nil {
+		n += t.Barren.AndCardinality(routes.Unrouted())
+	}
+	return int(n)
+}
+
 // Next returns the next path, and false if there are none. It may be one that has just been removed.
 func (t *Turn) Next(routes *routeset.Set, rng *rand.Rand) (routeset.Dest, bool) {
-	if routes.Tracked().IsEmpty() {
+	if len(t.ahead) == 0 && t.Paths(routes) == 0 {
 		return 0, false
 	}
 	if !t.begun {
 		t.begin(routes, rng)
 	}
 	for len(t.ahead) == 0 {
-		t.ahead, t.leg = placesIn(routes, t.leg, t.leg), (t.leg+1)%legs
+		t.ahead, t.leg = t.placesIn(routes, t.leg, t.leg), (t.leg+1)%legs
 	}
 	next := t.ahead[0]
 	t.ahead = t.ahead[1:]
@@ -49,8 +62,12 @@ func (t *Turn) Next(routes *routeset.Set, rng *rand.Rand) (routeset.Dest, bool) 
 }
 
 // placesIn lists the places in some legs, in order.
-func placesIn(routes *routeset.Set, first, last place) (places []place) {
-	for d := range routeset.Dests(routes.Tracked()) {
+func (t *Turn) placesIn(routes *routeset.Set, first, last place) (places []place) {
+	paths := roaring.AndNot(routes.Tracked(), routes.Unrouted())
+	if t.Barren != nil {
+		paths.Or(roaring.And(t.Barren, routes.Unrouted()))
+	}
+	for d := range routeset.Dests(paths) {
 		if p := placeOf(d); first <= p>>legShift && p>>legShift <= last {
 			places = append(places, p)
 		}
@@ -62,7 +79,7 @@ func placesIn(routes *routeset.Set, first, last place) (places []place) {
 // begin finds the stretch of the round that has waited longest, so that a new leader carries on where the last one stopped.
 func (t *Turn) begin(routes *routeset.Set, rng *rand.Rand) {
 	const tries, run = 256, 4
-	all := placesIn(routes, 0, legs-1)
+	all := t.placesIn(routes, 0, legs-1)
 	oldest, from := route.Time(math.MaxInt64), 0
 	for i, offset := 0, rng.IntN(len(all)); i < tries; i++ {
 		at := (offset + i*len(all)/tries) % len(all)
@@ -76,7 +93,7 @@ func (t *Turn) begin(routes *routeset.Set, rng *rand.Rand) {
 		}
 	}
 	leg := all[from] >> legShift
-	t.ahead = slices.DeleteFunc(placesIn(routes, leg, leg), func(p place) bool { return p < all[from] })
+	t.ahead = slices.DeleteFunc(t.placesIn(routes, leg, leg), func(p place) bool { return p < all[from] })
 	t.leg, t.begun = (leg+1)%legs, true
 }
 

@@ -54,6 +54,9 @@ func (p Purpose) String() string {
 // WatchShare is the part of the budget that no event can take from the watch.
 const WatchShare = 0.2
 
+// MostYield is the largest part of the budget that a discovery leaves to the watch.
+const MostYield = 0.5
+
 // OrderLife is how long an order may wait at the prober. After that it is dropped without a result.
 const OrderLife = 6 * time.Second
 
@@ -77,6 +80,8 @@ type Order struct {
 	Afresh TTLSet `cbor:"9,keyasint,omitempty"`
 	// Turn marks a path's turn in the watch. It goes before the rest of the watch, which may wait until it is dropped.
 	Turn bool `cbor:"10,keyasint,omitempty"`
+	// Yield is the percentage of the budget that the watch may take beside this order, if that is more than WatchShare.
+	Yield uint8 `cbor:"11,keyasint,omitempty"`
 }
 
 // TTLSet is a set of TTLs from 1 to route.MaxHops.
