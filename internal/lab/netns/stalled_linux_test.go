@@ -2,6 +2,7 @@ package netns
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -40,29 +41,38 @@ func TestOnlyDestinationsBehindADeadNextHopAreStalled(t *testing.T) {
 }
 
 // The kernel may hash a lookup and a packet to different next hops, and a packet that is dropped for it would pass for silence.
-func TestNoDestinationBehindSeveralNextHopsIsStalled(t *testing.T) {
+func TestADestinationBehindSeveralNextHopsIsStalledOnlyIfItsPacketsWait(t *testing.T) {
 	o := newOffice(t)
 	host := o.hosts["host"]
-	check(t, host.Sysctl("ipv4/neigh/to-gateway/mcast_solicit=10000"))
+	addr := func(s string) route.Addr { return route.AddrOf(netip.MustParseAddr(s)) }
+	check(t, host.Sysctl("ipv4/neigh/to-gateway/mcast_solicit=10000", "ipv6/neigh/to-gateway/mcast_solicit=10000",
+		"ipv4/neigh/to-gateway/unres_qlen_bytes=10000000", "ipv6/neigh/to-gateway/unres_qlen_bytes=10000000"))
 	check(t, host.IP(o.ctx, "route add 198.19.9.0/24 nexthop via 198.18.0.9 nexthop via 198.18.0.1",
-		"neigh replace 198.18.0.1 lladdr 2:0:0:0:0:1 dev to-gateway"))
-	check(t, host.Do(func() error {
-		source := packet.Source{V4: route.AddrOf(netip.MustParseAddr("198.18.0.2")), Flow: packet.DefaultFlow(packet.UDP)}
-		conn, err := packet.OpenRaw(&source, "")
-		if err != nil {
-			return err
-		}
-		for n := range byte(40) {
-			dest := route.AddrOf(netip.AddrFrom4([4]byte{198, 19, 9, n + 1}))
-			if err := conn.Send(source.Append(nil, packet.Probe{Dest: dest, TTL: 1, ID: 1})); err != nil {
-				t.Error(err)
+		"route add 2001:db8:9::/48 nexthop via 2001:db8::9 nexthop via 2001:db8::1",
+		"neigh replace 198.18.0.1 lladdr 2:0:0:0:0:1 dev to-gateway", "neigh replace 2001:db8::1 lladdr 2:0:0:0:0:1 dev to-gateway"))
+	for policy, foreseen := range []bool{true, false, true} {
+		check(t, host.Sysctl(fmt.Sprint("ipv4/fib_multipath_hash_policy=", policy)))
+		check(t, host.Do(func() error {
+			source := packet.Source{V4: addr("198.18.0.2"), V6: addr("2001:db8::2"), Flow: packet.DefaultFlow(packet.UDP)}
+			conn, err := packet.OpenRaw(&source, "")
+			if err != nil {
+				return err
 			}
-			if conn.Held(); conn.Stalled(dest) {
-				t.Errorf("%s is stalled", dest)
+			for n := 1; n <= 40; n++ {
+				for _, dest := range []route.Addr{addr(fmt.Sprint("198.19.9.", n)), addr(fmt.Sprint("2001:db8:9::", n))} {
+					before := conn.Held()
+					if err := conn.Send(source.Append(nil, packet.Probe{Dest: dest, TTL: 1, ID: 1})); err != nil {
+						t.Error(err)
+					}
+					if want := conn.Held() > before && foreseen && dest.IP().Is4(); conn.Stalled(dest) != want {
+						t.Errorf("with policy %d, %s should be stalled: %v", policy, dest, want)
+					}
+				}
 			}
-		}
-		return conn.Close()
-	}))
+			return conn.Close()
+		}))
+		check(t, host.IP(o.ctx, "neigh del 198.18.0.9 dev to-gateway", "neigh del 2001:db8::9 dev to-gateway"))
+	}
 }
 
 func TestProbesThatAnEarlierProcessLeftInTheHostFillTheBudget(t *testing.T) {

@@ -2,6 +2,7 @@ package packet
 
 import (
 	"maps"
+	"os"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -73,8 +74,13 @@ func (r *raw) Stalled(dest route.Addr) bool {
 		return false
 	}
 	local, _ := unix.Getsockname(sender.fd)
-	// FIBMatch gives the whole entry. Of several next hops the kernel may pick another for the packet than for a lookup.
-	routes, err := netlink.RouteGetWithOptions(dest.IP().AsSlice(), &netlink.RouteGetOptions{Oif: r.device, SrcAddr: addrOf(local).IP().AsSlice(), FIBMatch: true})
+	// FIBMatch gives the whole entry, and not one of its next hops.
+	lookup := &netlink.RouteGetOptions{Oif: r.device, SrcAddr: addrOf(local).IP().AsSlice(), FIBMatch: true}
+	routes, err := netlink.RouteGetWithOptions(dest.IP().AsSlice(), lookup)
+	if err == nil && len(routes) > 0 && len(routes[0].MultiPath) > 0 && hashesAddressesAlone(dest) {
+		lookup.FIBMatch = false
+		routes, err = netlink.RouteGetWithOptions(dest.IP().AsSlice(), lookup)
+	}
 	if err != nil || len(routes) == 0 || len(routes[0].MultiPath) > 0 {
 		return false
 	}
@@ -85,4 +91,14 @@ func (r *raw) Stalled(dest route.Addr) bool {
 		next.ip = routes[0].Gw.String()
 	}
 	return r.unresolved[next]
+}
+
+// hashesAddressesAlone reports whether a lookup picks the same one of several next hops as a packet does.
+// Other policies, and all of IPv6's, hash the sender's protocol number too, which no lookup can be given.
+func hashesAddressesAlone(dest route.Addr) bool {
+	if !is4(dest) {
+		return false
+	}
+	policy, _ := os.ReadFile("/proc/sys/net/ipv4/fib_multipath_hash_policy")
+	return string(policy) == "0\n" || string(policy) == "2\n"
 }
