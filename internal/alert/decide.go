@@ -22,7 +22,7 @@ const (
 	refreshEvery = 30 * time.Second
 	// keepAlerts outlasts the time in which an undone event can happen again.
 	keepAlerts = 2 * event.SettleAfter
-	// KeepLetters is how long a notice waits for a webhook.
+	// KeepLetters is the least that a notice waits for a webhook.
 	KeepLetters = 3 * 24 * time.Hour
 	// longBreak is a time without looks after which that wait starts again.
 	longBreak = 15 * time.Minute
@@ -346,11 +346,6 @@ func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, 
 // Link returns the address of the event on the web page, or "".
 func (a *Alert) Link(cfg Config) string { return cfg.Link(fmt.Sprint("event/", a.Event)) }
 
-// triedEnough reports whether what has been owed since a time may be given up.
-func (s *State) triedEnough(since route.Time) bool {
-	return s.Through.Sub(max(since, s.Resumed)) > KeepLetters
-}
-
 // expire forgets what is old, and returns the letters that were never accepted.
 func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	now := look.At
@@ -361,27 +356,8 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 			s.close(cfg, now, a)
 		}
 	}
-	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool {
-		// An event that is to be judged again would raise a second alert if its first were forgotten.
-		old := a.Closed != 0 && cmp.Or(s.Whole, s.Through).Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() || s.triedEnough(a.Closed))
-		for name := range a.Hearing {
-			if old && a.Hearing.Owed(name) {
-				s.giveUp(name, a.Opened, now)
-			}
-		}
-		return old
-	})
+	s.forgetAlerts(cfg, now)
 	maps.DeleteFunc(s.Losses, func(_ string, loss Loss) bool { return s.Through.Sub(loss.Last) > keepLosses })
 	s.ageWindows(look)
-	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
-		old := s.triedEnough(wire.Time(l.Notice.Is.GetAt()))
-		if old {
-			abandoned = append(abandoned, l)
-			for _, name := range l.To {
-				s.giveUp(name, wire.Time(l.Notice.Is.GetAt()), now)
-			}
-		}
-		return old
-	})
-	return abandoned
+	return s.abandonLetters(cfg, now)
 }

@@ -248,7 +248,7 @@ func TestEachReceiverHearsOfItsOwnRules(t *testing.T) {
 	w.expect("pager", "opened 1", "closed 1")
 	w.skip(KeepLetters)
 	w.run(time.Minute)
-	w.expect("pager")
+	w.expect("pager", "opened 1", "closed 1")
 }
 
 func TestAWebhookHearsOfEachRuleThatTellsIt(t *testing.T) {

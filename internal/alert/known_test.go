@@ -2,15 +2,13 @@
 
 package alert
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-func TestANoticeOutlastsItsWebhooksLongOutage(t *testing.T) {
+func TestAnyNumberOfNoticesOutlastTheirWebhooksLongOutage(t *testing.T) {
 	w := newWorld(t)
-	w.begin(100_000)
-	w.run(time.Minute)
-	w.skip(KeepLetters + time.Hour)
-	w.expect("pager", "opened 1")
+	w.owe(mostOverdue + 1)
+	w.skip(KeepLetters + longBreak)
+	if n := len(w.state().Waiting("pager")); n != mostOverdue+1 {
+		t.Errorf("%d notices are left", n)
+	}
 }

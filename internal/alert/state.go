@@ -47,6 +47,8 @@ type Letter struct {
 	To     []string            `cbor:"2,keyasint"`
 	// Format says which fields a notice had when this one was posted. It is zero for those of release 0.1.0.
 	Format int `cbor:"3,keyasint,omitempty"`
+	// Passed holds when each of those webhooks first accepted another notice while this one waited.
+	Passed map[string]route.Time `cbor:"4,keyasint,omitempty"`
 }
 
 // letterFormat must go up with each release that adds a field to a notice.
@@ -105,6 +107,11 @@ func (s *State) Accepted(receiver, id string) {
 	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
 		if l.Notice.Is.GetId() == id {
 			l.To = slices.DeleteFunc(l.To, func(name string) bool { return name == receiver })
+		} else if _, passed := l.Passed[receiver]; !passed && slices.Contains(l.To, receiver) {
+			if l.Passed == nil {
+				l.Passed = map[string]route.Time{}
+			}
+			l.Passed[receiver] = s.Through
 		}
 		return len(l.To) == 0
 	})
@@ -166,6 +173,6 @@ func (s *State) backlogs() (all []*api.Backlog) {
 func (s *State) post(n *api.Notice, subject string, to []string) {
 	if len(to) > 0 {
 		n.Id = fmt.Sprintf("%s-%s-%d", subject, api.Name(n.GetKind()), wire.Time(n.GetAt()))
-		s.Outbox = append(s.Outbox, &Letter{Stored[*api.Notice]{n}, slices.Clone(to), letterFormat})
+		s.Outbox = append(s.Outbox, &Letter{Notice: Stored[*api.Notice]{n}, To: slices.Clone(to), Format: letterFormat})
 	}
 }

@@ -77,5 +77,9 @@ func (r *Receiver) Post(ctx context.Context, now route.Time, wall time.Time, ale
 	if err != nil {
 		return err
 	}
-	return r.post(ctx, strings.TrimRight(r.Alertmanager, "/")+"/api/v2/alerts", http.Header{}, body)
+	return r.post(ctx, r.alertsAddress(), http.Header{}, body)
+}
+
+func (r *Receiver) alertsAddress() string {
+	return strings.TrimRight(r.Alertmanager, "/") + "/api/v2/alerts"
 }

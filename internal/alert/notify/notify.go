@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -90,9 +91,13 @@ func readSecret(path string) (string, error) {
 	return strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff")), err
 }
 
-// post returns errors that leave out the address, since it may hold a secret.
 func (r *Receiver) post(ctx context.Context, address string, header http.Header, body []byte) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	return r.call(ctx, http.MethodPost, address, header, body, func(io.Reader) error { return nil })
+}
+
+// call returns errors that leave out the address, since it may hold a secret.
+func (r *Receiver) call(ctx context.Context, method, address string, header http.Header, body []byte, read func(io.Reader) error) error {
+	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return errors.New("its address is not valid")
 	}
@@ -110,5 +115,5 @@ func (r *Receiver) post(ctx context.Context, address string, header http.Header,
 	if res.StatusCode/100 != 2 {
 		return Refusal(res.StatusCode)
 	}
-	return nil
+	return read(res.Body)
 }

@@ -19,6 +19,7 @@ func (d *Desk) deliver(ctx context.Context, cfg *setup) {
 	for _, r := range cfg.receivers {
 		couriers.Go(func() {
 			if r.Alertmanager != "" {
+				couriers.Go(func() { d.standIn(ctx, cfg, r) })
 				d.repeat(ctx, tellingOf(r), (&courier{Desk: d, cfg: cfg.Config, to: r}).toAlertmanager)
 				return
 			}

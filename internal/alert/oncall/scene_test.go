@@ -53,7 +53,7 @@ func (s *scene) Without(shards []int) Host { return &scene{s.stage, shards} }
 func newScene(t *testing.T, rules ...alert.Rule) *scene {
 	s := &scene{stage: &stage{t: t, catalog: catalog.New(), now: 1_800_000_000_000}}
 	d := New(s, func(read func(*catalog.State)) { read(s.catalog) }, slog.New(slog.DiscardHandler))
-	d.setup.Store(&setup{Config: alert.Config{Rules: rules, Receivers: []alert.Receiver{{Name: "pager", Webhook: "x"}}}})
+	d.setup.Store(&setup{Config: alert.Config{Rules: rules, Receivers: []alert.Receiver{{Name: "pager", Webhook: "x"}}}, replaced: make(chan struct{})})
 	s.watcher = &watcher{Desk: d}
 	s.run(time.Second)
 	return s

@@ -166,7 +166,7 @@ func (w *watcher) step(ctx context.Context) error {
 		w.looked = ended
 	}
 	for _, letter := range abandoned {
-		w.log.Error("giving up on a notice that was never accepted", "id", letter.Notice.Is.GetId(), "receivers", letter.To, "after", alert.KeepLetters)
+		w.log.Error("giving up on a notice that was never accepted", "id", letter.Notice.Is.GetId(), "receivers", letter.To)
 	}
 	return err
 }
