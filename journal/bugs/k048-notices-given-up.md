@@ -9,13 +9,14 @@
 **Fix.** The state counts them for each receiver, and `alerts`, the page and `receiver_given_up` show the count for a week.
 The three days also ran while the cluster was down, so a long outage dropped notices that had hardly been tried. They now start again after a break of 15 minutes.
 
-**Test.** `TestWhatWasGivenUpIsShown`, `TestTimeInWhichNothingWasSentDoesNotCountAgainstANotice`.
+A receiver that is merely down now keeps what it is owed, up to 256 notices of over three days. One is given up only if its receiver has gone, or took others three days ago and still not this.
 
-**Cost.** `ListAlertsResponse` gains `given_up`.
+**Test.** `TestWhatWasGivenUpIsShown`, `TestTimeInWhichNothingWasSentDoesNotCountAgainstANotice`, `TestANoticeOutlastsItsReceiversLongOutage` and the two that follow it.
 
-**Attempts that failed.** Keeping notices without limit was rejected: the outbox is one value of the catalog, rewritten at each change.
-So was keeping the newest few hundred for good: one that a webhook always refuses would hold back the rest of its alert, and its backlog would never clear.
-Neither was built. The limit stays, as `notices-given-up`.
+**Cost.** `ListAlertsResponse` gains `given_up`, and a stored notice a field. A dead receiver keeps the state larger until it is mended or removed.
 
-**Also open.** `alertmanager-resolves-in-outage`. Alertmanager ends an alert that is not posted again, and nobody is left to post it. A longer validity only moves the
-limit, and leaves an alert firing that long after its receiver is removed or a backup is restored. It was not changed. The alert fires again when the cluster returns.
+**Attempts that failed.** Keeping notices without limit was rejected: the outbox is one value of the catalog, rewritten at each change. The limit of 256 stays, as `notices-given-up`.
+
+**Fixed in part.** `alertmanager-resolves-in-outage`. Alertmanager ends an alert that is not posted again, and only the catalog's leader posted. Now a server with no quorum prolongs those of its alerts
+that Alertmanager still holds and nobody has posted for five minutes. It revives none, since its state may be old (`TestAServerWithNoQuorumKeepsOnlyItsNeglectedAlertsFiring`).
+With no server running they still end. A longer validity was rejected: a restored cluster gives out event ids again, and an alert left over from before would hide the new one that has its labels.
