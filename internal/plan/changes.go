@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ type change struct {
 	sight bool
 	// undoes is the event, if any, that it takes the path back from besides.
 	undoes *dossier
+	// plain says that the path was on no event's detour.
+	plain bool
 	// decideBy is when it gets a fate if no event has taken it.
 	decideBy route.Time
 }
@@ -127,6 +130,7 @@ func (p *Planner) rule(now route.Time, c *change, j job) {
 	v := c.v
 	c.hinted = c.hinted || j.hinted
 	stored := c.old
+	c.plain = len(v.detours[c.dest]) == 0
 	by := p.returned(now, c)
 	if by != nil && len(c.zones) == 0 {
 		p.fate(c, shard.Undo, by.ID)
@@ -224,6 +228,13 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		if back && p.relapses(c, was.by) {
 			continue
 		}
+		// Where it has gone back further still, the later event's end is only part of that.
+		if back && !exact && slices.ContainsFunc(stack[:i], func(o former) bool { return len(p.zones(now, c.v, o.from, c.new)) == 0 }) {
+			stack = slices.Delete(stack, i, i+1)
+			c.v.detours[c.dest] = stack
+			was.by.stir(now)
+			continue
+		}
 		if back && exact {
 			for j := i + 1; j < len(stack); j++ {
 				stack[j].from = c.new // it has left the later events' detours too, and will not go back to where they found it
@@ -260,7 +271,7 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		}
 		back := e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour) || e.restores(c)) ||
 			(ending && e.over || !e.wide && e.survey.has[c.dest]) && p.spellZone(c, route.Zone{}).Reverses(e.keys, marks(), p.atlas.Class(c.dest).Origin)
-		if back && !p.relapses(c, e) && !c.owedBefore(e) {
+		if back && !p.steady(c).Predates(e.FirstSeen) && !p.relapses(c, e) && !c.owedBefore(e) {
 			e.stir(now)
 			return e
 		}
@@ -299,7 +310,7 @@ func (p *Planner) echo(c *change, from *dossier) {
 			continue
 		}
 		if e.Began > from.Began && c.key.At.Sub(e.Began) < converging && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.concerns(c) }) {
-			e.echoes, e.untold = e.echoes+1, true
+			e.echoes, e.echoesOf, e.untold = e.echoes+1, min(cmp.Or(e.echoesOf, from.FirstSeen), from.FirstSeen), true
 		}
 	}
 }
@@ -395,9 +406,12 @@ func (p *Planner) sightRelapse(now route.Time, o path, r route.Route, at route.T
 
 func (p *Planner) sighting(c *change, z route.Zone) pool.Sighting {
 	s := pool.Sighting{Change: *p.spellZone(c, z), Imported: c.imported, Hinted: c.hinted, Rehashed: c.otherFlow && p.diamond(z)}
+	if !p.reportedLately(c.path) {
+		s.Steady = p.steady(c)
+	}
 	s.MayWaver = s.Change.Dark() || p.mayBeFork(c, z)
 	if e := p.predecessor(c); e != nil && e != c.undoes && !e.bypassedBy(c) {
-		s.After, s.Home = e.ID, e.spared(c.old)
+		s.After, s.Home = e.ID, e.spared(c.old) || s.Steady.Predates(e.FirstSeen)
 	} else if c.undoes != nil && c.new.Stop.Broken() {
 		s.After, s.Home = c.undoes.ID, true
 	}

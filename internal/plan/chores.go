@@ -71,7 +71,7 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	limit := v.budget * int(listEvery/time.Second)
 	// The detours of undone events are plainly wrong, so they go before the other traces.
 	for d, stack := range v.detours {
-		if stack[len(stack)-1].by.over && !v.forgetIfBack(d) {
+		if stack[len(stack)-1].by.over {
 			c.doubted = append(c.doubted, d)
 		}
 	}
@@ -105,22 +105,6 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	}
 	c.doubted = append(quick, c.doubted...)
 	p.work += uint64(len(v.detours) + len(c.stubborn) + n/16)
-}
-
-// forgetIfBack lets go of a path's earlier routes if it is stored on the one from before the events that are over, and reports whether it is.
-// It came back while the last of them was live, along with the undo of one before.
-func (v *vantage) forgetIfBack(d routeset.Dest) bool {
-	if from, _ := v.undone(d); len(route.Diff(from, v.stored(d))) > 0 {
-		return false
-	}
-	stack := v.detours[d]
-	for len(stack) > 0 && stack[len(stack)-1].by.over {
-		stack = stack[:len(stack)-1]
-	}
-	if v.detours[d] = stack; len(stack) == 0 {
-		delete(v.detours, d)
-	}
-	return true
 }
 
 // doubted returns the paths in question that are the chores' to see to now.

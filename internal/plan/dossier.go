@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	// earlySign is how long before an event's first sighting one of its paths may have been traced.
-	earlySign = 12 * time.Second
+	earlySign = cause.EarlySign
 	// converging is the longest that routers take to agree.
 	converging = 40 * time.Second
 	// pursuit is how long an event's paths are searched for. After that what is left is verified at leisure.
@@ -66,6 +65,7 @@ type dossier struct {
 	untold bool
 	// own and echoes are the counts of those names that it has not had.
 	own, echoes int
+	echoesOf    route.Time
 }
 
 func (p *Planner) dossier(id event.ID) *dossier {
@@ -390,8 +390,8 @@ func (e *dossier) routes() *routes.Learner {
 }
 
 func (e *dossier) tally() pool.Tally {
-	t := pool.Tally{Event: e.ID, Round: e.Round, Paths: e.reported, Back: e.panel.back, Away: e.panel.away, Own: e.own, Echoes: e.echoes}
-	e.untold, e.panel.back, e.panel.away, e.own, e.echoes = false, 0, 0, 0, 0
+	t := pool.Tally{Event: e.ID, Round: e.Round, Paths: e.reported, Back: e.panel.back, Away: e.panel.away, Own: e.own, Echoes: e.echoes, EchoesOf: e.echoesOf}
+	e.untold, e.panel.back, e.panel.away, e.own, e.echoes, e.echoesOf = false, 0, 0, 0, 0, 0
 	hashed := 0.0
 	for _, q := range e.inquiries {
 		if q.paths > 0 {

@@ -315,7 +315,8 @@ func (a *account) nextRoute(now route.Time) (task, bool) {
 				done := job.done
 				job.done = func(now route.Time, f *shard.Finding) {
 					// Whatever it showed, another trace would show the same.
-					if done(now, f); f != nil && f.Verdict == shard.Confirmed && t.marks[i].moved() {
+					// So it would if an undo has taken the path off the site, but not while another event may yet hand it over.
+					if done(now, f); f != nil && f.Verdict == shard.Confirmed && (t.marks[i].moved() || len(a.v.detours[d]) == 0 && !t.q.Cell.Holds(a.v.stored(d))) {
 						a.traced.Add(uint32(d))
 					}
 				}

@@ -65,7 +65,7 @@ func TestAnUndoIsSeenAtAnotherTTL(t *testing.T) {
 		for _, lag := range []time.Duration{0, 30 * second} {
 			t.Run(fmt.Sprint(size, "/", lag), func(t *testing.T) {
 				play(t, s, func(w *world) {
-					_, mend := w.detourWest()
+					first, mend := w.detourWest()
 					mendNext := w.reroute(everywhere, "w2", "f1")
 					next := w.awaitEvent(20*second, 2)
 					w.run(45 * second)
@@ -74,6 +74,8 @@ func TestAnUndoIsSeenAtAnotherTTL(t *testing.T) {
 					w.awaitStatus(0, next, event.Open)
 					mendNext()
 					w.awaitStatus(time.Minute, next, event.Undone)
+					w.awaitStatus(30*second, first, event.Undone)
+					w.awaitCalm(100 * second)
 				})
 			})
 		}

@@ -15,5 +15,4 @@ An event that settles early also [doubts its detours](n-wrong-current-beside-fla
 
 **Cost.** Nothing.
 
-**What is left.** For three minutes after an undo, the pool takes any change onto a link that the event had emptied for a return.
-So the test's second failure makes no event if it comes after two minutes in place of three.
+**What was left.** A change onto a link that the event had emptied [passed for a return](n-move-onto-an-emptied-link.md) for three minutes.

@@ -45,6 +45,7 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 			}
 		case f.Status != event.Undone:
 		case from.Home && place.Cut() && !f.cause.Repeats(place):
+		case from.Steady.Predates(f.FirstSeen) && !f.cause.Repeats(place):
 		case from.LeftBy != 0:
 			// A cut shows at any hop beyond it. But another hop that is empty would bring back all the last round's sites.
 			same := slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return o.Cell == site.Cell })
@@ -67,7 +68,7 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 	case sound && (from.Hinted || site.Moved >= slight || 100*site.Moved >= p.whole().paths) || site.First.Total() >= 4 && site.Moved > max(10*vantages, 40*slight):
 		p.lastID++
 		owner = p.newFile(event.Event{ID: p.lastID, Round: 1, FirstSeen: site.Seen, Began: site.Seen, Example: c.Sighting})
-		owner.after, owner.home, owner.imported = from.After, from.Home, from.Imported && !from.Hinted
+		owner.after, owner.home, owner.imported, owner.steady = from.After, from.Home, from.Imported && !from.Hinted, from.Steady
 	default:
 		return
 	}
@@ -150,9 +151,13 @@ func (p *Pool) reopen(now route.Time, f *file, first *cause.Place, c *cause.Chan
 }
 
 // echoes reports whether a change is only a path on its way back from an event.
-func (p *Pool) echoes(now route.Time, c *cause.Change) bool {
+func (p *Pool) echoes(now route.Time, s *Sighting) bool {
+	c := &s.Change
 	marks, origin := c.Marks(p.cfg.ASOf), p.originOf(c)
 	return slices.ContainsFunc(p.files, func(f *file) bool {
+		if s.Steady.Predates(f.FirstSeen) {
+			return false
+		}
 		ending := f.Status == event.Undone && now.Sub(f.Closed) < grouping || f.Status.Live() && f.returns.stirring(now)
 		// A path that something else has moved too leaves the detour for a third way.
 		if ending && (f.Status.Live() || now.Sub(f.Closed) < lull) && slices.ContainsFunc(c.Left(), f.cause.Detour) {
@@ -204,7 +209,8 @@ func (p *Pool) review(now route.Time, f *file) {
 // undoes reports whether an event was only another's paths on their way back.
 func (p *Pool) undoes(now route.Time, f *file) bool {
 	if now.Sub(f.Began) < settling && slices.ContainsFunc(p.files, func(o *file) bool {
-		return o != f && (o.Status.Live() || o.Status == event.Undone && now.Sub(o.Closed) < settling) && o.Began < f.Began && f.cause.Restores(o.keys)
+		return o != f && (o.Status.Live() || o.Status == event.Undone && now.Sub(o.Closed) < settling) && o.Began < f.Began &&
+			f.cause.Restores(o.keys) && !f.steady.Predates(o.FirstSeen)
 	}) {
 		return true
 	}

@@ -32,6 +32,8 @@ type file struct {
 	// home says that the path had left its route from before that event, and not the detour.
 	after          event.ID
 	imported, home bool
+	// steady is since when that path had its old route.
+	steady cause.Steady
 	// least is the number of paths that it needs to be shown.
 	least int
 	// founded and grew are when it gained its first site and its latest, and reviewed when its cause was last worked out.
@@ -126,7 +128,7 @@ func (p *Pool) tally(now route.Time, f *file, shard int, t Tally) {
 	f.learnt = f.learnt || f.paths[shard] != t.Paths || f.hashed[shard] != t.Hashed
 	f.paths[shard], f.hashed[shard] = t.Paths, t.Hashed
 	f.returns.add(now, shard, t.Back, t.Away)
-	if f.own += t.Own; f.echoes > 0 || now.Sub(f.Began) < echoLag || f.Status == event.Forming {
+	if f.own += t.Own; !f.steady.Predates(t.EchoesOf) && (f.echoes > 0 || now.Sub(f.Began) < echoLag || f.Status == event.Forming) {
 		f.echoes += t.Echoes
 	}
 	for _, s := range t.Sites {

@@ -113,6 +113,8 @@ type Sighting struct {
 	// CutOff counts the shard's paths that are known to be so, and to lead nowhere.
 	LeftBy event.ID `cbor:"11,keyasint,omitempty"`
 	CutOff int      `cbor:"12,keyasint,omitempty"`
+	// Steady is since when the path had the old route.
+	Steady cause.Steady `cbor:"20,keyasint,omitempty"`
 
 	// as is that of its first old hop. The pool fills it in.
 	as route.ASN
@@ -180,6 +182,8 @@ type Tally struct {
 	// Own counts the traced changes that it took while young, and Echoes those at its sites that only went back from an earlier event.
 	Own    int `cbor:"8,keyasint,omitempty"`
 	Echoes int `cbor:"9,keyasint,omitempty"`
+	// EchoesOf is when the earliest of those events was first seen.
+	EchoesOf route.Time `cbor:"20,keyasint,omitempty"`
 }
 
 // SiteTally is one shard's progress at one site.

@@ -47,7 +47,7 @@ func (p *Pool) callRolls(now route.Time, sightings []Sighting) {
 	for _, s := range sightings {
 		switch c := &s.Change; {
 		case now.Sub(c.At) > sightingLife+CallLife && (!s.Again || now.Sub(c.At) > settling) || p.forks.At(c.VP).Opens(c.Zone) && len(c.Zone.Old)+len(c.Zone.New) <= 2:
-		case !s.Imported && p.echoes(now, c), p.extend(now, &s):
+		case !s.Imported && p.echoes(now, &s), p.extend(now, &s):
 		case len(p.calls) >= room || slices.ContainsFunc(p.calls, func(o *rollCall) bool { return o.overlaps(c) }):
 			if len(p.waiting) < mostWaiting || p.called[s.as] == 0 {
 				p.waiting = append(p.waiting, s)
@@ -326,7 +326,7 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 		best, found = rest, true
 	}
 	// The panel may have seen an undo begin while the call was out.
-	if found && (p.covered(&change) || !c.sighting.Imported && p.echoes(now, &change)) {
+	if found && (p.covered(&change) || !c.sighting.Imported && p.echoes(now, &c.sighting)) {
 		return
 	}
 	if found {

@@ -69,7 +69,7 @@ func (v *VantagePoint) awaited(d routeset.Dest) bool {
 // tracedClear reports whether a path has been traced during a round, on a route that another event has put it on or given
 // it back, and that crosses none of the round's sites. The round can never prove that move its own, and has no more to show.
 func (v *VantagePoint) tracedClear(l *EventLedger, d routeset.Dest) bool {
-	if measured, _ := v.Routes.Times(d); measured <= l.began.Add(traceSpan) || l.sites.empty() || !v.courses.has(d) {
+	if measured, _ := v.Routes.Times(d); measured <= l.began || l.sites.empty() || !v.courses.has(d) {
 		return false
 	}
 	c := v.course(d)
