@@ -82,6 +82,22 @@ func (p *Planner) reconsider(v *vantage, since, until route.Time) {
 	}
 }
 
+// reconsiderFor makes up for a site that was found late. A change that left it before, at a hop that has not answered since, was its first sign.
+// The path is stored outside the site, and would pass for one that stayed.
+func (q *inquiry) reconsiderFor(v *vantage) {
+	p, until := q.e.p, q.Seen.Add(-earlySign)
+	if !q.Cell.Wide() || !q.Dark || !q.Cell.Past && p.heard(q.Cell.Hop) > until {
+		return
+	}
+	for _, c := range p.state.Unclaimed(v.VantagePoint, until.Add(-pursuit), until) {
+		z := route.Diff(c.Old, c.New)
+		i := slices.IndexFunc(z, q.Cell.Has)
+		if c.New.Stop == route.Dark && i >= 0 && len(z[i].Left()) > 0 && p.heard(z[i].Left()[0]) <= c.Key.At {
+			v.gaps.add(c)
+		}
+	}
+}
+
 func (g *gaps) add(c *shard.Change) {
 	if !slices.ContainsFunc(g.cutShort, func(o *shard.Change) bool { return o.Key == c.Key }) {
 		g.cutShort = append(g.cutShort, c)

@@ -163,6 +163,7 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		}
 		g.guessed = false
 	}
+	q.reconsiderFor(v)
 	var early []*change
 	for _, c := range v.loose {
 		if c.old.Crosses(q.Cell.Hop) && q.Cell.Wide() {

@@ -74,6 +74,10 @@ func (e *dossier) recallLessons() {
 
 // endRecall puts the routes of each path in the order in which it left them. Live events were taken up first.
 func (p *Planner) endRecall() {
+	p.recallArchived()
+	for _, e := range p.dossiers {
+		e.recallUnreported()
+	}
 	p.stranded = nil
 	for _, v := range p.vantages {
 		for _, stack := range v.detours {

@@ -114,6 +114,9 @@ func SitesOf(e *event.Event) (sites []Site) {
 		}
 	}
 	for _, lead := range leads {
+		if !lead.Hole && onDetour(e, lead.Hop) {
+			continue
+		}
 		cell := Cell{Hop: lead.Hop, Only: lead.Only, Past: lead.Hole, Origin: atlas.Origin(e.Origin)}
 		// Where paths only gained hops, the lead is one that they still cross. What they left is the way on from the branch.
 		for _, z := range zones {
@@ -124,8 +127,19 @@ func SitesOf(e *event.Event) (sites []Site) {
 			}
 		}
 		s := NewSite(cell, e.Began)
-		s.Dark = lead.Hole
+		s.Dark = lead.Hole || e.Dark || e.Example.New.Stop == route.Dark
 		sites = append(sites, s)
 	}
 	return sites
+}
+
+// onDetour reports whether the paths of an event from format 1 joined a hop. Late returns from an earlier one could make that a lead.
+func onDetour(e *event.Event, hop route.Addr) bool {
+	marked := func(m event.Mark) bool {
+		return slices.ContainsFunc(e.Causes, func(cause []event.Mark) bool { return slices.Contains(cause, m) })
+	}
+	joined := func(h route.Addr) bool { return e.Example.New.Crosses(h) && !e.Example.Old.Crosses(h) }
+	// The example may be such a return itself.
+	typical := !slices.ContainsFunc(e.Example.New.Hops, func(h route.Addr) bool { return joined(h) && marked(event.Mark{Hop: h}) })
+	return !marked(event.Mark{Hop: hop}) && (marked(event.Mark{Joined: true, Hop: hop}) || typical && joined(hop))
 }

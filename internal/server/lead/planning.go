@@ -74,13 +74,14 @@ func (l *Leader) learn(now route.Time) {
 	if l.cfg.Restore != 0 { // it hears of these once the catalog has closed them too
 		n.events = slices.DeleteFunc(n.events, func(e *event.Event) bool { return outran(l.state, e) })
 	}
+	first := !p.learnt && n.briefed // even with no events, it then recalls what the shard has of old ones
 	p.learnt, p.version = true, n.version
 	p.Describe(n.origins, n.weights)
 	if n.rules.ExcludedVersion > p.excluded {
 		p.excluded = n.rules.ExcludedVersion
 		p.Exclude(now, n.rules.Excludes)
 	}
-	if len(n.events) > 0 {
+	if len(n.events) > 0 || first {
 		p.Learn(now, n.events)
 	}
 	for _, h := range n.hints {

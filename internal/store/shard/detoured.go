@@ -90,7 +90,7 @@ func (s *State) displaced1(vp *VantagePoint, visit func(Displacement)) error {
 	upgraded := cmp.Or(s.lastTime1, s.now)
 	since, paths := upgraded.Add(-coursesKept), roaring.New()
 	for d := range routeset.Dests(roaring.Or(vp.Doubted(), vp.notes.outdated)) {
-		if measured, _ := vp.Routes.Times(d); measured.Sub(upgraded).Abs() <= coursesKept {
+		if measured, _ := vp.Routes.Times(d); measured.Sub(upgraded) <= coursesKept {
 			paths.Add(uint32(d))
 		}
 	}
@@ -99,12 +99,9 @@ func (s *State) displaced1(vp *VantagePoint, visit func(Displacement)) error {
 			paths.Or(vp.tracedSince(l.Account(vp).Paths(ledger.Changed), since))
 		}
 	}
-	dests := slices.DeleteFunc(slices.Collect(routeset.Dests(paths)), func(d routeset.Dest) bool {
-		c := vp.course(d)
-		return c.lastChange(len(c)-1) > 0
-	})
-	return s.timelines(vp, dests, readFrom(since, false), func(d routeset.Dest, line timeline) {
-		steps := slices.DeleteFunc(line.steps(), func(step Step) bool { return len(step.Zones) == 0 })
+	var older []routeset.Dest
+	judge := func(d routeset.Dest, line timeline) {
+		steps := line.changes()
 		i := len(steps) - 1
 		if i < 0 || steps[i].Fate != InEvent {
 			return
@@ -113,11 +110,28 @@ func (s *State) displaced1(vp *VantagePoint, visit func(Displacement)) error {
 			i--
 		}
 		visit(Displacement{d, steps[i].Event, steps[i].Previous.Route})
+	}
+	err := s.timelines(vp, vp.withoutCourse(paths), readFrom(since, false), func(d routeset.Dest, line timeline) {
+		if len(line.changes()) > 0 {
+			judge(d, line)
+		} else if s.HasRows1() && vp.Routes.Source(d) == routeset.Probed { // that release could leave a path on a detour for days
+			older = append(older, d)
+		}
 	})
+	return cmp.Or(err, s.timelines(vp, older, reading{}, judge))
 }
 
 // Unexplained returns the changes in (since, until] that are their paths' last, and that triage found no event for, or has yet to.
-func (s *State) Unexplained(vp *VantagePoint, since, until route.Time) (changes []*Change) {
+func (s *State) Unexplained(vp *VantagePoint, since, until route.Time) []*Change {
+	return s.lastChanges(vp, since, until, func(g leg) bool { return g.fate == NotSpreading })
+}
+
+// Unclaimed is Unexplained, with the changes of the rounds that have ended too.
+func (s *State) Unclaimed(vp *VantagePoint, since, until route.Time) []*Change {
+	return s.lastChanges(vp, since, until, func(g leg) bool { return g.fate == NotSpreading || g.fate == InEvent && g.closed != 0 })
+}
+
+func (s *State) lastChanges(vp *VantagePoint, since, until route.Time, wanted func(leg) bool) (changes []*Change) {
 	for d := range routeset.Dests(&vp.courses.paths) {
 		if measured, _ := vp.Routes.Times(d); measured <= since {
 			continue
@@ -130,7 +144,7 @@ func (s *State) Unexplained(vp *VantagePoint, since, until route.Time) (changes 
 		key := ChangeKey{vp.Name, d, c[i].began}
 		if w := s.undecided.byKey[key]; w != nil {
 			changes = append(changes, w.Change)
-		} else if c[i].fate == NotSpreading {
+		} else if wanted(c[i]) {
 			changes = append(changes, &Change{Key: key, Old: c[i-1].route, New: c[i].route})
 		}
 	}
