@@ -126,3 +126,23 @@ func TestASecondLookThatMeetsSilenceGoesFurtherBack(t *testing.T) {
 		}
 	}
 }
+
+// The hops that answered before the hole began lie beyond it. One alone may only be out of replies.
+func TestATraceThatStraddlesAHolesBeginningIsMixed(t *testing.T) {
+	whole, dark := path("A B C D E F G H Z"), stopped("A B", route.Dark)
+	for _, o := range []probe.Order{trace(whole), remap(whole, 6)} {
+		for after := range 12 {
+			w := warmWorld(t)
+			w.answer = func(p packet.Probe) packet.Reply {
+				if len(w.sent) <= after {
+					return along(whole)(p)
+				}
+				return along(dark)(p)
+			}
+			w.busy = true
+			if got := w.measure(o); !got.Mixed && got.Route.Stop == route.Dark && len(got.Route.Hops) > len(dark.Hops)+1 {
+				t.Errorf("from TTL %d, with a hole after %d packets: %v", o.TTLs[0], after, got.Route)
+			}
+		}
+	}
+}

@@ -350,7 +350,7 @@ func (t *tracer) asKnown() bool {
 // result assembles the route.
 func (t *tracer) result() *route.Trace {
 	var rest []route.Addr
-	out := &route.Trace{Route: route.Route{Stop: t.stop, Code: t.hops[t.last].code}, Mixed: t.mixed()}
+	out := &route.Trace{Route: route.Route{Stop: t.stop, Code: t.hops[t.last].code}, Mixed: t.mixed() || t.fellSilent()}
 	if t.carryRest {
 		rest, out.Route.Stop = t.known.Hops[t.hops[t.last].pos:], t.known.Stop
 	}
@@ -385,6 +385,20 @@ func (t *tracer) result() *route.Trace {
 		}
 	}
 	return out
+}
+
+// fellSilent reports whether the last hop of a dark route failed its second look, and one before it is silent too. One may only be out of replies.
+func (t *tracer) fellSilent() bool {
+	run := 0
+	for ttl := 1; ttl <= t.last; ttl++ {
+		switch h := &t.hops[ttl]; {
+		case h.replies > h.repliesBefore:
+			run = 0
+		case h.answered(), h.misses() > 0 && t.reliable(ttl):
+			run++
+		}
+	}
+	return t.stop == route.Dark && run >= 2
 }
 
 // mixed reports whether a hop gave way to another for good. If any keeps changing, that is balancing by packet.

@@ -450,6 +450,10 @@ func (t *tracer) suspects(again func(ttl int)) {
 			again(t.last)
 		}
 	}
+	// A black hole may have begun before the last hop, just after that had answered.
+	if h := &t.hops[t.last]; t.stop == route.Dark && t.witness > 0 && !t.spare.Has(h.pos) && (h.replies < h.sent || h.lastSent <= t.hops[t.witness].firstSent) {
+		again(t.last)
+	}
 	surprise := 0
 	for _, ttl := range t.stretches {
 		if len(t.known.Hops) == 0 {
