@@ -294,6 +294,9 @@ func (e *dossier) publish(now route.Time, last bool) {
 	if gathered || last {
 		u.Leads = len(e.Leads)
 	}
+	if last {
+		u.Crossed = e.Leads
+	}
 	u.Missing = int(missing + 0.5)
 	proofs := last || now.Sub(e.written.at) >= writeEvery
 	for _, a := range e.accounts {
@@ -313,7 +316,7 @@ func (e *dossier) publish(now route.Time, last bool) {
 		}
 	}
 	drifted := 20*max(u.Missing-e.written.missing, e.written.missing-u.Missing) > e.written.missing && proofs
-	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes) > 0 || u.Leads > e.written.leads || drifted {
+	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes)+len(u.Crossed) > 0 || u.Leads > e.written.leads || drifted {
 		e.written = written{now, u.Leads, len(e.inquiries), u.Missing}
 		e.p.decisions.Events = append(e.p.decisions.Events, u)
 	}

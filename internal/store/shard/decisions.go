@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -9,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Decisions are what a planner has concluded. They are applied in the order of the fields.
@@ -45,6 +47,8 @@ type EventUpdate struct {
 	Missing int             `cbor:"4,keyasint,omitempty"`
 	Detours []detour.Detour `cbor:"5,keyasint,omitempty"`
 	Moves   []Move          `cbor:"6,keyasint,omitempty"`
+	// Crossed has the leads of a round that is about to close. Traces through them may have been saved since its paths were listed.
+	Crossed []event.Lead `cbor:"52,keyasint,omitempty"`
 	// Close is Undone, Settled or Merged to close the ledger after the moves.
 	Close event.Status `cbor:"7,keyasint,omitempty"`
 	// Since is found only in the entries of format 1.
@@ -143,12 +147,26 @@ func (a *applier) update(u *EventUpdate) {
 			a.label(l, vp, m.Paths, m.To)
 		}
 	}
+	for _, lead := range u.Crossed {
+		a.listTraced(l, lead)
+	}
 	status := u.Close
 	if status == event.Merged && u.Into != 0 && u.Into != u.ID {
 		status = a.mergeInto(l, u)
 	}
 	if !status.Live() {
 		a.closeLedger(l, status)
+	}
+}
+
+// listTraced gives a state to the paths that have lately been traced through a lead, and have none.
+func (a *applier) listTraced(l *EventLedger, lead event.Lead) {
+	for _, vp := range a.vps {
+		if lead.Only == "" || lead.Only == vp.Name {
+			listed := l.Account(vp)
+			paths := slices.DeleteFunc(vp.Routes.ThroughOverlay(lead.Hop), func(d routeset.Dest) bool { return listed.State(d) != ledger.None })
+			a.move(l, vp, routeset.Bitmap(paths), ledger.Pending)
+		}
 	}
 }
 
