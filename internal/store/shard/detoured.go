@@ -99,26 +99,40 @@ func (s *State) displaced1(vp *VantagePoint, visit func(Displacement)) error {
 			paths.Or(vp.tracedSince(l.Account(vp).Paths(ledger.Changed), since))
 		}
 	}
-	var older []routeset.Dest
-	judge := func(d routeset.Dest, line timeline) {
+	// That release could leave a path on a detour for days, and give its return to the next event.
+	older, undone := []routeset.Dest(nil), map[event.ID]bool{}
+	err := s.timelines(vp, vp.withoutCourse(paths), readFrom(since, false), func(d routeset.Dest, line timeline) {
+		steps := line.changes()
+		if n := len(steps); n > 0 && steps[n-1].Fate == InEvent || n == 0 && s.HasRows1() && vp.Routes.Source(d) == routeset.Probed {
+			older = append(older, d)
+		}
+	})
+	return cmp.Or(err, s.timelines(vp, older, reading{}, func(d routeset.Dest, line timeline) {
 		steps := line.changes()
 		i := len(steps) - 1
 		if i < 0 || steps[i].Fate != InEvent {
 			return
 		}
-		for i > 0 && steps[i-1].Fate == InEvent && steps[i-1].Event == steps[i].Event && steps[i-1].Trace.Route.Stop.Broken() {
+		last := steps[i]
+		for i > 0 && steps[i-1].Fate == InEvent && steps[i-1].Event == last.Event && steps[i-1].Trace.Route.Stop.Broken() {
 			i--
 		}
-		visit(Displacement{d, steps[i].Event, steps[i].Previous.Route})
-	}
-	err := s.timelines(vp, vp.withoutCourse(paths), readFrom(since, false), func(d routeset.Dest, line timeline) {
-		if len(line.changes()) > 0 {
-			judge(d, line)
-		} else if s.HasRows1() && vp.Routes.Source(d) == routeset.Probed { // that release could leave a path on a detour for days
-			older = append(older, d)
+		if i == 0 || !s.returnsFrom(steps[i-1], last, undone) {
+			visit(Displacement{d, last.Event, steps[i].Previous.Route})
 		}
-	})
-	return cmp.Or(err, s.timelines(vp, older, reading{}, judge))
+	}))
+}
+
+// returnsFrom reports whether a step takes back the move of another event, which was undone. It notes in undone what it has looked up.
+func (s *State) returnsFrom(move, step Step, undone map[event.ID]bool) bool {
+	if move.Fate != InEvent || move.Event == step.Event || len(route.Diff(move.Previous.Route, step.Trace.Route)) > 0 {
+		return false
+	}
+	if _, known := undone[move.Event]; !known {
+		l, _ := s.Summary(move.Event, 0) // rows that cannot be read stop the server
+		undone[move.Event] = l != nil && l.ClosedAs == event.Undone
+	}
+	return undone[move.Event]
 }
 
 // Unexplained returns the changes in (since, until] that are their paths' last, and that triage found no event for, or has yet to.

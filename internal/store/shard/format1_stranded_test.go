@@ -36,3 +36,16 @@ func TestNoTraceVerifiesAStayInARoundOfFormat1(t *testing.T) {
 	f.trace("A C x", 100)
 	f.want(f.Event(7).Account(f.VP("vp")).State(0) == ledger.Unchanged, "false")
 }
+
+func TestALateReturnThatFormat1GaveToTheNextEventIsNoMove(t *testing.T) {
+	for end, want := range map[event.Status]string{event.Undone: "[]", event.Settled: "[8: A C x]"} {
+		f := movedByFormat1(t, ledger.Changed, end)
+		back := probe.Result{Dest: addr("x"), At: second(3600), Trace: &route.Trace{Route: reached("A B x"), At: second(3600)}}
+		c := f.do(&Entry{Now: second(3600), Saves: []Save{{"vp", probe.Batch{Epoch: 1, Seq: 2, Results: []probe.Result{back}}}}}, f.rows).Findings[0].Change
+		f.do(&Entry{Now: second(3601), Decisions: &Decisions{
+			Fates: []Fate{{c.Key, InEvent, 8}}, Events: []EventUpdate{{ID: 8, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}, Close: event.Undone}},
+		}}, f.rows)
+		f.apply(Entry{})
+		f.want(f.displaced(), want)
+	}
+}
