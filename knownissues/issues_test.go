@@ -10,6 +10,7 @@ var issues = map[string]show{
 	"founder-alone-again":             founderAloneAgain,
 	"two-causes-one-event":            goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
 	"undone-by-another":               score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 77, 210),
+	"late-hole-lacks-paths":           goTest("internal/plan", "TestEveryBlackHoleThatIsFoundLateHasAllItsPaths"),
 	"events-found-late":               score(flap, "reached_share", 1, 686),
 	"false-events":                    score("knownissues/stale.yaml", "false_events", 0, 201, 211, 213, 219, 223),
 	"doubts-linger":                   score(flap, "not_current_but_true", 0, 686),

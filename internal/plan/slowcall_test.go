@@ -8,25 +8,30 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
+var lateHole = setup{dests: 240, budget: 100, shards: 3, discovered: true}
+
+// wantLateHoleWhole cuts the budget and stops the servers, some time into a black hole.
+func (w *world) wantLateHoleWhole(after, down time.Duration) {
+	w.warmedUp()
+	w.reroute(everywhere, "w1", "drop")
+	w.run(after)
+	w.tell(catalog.Entry{Rules: &catalog.RuleChange{Budget: new(25)}})
+	w.outage(down)
+	id := w.awaitEvent(2*time.Minute, 1)
+	w.run(time.Minute)
+	for p := range w.paths(west) {
+		if state := w.state(id, p); !state.Reported() {
+			w.Fatalf("%v is %v\n%s\n%s", p, state, w.story(p), w)
+		}
+	}
+}
+
 // At so low a budget the roll calls queue behind the checks of silent paths, and the event is found over a minute late.
 func TestTheFirstPathsOfABlackHoleAreInItsEventHoweverLateThatIsFound(t *testing.T) {
 	for _, after := range []time.Duration{4 * second, 5 * second, 6 * second} {
 		for _, down := range []time.Duration{5 * second, 20 * second} {
 			t.Run(fmt.Sprint("down after ", after, " for ", down), func(t *testing.T) {
-				play(t, setup{dests: 240, budget: 100, shards: 3, discovered: true}, func(w *world) {
-					w.warmedUp()
-					w.reroute(everywhere, "w1", "drop")
-					w.run(after)
-					w.tell(catalog.Entry{Rules: &catalog.RuleChange{Budget: new(25)}})
-					w.outage(down)
-					id := w.awaitEvent(2*time.Minute, 1)
-					w.run(time.Minute)
-					for p := range w.paths(west) {
-						if state := w.state(id, p); !state.Reported() {
-							w.Fatalf("%v is %v\n%s\n%s", p, state, w.story(p), w)
-						}
-					}
-				})
+				play(t, lateHole, func(w *world) { w.wantLateHoleWhole(after, down) })
 			})
 		}
 	}

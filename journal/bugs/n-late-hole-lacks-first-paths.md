@@ -9,7 +9,7 @@
 **Fix.** When a wide dark site is gathered, the paths that went dark there in the three minutes before are traced again and ruled on anew, as after an outage. The hop that they left must not have answered since.
 
 **Test.** `TestTheFirstPathsOfABlackHoleAreInItsEventHoweverLateThatIsFound`. Over more timings and seeds, 21 runs of 90 lacked paths before, and 2 of 180 do now.
-In the one that was read, a smaller event of the same hole had taken the path first. The other had two shown events.
+In the one that was read, a smaller event of the same hole had taken the path first. The other had two shown events. That is the known issue `late-hole-lacks-paths`.
 
 **Cost.** A trace for each such path. On 66 fresh seeds of `n-healed-black-hole.yaml` and 28 of `flap.yaml` no count of wrong answers rose; 3 of 264 events of the first fell under a precision of 0.99. The event is still found as late.
 
