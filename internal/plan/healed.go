@@ -90,7 +90,7 @@ func (a *account) lookHealed(d routeset.Dest) {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
 		back := !r.Stop.Broken() && !slices.ContainsFunc(a.parts, func(t *part) bool {
 			i, member := t.find(d)
-			return member && !t.passes(i, r)
+			return member && !t.passes(i, r) && !t.forsaken(d)
 		})
 		if back || a.cutAsBefore(d, r) || !a.keptAway(now, d) {
 			a.e.looked(now, back)

@@ -14,7 +14,10 @@ import (
 // the second's sites, whatever becomes of those.
 
 func (a *account) home(d routeset.Dest) (r route.Route, ok bool) {
-	return a.e.p.state.Home(a.e.ledger(), a.v.VantagePoint, d)
+	if r, ok = a.e.p.state.Home(a.e.ledger(), a.v.VantagePoint, d); ok {
+		return r, true
+	}
+	return a.homeElsewhere(d)
 }
 
 // deserted reports whether nine in ten of the event's paths have a home to go to. Otherwise the rest decide when it is over.
@@ -24,7 +27,9 @@ func (e *dossier) deserted(now route.Time) bool {
 		staying := 0
 		for range sample {
 			a, d := e.somePath()
-			if _, ok := a.home(d); !ok {
+			// The way home may lead into the same cut.
+			measured, _ := a.v.Routes.Times(d)
+			if _, ok := a.home(d); !ok || now.Sub(measured) < mendedBy && a.v.stored(d).Stop.Broken() {
 				staying++
 			}
 		}

@@ -124,7 +124,7 @@ func (e *dossier) look(now route.Time, must bool) bool {
 	// The first paths to return make a site doubt the others, which the event still reports.
 	doubted := !a.shown.Contains(uint32(d)) && !slices.ContainsFunc(a.parts, func(t *part) bool { return t.moved.Contains(uint32(d)) })
 	for _, t := range a.panelled(now) {
-		if _, member := t.find(d); !t.moved.Contains(uint32(d)) && (!member || !doubted) {
+		if _, member := t.find(d); !t.moved.Contains(uint32(d)) && (!member || !doubted) || t.forsaken(d) {
 			continue
 		}
 		// A path that has changed may never have left this hop. One that is not known to have only joins the panel.
@@ -133,7 +133,7 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		} else if t.offHop.IsEmpty() && e.stirring(now) && t.shown.Intersects(&t.moved) {
 			d = p.some(roaring.And(&t.shown, &t.moved)) // an earlier leader's proofs
 		}
-		if _, has := a.home(d); has || t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
+		if _, has := a.home(d); has || t.forsaken(d) || t.guests.Contains(uint32(d)) && 10*t.guests.GetCardinality() < 9*uint64(len(t.dests)) {
 			return false
 		}
 		// A new leader may have only paths that another event has moved too. A reply from a link that had failed still shows a return.
@@ -147,7 +147,7 @@ func (e *dossier) look(now route.Time, must bool) bool {
 	if !must || !kept && !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
 		return false
 	}
-	if kept && e.onlyCuts() { // the later event may be the detour that has ended the cut
+	if (kept || !a.foreign(d)) && e.onlyCuts() { // the later event may be the detour that has ended the cut
 		a.lookHealed(d)
 		return true
 	}

@@ -10,9 +10,19 @@ import (
 
 // Home is for a path that only an earlier event's detour had brought to a round's sites. If that event has been undone,
 // it returns the route from before it.
-func (s *State) Home(l *EventLedger, vp *VantagePoint, d routeset.Dest) (r route.Route, ok bool) {
+func (s *State) Home(l *EventLedger, vp *VantagePoint, d routeset.Dest) (route.Route, bool) {
+	for _, r := range s.Homes(l, vp, d) {
+		if !l.sites.crossedBy(r) {
+			return r, true
+		}
+	}
+	return route.Route{}, false
+}
+
+// Homes returns a path's routes from before the events that had moved it when a round began, and have been undone since.
+func (s *State) Homes(l *EventLedger, vp *VantagePoint, d routeset.Dest) (homes []route.Route) {
 	if l == nil || l.sites.empty() {
-		return r, false
+		return nil
 	}
 	hosts := vp.holdings.of(nil, d, func(o *EventLedger) bool {
 		return o.ClosedAs == event.Undone && l.follows(o) && o.Account(vp).State(d).Reported()
@@ -28,11 +38,11 @@ func (s *State) Home(l *EventLedger, vp *VantagePoint, d routeset.Dest) (r route
 		if c[old].event == l.ID && c[old].closed != 0 {
 			continue // it is the other way round: that event had hit this one's detour, in an earlier round
 		}
-		if r = c[old].route; o.sites.crossedBy(r) && !l.sites.crossedBy(r) {
-			return r, true
+		if r := c[old].route; o.sites.crossedBy(r) {
+			homes = append(homes, r)
 		}
 	}
-	return route.Route{}, false
+	return homes
 }
 
 func (s sites) crossedBy(r route.Route) bool {

@@ -1,0 +1,42 @@
+package plan_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// A router drops the packets on two of its links. One is the east's, and only the west's detour brings paths to the other.
+// Some of the west's ways home cross the first.
+func TestAHoleThatADetourBroughtPathsToEndsWhenItHeals(t *testing.T) {
+	layout := func(p path) string {
+		if west(p) {
+			return fmt.Sprintf("v-%s a1 w1 w2 e2 x1 x-%d", p.vp, p.origin())
+		}
+		return fork(p)
+	}
+	for size, s := range smallWorlds {
+		for _, wait := range []time.Duration{8 * second, 40 * second} {
+			t.Run(fmt.Sprint(size, "/", wait), func(t *testing.T) {
+				s.layout = layout
+				play(t, s, func(w *world) {
+					w.awaitTrueRoutes(2 * time.Minute)
+					w.run(20 * second)
+					mend := w.reroute(everywhere, "w1 w2 e2", "d1 d2")
+					first := w.awaitEvent(40*second, 1)
+					w.run(wait)
+					w.reroute(west, "d2", "drop")
+					w.reroute(func(p path) bool { return !west(p) }, "e2", "drop")
+					w.run(40 * second)
+					mend()
+					w.awaitStatus(40*second, first, event.Undone)
+					w.awaitOpen(0, func(p path) bool { return !west(p) })
+					w.restoreWays()
+					w.awaitCalm(2 * time.Minute)
+				})
+			})
+		}
+	}
+}
