@@ -49,7 +49,7 @@ type change struct {
 
 func newChange(now route.Time, v *vantage, stored *shard.Change) *change {
 	return &change{
-		path: path{v, stored.Key.Dest}, key: stored.Key, stored: stored.Key, old: stored.Old, new: stored.New,
+		path: path{v, stored.Key.Dest}, key: stored.Key, stored: stored.Key, old: v.Unmuffled(stored), new: stored.New,
 		imported: stored.OldImported, otherFlow: stored.OldImported && !stored.OldOwnFlow, due: now, decideBy: stored.Key.At.Add(decideAfter),
 	}
 }
@@ -224,7 +224,7 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		passed := was.by.over && i > 0 && stack[i-1].by.over
 		// So was the route at its sites, if the path was never traced there.
 		passed = passed || was.by.over && !exact && was.by.regained(was.from, c.new)
-		back := !passed && (exact || !broke && was.by.regained(c.old, c.new))
+		back := !passed && (exact || !broke && was.by.regained(c.old, c.new) && (was.by.over || !was.by.onlyPasses(was.from, c.new)))
 		if back && p.relapses(c, was.by) {
 			continue
 		}
@@ -266,12 +266,15 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		// A few odd paths may have joined a hop that most have left.
 		offDetour := func(h route.Addr) bool { return e.joined[h] > e.left[h] && !c.new.Crosses(h) }
 		ending := now.Sub(e.panel.stirred) < converging
+		if e.foundOnDetour(c) {
+			return e
+		}
 		if e.over && (e.Opened == 0 || p.dossier(e.ID) != nil) {
 			continue // it was never shown to have moved anything, or has come again
 		}
 		back := e.wide && e.regained(c.old, c.new) && (e.over && ending || slices.ContainsFunc(c.old.Hops, offDetour) || e.restores(c)) ||
 			(ending && e.over || !e.wide && e.survey.has[c.dest]) && p.spellZone(c, route.Zone{}).Reverses(e.keys, marks(), p.atlas.Class(c.dest).Origin)
-		if back && !p.steady(c).Predates(e.FirstSeen) && !p.relapses(c, e) && !c.owedBefore(e) {
+		if back && !p.steady(c).Predates(e.FirstSeen) && !p.relapses(c, e) && !c.owedBefore(e) && !e.keeps(c) {
 			e.stir(now)
 			return e
 		}

@@ -221,12 +221,13 @@ func (v *vantage) noteProgress(d routeset.Dest) func(route.Time, *shard.Finding)
 				carried.Add(i + 1)
 			}
 		}
+		if f.Change != nil {
+			delete(v.chores.stubborn, d)
+		}
 		switch q := v.Question(d); {
 		case checkable(q) && q.TTLs&^carried == 0:
 			v.chores.doubted = slices.Insert(v.chores.doubted, 0, d)
-		case f.Change != nil:
-			delete(v.chores.stubborn, d)
-		case before != 0 && q.TTLs == before:
+		case f.Change == nil && before != 0 && q.TTLs == before:
 			v.chores.putOff(now, d)
 		}
 	}

@@ -195,6 +195,9 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		for d, r := range v.muffled(q.Cell.Hop) {
 			consider(d, r)
 		}
+		for d, r := range v.MuffledAt(q.Cell.Hop) {
+			consider(d, r)
+		}
 		g.addTree(roaring.Or(special, v.Routes.Overlay()))
 	} else {
 		dests := q.dests()
@@ -265,7 +268,7 @@ func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*acco
 	p, v := q.e.p, a.v
 	r := v.stored(d)
 	for _, was := range v.detours[d] {
-		if was.by == q.e || was.by.Began >= q.Seen || q.tookOver(was) {
+		if was.by == q.e || was.by.Began >= q.Seen || q.tookOver(was) || q.sharedTrace(was) {
 			return was.from
 		}
 		if was.by.over {
@@ -291,6 +294,11 @@ func (q *inquiry) routeAtOnset(a *account, d routeset.Dest, later func() []*acco
 // tookOver reports whether an earlier event at the same cell took a path only as this site began. It was the site's first sign.
 func (q *inquiry) tookOver(was former) bool {
 	return was.left >= q.Seen.Add(-earlySign) && slices.ContainsFunc(was.by.inquiries, func(o *inquiry) bool { return o.Cell == q.Cell })
+}
+
+// sharedTrace reports whether the trace that an earlier event took a path by showed this site's move too, before there was a site.
+func (q *inquiry) sharedTrace(was former) bool {
+	return was.left >= q.Seen.Add(-earlySign) && q.Empty() && was.from.Crosses(q.Cell.Hop) && was.by.lessons > 0 && !was.by.mayHaveLeft(q.Cell.Hop)
 }
 
 // mayBeMoved reports whether some event that has a path has been seen to move any onto the site's hop, or off it.

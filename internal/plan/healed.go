@@ -88,11 +88,11 @@ func (a *account) cutAsBefore(d routeset.Dest, r route.Route) bool {
 // lookHealed has a path traced for the panel. It is back if it gets through, and has left none of its sites.
 func (a *account) lookHealed(d routeset.Dest) {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
-		back := !r.Stop.Broken() && !slices.ContainsFunc(a.parts, func(t *part) bool {
+		back := !r.Stop.Broken() && !a.onlyPasses(d, r) && !slices.ContainsFunc(a.parts, func(t *part) bool {
 			i, member := t.find(d)
 			return member && !t.passes(i, r) && !t.forsaken(d)
 		})
-		if back || a.cutAsBefore(d, r) || !a.keptAway(now, d) {
+		if back || a.cutAsBefore(d, r) || !a.e.stirring(now) || !a.keptAway(d) {
 			a.e.looked(now, back)
 		}
 	})

@@ -65,7 +65,14 @@ func (p *Planner) relapses(c *change, from *dossier) bool {
 
 // dropReturned forgets the events that are over, and that a path went home from together with an earlier one.
 func (v *vantage) dropReturned(d routeset.Dest, r route.Route) {
-	stack := slices.DeleteFunc(v.detours[d], func(was former) bool { return was.by.over && len(route.Diff(was.from, r)) == 0 })
+	stack := v.detours[d]
+	for i, was := range slices.Backward(stack) {
+		if was.by.over && len(route.Diff(was.from, r)) == 0 {
+			stack = slices.Delete(stack, i, i+1)
+		} else if !was.by.over && i > 0 && was.by.Began > stack[i-1].by.Began {
+			r = was.from // where a later event found it
+		}
+	}
 	if v.detours[d] = stack; len(stack) == 0 {
 		delete(v.detours, d)
 	}
@@ -130,4 +137,18 @@ func (c *change) failsDetour() bool {
 
 func (e *dossier) onDetour(r route.Route) bool {
 	return slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons })
+}
+
+// foundOnDetour reports whether a change takes a path off the detour of an undone event, on which it was first found.
+// Its usual route is not known, so the move is no news even if something else has moved it too.
+func (e *dossier) foundOnDetour(c *change) bool {
+	deserted := func(h route.Addr) bool {
+		// Each address family has its own detour.
+		return 8*e.joined[h] > e.lessons && !c.new.Crosses(h) && e.p.heard(h) <= e.Closed.Add(converging/4)
+	}
+	if !e.over || e.Opened == 0 || !e.wide || c.new.Stop.Broken() || !slices.ContainsFunc(c.old.Hops, deserted) {
+		return false
+	}
+	steps, _ := e.p.state.History(c.v.VantagePoint, c.dest) // rows that cannot be read stop the server
+	return len(steps) > 0 && e.Began <= steps[0].Trace.At && steps[0].Trace.At <= e.Closed
 }

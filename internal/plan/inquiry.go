@@ -260,14 +260,8 @@ func (q *inquiry) take(now route.Time, c *change) {
 // study learns from a trace, in this shard or another.
 func (q *inquiry) study(l *pool.Lesson) {
 	e, c := q.e, &l.Change
-	if e.lessons++; c.New.Stop == route.Unreachable {
-		e.refused++
-	}
-	for _, hop := range c.Left() {
-		e.left[hop]++
-	}
+	e.countLesson(c)
 	for _, hop := range c.Joined() {
-		e.joined[hop]++
 		q.tells.joined[hop]++
 	}
 	q.tells.traces++
@@ -277,6 +271,18 @@ func (q *inquiry) study(l *pool.Lesson) {
 	// A loop or a silence is routers disagreeing for a moment, unless that is what the site does.
 	if c.New.Stop != route.Loop && (c.New.Stop != route.Dark || q.Dark) {
 		q.tells.learn(l.Leg, c, slices.Index(c.Old.Hops, q.Cell.Hop)+1)
+	}
+}
+
+func (e *dossier) countLesson(c *cause.Change) {
+	if e.lessons++; c.New.Stop == route.Unreachable {
+		e.refused++
+	}
+	for _, hop := range c.Left() {
+		e.left[hop]++
+	}
+	for _, hop := range c.Joined() {
+		e.joined[hop]++
 	}
 }
 

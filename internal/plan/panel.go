@@ -26,6 +26,8 @@ type panel struct {
 	// hurried is when a report was last put in doubt, and ebbed says that the event was ebbing at the last look.
 	hurried route.Time
 	ebbed   bool
+	// vouched and belied are when a trace last bore out a check that had found a path back, and when one did not.
+	vouched, belied route.Time
 	// back and away count the looks that the pool has not had.
 	back, away int
 	// deserted is the answer of that name, as of polled.
@@ -138,12 +140,12 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		}
 		// A new leader may have only paths that another event has moved too. A reply from a link that had failed still shows a return.
 		plain := e.Began < p.start && e.stirring(now) && t.q.Empty() && !t.q.Cell.Past
-		if a.foreign(d) && !plain || a.keptAway(now, d) {
+		if a.foreign(d) && !plain || a.keptAway(d) {
 			break
 		}
 		return (must || t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() || !e.stirring(now)) && p.mayProbe(a.v, d) && a.affordsLook(now) && t.look(now, d)
 	}
-	kept := a.keptAway(now, d)
+	kept, calm := a.keptAway(d), !e.stirring(now)
 	if !must || !kept && !a.foreign(d) && !a.shown.Contains(uint32(d)) || !p.mayProbe(a.v, d) || !a.affords(now) {
 		return false
 	}
@@ -155,9 +157,9 @@ func (e *dossier) look(now route.Time, must bool) bool {
 		// A path that another event has taken elsewhere says nothing either way.
 		holds := func(q *inquiry) bool { return q.Cell.Holds(r) && !q.Cell.Past && (q.Empty() || !a.foreign(d)) }
 		// A later event may cut it short further along.
-		if slices.ContainsFunc(e.inquiries, holds) && (!r.Stop.Broken() || kept) {
+		if slices.ContainsFunc(e.inquiries, holds) && (!r.Stop.Broken() || kept) && !a.onlyPasses(d, r) {
 			e.looked(now, true)
-		} else if !kept && !a.foreign(d) || slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return 2*e.joined[h] > e.lessons }) {
+		} else if (!kept || calm) && !a.foreign(d) || e.onDetour(r) {
 			e.looked(now, false)
 		}
 	})
@@ -191,9 +193,9 @@ func (a *account) panelled(now route.Time) []*part {
 	return parts
 }
 
-// keptAway reports whether paths are returning, and a later event that is no failure of the detour would keep one from doing so.
-func (a *account) keptAway(now route.Time, d routeset.Dest) bool {
-	return a.e.stirring(now) && slices.ContainsFunc(a.v.accounts, func(o *account) bool {
+// keptAway reports whether a later event that is no failure of the detour would keep a path from returning, or have it return at another TTL.
+func (a *account) keptAway(d routeset.Dest) bool {
+	return slices.ContainsFunc(a.v.accounts, func(o *account) bool {
 		// A new leader has not seen the traces that showed the detour.
 		onDetour := func(q *inquiry) bool {
 			return a.e.joined[q.Cell.Hop] > 0 || a.e.Began < a.e.p.start && a.e.ledger() != nil && !a.e.p.state.Before(a.e.ledger(), a.v.VantagePoint, d).Crosses(q.Cell.Hop)
@@ -213,7 +215,7 @@ func (t *part) look(now route.Time, d routeset.Dest) bool {
 			return
 		}
 		switch found := x.read(now, f); {
-		case found != inPlace && (x.mayHaveHealed(&f.Result) || x.mayBeBack(f)):
+		case found != inPlace && (x.mayHaveHealed(&f.Result) || x.mayBeBack(f) || x.shifted()):
 			t.offHop.Add(uint32(d))
 			t.lookHealed(d)
 		case found == gone:
@@ -221,8 +223,7 @@ func (t *part) look(now route.Time, d routeset.Dest) bool {
 			t.e.looked(now, false)
 		case found != inPlace:
 		case t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() && t.shown.Contains(uint32(d)) || t.e.Status == event.Forming:
-			t.q.regained = now
-			t.e.looked(now, true)
+			t.foundAtSite(now, d)
 		default:
 			// It may never have moved. Taking that for an undo would stop the samples that could put it right.
 			if t.e.stir(now); !t.e.ebbing(now) && t.marks[i].open() {

@@ -29,34 +29,36 @@ func TestALinkAndItsDetourKeepTheirEventsHoweverTheyFailAndAreMended(t *testing.
 	for size, s := range map[string]setup{"all traced": {dests: 200, shards: 2}, "few traced": {dests: 600, budget: 60, shards: 2}} {
 		for name, story := range detourStories {
 			t.Run(size+", "+name, func(t *testing.T) {
-				play(t, s, func(w *world) {
-					w.run(warmUp)
-					down := "none"
-					for word := range strings.FieldsSeq(story) {
-						wait, err := time.ParseDuration(word + "s")
-						switch {
-						case err == nil:
-							if w.run(wait); wait >= 22*second {
-								w.wantDown(down)
-							}
-						case word == "elect":
-							w.electPool()
-							w.elect()
-						default:
-							w.restoreWays()
-							if down = word; down != "none" {
-								w.failWest()
-							}
-							if down == "both" {
-								w.reroute(everywhere, "d2", "f1 f2")
-							}
-						}
-					}
-					w.wantEvents(2)
-				})
+				play(t, s, func(w *world) { w.act(story) })
 			})
 		}
 	}
+}
+
+func (w *world) act(story string) {
+	w.run(warmUp)
+	down := "none"
+	for word := range strings.FieldsSeq(story) {
+		wait, err := time.ParseDuration(word + "s")
+		switch {
+		case err == nil:
+			if w.run(wait); wait >= 22*second {
+				w.wantDown(down)
+			}
+		case word == "elect":
+			w.electPool()
+			w.elect()
+		default:
+			w.restoreWays()
+			if down = word; down != "none" {
+				w.failWest()
+			}
+			if down == "both" {
+				w.reroute(everywhere, "d2", "f1 f2")
+			}
+		}
+	}
+	w.wantEvents(2)
 }
 
 // wantDown checks that the link's event and the detour's are open and whole while those are down, and else undone.

@@ -114,15 +114,3 @@ func (v *vantage) forgetDetours(picked func(routeset.Dest, former) bool) {
 	}
 	maps.DeleteFunc(v.detours, func(_ routeset.Dest, stack []former) bool { return len(stack) == 0 })
 }
-
-func (e *dossier) countLesson(c *cause.Change) {
-	if e.lessons++; c.New.Stop == route.Unreachable {
-		e.refused++
-	}
-	for _, hop := range c.Left() {
-		e.left[hop]++
-	}
-	for _, hop := range c.Joined() {
-		e.joined[hop]++
-	}
-}

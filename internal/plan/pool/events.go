@@ -34,6 +34,8 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 		switch {
 		case f.Status.Live() && slices.ContainsFunc(f.cause, func(o *cause.Place) bool { return o.Cell == site.Cell && site.Seen.Sub(o.Seen) < settling }):
 			return
+		case f.Status.Live() && f.Round > 1 && site.Seen.Sub(f.Began) < LeadsWithin && slices.Contains(f.cells(), site.Cell):
+			owner = f // it has come with the others before, however slowly it does now
 		case f.Status.Live():
 			// The larger part of an event is found first, or soon.
 			outgrows := site.Moved > 4*f.cause.Moved() && (!site.Dark || !f.Dark) && site.Seen.Sub(f.Began) > 4*time.Second
@@ -59,9 +61,12 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 		}
 	}
 	switch {
-	case earlier != nil && (owner == nil || place.Empty() && 4*site.Moved > earlier.cause.Moved()):
+	case earlier != nil && (owner == nil || (place.Empty() || owner.Status == event.Forming) && 4*site.Moved > earlier.cause.Moved()):
+		p.reopen(now, earlier, place, c)
+		if owner != nil && owner.Status == event.Forming && !place.Empty() {
+			defer p.fold(now, owner, earlier) // it was the round's first sign
+		}
 		owner = earlier
-		p.reopen(now, owner, place, c)
 	case owner != nil && !sound && (1000*site.Moved < owner.cause.Moved() || site.Moved < slight/2):
 		return
 	case owner != nil:
@@ -314,20 +319,24 @@ func (p *Pool) merge(now route.Time, f *file) {
 		if from.Status == event.Open && (from.Opened <= into.Began || into.heldAfter(from.Began)) {
 			continue // it has shown proofs from before the other began, so they are none of that one's
 		}
-		for _, place := range from.cause {
-			p.file(into, place)
-		}
-		into.least, into.waited = min(into.least, from.least), min(into.waited, from.waited)
-		into.grew, into.rekeyed, into.learnt, into.edited = max(into.grew, from.grew), now, true, true
-		if from.Status == event.Open && into.Status == event.Forming {
-			into.Status, into.Opened = event.Open, now // or the paths that clients were told of would vanish
-		}
-		if from.Status == event.Open { // its proofs stand, and none may be older than its round
-			into.Began, into.FirstSeen = min(into.Began, from.Began), min(into.FirstSeen, from.Began)
-		}
-		from.Into, from.cause = into.ID, nil
-		from.close(now, event.Merged)
+		p.fold(now, from, into)
 	}
+}
+
+func (p *Pool) fold(now route.Time, from, into *file) {
+	for _, place := range from.cause {
+		p.file(into, place)
+	}
+	into.least, into.waited = min(into.least, from.least), min(into.waited, from.waited)
+	into.grew, into.rekeyed, into.learnt, into.edited = max(into.grew, from.grew), now, true, true
+	if from.Status == event.Open && into.Status == event.Forming {
+		into.Status, into.Opened = event.Open, now // or the paths that clients were told of would vanish
+	}
+	if from.Status == event.Open { // its proofs stand, and none may be older than its round
+		into.Began, into.FirstSeen = min(into.Began, from.Began), min(into.FirstSeen, from.Began)
+	}
+	from.Into, from.cause = into.ID, nil
+	from.close(now, event.Merged)
 }
 
 // heldAfter reports whether the link whose failure opened a later round still answered after a time, or the round before went on.

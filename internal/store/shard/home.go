@@ -58,7 +58,7 @@ func (v *VantagePoint) markRejoined(e ending, c course) (marked bool) {
 			continue
 		}
 		mended := func(o *EventLedger) bool {
-			return o.follows(l) && o.sites.crossedBy(c[i].route) && !o.sites.crossedBy(c[i-1].route)
+			return o.follows(l) && o.began < c[i].began && o.sites.crossedBy(c[i].route) && !o.sites.crossedBy(c[i-1].route)
 		}
 		switch {
 		case host.overlaid && host.closed > l.began && alike(host.route, c[i].route):
@@ -88,4 +88,10 @@ func (l *EventLedger) Spares(old, next route.Route) bool {
 		return hasAddr(l.sites.left, hop) && (!old.Crosses(hop) || alike(old, next))
 	}
 	return l != nil && slices.ContainsFunc(next.Hops, at) && !l.sites.leftBy(old, next)
+}
+
+// lostElsewhere reports whether a route through the sites has lost some hop, and none of theirs.
+func (s sites) lostElsewhere(old, next route.Route) bool {
+	lost := func(hop route.Addr) bool { return hop.Answers() && !next.Crosses(hop) }
+	return s.crossedBy(old) && slices.ContainsFunc(old.Hops, lost) && !s.leftBy(old, next)
 }

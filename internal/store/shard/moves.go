@@ -159,6 +159,8 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 		case !l.mayBeMove(*g):
 		case found > old && g.event == 0 && l.sites.leftBy(c[old].route, c[found].route) && !l.sites.leftBy(c[old].route, g.route):
 			// It is back at the sites, though something else has changed too.
+		case found == old && g.fate == AwaitsFate && g.event == 0 && l.sites.lostElsewhere(c[old].route, g.route):
+			// So is one that was never traced on its detour.
 		case l.owns(c, j), g.event == 0 && (following || found == old), g.event < l.ID && unmoved:
 			found = j
 		default:

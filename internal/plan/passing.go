@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// A site is one of the hops that an event's paths have left, and need not be the one that has failed.
+// A later change can take them past it again while the failure lasts, and a check cannot tell that from a return.
+
+// onlyPasses reports whether a route keeps a part of the event's detour, and still avoids a hop that the event took the path off.
+func (e *dossier) onlyPasses(was, r route.Route) bool {
+	return !r.Stop.Broken() && slices.ContainsFunc(route.Diff(was, r), func(z route.Zone) bool {
+		return slices.ContainsFunc(z.Joined(), func(h route.Addr) bool { return 2*e.joined[h] > e.lessons && !was.Crosses(h) }) &&
+			slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return 2*e.left[h] > e.lessons && !r.Crosses(h) })
+	})
+}
+
+func (a *account) onlyPasses(d routeset.Dest, r route.Route) bool {
+	l := a.e.ledger()
+	return l != nil && a.e.onlyPasses(a.e.p.state.Before(l, a.v.VantagePoint, d), r)
+}
+
+// vouchLife is how long one trace speaks for the checks that find paths at a site again.
+const vouchLife = 8 * time.Second
+
+// foundAtSite takes in that a check found a moved path at the site's hop. That is a return if a recent trace has shown one.
+func (t *part) foundAtSite(now route.Time, d routeset.Dest) {
+	e := t.e
+	back := func(now route.Time) {
+		t.q.regained = now
+		e.looked(now, true)
+	}
+	if now.Sub(e.panel.vouched) < vouchLife || e.Status == event.Forming || e.onlyCuts() {
+		back(now)
+		return
+	}
+	if now.Sub(e.panel.belied) >= vouchLife {
+		e.stir(now)
+	}
+	t.lookByTrace(d, func(now route.Time, r route.Route) {
+		if t.onlyPasses(d, r) {
+			e.panel.vouched, e.panel.belied = 0, now
+			e.looked(now, false)
+		} else if t.q.Cell.Holds(r) || !e.onDetour(r) {
+			e.panel.vouched = now
+			back(now)
+		}
+	})
+}
+
+// keeps reports whether a change leaves a path that was traced for a live event on a part of its detour.
+func (e *dossier) keeps(c *change) bool {
+	return !e.over && slices.ContainsFunc(c.v.detours[c.dest], func(was former) bool { return was.by == e && e.onlyPasses(was.from, c.new) })
+}
+
+// shifted reports whether a path has been traced to the hop before the site's at another TTL, so that the check asked the wrong one.
+func (x *question) shifted() bool {
+	if x.hop < 2 || !x.was.At(x.hop-1).Answers() {
+		return false
+	}
+	at := slices.Index(x.v.stored(x.dests[x.member]).Hops, x.was.At(x.hop-1)) + 1
+	return at > 0 && at != x.hop-1
+}

@@ -1,0 +1,29 @@
+package plan_test
+
+import (
+	"fmt"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// Which of the two hops that the paths left becomes the site is a matter of chance.
+func TestALinkIsNotMendedByALaterDetourThroughItsSite(t *testing.T) {
+	for _, later := range [][2]string{{"d2 d3", "w2"}, {"d1", "w1"}, {"d3", "w2"}} {
+		for _, dests := range []int{200, 3000} {
+			t.Run(fmt.Sprint(later, dests), func(t *testing.T) {
+				play(t, setup{dests: dests, shards: 2}, func(w *world) {
+					first, _ := w.westEvent()
+					w.run(30 * second)
+					w.reroute(everywhere, later[0], later[1])
+					for range 45 {
+						w.run(second)
+						w.awaitStatus(0, first, event.Open)
+					}
+					w.restoreWays()
+					w.awaitStatus(30*second, first, event.Undone)
+				})
+			})
+		}
+	}
+}
