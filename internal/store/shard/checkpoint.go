@@ -94,7 +94,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
 	for _, vp := range s.vps {
-		h.VPs = append(h.VPs, VantagePoint{Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed})
+		h.VPs = append(h.VPs, VantagePoint{Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered})
 		writes = append(writes, vp.capture())
 	}
 	s.saved = savedState{version: s.version, hops: len(hops), dests: len(dests), dropped: map[roundID]bool{}}
@@ -252,7 +252,7 @@ func loadAddrs[ID any](s *State, prefix string, add func(route.Addr) ID) error {
 
 func (s *State) loadVP(saved *VantagePoint) (err error) {
 	vp := s.addVP(saved.Name)
-	vp.Heard, vp.LastResult, vp.Lease, vp.Removed = saved.Heard, saved.LastResult, saved.Lease, saved.Removed
+	vp.Heard, vp.LastResult, vp.Lease, vp.Removed, vp.Discovered = saved.Heard, saved.LastResult, saved.Lease, saved.Removed, saved.Discovered
 	vp.departures.floor = max(s.now, vp.LastResult)
 	var parts [vpParts][]byte
 	for part := range parts {

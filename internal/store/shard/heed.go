@@ -80,6 +80,10 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 	if t.adopted != nil && t.held != nil && !t.held.Route.Equal(r) {
 		a.heedNewRoute(vp, d, t)
 	}
+	if t.held == nil && !t.imported {
+		vp.Discovered = max(vp.Discovered, t.At)
+		vp.doubtFirstEnd(d, r, t.At)
+	}
 	own := reply{at: t.At, ttls: agreeing(r, t.Trace), traced: true, overrun: t.overrun()}
 	if t.imported {
 		vp.confirm(d, r, own)
@@ -94,7 +98,7 @@ func (a *applier) heedTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) {
 		a.recastTraced(vp, d, r, t.At.Add(-own.overrun))
 	}
 	if t.adopted != nil && t.held != nil && len(t.zones) == 0 && r.Stop != route.Gap && (suspicion{}).on(r).ttls&^own.ttls == 0 {
-		a.verifyStay(vp, d, t.At)
+		a.verifyStay(vp, d, t.held.At, t.At)
 	}
 	if t.adopted != nil {
 		if vp.doubtReported(d, r, own); len(t.moved) == 0 {

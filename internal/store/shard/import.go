@@ -99,6 +99,9 @@ func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t stored
 
 // finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
 func (a *applier) finishImport(vp *VantagePoint) {
+	if !a.format1 {
+		vp.Discovered = max(vp.Discovered, a.now)
+	}
 	if int(vp.Routes.Overlay().GetCardinality()) > vp.Routes.Tree().Paths()/8 {
 		vp.Routes.Refreeze()
 	}

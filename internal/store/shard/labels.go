@@ -143,12 +143,14 @@ const convergedAfter = 40 * time.Second
 // verifyStay takes in a trace that measured every hop of the stored route again. A path that was inferred to have stayed
 // is then known to have, if routers had converged and it has not changed lately.
 // Format 1 kept no courses to tell that. A route that ends in a gap never gets here: it may have changed among the hops that did not answer.
-func (a *applier) verifyStay(vp *VantagePoint, d routeset.Dest, at route.Time) {
-	if vp.courses.has(d) && slices.ContainsFunc(vp.course(d)[1:], func(g leg) bool { return g.how != refined }) || vp.questioned(d) {
+// A silence that has been filled may have been a change too. And unless its trace before is older than the round,
+// the path may have been discovered where that had put it.
+func (a *applier) verifyStay(vp *VantagePoint, d routeset.Dest, before, at route.Time) {
+	if vp.courses.has(d) || vp.questioned(d) {
 		return
 	}
 	for l := range vp.ledgersOf(d) {
-		if acc := l.account(vp); !l.format1 && acc.State(d) == ledger.InferredUnchanged && at.Sub(l.began) >= convergedAfter && !acc.everReported(d) && !a.overlaps(l, vp, d) {
+		if acc := l.account(vp); !l.format1 && acc.State(d) == ledger.InferredUnchanged && min(before, vp.Discovered) < l.began && at.Sub(l.began) >= convergedAfter && !acc.everReported(d) && !a.overlaps(l, vp, d) {
 			a.move(l, vp, roaring.BitmapOf(uint32(d)), ledger.Unchanged)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // A route that was traced in the midst of an event may be its detour though no change shows that: it may be the path's first,
 // or a stale import or an earlier round may have had it there already. So an undo doubts every hop of each such route.
-// Only a Changed path is spared, since its old route says which hops to doubt.
+// Only a Changed path is spared, since its old route says which hops to doubt. If that may be its first, it must have been traced changing.
 
 // doubtTraced casts that doubt for a round that is being undone now. A background event's goes only for its own destinations.
 func (s *State) doubtTraced(l *EventLedger) {
@@ -27,7 +27,11 @@ func (s *State) doubtTraced(l *EventLedger) {
 		if !l.background {
 			paths = routeset.Bitmap(vp.Routes.MeasuredAfter(l.earliest() - 1))
 		}
-		paths.AndNot(l.Account(vp).Paths(ledger.Changed))
+		spared := l.Account(vp).Paths(ledger.Changed)
+		if vp.Discovered >= l.began {
+			spared = roaring.And(spared, &vp.courses.paths)
+		}
+		paths.AndNot(spared)
 		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, paths})
 	}
 }
@@ -35,7 +39,7 @@ func (s *State) doubtTraced(l *EventLedger) {
 // recastTraced casts it on a trace that is saved after the undo. r is the stored route.
 func (s *State) recastTraced(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time) {
 	for _, l := range s.closedSince(traced.Add(-traceSpan)) {
-		if l.inMidst(traced) && l.Account(vp).State(d) != ledger.Changed && (!l.background || l.reportsDest(d)) {
+		if l.inMidst(traced) && (l.Account(vp).State(d) != ledger.Changed || vp.Discovered >= l.began && !vp.courses.has(d)) && (!l.background || l.reportsDest(d)) {
 			vp.suspect(d, r, suspicion{since: l.ClosedAt.Add(traceSpan)}.on(r))
 		}
 	}

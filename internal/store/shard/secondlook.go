@@ -29,6 +29,13 @@ func (v *VantagePoint) doubtFirstSight(d routeset.Dest, c course) {
 	v.suspect(d, last.route, s)
 }
 
+// doubtFirstEnd questions the end of a path's first route if that loops or is refused, as routes do while routers converge.
+func (v *VantagePoint) doubtFirstEnd(d routeset.Dest, r route.Route, traced route.Time) {
+	if r.Stop == route.Loop || r.Stop == route.Unreachable {
+		v.suspect(d, r, suspicion{ttls: ttlSet(len(r.Hops)), since: traced, report: firstSight})
+	}
+}
+
 // doubtEchoes questions the silences that a trace has filled with a hop which the route has elsewhere too.
 // That is no change, but it is what a trace finds if the route grows or shrinks under it.
 func (v *VantagePoint) doubtEchoes(d routeset.Dest, old, r route.Route, traced route.Time) {

@@ -22,6 +22,8 @@ type VantagePoint struct {
 	Heard      route.Time   `cbor:"2,keyasint,omitempty"`
 	LastResult route.Time   `cbor:"3,keyasint,omitempty"`
 	Lease      lease.Record `cbor:"4,keyasint"`
+	// Discovered is the latest time at which one of its paths may have got its first route.
+	Discovered route.Time `cbor:"52,keyasint,omitempty"`
 	// Removed vantage points have no paths. They keep their lease, so that old batches are still known.
 	Removed bool `cbor:"5,keyasint,omitempty"`
 
