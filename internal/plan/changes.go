@@ -224,7 +224,10 @@ func (p *Planner) returned(now route.Time, c *change) *dossier {
 		passed := was.by.over && i > 0 && stack[i-1].by.over
 		// So was the route at its sites, if the path was never traced there.
 		passed = passed || was.by.over && !exact && was.by.regained(was.from, c.new)
-		back := !passed && (exact || !broke && was.by.regained(c.old, c.new) && (was.by.over || !was.by.onlyPasses(was.from, c.new)))
+		// The end of a cut on the event's own detour leads through its sites too.
+		kept := func(h route.Addr) bool { return was.by.hasJoined(h) && c.new.Crosses(h) && !was.from.Crosses(h) }
+		detoured := c.old.Stop.Broken() && !was.by.over && slices.ContainsFunc(c.old.Hops, kept)
+		back := !passed && (exact || !broke && !detoured && was.by.regained(c.old, c.new) && (was.by.over || !was.by.onlyPasses(was.from, c.new)))
 		if back && p.relapses(c, was.by) {
 			continue
 		}

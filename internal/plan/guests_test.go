@@ -40,3 +40,24 @@ func TestAHoleThatADetourBroughtPathsToEndsWhenItHeals(t *testing.T) {
 		}
 	}
 }
+
+// One event has both faults, and the end of the hole leads through one of its sites.
+func TestAHoleBehindAnAddedHopLeavesNoEventOpen(t *testing.T) {
+	play(t, smallWorlds["discovered"], func(w *world) {
+		w.awaitTrueRoutes(2 * time.Minute)
+		w.run(20 * second)
+		mend := w.reroute(everywhere, "w2", "d1 w2")
+		w.run(20 * second)
+		mend()
+		w.run(2 * second)
+		mend = w.reroute(everywhere, "w2", "d1 w2")
+		w.run(20 * second)
+		heal := w.reroute(west, "w2", "drop")
+		w.run(30 * second)
+		heal()
+		w.run(30 * second)
+		mend()
+		w.run(time.Minute)
+		w.awaitCalm(100 * second)
+	})
+}
