@@ -19,7 +19,7 @@ import (
 
 const (
 	// Protocol is the version of all that servers say to each other. Those of two versions exchange nothing.
-	Protocol = "2"
+	Protocol = "3"
 	// Path is where the Handler must be mounted.
 	Path = "/replica/v" + Protocol + "/"
 	// OtherProtocol is part of every release's refusal of a request in another version.

@@ -25,7 +25,7 @@ import (
 
 // Format is the version of all that a disk or a backup holds, the machines' rows and entries included.
 // This layout is the same in every one so far, and each machine reads its own earlier rows.
-const Format = 2
+const Format = 3
 
 // CheckFormat refuses what a later release stored.
 func CheckFormat(what string, format int) error {

@@ -13,7 +13,7 @@ import (
 )
 
 // format is the version of the stored checkpoint.
-const format = 2
+const format = 3
 
 var checkpointKey = []byte("catalog")
 

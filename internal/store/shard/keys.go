@@ -7,7 +7,7 @@ import (
 )
 
 // formatVersion numbers the layout of keys and values. It is stored in every checkpoint.
-const formatVersion = 2
+const formatVersion = 3
 
 // A shard's rows, with numbers in big-endian order:
 //

@@ -131,8 +131,8 @@ func TestEachCallerGetsOnlyItsOwnPaths(t *testing.T) {
 		api.ChangewatchTraceProcedure: "admin", api.ChangewatchBackupProcedure: "admin", api.ChangewatchSetPausedProcedure: "admin",
 		api.AccessCreateTokenProcedure: "admin", api.AccessListCredentialsProcedure: "admin", "/debug/pprof/heap": "admin",
 		string(enrol.Join): "joiner", string(enrol.Renew): "prober", string(link.Sync): "prober",
-		"/peer/v2/CommitCatalog": "server", "/replica/v2/packets": "server", "/replica/v2/backup/0": "server", "/unlisted": "server",
-		"/assets/../replica/v2/backup/0": "server",
+		"/peer/v3/CommitCatalog": "server", "/replica/v3/packets": "server", "/replica/v3/backup/0": "server", "/unlisted": "server",
+		"/assets/../replica/v3/backup/0": "server",
 	}
 	for path, names := range allowed {
 		for _, who := range callers {
@@ -147,8 +147,8 @@ func TestEachCallerGetsOnlyItsOwnPaths(t *testing.T) {
 		}
 	}
 	c.refused(only(c.as("", 0).GetStatus(t.Context(), &api.GetStatusRequest{})), connect.CodeUnauthenticated, "needs TLS and credentials")
-	for _, other := range []link.Method[int, int]{"/peer/v1/Read", "/peer/v3/Read"} {
-		c.refused(only(other.Call(t.Context(), link.New(c.key.PeerTLS(), nil), c.Addresses[0], new(0))), connect.CodeFailedPrecondition, "only version 2")
+	for _, other := range []link.Method[int, int]{"/peer/v1/Read", "/peer/v2/Read", "/peer/v4/Read"} {
+		c.refused(only(other.Call(t.Context(), link.New(c.key.PeerTLS(), nil), c.Addresses[0], new(0))), connect.CodeFailedPrecondition, "only version 3")
 	}
 }
 
@@ -313,8 +313,8 @@ func TestAnotherSiteCannotDriveALoopbackServer(t *testing.T) {
 		{"a link in an alert", http.MethodGet, "/", http.Header{"Sec-Fetch-Site": {"cross-site"}}, false},
 		{"another site", http.MethodPost, pause, http.Header{"Origin": {"https://example.com"}}, true},
 		{"another port", http.MethodPost, pause, http.Header{"Origin": {"http://127.0.0.1:9"}, "Sec-Fetch-Site": {"same-site"}}, true},
-		{"a sandboxed frame", http.MethodPost, "/replica/v2/packets", http.Header{"Origin": {"null"}}, true},
-		{"an image tag", http.MethodGet, "/replica/v2/backup/0", http.Header{"Sec-Fetch-Site": {"cross-site"}}, true},
+		{"a sandboxed frame", http.MethodPost, "/replica/v3/packets", http.Header{"Origin": {"null"}}, true},
+		{"an image tag", http.MethodGet, "/replica/v3/backup/0", http.Header{"Sec-Fetch-Site": {"cross-site"}}, true},
 		{"a rebound name", http.MethodPost, pause, http.Header{"Host": {"example.com:7400"}, "Origin": {"http://example.com:7400"}, "Sec-Fetch-Site": {"same-origin"}}, true},
 	} {
 		if code := status(net, c.method, net.URL(address, c.path), c.header); (code == http.StatusForbidden) != c.refused {
