@@ -31,6 +31,9 @@ type member struct {
 	// The shard leaves a report for the pool to take, and the pool leaves its news.
 	report *lead.Report
 	news   *lead.News
+
+	term     probe.Term
+	listener Listener
 }
 
 // api returns the code that answers a cluster's clients. It may be asked only between steps.
@@ -64,7 +67,11 @@ func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
 	if round.Entry == nil {
 		return nil
 	}
-	replies := m.leader.Finish(committed, round, m.state.Do(round.Entry, m.rows))
+	out := m.state.Do(round.Entry, m.rows)
+	if m.listener != nil {
+		m.listener.Stored(out.Findings)
+	}
+	replies := m.leader.Finish(committed, round, out)
 	for i, v := range callers {
 		v.reply = &replies[i]
 	}
