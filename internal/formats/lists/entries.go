@@ -75,6 +75,9 @@ func (r row) destination() (Destination, error) {
 	return Destination{addr, labels}, err
 }
 
+// hostName matches a whole cell. A reverse name may well begin with an address.
+var hostName = regexp.MustCompile(`^[\w.-]+\.[A-Za-z][\w-]+\.?$`)
+
 // beginsWithAddress lets a label mention an address, but not be one, nor be rows that an open quote swallowed.
 func beginsWithAddress(cell string) bool {
 	if !strings.ContainsAny(cell, ".:") {
@@ -82,7 +85,7 @@ func beginsWithAddress(cell string) bool {
 	}
 	for line := range strings.Lines(cell) {
 		words := strings.FieldsFunc(line, func(r rune) bool { return blank(r) || strings.ContainsRune(`,;|-–/"`, r) })
-		if len(words) > 0 && isPrefix(words[0]) {
+		if len(words) > 0 && isPrefix(words[0]) && !hostName.MatchString(line) {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package lists
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -42,6 +43,8 @@ func TestAHeaderIsFoundAmongOtherLines(t *testing.T) {
 	for _, text := range []string{
 		"Circuit #\taddress\tcustomer\n1042\t192.0.2.1\tacme\n",
 		"address\tcircuit\tcustomer\n192.0.2.1\t#\tacme\n",
+		"#address\tcircuit\tcustomer\n192.0.2.1\t#\tacme\n",
+		"ip,name,customer\n192.0.2.1,192.0.2.1-static.example.net.,acme\n",
 		"Customer IP,Customer,Weight\nEurope,,\n192.0.2.1,acme,5\n",
 		"IPAddress  Customer\n---------  --------\n192.0.2.1  acme\n",
 		"Customers, January\n# address,customer\n192.0.2.1,acme\n",
@@ -74,6 +77,22 @@ func TestACommentNeitherReplacesAHeaderNorBecomesACell(t *testing.T) {
 	} {
 		if got, err := parseDestinations([]byte(text)); err != nil || len(got) != 1 || len(got[0].Labels) != 1 || got[0].Labels["customer"] != "acme" {
 			t.Errorf("%q gives %v, and %v", text, got, err)
+		}
+	}
+}
+
+func TestAHashBeforeTheAddressDropsNoRow(t *testing.T) {
+	for _, header := range []string{"", "#customer\tticket\tprefix\n", "customer\tticket\tprefix\n", "Do not probe\n"} {
+		for _, cells := range []string{"Acme\t#", "Acme #5\t#", "Acme\tticket #"} {
+			text := header + cells + "\t192.0.2.0/24\nGlobex\tx\t198.51.100.0/24\n"
+			if got, err := parseExclusions([]byte(text)); len(got) != 2 {
+				t.Errorf("%q gives %v, and %v", text, got, err)
+			}
+		}
+	}
+	for _, first := range []string{"Acme | # | 192.0.2.0/24", "Ticket # 5,192.0.2.0/24", "Acme # 2001:db8::/32"} {
+		if got, err := parseExclusions([]byte(first + "\n198.51.100.0/24\n")); !strings.HasPrefix(fmt.Sprint(err), "line 1: this may be a row") {
+			t.Errorf("%q gives %v, and %v", first, got, err)
 		}
 	}
 }

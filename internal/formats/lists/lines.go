@@ -46,23 +46,26 @@ func readSheet(data []byte) (*sheet, error) {
 	if len(s.lines) > maxLines && s.lines[maxLines] != "" {
 		return nil, fmt.Errorf("a list may have %d lines at most", maxLines)
 	}
-	// In a table with tabs and a header, a # before a tab ends a cell.
-	tabbed, inRows := false, false
+	// In a table with tabs and a header, a # before a tab ends a cell. Under a comment it does if the row is no wider.
+	tabbed, remarkedTabs, inRows := false, 0, false
 	for i, line := range s.lines {
 		if len(line) > maxLine {
 			return nil, fmt.Errorf("line %d: a line may be %d KiB long at most", i+1, maxLine>>10)
 		}
+		tabs := strings.Count(strings.TrimSpace(line), "\t")
 		if s.setAside(i, "#", "% ", "// ") {
+			if !inRows {
+				remarkedTabs = max(remarkedTabs, tabs)
+			}
 			continue
 		}
 		if !inRows {
 			inRows = slices.ContainsFunc(strings.FieldsFunc(line, separates), meantAsAddress)
-			tabbed = tabbed || !inRows && strings.Contains(strings.TrimSpace(line), "\t")
+			tabbed = tabbed || !inRows && tabs > 0
 		}
-		if _, after, found := strings.Cut(line, "#"); found && (!tabbed || !strings.HasPrefix(after, "\t")) {
-			if m := trailing.FindStringSubmatch(line); m != nil {
-				s.lines[i] = m[1] + m[2]
-			}
+		var err error
+		if s.lines[i], err = uncommented(line, tabbed || tabs <= remarkedTabs); err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 	}
 	s.separator = separator(s.lines)
@@ -73,6 +76,27 @@ func readSheet(data []byte) (*sheet, error) {
 	}
 	slices.SortFunc(s.remarks, func(a, b remark) int { return a.line - b.line })
 	return s, nil
+}
+
+// uncommented cuts the comment off a line. It never cuts off a line's only address, since the rest could pass for a title.
+func uncommented(line string, tabbed bool) (string, error) {
+	if !strings.Contains(line, "#") {
+		return line, nil
+	}
+	m := trailing.FindStringSubmatch(line)
+	if m == nil {
+		return line, nil
+	}
+	kept := m[1] + m[2]
+	_, comment, _ := strings.Cut(line[len(kept):], "#")
+	takesAddress := holdsAddress(comment) && !holdsAddress(kept)
+	switch {
+	case strings.HasPrefix(comment, "\t") && (tabbed || takesAddress), takesAddress && strings.HasPrefix(line, ";"):
+		return line, nil
+	case takesAddress:
+		return "", errors.New("this may be a row or a comment: put the cell with the # in quotes, or the comment on a line of its own")
+	}
+	return kept, nil
 }
 
 // setAside makes a remark of a line that begins with one of the marks.

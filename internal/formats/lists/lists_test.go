@@ -167,6 +167,7 @@ func TestOrigins(t *testing.T) {
 		"pyasn":       "; IP-ASN32-DAT file\n; \n192.0.2.0/24\t64500\n192.0.0.0/16\t1\n",
 		"AS first":    "% a comment\n64500\t192.0.2.0/24\n",
 		"RIS, headed": "origin\tprefix\tpeers\n64500\t192.0.2.0/24\t350\n",
+		"unannounced": "network,asn,as_name\n10.0.0.0/8,,\n10.0.0.0/9,NA,\n192.0.2.0/24,AS64500,Acme\n",
 		"length last": "address,asn,length\n192.0.2.0,64500,24\n",
 		"spaces":      "192.0.2.0/24   AS64500\n",
 		"MaxMind CSV": "network,autonomous_system_number,autonomous_system_organization\n192.0.2.0/24,64500,\"Acme, Inc.\"\n",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,6 +42,9 @@ func parseOrigins(data []byte) (*asn.Table, error) {
 
 var originNames = []string{"autonomous_system_number", "asn", "as", "as_number", "origin_as", "origin_asn", "origin"}
 
+// noOrigin is what tables write for space that is not announced.
+var noOrigin = []string{"", "-", "na", "n/a", "none", "null"}
+
 func addOrigin(table *asn.Table, r row) error {
 	text, length := r.cell(r.key), -1
 	prefix, err := parsePrefix(text)
@@ -61,6 +65,9 @@ func addOrigin(table *asn.Table, r row) error {
 	column, err := r.originColumn(length)
 	if err != nil {
 		return err
+	}
+	if r.header != nil && column < len(r.cells) && slices.Contains(noOrigin, strings.ToLower(r.cell(column))) {
+		return nil
 	}
 	// CAIDA writes a set of origins so too, but its tables have no header.
 	if r.header != nil && groupedDigits.MatchString(r.cell(column)) {

@@ -2,11 +2,11 @@ package traces
 
 import (
 	"bufio"
+	"bytes"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
-
-	"changewatch.dev/changewatch/internal/route"
 )
 
 // mailLines reads text as it was before a mail quoted and wrapped it.
@@ -23,7 +23,26 @@ type mailLine struct {
 
 var numbered = regexp.MustCompile(`^\d+\s`)
 
-// all yields each line without its quote marks. A row that lacks its address or its times is joined to the line that has them.
+// mostWraps bounds the lines that are joined into one row.
+const mostWraps = 8
+
+func newMailLines(r io.Reader) *mailLines {
+	m := &mailLines{Scanner: bufio.NewScanner(r)}
+	m.Split(scanLines)
+	return m
+}
+
+// scanLines also ends a line at a carriage return that text follows.
+func scanLines(data []byte, atEOF bool) (int, []byte, error) {
+	if end := bytes.IndexAny(data, "\r\n"); end >= 0 {
+		if rest := bytes.TrimLeft(data[end:], "\r"); len(rest) > 0 && rest[0] != '\n' {
+			return len(data) - len(rest), data[:end], nil
+		}
+	}
+	return bufio.ScanLines(data, atEOF)
+}
+
+// all yields each line without its quote marks. A row is joined to the lines that go on with it.
 func (m *mailLines) all(yield func(mailLine) bool) {
 	var held *mailLine
 	for m.Scan() {
@@ -32,14 +51,16 @@ func (m *mailLines) all(yield func(mailLine) bool) {
 		text := strings.TrimLeft(raw, "> \t")
 		line := mailLine{strings.TrimSpace(text), m.read, strings.Count(raw[:len(raw)-len(text)], ">"), len(m.Bytes()) + 1}
 		if held != nil {
-			if joined := held.text + " " + line.text; line.quotes <= held.quotes && restOfRow(line.text) && hasHop(joined) {
-				line = mailLine{joined, held.number, held.quotes, held.size + line.size}
-			} else if !yield(*held) {
+			if line.quotes <= held.quotes && line.number-held.number <= mostWraps && continues(held.text, line.text) {
+				held.text, held.size = held.text+" "+line.text, held.size+line.size
+				continue
+			}
+			if !yield(*held) {
 				return
 			}
 			held = nil
 		}
-		if numbered.MatchString(line.text) && !hasHop(line.text) {
+		if numbered.MatchString(line.text) {
 			held = &line
 		} else if !yield(line) {
 			return
@@ -50,25 +71,20 @@ func (m *mailLines) all(yield func(mailLine) bool) {
 	}
 }
 
-// restOfRow reports whether a line holds only what a row has behind its TTL. A sentence may name addresses and times too.
-func restOfRow(line string) bool {
-	words := strings.Fields(remark.ReplaceAllString(line, " "))
-	for i, word := range words {
-		_, isAddr := bracketed(word)
-		_, isTime := parseMillis(word, words[i+1:])
-		isName := strings.Contains(strings.TrimRight(word, "."), ".") || i+1 < len(words) && strings.ContainsAny(words[i+1][:1], "([")
-		if word == "reports:" {
-			break
+// continues reports whether a line adds to a row only what a row has behind its TTL. A sentence may name addresses and times too.
+func continues(row, line string) bool {
+	before, words := wordsOf(row), wordsOf(row+" "+line)
+	for i := len(before); i < len(words); i++ {
+		word, rest := words[i], words[i+1:]
+		if len(rest) == 0 && i > len(before) {
+			rest = units // which may be on the next line
 		}
-		if !isAddr && !isTime && word != "ms" && word != "msec" && !strings.ContainsAny(word[:1], "*!") && (!isName || numbered.MatchString(word+" ")) {
+		_, isTime := parseMillis(word, rest)
+		isName := strings.Contains(strings.TrimRight(word, "."), ".") || len(rest) > 0 && strings.ContainsAny(rest[0][:1], "([")
+		isNote := remark.MatchString(word) || strings.ContainsAny(word[:1], "*!") || word == "[*]" || word[0] == '(' && isAddress(words[i-1])
+		if !isAddress(word) && !isTime && !isNote && !slices.Contains(units, word) && (!isName || numbered.MatchString(word+" ")) {
 			return false
 		}
 	}
-	return true
-}
-
-// hasHop reports whether a line is a row that says who answered, or that nobody did.
-func hasHop(line string) bool {
-	r, isRow := parseRow(line, route.Silent)
-	return isRow && (len(r.replies) == 0 || slices.ContainsFunc(r.replies, func(r reply) bool { return r.from.Answers() }))
+	return line != ""
 }

@@ -20,12 +20,13 @@ import (
 const mostPreamble = 1 << 20
 
 var (
-	heading  = regexp.MustCompile(`(?i)^(traceroute6?( from \S+)? to|tracing (the )?route to) \S`)
-	hopLimit = regexp.MustCompile(`(\d+) hops`)
-	// A label stack is "<MPLS:L=16,E=0/L=17,E=0>", "[MPLS: Labels 16/17 Exp 0]", or a line of "MPLS Label=16" for each.
-	labelStack = regexp.MustCompile(`\b(?:L=|Labels?[ =])(\d+(?:/\d+)*)`)
-	// Remarks hold words and numbers that are neither names nor times.
-	remark = regexp.MustCompile(`<MPLS:[^>]*>|\[(MPLS|AS)[^\]]*\]`)
+	// Windows translates its heading, and may save it in a code page, so no accented letter is relied on.
+	heading = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
+		`traceroute6?( from \S+)? to`, `tracing (the )?route to`,
+		`routenverfolgung zu`, `d\S+termination de l\S+raire vers`, `traza a`, `(traccia|rilevazione) instradamento verso`,
+		`(rastreando|a rastrear) a rota para`, `(bezig met het )?traceren van de route naar`, `\S+ledzenie trasy do`, `трассировка маршрута к`,
+	}, "|") + `)\s+\S|到 .+ 的路由| へのルートをトレース`)
+	hopLimit = regexp.MustCompile(`(?i)(\d+) (?:hops|abschnitte|sauts|saltos|punti|przeskok|个跃点)|(?:max hops|прыжков|最大):? (\d+)`)
 )
 
 // splitPrinted emits each trace, from its heading to the next. Rows without one that do not go on from those above are a trace too.
@@ -36,6 +37,7 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 		// ttl and quotes are those of the trace's last row, and interrupted says that other text has followed it.
 		ttl, quotes int
 		interrupted bool
+		headed      bool
 	)
 	flush := func() error {
 		if o.text == nil {
@@ -43,11 +45,17 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 		}
 		return emit(o)
 	}
-	lines := mailLines{Scanner: bufio.NewScanner(r)}
+	lines := newMailLines(r)
 	for line := range lines.all {
 		row, isRow := parseRow(line.text, route.Silent)
-		if !isRow && ttl > 0 && line.quotes == quotes && strings.HasPrefix(line.text, strconv.Itoa(ttl+1)+" ") {
-			ttl++ // The next row, though it cannot be read.
+		next := (ttl == 0 || line.quotes == quotes) && strings.TrimSpace(numbered.FindString(line.text)) == strconv.Itoa(ttl+1)
+		if headed && (isRow && row.ttl > ttl && !interrupted || next && (isRow || ttl == 0 || !interrupted)) {
+			if addr, found := unread(line.text, row); found {
+				return place{line.number, 1}.fail(fmt.Errorf("cannot tell whether %v is this row's hop: write the row as its number, the address and a time in ms", addr))
+			}
+		}
+		if !isRow && ttl > 0 && next {
+			ttl++ // The next row, though it names no hop.
 		}
 		interrupted = interrupted || !isRow && line.text != "" && !strings.HasPrefix(line.text, "MPLS")
 		another := row.ttl < ttl || ttl > 0 && (line.quotes != quotes || interrupted && row.ttl != ttl+1)
@@ -55,7 +63,7 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 			if err := flush(); err != nil {
 				return err
 			}
-			o, ttl = object{text: []byte{}, at: place{line.number, 1}, printed: true}, 0
+			o, ttl, headed = object{text: []byte{}, at: place{line.number, 1}, printed: true}, 0, heading.MatchString(line.text)
 		}
 		if isRow {
 			ttl, quotes, interrupted = row.ttl, line.quotes, false
@@ -77,6 +85,18 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 	return flush()
 }
 
+// unread returns an address that a row's line has, and that would be lost if it were stored as it was parsed.
+func unread(line string, r row) (route.Addr, bool) {
+	if !r.answered() {
+		for _, word := range wordsOf(line) {
+			if addr, ok := bracketed(word); ok {
+				return addr, true
+			}
+		}
+	}
+	return r.stray, r.stray.Answers()
+}
+
 func decodePrinted(text []byte, saved route.Time) ([]route.Record, error) {
 	lines := strings.Split(string(text), "\n")
 	rec, ok := parseHeading(lines[0])
@@ -89,7 +109,7 @@ func decodePrinted(text []byte, saved route.Time) ([]route.Record, error) {
 	m, limit, open := measurement{dest: rec.Dest, at: saved}, "", false
 	for _, line := range lines {
 		if match := hopLimit.FindStringSubmatch(line); match != nil && m.probed == 0 {
-			limit = match[1]
+			limit = match[1] + match[2]
 			continue
 		}
 		switch row, isRow := parseRow(line, rec.Dest); {
@@ -122,9 +142,9 @@ func parseHeading(line string) (rec route.Record, ok bool) {
 	if !heading.MatchString(line) {
 		return rec, false
 	}
-	side := ""
-	for word := range strings.FieldsSeq(line) {
-		addr, isAddr := bracketed(strings.TrimRight(word, ",."))
+	side := "to"
+	for _, word := range wordsOf(line) {
+		addr, isAddr := bracketed(strings.TrimRight(word, ",.:"))
 		switch {
 		case word == "to", word == "from":
 			side = word
@@ -135,113 +155,4 @@ func parseHeading(line string) (rec route.Record, ok bool) {
 		}
 	}
 	return rec, rec.Dest.Answers()
-}
-
-// bracketed reads an address, bare or in brackets.
-func bracketed(word string) (route.Addr, bool) {
-	addr, err := route.ParseAddr(strings.Trim(word, "()[]"))
-	return addr, err == nil
-}
-
-// row is one line of replies. Its TTL is zero if it has none.
-type row struct {
-	ttl     int
-	replies []reply
-}
-
-// parseRow reports false for a line that is something else.
-func parseRow(line string, dest route.Addr) (r row, ok bool) {
-	words := strings.Fields(remark.ReplaceAllString(line, " "))
-	if len(words) == 0 {
-		return r, false
-	}
-	_, timeFirst := parseMillis(words[0], words[1:])
-	if ttl, err := strconv.ParseUint(words[0], 10, 8); err == nil && !timeFirst {
-		r.ttl, words = int(ttl), words[1:]
-	}
-	// Each time belongs to the address before it. Windows alone puts them first.
-	from, named, timed, plain := route.Silent, false, 0, 0
-	for i, word := range words {
-		addr, isAddr := bracketed(word)
-		millis, isTime := parseMillis(word, words[i+1:])
-		// Before its first reply a row has a name at most, and notes in brackets or quotes. Two words in a row are some other text.
-		if isAddr || isTime || len(r.replies) > 0 || r.ttl > 0 && (ok || named) || word == "reports:" || strings.ContainsAny(word[:1], "*!(['") {
-			plain = 0
-		} else if plain++; plain > 1 {
-			return row{}, false
-		}
-		switch {
-		case isAddr:
-			from = addr
-			for j := 0; j < timed && !named; j++ {
-				r.replies[j].from = addr
-			}
-			named = true
-		case isTime:
-			r.replies, timed, ok = append(r.replies, reply{from: from, millis: millis}), len(r.replies)+1, true
-		case word == "*":
-			ok = true
-		case word[0] == '!' || word == "reports:":
-			code, isRefusal := refusalCode(word, words[i+1:], dest)
-			if n := len(r.replies); n == 0 || r.replies[n-1].from != from {
-				r.replies = append(r.replies, reply{from: from})
-			}
-			if last := &r.replies[len(r.replies)-1]; isRefusal {
-				last.says, last.code, ok = refused, code, true
-			}
-		case strings.Contains(word, "."): // a name, which its address may follow
-			from = route.Silent
-		}
-	}
-	if at := strings.Index(line, "MPLS"); at > 0 && len(r.replies) > 0 && r.replies[0].from == from {
-		r.replies[0].labels = parseLabels(remark.FindString(line[at-1:]))
-	}
-	return r, ok
-}
-
-// parseMillis reads "0.4 ms", "0.4ms", "<1 ms" or "4 msec".
-func parseMillis(word string, rest []string) (float64, bool) {
-	text, joined := strings.CutSuffix(word, "ms")
-	if !joined && (len(rest) == 0 || rest[0] != "ms" && rest[0] != "msec") {
-		return 0, false
-	}
-	var n number
-	if text == "null" || n.UnmarshalJSON([]byte(strings.ReplaceAll(strings.TrimPrefix(text, "<"), ",", "."))) != nil {
-		return 0, false
-	}
-	return float64(n), true
-}
-
-func parseLabels(text string) (stack []uint32) {
-	for _, match := range labelStack.FindAllStringSubmatch(text, route.MaxHops) {
-		for digits := range strings.SplitSeq(match[1], "/") {
-			if label, err := strconv.ParseUint(digits, 10, 20); err == nil && len(stack) < route.MaxHops {
-				stack = append(stack, uint32(label))
-			}
-		}
-	}
-	return stack
-}
-
-// refusalMarks gives the ICMP and ICMPv6 codes for traceroute's letters, and for the words of Windows.
-var refusalMarks = map[string][2]uint8{
-	"N": {0, 0}, "H": {1, 3}, "P": {2, 1}, "F": {4, 0}, "S": {5, 2}, "U": {6, 0}, "W": {7, 0}, "I": {8, 0},
-	"A": {13, 3}, "Z": {10, 1}, "Q": {11, 0}, "T": {12, 0}, "X": {13, 1}, "V": {14, 0}, "C": {15, 0},
-	"net": {0, 0}, "host": {1, 3}, "protocol": {2, 1}, "port": {3, 4},
-}
-
-// refusalCode reads "!H", "!F-1480", "!<10>" or "reports: Destination host unreachable". A bare "!" is no refusal.
-func refusalCode(word string, rest []string, dest route.Addr) (uint8, bool) {
-	mark, _, _ := strings.Cut(strings.Trim(word, "!<>"), "-")
-	if word == "reports:" && len(rest) > 1 {
-		mark = rest[1]
-	}
-	if code, err := strconv.ParseUint(mark, 10, 8); err == nil {
-		return uint8(code), true
-	}
-	codes, ok := refusalMarks[mark]
-	if dest.IP().Is4() {
-		return codes[0], ok
-	}
-	return codes[1], ok
 }

@@ -3,6 +3,7 @@ package traces
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -29,6 +30,21 @@ rtt min/avg/max/mdev = 12.3/12.3/12.3/0.0 ms`,
 	"cut short":    {"traceroute to 192.0.2.9 (192.0.2.9), 30 hops max\n 1  10.0.0.1  1.0 ms\n 2  *^C", "10.0.0.1 1ms, gap 0"},
 	"at its limit": {"traceroute to 192.0.2.9 (192.0.2.9), 2 hops max\n 2  10.0.0.2  1.0 ms", "*, 10.0.0.2 1ms, too_long 0"},
 	"inetutils":    {"traceroute to example.org (192.0.2.9), 64 hops max\n  1   10.0.0.1  1,5ms  2,0ms\n  2   192.0.2.9  2.0ms", "10.0.0.1 1.5ms, 192.0.2.9 2ms, reached 0"},
+	"BSD, verbose": {"traceroute to 192.0.2.9 (192.0.2.9)\n 1  a.example.net (10.0.0.1) 36 bytes to 10.0.0.50  1.0 ms  2.0 ms\n 2  192.0.2.9 48 bytes of data to 10.0.0.50  2.0 ms",
+		"10.0.0.1 1ms, 192.0.2.9 2ms, reached 0"},
+	"names last": {"traceroute to 192.0.2.9 (192.0.2.9)\n 1  10.0.0.1 (_gateway)  1.0ms\n 2  10.0.0.2 (b.example.net)  2.0ms\n 3  192.0.2.9 <c.example.net>  3.0 ms",
+		"10.0.0.1 1ms, 10.0.0.2 2ms, 192.0.2.9 3ms, reached 0"},
+	"VRP": {" traceroute to  192.0.2.9(192.0.2.9), max hops: 2 ,packet length: 40,press CTRL_C to break\n 1 10.0.0.1 3 ms  1 ms\n 2 b.example.net(10.0.0.2) 2 ms",
+		"10.0.0.1 1ms, 10.0.0.2 2ms, too_long 0"},
+	"NX-OS": {"traceroute to 192.0.2.9 (192.0.2.9)\n 1  10.0.0.1 (10.0.0.1) (AS 1.10)  1 ms\n      [Label=16 E=0 TTL=1 S=0, Label=17 E=0 TTL=1 S=1]\n 2  192.0.2.9 (192.0.2.9)  2 ms",
+		"10.0.0.1 1ms [16 17], 192.0.2.9 2ms, reached 0"},
+	"IOS, balanced": {"Tracing the route to 192.0.2.9\n 1 10.0.0.11 [MPLS: Label 16 Exp 0] 1 msec\n   10.0.0.1 [MPLS: Label 17 Exp 0] 3 msec 2 msec",
+		"10.0.0.1 2ms [17] [10.0.0.11], gap 0"},
+	"German": {"Routenverfolgung zu example.org [192.0.2.9]\r\n\x81ber maximal 30 Hops:\r\n\r\n  1  *  *  *  Zeit\x81berschreitung der Anforderung.\r\n  2  2 ms  2 ms  2 ms  192.0.2.9\r\n",
+		"*, 192.0.2.9 2ms, reached 0"},
+	"French":  {"D\x82termination de l'itin\x82raire vers 192.0.2.9 avec un maximum de 30 sauts.\n  1  <1 ms  2 ms  2 ms  192.0.2.9", "192.0.2.9 1ms, reached 0"},
+	"Russian": {"Трассировка маршрута к example.org [192.0.2.9]\n  1  <1 мс  <1 мс  <1 мс  192.0.2.9", "192.0.2.9 1ms, reached 0"},
+	"old Mac": {"traceroute to 192.0.2.9 (192.0.2.9)\r 1  10.0.0.1  1.0 ms\r 2  192.0.2.9  2.0 ms\r", "10.0.0.1 1ms, 192.0.2.9 2ms, reached 0"},
 	"Junos": {`{master}
 traceroute to 192.0.2.9 (192.0.2.9) from 10.0.0.7, 30 hops max, 52 byte packets
  1  10.0.0.1 (10.0.0.1)  1.000 ms  2.000 ms
@@ -86,21 +102,57 @@ over a maximum of 30 hops:
 Trace complete.`, "10.0.0.1 1ms, *, 10.0.0.3 3ms, 10.0.0.3, unreachable 1"},
 }
 
+// described gives the one trace of a text, or what went wrong.
+func described(t *testing.T, text string) string {
+	var records []route.Record
+	err := (&Reader{VP: "vp"}).Read(t.Context(), Source{"file", strings.NewReader(text), 1234}, collect(&records))
+	if err != nil || len(records) != 1 {
+		return fmt.Sprintf("%d records, error %v", len(records), err)
+	}
+	got, trace := "", records[0].Trace
+	for i, hop := range trace.Route.Hops {
+		d := trace.Details[i]
+		got += strings.NewReplacer(" 0s", "", " []", "").Replace(fmt.Sprint(hop, " ", d.RTT, " ", d.Labels, " ", d.Others)) + ", "
+	}
+	return got + fmt.Sprint(trace.Route.Stop, " ", trace.Route.Code)
+}
+
 func TestPrintedTraces(t *testing.T) {
 	for name, c := range printedTraces {
-		var records []route.Record
-		err := (&Reader{VP: "vp"}).Read(t.Context(), Source{name, strings.NewReader(c.text), 1234}, collect(&records))
-		if err != nil || len(records) != 1 {
-			t.Errorf("%s: %d records, error %v", name, len(records), err)
-			continue
-		}
-		got, trace := "", records[0].Trace
-		for i, hop := range trace.Route.Hops {
-			d := trace.Details[i]
-			got += strings.NewReplacer(" 0s", "", " []", "").Replace(fmt.Sprint(hop, " ", d.RTT, " ", d.Labels, " ", d.Others)) + ", "
-		}
-		if got += fmt.Sprint(trace.Route.Stop, " ", trace.Route.Code); got != c.want {
+		if got := described(t, c.text); got != c.want {
 			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
+		}
+	}
+}
+
+func TestARowMayBeWrappedAtAnySpace(t *testing.T) {
+	rows := regexp.MustCompile(`(?m)^ *\d+ +([^\r\n]*)`)
+	for name, c := range printedTraces {
+		for _, row := range rows.FindAllStringSubmatchIndex(c.text, -1) {
+			for i := row[2]; i < row[3]; i++ {
+				if c.text[i] != ' ' {
+					continue
+				}
+				if got := described(t, c.text[:i]+"\n"+c.text[i+1:]); got != c.want {
+					t.Errorf("%s, wrapped after %q:\n got %s\nwant %s", name, c.text[row[0]:i], got, c.want)
+				}
+			}
+		}
+	}
+}
+
+func TestARowWhoseAddressIsNotReadIsRefused(t *testing.T) {
+	for _, row := range []string{
+		"2  10.0.0.2",
+		"2  * b.example.net (10.0.0.2)",
+		"2  10.0.0.2 via 10.0.0.50  2 ms",
+		"2  10.0.0.2 [MPLS: Label",
+		"2  10.0.0.2  meldet: Zielhost nicht erreichbar.",
+		"2  2 \xac\xe1  2 \xac\xe1  10.0.0.2",
+	} {
+		got := described(t, "traceroute to 192.0.2.9\n1  10.0.0.1  1 ms\n"+row+"\n3  192.0.2.9  3 ms\n")
+		if !strings.HasPrefix(got, "0 records, error file: line 3, column 1: cannot tell whether 10.0.0.2 is") {
+			t.Errorf("%q gives %s", row, got)
 		}
 	}
 }
