@@ -24,8 +24,10 @@ const (
 
 // Ack says that a change is committed.
 type Ack struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// What the change did that its caller may not expect, as sentences for a person.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (*Ack) Descriptor() ([]byte, []int) {
 func (x *Ack) GetAsOf() *timestamppb.Timestamp {
 	if x != nil {
 		return x.AsOf
+	}
+	return nil
+}
+
+func (x *Ack) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -926,7 +935,7 @@ type UpdateDestinationsRequest struct {
 	// that list, unless an import or this call names it first.
 	VantagePoints []string       `protobuf:"bytes,1,rep,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	Add           []*Destination `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
-	// Addresses.
+	// Addresses, or prefixes as they were added.
 	Remove        []string `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1422,9 +1431,10 @@ var File_changewatch_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/cluster.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"6\n" +
+	"\x1cchangewatch/v1/cluster.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"R\n" +
 	"\x03Ack\x12/\n" +
-	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\"\x12\n" +
+	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x12\n" +
 	"\x10GetStatusRequest\"\x9a\x05\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x16\n" +
