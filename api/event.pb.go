@@ -305,7 +305,9 @@ type Event struct {
 	// What it did, and to whom. Set where the request asks for it.
 	Effect *Effect `protobuf:"bytes,24,opt,name=effect,proto3" json:"effect,omitempty"`
 	// Where it is, what it did, who is hit and whether it is over, in one line. Set with effect.
-	Headline      string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
+	Headline string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
+	// It is listed because of ListEventsRequest.or_at_asn, so its counts are not narrowed to that origin.
+	AtAsn         bool `protobuf:"varint,30,opt,name=at_asn,json=atAsn,proto3" json:"at_asn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Event) GetHeadline() string {
 	return ""
 }
 
+func (x *Event) GetAtAsn() bool {
+	if x != nil {
+		return x.AtAsn
+	}
+	return false
+}
+
 // Round is one time that an event happened.
 type Round struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +472,9 @@ type Round struct {
 	// with a filter or min_paths, for the rounds in its span of time.
 	Paths *uint32 `protobuf:"varint,4,opt,name=paths,proto3,oneof" json:"paths,omitempty"`
 	// What it did to them, without who was hit. Set by GetEvent with effect, for the latest 10 rounds of a flap.
-	Effect        *Effect `protobuf:"bytes,5,opt,name=effect,proto3" json:"effect,omitempty"`
+	Effect *Effect `protobuf:"bytes,5,opt,name=effect,proto3" json:"effect,omitempty"`
+	// Where this round was. A later round does not change it.
+	Cause         *Cause `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,13 +544,23 @@ func (x *Round) GetEffect() *Effect {
 	return nil
 }
 
+func (x *Round) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
 // Cause is the one happening that best explains an event's changes.
 type Cause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  CauseKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=changewatch.v1.CauseKind" json:"kind,omitempty"`
-	// The router, or the two ends of the link.
-	Ends          []*Suspect `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty"`
-	Asns          []uint32   `protobuf:"varint,3,rep,packed,name=asns,proto3" json:"asns,omitempty"`
+	// The router, or the link's ends in the order in which probes cross them. An end that never answers is left out.
+	Ends []*Suspect `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The origin, or the two sides of the border.
+	Asns []uint32 `protobuf:"varint,3,rep,packed,name=asns,proto3" json:"asns,omitempty"`
+	// The evidence leaves no other place likely. Otherwise this is only the best guess, and the suspects are the others.
+	Sure          bool `protobuf:"varint,4,opt,name=sure,proto3" json:"sure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +614,13 @@ func (x *Cause) GetAsns() []uint32 {
 		return x.Asns
 	}
 	return nil
+}
+
+func (x *Cause) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
 }
 
 // Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -787,7 +815,9 @@ type Suspect struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Asn     uint32                 `protobuf:"varint,2,opt,name=asn,proto3" json:"asn,omitempty"`
 	// From the inventory.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Of a cause's end: the address only stands for its router, and is not that of a port at fault. The name then has no port.
+	RouterOnly    bool `protobuf:"varint,4,opt,name=router_only,json=routerOnly,proto3" json:"router_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +871,13 @@ func (x *Suspect) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Suspect) GetRouterOnly() bool {
+	if x != nil {
+		return x.RouterOnly
+	}
+	return false
 }
 
 // Tally counts the paths that intersect an event or a zone.
@@ -970,7 +1007,9 @@ type ListEventsRequest struct {
 	// Leave out background events.
 	NoBackground bool `protobuf:"varint,9,opt,name=no_background,json=noBackground,proto3" json:"no_background,omitempty"`
 	// Fill in each event's effect and headline. A page may then be short without being the last.
-	Effects       bool `protobuf:"varint,10,opt,name=effects,proto3" json:"effects,omitempty"`
+	Effects bool `protobuf:"varint,10,opt,name=effects,proto3" json:"effects,omitempty"`
+	// With filter.asn: also the events that are in that AS or at its border, whatever their paths' origins.
+	OrAtAsn       bool `protobuf:"varint,15,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1110,13 @@ func (x *ListEventsRequest) GetNoBackground() bool {
 func (x *ListEventsRequest) GetEffects() bool {
 	if x != nil {
 		return x.Effects
+	}
+	return false
+}
+
+func (x *ListEventsRequest) GetOrAtAsn() bool {
+	if x != nil {
+		return x.OrAtAsn
 	}
 	return false
 }
@@ -2953,7 +2999,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\x05\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\x05\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -2975,18 +3021,21 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"background\x18\x17 \x01(\bR\n" +
 	"background\x12.\n" +
 	"\x06effect\x18\x18 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12\x1a\n" +
-	"\bheadline\x18\x19 \x01(\tR\bheadline\"\xe4\x01\n" +
+	"\bheadline\x18\x19 \x01(\tR\bheadline\x12\x15\n" +
+	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\"\x91\x02\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x125\n" +
 	"\bbegan_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
 	"\tclosed_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bclosedAt\x12\x19\n" +
 	"\x05paths\x18\x04 \x01(\rH\x00R\x05paths\x88\x01\x01\x12.\n" +
-	"\x06effect\x18\x05 \x01(\v2\x16.changewatch.v1.EffectR\x06effectB\b\n" +
-	"\x06_paths\"w\n" +
+	"\x06effect\x18\x05 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12+\n" +
+	"\x05cause\x18\x06 \x01(\v2\x15.changewatch.v1.CauseR\x05causeB\b\n" +
+	"\x06_paths\"\x8b\x01\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
-	"\x04asns\x18\x03 \x03(\rR\x04asns\"\xa3\x02\n" +
+	"\x04asns\x18\x03 \x03(\rR\x04asns\x12\x12\n" +
+	"\x04sure\x18\x04 \x01(\bR\x04sure\"\xa3\x02\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
@@ -3002,11 +3051,13 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x04back\x18\x01 \x01(\rR\x04back\x12\x12\n" +
 	"\x04away\x18\x02 \x01(\rR\x04away\x12\x16\n" +
 	"\x06unsure\x18\x03 \x01(\rR\x06unsure\x12\x18\n" +
-	"\asampled\x18\x04 \x01(\rR\asampled\"I\n" +
+	"\asampled\x18\x04 \x01(\rR\asampled\"j\n" +
 	"\aSuspect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xfa\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1f\n" +
+	"\vrouter_only\x18\x04 \x01(\bR\n" +
+	"routerOnly\"\xfa\x02\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x129\n" +
 	"\x06states\x18\x02 \x03(\v2!.changewatch.v1.Tally.StatesEntryR\x06states\x12\x1a\n" +
@@ -3019,7 +3070,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	" \x01(\rR\fshardsBehind\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb4\x03\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -3032,7 +3083,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\bcoverage\x18\b \x01(\bR\bcoverage\x12#\n" +
 	"\rno_background\x18\t \x01(\bR\fnoBackground\x12\x18\n" +
 	"\aeffects\x18\n" +
-	" \x01(\bR\aeffects\"\xd6\x01\n" +
+	" \x01(\bR\aeffects\x12\x1a\n" +
+	"\tor_at_asn\x18\x0f \x01(\bR\aorAtAsn\"\xd6\x01\n" +
 	"\n" +
 	"PathFilter\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
@@ -3301,66 +3353,67 @@ var file_changewatch_v1_event_proto_depIdxs = []int32{
 	39, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
 	39, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
 	7,  // 12: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
-	2,  // 13: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
-	9,  // 14: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
-	3,  // 15: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	17, // 16: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
-	36, // 17: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	39, // 18: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	0,  // 19: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	39, // 20: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	39, // 21: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	12, // 22: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	37, // 23: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	39, // 24: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 25: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	14, // 26: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	39, // 27: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	12, // 28: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	39, // 29: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 30: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	40, // 31: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	17, // 32: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	17, // 33: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	17, // 34: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	8,  // 35: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	39, // 36: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	18, // 37: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	39, // 38: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 39: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	12, // 40: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	20, // 41: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	39, // 42: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	22, // 43: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	1,  // 44: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	41, // 45: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	41, // 46: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	41, // 47: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	42, // 48: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	39, // 49: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	23, // 50: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	39, // 51: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	39, // 52: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	38, // 53: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	28, // 54: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	1,  // 55: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	39, // 56: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 57: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	27, // 58: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	28, // 59: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	29, // 60: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 61: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	39, // 62: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 63: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	39, // 64: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	43, // 65: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	34, // 66: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	1,  // 67: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	6,  // 13: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
+	2,  // 14: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
+	9,  // 15: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
+	3,  // 16: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
+	17, // 17: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	36, // 18: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	39, // 19: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	0,  // 20: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	39, // 21: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	39, // 22: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	12, // 23: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	37, // 24: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	39, // 25: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 26: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	14, // 27: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	39, // 28: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	12, // 29: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	39, // 30: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 31: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	40, // 32: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	17, // 33: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	17, // 34: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	17, // 35: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	8,  // 36: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	39, // 37: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	18, // 38: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	39, // 39: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 40: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	12, // 41: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	20, // 42: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	39, // 43: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	22, // 44: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	1,  // 45: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	41, // 46: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	41, // 47: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	41, // 48: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	42, // 49: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	39, // 50: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	23, // 51: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	39, // 52: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	39, // 53: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	38, // 54: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	28, // 55: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	1,  // 56: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	39, // 57: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 58: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	27, // 59: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	28, // 60: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	29, // 61: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 62: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	39, // 63: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 64: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	39, // 65: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 66: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	34, // 67: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	1,  // 68: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }

@@ -1727,11 +1727,13 @@ func (x *SetInventoryRequest) GetInterfaces() []*Interface {
 }
 
 type Interface struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Router        string                 `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Router  string                 `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Site    string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	// That of its subnet, if known. It says which address is at the other end of the link.
+	PrefixLength  uint32 `protobuf:"varint,5,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,6 +1794,13 @@ func (x *Interface) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Interface) GetPrefixLength() uint32 {
+	if x != nil {
+		return x.PrefixLength
+	}
+	return 0
 }
 
 type ListInventoryRequest struct {
@@ -2048,12 +2057,13 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x13SetInventoryRequest\x129\n" +
 	"\n" +
 	"interfaces\x18\x01 \x03(\v2\x19.changewatch.v1.InterfaceR\n" +
-	"interfaces\"e\n" +
+	"interfaces\"\x8a\x01\n" +
 	"\tInterface\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06router\x18\x02 \x01(\tR\x06router\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"\x80\x01\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12#\n" +
+	"\rprefix_length\x18\x05 \x01(\rR\fprefixLength\"\x80\x01\n" +
 	"\x14ListInventoryRequest\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\tR\x06search\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +

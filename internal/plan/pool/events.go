@@ -130,10 +130,11 @@ func (f *file) lead(now route.Time, place *cause.Place) {
 // reopen starts an event's next round. If a link has failed again, the last round has shown where else to look.
 func (p *Pool) reopen(now route.Time, f *file, first *cause.Place, c *cause.Change) {
 	earlier := f.cause
+	last, _ := f.RoundOf(f.Round)
 	p.unfile(f)
 	*f = file{reopened: first.Seen, paths: make([]int, len(p.shards)), hashed: make([]bool, len(p.shards)), Event: event.Event{
 		ID: f.ID, Status: event.Open, Opened: now, Round: f.Round + 1, FirstSeen: f.FirstSeen, Began: first.Seen, Example: f.Example,
-		Rounds: append(slices.Clone(f.Rounds), event.Round{Began: f.Began, Opened: f.Opened, Closed: f.Closed, Leads: f.Leads}),
+		Rounds: append(slices.Clone(f.Rounds), last),
 	}}
 	// Every edit logs the whole event, and a link may flap for days.
 	const roundsWithLeads = 16

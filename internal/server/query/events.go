@@ -53,18 +53,28 @@ func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
 	out := &api.Event{
 		Id: uint64(e.ID), Status: api.EventStatus(e.Status), Round: uint32(e.Round), MergedInto: uint64(e.Into),
 		FirstSeen: wire.Stamp(e.FirstSeen), BeganAt: wire.Stamp(e.Began), OpenedAt: wire.Stamp(e.Opened), ClosedAt: wire.Stamp(e.Closed),
-		Background: e.Background, Suspects: suspects(e.Suspects, origins),
-	}
-	if c := e.Cause; c.Kind != event.UnknownCause {
-		out.Cause = &api.Cause{Kind: api.CauseKind(c.Kind), Ends: suspects(c.Ends, origins)}
-		for _, as := range c.ASes {
-			out.Cause.Asns = append(out.Cause.Asns, uint32(as))
-		}
+		Background: e.Background, Suspects: suspects(e.Suspects, origins), Cause: causeMessage(e.Cause, origins),
 	}
 	for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
 		if r, _ := e.RoundOf(number); r.Opened != 0 {
-			out.Rounds = append(out.Rounds, &api.Round{Number: uint32(number), BeganAt: wire.Stamp(r.Began), ClosedAt: wire.Stamp(r.Closed)})
+			out.Rounds = append(out.Rounds, &api.Round{
+				Number: uint32(number), BeganAt: wire.Stamp(r.Began), ClosedAt: wire.Stamp(r.Closed), Cause: causeMessage(r.Cause, origins),
+			})
 		}
+	}
+	return out
+}
+
+func causeMessage(c event.Cause, origins *asn.Table) *api.Cause {
+	if c.Kind == event.UnknownCause {
+		return nil
+	}
+	out := &api.Cause{Kind: api.CauseKind(c.Kind), Ends: suspects(c.Ends, origins), Sure: c.Sure}
+	for i, end := range c.Ends {
+		out.Ends[i].RouterOnly = end != c.Port()
+	}
+	for _, as := range c.ASes {
+		out.Asns = append(out.Asns, uint32(as))
 	}
 	return out
 }

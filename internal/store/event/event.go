@@ -2,6 +2,7 @@
 package event
 
 import (
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -106,17 +107,34 @@ type Round struct {
 	Closed route.Time `cbor:"3,keyasint,omitempty"`
 	// Leads are kept for the latest few rounds.
 	Leads []Lead `cbor:"4,keyasint,omitempty"`
+	// Cause and Suspects are as they stood at its end. Format 2 kept those of the latest round alone.
+	Cause    Cause        `cbor:"5,keyasint,omitempty"`
+	Suspects []route.Addr `cbor:"6,keyasint,omitempty"`
 }
 
 // RoundOf returns a round, the latest included. Format 1 kept none but the latest.
 func (e *Event) RoundOf(number int) (r Round, known bool) {
 	switch i := len(e.Rounds) - (e.Round - number); {
 	case number == e.Round:
-		return Round{e.Began, e.Opened, e.Closed, e.Leads}, true
+		return Round{e.Began, e.Opened, e.Closed, e.Leads, e.Cause, e.Suspects}, true
 	case number < e.Round && i >= 0:
-		return e.Rounds[i], true
+		if r = e.Rounds[i]; len(r.Suspects) == 0 {
+			r.Cause, r.Suspects = e.placeAfter(i)
+			r.Cause.Sure = false
+		}
+		return r, true
 	}
 	return r, false
+}
+
+// placeAfter returns the first place that was kept after an earlier round. It is the best guess for one that has none.
+func (e *Event) placeAfter(i int) (Cause, []route.Addr) {
+	for _, r := range e.Rounds[i:] {
+		if len(r.Suspects) > 0 {
+			return r.Cause, r.Suspects
+		}
+	}
+	return e.Cause, e.Suspects
 }
 
 // CauseKind is the sort of thing that changed.
@@ -139,10 +157,26 @@ func (k CauseKind) String() string {
 // Cause is what best explains an event.
 type Cause struct {
 	Kind CauseKind `cbor:"1,keyasint,omitempty"`
-	// Ends are the addresses of the router, or of both ends of the link.
+	// Ends are an address of the router, or the hops on either side of the link. Only the last of those is on the link itself:
+	// a router answers from the port by which a probe came in.
 	Ends []route.Addr `cbor:"2,keyasint,omitempty"`
 	// ASes are the origin, or the two sides of the border.
 	ASes []route.ASN `cbor:"3,keyasint,omitempty"`
+	// Sure says that the evidence leaves no other place likely.
+	Sure bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Equal reports whether two causes say the same.
+func (c Cause) Equal(o Cause) bool {
+	return c.Kind == o.Kind && c.Sure == o.Sure && slices.Equal(c.Ends, o.Ends) && slices.Equal(c.ASes, o.ASes)
+}
+
+// Port returns the end that is on the link itself, or route.Silent if the cause is no link.
+func (c Cause) Port() route.Addr {
+	if len(c.Ends) == 0 || c.Kind == RouterCause {
+		return route.Silent
+	}
+	return c.Ends[len(c.Ends)-1]
 }
 
 // Sighting is a measured change of one path.
