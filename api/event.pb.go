@@ -1009,7 +1009,9 @@ type ListEventsRequest struct {
 	// Fill in each event's effect and headline. A page may then be short without being the last.
 	Effects bool `protobuf:"varint,10,opt,name=effects,proto3" json:"effects,omitempty"`
 	// With filter.asn: also the events that are in that AS or at its border, whatever their paths' origins.
-	OrAtAsn       bool `protobuf:"varint,15,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
+	OrAtAsn bool `protobuf:"varint,15,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
+	// Leave out watched, which needs every shard that the filter concerns.
+	NoWatched     bool `protobuf:"varint,30,opt,name=no_watched,json=noWatched,proto3" json:"no_watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *ListEventsRequest) GetOrAtAsn() bool {
 	return false
 }
 
+func (x *ListEventsRequest) GetNoWatched() bool {
+	if x != nil {
+		return x.NoWatched
+	}
+	return false
+}
+
 // PathFilter picks paths by their ends. Every field that is set must match.
 type PathFilter struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1201,7 +1210,9 @@ type ListEventsResponse struct {
 	// Set if the list is cut.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Set if no event was found and the request has a filter or asks for it: how much that silence is worth.
-	Coverage      *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Set on the first page if the request has since, until or coverage. With no since, the span begins when the history does.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1271,13 @@ func (x *ListEventsResponse) GetNextPageToken() string {
 func (x *ListEventsResponse) GetCoverage() *Coverage {
 	if x != nil {
 		return x.Coverage
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
 	}
 	return nil
 }
@@ -1361,7 +1379,9 @@ type GetEventRequest struct {
 	// Count and rank only the paths that match.
 	Filter *PathFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Give the event as it was in this round, with that round's counts; the latest if zero.
-	Round         uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
+	// Also say how much of the round's time was watched.
+	Watched       bool `protobuf:"varint,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1451,13 @@ func (x *GetEventRequest) GetRound() uint32 {
 	return 0
 }
 
+func (x *GetEventRequest) GetWatched() bool {
+	if x != nil {
+		return x.Watched
+	}
+	return false
+}
+
 type GetEventResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1448,7 +1475,9 @@ type GetEventResponse struct {
 	// The id that was asked for, if that event was merged into this one.
 	MergedFrom uint64 `protobuf:"varint,9,opt,name=merged_from,json=mergedFrom,proto3" json:"merged_from,omitempty"`
 	// With top: the weight of all the reported paths, as in Share.
-	Weight        float64 `protobuf:"fixed64,10,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight float64 `protobuf:"fixed64,10,opt,name=weight,proto3" json:"weight,omitempty"`
+	// If asked for. It is about all the paths that pass the filter, moved or not.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1580,13 @@ func (x *GetEventResponse) GetWeight() float64 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *GetEventResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
 }
 
 // Share is a number of reported paths that have something in common. Shares are ranked by weight.
@@ -1916,8 +1952,10 @@ type ListPathsResponse struct {
 	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	HopTable      []string `protobuf:"bytes,4,rep,name=hop_table,json=hopTable,proto3" json:"hop_table,omitempty"`
 	// With event_id: the event and round that are listed. Every page has those of the first.
-	EventId       uint64 `protobuf:"varint,5,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
-	Round         uint32 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	EventId uint64 `protobuf:"varint,5,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	Round   uint32 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	// With at, on the first page: the minute up to that time, for all the paths that pass the filter.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,6 +2030,13 @@ func (x *ListPathsResponse) GetRound() uint32 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *ListPathsResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
 }
 
 type Path struct {
@@ -2199,7 +2244,9 @@ type CountPathsResponse struct {
 	// With event_id or zones_of: by the lower-case name of the state.
 	States map[string]uint32 `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With sets. Outside an event or zone there is one set, with no state.
-	Accounts      []*Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts []*Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// As in ListPathsResponse.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2305,13 @@ func (x *CountPathsResponse) GetStates() map[string]uint32 {
 func (x *CountPathsResponse) GetAccounts() []*Account {
 	if x != nil {
 		return x.Accounts
+	}
+	return nil
+}
+
+func (x *CountPathsResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
 	}
 	return nil
 }
@@ -2999,7 +3053,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\x05\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\x05\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -3070,7 +3124,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	" \x01(\rR\fshardsBehind\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb4\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd3\x03\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -3084,7 +3138,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\rno_background\x18\t \x01(\bR\fnoBackground\x12\x18\n" +
 	"\aeffects\x18\n" +
 	" \x01(\bR\aeffects\x12\x1a\n" +
-	"\tor_at_asn\x18\x0f \x01(\bR\aorAtAsn\"\xd6\x01\n" +
+	"\tor_at_asn\x18\x0f \x01(\bR\aorAtAsn\x12\x1d\n" +
+	"\n" +
+	"no_watched\x18\x1e \x01(\bR\tnoWatched\"\xd6\x01\n" +
 	"\n" +
 	"PathFilter\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
@@ -3093,25 +3149,27 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2&.changewatch.v1.PathFilter.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x02\n" +
 	"\x12ListEventsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.changewatch.v1.EventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x124\n" +
-	"\bcoverage\x18\x04 \x01(\v2\x18.changewatch.v1.CoverageR\bcoverage\"\xff\x01\n" +
+	"\bcoverage\x18\x04 \x01(\v2\x18.changewatch.v1.CoverageR\bcoverage\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xff\x01\n" +
 	"\bCoverage\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12.\n" +
 	"\x13checked_last_minute\x18\x02 \x01(\rR\x11checkedLastMinute\x12*\n" +
 	"\x11checked_last_hour\x18\x03 \x01(\rR\x0fcheckedLastHour\x12(\n" +
 	"\x10checked_last_day\x18\x04 \x01(\rR\x0echeckedLastDay\x12=\n" +
 	"\foldest_check\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\voldestCheck\x12\x18\n" +
-	"\anearest\x18\x06 \x01(\tR\anearest\"\x95\x01\n" +
+	"\anearest\x18\x06 \x01(\tR\anearest\"\xaf\x01\n" +
 	"\x0fGetEventRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03top\x18\x02 \x01(\rR\x03top\x12\x16\n" +
 	"\x06effect\x18\x03 \x01(\bR\x06effect\x122\n" +
 	"\x06filter\x18\x04 \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x14\n" +
-	"\x05round\x18\x0f \x01(\rR\x05round\"\xda\x03\n" +
+	"\x05round\x18\x0f \x01(\rR\x05round\x12\x18\n" +
+	"\awatched\x18\x1e \x01(\bR\awatched\"\x8d\x04\n" +
 	"\x10GetEventResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x14\n" +
@@ -3126,7 +3184,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\vmerged_from\x18\t \x01(\x04R\n" +
 	"mergedFrom\x12\x16\n" +
 	"\x06weight\x18\n" +
-	" \x01(\x01R\x06weight\"I\n" +
+	" \x01(\x01R\x06weight\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"I\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12\x16\n" +
@@ -3156,14 +3215,15 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\vunreachable\x18\x14 \x01(\bR\vunreachable\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
-	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xe6\x01\n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\"\x99\x02\n" +
 	"\x11ListPathsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12*\n" +
 	"\x05paths\x18\x02 \x03(\v2\x14.changewatch.v1.PathR\x05paths\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
 	"\thop_table\x18\x04 \x03(\tR\bhopTable\x12\x19\n" +
 	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
-	"\x05round\x18\x06 \x01(\rR\x05round\"\x96\x04\n" +
+	"\x05round\x18\x06 \x01(\rR\x05round\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x96\x04\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
@@ -3184,12 +3244,13 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05Proof\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\rR\x03ttl\x12\x10\n" +
-	"\x03hop\x18\x03 \x01(\tR\x03hop\"\x93\x02\n" +
+	"\x03hop\x18\x03 \x01(\tR\x03hop\"\xc6\x02\n" +
 	"\x12CountPathsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12F\n" +
 	"\x06states\x18\x03 \x03(\v2..changewatch.v1.CountPathsResponse.StatesEntryR\x06states\x123\n" +
-	"\baccounts\x18\x04 \x03(\v2\x17.changewatch.v1.AccountR\baccounts\x1a9\n" +
+	"\baccounts\x18\x04 \x03(\v2\x17.changewatch.v1.AccountR\baccounts\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
@@ -3334,10 +3395,11 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	nil,                           // 37: changewatch.v1.PathFilter.LabelsEntry
 	nil,                           // 38: changewatch.v1.CountPathsResponse.StatesEntry
 	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
-	(*Change)(nil),                // 40: changewatch.v1.Change
-	(*Route)(nil),                 // 41: changewatch.v1.Route
-	(Staleness)(0),                // 42: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 43: changewatch.v1.GetRouteResponse
+	(*Watched)(nil),               // 40: changewatch.v1.Watched
+	(*Change)(nil),                // 41: changewatch.v1.Change
+	(*Route)(nil),                 // 42: changewatch.v1.Route
+	(Staleness)(0),                // 43: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 44: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
@@ -3368,52 +3430,56 @@ var file_changewatch_v1_event_proto_depIdxs = []int32{
 	39, // 25: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 26: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
 	14, // 27: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	39, // 28: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	12, // 29: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	39, // 30: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 31: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	40, // 32: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	17, // 33: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	17, // 34: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	17, // 35: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	8,  // 36: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	39, // 37: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	18, // 38: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	39, // 39: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 40: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	12, // 41: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	20, // 42: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	39, // 43: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	22, // 44: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	1,  // 45: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	41, // 46: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	41, // 47: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	41, // 48: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	42, // 49: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	39, // 50: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	23, // 51: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	39, // 52: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	39, // 53: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	38, // 54: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	28, // 55: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	1,  // 56: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	39, // 57: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 58: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	27, // 59: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	28, // 60: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	29, // 61: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 62: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	39, // 63: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 64: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	39, // 65: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	43, // 66: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	34, // 67: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	1,  // 68: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	40, // 28: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	39, // 29: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	12, // 30: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	39, // 31: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 32: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	41, // 33: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	17, // 34: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	17, // 35: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	17, // 36: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	8,  // 37: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	40, // 38: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	39, // 39: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	18, // 40: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	39, // 41: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 42: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	12, // 43: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	20, // 44: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	39, // 45: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	22, // 46: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	40, // 47: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 48: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	42, // 49: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	42, // 50: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	42, // 51: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	43, // 52: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	39, // 53: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	23, // 54: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	39, // 55: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	39, // 56: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	38, // 57: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	28, // 58: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	40, // 59: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 60: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	39, // 61: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 62: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	27, // 63: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	28, // 64: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	29, // 65: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 66: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	39, // 67: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 68: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	39, // 69: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	44, // 70: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	34, // 71: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	1,  // 72: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3422,6 +3488,7 @@ func file_changewatch_v1_event_proto_init() {
 		return
 	}
 	file_changewatch_v1_route_proto_init()
+	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}

@@ -148,7 +148,7 @@ type Staleness int32
 
 const (
 	Staleness_STALENESS_UNSPECIFIED Staleness = 0
-	// The vantage point has not been heard for 9 seconds, or this server cannot yet tell that it has.
+	// The vantage point has not been heard for 9 seconds, this server cannot yet tell that it has, or its probes do not get through.
 	Staleness_STALENESS_VANTAGE_POINT_UNHEARD Staleness = 1
 	// A probe on this path was answered by another hop than the route has.
 	Staleness_STALENESS_DOUBTED Staleness = 2
@@ -160,6 +160,14 @@ const (
 	Staleness_STALENESS_NO_ROUTE Staleness = 5
 	// This server, or the one that leads the vantage point, has not heard of events and rules for some seconds.
 	Staleness_STALENESS_OUT_OF_TOUCH Staleness = 10
+	// Probing is paused, at the vantage point or everywhere.
+	Staleness_STALENESS_PAUSED Staleness = 11
+	// The destination is excluded from probing.
+	Staleness_STALENESS_EXCLUDED Staleness = 12
+	// The vantage point is heard, but has sent no probe for 5 seconds.
+	Staleness_STALENESS_VANTAGE_POINT_IDLE Staleness = 13
+	// The path went unwatched until under 9 seconds ago, and no probe on it has been answered since.
+	Staleness_STALENESS_JUST_RESUMED Staleness = 14
 )
 
 // Enum value maps for Staleness.
@@ -172,6 +180,10 @@ var (
 		4:  "STALENESS_PAST",
 		5:  "STALENESS_NO_ROUTE",
 		10: "STALENESS_OUT_OF_TOUCH",
+		11: "STALENESS_PAUSED",
+		12: "STALENESS_EXCLUDED",
+		13: "STALENESS_VANTAGE_POINT_IDLE",
+		14: "STALENESS_JUST_RESUMED",
 	}
 	Staleness_value = map[string]int32{
 		"STALENESS_UNSPECIFIED":           0,
@@ -181,6 +193,10 @@ var (
 		"STALENESS_PAST":                  4,
 		"STALENESS_NO_ROUTE":              5,
 		"STALENESS_OUT_OF_TOUCH":          10,
+		"STALENESS_PAUSED":                11,
+		"STALENESS_EXCLUDED":              12,
+		"STALENESS_VANTAGE_POINT_IDLE":    13,
+		"STALENESS_JUST_RESUMED":          14,
 	}
 )
 
@@ -700,7 +716,7 @@ type GetRouteResponse struct {
 	Destination  string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	// The latest measured route. Unset if there is none.
 	Route *Route `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
-	// When a probe on this path was last answered. If the reply differed from the route, staleness says so.
+	// When a probe on this path was last answered. If the reply differed from the route, staleness says so. Unset for a past time.
 	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// Either current is true, or staleness says why not.
 	Current   bool      `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
@@ -711,8 +727,10 @@ type GetRouteResponse struct {
 	EventIds            []uint64               `protobuf:"varint,9,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Imported            bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
 	VantagePointHeardAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=vantage_point_heard_at,json=vantagePointHeardAt,proto3" json:"vantage_point_heard_at,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a past time: from when the route was measured until that time.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRouteResponse) Reset() {
@@ -818,6 +836,13 @@ func (x *GetRouteResponse) GetImported() bool {
 func (x *GetRouteResponse) GetVantagePointHeardAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.VantagePointHeardAt
+	}
+	return nil
+}
+
+func (x *GetRouteResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
 	}
 	return nil
 }
@@ -1018,7 +1043,9 @@ type GetHistoryResponse struct {
 	// As in GetRouteResponse.
 	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// There are older rows: ask again with until set to the first row's time.
-	Truncated     bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// With no since, the span begins at the path's first row.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1106,13 @@ func (x *GetHistoryResponse) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *GetHistoryResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
 }
 
 type DiffRoutesRequest struct {
@@ -1152,11 +1186,13 @@ func (x *DiffRoutesRequest) GetTo() *timestamppb.Timestamp {
 }
 
 type DiffRoutesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	OldRoute      *Route                 `protobuf:"bytes,2,opt,name=old_route,json=oldRoute,proto3" json:"old_route,omitempty"`
-	NewRoute      *Route                 `protobuf:"bytes,3,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
-	Zones         []*Zone                `protobuf:"bytes,4,rep,name=zones,proto3" json:"zones,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AsOf     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	OldRoute *Route                 `protobuf:"bytes,2,opt,name=old_route,json=oldRoute,proto3" json:"old_route,omitempty"`
+	NewRoute *Route                 `protobuf:"bytes,3,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
+	Zones    []*Zone                `protobuf:"bytes,4,rep,name=zones,proto3" json:"zones,omitempty"`
+	// Between the two times. With no from, the span begins when the old route was measured.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1251,13 @@ func (x *DiffRoutesResponse) GetNewRoute() *Route {
 func (x *DiffRoutesResponse) GetZones() []*Zone {
 	if x != nil {
 		return x.Zones
+	}
+	return nil
+}
+
+func (x *DiffRoutesResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
 	}
 	return nil
 }
@@ -1313,6 +1356,8 @@ type ListChangesResponse struct {
 	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Empty on the last page. A page may be short, or empty, without being the last.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Set on the first page. With no since, the span begins when the history does.
+	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1366,6 +1411,13 @@ func (x *ListChangesResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListChangesResponse) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
 }
 
 // Record is a trace of a named path, as files hold it.
@@ -1609,7 +1661,7 @@ var File_changewatch_v1_route_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x02\n" +
+	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x02\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04hops\x18\x01 \x03(\tR\x04hops\x12(\n" +
 	"\x04stop\x18\x02 \x01(\x0e2\x14.changewatch.v1.StopR\x04stop\x12\x1b\n" +
@@ -1646,7 +1698,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x0fGetRouteRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\x84\x04\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xb7\x04\n" +
 	"\x10GetRouteResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12#\n" +
 	"\rvantage_point\x18\x02 \x01(\tR\fvantagePoint\x12 \n" +
@@ -1660,7 +1712,8 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\tevent_ids\x18\t \x03(\x04R\beventIds\x12\x1a\n" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12O\n" +
-	"\x16vantage_point_heard_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x13vantagePointHeardAt\"\xd7\x02\n" +
+	"\x16vantage_point_heard_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x13vantagePointHeardAt\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xd7\x02\n" +
 	"\x06Change\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12+\n" +
@@ -1676,23 +1729,25 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x120\n" +
 	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xd0\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\x83\x02\n" +
 	"\x12GetHistoryResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x129\n" +
 	"\n" +
 	"checked_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tcheckedAt\x12\x1c\n" +
-	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"\xb6\x01\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xb6\x01\n" +
 	"\x11DiffRoutesRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12.\n" +
 	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
-	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\xd9\x01\n" +
+	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\x8c\x02\n" +
 	"\x12DiffRoutesResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x122\n" +
 	"\told_route\x18\x02 \x01(\v2\x15.changewatch.v1.RouteR\boldRoute\x122\n" +
 	"\tnew_route\x18\x03 \x01(\v2\x15.changewatch.v1.RouteR\bnewRoute\x12*\n" +
-	"\x05zones\x18\x04 \x03(\v2\x14.changewatch.v1.ZoneR\x05zones\"\xfc\x01\n" +
+	"\x05zones\x18\x04 \x03(\v2\x14.changewatch.v1.ZoneR\x05zones\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xfc\x01\n" +
 	"\x12ListChangesRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12#\n" +
@@ -1700,11 +1755,12 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\ffirst_routes\x18\x04 \x01(\bR\vfirstRoutes\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\xa0\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\"\xd3\x01\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x97\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x97\x01\n" +
 	"\x06Record\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12+\n" +
@@ -1735,7 +1791,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x14EVIDENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11EVIDENCE_MEASURED\x10\x01\x12\x14\n" +
 	"\x10EVIDENCE_CARRIED\x10\x02\x12\x16\n" +
-	"\x12EVIDENCE_PREDICTED\x10\x03*\xc3\x01\n" +
+	"\x12EVIDENCE_PREDICTED\x10\x03*\xaf\x02\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fSTALENESS_VANTAGE_POINT_UNHEARD\x10\x01\x12\x15\n" +
@@ -1744,7 +1800,11 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x0eSTALENESS_PAST\x10\x04\x12\x16\n" +
 	"\x12STALENESS_NO_ROUTE\x10\x05\x12\x1a\n" +
 	"\x16STALENESS_OUT_OF_TOUCH\x10\n" +
-	"*\x91\x01\n" +
+	"\x12\x14\n" +
+	"\x10STALENESS_PAUSED\x10\v\x12\x16\n" +
+	"\x12STALENESS_EXCLUDED\x10\f\x12 \n" +
+	"\x1cSTALENESS_VANTAGE_POINT_IDLE\x10\r\x12\x1a\n" +
+	"\x16STALENESS_JUST_RESUMED\x10\x0e*\x91\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_PENDING\x10\x01\x12\x16\n" +
@@ -1792,6 +1852,7 @@ var file_changewatch_v1_route_proto_goTypes = []any{
 	(*TraceRequest)(nil),          // 20: changewatch.v1.TraceRequest
 	nil,                           // 21: changewatch.v1.ImportResponse.SkippedEntry
 	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*Watched)(nil),               // 23: changewatch.v1.Watched
 }
 var file_changewatch_v1_route_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Route.stop:type_name -> changewatch.v1.Stop
@@ -1806,34 +1867,38 @@ var file_changewatch_v1_route_proto_depIdxs = []int32{
 	2,  // 9: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
 	4,  // 10: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
 	22, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	4,  // 12: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
-	4,  // 13: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
-	7,  // 14: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
-	3,  // 15: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	22, // 16: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	22, // 17: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	22, // 18: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 19: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	22, // 20: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	22, // 21: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	22, // 22: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	22, // 23: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 24: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
-	4,  // 25: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
-	7,  // 26: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	22, // 27: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	22, // 28: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	22, // 29: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 30: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	4,  // 31: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	17, // 32: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	22, // 33: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	21, // 34: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 12: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 13: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
+	4,  // 14: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
+	7,  // 15: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
+	3,  // 16: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
+	22, // 17: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	22, // 18: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	22, // 19: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 20: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
+	22, // 21: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	23, // 22: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
+	22, // 23: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	22, // 24: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	22, // 25: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 26: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
+	4,  // 27: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
+	7,  // 28: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
+	23, // 29: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
+	22, // 30: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	22, // 31: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	22, // 32: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 33: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	23, // 34: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 35: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	17, // 36: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	22, // 37: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	21, // 38: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }
@@ -1841,6 +1906,7 @@ func file_changewatch_v1_route_proto_init() {
 	if File_changewatch_v1_route_proto != nil {
 		return
 	}
+	file_changewatch_v1_watched_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

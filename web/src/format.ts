@@ -76,6 +76,10 @@ export const whyStale: Record<Staleness, string> = {
   [Staleness.DOUBTED]: "a probe was answered by another hop",
   [Staleness.SUSPECTED]: "an event or its undo may have moved it, and no trace has settled that yet",
   [Staleness.OUT_OF_TOUCH]: "its server has not heard of events for some seconds",
+  [Staleness.PAUSED]: "probing is paused",
+  [Staleness.EXCLUDED]: "its destination is excluded from probing",
+  [Staleness.VANTAGE_POINT_IDLE]: "its vantage point is sending no probes",
+  [Staleness.JUST_RESUMED]: "probing has only just resumed",
   [Staleness.PAST]: "this is an earlier route",
   [Staleness.NO_ROUTE]: "it has not been measured yet",
 };
