@@ -635,11 +635,14 @@ type Effect struct {
 	Unknown     uint32 `protobuf:"varint,5,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// How many paths were read. If that is fewer than all, unreachable and unknown are estimates.
 	Sampled uint32 `protobuf:"varint,6,opt,name=sampled,proto3" json:"sampled,omitempty"`
-	// Medians of the sampled paths that were timed both before and after. Zero if too few were.
+	// As in Impact, like timed, slower and measured.
 	RttBeforeMs float64 `protobuf:"fixed64,7,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
 	RttAfterMs  float64 `protobuf:"fixed64,8,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
 	// The three heaviest labels or, failing those, origins or vantage points.
-	Hit           []*Share `protobuf:"bytes,9,rep,name=hit,proto3" json:"hit,omitempty"`
+	Hit           []*Share  `protobuf:"bytes,9,rep,name=hit,proto3" json:"hit,omitempty"`
+	Timed         uint32    `protobuf:"varint,10,opt,name=timed,proto3" json:"timed,omitempty"`
+	Slower        *Slowdown `protobuf:"bytes,11,opt,name=slower,proto3" json:"slower,omitempty"`
+	Measured      uint32    `protobuf:"varint,12,opt,name=measured,proto3" json:"measured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +740,90 @@ func (x *Effect) GetHit() []*Share {
 	return nil
 }
 
+func (x *Effect) GetTimed() uint32 {
+	if x != nil {
+		return x.Timed
+	}
+	return 0
+}
+
+func (x *Effect) GetSlower() *Slowdown {
+	if x != nil {
+		return x.Slower
+	}
+	return nil
+}
+
+func (x *Effect) GetMeasured() uint32 {
+	if x != nil {
+		return x.Measured
+	}
+	return 0
+}
+
+// Slowdown is the paths that still arrive, but whose round trip grew by a fifth, and by 5 ms.
+type Slowdown struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An estimate, unless every path that arrives was timed.
+	Paths uint32 `protobuf:"varint,1,opt,name=paths,proto3" json:"paths,omitempty"`
+	// The median before, and that plus the median change.
+	RttBeforeMs   float64 `protobuf:"fixed64,2,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
+	RttAfterMs    float64 `protobuf:"fixed64,3,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowdown) Reset() {
+	*x = Slowdown{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowdown) ProtoMessage() {}
+
+func (x *Slowdown) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
+func (*Slowdown) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Slowdown) GetPaths() uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
+func (x *Slowdown) GetRttBeforeMs() float64 {
+	if x != nil {
+		return x.RttBeforeMs
+	}
+	return 0
+}
+
+func (x *Slowdown) GetRttAfterMs() float64 {
+	if x != nil {
+		return x.RttAfterMs
+	}
+	return 0
+}
+
 // Recovery says whether a closed event's paths came back to the routes that they had before it.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -754,7 +841,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	mi := &file_changewatch_v1_event_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +853,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[4]
+	mi := &file_changewatch_v1_event_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +866,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recovery) GetBack() uint32 {
@@ -824,7 +911,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[5]
+	mi := &file_changewatch_v1_event_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +923,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[5]
+	mi := &file_changewatch_v1_event_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +936,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{5}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Suspect) GetAddress() string {
@@ -905,7 +992,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[6]
+	mi := &file_changewatch_v1_event_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1004,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[6]
+	mi := &file_changewatch_v1_event_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1017,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{6}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tally) GetTotal() uint32 {
@@ -1018,7 +1105,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[7]
+	mi := &file_changewatch_v1_event_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1117,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[7]
+	mi := &file_changewatch_v1_event_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1130,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{7}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListEventsRequest) GetStatuses() []EventStatus {
@@ -1138,7 +1225,7 @@ type PathFilter struct {
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The destination's origin AS.
 	Asn uint32 `protobuf:"varint,3,opt,name=asn,proto3" json:"asn,omitempty"`
-	// The destination's labels.
+	// The destination's labels. An empty name stands for any.
 	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1146,7 +1233,7 @@ type PathFilter struct {
 
 func (x *PathFilter) Reset() {
 	*x = PathFilter{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	mi := &file_changewatch_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1245,7 @@ func (x *PathFilter) String() string {
 func (*PathFilter) ProtoMessage() {}
 
 func (x *PathFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	mi := &file_changewatch_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1258,7 @@ func (x *PathFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathFilter.ProtoReflect.Descriptor instead.
 func (*PathFilter) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathFilter) GetVantagePoint() string {
@@ -1219,7 +1306,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[9]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1318,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[9]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1331,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1298,7 +1385,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1397,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1410,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Coverage) GetPaths() uint32 {
@@ -1388,7 +1475,7 @@ type GetEventRequest struct {
 
 func (x *GetEventRequest) Reset() {
 	*x = GetEventRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1487,7 @@ func (x *GetEventRequest) String() string {
 func (*GetEventRequest) ProtoMessage() {}
 
 func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1500,7 @@ func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventRequest.ProtoReflect.Descriptor instead.
 func (*GetEventRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetEventRequest) GetId() uint64 {
@@ -1484,7 +1571,7 @@ type GetEventResponse struct {
 
 func (x *GetEventResponse) Reset() {
 	*x = GetEventResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1583,7 @@ func (x *GetEventResponse) String() string {
 func (*GetEventResponse) ProtoMessage() {}
 
 func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1596,7 @@ func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventResponse.ProtoReflect.Descriptor instead.
 func (*GetEventResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetEventResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1602,7 +1689,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1701,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1714,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Share) GetName() string {
@@ -1663,7 +1750,7 @@ type ChangeKey struct {
 
 func (x *ChangeKey) Reset() {
 	*x = ChangeKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1762,7 @@ func (x *ChangeKey) String() string {
 func (*ChangeKey) ProtoMessage() {}
 
 func (x *ChangeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1775,7 @@ func (x *ChangeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKey.ProtoReflect.Descriptor instead.
 func (*ChangeKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeKey) GetVantagePoint() string {
@@ -1751,7 +1838,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1850,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1863,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListPathsRequest) GetEventId() uint64 {
@@ -1901,7 +1988,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2000,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2013,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PathKey) GetVantagePoint() string {
@@ -1962,7 +2049,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2061,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2074,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2063,7 +2150,7 @@ type Path struct {
 
 func (x *Path) Reset() {
 	*x = Path{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2162,7 @@ func (x *Path) String() string {
 func (*Path) ProtoMessage() {}
 
 func (x *Path) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2175,7 @@ func (x *Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Path.ProtoReflect.Descriptor instead.
 func (*Path) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Path) GetVantagePoint() string {
@@ -2188,7 +2275,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2287,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2300,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proof) GetAt() *timestamppb.Timestamp {
@@ -2253,7 +2340,7 @@ type CountPathsResponse struct {
 
 func (x *CountPathsResponse) Reset() {
 	*x = CountPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2352,7 @@ func (x *CountPathsResponse) String() string {
 func (*CountPathsResponse) ProtoMessage() {}
 
 func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2365,7 @@ func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountPathsResponse.ProtoReflect.Descriptor instead.
 func (*CountPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2332,7 +2419,7 @@ type MembershipRequest struct {
 
 func (x *MembershipRequest) Reset() {
 	*x = MembershipRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2431,7 @@ func (x *MembershipRequest) String() string {
 func (*MembershipRequest) ProtoMessage() {}
 
 func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2444,7 @@ func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRequest.ProtoReflect.Descriptor instead.
 func (*MembershipRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembershipRequest) GetEventId() uint64 {
@@ -2405,7 +2492,7 @@ type MembershipUpdate struct {
 
 func (x *MembershipUpdate) Reset() {
 	*x = MembershipUpdate{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2504,7 @@ func (x *MembershipUpdate) String() string {
 func (*MembershipUpdate) ProtoMessage() {}
 
 func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2517,7 @@ func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipUpdate.ProtoReflect.Descriptor instead.
 func (*MembershipUpdate) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipUpdate) GetAsOf() *timestamppb.Timestamp {
@@ -2488,7 +2575,7 @@ type Numbering struct {
 
 func (x *Numbering) Reset() {
 	*x = Numbering{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2587,7 @@ func (x *Numbering) String() string {
 func (*Numbering) ProtoMessage() {}
 
 func (x *Numbering) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2600,7 @@ func (x *Numbering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbering.ProtoReflect.Descriptor instead.
 func (*Numbering) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Numbering) GetShard() uint32 {
@@ -2554,7 +2641,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2653,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2666,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Account) GetEventId() uint64 {
@@ -2636,7 +2723,7 @@ type PathSet struct {
 
 func (x *PathSet) Reset() {
 	*x = PathSet{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2735,7 @@ func (x *PathSet) String() string {
 func (*PathSet) ProtoMessage() {}
 
 func (x *PathSet) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2748,7 @@ func (x *PathSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathSet.ProtoReflect.Descriptor instead.
 func (*PathSet) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PathSet) GetState() PathState {
@@ -2692,7 +2779,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2791,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2804,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchEventsRequest) GetCursor() string {
@@ -2755,7 +2842,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2854,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2867,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2805,16 +2892,18 @@ func (x *WatchEventsResponse) GetCursor() string {
 }
 
 type ExplainPathRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VantagePoint  string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
-	Destination   string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
+	Destination  string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Also search the events that are over, for earlier.
+	Earlier       bool `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainPathRequest) Reset() {
 	*x = ExplainPathRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2915,7 @@ func (x *ExplainPathRequest) String() string {
 func (*ExplainPathRequest) ProtoMessage() {}
 
 func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2928,7 @@ func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathRequest.ProtoReflect.Descriptor instead.
 func (*ExplainPathRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExplainPathRequest) GetVantagePoint() string {
@@ -2856,20 +2945,29 @@ func (x *ExplainPathRequest) GetDestination() string {
 	return ""
 }
 
+func (x *ExplainPathRequest) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
+}
+
 type ExplainPathResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AsOf      *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Route     *GetRouteResponse      `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	Standings []*Standing            `protobuf:"bytes,3,rep,name=standings,proto3" json:"standings,omitempty"`
 	// The scheduler's account, in sentences: rank, probes, replies, and what an inference rests on.
-	Reasons       []string `protobuf:"bytes,4,rep,name=reasons,proto3" json:"reasons,omitempty"`
+	Reasons []string `protobuf:"bytes,4,rep,name=reasons,proto3" json:"reasons,omitempty"`
+	// If asked for: the last five rounds that moved the path and are over, newest first, among the newest 4,000 events.
+	Earlier       []*EarlierMove `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainPathResponse) Reset() {
 	*x = ExplainPathResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2979,7 @@ func (x *ExplainPathResponse) String() string {
 func (*ExplainPathResponse) ProtoMessage() {}
 
 func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2992,7 @@ func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathResponse.ProtoReflect.Descriptor instead.
 func (*ExplainPathResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainPathResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2925,6 +3023,75 @@ func (x *ExplainPathResponse) GetReasons() []string {
 	return nil
 }
 
+func (x *ExplainPathResponse) GetEarlier() []*EarlierMove {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// EarlierMove is a path's place in a round that is over.
+type EarlierMove struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	EventId uint64                 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	Round   *Round                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Changed, or inferred_changed.
+	State         PathState `protobuf:"varint,3,opt,name=state,proto3,enum=changewatch.v1.PathState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierMove) Reset() {
+	*x = EarlierMove{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierMove) ProtoMessage() {}
+
+func (x *EarlierMove) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierMove.ProtoReflect.Descriptor instead.
+func (*EarlierMove) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *EarlierMove) GetEventId() uint64 {
+	if x != nil {
+		return x.EventId
+	}
+	return 0
+}
+
+func (x *EarlierMove) GetRound() *Round {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *EarlierMove) GetState() PathState {
+	if x != nil {
+		return x.State
+	}
+	return PathState_PATH_STATE_UNSPECIFIED
+}
+
 // Standing is a path's place in one event.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2938,7 +3105,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3117,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3130,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Standing) GetEventId() uint64 {
@@ -3000,7 +3167,7 @@ type HintRequest struct {
 
 func (x *HintRequest) Reset() {
 	*x = HintRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3179,7 @@ func (x *HintRequest) String() string {
 func (*HintRequest) ProtoMessage() {}
 
 func (x *HintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3192,7 @@ func (x *HintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
 func (*HintRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HintRequest) GetHops() []string {
@@ -3089,7 +3256,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
 	"\x04asns\x18\x03 \x03(\rR\x04asns\x12\x12\n" +
-	"\x04sure\x18\x04 \x01(\bR\x04sure\"\xa3\x02\n" +
+	"\x04sure\x18\x04 \x01(\bR\x04sure\"\x87\x03\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
@@ -3100,7 +3267,16 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\rrtt_before_ms\x18\a \x01(\x01R\vrttBeforeMs\x12 \n" +
 	"\frtt_after_ms\x18\b \x01(\x01R\n" +
 	"rttAfterMs\x12'\n" +
-	"\x03hit\x18\t \x03(\v2\x15.changewatch.v1.ShareR\x03hit\"d\n" +
+	"\x03hit\x18\t \x03(\v2\x15.changewatch.v1.ShareR\x03hit\x12\x14\n" +
+	"\x05timed\x18\n" +
+	" \x01(\rR\x05timed\x120\n" +
+	"\x06slower\x18\v \x01(\v2\x18.changewatch.v1.SlowdownR\x06slower\x12\x1a\n" +
+	"\bmeasured\x18\f \x01(\rR\bmeasured\"f\n" +
+	"\bSlowdown\x12\x14\n" +
+	"\x05paths\x18\x01 \x01(\rR\x05paths\x12\"\n" +
+	"\rrtt_before_ms\x18\x02 \x01(\x01R\vrttBeforeMs\x12 \n" +
+	"\frtt_after_ms\x18\x03 \x01(\x01R\n" +
+	"rttAfterMs\"d\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\rR\x04back\x12\x12\n" +
 	"\x04away\x18\x02 \x01(\rR\x04away\x12\x16\n" +
@@ -3289,15 +3465,21 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x13WatchEventsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.changewatch.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"[\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"u\n" +
 	"\x12ExplainPathRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
-	"\vdestination\x18\x02 \x01(\tR\vdestination\"\xd0\x01\n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x18\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\"\x87\x02\n" +
 	"\x13ExplainPathResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x126\n" +
 	"\x05route\x18\x02 \x01(\v2 .changewatch.v1.GetRouteResponseR\x05route\x126\n" +
 	"\tstandings\x18\x03 \x03(\v2\x18.changewatch.v1.StandingR\tstandings\x12\x18\n" +
-	"\areasons\x18\x04 \x03(\tR\areasons\"p\n" +
+	"\areasons\x18\x04 \x03(\tR\areasons\x125\n" +
+	"\aearlier\x18\x05 \x03(\v2\x1b.changewatch.v1.EarlierMoveR\aearlier\"\x86\x01\n" +
+	"\vEarlierMove\x12\x19\n" +
+	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12+\n" +
+	"\x05round\x18\x02 \x01(\v2\x15.changewatch.v1.RoundR\x05round\x12/\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x19.changewatch.v1.PathStateR\x05state\"p\n" +
 	"\bStanding\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.changewatch.v1.PathStateR\x05state\x12\x18\n" +
@@ -3353,7 +3535,7 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
@@ -3363,123 +3545,129 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	(*Round)(nil),                 // 5: changewatch.v1.Round
 	(*Cause)(nil),                 // 6: changewatch.v1.Cause
 	(*Effect)(nil),                // 7: changewatch.v1.Effect
-	(*Recovery)(nil),              // 8: changewatch.v1.Recovery
-	(*Suspect)(nil),               // 9: changewatch.v1.Suspect
-	(*Tally)(nil),                 // 10: changewatch.v1.Tally
-	(*ListEventsRequest)(nil),     // 11: changewatch.v1.ListEventsRequest
-	(*PathFilter)(nil),            // 12: changewatch.v1.PathFilter
-	(*ListEventsResponse)(nil),    // 13: changewatch.v1.ListEventsResponse
-	(*Coverage)(nil),              // 14: changewatch.v1.Coverage
-	(*GetEventRequest)(nil),       // 15: changewatch.v1.GetEventRequest
-	(*GetEventResponse)(nil),      // 16: changewatch.v1.GetEventResponse
-	(*Share)(nil),                 // 17: changewatch.v1.Share
-	(*ChangeKey)(nil),             // 18: changewatch.v1.ChangeKey
-	(*ListPathsRequest)(nil),      // 19: changewatch.v1.ListPathsRequest
-	(*PathKey)(nil),               // 20: changewatch.v1.PathKey
-	(*ListPathsResponse)(nil),     // 21: changewatch.v1.ListPathsResponse
-	(*Path)(nil),                  // 22: changewatch.v1.Path
-	(*Proof)(nil),                 // 23: changewatch.v1.Proof
-	(*CountPathsResponse)(nil),    // 24: changewatch.v1.CountPathsResponse
-	(*MembershipRequest)(nil),     // 25: changewatch.v1.MembershipRequest
-	(*MembershipUpdate)(nil),      // 26: changewatch.v1.MembershipUpdate
-	(*Numbering)(nil),             // 27: changewatch.v1.Numbering
-	(*Account)(nil),               // 28: changewatch.v1.Account
-	(*PathSet)(nil),               // 29: changewatch.v1.PathSet
-	(*WatchEventsRequest)(nil),    // 30: changewatch.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 31: changewatch.v1.WatchEventsResponse
-	(*ExplainPathRequest)(nil),    // 32: changewatch.v1.ExplainPathRequest
-	(*ExplainPathResponse)(nil),   // 33: changewatch.v1.ExplainPathResponse
-	(*Standing)(nil),              // 34: changewatch.v1.Standing
-	(*HintRequest)(nil),           // 35: changewatch.v1.HintRequest
-	nil,                           // 36: changewatch.v1.Tally.StatesEntry
-	nil,                           // 37: changewatch.v1.PathFilter.LabelsEntry
-	nil,                           // 38: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
-	(*Watched)(nil),               // 40: changewatch.v1.Watched
-	(*Change)(nil),                // 41: changewatch.v1.Change
-	(*Route)(nil),                 // 42: changewatch.v1.Route
-	(Staleness)(0),                // 43: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 44: changewatch.v1.GetRouteResponse
+	(*Slowdown)(nil),              // 8: changewatch.v1.Slowdown
+	(*Recovery)(nil),              // 9: changewatch.v1.Recovery
+	(*Suspect)(nil),               // 10: changewatch.v1.Suspect
+	(*Tally)(nil),                 // 11: changewatch.v1.Tally
+	(*ListEventsRequest)(nil),     // 12: changewatch.v1.ListEventsRequest
+	(*PathFilter)(nil),            // 13: changewatch.v1.PathFilter
+	(*ListEventsResponse)(nil),    // 14: changewatch.v1.ListEventsResponse
+	(*Coverage)(nil),              // 15: changewatch.v1.Coverage
+	(*GetEventRequest)(nil),       // 16: changewatch.v1.GetEventRequest
+	(*GetEventResponse)(nil),      // 17: changewatch.v1.GetEventResponse
+	(*Share)(nil),                 // 18: changewatch.v1.Share
+	(*ChangeKey)(nil),             // 19: changewatch.v1.ChangeKey
+	(*ListPathsRequest)(nil),      // 20: changewatch.v1.ListPathsRequest
+	(*PathKey)(nil),               // 21: changewatch.v1.PathKey
+	(*ListPathsResponse)(nil),     // 22: changewatch.v1.ListPathsResponse
+	(*Path)(nil),                  // 23: changewatch.v1.Path
+	(*Proof)(nil),                 // 24: changewatch.v1.Proof
+	(*CountPathsResponse)(nil),    // 25: changewatch.v1.CountPathsResponse
+	(*MembershipRequest)(nil),     // 26: changewatch.v1.MembershipRequest
+	(*MembershipUpdate)(nil),      // 27: changewatch.v1.MembershipUpdate
+	(*Numbering)(nil),             // 28: changewatch.v1.Numbering
+	(*Account)(nil),               // 29: changewatch.v1.Account
+	(*PathSet)(nil),               // 30: changewatch.v1.PathSet
+	(*WatchEventsRequest)(nil),    // 31: changewatch.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 32: changewatch.v1.WatchEventsResponse
+	(*ExplainPathRequest)(nil),    // 33: changewatch.v1.ExplainPathRequest
+	(*ExplainPathResponse)(nil),   // 34: changewatch.v1.ExplainPathResponse
+	(*EarlierMove)(nil),           // 35: changewatch.v1.EarlierMove
+	(*Standing)(nil),              // 36: changewatch.v1.Standing
+	(*HintRequest)(nil),           // 37: changewatch.v1.HintRequest
+	nil,                           // 38: changewatch.v1.Tally.StatesEntry
+	nil,                           // 39: changewatch.v1.PathFilter.LabelsEntry
+	nil,                           // 40: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
+	(*Watched)(nil),               // 42: changewatch.v1.Watched
+	(*Change)(nil),                // 43: changewatch.v1.Change
+	(*Route)(nil),                 // 44: changewatch.v1.Route
+	(Staleness)(0),                // 45: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 46: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	39, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	39, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	39, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	39, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
-	9,  // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
-	10, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
+	41, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	41, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	41, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	41, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	10, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
+	11, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
 	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
 	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
 	7,  // 9: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	39, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	39, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	41, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	41, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
 	7,  // 12: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
 	6,  // 13: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
 	2,  // 14: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
-	9,  // 15: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
+	10, // 15: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
 	3,  // 16: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	17, // 17: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
-	36, // 18: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	39, // 19: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	0,  // 20: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	39, // 21: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	39, // 22: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	12, // 23: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	37, // 24: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	39, // 25: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 26: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	14, // 27: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	40, // 28: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	39, // 29: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	12, // 30: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	39, // 31: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 32: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	41, // 33: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	17, // 34: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	17, // 35: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	17, // 36: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	8,  // 37: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	40, // 38: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	39, // 39: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	18, // 40: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	39, // 41: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 42: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	12, // 43: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	20, // 44: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	39, // 45: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	22, // 46: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	40, // 47: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 48: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	42, // 49: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	42, // 50: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	42, // 51: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	43, // 52: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	39, // 53: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	23, // 54: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	39, // 55: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	39, // 56: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	38, // 57: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	28, // 58: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	40, // 59: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 60: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	39, // 61: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 62: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	27, // 63: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	28, // 64: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	29, // 65: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 66: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	39, // 67: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 68: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	39, // 69: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	44, // 70: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	34, // 71: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	1,  // 72: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	18, // 17: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	8,  // 18: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
+	38, // 19: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	41, // 20: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	0,  // 21: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	41, // 22: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	41, // 23: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	13, // 24: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	39, // 25: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	41, // 26: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 27: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	15, // 28: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	42, // 29: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	41, // 30: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	13, // 31: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	41, // 32: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 33: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	43, // 34: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	18, // 35: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	18, // 36: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	18, // 37: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	9,  // 38: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	42, // 39: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	41, // 40: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	19, // 41: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	41, // 42: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 43: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	13, // 44: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	21, // 45: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	41, // 46: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	23, // 47: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	42, // 48: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 49: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	44, // 50: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	44, // 51: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	44, // 52: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	45, // 53: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	41, // 54: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	24, // 55: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	41, // 56: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	41, // 57: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	40, // 58: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	29, // 59: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	42, // 60: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 61: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	41, // 62: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 63: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	28, // 64: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	29, // 65: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	30, // 66: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 67: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	41, // 68: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 69: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	41, // 70: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	46, // 71: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	36, // 72: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	35, // 73: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	5,  // 74: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 75: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 76: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3490,14 +3678,14 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
-	file_changewatch_v1_event_proto_msgTypes[18].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -144,6 +144,8 @@ const (
 	NoticeKind_NOTICE_KIND_WINDOW_ENDED NoticeKind = 4
 	// The last of the paths that a window left behind has come back.
 	NoticeKind_NOTICE_KIND_PATHS_BACK NoticeKind = 5
+	// It stands for the oldest of very many notices that have waited for days.
+	NoticeKind_NOTICE_KIND_MISSED NoticeKind = 6
 )
 
 // Enum value maps for NoticeKind.
@@ -155,6 +157,7 @@ var (
 		3: "NOTICE_KIND_CLOSED",
 		4: "NOTICE_KIND_WINDOW_ENDED",
 		5: "NOTICE_KIND_PATHS_BACK",
+		6: "NOTICE_KIND_MISSED",
 	}
 	NoticeKind_value = map[string]int32{
 		"NOTICE_KIND_UNSPECIFIED":  0,
@@ -163,6 +166,7 @@ var (
 		"NOTICE_KIND_CLOSED":       3,
 		"NOTICE_KIND_WINDOW_ENDED": 4,
 		"NOTICE_KIND_PATHS_BACK":   5,
+		"NOTICE_KIND_MISSED":       6,
 	}
 )
 
@@ -402,12 +406,17 @@ type Impact struct {
 	// Those whose new route is refused, loops or goes dark, and those whose new route is not known yet.
 	Unreachable uint32 `protobuf:"varint,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Unknown     uint32 `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	// Medians over the sampled paths that have a round-trip time past the change both before and after, and their number.
+	// The median round trip before, that plus the median change, and the number of sampled paths that they rest on.
+	// All are zero unless enough paths have two times that can be compared (docs/alerts.md).
 	RttBeforeMs float64 `protobuf:"fixed64,5,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
 	RttAfterMs  float64 `protobuf:"fixed64,6,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
 	Timed       uint32  `protobuf:"varint,7,opt,name=timed,proto3" json:"timed,omitempty"`
 	// As in Share.
-	Weight        float64 `protobuf:"fixed64,8,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight float64 `protobuf:"fixed64,8,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Unset unless enough of the timed paths became slower.
+	Slower *Slowdown `protobuf:"bytes,9,opt,name=slower,proto3" json:"slower,omitempty"`
+	// Those whose new route was traced, and not predicted.
+	Measured      uint32 `protobuf:"varint,10,opt,name=measured,proto3" json:"measured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +503,20 @@ func (x *Impact) GetTimed() uint32 {
 func (x *Impact) GetWeight() float64 {
 	if x != nil {
 		return x.Weight
+	}
+	return 0
+}
+
+func (x *Impact) GetSlower() *Slowdown {
+	if x != nil {
+		return x.Slower
+	}
+	return nil
+}
+
+func (x *Impact) GetMeasured() uint32 {
+	if x != nil {
+		return x.Measured
 	}
 	return 0
 }
@@ -967,6 +990,7 @@ type Notice struct {
 	// One of these is set.
 	Alert         *Alert  `protobuf:"bytes,6,opt,name=alert,proto3" json:"alert,omitempty"`
 	Window        *Window `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
+	Missed        *Missed `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1074,92 @@ func (x *Notice) GetWindow() *Window {
 	return nil
 }
 
+func (x *Notice) GetMissed() *Missed {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+// Missed sums up notices that will not be sent one by one.
+type Missed struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Notices uint32                 `protobuf:"varint,1,opt,name=notices,proto3" json:"notices,omitempty"`
+	First   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// Every alert that they were about, in order. All had closed.
+	AlertIds []uint64 `protobuf:"varint,4,rep,packed,name=alert_ids,json=alertIds,proto3" json:"alert_ids,omitempty"`
+	// Every maintenance window that they were about.
+	Windows       []string `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Missed) Reset() {
+	*x = Missed{}
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Missed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Missed) ProtoMessage() {}
+
+func (x *Missed) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Missed.ProtoReflect.Descriptor instead.
+func (*Missed) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Missed) GetNotices() uint32 {
+	if x != nil {
+		return x.Notices
+	}
+	return 0
+}
+
+func (x *Missed) GetFirst() *timestamppb.Timestamp {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Missed) GetLast() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Missed) GetAlertIds() []uint64 {
+	if x != nil {
+		return x.AlertIds
+	}
+	return nil
+}
+
+func (x *Missed) GetWindows() []string {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 type ListAlertsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1058,7 +1168,7 @@ type ListAlertsRequest struct {
 
 func (x *ListAlertsRequest) Reset() {
 	*x = ListAlertsRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1180,7 @@ func (x *ListAlertsRequest) String() string {
 func (*ListAlertsRequest) ProtoMessage() {}
 
 func (x *ListAlertsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1193,7 @@ func (x *ListAlertsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlertsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlertsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{11}
 }
 
 type ListAlertsResponse struct {
@@ -1104,7 +1214,7 @@ type ListAlertsResponse struct {
 
 func (x *ListAlertsResponse) Reset() {
 	*x = ListAlertsResponse{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1226,7 @@ func (x *ListAlertsResponse) String() string {
 func (*ListAlertsResponse) ProtoMessage() {}
 
 func (x *ListAlertsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1239,7 @@ func (x *ListAlertsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlertsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlertsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAlertsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1186,7 +1296,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1308,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1321,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Backlog) GetReceiver() string {
@@ -1258,7 +1368,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1380,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1393,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Window) GetName() string {
@@ -1363,7 +1473,7 @@ type Aftermath struct {
 
 func (x *Aftermath) Reset() {
 	*x = Aftermath{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1485,7 @@ func (x *Aftermath) String() string {
 func (*Aftermath) ProtoMessage() {}
 
 func (x *Aftermath) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1498,7 @@ func (x *Aftermath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aftermath.ProtoReflect.Descriptor instead.
 func (*Aftermath) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Aftermath) GetAt() *timestamppb.Timestamp {
@@ -1425,7 +1535,7 @@ type SetWindowRequest struct {
 
 func (x *SetWindowRequest) Reset() {
 	*x = SetWindowRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1547,7 @@ func (x *SetWindowRequest) String() string {
 func (*SetWindowRequest) ProtoMessage() {}
 
 func (x *SetWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1560,7 @@ func (x *SetWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWindowRequest.ProtoReflect.Descriptor instead.
 func (*SetWindowRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetWindowRequest) GetWindow() *Window {
@@ -1477,7 +1587,7 @@ type EndWindowRequest struct {
 
 func (x *EndWindowRequest) Reset() {
 	*x = EndWindowRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1599,7 @@ func (x *EndWindowRequest) String() string {
 func (*EndWindowRequest) ProtoMessage() {}
 
 func (x *EndWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1612,7 @@ func (x *EndWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWindowRequest.ProtoReflect.Descriptor instead.
 func (*EndWindowRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndWindowRequest) GetName() string {
@@ -1520,7 +1630,7 @@ type ListWindowsRequest struct {
 
 func (x *ListWindowsRequest) Reset() {
 	*x = ListWindowsRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1642,7 @@ func (x *ListWindowsRequest) String() string {
 func (*ListWindowsRequest) ProtoMessage() {}
 
 func (x *ListWindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1655,7 @@ func (x *ListWindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWindowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWindowsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{18}
 }
 
 type ListWindowsResponse struct {
@@ -1559,7 +1669,7 @@ type ListWindowsResponse struct {
 
 func (x *ListWindowsResponse) Reset() {
 	*x = ListWindowsResponse{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1681,7 @@ func (x *ListWindowsResponse) String() string {
 func (*ListWindowsResponse) ProtoMessage() {}
 
 func (x *ListWindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1694,7 @@ func (x *ListWindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWindowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWindowsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListWindowsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1602,6 +1712,7 @@ func (x *ListWindowsResponse) GetWindows() []*Window {
 }
 
 // Lists the paths that a window's events moved and that are not known to be back on their routes from before.
+// For an event, Path.current says whether a path is known to be away, or has merely not been checked.
 type ListUnreturnedRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Window string                 `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`
@@ -1611,14 +1722,18 @@ type ListUnreturnedRequest struct {
 	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// In place of window: the paths that this event moved.
-	EventId       uint64 `protobuf:"varint,5,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	EventId uint64 `protobuf:"varint,5,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	// With event_id, as in ListPathsRequest.
+	Round         uint32      `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	Filter        *PathFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	Through       string      `protobuf:"bytes,8,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListUnreturnedRequest) Reset() {
 	*x = ListUnreturnedRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1745,7 @@ func (x *ListUnreturnedRequest) String() string {
 func (*ListUnreturnedRequest) ProtoMessage() {}
 
 func (x *ListUnreturnedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1758,7 @@ func (x *ListUnreturnedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnreturnedRequest.ProtoReflect.Descriptor instead.
 func (*ListUnreturnedRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListUnreturnedRequest) GetWindow() string {
@@ -1681,6 +1796,27 @@ func (x *ListUnreturnedRequest) GetEventId() uint64 {
 	return 0
 }
 
+func (x *ListUnreturnedRequest) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ListUnreturnedRequest) GetFilter() *PathFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ListUnreturnedRequest) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
 // Replaces the names of hops.
 type SetInventoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1691,7 +1827,7 @@ type SetInventoryRequest struct {
 
 func (x *SetInventoryRequest) Reset() {
 	*x = SetInventoryRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1839,7 @@ func (x *SetInventoryRequest) String() string {
 func (*SetInventoryRequest) ProtoMessage() {}
 
 func (x *SetInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1852,7 @@ func (x *SetInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInventoryRequest.ProtoReflect.Descriptor instead.
 func (*SetInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetInventoryRequest) GetInterfaces() []*Interface {
@@ -1740,7 +1876,7 @@ type Interface struct {
 
 func (x *Interface) Reset() {
 	*x = Interface{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1888,7 @@ func (x *Interface) String() string {
 func (*Interface) ProtoMessage() {}
 
 func (x *Interface) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1901,7 @@ func (x *Interface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interface.ProtoReflect.Descriptor instead.
 func (*Interface) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Interface) GetAddress() string {
@@ -1818,7 +1954,7 @@ type ListInventoryRequest struct {
 
 func (x *ListInventoryRequest) Reset() {
 	*x = ListInventoryRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1966,7 @@ func (x *ListInventoryRequest) String() string {
 func (*ListInventoryRequest) ProtoMessage() {}
 
 func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1979,7 @@ func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInventoryRequest.ProtoReflect.Descriptor instead.
 func (*ListInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListInventoryRequest) GetSearch() string {
@@ -1887,7 +2023,7 @@ type ListInventoryResponse struct {
 
 func (x *ListInventoryResponse) Reset() {
 	*x = ListInventoryResponse{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2035,7 @@ func (x *ListInventoryResponse) String() string {
 func (*ListInventoryResponse) ProtoMessage() {}
 
 func (x *ListInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2048,7 @@ func (x *ListInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInventoryResponse.ProtoReflect.Descriptor instead.
 func (*ListInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListInventoryResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1959,7 +2095,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\aexample\x18\v \x01(\v2\x16.changewatch.v1.ChangeR\aexample\x124\n" +
 	"\brecovery\x18\f \x01(\v2\x18.changewatch.v1.RecoveryR\brecovery\x12\x1f\n" +
 	"\vmerged_from\x18\r \x01(\x04R\n" +
-	"mergedFrom\"\xe2\x01\n" +
+	"mergedFrom\"\xb0\x02\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12 \n" +
@@ -1969,7 +2105,10 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\frtt_after_ms\x18\x06 \x01(\x01R\n" +
 	"rttAfterMs\x12\x14\n" +
 	"\x05timed\x18\a \x01(\rR\x05timed\x12\x16\n" +
-	"\x06weight\x18\b \x01(\x01R\x06weight\"i\n" +
+	"\x06weight\x18\b \x01(\x01R\x06weight\x120\n" +
+	"\x06slower\x18\t \x01(\v2\x18.changewatch.v1.SlowdownR\x06slower\x12\x1a\n" +
+	"\bmeasured\x18\n" +
+	" \x01(\rR\bmeasured\"i\n" +
 	"\x05Graph\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.changewatch.v1.GraphNodeR\x05nodes\x12/\n" +
 	"\x05links\x18\x02 \x03(\v2\x19.changewatch.v1.GraphLinkR\x05links\"\xb7\x01\n" +
@@ -2003,7 +2142,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\voccurrences\x18\x05 \x01(\rR\voccurrences\x12\x18\n" +
 	"\asummary\x18\x06 \x01(\tR\asummary\x12\x18\n" +
 	"\adetails\x18\a \x01(\tR\adetails\x12=\n" +
-	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\xfd\x01\n" +
+	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\xad\x02\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.changewatch.v1.NoticeKindR\x04kind\x12*\n" +
@@ -2011,7 +2150,14 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x10\n" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12+\n" +
 	"\x05alert\x18\x06 \x01(\v2\x15.changewatch.v1.AlertR\x05alert\x12.\n" +
-	"\x06window\x18\a \x01(\v2\x16.changewatch.v1.WindowR\x06window\"\x13\n" +
+	"\x06window\x18\a \x01(\v2\x16.changewatch.v1.WindowR\x06window\x12.\n" +
+	"\x06missed\x18\b \x01(\v2\x16.changewatch.v1.MissedR\x06missed\"\xbb\x01\n" +
+	"\x06Missed\x12\x18\n" +
+	"\anotices\x18\x01 \x01(\rR\anotices\x120\n" +
+	"\x05first\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05first\x12.\n" +
+	"\x04last\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04last\x12\x1b\n" +
+	"\talert_ids\x18\x04 \x03(\x04R\balertIds\x12\x18\n" +
+	"\awindows\x18\x05 \x03(\tR\awindows\"\x13\n" +
 	"\x11ListAlertsRequest\"\xd1\x02\n" +
 	"\x12ListAlertsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
@@ -2046,14 +2192,17 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x12ListWindowsRequest\"x\n" +
 	"\x13ListWindowsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
-	"\awindows\x18\x02 \x03(\v2\x16.changewatch.v1.WindowR\awindows\"\x9e\x01\n" +
+	"\awindows\x18\x02 \x03(\v2\x16.changewatch.v1.WindowR\awindows\"\x82\x02\n" +
 	"\x15ListUnreturnedRequest\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\tR\x06window\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\bR\x06routes\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x19\n" +
-	"\bevent_id\x18\x05 \x01(\x04R\aeventId\"P\n" +
+	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\rR\x05round\x122\n" +
+	"\x06filter\x18\a \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x18\n" +
+	"\athrough\x18\b \x01(\tR\athrough\"P\n" +
 	"\x13SetInventoryRequest\x129\n" +
 	"\n" +
 	"interfaces\x18\x01 \x03(\v2\x19.changewatch.v1.InterfaceR\n" +
@@ -2087,7 +2236,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x15LINK_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLINK_KIND_KEPT\x10\x01\x12\x12\n" +
 	"\x0eLINK_KIND_LEFT\x10\x02\x12\x14\n" +
-	"\x10LINK_KIND_JOINED\x10\x03*\xac\x01\n" +
+	"\x10LINK_KIND_JOINED\x10\x03*\xc4\x01\n" +
 	"\n" +
 	"NoticeKind\x12\x1b\n" +
 	"\x17NOTICE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -2095,7 +2244,8 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x13NOTICE_KIND_UPDATED\x10\x02\x12\x16\n" +
 	"\x12NOTICE_KIND_CLOSED\x10\x03\x12\x1c\n" +
 	"\x18NOTICE_KIND_WINDOW_ENDED\x10\x04\x12\x1a\n" +
-	"\x16NOTICE_KIND_PATHS_BACK\x10\x05B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
+	"\x16NOTICE_KIND_PATHS_BACK\x10\x05\x12\x16\n" +
+	"\x12NOTICE_KIND_MISSED\x10\x06B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
 
 var (
 	file_changewatch_v1_oncall_proto_rawDescOnce sync.Once
@@ -2110,7 +2260,7 @@ func file_changewatch_v1_oncall_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_oncall_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_changewatch_v1_oncall_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_changewatch_v1_oncall_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(NodeKind)(0),                 // 0: changewatch.v1.NodeKind
 	(LinkKind)(0),                 // 1: changewatch.v1.LinkKind
@@ -2125,30 +2275,33 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*Report)(nil),                // 10: changewatch.v1.Report
 	(*Alert)(nil),                 // 11: changewatch.v1.Alert
 	(*Notice)(nil),                // 12: changewatch.v1.Notice
-	(*ListAlertsRequest)(nil),     // 13: changewatch.v1.ListAlertsRequest
-	(*ListAlertsResponse)(nil),    // 14: changewatch.v1.ListAlertsResponse
-	(*Backlog)(nil),               // 15: changewatch.v1.Backlog
-	(*Window)(nil),                // 16: changewatch.v1.Window
-	(*Aftermath)(nil),             // 17: changewatch.v1.Aftermath
-	(*SetWindowRequest)(nil),      // 18: changewatch.v1.SetWindowRequest
-	(*EndWindowRequest)(nil),      // 19: changewatch.v1.EndWindowRequest
-	(*ListWindowsRequest)(nil),    // 20: changewatch.v1.ListWindowsRequest
-	(*ListWindowsResponse)(nil),   // 21: changewatch.v1.ListWindowsResponse
-	(*ListUnreturnedRequest)(nil), // 22: changewatch.v1.ListUnreturnedRequest
-	(*SetInventoryRequest)(nil),   // 23: changewatch.v1.SetInventoryRequest
-	(*Interface)(nil),             // 24: changewatch.v1.Interface
-	(*ListInventoryRequest)(nil),  // 25: changewatch.v1.ListInventoryRequest
-	(*ListInventoryResponse)(nil), // 26: changewatch.v1.ListInventoryResponse
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*Event)(nil),                 // 28: changewatch.v1.Event
-	(*Change)(nil),                // 29: changewatch.v1.Change
-	(*Recovery)(nil),              // 30: changewatch.v1.Recovery
-	(*PathKey)(nil),               // 31: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
+	(*Missed)(nil),                // 13: changewatch.v1.Missed
+	(*ListAlertsRequest)(nil),     // 14: changewatch.v1.ListAlertsRequest
+	(*ListAlertsResponse)(nil),    // 15: changewatch.v1.ListAlertsResponse
+	(*Backlog)(nil),               // 16: changewatch.v1.Backlog
+	(*Window)(nil),                // 17: changewatch.v1.Window
+	(*Aftermath)(nil),             // 18: changewatch.v1.Aftermath
+	(*SetWindowRequest)(nil),      // 19: changewatch.v1.SetWindowRequest
+	(*EndWindowRequest)(nil),      // 20: changewatch.v1.EndWindowRequest
+	(*ListWindowsRequest)(nil),    // 21: changewatch.v1.ListWindowsRequest
+	(*ListWindowsResponse)(nil),   // 22: changewatch.v1.ListWindowsResponse
+	(*ListUnreturnedRequest)(nil), // 23: changewatch.v1.ListUnreturnedRequest
+	(*SetInventoryRequest)(nil),   // 24: changewatch.v1.SetInventoryRequest
+	(*Interface)(nil),             // 25: changewatch.v1.Interface
+	(*ListInventoryRequest)(nil),  // 26: changewatch.v1.ListInventoryRequest
+	(*ListInventoryResponse)(nil), // 27: changewatch.v1.ListInventoryResponse
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*Event)(nil),                 // 29: changewatch.v1.Event
+	(*Change)(nil),                // 30: changewatch.v1.Change
+	(*Recovery)(nil),              // 31: changewatch.v1.Recovery
+	(*Slowdown)(nil),              // 32: changewatch.v1.Slowdown
+	(*PathKey)(nil),               // 33: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
+	(*PathFilter)(nil),            // 35: changewatch.v1.PathFilter
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
-	27, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
-	28, // 1: changewatch.v1.Description.event:type_name -> changewatch.v1.Event
+	28, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
+	29, // 1: changewatch.v1.Description.event:type_name -> changewatch.v1.Event
 	5,  // 2: changewatch.v1.Description.all:type_name -> changewatch.v1.Impact
 	5,  // 3: changewatch.v1.Description.vantage_points:type_name -> changewatch.v1.Impact
 	5,  // 4: changewatch.v1.Description.origins:type_name -> changewatch.v1.Impact
@@ -2156,45 +2309,50 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	6,  // 6: changewatch.v1.Description.routers:type_name -> changewatch.v1.Graph
 	6,  // 7: changewatch.v1.Description.networks:type_name -> changewatch.v1.Graph
 	9,  // 8: changewatch.v1.Description.progress:type_name -> changewatch.v1.Progress
-	29, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
-	30, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
-	7,  // 11: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
-	8,  // 12: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
-	0,  // 13: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
-	1,  // 14: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
-	27, // 15: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
-	27, // 16: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
-	27, // 17: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
-	27, // 18: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
-	4,  // 19: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
-	2,  // 20: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
-	27, // 21: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
-	11, // 22: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
-	16, // 23: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
-	27, // 24: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 25: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	15, // 26: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	16, // 27: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
-	15, // 28: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
-	27, // 29: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
-	27, // 30: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	27, // 31: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	27, // 32: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	17, // 33: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	27, // 34: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	31, // 35: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	16, // 36: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	32, // 37: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	27, // 38: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	16, // 39: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	24, // 40: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	27, // 41: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	24, // 42: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	30, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
+	31, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
+	32, // 11: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
+	7,  // 12: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
+	8,  // 13: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
+	0,  // 14: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
+	1,  // 15: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
+	28, // 16: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
+	28, // 17: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
+	28, // 18: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
+	28, // 19: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
+	4,  // 20: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
+	2,  // 21: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
+	28, // 22: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
+	11, // 23: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
+	17, // 24: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
+	13, // 25: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
+	28, // 26: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
+	28, // 27: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
+	28, // 28: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 29: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	16, // 30: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	17, // 31: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
+	16, // 32: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
+	28, // 33: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
+	28, // 34: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	28, // 35: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	28, // 36: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	18, // 37: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	28, // 38: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	33, // 39: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	17, // 40: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	34, // 41: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	28, // 42: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 43: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	35, // 44: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
+	25, // 45: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	28, // 46: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 47: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }
@@ -2210,7 +2368,7 @@ func file_changewatch_v1_oncall_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_oncall_proto_rawDesc), len(file_changewatch_v1_oncall_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

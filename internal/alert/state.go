@@ -51,8 +51,8 @@ type Letter struct {
 	Passed map[string]route.Time `cbor:"4,keyasint,omitempty"`
 }
 
-// letterFormat must go up with each release that adds a field to a notice.
-const letterFormat = 2
+// letterFormat must go up with each release that adds a field to a notice, and the one before join releasedNotices.
+const letterFormat = 3
 
 // Stored keeps a message of the public API in its own encoding, which is stable.
 type Stored[M proto.Message] struct{ Is M }

@@ -8,16 +8,22 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// Release 0.1.0 wrote both files, from a notice that has every message in it.
-func TestANoticeOfTheFirstReleaseIsSentAgainAsItWas(t *testing.T) {
+// Each release wrote its two files, from a notice that has every message in it.
+func TestANoticeOfAnEarlierReleaseIsSentAgainAsItWas(t *testing.T) {
+	for _, release := range []string{"format1", "format2"} {
+		t.Run(release, func(t *testing.T) { sendAgain(t, "testdata/"+release) })
+	}
+}
+
+func sendAgain(t *testing.T, files string) {
 	ok := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	stored, err := os.ReadFile("testdata/format1-state.cbor")
+	stored, err := os.ReadFile(files + "-state.cbor")
 	ok(err)
-	want, err := os.ReadFile("testdata/format1-notice.json")
+	want, err := os.ReadFile(files + "-notice.json")
 	ok(err)
 	s, err := Decode(stored)
 	ok(err)
@@ -40,7 +46,7 @@ func TestANoticeOfTheFirstReleaseIsSentAgainAsItWas(t *testing.T) {
 	if bodies[0] != string(want) {
 		t.Errorf("\nsent %s\nwas  %s", bodies[0], want)
 	}
-	if !strings.Contains(bodies[1], `"rounds":[]`) {
+	if !strings.Contains(bodies[1], `"measured":0`) {
 		t.Errorf("a new notice lacks a new field: %s", bodies[1])
 	}
 }
