@@ -30,7 +30,8 @@ const (
 	maxColumn = 17 * maxItems
 )
 
-func (p *Pack) encode() []byte {
+// Encode reverses Decode.
+func (p *Pack) Encode() []byte {
 	room := func(items, each int) blob.Writer { return make(blob.Writer, 0, items*each) }
 	parents, hops := room(len(p.Nodes), 3), room(len(p.Nodes), 8)
 	dests, leaves, endings, times := room(len(p.Paths), 8), room(len(p.Paths), 3), room(len(p.Paths), 1), room(len(p.Paths), 1)

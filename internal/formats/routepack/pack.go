@@ -132,7 +132,7 @@ func itemSize(a route.Addr) int {
 }
 
 func (e *Encoder) cut() {
-	e.done, e.size = append(e.done, e.pack.encode()), 0
+	e.done, e.size = append(e.done, e.pack.Encode()), 0
 	e.pack.Nodes, e.pack.Paths, e.first, e.lastHops = e.pack.Nodes[:1], e.pack.Paths[:0], append(e.first[:0], [3]uint32{}), nil
 	clear(e.index)
 }

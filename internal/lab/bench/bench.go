@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -97,8 +98,15 @@ func (r *run) perform(ctx context.Context) (*score.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	imported, lost, err := r.CheckBulk(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("checking the bulk import: %w", err)
+	}
+	if verdict.Lost.Count += lost; lost > 0 {
+		verdict.Lost.Examples = append(verdict.Lost.Examples, fmt.Sprintf("%d of the bulk import's %d acknowledged paths are missing", lost, imported))
+	}
 	result.Machines, result.ShardLoadRatio = machines, loadRatio(status.Shards)
-	if len(r.Others) > 0 {
+	if len(r.Others)+len(r.Copies()) > 0 {
 		dropCompleteness(result)
 	}
 	r.conclude(result, verdict, simulated)
@@ -124,7 +132,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.readers, err = newReaders(r.Stage, r.record); err != nil {
 		return err
 	}
-	product := auditor{score.Over(view{r.Client, r.Others, r.readers.clients}, r.Net), len(r.Net.VPs) + len(r.Others)}
+	unscored := r.Copies()
+	maps.Copy(unscored, r.Others)
+	product := auditor{score.Over(view{r.Client, unscored, r.readers.clients}, r.Net), len(r.Net.VPs) + len(r.Others)}
 	r.canaries, r.faults = newCanaries(r.Stage), &faultLog{stage: r.Stage}
 	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock, Deaf: r.faults.deaf}, r.Net, product)
 	return nil

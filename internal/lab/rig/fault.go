@@ -12,8 +12,8 @@ import (
 	"changewatch.dev/changewatch/internal/lab/scenario"
 )
 
-// Inflict begins a fault on the targets, and returns what ends it. Duplicate is not among its kinds:
-// that is only another process, added and started like the first. CutLink parts the last target from the others.
+// Inflict begins a fault on the targets, and returns what ends it. Duplicate and BulkImport are not among its kinds:
+// those are only another process, and another client. CutLink parts the last target from the others.
 func (r *Rig) Inflict(f scenario.Fault, targets []*Process) (end func() error, err error) {
 	each := func(do func(*Process) error) func() error {
 		return func() error {
@@ -40,11 +40,11 @@ func (r *Rig) Inflict(f scenario.Fault, targets []*Process) (end func() error, e
 		return each((*Process).freeDisk), each((*Process).fillDisk)()
 	case scenario.ClockJump:
 		return each(settingClock(0)), each(settingClock(f.By))()
-	case scenario.Partition, scenario.OneWay, scenario.CutLink:
+	case scenario.Partition, scenario.OneWay, scenario.CutLink, scenario.SlowLink:
 		if r.net == nil {
-			return nil, errors.New("a partition needs a rig with proxies")
+			return nil, fmt.Errorf("%s needs a rig with proxies", f.Kind)
 		}
-		c := &cut{side: targets, oneWay: f.Kind == scenario.OneWay}
+		c := &cut{side: targets, oneWay: f.Kind == scenario.OneWay, slow: f.Kind == scenario.SlowLink}
 		if last := len(targets) - 1; f.Kind == scenario.CutLink {
 			c.side, c.only = targets[:last], targets[last]
 		}

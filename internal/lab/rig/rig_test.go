@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -64,6 +66,33 @@ func TestCutsHoldBytesBackUntilTheyHeal(t *testing.T) {
 		near.Close()
 		far.Close()
 	}
+}
+
+func TestASlowLinkDeliversAllThatItsTargetSendsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, target, other := newSwitchboard(), &Process{}, &Process{}
+		heal := must((&Rig{net: s}).Inflict(scenario.Fault{Kind: scenario.SlowLink}, []*Process{target}))
+		took := func(from, to *Process) time.Duration {
+			sender, src := net.Pipe()
+			dst, receiver := net.Pipe()
+			go s.carry(from, to, src, dst)
+			began := time.Now()
+			for _, word := range []string{"one", "two", "three"} {
+				must(sender.Write([]byte(word)))
+			}
+			sender.Close()
+			if got := must(io.ReadAll(receiver)); string(got) != "onetwothree" {
+				t.Errorf("%q arrived", got)
+			}
+			return time.Since(began)
+		}
+		if out, in := took(target, other), took(other, target); out != slowBy || in != 0 {
+			t.Errorf("bytes took %v from the target, and %v to it", out, in)
+		}
+		if must(0, heal()); took(target, other) != 0 {
+			t.Error("the link stayed slow")
+		}
+	})
 }
 
 func TestACutLinkLeavesEveryOtherLinkAlone(t *testing.T) {

@@ -7,6 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
+)
+
+const (
+	// slowBy is how late all that a slow link carries arrives.
+	slowBy = 300 * time.Millisecond
+	// chunksUnderWay bounds what a slow link holds of one connection, as a TCP window would.
+	chunksUnderWay = 1024
 )
 
 // switchboard carries the connections between the rig's processes. Each process dials through a SOCKS5 port
@@ -27,6 +35,8 @@ type cut struct {
 	// only, if set, is the one process that the side is cut off from.
 	only   *Process
 	oneWay bool
+	// slow says that nothing is stopped, and what the side sends is only late.
+	slow bool
 }
 
 func newSwitchboard() *switchboard {
@@ -87,7 +97,7 @@ func (s *switchboard) update(change func()) {
 func (s *switchboard) await(from, to *Process) {
 	blocks := func(c *cut) bool {
 		sends, hears := slices.Contains(c.side, from), slices.Contains(c.side, to)
-		return (sends && !hears || hears && !sends && !c.oneWay) && (c.only == nil || c.only == from || c.only == to)
+		return !c.slow && (sends && !hears || hears && !sends && !c.oneWay) && (c.only == nil || c.only == from || c.only == to)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -121,17 +131,48 @@ func (s *switchboard) serve(caller *Process, in net.Conn) {
 	both.Wait()
 }
 
+// delay is how long what a process sends now is under way.
+func (s *switchboard) delay(from *Process) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.cuts, func(c *cut) bool { return c.slow && slices.Contains(c.side, from) }) {
+		return slowBy
+	}
+	return 0
+}
+
 // carry copies one direction of a connection. Its end has to get through too.
+// It reads on while earlier bytes are under way, so that a slow link's delays do not add up.
 func (s *switchboard) carry(from, to *Process, src, dst net.Conn) {
-	defer dst.Close()
+	type chunk struct {
+		data []byte
+		due  time.Time
+	}
+	underWay, over := make(chan chunk, chunksUnderWay), make(chan struct{})
+	go func() {
+		defer close(over)
+		defer dst.Close()
+		for c := range underWay {
+			time.Sleep(time.Until(c.due))
+			s.await(from, to)
+			if _, err := dst.Write(c.data); err != nil {
+				return
+			}
+		}
+	}()
 	buf := make([]byte, 32<<10)
-	for {
-		n, readErr := src.Read(buf)
+	for open := true; open; {
+		n, err := src.Read(buf)
 		s.await(from, to)
-		if _, err := dst.Write(buf[:n]); err != nil || readErr != nil {
-			return
+		select {
+		case underWay <- chunk{slices.Clone(buf[:n]), time.Now().Add(s.delay(from))}:
+			open = err == nil
+		case <-over:
+			open = false
 		}
 	}
+	close(underWay)
+	<-over
 }
 
 // From RFC 1928.

@@ -12,16 +12,18 @@ type FaultKind string
 
 // The kinds of fault.
 const (
-	Kill      FaultKind = "kill"
-	Pause     FaultKind = "pause"
-	Partition FaultKind = "partition"
-	OneWay    FaultKind = "one_way"
-	CutLink   FaultKind = "cut_link"
-	Wipe      FaultKind = "wipe"
-	Rollback  FaultKind = "rollback"
-	FullDisk  FaultKind = "full_disk"
-	ClockJump FaultKind = "clock_jump"
-	Duplicate FaultKind = "duplicate"
+	Kill       FaultKind = "kill"
+	Pause      FaultKind = "pause"
+	Partition  FaultKind = "partition"
+	OneWay     FaultKind = "one_way"
+	CutLink    FaultKind = "cut_link"
+	Wipe       FaultKind = "wipe"
+	Rollback   FaultKind = "rollback"
+	FullDisk   FaultKind = "full_disk"
+	ClockJump  FaultKind = "clock_jump"
+	Duplicate  FaultKind = "duplicate"
+	SlowLink   FaultKind = "slow_link"
+	BulkImport FaultKind = "bulk_import"
 )
 
 // Fault is one machine fault.

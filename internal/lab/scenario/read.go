@@ -270,7 +270,7 @@ func (p *parser) fault(n *yaml.Node) error {
 	f := Fault{At: 30 * time.Second, Kind: Kill, Target: Target{Kind: Leader}, For: Never, By: -30 * time.Second}
 	err := keys{
 		"at":     span(&f.At, 0),
-		"kind":   oneOf(&f.Kind, Kill, Pause, Partition, OneWay, CutLink, Wipe, Rollback, FullDisk, ClockJump, Duplicate),
+		"kind":   oneOf(&f.Kind, Kill, Pause, Partition, OneWay, CutLink, Wipe, Rollback, FullDisk, ClockJump, SlowLink, BulkImport, Duplicate),
 		"target": scalar(&f.Target, parseTarget),
 		"for":    span(&f.For, 0),
 		"by":     scalar(&f.By, time.ParseDuration),
@@ -290,6 +290,10 @@ func (p *parser) faultMistake(f Fault) (key, why string) {
 		return "target", fmt.Sprintf("the probers are numbered 0 to %d", p.Network.VantagePoints-1)
 	case f.Kind == Duplicate && !t.HitsProbers():
 		return "target", "only a prober can be duplicated"
+	case f.Kind == BulkImport && t.HitsProbers():
+		return "target", "only a server takes imports"
+	case f.Kind == BulkImport && p.Start.Routes != RoutesKnown:
+		return "kind", "bulk_import sends copies of the known routes, so it needs `routes: known`"
 	case f.Kind == CutLink && (p.Cluster.Servers < 2 || t.Kind == AllServers || t.Kind == Majority && p.Cluster.Servers < 3):
 		return "target", "cut_link needs a server that is not among its targets"
 	}

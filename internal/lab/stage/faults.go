@@ -31,10 +31,10 @@ func (b Blow) Restarts() bool {
 	return slices.Contains([]scenario.FaultKind{scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.FullDisk}, b.Kind)
 }
 
-// Faults lists the scenario's faults that the stage can inflict: on servers that it did not start, none.
+// Faults lists the scenario's faults that the stage can inflict: on servers that it did not start, only imports.
 func (s *Stage) Faults() []scenario.Fault {
 	return slices.DeleteFunc(slices.Clone(s.Net.Scenario.Faults), func(f scenario.Fault) bool {
-		return len(s.ServerProcesses) == 0 && !f.Target.HitsProbers()
+		return len(s.ServerProcesses) == 0 && !f.Target.HitsProbers() && f.Kind != scenario.BulkImport
 	})
 }
 
@@ -57,26 +57,12 @@ func (s *Stage) strike(ctx context.Context, number int, f scenario.Fault, tell f
 		return nil
 	}
 	b := s.aim(ctx, number, f)
-	var targets []*rig.Process
-	for _, i := range b.Servers {
-		targets = append(targets, s.ServerProcesses[i])
-	}
-	for _, i := range b.VPs {
-		targets = append(targets, s.probers[i])
-	}
-	if f.Kind == scenario.CutLink {
-		targets = append(targets, s.ServerProcesses[s.farEnd(ctx, b.Servers)])
-	}
-	inflict := func() (func() error, error) { return s.rig.Inflict(f, targets) }
-	if f.Kind == scenario.Duplicate {
-		inflict = func() (func() error, error) { return s.duplicate(number, b.VPs) }
-	}
-	end, err := inflict()
+	end, targets, err := s.inflict(ctx, number, b)
 	if err != nil {
 		return err
 	}
 	b.Began = time.Now()
-	s.Sayf("fault: %s %s", f.Kind, names(targets))
+	s.Sayf("fault: %s %s", f.Kind, targets)
 	tell(b)
 	if f.For == scenario.Never || !Sleep(ctx, f.At+f.For-s.Clock()) {
 		return nil
@@ -85,9 +71,33 @@ func (s *Stage) strike(ctx context.Context, number int, f scenario.Fault, tell f
 	if err := end(); err != nil {
 		return err
 	}
-	s.Sayf("fault over: %s %s", f.Kind, names(targets))
+	s.Sayf("fault over: %s %s", f.Kind, targets)
 	tell(b)
 	return nil
+}
+
+// inflict begins a fault, and returns what ends it and the names of its targets.
+func (s *Stage) inflict(ctx context.Context, number int, b Blow) (end func() error, named string, err error) {
+	if b.Kind == scenario.BulkImport {
+		end, err = s.importBulk(ctx, b.Servers)
+		return end, b.Target.String(), err
+	}
+	var targets []*rig.Process
+	for _, i := range b.Servers {
+		targets = append(targets, s.ServerProcesses[i])
+	}
+	for _, i := range b.VPs {
+		targets = append(targets, s.probers[i])
+	}
+	if b.Kind == scenario.CutLink {
+		targets = append(targets, s.ServerProcesses[s.farEnd(ctx, b.Servers)])
+	}
+	if b.Kind == scenario.Duplicate {
+		end, err = s.duplicate(number, b.VPs)
+	} else {
+		end, err = s.rig.Inflict(b.Fault, targets)
+	}
+	return end, names(targets), err
 }
 
 func names(processes []*rig.Process) string {

@@ -71,6 +71,7 @@ type Stage struct {
 	sim     simulator
 	probers []*rig.Process
 	saying  sync.Mutex
+	bulk    bulk
 	// meter is nil for servers of the stage's own.
 	meter *meter
 	// joinToken is empty if the servers need none.
@@ -79,10 +80,10 @@ type Stage struct {
 
 // Open starts everything but the probers, and loads the routes. The caller must Close the stage unless it fails.
 func Open(ctx context.Context, cfg Config) (*Stage, error) {
-	partitions := slices.ContainsFunc(cfg.Scenario.Faults, func(f scenario.Fault) bool {
-		return f.Kind == scenario.Partition || f.Kind == scenario.OneWay || f.Kind == scenario.CutLink
+	proxied := slices.ContainsFunc(cfg.Scenario.Faults, func(f scenario.Fault) bool {
+		return f.Kind == scenario.Partition || f.Kind == scenario.OneWay || f.Kind == scenario.CutLink || f.Kind == scenario.SlowLink
 	})
-	r, err := rig.New(cfg.Binary, cfg.Dir, partitions)
+	r, err := rig.New(cfg.Binary, cfg.Dir, proxied)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,9 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	}
 	imports := s.Net.Imports(route.TimeOf(time.Now().Add(-importAge))) // the simulator's work, so it is not timed
 	s.Net.Stale()                                                      // it takes every core for a while, which must not be once the clock runs
+	if err := s.prepareBulk(imports); err != nil {
+		return err
+	}
 	if _, err := s.AwaitReady(ctx); err != nil {
 		return err
 	}
