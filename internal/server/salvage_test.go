@@ -56,16 +56,12 @@ func TestNoOneTableIsNeededForASalvage(t *testing.T) {
 	servertest.Await(t, "probing to resume", func() bool { return network.Orders.Load() > 0 })
 }
 
-func TestTheFirstReleasesDirectoryIsSalvagedWhole(t *testing.T) {
-	r := unpackReleased(t)
-	file, said, err := salvage(filepath.Join(r.dir, "server1"))
-	if err != nil || strings.Contains(said, "WARN") {
-		t.Fatalf("it returned %v, and said: %s", err, said)
-	}
-	c := servertest.Plan(t, 3, server.Config{Shards: 1, Budget: 40, WallClock: r.clock})
-	must(0, server.Restore(c.Config(0), file))
-	for i := range 3 {
-		c.Run(i)
-	}
-	r.wantWhole(c)
+func TestAnEarlierReleasesDirectoryIsSalvagedWhole(t *testing.T) {
+	eachReleased(t, func(t *testing.T, r *released) {
+		file, said, err := salvage(filepath.Join(r.dir, "server1"))
+		if err != nil || strings.Contains(said, "WARN") {
+			t.Fatalf("it returned %v, and said: %s", err, said)
+		}
+		r.wantWhole(r.restored(file, 0))
+	})
 }

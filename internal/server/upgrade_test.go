@@ -25,15 +25,21 @@ import (
 	"github.com/ulikunitz/xz"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/prober/spool"
 	"changewatch.dev/changewatch/internal/replica/disk"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
 
-// released is a cluster as release 0.1.0 left it. testdata/format1/make says what is in it.
+// released is a cluster as the release of an earlier format left it. testdata/format*/make say what is in it.
 type released struct {
 	t       *testing.T
+	format  int
 	dir     string
 	answers []answer
 	// addresses leads from the name of each of its servers to what stands there now.
@@ -49,10 +55,17 @@ type answer struct {
 
 var releasedNames = []string{"127.0.0.1:18711", "127.0.0.1:18712", "127.0.0.1:18713"}
 
-func unpackReleased(t *testing.T) *released {
+func eachReleased(t *testing.T, test func(*testing.T, *released)) {
 	t.Parallel()
-	r := &released{t: t, dir: t.TempDir()}
-	files := tar.NewReader(must(xz.NewReader(bytes.NewReader(must(os.ReadFile("testdata/format1/cluster.tar.xz"))))))
+	for format := 1; format < store.Format; format++ {
+		t.Run(fmt.Sprint("format", format), func(t *testing.T) { test(t, unpackReleased(t, format)) })
+	}
+}
+
+func unpackReleased(t *testing.T, format int) *released {
+	t.Parallel()
+	r := &released{t: t, format: format, dir: t.TempDir()}
+	files := tar.NewReader(must(xz.NewReader(bytes.NewReader(must(os.ReadFile(fmt.Sprintf("testdata/format%d/cluster.tar.xz", format)))))))
 	for header, err := files.Next(); !errors.Is(err, io.EOF); header, err = files.Next() {
 		if path := filepath.Join(r.dir, must(header, err).Name); header.Typeflag == tar.TypeDir {
 			must(0, os.Mkdir(path, 0o750))
@@ -63,27 +76,78 @@ func unpackReleased(t *testing.T) *released {
 	for line := range bytes.Lines(r.file("answers.jsonl")) {
 		var a answer
 		must(0, json.Unmarshal(line, &a))
+		dropEstimates(a.Response)
 		r.answers = append(r.answers, a)
 	}
-	// An open event's cause and completeness are estimates, which whoever leads works out again.
-	open := r.answers[0].Response["events"].([]any)[0].(map[string]any)
-	delete(open, "suspects")
-	delete(open["tally"].(map[string]any), "missing")
-	delete(open["tally"].(map[string]any), "completeness")
+	for _, a := range r.answers { // the open event's earlier round shows its latest suspects
+		if e, ok := a.Response["event"].(map[string]any); ok && e["id"] == openEvents(r.answers[0].Response)[0]["id"] {
+			delete(e, "suspects")
+		}
+	}
 	// Time goes on from where it was, so that the open event is still open.
 	since := time.Since(asOf(r.answers[0].Response))
 	r.clock = func() time.Time { return time.Now().Add(-since) }
 	return r
 }
 
+// dropEstimates takes out an open event's cause and completeness, which whoever leads works out again.
+func dropEstimates(response map[string]any) {
+	for _, e := range openEvents(response) {
+		delete(e, "suspects")
+		delete(e["tally"].(map[string]any), "missing")
+		delete(e["tally"].(map[string]any), "completeness")
+	}
+	alerts, _ := response["alerts"].([]any)
+	for _, a := range alerts {
+		if a := a.(map[string]any); a["closed_at"] == nil {
+			delete(a, "summary")
+			delete(a, "details")
+			delete(a, "description")
+		}
+	}
+}
+
+func openEvents(response map[string]any) (open []map[string]any) {
+	events, _ := response["events"].([]any)
+	for _, e := range append(events, response["event"]) {
+		if e, _ := e.(map[string]any); e["status"] == api.EventStatus_EVENT_STATUS_OPEN.String() {
+			open = append(open, e)
+		}
+	}
+	return open
+}
+
 func (r *released) file(name string) []byte { return must(os.ReadFile(filepath.Join(r.dir, name))) }
+
+func (r *released) config() server.Config {
+	cfg := server.Config{Shards: 1, Budget: 40, WallClock: r.clock}
+	if r.format == 2 {
+		cfg.Shards, cfg.Alerts = 2, alert.Config{
+			Receivers: []alert.Receiver{{Name: "absent", Alertmanager: "http://" + servertest.FreeAddress(r.t)}},
+			Rules:     []alert.Rule{{Name: "any", MinPaths: 5}, {Name: "cut-off", MinUnreachable: 2, Severity: "critical"}},
+		}
+	}
+	return cfg
+}
+
+// restored starts three servers of this build from a backup.
+func (r *released) restored(backup io.Reader, at int) *servertest.Cluster {
+	c := servertest.Plan(r.t, 3, r.config())
+	must(0, server.Restore(c.Config(at), backup))
+	for i := range 3 {
+		c.Run(i)
+	}
+	return c
+}
 
 // plan gives the three directories to servers of this build.
 func (r *released) plan() *servertest.Cluster {
-	c := servertest.Plan(r.t, 3, server.Config{Shards: 1, Budget: 40, WallClock: r.clock, Dial: func(ctx context.Context, network, name string) (net.Conn, error) {
+	cfg := r.config()
+	cfg.Dial = func(ctx context.Context, network, name string) (net.Conn, error) {
 		address, _ := r.addresses.Load(name)
 		return (&net.Dialer{}).DialContext(ctx, network, address.(string))
-	}})
+	}
+	c := servertest.Plan(r.t, 3, cfg)
 	for i, name := range releasedNames {
 		r.addresses.Store(name, c.Addresses[i])
 		c.Configure(i, func(cfg *server.Config) {
@@ -159,7 +223,7 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 		ask := func(address string) map[string]any {
 			response := a.askAgain(address)
 			if where := lacks(response, a.Response, ""); where != "" {
-				r.t.Fatalf("%s %s at %s: %s", a.Method, a.Request, address, where)
+				r.t.Fatalf("%s %s at %s: %s, in %.300s", a.Method, a.Request, address, where, must(json.Marshal(response)))
 			}
 			return response
 		}
@@ -183,11 +247,8 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 
 func dropOpenCounts(responses ...map[string]any) {
 	for _, response := range responses {
-		events, _ := response["events"].([]any)
-		for _, e := range events {
-			if e := e.(map[string]any); e["status"] == api.EventStatus_EVENT_STATUS_OPEN.String() {
-				delete(e, "tally")
-			}
+		for _, e := range openEvents(response) {
+			delete(e, "tally")
 		}
 	}
 }
@@ -198,8 +259,9 @@ func formatOf(dir string) int {
 	return must(store.ReadServer(d)).Format
 }
 
-func TestTheFirstReleasesDirectoriesOpenWhole(t *testing.T) {
-	r := unpackReleased(t)
+func TestAnEarlierReleasesDirectoriesOpenWhole(t *testing.T) { eachReleased(t, directoriesOpenWhole) }
+
+func directoriesOpenWhole(t *testing.T, r *released) {
 	c := r.plan()
 	for range 2 { // the second time, entries of this build follow the release's
 		for i := range 3 {
@@ -218,25 +280,22 @@ func TestTheFirstReleasesDirectoriesOpenWhole(t *testing.T) {
 	}
 }
 
-func TestTheFirstReleasesBackupRestoresWhole(t *testing.T) {
-	r := unpackReleased(t)
-	c := servertest.Plan(t, 3, server.Config{Shards: 1, Budget: 40, WallClock: r.clock})
-	must(0, server.Restore(c.Config(1), bytes.NewReader(r.file("backup"))))
-	for i := range 3 {
-		c.Run(i)
-	}
-	r.wantWhole(c)
+func TestAnEarlierReleasesBackupRestoresWhole(t *testing.T) {
+	eachReleased(t, func(_ *testing.T, r *released) { r.wantWhole(r.restored(bytes.NewReader(r.file("backup")), 1)) })
 }
 
 func TestARollingUpgradeIsRefusedAndCanBeTakenBackOrFinished(t *testing.T) {
-	r := unpackReleased(t)
+	eachReleased(t, rollingUpgradeIsRefused)
+}
+
+func rollingUpgradeIsRefused(t *testing.T, r *released) {
 	c := r.plan()
 	// This is how the release answers any version of the protocol but its own.
 	old := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if strings.Contains(req.URL.Path, "/v1/") {
+		if strings.Contains(req.URL.Path, fmt.Sprintf("/v%d/", r.format)) {
 			t.Errorf("the release was sent %s", req.URL.Path)
 		}
-		http.Error(w, `{"code":"failed_precondition","message":"it runs release 0.1.0, which speaks only version 1 of the protocol between servers"}`, http.StatusBadRequest)
+		http.Error(w, `{"code":"failed_precondition","message":"it speaks only its own version of the protocol between servers"}`, http.StatusBadRequest)
 	}))
 	old.Config.Protocols = new(http.Protocols)
 	old.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -254,7 +313,7 @@ func TestARollingUpgradeIsRefusedAndCanBeTakenBackOrFinished(t *testing.T) {
 		})
 	}
 	c.Stop(0)
-	if format := formatOf(c.Config(0).Dir); format != 1 {
+	if format := formatOf(c.Config(0).Dir); format != r.format {
 		t.Errorf("the directory has format %d, so the release cannot have it back", format)
 	}
 
@@ -262,4 +321,28 @@ func TestARollingUpgradeIsRefusedAndCanBeTakenBackOrFinished(t *testing.T) {
 	c.Run(0)
 	c.Run(2)
 	r.wantWhole(c)
+}
+
+func TestResultsThatWereSpooledAtAnUpgradeAreSaved(t *testing.T) {
+	r := unpackReleased(t, 2)
+	c := r.plan()
+	for i := range 3 {
+		c.Run(i)
+	}
+	file, found, err := spool.Open(r.dir, "vp0", spool.DefaultLimit)
+	defer must(file, err).Close()
+	req := lease.NewHolder("vp0", probe.Process{Nonce: 1}, 0).Request(0)
+	req.Batches = found.Batches
+	line := link.NewProber(slices.Clone(releasedNames), link.New(nil, c.Config(0).Dial))
+	servertest.Await(t, "every batch to be acknowledged", func() bool {
+		reply, err := line.Sync(t.Context(), &req)
+		return err == nil && len(reply.Acked) == len(req.Batches)
+	})
+	last := req.Batches[len(req.Batches)-1].Results[0].At.Std()
+	servertest.Await(t, "the last result to show", func() bool {
+		list, _ := c.Client.ListVantagePoints(t.Context(), &api.ListVantagePointsRequest{})
+		return slices.ContainsFunc(list.GetVantagePoints(), func(vp *api.VantagePoint) bool {
+			return vp.GetName() == "vp0" && !vp.GetResultAt().AsTime().Before(last)
+		})
+	})
 }

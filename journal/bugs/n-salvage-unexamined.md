@@ -14,7 +14,7 @@ gave 79 of 100 new paths a route that nobody measured. A shard that lagged behin
 - The server's and the groups' records have spares in another table.
 - The catalog notes the last edit that it forgot, and a shard behind that is named. Those edits were only in the lost servers' shards, so nothing can bring them back.
 
-**Test.** `TestNoOneTableIsNeededForASalvage`, `TestRowsThatFormat1WroteBeyondItsLogAreFoundOut`, `TestASalvageNamesTheShardThatLacksAForgottenEdit`, `TestTheFirstReleasesDirectoryIsSalvagedWhole`.
+**Test.** `TestNoOneTableIsNeededForASalvage`, `TestRowsThatFormat1WroteBeyondItsLogAreFoundOut`, `TestASalvageNamesTheShardThatLacksAForgottenEdit`, `TestAnEarlierReleasesDirectoryIsSalvagedWhole`.
 
 **Cost.** `salvage` needs the memory of one shard, and reads it a third time. Routes of a round that was open stay not current for some minutes after the restore.
 A directory that this release has never run on has no spares, so damage to those few records still gives no backup.
