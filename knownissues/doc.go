@@ -2,5 +2,5 @@
 //
 //	go test -tags knownissues -v ./knownissues
 //
-// A fix replaces its row with an ordinary test.
+// A row that no longer shows its bug fails. A fix replaces its row with an ordinary test.
 package knownissues

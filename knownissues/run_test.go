@@ -9,18 +9,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
 
-// attempt is one try at showing a bug. A failure of its set-up ends it, and proves nothing.
+// attempt is one try at showing a bug.
 type attempt struct {
 	*testing.T
 	program string
 }
-
-// Fatalf implements servertest.TB.
-func (a attempt) Fatalf(format string, args ...any) { a.Skipf("the set-up failed: "+format, args...) }
 
 func (a attempt) must(_ any, err error) {
 	if err != nil {
@@ -31,7 +29,7 @@ func (a attempt) must(_ any, err error) {
 // show returns what a user would see go wrong, or nil.
 type show func(attempt) error
 
-// Some bugs show only now and then, so a row that passes is no failure.
+// A row whose bug does not show fails, so that the README lists nothing that has been fixed or can no longer be shown.
 func TestKnownIssues(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "changewatch")
 	if out, err := exec.Command("go", "build", "-o", program, "../cmd/changewatch").CombinedOutput(); err != nil {
@@ -41,16 +39,23 @@ func TestKnownIssues(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	_, listed, _ := strings.Cut(string(readme), "## Known issues")
+	for _, row := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(listed, -1) {
+		if issues[row[1]] == nil {
+			t.Errorf("the README lists %s, which has no test", row[1])
+		}
+	}
 	for name, show := range issues {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if !strings.Contains(string(readme), "`"+name+"`") {
 				t.Error("the README does not list it")
 			}
-			if bug := show(attempt{t, program}); bug != nil {
-				t.Skipf("fails as expected: %v", bug)
+			bug := show(attempt{t, program})
+			if bug == nil {
+				t.Fatal("it no longer shows: make it an ordinary test and take it out of the README, or find a seed that still shows it")
 			}
-			t.Log("it did not show this time")
+			t.Skipf("fails as expected: %v", bug)
 		})
 	}
 }
@@ -58,10 +63,10 @@ func TestKnownIssues(t *testing.T) {
 // goTest runs one of another package, which has the build tag because it needs that package's own fixtures.
 func goTest(pkg, name string) show {
 	return func(a attempt) error {
-		out, err := exec.CommandContext(a.Context(), "go", "test", "-tags", "knownissues", "-run", "^"+name+"$", "../"+pkg).CombinedOutput()
+		out, err := exec.CommandContext(a.Context(), "go", "test", "-tags", "knownissues", "-timeout=0", "-run", "^"+name+"$", "../"+pkg).CombinedOutput()
 		if _, said, failed := strings.Cut(string(out), "--- FAIL: "); failed {
-			said, _, _ = strings.Cut(said, "\nFAIL") // which would read as a failure of this run
-			return errors.New(said)
+			said, _, _ = strings.Cut(said, "\nFAIL") // these would read as failures of this run
+			return errors.New(strings.ReplaceAll(said, "--- FAIL: ", ""))
 		} else if err != nil {
 			a.Fatalf("it does not build: %v", err)
 		}

@@ -24,6 +24,9 @@ func needLab(t *testing.T) context.Context {
 	if err := Missing(); err != nil {
 		t.Skip(err)
 	}
+	if testing.Short() {
+		t.Skip("real routers take a minute")
+	}
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
