@@ -52,8 +52,7 @@ type hop struct {
 	// wanted counts packets asked for and not yet sent; owed is the value that sent must reach for a second look.
 	wanted, owed uint8
 	// repliesBefore counts those from before its second look, if it is beside a change.
-	// lastTry is like owed, for a silent TTL just before the end.
-	repliesBefore, lastTry uint8
+	repliesBefore uint8
 	// pos is where addr is on the known route, or zero on new ground.
 	pos int
 }
@@ -89,6 +88,7 @@ type tracer struct {
 	// changedBy is the place of the first packet that got another address than an earlier one of its TTL.
 	changedBy   uint16
 	lookedAgain bool
+	endTest     endTest
 	// missedAt is when the latest overdue packet was sent. controls counts the packets sent only to show that
 	// the prober can hear, since it last did.
 	sight    *sight

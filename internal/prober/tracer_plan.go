@@ -11,8 +11,6 @@ import (
 const (
 	// fullTries leaves one hop in 15,000 wrongly silent at 4% loss.
 	fullTries = 3
-	// endTries leaves one route in 100,000 with a silent hop that is really its end, at 10% loss.
-	endTries = 5
 	// darkProbes must go unanswered, among at most darkWitnesses hops, the destination included, for a route to be dark.
 	darkProbes, darkWitnesses = 6, 3
 	// darkSpan is the least time over which they are sent. A router that has used up its ration of replies is
@@ -38,7 +36,9 @@ func (t *tracer) plan() bool {
 	} else {
 		t.planRoute()
 	}
-	t.planControl()
+	if t.planControl(); !t.open {
+		t.dropUnprovenSilence()
+	}
 	return !t.open
 }
 
@@ -61,21 +61,6 @@ func (t *tracer) planProof() {
 	t.planLastSilence()
 	if !t.open && t.takeSecondLook() {
 		t.planRepeats()
-	}
-}
-
-// planLastSilence asks a silent TTL just before a newly found end again, once the rest is settled. The end answers
-// every TTL from its own on, so replies that were lost there, or a hole that has healed since, would add a hop that is none.
-func (t *tracer) planLastSilence() {
-	if t.stop != route.Reached && t.stop != route.Unreachable || t.last < 2 || t.asKnown() {
-		return
-	}
-	h := &t.hops[t.last-1]
-	if !t.open && h.lastTry == 0 {
-		h.lastTry = max(h.sent+2, endTries)
-	}
-	if h.lastTry > 0 {
-		t.press(t.last-1, int(h.lastTry))
 	}
 }
 

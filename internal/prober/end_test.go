@@ -1,0 +1,65 @@
+package prober
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// rationedEnd answers along a route whose end ignores its first packets, and then has one reply a second, as Linux does.
+func rationedEnd(w *world, r route.Route, ignored int) answerFunc {
+	var refilled time.Duration
+	return func(p packet.Probe) packet.Reply {
+		if int(p.TTL) >= len(r.Hops) {
+			if ignored--; ignored >= 0 || w.now < refilled {
+				return packet.Reply{}
+			}
+			refilled = w.now + time.Second
+		}
+		return along(r)(p)
+	}
+}
+
+func TestAnEndThatRationsItsRepliesAddsNoSilentHop(t *testing.T) {
+	refused := stopped("A B C", route.Unreachable)
+	for name, c := range map[string]struct {
+		order probe.Order
+		truth route.Route
+	}{
+		"a router begins to refuse":         {trace(path("A B C D E Z")), refused},
+		"it goes on refusing":               {trace(refused), refused},
+		"it refuses behind a silent router": {trace(path("A * C D E Z")), stopped("A * C", route.Unreachable)},
+		"a refusal is discovered":           {probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, refused},
+		"a destination is discovered":       {probe.Order{Kind: probe.Trace, Purpose: probe.Discover}, path("A B Z")},
+		"a destination is traced again":     {trace(path("A B Z")), path("A B Z")},
+	} {
+		ended := 0
+		for ignored := range 12 {
+			w := warmWorld(t)
+			w.answer, w.busy = rationedEnd(w, c.truth, ignored), true
+			got := w.measure(c.order).Route
+			if got.Stop != c.truth.Stop {
+				continue // it never answered
+			}
+			if ended++; !got.Equal(c.truth) {
+				t.Errorf("%s, after ignoring %d packets: %v was found as %v", name, ignored, c.truth, got)
+			}
+		}
+		if ended < 4 {
+			t.Errorf("%s: the end was heard in only %d traces", name, ended)
+		}
+	}
+}
+
+func TestANewSilentRouterBeforeTheEndIsKept(t *testing.T) {
+	for _, truth := range []route.Route{path("A B * Z"), stopped("A * B", route.Unreachable)} {
+		w := warmWorld(t)
+		w.answer = along(truth)
+		if got := w.measure(trace(path("A B Z"))).Route; !got.Equal(truth) {
+			t.Errorf("%v was found as %v", truth, got)
+		}
+	}
+}
