@@ -118,6 +118,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if skipped := len(r.Net.Scenario.Faults) - len(r.Faults()); skipped > 0 {
 		r.Sayf("warning: the servers are not ours, so the scenario's %d faults on servers are left to you", skipped)
 	}
+	r.Net.Revisions() // too slow to be left until the clock runs
 	if err := r.Start(ctx); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/scenario"
@@ -76,7 +77,7 @@ func (g *internet) assess(chosen []*candidate) {
 	episodes := g.timeline.episodes
 	for _, e := range episodes {
 		// An event chosen later may begin while this one converges, and a repeat meets other events.
-		effect, known := g.effectOf(e), chosen[e.index]
+		effect, known := g.effectOf(e, e.Converged()), chosen[e.index]
 		if slices.Equal(known.without, effect.without) {
 			e.Affected = effect.update(known.affected, known.at)
 		} else {
@@ -100,8 +101,8 @@ func (g *internet) schedule(c *change, occurrences []*Occurrence) {
 	g.timeline.add(episodes)
 }
 
-func (g *internet) effectOf(e *episode) *effect {
-	return &effect{g, e.change, g.timeline.inForce(after(e.Occurrence)), g.timeline.inForce(before(e.Occurrence)), e.Converged()}
+func (g *internet) effectOf(e *episode, t time.Duration) *effect {
+	return &effect{g, e.change, g.timeline.inForce(with(e.Occurrence, t)), g.timeline.inForce(without(e.Occurrence, t)), t}
 }
 
 // choose samples the proposed changes until one seems right, and then makes sure. It returns nil if none moves a path.

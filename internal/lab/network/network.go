@@ -38,6 +38,7 @@ type Network struct {
 	destIndex map[route.Addr]int
 	vpIndex   map[route.Addr]int
 	stale     func() Paths
+	revisions func() [][]Revision
 	// background is in time order.
 	background []touch
 }
@@ -151,6 +152,8 @@ type fabric interface {
 	// crossable returns the answering hops that some flow of a path could cross, once the moment has converged.
 	crossable(m moment, vp, dest int) []route.Addr
 	imported(vp, dest int, buf []route.Addr) (route.Route, bool)
+	// affected returns the paths that o moves, given the other events that have begun by t.
+	affected(o *Occurrence, t time.Duration) Paths
 	stale() Paths
 	// limited says for each router whether it rations its replies.
 	limited() []bool
@@ -194,7 +197,7 @@ func Build(s scenario.Scenario) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.stale = sync.OnceValue(n.fabric.stale)
+	n.stale, n.revisions = sync.OnceValue(n.fabric.stale), sync.OnceValue(n.reviseAll)
 	for i, d := range n.Dests {
 		n.destIndex[d] = i
 	}
@@ -267,8 +270,11 @@ func (n *Network) CrossableAfter(o *Occurrence, vp, dest int) []route.Addr {
 	return n.fabric.crossable(after(o), vp, dest)
 }
 
-func before(o *Occurrence) moment { return moment{at: o.Converged(), settled: true, without: o} }
-func after(o *Occurrence) moment  { return moment{at: o.Converged(), settled: true, with: o} }
+func before(o *Occurrence) moment { return without(o, o.Converged()) }
+func after(o *Occurrence) moment  { return with(o, o.Converged()) }
+
+func without(o *Occurrence, t time.Duration) moment { return moment{at: t, settled: true, without: o} }
+func with(o *Occurrence, t time.Duration) moment    { return moment{at: t, settled: true, with: o} }
 
 // Warm works out ahead the routing that is otherwise worked out when a probe first needs it,
 // for callers that must answer in real time.

@@ -102,13 +102,7 @@ func (r *recording) schedule() error {
 	}
 	slices.SortStableFunc(r.episodes, func(a, b *episode) int { return cmp.Compare(a.At, b.At) })
 	for _, o := range r.net.Occurrences {
-		o.What, o.Affected = "the routes of "+o.Event.To.UTC().Format(time.RFC3339), newPaths(len(r.net.VPs))
-		for p := range r.histories {
-			// A real trace's silence is as likely a lost reply as a silent router, so it matches anything.
-			if len(route.Diff(r.traceAt(before(o), p).Route, r.traceAt(after(o), p).Route)) > 0 {
-				o.Affected[p.vp].AddInt(p.dest)
-			}
-		}
+		o.What, o.Affected = "the routes of "+o.Event.To.UTC().Format(time.RFC3339), r.affected(o, o.Converged())
 		if o.Affected.Count() == 0 {
 			return fmt.Errorf("event %s: %s change no path", o.Event.ID, o.What)
 		}

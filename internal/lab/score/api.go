@@ -96,7 +96,7 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 	accounts := make([]Account, 0, len(changed))
 	var held []*client.Account
 	for _, a := range changed {
-		if e := p.members.Events[a.GetEventId()]; e != nil && e.Event.GetRound() == a.GetRound() {
+		if e := p.members.Events[a.GetEventId()]; e != nil && e.Event.GetRound() == a.GetRound() && e.Accounts[a.GetVantagePoint()] != nil {
 			accounts = append(accounts, Account{Event: event.ID(a.GetEventId()), Round: int(a.GetRound()), VP: p.vpOf[a.GetVantagePoint()]})
 			held = append(held, e.Accounts[a.GetVantagePoint()])
 		}
@@ -194,7 +194,7 @@ func (p *overAPI) Ledger(ctx context.Context, id event.ID, round int) (Ledger, e
 		return Ledger{}, nil // merged meanwhile
 	}
 	tally := about.GetEvent().GetTally()
-	whole := Ledger{Round: round, Missing: int(tally.GetMissing()), Partial: tally.GetShardsBehind() > 0}
+	whole := Ledger{Round: round, Missing: int(tally.GetMissing()), Claimed: tally.GetCompleteness(), Partial: tally.GetShardsBehind() > 0}
 	for _, lead := range about.GetLeads() {
 		whole.Leads = append(whole.Leads, addrOf(lead))
 	}
@@ -257,7 +257,7 @@ func (p *overAPI) Routes(ctx context.Context, id event.ID, round int, paths []Pa
 
 func (p *overAPI) Current(ctx context.Context, paths []Path) ([]Standing, error) {
 	return listed(ctx, p, &api.ListPathsRequest{}, paths, func(path *api.Path) Standing {
-		return Standing{routeOf(path.GetRoute()), path.GetCurrent(), timeOf(path.GetRoute().GetMeasuredAt()), timeOf(path.GetCheckedAt())}
+		return Standing{routeOf(path.GetRoute()), path.GetCurrent(), timeOf(path.GetRoute().GetMeasuredAt()), timeOf(path.GetCheckedAt()), choicesOf(path.GetRoute())}
 	})
 }
 
@@ -361,14 +361,17 @@ func servedOf(r *api.Route) *Served {
 	if r == nil {
 		return nil
 	}
-	out := &Served{Route: *routeOf(r), Predicted: r.GetPredicted()}
+	return &Served{*routeOf(r), r.GetPredicted(), choicesOf(r)}
+}
+
+func choicesOf(r *api.Route) (choices map[int][]route.Addr) {
 	for _, c := range r.GetChoices() {
-		if out.Choices == nil {
-			out.Choices = map[int][]route.Addr{}
+		if choices == nil {
+			choices = map[int][]route.Addr{}
 		}
 		for _, hop := range c.GetOthers() {
-			out.Choices[int(c.GetTtl())] = append(out.Choices[int(c.GetTtl())], addrOf(hop))
+			choices[int(c.GetTtl())] = append(choices[int(c.GetTtl())], addrOf(hop))
 		}
 	}
-	return out
+	return choices
 }

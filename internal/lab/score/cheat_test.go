@@ -34,9 +34,9 @@ func TestHonestPlayWinsEveryScore(t *testing.T) {
 		"shares":       e.Recall120 == 1 && is(e.Precision120, 1) && e.Verified120 == 1 && e.Routes120 == 1 && e.RouteSets120 == 1,
 		"left out":     0 < e.Scored && e.Scored < e.Affected,
 		"deferred":     len(e.Deferred120) == 1 && e.Deferred120["inferred_unchanged"] > 0,
-		"grouping":     e.Duplicates == 0 && e.Located && r.ReportedEvents == 1 && r.FalseEvents == 0 && r.BackgroundEvents == 0,
-		"completeness": is(r.CompletenessError, 0),
-		"summary":      is(r.ReachedShare, 1) && is(r.ReachMedian, noticed),
+		"grouping":     e.Duplicates == 0 && is(e.Largest120, 1) && e.Located && r.ReportedEvents == 1 && r.FalseEvents == 0 && r.BackgroundEvents == 0,
+		"completeness": is(r.CompletenessError, 0) && e.Claimed120 == 1 && r.FalseComplete == 0,
+		"summary":      is(r.ReachedShare, 1) && is(r.ReachMedian, noticed) && is(e.ReachFrozen, noticed),
 		"probes":       r.Probes == e.Affected+300 && r.MaxProbesPerSecond == 300,
 		"promises":     r.Err() == nil && r.Checked.ZonePaths > e.Affected && r.FalseUnchanged+r.FalseUndone == 0,
 		"current":      r.NotCurrent > 0 && r.NotCurrent < r.Checked.Routes,
@@ -74,7 +74,7 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		}},
 		{"probes where old and new agree", cheats{blindProbes: true}, false, func(_ *Result, e EventScore) bool { return e.Verified120 == 0 }},
 		{"splits the event in a thousand", cheats{pieces: 1000}, false, func(r *Result, e EventScore) bool {
-			return r.ReportedEvents == 1000 && e.Duplicates > 100
+			return r.ReportedEvents == 1000 && e.Duplicates > 100 && *e.Largest120 < 0.05
 		}},
 		{"drops a zone's paths", cheats{dropZone: true}, true, func(r *Result, e EventScore) bool {
 			return r.UnaccountedPaths > 0 && r.UnaccountedPaths == r.Checked.ZonePaths-e.Affected
@@ -94,10 +94,11 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 			return is(e.Reach, 5+PollEvery.Seconds())
 		}},
 		{"hides what it missed", cheats{hide: 30}, false, func(r *Result, e EventScore) bool {
-			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25
+			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25 && r.FalseComplete == 1
 		}},
+		{"vouches for nothing", cheats{cannotTell: true}, false, func(r *Result, e EventScore) bool { return e.Claimed120 == 0 && r.FalseComplete == 0 }},
 		{"owns up to what it missed", cheats{hide: 30, admit: true}, false, func(r *Result, e EventScore) bool {
-			return e.Reach == nil && *r.CompletenessError < 0.01
+			return e.Reach == nil && *r.CompletenessError < 0.01 && r.FalseComplete == 0 && e.Claimed120 < 0.75
 		}},
 		{"invents an event", cheats{alsoReport: unmoved}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 && r.BackgroundEvents == 0 }},
 		{"pads a wrong guess with stale imports", cheats{alsoReport: padded}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 }},

@@ -1,6 +1,8 @@
 package score
 
 import (
+	"time"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/lab/cores"
@@ -12,6 +14,8 @@ import (
 type credit struct {
 	// to is nil if no true event does.
 	to *occurrence
+	// frozen is what to would be by the frozen truth.
+	frozen *occurrence
 	// background says that stale imports and background change explain more than any true event.
 	background bool
 	// paths counts all the round's paths, stale those whose import was, and unmoved those that never changed.
@@ -25,7 +29,11 @@ func (c credit) isFalse() bool { return c.unmoved*2 > c.paths-c.stale }
 
 // creditRounds credits every round that was shown, and counts the events.
 func (s *Scorer) creditRounds(result *Result) {
-	cores.Each(len(s.shown), func(i int) { s.shown[i].credit = s.creditOf(s.shown[i]) })
+	cores.Each(len(s.shown), func(i int) {
+		r := s.shown[i]
+		r.credit = s.creditOf(r, s.polls[r.told[0].at])
+		r.credit.frozen = s.creditOf(r, never).to
+	})
 	background, untrue := map[event.ID]bool{}, map[event.ID]bool{}
 	for _, r := range s.shown {
 		if o := r.credit.to; o != nil {
@@ -40,7 +48,8 @@ func (s *Scorer) creditRounds(result *Result) {
 	result.ReportedEvents, result.BackgroundEvents, result.FalseEvents = len(s.latest), len(background), len(untrue)
 }
 
-func (s *Scorer) creditOf(r *round) credit {
+// creditOf goes by the paths that each occurrence had affected by a time.
+func (s *Scorer) creditOf(r *round, by time.Duration) credit {
 	var c credit
 	opened, background := s.polls[r.told[0].at], 0
 	explained := make([]int, len(s.occurrences))
@@ -59,19 +68,23 @@ func (s *Scorer) creditOf(r *round) credit {
 			paths = s.vps[vp].accounts[r].kept()
 		}
 		background += int(paths.AndCardinality(s.noise[vp]))
+		explains := func(o *occurrence, paths *roaring.Bitmap) int {
+			own := roaring.And(paths, o.truth.at(by).ever[vp])
+			return size(own) - int(own.AndCardinality(o.noise[vp]))
+		}
 		// An event that was undone before the round opened no longer affects the paths of one that is in force.
 		unclaimed := roaring.And(rest, paths)
 		for _, o := range s.occurrences {
 			if s.mayExplain(o, r) && opened <= o.Undo {
-				explained[o.index] += int(paths.AndCardinality(o.scored[vp]))
-				unclaimed.AndNot(o.Affected[vp])
+				explained[o.index] += explains(o, paths)
+				unclaimed.AndNot(o.truth.at(by).ever[vp])
 			}
 		}
 		for _, o := range s.occurrences {
 			if opened > o.Undo {
-				explained[o.index] += int(unclaimed.AndCardinality(o.scored[vp]))
+				explained[o.index] += explains(o, unclaimed)
 			}
-			rest.AndNot(o.Affected[vp])
+			rest.AndNot(o.truth.last().ever[vp])
 		}
 		c.unmoved += size(rest)
 	}

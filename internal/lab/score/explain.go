@@ -30,7 +30,7 @@ type Notes func(from, to time.Duration, busiest int) string
 // Explain tells whoever tunes a strategy how each occurrence went. Call it after Finish.
 func (s *Scorer) Explain(w io.Writer, notes Notes) {
 	for _, o := range s.occurrences {
-		fmt.Fprintf(w, "\n=== %s: %s (%s) at %v, %d paths scored, cause %s\n", o.Event.ID, o.Event.Kind, o.What, o.At, o.total, brief(o.Cause, 8, route.Addr.String))
+		fmt.Fprintf(w, "\n=== %s: %s (%s) at %v, %d paths scored, cause %s\n", o.Event.ID, o.Event.Kind, o.What, o.At, o.truth[0].total, brief(o.Cause, 8, route.Addr.String))
 		s.explainTimeline(w, o, notes)
 		rounds := slices.Clone(o.rounds)
 		slices.SortStableFunc(rounds, func(a, b *round) int { return b.credit.paths - a.credit.paths })
@@ -55,8 +55,8 @@ func (s *Scorer) explainTimeline(w io.Writer, o *occurrence, notes Notes) {
 		if notes != nil {
 			note = notes(previous, at, busiest)
 		}
-		fmt.Fprintf(t, "%s\t%.4f\t%.4f\t%.4f\t%.3f\t%s\t%s\n", label, share(c.found, o.total), share(c.found, c.found+c.wrong),
-			share(c.verified, o.total), share(size(o.readingAt(at).right.of(o)), len(o.sample)), s.standing(o, at), note)
+		fmt.Fprintf(t, "%s\t%.4f\t%.4f\t%.4f\t%.3f\t%s\t%s\n", label, share(c.found, c.owed), share(c.found, c.found+c.wrong),
+			share(c.verified, c.owed), share(size(o.readingAt(at).right.of(o)), o.readingAt(at).of), s.standing(o, at), note)
 		previous = at
 	}
 	for _, after := range timeline {
@@ -79,25 +79,10 @@ func (s *Scorer) standing(o *occurrence, at time.Duration) string {
 	return brief(rounds, 3, func(r *round) string {
 		reported := 0
 		for _, vp := range r.vps {
-			reported += size(s.reportedAt(vp, polls, func(other *round) bool { return other == r }))
+			reported += size(s.reportsAt(vp, polls, func(other *round) bool { return other == r }).any())
 		}
 		return fmt.Sprintf("#%d %s (%d)", r.id, r.asOf(polls-1).Status, reported)
 	})
-}
-
-// reportedAt returns the paths of a vantage point that some rounds reported after so many polls.
-func (s *Scorer) reportedAt(vp int, polls poll, by func(*round) bool) *roaring.Bitmap {
-	each := map[*round]*roaring.Bitmap{}
-	for _, st := range s.vps[vp].steps {
-		if st.at < polls && !st.reported.empty() && by(st.round) {
-			if each[st.round] == nil {
-				each[st.round] = roaring.New()
-			}
-			each[st.round].Or(st.reported.on)
-			each[st.round].AndNot(st.reported.off)
-		}
-	}
-	return roaring.FastOr(slices.Collect(maps.Values(each))...)
 }
 
 func (s *Scorer) describe(r *round, origin time.Duration) string {
@@ -110,8 +95,9 @@ func (s *Scorer) describe(r *round, origin time.Duration) string {
 func (s *Scorer) explainMistakes(w io.Writer, o *occurrence) {
 	missed, wrong := make([]*roaring.Bitmap, len(s.vps)), make([]*roaring.Bitmap, len(s.vps))
 	cores.Each(len(s.vps), func(vp int) {
-		reported := s.reportedAt(vp, s.pollsUntil(o.checkpoint), func(r *round) bool { return r.credit.to == o })
-		missed[vp], wrong[vp] = roaring.AndNot(o.scored[vp], reported), roaring.AndNot(reported, roaring.Or(o.scored[vp], o.noise[vp]))
+		reported := s.reportsAt(vp, s.pollsUntil(o.checkpoint), func(r *round) bool { return r.credit.to == o }).any()
+		then := o.truth.at(o.checkpoint)
+		missed[vp], wrong[vp] = roaring.AndNot(then.owed[vp], reported), roaring.AndNot(reported, roaring.Or(then.ever[vp], o.noise[vp]))
 	})
 	s.explainSet(w, o, "missed", missed)
 	s.explainSet(w, o, "wrongly reported", wrong)
@@ -188,7 +174,7 @@ func (s *Scorer) explainRoutes(w io.Writer, o *occurrence) {
 	var cases strings.Builder
 	for _, i := range rand.New(rand.NewPCG(s.net.Scenario.Seed, 7)).Perm(len(o.sample)) {
 		p := &o.sample[i]
-		if right.ContainsInt(i) {
+		if right.ContainsInt(i) || !o.truth.at(o.checkpoint).owed[p.VP].Contains(p.Dest) {
 			continue
 		}
 		fault, truth, served := s.routeFault(o, p)

@@ -24,9 +24,9 @@ type occurrence struct {
 	index int
 	// end is the undo or the end of the run, and checkpoint the time of the scores that end in _120.
 	end, checkpoint time.Duration
-	// noise holds the paths that are left out, and scored the affected ones that are not: total in all.
-	noise, scored network.Paths
-	total         int
+	// noise holds the paths that are left out throughout: the stale ones, and those that background change touches.
+	noise network.Paths
+	truth truth
 
 	sample []sampled
 	// readings is in the order of time.
@@ -38,8 +38,8 @@ type occurrence struct {
 
 	// rounds holds those credited to it, in the order in which they were opened.
 	rounds []*round
-	// counts has an entry for each poll once the record has been replayed.
-	counts []count
+	// counts has an entry for each poll once the record has been replayed. frozenCounts goes by the frozen truth.
+	counts, frozenCounts []count
 }
 
 // sampled is a path whose routes are checked.
@@ -54,6 +54,8 @@ type sampled struct {
 type reading struct {
 	at           time.Duration
 	right, among byRound
+	// of counts the sampled paths that were owed.
+	of int
 }
 
 // byRound holds numbers of sampled paths.
@@ -82,10 +84,9 @@ func (b byRound) of(o *occurrence) *roaring.Bitmap {
 func (s *Scorer) newOccurrence(index int, truth *network.Occurrence) *occurrence {
 	o := &occurrence{Occurrence: truth, index: index, end: min(truth.Undo, s.net.Scenario.Duration)}
 	o.checkpoint = min(o.At+Checkpoint, o.end)
-	o.noise, o.scored = s.noiseUntil(o.end), make(network.Paths, len(s.vps))
-	cores.Each(len(s.vps), func(vp int) { o.scored[vp] = roaring.AndNot(o.Affected[vp], o.noise[vp]) })
-	o.total = size(o.scored...)
-	for _, p := range draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(index))), o.scored, RoutesSample) {
+	o.noise = s.noiseUntil(o.end)
+	o.truth = newTruth(o.Affected, s.net.Revisions()[index], o.noise, o.end)
+	for _, p := range draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(index))), o.truth[0].owed, RoutesSample) {
 		o.sample = append(o.sample, sampled{Path: p, old: s.net.Before(truth, p.VP, int(p.Dest)), new: s.net.After(truth, p.VP, int(p.Dest))})
 	}
 	return o
@@ -125,20 +126,28 @@ func (s *Scorer) mayExplain(o *occurrence, r *round) bool { return o.At <= s.pol
 // sampleRoutes reads the routes of o's sample from each round that reports them and may come to be credited to o.
 func (s *Scorer) sampleRoutes(ctx context.Context, o *occurrence) error {
 	const partSize = 125
+	var all []int
+	owed := o.truth.at(s.cfg.Clock()).owed
+	leftOut := func(i int) bool { return !owed[o.sample[i].VP].Contains(o.sample[i].Dest) }
+	for i := range o.sample {
+		if !leftOut(i) {
+			all = append(all, i)
+		}
+	}
+	if len(all) == 0 {
+		return nil // the last reading stands
+	}
 	if now := s.cfg.Clock(); s.cfg.Virtual && !o.showsRoutes(now) {
+		o.wrong = slices.DeleteFunc(o.wrong, leftOut)
 		// All that matters is whether 99% are right, and a few paths that are still wrong settle that.
 		read, err := s.readRoutes(ctx, o, o.wrong)
 		if err != nil {
 			return err
 		}
-		if still := len(o.wrong) - size(read.right.any()); !atLeast(99, len(o.sample)-still, len(o.sample)) {
-			o.readings = append(o.readings, reading{at: now})
+		if still := len(o.wrong) - size(read.right.any()); !atLeast(99, len(all)-still, len(all)) {
+			o.readings = append(o.readings, reading{at: now, of: len(all)})
 			return nil
 		}
-	}
-	all := make([]int, len(o.sample))
-	for i := range all {
-		all[i] = i
 	}
 	parts := make([]reading, (len(all)+partSize-1)/partSize)
 	err := cores.Try(len(parts), func(i int) (err error) {
@@ -148,7 +157,7 @@ func (s *Scorer) sampleRoutes(ctx context.Context, o *occurrence) error {
 	if err != nil {
 		return err
 	}
-	now := reading{at: s.cfg.Clock(), right: byRound{}, among: byRound{}}
+	now := reading{at: s.cfg.Clock(), right: byRound{}, among: byRound{}, of: len(all)}
 	for _, part := range parts {
 		now.right.add(part.right)
 		now.among.add(part.among)

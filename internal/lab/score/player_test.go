@@ -26,18 +26,22 @@ const (
 
 // A peering drops half of its destinations, so that many paths intersect the change without being affected.
 var shift = sync.OnceValues(func() (*network.Network, error) {
-	s, err := scenario.Parse([]byte(`
+	return build(`
 duration: 50s
 network: {routers: 3000, vantage_points: 10, destinations: 2000, noise: none}
 start: {stale: 0.02}
 events:
   - {id: shift, at: 10s, kind: prefix_shift, by: prefix, size: 1000, undo_after: 15s}
-`), "shift.yaml")
+`)
+})
+
+func build(text string) (*network.Network, error) {
+	s, err := scenario.Parse([]byte(text), "test.yaml")
 	if err != nil {
 		return nil, err
 	}
 	return network.Build(s)
-})
+}
 
 // cheats says how a player departs from perfect and honest play.
 type cheats struct {
@@ -56,6 +60,8 @@ type cheats struct {
 	// hide is the percentage of affected paths that it keeps quiet about, and admit whether its estimate owns up to them.
 	hide  int
 	admit bool
+	// cannotTell has it vouch for nothing.
+	cannotTell bool
 	// joined is when a path that the ledger lacks joins a lead. It is traced off it after the event's end, and
 	// forgetLate leaves it out of that change's account too.
 	joined     time.Duration
@@ -141,14 +147,19 @@ func playIn(t *testing.T, c cheats, virtual bool) (*Result, *Scorer) {
 		t.Fatal(err)
 	}
 	p := newPlayer(net, c)
-	s := New(Config{Strategy: "test", Start: start, Clock: func() time.Duration { return p.now }, Virtual: virtual}, net, p)
-	for ; p.now <= net.Scenario.Duration; p.now += PollEvery {
+	return p.play(t, p, virtual)
+}
+
+// play has a product scored while p keeps the time and sends the probes.
+func (p *player) play(t *testing.T, product Product, virtual bool) (*Result, *Scorer) {
+	s := New(Config{Strategy: "test", Start: start, Clock: func() time.Duration { return p.now }, Virtual: virtual}, p.net, product)
+	for ; p.now <= p.net.Scenario.Duration; p.now += PollEvery {
 		p.probe()
 		if err := s.Poll(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if c.joined > 0 {
+	if p.joined > 0 {
 		p.changeLate()
 	}
 	result, err := s.Finish(t.Context(), p.wire.Log())
@@ -289,6 +300,9 @@ func (p *player) Ledger(_ context.Context, id event.ID, _ int) (Ledger, error) {
 	}
 	if p.admit {
 		whole.Missing = p.o.Affected.Count() - p.reported.Count()
+	}
+	if !p.cannotTell {
+		whole.Claimed = share(p.reported.Count(), p.reported.Count()+whole.Missing)
 	}
 	return whole, nil
 }

@@ -73,7 +73,7 @@ func (s *Scorer) drawPanel(out io.Writer, o *occurrence) {
 	for _, line := range lines {
 		var steps strings.Builder
 		for at := s.pollsUntil(o.At - 1); at < s.pollsUntil(end); at++ {
-			fmt.Fprintf(&steps, "H%.1fV%.1f", x(s.polls[at]), height*(1-min(share(line.value(o.counts[at]), o.total), 1)))
+			fmt.Fprintf(&steps, "H%.1fV%.1f", x(s.polls[at]), height*(1-min(share(line.value(o.counts[at]), o.counts[at].owed), 1)))
 		}
 		fmt.Fprintf(out, `<path d="M0 %d%s" fill="none" stroke="%s" stroke-width="2"/>`+"\n", height, steps.String(), line.colour)
 	}

@@ -77,6 +77,8 @@ type Ledger struct {
 	Partial bool
 	// Missing is the product's estimate of the affected paths that it has not found.
 	Missing int
+	// Claimed is the recall that the product vouches for, or 0 if it cannot tell.
+	Claimed float64
 }
 
 // Routes is what an event says that a path changed from and to. A route that is not served is nil.
@@ -95,6 +97,8 @@ type Standing struct {
 	Route             *route.Route
 	Current           bool
 	Measured, Checked route.Time
+	// Choices is as in Served.
+	Choices map[int][]route.Addr
 }
 
 // Change is one step in a path's history. Old is empty for its first route.

@@ -24,6 +24,8 @@ type count struct {
 	found, wrong int
 	// verified are the found ones that are served as measured, and that a probe has shown to be changed.
 	verified int
+	// owed is how many there are to find.
+	owed int
 }
 
 func (c *count) add(d count) {
@@ -35,7 +37,7 @@ func (c *count) add(d count) {
 func (s *Scorer) replay(result *Result, all *network.Log) []int {
 	sent := make([]int, len(s.polls)+1)
 	for _, o := range s.occurrences {
-		o.counts = make([]count, len(s.polls))
+		o.counts, o.frozenCounts = make([]count, len(s.polls)), make([]count, len(s.polls))
 	}
 	var totals sync.Mutex
 	cores.Each(len(s.vps), func(vp int) {
@@ -48,9 +50,10 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 			}
 		}
 		marks := make([]mark, len(s.net.Dests))
-		changes := make([][]count, len(s.occurrences))
+		changes, frozen := make([][]count, len(s.occurrences)), make([][]count, len(s.occurrences))
 		for i, o := range s.occurrences {
-			changes[i] = s.countChanges(o, vp, log, marks)
+			changes[i] = s.countChanges(o, o.truth, vp, func(r *round) bool { return r.credit.to == o }, log, marks)
+			frozen[i] = s.countChanges(o, o.truth.frozen(), vp, func(r *round) bool { return r.credit.frozen == o }, nil, marks)
 		}
 
 		totals.Lock()
@@ -68,15 +71,31 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 			for at, change := range changes[i] {
 				o.counts[at].add(change)
 			}
+			for at, change := range frozen[i] {
+				o.frozenCounts[at].add(change)
+			}
 		}
 	})
 	for _, o := range s.occurrences {
-		for at := 1; at < len(o.counts); at++ {
-			o.counts[at].add(o.counts[at-1])
-		}
+		s.accumulate(o.counts, o.truth)
+		s.accumulate(o.frozenCounts, o.truth.frozen())
 	}
 	result.MaxProbesPerRouter = all.MaxProbesPerRouter
 	return sent
+}
+
+// accumulate turns the change at each poll into the count. While other events hide all of an occurrence's paths, what
+// had been found of them stands: having nothing to find neither wins nor loses a score.
+func (s *Scorer) accumulate(counts []count, t truth) {
+	var sum count
+	for at := range counts {
+		sum.add(counts[at])
+		sum.owed = t.at(s.polls[at]).total
+		if counts[at] = sum; sum.owed == 0 && at > 0 {
+			counts[at] = counts[at-1]
+			counts[at].wrong = sum.wrong
+		}
+	}
 }
 
 // sentBy returns how many probes of log were sent at or before t.
@@ -138,15 +157,16 @@ func (s *Scorer) unproven(vp int, log []network.Seen) int {
 type mark struct {
 	// reported and changed count the rounds that say so.
 	reported, changed int32
-	scored, noise     bool
+	// A path that is not owed is wrong to report, unless it is excused.
+	owed, excused bool
 	// told says that a probe has told the new route from the old.
 	told bool
 }
 
 func (m *mark) count() (c count) {
 	switch {
-	case m.reported == 0 || m.noise:
-	case !m.scored:
+	case m.reported == 0 || m.excused && !m.owed:
+	case !m.owed:
 		c.wrong = 1
 	case m.changed > 0 && m.told:
 		c.found, c.verified = 1, 1
@@ -158,10 +178,10 @@ func (m *mark) count() (c count) {
 
 // countChanges returns by how much one vantage point changed o's count at each poll, or nil if it never did.
 // marks is scratch space with an entry for each destination.
-func (s *Scorer) countChanges(o *occurrence, vp int, log []network.Seen, marks []mark) []count {
+func (s *Scorer) countChanges(o *occurrence, t truth, vp int, credited func(*round) bool, log []network.Seen, marks []mark) []count {
 	var steps []step
 	for _, st := range s.vps[vp].steps {
-		if st.round.credit.to == o {
+		if credited(st.round) {
 			steps = append(steps, st)
 		}
 	}
@@ -169,34 +189,38 @@ func (s *Scorer) countChanges(o *occurrence, vp int, log []network.Seen, marks [
 		return nil
 	}
 	clear(marks)
-	for dest := range roaring.Values(o.scored[vp]) {
-		marks[dest].scored = true
-	}
 	for dest := range roaring.Values(o.noise[vp]) {
-		marks[dest].noise = true
+		marks[dest].excused = true
 	}
 
 	changes := make([]count, len(s.polls))
-	update := func(at poll, dest uint32, reported, changed int32, told bool) {
+	update := func(at poll, dest uint32, change func(*mark)) {
 		m := &marks[dest]
 		was := m.count()
-		m.reported, m.changed, m.told = m.reported+reported, m.changed+changed, m.told || told
+		change(m)
 		now := m.count()
-		changes[at].add(count{now.found - was.found, now.wrong - was.wrong, now.verified - was.verified})
+		changes[at].add(count{found: now.found - was.found, wrong: now.wrong - was.wrong, verified: now.verified - was.verified})
 	}
 	shift := func(at poll, d delta, reported, changed int32) {
 		for dest := range roaring.Values(d.on) {
-			update(at, dest, reported, changed, false)
+			update(at, dest, func(m *mark) { m.reported, m.changed = m.reported+reported, m.changed+changed })
 		}
 		for dest := range roaring.Values(d.off) {
-			update(at, dest, -reported, -changed, false)
+			update(at, dest, func(m *mark) { m.reported, m.changed = m.reported-reported, m.changed-changed })
 		}
 	}
+	ever := none
 	log = log[sentBy(log, o.At-1):sentBy(log, o.end)]
-	for at := s.pollsUntil(o.At - 1); int(at) < len(s.polls) && len(log)+len(steps) > 0; at++ {
+	for at := s.pollsUntil(o.At - 1); int(at) < len(s.polls) && len(log)+len(steps)+len(t) > 0; at++ {
+		for ; len(t) > 0 && t[0].from <= s.polls[at]; t = t[1:] {
+			ever = t[0].ever[vp]
+			for dest := range roaring.Values(ever) {
+				update(at, dest, func(m *mark) { m.owed, m.excused = t[0].owed[vp].Contains(dest), true })
+			}
+		}
 		for ; len(log) > 0 && log[0].At <= s.polls[at]; log = log[1:] {
-			if m := marks[log[0].Dest]; m.scored && !m.told && s.tells(o, vp, log[0]) {
-				update(at, uint32(log[0].Dest), 0, 0, true)
+			if dest := log[0].Dest; !marks[dest].told && ever.ContainsInt(dest) && s.tells(o, vp, log[0]) {
+				update(at, uint32(dest), func(m *mark) { m.told = true })
 			}
 		}
 		for ; len(steps) > 0 && steps[0].at == at; steps = steps[1:] {
@@ -218,4 +242,19 @@ func (s *Scorer) tells(o *occurrence, vp int, p network.Seen) bool {
 // shows reports whether a probe's outcome is down to the route. That of a lost or rate-limited one is not.
 func shows(p network.Seen) bool {
 	return p.Outcome == network.Answered || p.Outcome == network.Unanswered
+}
+
+// reportsAt returns the paths of a vantage point that each of some rounds reported after so many polls.
+func (s *Scorer) reportsAt(vp int, polls poll, by func(*round) bool) byRound {
+	each := byRound{}
+	for _, st := range s.vps[vp].steps {
+		if st.at < polls && !st.reported.empty() && by(st.round) {
+			if each[st.round] == nil {
+				each[st.round] = roaring.New()
+			}
+			each[st.round].Or(st.reported.on)
+			each[st.round].AndNot(st.reported.off)
+		}
+	}
+	return each
 }

@@ -23,6 +23,7 @@ type Result struct {
 	ReportedEvents   int `json:"reported_events"`
 	BackgroundEvents int `json:"background_events"`
 	FalseEvents      int `json:"false_events"`
+	FalseComplete    int `json:"false_complete"`
 	FalseVerified    int `json:"false_verified"`
 	FalseUnchanged   int `json:"false_unchanged"`
 	FalseUndone      int `json:"false_undone"`
@@ -39,6 +40,9 @@ type Result struct {
 
 	UnaccountedPaths int     `json:"unaccounted_paths"`
 	Checked          Checked `json:"checked"`
+
+	// Discovery is nil unless the run began with no routes.
+	Discovery *Discovery `json:"discovery"`
 
 	Machines
 
@@ -92,18 +96,23 @@ type EventScore struct {
 	BusiestVantagePoint int `json:"busiest_vantage_point"`
 	// Scored is Affected less the paths that were stale or that background change touched.
 	Scored int `json:"scored"`
+	// Hashed is the share of them that moved only because a balancer's hash changed.
+	Hashed float64 `json:"hashed"`
 
-	Floor    float64  `json:"floor_s"`
-	Detect   *float64 `json:"detect_s"`
-	Reach    *float64 `json:"reach_s"`
-	Reach95  *float64 `json:"reach95_s"`
-	Verified *float64 `json:"verified_s"`
-	Routes   *float64 `json:"routes_s"`
-	Undo     *float64 `json:"undo_s"`
+	Floor       float64  `json:"floor_s"`
+	Detect      *float64 `json:"detect_s"`
+	Reach       *float64 `json:"reach_s"`
+	Reach95     *float64 `json:"reach95_s"`
+	ReachFrozen *float64 `json:"reach_frozen_s"`
+	Verified    *float64 `json:"verified_s"`
+	Routes      *float64 `json:"routes_s"`
+	Undo        *float64 `json:"undo_s"`
 
 	Recall120    float64            `json:"recall_120"`
 	Precision120 *float64           `json:"precision_120"`
 	Verified120  float64            `json:"verified_120"`
+	Claimed120   float64            `json:"claimed_120"`
+	Largest120   *float64           `json:"largest_120"`
 	Routes120    float64            `json:"routes_120"`
 	RouteSets120 float64            `json:"route_sets_120"`
 	Deferred120  map[string]float64 `json:"deferred_120"`
@@ -124,6 +133,9 @@ type EventScore struct {
 	BothEnds      *bool   `json:"both_ends"`
 	ProbesPerPath float64 `json:"probes_per_path"`
 }
+
+// FalselyComplete reports whether the product vouched for much more than it had found.
+func (e EventScore) FalselyComplete() bool { return e.Claimed120 > e.Recall120+0.04 }
 
 // Err returns every reason for which the run fails: a broken promise, an exceeded budget, or one of Problems.
 func (r *Result) Err() error {

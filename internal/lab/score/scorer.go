@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/lab/cores"
 	"changewatch.dev/changewatch/internal/lab/network"
+	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -132,7 +133,7 @@ func (s *Scorer) readCheckpoint(ctx context.Context, o *occurrence) error {
 
 func (s *Scorer) touches(o *occurrence, r *round) bool {
 	for _, vp := range r.vps {
-		if s.vps[vp].accounts[r].ever.Intersects(o.scored[vp]) {
+		if s.vps[vp].accounts[r].ever.Intersects(o.truth.last().ever[vp]) {
 			return true
 		}
 	}
@@ -161,6 +162,12 @@ func (s *Scorer) Finish(ctx context.Context, log *network.Log) (*Result, error) 
 	s.creditRounds(result)
 	probes := s.replay(result, log)
 	s.scoreOccurrences(result, probes)
+	if s.net.Scenario.Start.Routes != scenario.RoutesKnown {
+		var err error
+		if result.Discovery, err = s.scoreDiscovery(ctx, log); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.auditZones(ctx, result); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,9 @@ func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 		if reach <= Checkpoint.Seconds() {
 			reached++
 		}
+		if e.FalselyComplete() {
+			result.FalseComplete++
+		}
 		if worst := result.CompletenessError; e.CompletenessError120 != nil && (worst == nil || *e.CompletenessError120 > *worst) {
 			result.CompletenessError = e.CompletenessError120
 		}
@@ -45,7 +48,7 @@ func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 func (s *Scorer) scoreOf(o *occurrence, sent []int) EventScore {
 	e := EventScore{
 		ID: o.Event.ID, Repeat: o.Repeat, Kind: string(o.Event.Kind), Size: o.Event.Size, At: o.At.Seconds(),
-		Affected: size(o.Affected...), Scored: o.total, RoutesSample: len(o.sample),
+		Affected: size(o.Affected...), Scored: o.truth[0].total, RoutesSample: len(o.sample),
 	}
 	if o.Undo < s.net.Scenario.Duration {
 		e.UndoAt = new(o.Undo.Seconds())
@@ -57,23 +60,23 @@ func (s *Scorer) scoreOf(o *occurrence, sent []int) EventScore {
 	e.BusiestVantagePoint, e.Floor = slices.Max(held), floor(held, s.net.Scenario.Budget)
 
 	first, last := s.pollsUntil(o.At-1), s.pollsUntil(o.end)
-	while := func(holds func(count) bool) *float64 {
-		return spanStart(s.polls[first:last], o.At, func(i int) bool { return holds(o.counts[int(first)+i]) })
+	while := func(counts []count, holds func(count) bool) *float64 {
+		return spanStart(s.polls[first:last], o.At, func(i int) bool { return holds(counts[int(first)+i]) })
 	}
-	reach := func(percent int) *float64 {
-		return while(func(c count) bool {
-			return atLeast(percent, c.found, o.total) && atLeast(percent, c.found, c.found+c.wrong)
-		})
+	reach := func(counts []count, percent int) *float64 {
+		return while(counts, func(c count) bool { return c.reaches(percent) })
 	}
-	e.Detect = while(func(c count) bool { return c.found > 0 })
-	e.Reach, e.Reach95 = reach(99), reach(95)
-	e.Verified = while(func(c count) bool { return atLeast(99, c.verified, o.total) })
-	if slices.ContainsFunc(o.counts, func(c count) bool { return atLeast(99, c.found, o.total) }) {
+	e.Detect = while(o.counts, func(c count) bool { return c.found > 0 })
+	e.Reach, e.Reach95, e.ReachFrozen = reach(o.counts, 99), reach(o.counts, 95), reach(o.frozenCounts, 99)
+	e.Verified = while(o.counts, func(c count) bool { return atLeast(99, c.verified, c.owed) })
+	if slices.ContainsFunc(o.counts, func(c count) bool { return atLeast(99, c.found, c.owed) }) {
 		undone, end := s.pollsUntil(o.Undo), s.pollsUntil(s.net.Scenario.Duration)
 		e.Undo = spanStart(s.polls[min(undone, end):end], o.Undo, func(i int) bool {
-			return atLeast(99, o.total-o.counts[int(undone)+i].found, o.total)
+			c := o.counts[int(undone)+i]
+			return atLeast(99, c.owed-c.found, c.owed)
 		})
 	}
+	e.Largest120, e.Hashed = s.largestShare(o), s.hashedShare(o)
 	s.scoreRoutes(o, &e)
 	s.scoreCheckpoint(o, &e)
 	s.scoreGrouping(o, &e)
@@ -101,6 +104,11 @@ func spanStart(times []time.Duration, origin time.Duration, holds func(i int) bo
 
 // atLeast reports whether part is that many percent of a whole that is not nothing.
 func atLeast(percent, part, whole int) bool { return whole > 0 && part*100 >= whole*percent }
+
+// reaches reports whether recall and precision are both that many percent.
+func (c count) reaches(percent int) bool {
+	return atLeast(percent, c.found, c.owed) && atLeast(percent, c.found, c.found+c.wrong)
+}
 
 func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }
 
@@ -137,9 +145,9 @@ func (s *Scorer) scoreRoutes(o *occurrence, e *EventScore) {
 			times = append(times, r.at)
 		}
 	}
-	e.Routes = spanStart(times, o.At, func(i int) bool { return atLeast(99, size(o.readings[i].right.of(o)), len(o.sample)) })
-	e.Routes120 = share(size(o.readingAt(o.checkpoint).right.of(o)), len(o.sample))
-	e.RouteSets120 = share(size(o.readingAt(o.checkpoint).among.of(o)), len(o.sample))
+	e.Routes = spanStart(times, o.At, func(i int) bool { return atLeast(99, size(o.readings[i].right.of(o)), o.readings[i].of) })
+	read := o.readingAt(o.checkpoint)
+	e.Routes120, e.RouteSets120 = share(size(read.right.of(o)), read.of), share(size(read.among.of(o)), read.of)
 }
 
 // countAt returns o's count as of the latest poll at or before t.
@@ -152,22 +160,27 @@ func (s *Scorer) countAt(o *occurrence, t time.Duration) count {
 
 func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 	c := s.countAt(o, o.checkpoint)
-	e.Recall120, e.Verified120, e.Missing120 = share(c.found, o.total), share(c.verified, o.total), o.total-c.found
+	e.Recall120, e.Verified120, e.Missing120 = share(c.found, c.owed), share(c.verified, c.owed), c.owed-c.found
 	if c.found+c.wrong > 0 {
 		e.Precision120 = new(share(c.found, c.found+c.wrong))
 	}
 	byState, all, missing := map[ledger.State]int{}, 0, 0
-	for r, whole := range o.ledgers {
-		if r.credit.to != o {
+	vouched := 0.0
+	for _, r := range o.rounds {
+		whole := o.ledgers[r]
+		if whole == nil {
 			continue
 		}
 		missing += whole.Missing
+		reported := 0
 		for _, states := range whole.Paths {
 			for state, paths := range states {
 				byState[state] += size(paths)
 				all += size(paths)
 			}
+			reported += size(states.reported())
 		}
+		vouched += whole.Claimed * float64(reported)
 	}
 	e.Deferred120 = map[string]float64{}
 	for state, n := range byState {
@@ -176,9 +189,36 @@ func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 		}
 	}
 	if reported := byState[ledger.Changed] + byState[ledger.InferredChanged]; reported > 0 {
-		e.MissingEstimate120 = &missing
+		e.MissingEstimate120, e.Claimed120 = &missing, vouched/float64(reported)
 		e.CompletenessError120 = new(math.Abs(share(reported, reported+missing) - e.Recall120))
 	}
+}
+
+// largestShare returns how many of the paths found at the checkpoint lie in the event that has most of them.
+func (s *Scorer) largestShare(o *occurrence) *float64 {
+	held, found, largest := map[*round]int{}, 0, 0
+	for vp, owed := range o.truth.at(o.checkpoint).owed {
+		each := s.reportsAt(vp, s.pollsUntil(o.checkpoint), func(r *round) bool { return r.credit.to == o })
+		found += int(each.any().AndCardinality(owed))
+		for r, paths := range each {
+			held[r] += int(paths.AndCardinality(owed))
+			largest = max(largest, held[r])
+		}
+	}
+	if found == 0 {
+		return nil
+	}
+	return new(share(largest, found))
+}
+
+func (s *Scorer) hashedShare(o *occurrence) float64 {
+	hashed := 0
+	for _, p := range o.sample {
+		if s.net.ByHash(o.Occurrence, p.VP, int(p.Dest)) {
+			hashed++
+		}
+	}
+	return share(hashed, len(o.sample))
 }
 
 func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {

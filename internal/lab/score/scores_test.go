@@ -57,3 +57,21 @@ func TestAPIAndLedgerNumberStatesAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyBalancersMovePathsByHash(t *testing.T) {
+	for balancers, want := range map[string]bool{"0": false, "1": true} {
+		net, err := build(`
+seed: 5
+duration: 20s
+network: {routers: 3000, vantage_points: 10, destinations: 1000, noise: {per_packet_balancers: 0, per_flow_balancers: ` + balancers + `}}
+events: [{id: a, at: 10s, kind: link_up, size: 500}]
+`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := New(Config{}, net, nil)
+		if got := s.hashedShare(s.occurrences[0]); (got > 0) != want {
+			t.Errorf("with a share of %s balancers, hashed is %v", balancers, got)
+		}
+	}
+}

@@ -18,17 +18,9 @@ const undoneSample = 1000
 func (s *Scorer) falseUnchanged(vp int) int {
 	v, wrong := &s.vps[vp], roaring.New()
 	shown, since := map[*round]*roaring.Bitmap{}, map[*round]poll{}
-	// judge ends the span of polls through which a round's set stayed the same.
-	judge := func(r *round, until poll) {
+	judgeAt := func(r *round, at poll) {
 		o := r.credit.to
-		if end, over := r.end(); over && end.Status == event.Merged {
-			until = min(until, end.at)
-		}
-		at := max(since[r], s.pollsUntil(o.Converged()+grace-1))
-		if at >= min(until, s.pollsUntil(o.end-1)) {
-			return
-		}
-		for dest := range roaring.Values(roaring.AndNot(shown[r], wrong)) {
+		for dest := range roaring.Values(roaring.AndNot(roaring.And(shown[r], o.truth.at(s.polls[at]).affected[vp]), wrong)) {
 			// Another event's undo may have put the path back.
 			p := Path{vp, dest}
 			old, now := s.net.Before(o.Occurrence, vp, int(dest)), s.routeAt(s.polls[at], p)
@@ -41,6 +33,18 @@ func (s *Scorer) falseUnchanged(vp int) int {
 			})
 		}
 	}
+	// judge ends the span of polls through which a round's set stayed the same.
+	judge := func(r *round, until poll) {
+		o := r.credit.to
+		if end, over := r.end(); over && end.Status == event.Merged {
+			until = min(until, end.at)
+		}
+		for _, stage := range o.truth {
+			if at := max(since[r], s.pollsUntil(max(stage.from, o.Converged()+grace)-1)); at < min(until, s.pollsUntil(o.end-1)) {
+				judgeAt(r, at)
+			}
+		}
+	}
 	var rounds []*round
 	for _, st := range v.steps {
 		r := st.round
@@ -51,7 +55,7 @@ func (s *Scorer) falseUnchanged(vp int) int {
 			shown[r], rounds = roaring.New(), append(rounds, r)
 		}
 		// Once background change has touched a path, the event may no longer affect it. A stale import makes no difference.
-		on := roaring.And(st.unchanged.on, r.credit.to.Affected[vp])
+		on := roaring.And(st.unchanged.on, r.credit.to.truth.last().ever[vp])
 		on.AndNot(roaring.AndNot(roaring.And(on, r.credit.to.noise[vp]), s.net.Stale()[vp]))
 		if !on.IsEmpty() || st.unchanged.off.Intersects(shown[r]) {
 			judge(r, st.at)

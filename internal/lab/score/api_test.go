@@ -1,0 +1,34 @@
+package score
+
+import (
+	"context"
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// pages is an API that answers with prepared updates.
+type pages struct {
+	API
+	updates []*api.MembershipUpdate
+}
+
+func (p *pages) GetMembership(context.Context, *api.MembershipRequest) (*api.MembershipUpdate, error) {
+	u := p.updates[0]
+	p.updates = p.updates[1:]
+	return u, nil
+}
+
+func TestAnAccountThatComesBeforeItsRoundIsNotToldToClients(t *testing.T) {
+	net, err := shift()
+	if err != nil {
+		t.Fatal(err)
+	}
+	events, accounts, err := Over(&pages{updates: []*api.MembershipUpdate{
+		{More: true, Accounts: []*api.Account{{EventId: 1, Round: 2, VantagePoint: string(net.VPs[0].Name)}}},
+		{Events: []*api.Event{{Id: 1, Round: 2}}},
+	}}, net).News(t.Context())
+	if len(events) != 1 || len(accounts) != 0 || err != nil {
+		t.Errorf("the news is %v, %v, %v", events, accounts, err)
+	}
+}
