@@ -1,8 +1,6 @@
 package oncall
 
 import (
-	"slices"
-
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/cli/show"
@@ -54,13 +52,41 @@ func (a annotator) events(events ...*api.Event) {
 		if a.alerts != nil {
 			e.Maintenance = a.alerts.Covering(e)
 		}
-		for _, s := range slices.Concat(e.GetSuspects(), e.GetCause().GetEnds()) {
+		for _, s := range e.GetSuspects() {
 			s.Name = a.name(s.GetAddress())
+		}
+		a.cause(e.GetCause())
+		for _, r := range e.GetRounds() {
+			a.cause(r.GetCause())
 		}
 		if a.headlines {
 			e.Headline = show.Headline(e)
 		}
 	}
+}
+
+// cause names a cause's ends. A link's near end becomes the port on the link itself, if the inventory has that.
+func (a annotator) cause(c *api.Cause) {
+	ends := c.GetEnds()
+	if len(ends) == 2 && ends[0].GetRouterOnly() {
+		if exit, ok := a.inventory.Exit(addrOf(ends[0]), addrOf(ends[1])); ok {
+			ends[0].Address, ends[0].RouterOnly = exit.String(), false
+		}
+	}
+	for _, end := range ends {
+		p := a.inventory.Ports[addrOf(end)]
+		if end.GetRouterOnly() {
+			p = p.RouterOnly()
+		}
+		if p.Router != "" || !end.GetRouterOnly() {
+			end.Name = p.String()
+		}
+	}
+}
+
+func addrOf(s *api.Suspect) route.Addr {
+	addr, _ := route.ParseAddr(s.GetAddress()) // the server has just spelt it
+	return addr
 }
 
 // routes names the hops of routes that have details, unless they are compact.

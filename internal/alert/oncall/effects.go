@@ -123,6 +123,10 @@ func (d *Desk) keyOf(ctx context.Context, e *api.Event, filter *api.PathFilter) 
 }
 
 func (d *Desk) addEffect(ctx context.Context, e *api.Event, filter *api.PathFilter) error {
+	if e.GetAtAsn() {
+		filter = proto.CloneOf(filter)
+		filter.Asn = 0
+	}
 	key, err := d.keyOf(ctx, e, filter)
 	if err != nil {
 		return err

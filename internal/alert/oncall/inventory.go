@@ -13,6 +13,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/ports"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/codec"
 )
@@ -20,15 +21,10 @@ import (
 const inventoryFormat = 1
 
 type inventory struct {
-	Format int                 `cbor:"1,keyasint"`
-	Ports  map[route.Addr]port `cbor:"2,keyasint"`
+	Format int `cbor:"1,keyasint"`
+	ports.Inventory
 	// sorted holds the keys of Ports. It is not stored.
 	sorted []route.Addr
-}
-
-type port struct {
-	_                  struct{} `cbor:",toarray"`
-	Router, Name, Site string
 }
 
 func decodeInventory(data []byte) (inv inventory, err error) {
@@ -44,13 +40,9 @@ func decodeInventory(data []byte) (inv inventory, err error) {
 
 func (inv inventory) name(addr route.Addr) string { return inv.Ports[addr].String() }
 
-// String returns "router interface at site", or as much of it as is known.
-func (p port) String() string {
-	name := strings.TrimSpace(p.Router + " " + p.Name)
-	if name == "" || p.Site == "" {
-		return name + p.Site
-	}
-	return name + " at " + p.Site
+func (inv inventory) message(addr route.Addr) *api.Interface {
+	p := inv.Ports[addr]
+	return &api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(inv.Bits[addr])}
 }
 
 func (d *Desk) readInventory(ctx context.Context) (inventory, route.Time, error) {
@@ -70,8 +62,8 @@ func (d *Desk) InventorySince(ctx context.Context, version []byte) (iter.Seq[*ap
 	}
 	inv, err := d.inventory.of(data, decodeInventory)
 	return func(yield func(*api.Interface) bool) {
-		for addr, p := range inv.Ports {
-			if !yield(&api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site}) {
+		for addr := range inv.Ports {
+			if !yield(inv.message(addr)) {
 				return
 			}
 		}
@@ -80,7 +72,7 @@ func (d *Desk) InventorySince(ctx context.Context, version []byte) (iter.Seq[*ap
 
 // SetInventory replaces the names of hops.
 func (d *Desk) SetInventory(ctx context.Context, req *api.SetInventoryRequest) (*api.Ack, error) {
-	inv := inventory{Format: inventoryFormat, Ports: map[route.Addr]port{}}
+	inv := inventory{Format: inventoryFormat, Inventory: ports.Inventory{Ports: map[route.Addr]ports.Port{}, Bits: map[route.Addr]int{}}}
 	for i, in := range req.GetInterfaces() {
 		addr, err := wire.ParseAddr(in.GetAddress())
 		if err != nil {
@@ -89,7 +81,12 @@ func (d *Desk) SetInventory(ctx context.Context, req *api.SetInventoryRequest) (
 		if err := wire.CheckNames(in.GetRouter(), in.GetName(), in.GetSite()); err != nil {
 			return nil, refuse(connect.CodeInvalidArgument, "%s: %w", addr, err)
 		}
-		inv.Ports[addr] = port{Router: in.GetRouter(), Name: in.GetName(), Site: in.GetSite()}
+		if bits := int(in.GetPrefixLength()); bits > addr.IP().BitLen() {
+			return nil, refuse(connect.CodeInvalidArgument, "%s: %d is too long for a prefix", addr, bits)
+		} else if bits > 0 {
+			inv.Bits[addr] = bits
+		}
+		inv.Ports[addr] = ports.Port{Router: in.GetRouter(), Name: in.GetName(), Site: in.GetSite()}
 	}
 	return acked(d.change(ctx, inventoryKey, func(route.Time, []byte) ([]byte, error) { return codec.Marshal(inv) }))
 }
@@ -114,14 +111,14 @@ func (d *Desk) ListInventory(ctx context.Context, req *api.ListInventoryRequest)
 	res, search := &api.ListInventoryResponse{AsOf: wire.Stamp(now)}, strings.ToLower(req.GetSearch())
 	for _, addr := range rest {
 		p := inv.Ports[addr]
-		if !strings.Contains(strings.ToLower(p.String()), search) {
+		if !strings.Contains(strings.ToLower(p.String()), search) && !p.Called(search) {
 			continue
 		}
 		if wire.Full(len(res.Interfaces), req.GetPageSize()) {
 			res.NextPageToken = addr.String()
 			break
 		}
-		res.Interfaces = append(res.Interfaces, &api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site})
+		res.Interfaces = append(res.Interfaces, inv.message(addr))
 		if len(res.Interfaces) == int(req.GetLimit()) {
 			break
 		}

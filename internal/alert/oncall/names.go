@@ -3,7 +3,6 @@ package oncall
 import (
 	"cmp"
 	"context"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -14,32 +13,12 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// called reports whether a name is the port's router or the port itself: "core1", "core1 et-0/0/1", "core1:et-0/0/1",
-// or as answers show it.
-func (p port) called(name string) bool {
-	if p.Router == "" || len(name) < len(p.Router) || !strings.EqualFold(name[:len(p.Router)], p.Router) {
-		return false
-	}
-	rest := name[len(p.Router):]
-	return rest == "" || (rest[0] == ' ' || rest[0] == ':') && strings.EqualFold(rest[1:], p.Name) || strings.EqualFold(name, p.String())
-}
-
-// addresses returns, in order, those that a name stands for.
-func (inv inventory) addresses(name string) (addrs []route.Addr) {
-	for addr, p := range inv.Ports {
-		if p.called(name) {
-			addrs = append(addrs, addr)
-		}
-	}
-	slices.SortFunc(addrs, route.Addr.Compare)
-	return addrs
-}
-
 // resolver puts addresses in place of names. It reads the inventory only once it meets one.
 type resolver struct {
-	ctx  context.Context
-	desk *Desk
-	err  error
+	ctx       context.Context
+	desk      *Desk
+	inventory inventory
+	err       error
 }
 
 // resolve replaces the inventory's names in a request. What is not one is left for the call to refuse.
@@ -47,9 +26,7 @@ func (d *Desk) resolve(ctx context.Context, request any) error {
 	r := &resolver{ctx: ctx, desk: d}
 	switch req := request.(type) {
 	case *api.ListPathsRequest:
-		if addrs := r.named(req.GetThrough()); addrs != nil {
-			req.Through = strings.Join(wire.Addrs(addrs), ",")
-		}
+		r.through(req)
 		r.filter(req.GetFilter())
 	case *api.ListEventsRequest:
 		r.filter(req.GetFilter())
@@ -76,9 +53,8 @@ func (r *resolver) named(text string) []route.Addr {
 	if _, err := wire.ParsePrefix(text); err == nil || text == "" || r.err != nil {
 		return nil
 	}
-	inv, _, err := r.desk.readInventory(r.ctx)
-	r.err = err
-	return inv.addresses(text)
+	r.inventory, _, r.err = r.desk.readInventory(r.ctx)
+	return r.inventory.Own(text)
 }
 
 func (r *resolver) filter(f *api.PathFilter) {
@@ -132,7 +108,7 @@ func (d *Desk) HintedHops(ctx context.Context, texts []string) (subjects [][]rou
 		for _, b := range ends[1] {
 			if len(ends[0])*len(ends[1]) == 1 {
 				subjects = append(subjects, []route.Addr{a, b})
-			} else if facing(a, b) { // each end answers the probes that come over the link
+			} else if r.inventory.Facing(a, b) { // each end answers the probes that come over the link
 				subjects = append(subjects, []route.Addr{a}, []route.Addr{b})
 			}
 		}
@@ -141,13 +117,4 @@ func (d *Desk) HintedHops(ctx context.Context, texts []string) (subjects [][]rou
 		return nil, refuse(connect.CodeInvalidArgument, "no interfaces of %q and %q share a subnet: name the two interfaces, or their addresses", texts[0], texts[1])
 	}
 	return subjects, nil
-}
-
-// facing reports whether two addresses are numbered as the ends of a link are.
-func facing(a, b route.Addr) bool {
-	within := func(bits int) bool { return netip.PrefixFrom(a.IP(), bits).Contains(b.IP()) }
-	if a.IP().Is4() {
-		return a != b && (within(31) || within(30) && a[15]&3+b[15]&3 == 3 && a[15]&3 != 0 && b[15]&3 != 0)
-	}
-	return a != b && within(64)
 }

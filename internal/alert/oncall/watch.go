@@ -15,7 +15,6 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
-	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -339,49 +338,6 @@ func (l *looking) planned() error {
 		}
 	}
 	return nil
-}
-
-// situate finds where an event is, as far as a window can ask. No window names more than so many vantage points.
-func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err error) {
-	e, origin := s.Event, l.directory().Origin
-	placeAt := func(addr route.Addr) alert.Place {
-		place := alert.Place{Addr: addr, AS: uint32(origin(addr))}
-		if p := inv.Ports[addr]; p.Router != "" {
-			place.Names = []string{p.Router, p.Router + " " + p.Name, p.Router + ":" + p.Name, p.String()}
-		}
-		return place
-	}
-	place := func(suspects []*api.Suspect, unless map[route.Addr]bool) {
-		for _, suspect := range suspects {
-			if addr, _ := route.ParseAddr(suspect.GetAddress()); !unless[addr] {
-				s.Places = append(s.Places, placeAt(addr))
-			}
-		}
-	}
-	place(e.GetCause().GetEnds(), nil)
-	if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
-		if s.VantagePoints, err = l.vantagePoints(e); err != nil {
-			return err
-		}
-	}
-	if e.GetTally().GetReported() == 0 || !l.state.NeedsShifts(s) {
-		place(e.GetSuspects(), nil)
-		return nil
-	}
-	sample, err := remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() (digest.Sample, error) {
-		sample, _, err := l.sampleOf(l.ctx, e, nil, shiftsRead)
-		return sample, err
-	})
-	shifts, behind := sample.Shifts()
-	place(e.GetSuspects(), behind)
-	for _, hops := range shifts {
-		places := make([]alert.Place, len(hops))
-		for i, hop := range hops {
-			places[i] = placeAt(hop)
-		}
-		s.Shifts = append(s.Shifts, places)
-	}
-	return err
 }
 
 func (l *looking) vantagePoints(e *api.Event) ([]string, error) {

@@ -22,12 +22,14 @@ func (d *Desk) SetWindow(ctx context.Context, req *api.SetWindowRequest) (*api.A
 		return nil, err
 	}
 	for _, hop := range req.GetWindow().GetHops() {
-		addrs := inv.addresses(hop)
+		addrs := inv.Own(hop)
 		private := slices.ContainsFunc(addrs, route.Addr.Local)
 		if prefix, err := wire.ParsePrefix(hop); err == nil {
 			private = allLocal(prefix)
 		} else if addrs == nil {
 			return nil, refuse(connect.CodeInvalidArgument, "%q is not an address, a prefix or a router of the inventory", hop)
+		} else if !inv.Ports[addrs[0]].RouterOnly().Called(hop) && slices.ContainsFunc(addrs, inv.Shared) {
+			return nil, refuse(connect.CodeInvalidArgument, "%q is on a shared subnet, and paths that leave by it show a neighbour's address: name the subnet, or the router", hop)
 		}
 		if private && len(req.GetWindow().GetVantagePoints()) == 0 {
 			return nil, refuse(connect.CodeInvalidArgument, "%q has a private address, which may be another router at each vantage point: name one, or name public addresses", hop)

@@ -63,45 +63,6 @@ func estimate(n, sampled, of uint32) string {
 	return Number(n)
 }
 
-// Where names an event's cause or, failing that, its likeliest suspect. It is empty if there is neither.
-func Where(e *api.Event) string {
-	c := e.GetCause()
-	ends, ases := c.GetEnds(), c.GetAsns()
-	switch kind := c.GetKind(); {
-	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) >= 2:
-		return "on the link between " + hop(ends[0]) + " and " + hop(ends[1])
-	case kind == api.CauseKind_CAUSE_KIND_ROUTER && len(ends) > 0:
-		return "at router " + hop(ends[0])
-	case kind == api.CauseKind_CAUSE_KIND_BORDER && len(ases) >= 2:
-		return join(", ", "at the border of "+asName(ases[0])+" and "+asName(ases[1]), near(ends))
-	case kind == api.CauseKind_CAUSE_KIND_ORIGIN && len(ases) > 0:
-		return "in the routes to " + asName(ases[0])
-	case kind == api.CauseKind_CAUSE_KIND_BALANCER:
-		return join(" ", "as an equal-cost set changed", cmp.Or(near(ends), near(e.GetSuspects())))
-	}
-	return cmp.Or(near(e.GetSuspects()), near(ends))
-}
-
-func near(hops []*api.Suspect) string {
-	if len(hops) == 0 {
-		return ""
-	}
-	return "near " + hop(hops[0])
-}
-
-func hop(s *api.Suspect) string {
-	return join(" ", named(s.GetAddress(), s.GetName()), asName(s.GetAsn()))
-}
-
-// Suspects names an event's suspects, likeliest first.
-func Suspects(e *api.Event) string {
-	var names []string
-	for _, s := range e.GetSuspects() {
-		names = append(names, hop(s))
-	}
-	return dash(strings.Join(names, ", "))
-}
-
 // Hit names who is hit hardest.
 func Hit(e *api.Event) string {
 	var names []string

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/ports"
 )
 
 // Routers keep to no one layout of syslog header, so a message is searched for names rather than parsed.
@@ -108,7 +109,7 @@ func (inv *inventory) hopsIn(sender netip.Addr, message string) (hops []route.Ad
 	}
 	for _, word := range words(message) {
 		for _, addr := range r.addressesOf(word) {
-			hops = append(append(hops, addr), farEnds(addr)...)
+			hops = append(append(hops, addr), ports.FarEnds(addr)...)
 		}
 	}
 	for _, word := range words(message[news[1]:]) {
@@ -130,15 +131,4 @@ func words(text string) []string {
 		all[i] = strings.TrimRight(word, ".:")
 	}
 	return all
-}
-
-// farEnds returns the addresses that the other end of a point-to-point link would have, in a subnet of two or four.
-// Paths that leave by an interface show that address, and never the interface's own.
-func farEnds(addr route.Addr) []route.Addr {
-	pair, quad := addr, addr
-	pair[15] ^= 1
-	if quad[15] ^= 3; addr[15]&3 == 1 || addr[15]&3 == 2 {
-		return []route.Addr{pair, quad}
-	}
-	return []route.Addr{pair}
 }

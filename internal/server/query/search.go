@@ -47,6 +47,10 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 	if err := parseToken(req.GetPageToken(), &next); err != nil {
 		return nil, err
 	}
+	find := a.hits
+	if req.GetOrAtAsn() && q.filter.AS != 0 {
+		find = a.hitsOrAtAS
+	}
 	var rest []*event.Event
 	// It looks one hit past the page, so that a list which is whole does not seem cut.
 	for scanned := 0; (len(rest) > 0 || next != 0) && len(res.Events) <= size && scanned < mostEventsScanned; {
@@ -60,7 +64,7 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 		if q.least > 0 {
 			n = min(mostEvents, len(rest))
 		}
-		hits, err := a.hits(rest[:n], q)
+		hits, err := find(rest[:n], q)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,60 @@
+package oncall
+
+import (
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// situate finds where an event is, as far as a window can ask. No window names more than so many vantage points.
+func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err error) {
+	e, origin := s.Event, l.directory().Origin
+	placeAt := func(addr route.Addr) alert.Place {
+		return alert.Place{Addr: addr, AS: uint32(origin(addr)), Names: inv.Ports[addr].Names()}
+	}
+	before := route.Silent
+	for _, end := range e.GetCause().GetEnds() {
+		place := placeAt(addrOf(end))
+		if end.GetRouterOnly() {
+			place.Names = inv.Ports[place.Addr].RouterOnly().Names()
+		} else if exit, ok := inv.Exit(before, place.Addr); ok {
+			s.Places = append(s.Places, placeAt(exit))
+		}
+		s.Places, before = append(s.Places, place), place.Addr
+	}
+	// Work on a port that paths merely left or took is no excuse for a fault that is surely on another link.
+	pinned := e.GetCause().GetSure() && before.Answers() && e.GetCause().GetKind() != api.CauseKind_CAUSE_KIND_ROUTER
+	bothEnds := func(hop route.Addr) []alert.Place {
+		if exit, ok := inv.Exit(route.Silent, hop); ok && !pinned {
+			return []alert.Place{placeAt(exit), placeAt(hop)}
+		}
+		return []alert.Place{placeAt(hop)}
+	}
+	if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
+		if s.VantagePoints, err = l.vantagePoints(e); err != nil {
+			return err
+		}
+	}
+	var sample digest.Sample
+	if e.GetTally().GetReported() > 0 && l.state.NeedsShifts(s) {
+		sample, err = remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() (digest.Sample, error) {
+			sample, _, err := l.sampleOf(l.ctx, e, nil, shiftsRead)
+			return sample, err
+		})
+	}
+	shifts, behind := sample.Shifts()
+	for _, suspect := range e.GetSuspects() {
+		if hop := addrOf(suspect); !behind[hop] {
+			s.Places = append(s.Places, bothEnds(hop)...)
+		}
+	}
+	for _, hops := range shifts {
+		var places []alert.Place
+		for _, hop := range hops {
+			places = append(places, bothEnds(hop)...)
+		}
+		s.Shifts = append(s.Shifts, places)
+	}
+	return err
+}

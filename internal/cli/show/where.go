@@ -1,0 +1,73 @@
+package show
+
+import (
+	"cmp"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// Where names an event's cause, and says so if that is a guess. It is empty if there is neither a cause nor a suspect.
+func Where(e *api.Event) string {
+	text := place(e)
+	if text == "" || e.GetCause().GetSure() {
+		return text
+	}
+	return "perhaps " + text
+}
+
+func place(e *api.Event) string {
+	c := e.GetCause()
+	ends, ases := c.GetEnds(), c.GetAsns()
+	switch kind := c.GetKind(); {
+	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) > 0:
+		return link(ends)
+	case kind == api.CauseKind_CAUSE_KIND_ROUTER && len(ends) > 0:
+		return "at " + router(ends[0])
+	case kind == api.CauseKind_CAUSE_KIND_BORDER && len(ases) >= 2:
+		return join(", ", "at the border of "+asName(ases[0])+" and "+asName(ases[1]), link(ends))
+	case kind == api.CauseKind_CAUSE_KIND_ORIGIN && len(ases) > 0:
+		return "in the routes to " + asName(ases[0])
+	case kind == api.CauseKind_CAUSE_KIND_BALANCER:
+		return join(" ", "as an equal-cost set changed", cmp.Or(link(ends), near(e.GetSuspects())))
+	}
+	return cmp.Or(near(e.GetSuspects()), near(ends))
+}
+
+func link(ends []*api.Suspect) string {
+	switch len(ends) {
+	case 0:
+		return ""
+	case 1:
+		return "on the link into " + hop(ends[0])
+	}
+	return "on the link between " + hop(ends[0]) + " and " + hop(ends[1])
+}
+
+func near(hops []*api.Suspect) string {
+	if len(hops) == 0 {
+		return ""
+	}
+	return "near " + hop(hops[0])
+}
+
+// router leaves out the address of one that has a name, since it is that of some healthy port.
+func router(s *api.Suspect) string {
+	return join(" ", "router", cmp.Or(Text(s.GetName()), s.GetAddress()), asName(s.GetAsn()))
+}
+
+func hop(s *api.Suspect) string {
+	if s.GetRouterOnly() {
+		return router(s)
+	}
+	return join(" ", named(s.GetAddress(), s.GetName()), asName(s.GetAsn()))
+}
+
+// Suspects names an event's suspects, likeliest first.
+func Suspects(e *api.Event) string {
+	var names []string
+	for _, s := range e.GetSuspects() {
+		names = append(names, hop(s))
+	}
+	return dash(strings.Join(names, ", "))
+}
