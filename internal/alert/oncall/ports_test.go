@@ -85,7 +85,7 @@ func TestAWindowOnAPortCoversItsLinkAndNoOther(t *testing.T) {
 func TestACauseNamesNoHealthyPort(t *testing.T) {
 	for far, want := range map[string]string{
 		"10": "on the link between 192.0.2.9 (br peer) and 192.0.2.10",
-		"70": "on the link between router br and 192.0.2.70",
+		"70": "on the link between router 192.0.2.6 (br) and 192.0.2.70",
 	} {
 		s := newBorder(t)
 		s.blame("6", far)

@@ -15,7 +15,7 @@ func flap() *api.Event {
 			{Number: 1, BeganAt: wire.Stamp(1000), ClosedAt: wire.Stamp(21_000), Paths: new(uint32(3))},
 			{Number: 2, BeganAt: wire.Stamp(60_000), ClosedAt: wire.Stamp(90_000)},
 		},
-		Cause:  &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Ends: []*api.Suspect{{Address: "192.0.2.1", Name: "core1"}, {Address: "192.0.2.2"}}},
+		Cause:  &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Sure: true, Ends: []*api.Suspect{{Address: "192.0.2.1", Name: "core1"}, {Address: "192.0.2.2"}}},
 		Effect: &api.Effect{Round: 2, Harm: api.Harm_HARM_UNREACHABLE, Paths: 500, Unreachable: 498, Sampled: 500, Hit: []*api.Share{{Name: "customer=acme"}}},
 	}
 }
@@ -45,7 +45,7 @@ func TestEveryCauseHasWords(t *testing.T) {
 	e.Cause.Asns = []uint32{64500, 64501}
 	for kind, want := range map[api.CauseKind]string{
 		api.CauseKind_CAUSE_KIND_ROUTER:   "at router 192.0.2.1 (core1)",
-		api.CauseKind_CAUSE_KIND_BORDER:   "at the border of AS64500 and AS64501, near 192.0.2.1 (core1)",
+		api.CauseKind_CAUSE_KIND_BORDER:   "at the border of AS64500 and AS64501, on the link between 192.0.2.1 (core1) and 192.0.2.2",
 		api.CauseKind_CAUSE_KIND_ORIGIN:   "in the routes to AS64500",
 		api.CauseKind_CAUSE_KIND_BALANCER: "as an equal-cost set changed near 192.0.2.1 (core1)",
 	} {

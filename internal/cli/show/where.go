@@ -10,7 +10,7 @@ import (
 // Where names an event's cause, and says so if that is a guess. It is empty if there is neither a cause nor a suspect.
 func Where(e *api.Event) string {
 	text := place(e)
-	if text == "" || e.GetCause().GetSure() {
+	if text == "" || e.GetCause() == nil || e.GetCause().GetSure() {
 		return text
 	}
 	return "perhaps " + text
@@ -23,13 +23,13 @@ func place(e *api.Event) string {
 	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) > 0:
 		return link(ends)
 	case kind == api.CauseKind_CAUSE_KIND_ROUTER && len(ends) > 0:
-		return "at " + router(ends[0])
+		return "at router " + address(ends[0])
 	case kind == api.CauseKind_CAUSE_KIND_BORDER && len(ases) >= 2:
 		return join(", ", "at the border of "+asName(ases[0])+" and "+asName(ases[1]), link(ends))
 	case kind == api.CauseKind_CAUSE_KIND_ORIGIN && len(ases) > 0:
 		return "in the routes to " + asName(ases[0])
 	case kind == api.CauseKind_CAUSE_KIND_BALANCER:
-		return join(" ", "as an equal-cost set changed", cmp.Or(link(ends), near(e.GetSuspects())))
+		return join(" ", "as an equal-cost set changed", cmp.Or(near(ends), near(e.GetSuspects())))
 	}
 	return cmp.Or(near(e.GetSuspects()), near(ends))
 }
@@ -51,16 +51,15 @@ func near(hops []*api.Suspect) string {
 	return "near " + hop(hops[0])
 }
 
-// router leaves out the address of one that has a name, since it is that of some healthy port.
-func router(s *api.Suspect) string {
-	return join(" ", "router", cmp.Or(Text(s.GetName()), s.GetAddress()), asName(s.GetAsn()))
+func address(s *api.Suspect) string {
+	return join(" ", named(s.GetAddress(), s.GetName()), asName(s.GetAsn()))
 }
 
 func hop(s *api.Suspect) string {
 	if s.GetRouterOnly() {
-		return router(s)
+		return "router " + address(s)
 	}
-	return join(" ", named(s.GetAddress(), s.GetName()), asName(s.GetAsn()))
+	return address(s)
 }
 
 // Suspects names an event's suspects, likeliest first.
