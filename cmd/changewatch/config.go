@@ -85,6 +85,9 @@ func (c *checkConfigCmd) Run() error {
 	}
 	for _, list := range lists {
 		fmt.Printf("%s: %d\n", list.Kind, list.Size)
+		for _, warning := range list.Warnings {
+			fmt.Fprintln(os.Stderr, "Warning:", warning)
+		}
 	}
 	for _, rule := range file.Alerts.Rules {
 		if slices.ContainsFunc(lists, func(l listsync.List) bool { return l.Lacks(rule.Labels) }) {

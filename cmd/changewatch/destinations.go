@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"os"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
@@ -25,7 +28,7 @@ type destinationListCmd struct {
 }
 
 func (c *destinationListCmd) Run(ctx context.Context) error {
-	req, err := listsync.Destinations(c.File)
+	req, repeats, err := listsync.Destinations(c.File)
 	if err != nil {
 		return err
 	}
@@ -37,7 +40,15 @@ func (c *destinationListCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return report(&c.remote, ack, say("Destinations added: %d.", len(req.Add)))
+	ack.Warnings = append(repeats, ack.Warnings...)
+	return c.report(ack, say("Destinations added: %d.", len(req.Add)))
+}
+
+func (c *destinationListCmd) report(ack *api.Ack, done func(io.Writer, *api.Ack)) error {
+	for _, warning := range ack.GetWarnings() {
+		fmt.Fprintln(os.Stderr, "Warning:", warning)
+	}
+	return report(&c.remote, ack, done)
 }
 
 // drop gives the count of paths, since a destination that was never tracked is no error. Others may be changing it too.
@@ -52,5 +63,5 @@ func (c *destinationListCmd) drop(ctx context.Context, req *api.UpdateDestinatio
 	if errBefore != nil || errAfter != nil {
 		done = say("Saved.")
 	}
-	return report(&c.remote, ack, done)
+	return c.report(ack, done)
 }

@@ -6,17 +6,16 @@ import (
 	"fmt"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
-	"changewatch.dev/changewatch/internal/store/edit"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // UpdateDestinations adds and removes destinations.
 func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
 	vps, errVPs := parseEach(req.GetVantagePoints(), wire.ParseVP)
 	remove, errRemove := parseEach(req.GetRemove(), wire.ParseDest)
-	add, labels, err := parseDestinations(req.GetAdd())
+	add, err := parseDestinations(req.GetAdd())
 	if err := cmp.Or(errVPs, errRemove, err); err != nil {
 		return nil, err
 	}
@@ -25,26 +24,31 @@ func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinat
 			return nil, err
 		}
 	}
-	return s.commitEdit(ctx, &catalog.Entry{Edit: &edit.Edit{VPs: vps, Add: add, Remove: remove}, Labels: labels})
+	var repeats target.Warnings
+	add = target.Distinct(add, &repeats)
+	target.SetApart(add, add)
+	ack, err := s.commitEdit(ctx, &catalog.Entry{Listing: &catalog.Listing{VPs: vps, Add: add, Remove: remove}})
+	if err != nil {
+		return nil, err
+	}
+	ack.Warnings = append(repeats.Sentences(), ack.Warnings...)
+	return ack, nil
 }
 
-func parseDestinations(list []*api.Destination) (addrs []route.Addr, labels []catalog.Labelled, err error) {
-	labelled := map[route.Addr]bool{}
-	for _, d := range list {
-		addr, err := wire.ParseDest(d.GetAddress())
+func parseDestinations(list []*api.Destination) ([]target.Row, error) {
+	rows := make([]target.Row, len(list))
+	for i, d := range list {
+		r, err := wire.ParseDest(d.GetAddress())
 		if err != nil {
-			return nil, nil, invalid("%w", err)
+			return nil, invalid("%w", err)
 		}
 		if err := checkDestinationLabels(d.GetLabels()); err != nil {
-			return nil, nil, invalid("%s: %w", addr, err)
+			return nil, invalid("%s: %w", r, err)
 		}
-		// The last row of an address counts, even if it has no labels.
-		if addrs = append(addrs, addr); len(d.GetLabels()) > 0 || labelled[addr] {
-			labelled[addr] = true
-			labels = append(labels, catalog.Labelled{Dest: addr, Labels: d.GetLabels()})
-		}
+		r.Labels = d.GetLabels()
+		rows[i] = r
 	}
-	return addrs, labels, nil
+	return rows, nil
 }
 
 func checkDestinationLabels(labels map[string]string) error {

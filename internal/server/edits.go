@@ -28,23 +28,34 @@ const (
 	mostUndone = 4 * editsKeptSize
 )
 
-// commitEdit commits an entry that has an Edit, and waits until the shards that it concerns have done it.
+// commitEdit commits an entry that has an Edit or a Listing, and waits until the shards that it concerns have done it.
 func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, error) {
 	var size int
 	s.replicas.Catalog(func(c *catalog.State) { size = sizeOf(c.Edits()) })
-	if size > mostUndone && len(e.Edit.Add)+len(e.Edit.Remove) > 0 {
+	if size > mostUndone && e.Listing != nil {
 		return nil, unavailable("too many changes of destinations are waiting for some shard: see `changewatch status`")
 	}
 	out, err := s.Commit(ctx, e)
 	if err != nil {
 		return nil, err
 	}
+	for _, warning := range out.Warnings {
+		s.cfg.Log.Warn("changed destinations", "warning", warning)
+	}
 	if !listsync.Hurried(ctx) {
-		if err := s.awaitEdit(ctx, out.Edit, slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs, e.Edit.VPs)); err != nil {
+		if err := s.awaitEdit(ctx, out.Edit, concerned(e)); err != nil {
 			return nil, unavailable("%w, and a shard will take it up once it can: %w", listsync.ErrSaved, err)
 		}
 	}
 	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
+}
+
+// concerned returns the vantage points that an entry's edit is for, or none if it is for all.
+func concerned(e *catalog.Entry) []route.VP {
+	if e.Listing != nil {
+		return e.Listing.VPs
+	}
+	return slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs)
 }
 
 func sizeOf(edits []*edit.Edit) (size int) {

@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/server/query"
 )
 
 // ExplainPath says why a path is in its state. The state is the shard's and the reasons are its planner's, so the
 // state is read before and after them. If it keeps moving, the reasons are left out rather than let them contradict it.
 func (s *Server) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (*api.ExplainPathResponse, error) {
 	const tries = 3
-	path, err := query.ParsePath(req.GetVantagePoint(), req.GetDestination())
+	path, err := s.FindPath(ctx, req.GetVantagePoint(), req.GetDestination())
 	if err != nil {
 		return nil, err
 	}

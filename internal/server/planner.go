@@ -63,7 +63,7 @@ func (s *Server) atPlanner(ctx context.Context, path query.Path, f func(*lead.Le
 
 // Trace measures a path now, and waits for the result.
 func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRouteResponse, error) {
-	path, err := query.ParsePath(req.GetVantagePoint(), req.GetDestination())
+	path, err := s.FindPath(ctx, req.GetVantagePoint(), req.GetDestination())
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func coverage(w io.Writer, list *api.ListEventsResponse) {
 	case c.GetPaths() == 0:
 		fmt.Fprintln(w, "No tracked path matches, so nothing could have been seen.")
 		if c.GetNearest() != "" {
-			fmt.Fprintf(w, "The same network is tracked at %s: search for that.\n", c.GetNearest())
+			fmt.Fprintf(w, "The nearest tracked address is %s: search for that.\n", c.GetNearest())
 		}
 	default:
 		fmt.Fprintf(w, "Of the %s paths that match, %s were checked in the last minute, %s in the last hour and %s in the last day. Oldest check: %s.\n",

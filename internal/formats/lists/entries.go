@@ -8,26 +8,18 @@ import (
 	"strconv"
 	"strings"
 
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/target"
 )
-
-// Destination is an address to trace to.
-type Destination struct {
-	Addr route.Addr
-	// Labels holds the row's other cells, by the names in the header, or as "column_2" and so on.
-	// If the list has a column of weights, every row has that label, as a plain number.
-	Labels map[string]string
-}
 
 // Exclusions reads a list of addresses and prefixes. An address is a prefix of full length.
 func Exclusions(path string) ([]netip.Prefix, error) { return load(path, parseExclusions) }
 
-// Destinations reads a list of addresses and prefixes. A prefix stands for one address: the one written, if that has
-// host bits, and otherwise its first host. Where an address is repeated, its last row counts.
-func Destinations(path string) ([]Destination, error) { return load(path, parseDestinations) }
+// Destinations reads a list of addresses and prefixes, with any repeats. A row's labels are its other cells, by the names
+// in the header, or as "column_2" and so on. If the list has a column of weights, every row has that label, as a plain number.
+func Destinations(path string) ([]target.Row, error) { return load(path, parseDestinations) }
 
 func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 	err = eachRow(data, func(r row) error {
@@ -41,38 +33,33 @@ func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 	return whole(prefixes, err)
 }
 
-func parseDestinations(data []byte) ([]Destination, error) {
+func parseDestinations(data []byte) ([]target.Row, error) {
 	return destinationsBy(data, row.destination)
 }
 
-func destinationsBy(data []byte, read func(row) (Destination, error)) (dests []Destination, err error) {
-	index := map[route.Addr]int{}
+func destinationsBy(data []byte, read func(row) (target.Row, error)) (dests []target.Row, err error) {
 	err = eachRow(data, func(r row) error {
 		d, err := read(r)
-		if i, repeated := index[d.Addr]; repeated {
-			dests[i] = d
-		} else {
-			index[d.Addr], dests = len(dests), append(dests, d)
-		}
+		dests = append(dests, d)
 		return err
 	})
 	return whole(dests, err)
 }
 
-func (r row) destination() (Destination, error) {
+func (r row) destination() (d target.Row, err error) {
 	prefix, err := r.onlyPrefix(false)
 	if !prefix.IsValid() {
-		return Destination{}, err
+		return d, err
 	}
 	if err := cmp.Or(r.secondAddress(beginsWithAddress), err, r.aligned()); err != nil {
-		return Destination{}, err
+		return d, err
 	}
-	addr, err := wire.StandIn(prefix)
-	if err != nil {
-		return Destination{}, err
+	if d, err = target.NewRow(prefix); err != nil {
+		return d, err
 	}
-	labels, err := r.labels()
-	return Destination{addr, labels}, err
+	d.Bare = !strings.Contains(r.cell(r.key), "/")
+	d.Labels, err = r.labels()
+	return d, err
 }
 
 // hostName matches a whole cell. A reverse name may well begin with an address.

@@ -20,7 +20,7 @@ func TestAHeaderIsNeitherShiftedNorDropped(t *testing.T) {
 	if got, err := parseDestinations([]byte("Address  Account Name  Site\n192.0.2.1  acme  fra\n")); err == nil {
 		t.Errorf("a name of two words gives %v", got)
 	}
-	if got, err := parseInventory([]byte("IP Address  Router  Interface  Site\n192.0.2.1  core1  et-0  fra\n")); fmt.Sprint(got, err) != "[{192.0.2.1 core1 et-0 fra}] <nil>" {
+	if got, err := parseInventory([]byte("IP Address  Router  Interface  Site\n192.0.2.1  core1  et-0  fra\n")); fmt.Sprint(got, err) != "[{192.0.2.1 core1 et-0 fra 0}] <nil>" {
 		t.Errorf("the inventory is %v, and %v", got, err)
 	}
 }
@@ -34,7 +34,7 @@ func TestATitleWithCommasHidesNoLength(t *testing.T) {
 }
 
 func TestAHeaderIsKnownByAnyOfItsNames(t *testing.T) {
-	if got, err := parseInventory([]byte("Loopback,Site,Router,Notes\n198.51.100.1,ams,core1\n")); fmt.Sprint(got, err) != "[{198.51.100.1 core1  ams}] <nil>" {
+	if got, err := parseInventory([]byte("Loopback,Site,Router,Notes\n198.51.100.1,ams,core1\n")); fmt.Sprint(got, err) != "[{198.51.100.1 core1  ams 0}] <nil>" {
 		t.Errorf("the inventory is %v, and %v", got, err)
 	}
 }

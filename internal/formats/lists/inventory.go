@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"slices"
+	"strconv"
+	"strings"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -14,6 +19,8 @@ import (
 type Interface struct {
 	Addr               route.Addr
 	Router, Name, Site string
+	// PrefixLength is that of its subnet, or zero if the table does not say.
+	PrefixLength int
 }
 
 // Inventory reads a table of address, router, interface and site. With a header, the columns may be in any order.
@@ -21,16 +28,22 @@ type Interface struct {
 func Inventory(path string) ([]Interface, error) { return load(path, parseInventory) }
 
 func parseInventory(data []byte) (interfaces []Interface, err error) {
-	seen := map[route.Addr]Interface{}
+	index := map[route.Addr]int{}
 	err = eachRow(data, func(r row) error {
 		port, err := r.port()
 		if err != nil {
 			return err
 		}
-		earlier, repeated := seen[port.Addr]
+		i, repeated := index[port.Addr]
 		if !repeated {
-			seen[port.Addr], interfaces = port, append(interfaces, port)
-		} else if earlier != port {
+			index[port.Addr], interfaces = len(interfaces), append(interfaces, port)
+			return nil
+		}
+		earlier := &interfaces[i]
+		earlier.PrefixLength, port.PrefixLength = cmp.Or(earlier.PrefixLength, port.PrefixLength), cmp.Or(port.PrefixLength, earlier.PrefixLength)
+		if earlier.PrefixLength != port.PrefixLength {
+			return fmt.Errorf("%v is already listed, in a /%d", port.Addr, earlier.PrefixLength)
+		} else if *earlier != port {
 			return fmt.Errorf("%v is already listed, as interface %q of router %q at site %q", port.Addr, earlier.Name, earlier.Router, earlier.Site)
 		}
 		return nil
@@ -46,7 +59,8 @@ func (r row) port() (Interface, error) {
 		return Interface{}, err
 	}
 	router, name, site := 1, 2, 3
-	read := []int{r.column("mask", "netmask", "subnet_mask")} // which says no more than a prefix length does
+	mask := r.column("mask", "netmask", "subnet_mask", "prefix_length", "prefixlen")
+	read := []int{mask}
 	if r.header != nil {
 		router = r.column(routerNames...)
 		name = r.column("interface", "interface_name", "ifname", "port")
@@ -58,6 +72,23 @@ func (r row) port() (Interface, error) {
 	if router < 0 || r.header == nil && (r.key != 0 || slices.ContainsFunc(r.cells[min(4, len(r.cells)):], filled)) {
 		return Interface{}, errors.New("cannot tell which column names the router: use the header address,router,interface,site")
 	}
-	port := Interface{route.AddrOf(prefix.Addr()), r.cell(router), r.cell(name), r.cell(site)}
-	return port, cmp.Or(r.secondAddress(beginsWithAddress, read...), r.aligned(), wire.CheckNames(port.Router, port.Name, port.Site))
+	port := Interface{route.AddrOf(prefix.Addr()), r.cell(router), r.cell(name), r.cell(site), asn.Canonical(prefix).Bits()}
+	if !strings.Contains(r.cell(r.key), "/") {
+		port.PrefixLength, err = parseMask(r.cell(mask), prefix.Addr())
+	}
+	return port, cmp.Or(err, r.secondAddress(beginsWithAddress, read...), r.aligned(), wire.CheckNames(port.Router, port.Name, port.Site))
+}
+
+// parseMask reads "255.255.255.252", "/30" or "30". An empty cell gives zero.
+func parseMask(cell string, of netip.Addr) (int, error) {
+	if ip, err := netip.ParseAddr(cell); err == nil {
+		if ones, bits := net.IPMask(ip.AsSlice()).Size(); bits == of.BitLen() {
+			return ones, nil
+		}
+	}
+	length, err := strconv.Atoi(cmp.Or(strings.TrimPrefix(cell, "/"), "0"))
+	if err != nil || length < 0 || length > of.Unmap().BitLen() {
+		return 0, fmt.Errorf("%.80q is not a mask or a prefix length for %v", cell, of)
+	}
+	return length, nil
 }

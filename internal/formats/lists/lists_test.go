@@ -15,6 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/seeded"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 func TestDestinationsAsPeopleSaveThem(t *testing.T) {
@@ -32,7 +33,12 @@ func TestDestinationsAsPeopleSaveThem(t *testing.T) {
 		"pasted":      "\u200baddress,customer,weight\n\u200e192.0.2.1\u00a0,Acme #5,2.5\n\ufeff2001:db8::1\n",
 		"own heading": "host,customer,weight\n192.0.2.1,Acme #5,2.5\n2001:db8::1\n",
 	} {
-		if got, err := parseDestinations([]byte(text)); err != nil || fmt.Sprint(got) != want {
+		rows, err := parseDestinations([]byte(text))
+		var got []string
+		for _, r := range target.Distinct(rows, &target.Warnings{}) {
+			got = append(got, fmt.Sprintf("{%v %v}", r.First(), r.Labels))
+		}
+		if err != nil || fmt.Sprint(got) != want {
 			t.Errorf("%s: %v, %v", name, got, err)
 		}
 	}
@@ -132,13 +138,15 @@ func TestBadDestinations(t *testing.T) {
 }
 
 func TestInventory(t *testing.T) {
-	for _, text := range []string{
-		"192.0.2.1,core1.example.net,et-0/0/1,Paris Nord",
-		"#address,site,router,interface\n192.0.2.1,Paris Nord,core1.example.net,et-0/0/1",
-		"ip,netmask,router,port,site\n192.0.2.1,255.255.255.254,core1.example.net,et-0/0/1,Paris Nord",
-		"Site;Device;Interface;IP\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1/31\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1",
+	for text, length := range map[string]int{
+		"192.0.2.1,core1.example.net,et-0/0/1,Paris Nord":                                                                               0,
+		"#address,site,router,interface\n192.0.2.1/30,Paris Nord,core1.example.net,et-0/0/1":                                            30,
+		"ip,netmask,router,port,site\n192.0.2.1,255.255.255.254,core1.example.net,et-0/0/1,Paris Nord":                                  31,
+		"ip,Prefix Length,router,port,site\n192.0.2.1,29,core1.example.net,et-0/0/1,Paris Nord":                                         29,
+		"Site;Device;Interface;IP\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1/31\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1": 31,
 	} {
-		if got, err := parseInventory([]byte(text)); err != nil || fmt.Sprint(got) != "[{192.0.2.1 core1.example.net et-0/0/1 Paris Nord}]" {
+		want := []Interface{{addr("192.0.2.1"), "core1.example.net", "et-0/0/1", "Paris Nord", length}}
+		if got, err := parseInventory([]byte(text)); !slices.Equal(got, want) {
 			t.Errorf("%q: %v, %v", text, got, err)
 		}
 	}
@@ -224,7 +232,7 @@ func FuzzLists(f *testing.F) {
 		}
 		dests, _ := parseDestinations(data)
 		for _, d := range dests {
-			if !d.Addr.Answers() {
+			if !d.First().Answers() {
 				t.Fatalf("invalid destination %v", d)
 			}
 		}

@@ -112,6 +112,9 @@ func (r Reloader) send(ctx context.Context, lists []listsync.List) (unsent []lis
 			}
 		case changed:
 			r.Log.Info("loaded a list", "list", list.Kind, "entries", list.Size)
+			for _, warning := range list.Warnings {
+				r.Log.Warn("merged rows of a list", "list", list.Kind, "warning", warning)
+			}
 		}
 	}
 	return unsent, stale

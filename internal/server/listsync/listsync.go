@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // Files names the lists. Any may be empty.
@@ -31,6 +32,8 @@ type Files struct {
 type List struct {
 	Kind string
 	Size int
+	// Warnings tell of rows that were merged.
+	Warnings []string
 	// Asked says that an operator asked for the file to be read, which a mere restart does not.
 	Asked bool
 	// Server names the one that read it.
@@ -40,6 +43,8 @@ type List struct {
 
 	path    string
 	request proto.Message
+	// rows are those of destinations, in the order of the request.
+	rows []target.Row
 	// members are what must be removed from the cluster once they leave the file. They are sorted.
 	members []string
 	digest  digest
@@ -66,8 +71,8 @@ func (f Files) Read() (all []List, err error) {
 		note(f.Exclusions, List{Kind: "exclusions", Size: len(req.GetAdd()), request: req, members: req.GetAdd()}, err)
 	}
 	if f.Destinations != "" {
-		req, err := Destinations(f.Destinations)
-		note(f.Destinations, List{Kind: "destinations", Size: len(req.GetAdd()), request: req, members: Addresses(req.GetAdd())}, err)
+		l, err := readDestinations(f.Destinations)
+		note(f.Destinations, l, err)
 	}
 	if f.Origins != "" {
 		req, err := Origins(f.Origins)

@@ -15,8 +15,9 @@ var ErrSaved = errors.New("the change is saved")
 // progress is how many parts of a load the catalog has. Each part's own entry moves it on, so none is sent twice:
 // that would undo what was done by hand in between.
 type progress struct {
-	Load  uint64 `cbor:"1,keyasint"`
-	Parts int    `cbor:"2,keyasint"`
+	Load uint64 `cbor:"1,keyasint"`
+	// Field 2 counted the parts of format 2, which had other rows. A load that it left unfinished starts again.
+	Parts int `cbor:"3,keyasint"`
 }
 
 // terms are those on which a part is sent.
@@ -72,7 +73,7 @@ func partOf[Req any](call func(context.Context, Req) (*api.Ack, error), req Req)
 func (l *List) parts(to Cluster, gone []string) (all []part) {
 	switch req := l.request.(type) {
 	case *api.UpdateDestinationsRequest:
-		for _, some := range split(&api.UpdateDestinationsRequest{Add: req.GetAdd(), Remove: gone}) {
+		for _, some := range split(l.replacing(gone, req)) {
 			all = append(all, partOf(to.UpdateDestinations, some))
 		}
 	case *api.SetOriginsRequest:

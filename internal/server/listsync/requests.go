@@ -2,9 +2,6 @@ package listsync
 
 import (
 	"context"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/lists"
@@ -28,55 +25,6 @@ func Exclusions(path string) (*api.UpdateExclusionsRequest, error) {
 	return req, err
 }
 
-// Destinations reads a file as the request that adds them.
-func Destinations(path string) (*api.UpdateDestinationsRequest, error) {
-	list, err := lists.Destinations(path)
-	return adding(list), err
-}
-
-func adding(list []lists.Destination) *api.UpdateDestinationsRequest {
-	req := &api.UpdateDestinationsRequest{}
-	for _, d := range list {
-		req.Add = append(req.Add, &api.Destination{Address: d.Addr.String(), Labels: d.Labels})
-	}
-	return req
-}
-
-// Addresses returns those of some destinations.
-func Addresses(list []*api.Destination) []string {
-	addresses := make([]string, len(list))
-	for i, d := range list {
-		addresses[i] = d.GetAddress()
-	}
-	return addresses
-}
-
-// SendDestinations makes a request in parts, which keeps each call short however many vantage points it is for.
-func SendDestinations(ctx context.Context, to Cluster, req *api.UpdateDestinationsRequest) (ack *api.Ack, err error) {
-	ack = &api.Ack{}
-	for _, part := range split(req) {
-		if ack, err = to.UpdateDestinations(ctx, part); err != nil {
-			break
-		}
-	}
-	return ack, err
-}
-
-func split(req *api.UpdateDestinationsRequest) (parts []*api.UpdateDestinationsRequest) {
-	const atOnce, bytesAtOnce = 20_000, 4 << 20
-	for add := req.GetAdd(); len(add) > 0; {
-		n := 0
-		for size := 0; n < min(len(add), atOnce) && size < bytesAtOnce; n++ {
-			size += proto.Size(add[n])
-		}
-		parts, add = append(parts, &api.UpdateDestinationsRequest{VantagePoints: req.GetVantagePoints(), Add: add[:n]}), add[n:]
-	}
-	for remove := range slices.Chunk(req.GetRemove(), atOnce) {
-		parts = append(parts, &api.UpdateDestinationsRequest{VantagePoints: req.GetVantagePoints(), Remove: remove})
-	}
-	return parts
-}
-
 // Origins reads a prefix-to-AS table as the request that loads it.
 func Origins(path string) (*api.SetOriginsRequest, error) {
 	table, err := lists.Origins(path)
@@ -95,7 +43,7 @@ func Inventory(path string) (*api.SetInventoryRequest, error) {
 	ports, err := lists.Inventory(path)
 	req := &api.SetInventoryRequest{}
 	for _, p := range ports {
-		req.Interfaces = append(req.Interfaces, &api.Interface{Address: p.Addr.String(), Router: p.Router, Name: p.Name, Site: p.Site})
+		req.Interfaces = append(req.Interfaces, &api.Interface{Address: p.Addr.String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(p.PrefixLength)})
 	}
 	return req, err
 }

@@ -59,10 +59,8 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 	if l.Kind == "exclusions" {
 		return l.sendExclusions(ctx, r, m, last)
 	}
-	if same, err := l.sentByFirstRelease(last); err != nil {
+	if err := l.recognise(&r.loaded, &last); err != nil {
 		return false, err
-	} else if same {
-		last.Digest = l.digest
 	}
 	if r.Digest != l.digest {
 		if err = l.begin(ctx, r, last); err != nil && !errors.Is(err, ErrStale) {
@@ -81,7 +79,7 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 		return true, err
 	}
 	next := r.loaded
-	next.Members, next.Unfinished = l.members, false
+	next.Members, next.Unfinished = l.asSent(r.Members), false
 	return true, r.write(ctx, next)
 }
 

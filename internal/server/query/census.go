@@ -126,7 +126,7 @@ var coverageOp = newOp("coverage", func(r *read, q *choice) (*api.Coverage, erro
 		}
 		err = r.step(func(s *shard.State) error {
 			if res.Nearest == "" && q.Filter.Prefix.IsValid() {
-				if near, found := standIn(s, s.VPs()[vp], route.AddrOf(q.Filter.Prefix.Addr())); found && !q.Filter.Prefix.Contains(near.IP()) {
+				if near, found := r.nearest(s, s.VPs()[vp], route.AddrOf(q.Filter.Prefix.Addr())); found && !q.Filter.Prefix.Contains(near.IP()) {
 					res.Nearest = near.String()
 				}
 			}

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,6 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // Path names a path.
@@ -24,14 +24,20 @@ type Path struct {
 }
 
 // ParsePath checks the name of a path.
-func ParsePath(vp, dest string) (p Path, err error) {
+func ParsePath(vp, dest string) (Path, error) {
+	p, _, err := parsePath(vp, dest)
+	return p, err
+}
+
+func parsePath(vp, dest string) (p Path, row target.Row, err error) {
 	if p.VP, err = wire.ParseVP(vp); err == nil {
-		p.Dest, err = wire.ParseDest(dest)
+		row, err = wire.ParseDest(dest)
 	}
 	if err != nil {
-		return p, invalid("%w", err)
+		return p, row, invalid("%w", err)
 	}
-	return p, nil
+	p.Dest = row.First()
+	return p, row, nil
 }
 
 // pathQuestion is about one path, between two times of which either may be zero.
@@ -48,7 +54,7 @@ type pathRequest interface {
 
 // askPath puts a question to the shard of the path that req names.
 func askPath[Res any](a *answer, o op[pathQuestion, Res], req pathRequest, q pathQuestion) (_ *Res, err error) {
-	if q.Path, err = ParsePath(req.GetVantagePoint(), req.GetDestination()); err != nil {
+	if q.Path, err = a.FindPath(a.ctx, req.GetVantagePoint(), req.GetDestination()); err != nil {
 		return nil, err
 	}
 	return o.ask(a, shard.Of(q.VP, a.store.Shards()), &q)
@@ -72,8 +78,8 @@ func pathOp[Res any](name string, run func(heldPath, *pathQuestion) (*Res, error
 			}
 			var known bool
 			if p.dest, known = s.Table().DestOf(q.Dest); !known {
-				if near, found := standIn(s, p.vp, q.Dest); found {
-					return notFound("vantage point %q does not track %s, but does track %s in the same network", q.VP, q.Dest, near)
+				if near, found := r.nearest(s, p.vp, q.Dest); found {
+					return notFound("vantage point %q does not track %s, but does track %s nearby", q.VP, q.Dest, near)
 				}
 				return q.untracked()
 			}
@@ -87,29 +93,6 @@ func pathOp[Res any](name string, run func(heldPath, *pathQuestion) (*Res, error
 func unknownVP(name route.VP) error { return notFound("there is no vantage point %q", name) }
 
 func (p Path) untracked() error { return notFound("vantage point %q does not track %s", p.VP, p.Dest) }
-
-// standIn returns the tracked destination that may stand for an address: the first host of a prefix around it,
-// or one that differs only in its last byte. The nearest comes first.
-func standIn(s *shard.State, vp *shard.VantagePoint, addr route.Addr) (route.Addr, bool) {
-	var guesses []route.Addr
-	ip := addr.IP()
-	for bits := ip.BitLen() - 1; bits >= ip.BitLen()/4; bits-- {
-		first, _ := wire.StandIn(netip.PrefixFrom(ip, bits).Masked())
-		if guesses = append(guesses, first); bits == ip.BitLen()-8 {
-			for flip := range 256 {
-				near := addr
-				near[len(near)-1] ^= byte(flip)
-				guesses = append(guesses, near)
-			}
-		}
-	}
-	for _, guess := range guesses {
-		if d, known := s.Table().DestOf(guess); known && vp.Routes.Tracked().Contains(uint32(d)) {
-			return guess, true
-		}
-	}
-	return route.Silent, false
-}
 
 func (p heldPath) tracked() bool { return p.vp.Routes.Tracked().Contains(uint32(p.dest)) }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode"
 
-	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // Every server holds every label in memory.
@@ -16,24 +16,13 @@ const (
 	maxLabelValue = 1024
 )
 
-// ParseDest reads a destination: an address, or the prefix that it stands in for.
-func ParseDest(s string) (route.Addr, error) {
+// ParseDest reads a destination: an address, or a prefix that one is to stand for.
+func ParseDest(s string) (target.Row, error) {
 	if prefix, err := netip.ParsePrefix(s); err == nil {
-		return StandIn(prefix)
+		return target.NewRow(prefix)
 	}
-	return ParseAddr(s)
-}
-
-// StandIn returns the address that is probed for a prefix: the one written if that has host bits, or else the first host.
-func StandIn(prefix netip.Prefix) (route.Addr, error) {
-	ip := prefix.Addr()
-	if prefix == prefix.Masked() && !prefix.IsSingleIP() {
-		ip = ip.Next()
-	}
-	if prefix.Bits() == 0 || ip.Unmap().IsUnspecified() || ip.IsMulticast() {
-		return route.Silent, fmt.Errorf("%s has no address that can be traced to", prefix)
-	}
-	return route.AddrOf(ip), nil
+	addr, err := ParseAddr(s)
+	return target.BareRow(addr), err
 }
 
 // LabelName gives the one spelling of a column's or label's name: in lower case, with "_" between words.

@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // HintLife is how long a hint is kept for shards that are between leaders.
@@ -44,6 +45,8 @@ type Entry struct {
 	// Edit is numbered, and kept for the shards until a later entry's ForgetEdits reaches that number.
 	Edit        *edit.Edit `cbor:"31,keyasint,omitempty"`
 	ForgetEdits uint64     `cbor:"32,keyasint,omitempty"`
+	// Listing becomes an edit.
+	Listing *Listing `cbor:"33,keyasint,omitempty"`
 	// Restore is the id of a cluster that began from a backup. The first entry to name it moves the events' IDs on.
 	Restore uint64 `cbor:"40,keyasint,omitempty"`
 	// Guard must hold, or the entry does nothing.
@@ -65,6 +68,8 @@ type Outcome struct {
 	Overtaken bool `cbor:"30,keyasint,omitempty"`
 	// Edit is the number that the entry's Edit got.
 	Edit uint64 `cbor:"31,keyasint,omitempty"`
+	// Warnings are those of its Listing.
+	Warnings []string `cbor:"33,keyasint,omitempty"`
 }
 
 // Hint is a hint as the catalog keeps it. Numbers count up from 1.
@@ -88,6 +93,7 @@ type State struct {
 	labels            map[route.Addr]map[string]string
 	retired           map[route.Addr]route.Time
 	weights           *Weights
+	targets           *target.Table
 	edits             edits
 	hints             []Hint
 	hinted            uint64
@@ -107,6 +113,7 @@ func New() *State {
 		rules:    (&Rules{Version: 1}).indexed(),
 		origins:  &asn.Table{},
 		edition:  &LabelsEdition{},
+		targets:  &target.Table{},
 		labels:   map[route.Addr]map[string]string{},
 		retired:  map[route.Addr]route.Time{},
 		settings: map[string][]byte{},
@@ -145,9 +152,13 @@ func (s *State) do(e *Entry) Outcome {
 		return Outcome{Overtaken: true}
 	}
 	var out Outcome
-	if e.Edit != nil {
-		out.Edit = s.takeEdit(*e.Edit)
-		s.unlabel(e.Edit)
+	switch {
+	case e.Listing != nil:
+		out.Edit, out.Warnings = s.takeListing(e.Listing)
+	case e.Edit != nil:
+		out.Edit = s.edit(e.Edit, e.Labels)
+	default:
+		s.label(e.Labels)
 	}
 	s.forgetEdits(e.ForgetEdits)
 	if e.Rules != nil {
@@ -155,10 +166,6 @@ func (s *State) do(e *Entry) Outcome {
 	}
 	if e.Origins != nil {
 		s.origins = e.Origins
-	}
-	s.label(e.Labels)
-	if e.Edit != nil && len(e.Edit.VPs) == 0 {
-		s.retire(e.Edit.Remove)
 	}
 	s.hint(e.Hints)
 	if e.Swap != nil {

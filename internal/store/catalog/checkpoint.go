@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // format is the version of the stored checkpoint.
@@ -35,6 +36,7 @@ type checkpoint struct {
 	CountedAt route.Time                       `cbor:"15,keyasint,omitempty"`
 	Retired   map[route.Addr]route.Time        `cbor:"16,keyasint,omitempty"`
 	Edits     edits                            `cbor:"30,keyasint"`
+	Targets   map[route.Addr]target.Claim      `cbor:"33,keyasint,omitempty"`
 	Restore   uint64                           `cbor:"40,keyasint,omitempty"`
 	Inherited event.ID                         `cbor:"41,keyasint,omitempty"`
 }
@@ -51,6 +53,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		Version: s.events.Version(), LastID: s.events.LastID(), Events: s.events.All(),
 		Labels: maps.Clone(s.labels), Hints: s.hints, Hinted: s.hinted, Settings: maps.Clone(s.settings),
 		Archive: s.archive, Newest: s.newest, CountedAt: s.countedAt, Retired: maps.Clone(s.retired), Edits: s.edits,
+		Targets: s.targets.Claims(),
 		Restore: s.restore, Inherited: s.inherited,
 	}
 	c.Archive.Shelves = slices.Clone(c.Archive.Shelves)
@@ -97,6 +100,7 @@ func (s *State) decode(data []byte) error {
 	s.events = event.NewBook(c.Version, c.LastID, c.Events)
 	s.archive, s.newest, s.countedAt = c.Archive, c.Newest, c.CountedAt
 	s.edits, s.restore, s.inherited = c.Edits, c.Restore, c.Inherited
+	s.targets = target.NewTable(c.Targets)
 	if err := s.adoptOldCommon(); err != nil {
 		return err
 	}

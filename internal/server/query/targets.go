@@ -1,0 +1,60 @@
+package query
+
+import (
+	"context"
+	"net/netip"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
+)
+
+// FindPath is ParsePath, with a listed prefix standing for its target.
+func (s *Service) FindPath(ctx context.Context, vp, dest string) (Path, error) {
+	p, row, err := parsePath(vp, dest)
+	if err != nil || row.Fixed() {
+		return p, err
+	}
+	if err := s.begin(ctx).freshCatalog(); err != nil {
+		return p, err
+	}
+	s.store.Catalog(func(c *catalog.State) { p.Dest, _ = c.Targets().Of(row) })
+	return p, nil
+}
+
+// nearest returns a tracked destination that may stand for an address. That is the target of the listed prefix around it,
+// or else a close one that is not known to be in another prefix.
+func (r *read) nearest(s *shard.State, vp *shard.VantagePoint, addr route.Addr) (near route.Addr, found bool) {
+	r.store.Catalog(func(c *catalog.State) {
+		own, chosen := c.Targets().Around(addr)
+		for _, guess := range append([]route.Addr{chosen}, closeTo(addr)...) {
+			if d, known := s.Table().DestOf(guess); !known || !vp.Routes.Tracked().Contains(uint32(d)) {
+				continue
+			}
+			if its, _ := c.Targets().Around(guess); its == own {
+				near, found = guess, true
+				return
+			}
+		}
+	})
+	return near, found
+}
+
+// closeTo returns likely destinations in the smallest prefix around an address that is routed between networks:
+// the first hosts of its subnets, and then those that differ only in their last byte.
+func closeTo(addr route.Addr) (guesses []route.Addr) {
+	ip, shortest := addr.IP(), 48
+	if ip.Is4() {
+		shortest = 24
+	}
+	for bits := ip.BitLen(); bits >= shortest; bits-- {
+		guesses = append(guesses, target.Row{Prefix: netip.PrefixFrom(ip, bits).Masked()}.First())
+	}
+	for flip := range 256 {
+		guess := addr
+		guess[len(guess)-1] ^= byte(flip)
+		guesses = append(guesses, guess)
+	}
+	return guesses
+}

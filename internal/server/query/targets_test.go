@@ -1,0 +1,25 @@
+package query_test
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+func TestOnlyItsOwnPrefixStandsForAnAddress(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		listing := &catalog.Listing{}
+		for _, prefix := range []string{"203.0.1.128/25", "198.18.0.0/16", "198.18.0.0/24", "203.0.1.192/28"} {
+			listing.Add = append(listing.Add, must(wire.ParseDest(prefix)))
+		}
+		w.cat.Do(&catalog.Entry{Listing: listing})
+		for address, nearest := range map[string]string{"203.0.1.250": "203.0.1.129", "203.0.1.200": "", "203.0.200.1": ""} {
+			none := must(s.ListEvents(t.Context(), &api.ListEventsRequest{Filter: &api.PathFilter{Prefix: address}}))
+			want(t, address, none.GetCoverage().GetNearest(), nearest)
+		}
+		want(t, "a prefix's path", must(s.FindPath(t.Context(), "vp0", "198.18.0.0/16")).Dest.String(), "198.18.1.1")
+	})
+}
