@@ -148,7 +148,7 @@ type Staleness int32
 
 const (
 	Staleness_STALENESS_UNSPECIFIED Staleness = 0
-	// The vantage point has not been heard for 9 seconds, this server cannot yet tell that it has, or its probes do not get through.
+	// The vantage point has not been heard for 9 seconds, this server cannot yet tell that it has, or its prober cannot measure.
 	Staleness_STALENESS_VANTAGE_POINT_UNHEARD Staleness = 1
 	// A probe on this path was answered by another hop than the route has.
 	Staleness_STALENESS_DOUBTED Staleness = 2
@@ -168,6 +168,8 @@ const (
 	Staleness_STALENESS_VANTAGE_POINT_IDLE Staleness = 13
 	// The path went unwatched until under 9 seconds ago, and no probe on it has been answered since.
 	Staleness_STALENESS_JUST_RESUMED Staleness = 14
+	// None of the vantage point's probes gets beyond the first few routers.
+	Staleness_STALENESS_CUT_OFF Staleness = 15
 )
 
 // Enum value maps for Staleness.
@@ -184,6 +186,7 @@ var (
 		12: "STALENESS_EXCLUDED",
 		13: "STALENESS_VANTAGE_POINT_IDLE",
 		14: "STALENESS_JUST_RESUMED",
+		15: "STALENESS_CUT_OFF",
 	}
 	Staleness_value = map[string]int32{
 		"STALENESS_UNSPECIFIED":           0,
@@ -197,6 +200,7 @@ var (
 		"STALENESS_EXCLUDED":              12,
 		"STALENESS_VANTAGE_POINT_IDLE":    13,
 		"STALENESS_JUST_RESUMED":          14,
+		"STALENESS_CUT_OFF":               15,
 	}
 )
 
@@ -1791,7 +1795,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x14EVIDENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11EVIDENCE_MEASURED\x10\x01\x12\x14\n" +
 	"\x10EVIDENCE_CARRIED\x10\x02\x12\x16\n" +
-	"\x12EVIDENCE_PREDICTED\x10\x03*\xaf\x02\n" +
+	"\x12EVIDENCE_PREDICTED\x10\x03*\xc6\x02\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fSTALENESS_VANTAGE_POINT_UNHEARD\x10\x01\x12\x15\n" +
@@ -1804,7 +1808,8 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x10STALENESS_PAUSED\x10\v\x12\x16\n" +
 	"\x12STALENESS_EXCLUDED\x10\f\x12 \n" +
 	"\x1cSTALENESS_VANTAGE_POINT_IDLE\x10\r\x12\x1a\n" +
-	"\x16STALENESS_JUST_RESUMED\x10\x0e*\x91\x01\n" +
+	"\x16STALENESS_JUST_RESUMED\x10\x0e\x12\x15\n" +
+	"\x11STALENESS_CUT_OFF\x10\x0f*\x91\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_PENDING\x10\x01\x12\x16\n" +

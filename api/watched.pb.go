@@ -42,21 +42,24 @@ const (
 	GapReason_GAP_REASON_EXCLUDED     GapReason = 8
 	// The destinations or the vantage point had been removed.
 	GapReason_GAP_REASON_REMOVED GapReason = 9
+	// No probe got beyond the first few routers, so nothing farther away could be seen.
+	GapReason_GAP_REASON_CUT_OFF GapReason = 10
 )
 
 // Enum value maps for GapReason.
 var (
 	GapReason_name = map[int32]string{
-		0: "GAP_REASON_UNSPECIFIED",
-		1: "GAP_REASON_BEFORE_HISTORY",
-		2: "GAP_REASON_UNRECORDED",
-		3: "GAP_REASON_PAUSED",
-		4: "GAP_REASON_OFFLINE",
-		5: "GAP_REASON_BLIND",
-		6: "GAP_REASON_IDLE",
-		7: "GAP_REASON_UNDISCOVERED",
-		8: "GAP_REASON_EXCLUDED",
-		9: "GAP_REASON_REMOVED",
+		0:  "GAP_REASON_UNSPECIFIED",
+		1:  "GAP_REASON_BEFORE_HISTORY",
+		2:  "GAP_REASON_UNRECORDED",
+		3:  "GAP_REASON_PAUSED",
+		4:  "GAP_REASON_OFFLINE",
+		5:  "GAP_REASON_BLIND",
+		6:  "GAP_REASON_IDLE",
+		7:  "GAP_REASON_UNDISCOVERED",
+		8:  "GAP_REASON_EXCLUDED",
+		9:  "GAP_REASON_REMOVED",
+		10: "GAP_REASON_CUT_OFF",
 	}
 	GapReason_value = map[string]int32{
 		"GAP_REASON_UNSPECIFIED":    0,
@@ -69,6 +72,7 @@ var (
 		"GAP_REASON_UNDISCOVERED":   7,
 		"GAP_REASON_EXCLUDED":       8,
 		"GAP_REASON_REMOVED":        9,
+		"GAP_REASON_CUT_OFF":        10,
 	}
 )
 
@@ -303,7 +307,7 @@ const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x01(\x04R\x05paths\x12%\n" +
 	"\x0evantage_points\x18\x05 \x01(\rR\rvantagePoints\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x17\n" +
-	"\ain_part\x18\a \x01(\bR\x06inPart*\x89\x02\n" +
+	"\ain_part\x18\a \x01(\bR\x06inPart*\xa1\x02\n" +
 	"\tGapReason\x12\x1a\n" +
 	"\x16GAP_REASON_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19GAP_REASON_BEFORE_HISTORY\x10\x01\x12\x19\n" +
@@ -314,7 +318,9 @@ const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\x0fGAP_REASON_IDLE\x10\x06\x12\x1b\n" +
 	"\x17GAP_REASON_UNDISCOVERED\x10\a\x12\x17\n" +
 	"\x13GAP_REASON_EXCLUDED\x10\b\x12\x16\n" +
-	"\x12GAP_REASON_REMOVED\x10\tB!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
+	"\x12GAP_REASON_REMOVED\x10\t\x12\x16\n" +
+	"\x12GAP_REASON_CUT_OFF\x10\n" +
+	"B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
 
 var (
 	file_changewatch_v1_watched_proto_rawDescOnce sync.Once

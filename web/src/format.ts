@@ -79,6 +79,7 @@ export const whyStale: Record<Staleness, string> = {
   [Staleness.PAUSED]: "probing is paused",
   [Staleness.EXCLUDED]: "its destination is excluded from probing",
   [Staleness.VANTAGE_POINT_IDLE]: "its vantage point is sending no probes",
+  [Staleness.CUT_OFF]: "its vantage point is cut off",
   [Staleness.JUST_RESUMED]: "probing has only just resumed",
   [Staleness.PAST]: "this is an earlier route",
   [Staleness.NO_ROUTE]: "it has not been measured yet",
