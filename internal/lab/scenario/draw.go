@@ -3,7 +3,6 @@ package scenario
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"strings"
 )
 
@@ -12,6 +11,16 @@ type site struct{ routers, vps, dests, budget int }
 
 // sites are taken by turns, so that any four seeds in a row have full size twice.
 var sites = []site{{200_000, 400, 250_000, 300}, {200_000, 400, 250_000, 300}, {80_000, 60, 100_000, 300}, {24_000, 30, 30_000, 36}}
+
+// SeedsOfShape returns the first n seeds, from one on, whose scenarios have so many vantage points: 30, 60 or 400.
+func SeedsOfShape(vps int, from uint64, n int) (seeds []uint64) {
+	for i := range uint64(n * len(sites)) {
+		if seed := from + i; sites[seed%uint64(len(sites))].vps == vps && len(seeds) < n {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
 
 // drawnKinds repeats a kind to make it likelier.
 var drawnKinds = []EventKind{
@@ -24,38 +33,36 @@ var slowest = map[EventKind]int{LinkDown: 3, RouterDown: 6, Reweight: 5, LinkUp:
 
 // drawing is a scenario's events while they are drawn. Times are in seconds.
 type drawing struct {
-	*rand.Rand
+	*twister
 	events strings.Builder
 	// undone holds the time of each event's undo, or 0 for one that flaps.
 	undone []int
 	end    int
 }
 
-func (d *drawing) between(low, high int) int { return low + d.IntN(high-low+1) }
-
-func anyOf[T any](d *drawing, options ...T) T { return options[d.IntN(len(options))] }
+func anyOf[T any](d *drawing, options ...T) T { return options[d.between(0, len(options)-1)] }
 
 // Draw returns the text of a scenario made from a seed: six overlapping events of any kind and size, in a network
 // whose size, placement and noise vary too.
 func Draw(seed uint64) []byte {
 	const events, afterwards = 6, 40
-	d, s := &drawing{Rand: rand.New(rand.NewPCG(seed, 0))}, sites[seed%uint64(len(sites))]
+	d, s := &drawing{twister: newTwister(seed)}, sites[seed%uint64(len(sites))]
 	for at := 10; len(d.undone) < events; at += d.between(8, 70) {
 		d.addEvent(at, s.vps*s.dests)
 	}
-	text := fmt.Appendf(nil, "name: drawn\nseed: %d\nduration: %ds\nbudget: %d\n\n", seed, d.end+afterwards, s.budget)
+	text := fmt.Appendf(nil, "name: drawn-%d\nseed: %d\nduration: %ds\nbudget: %d\n\n", seed, seed, d.end+afterwards, s.budget)
 	text = fmt.Appendf(text, "network:\n  routers: %d\n  vantage_points: %d\n  destinations: %d\n  placement: %s\n  ipv6: %v\n",
 		s.routers, s.vps, s.dests, anyOf(d, Provider, Internet), anyOf(d, 0, 0.2, 0.4))
-	text = fmt.Appendf(text, "  noise: {loss: %v, rate_limited_routers: %v, icmp_rate: %d, per_flow_balancers: %v}\n\n",
+	text = fmt.Appendf(text, "  noise:\n    loss: %v\n    rate_limited_routers: %v\n    icmp_rate: %d\n    per_flow_balancers: %v\n\n",
 		anyOf(d, 0.005, 0.01, 0.02), anyOf(d, 0.2, 0.3, 0.5), anyOf(d, 50, 100, 500)*s.budget/Default().Budget, anyOf(d, 0.15, 0.25, 0.4))
 	return fmt.Appendf(text, "start: {stale: %v, warmup: 20s}\n\nevents:\n%s", anyOf(d, 0.005, 0.02), &d.events)
 }
 
 func (d *drawing) addEvent(at, paths int) {
 	const smallest, largestShare, leastNear, overlap, flaps = 500, 0.03, 5000, 30, 3
-	kind := anyOf(d, drawnKinds...)
+	kind := drawnKinds[int(d.fraction()*float64(len(drawnKinds)))]
 	// Each order of magnitude is as likely as any other.
-	size := int(smallest * math.Pow(largestShare*float64(paths)/smallest, d.Float64()))
+	size := int(math.Round(smallest * math.Pow(largestShare*float64(paths)/smallest, d.fraction())))
 	fmt.Fprintf(&d.events, "  - {id: e%d, at: %ds, kind: %s, size: %d, converge: %ds", len(d.undone)+1, at, kind, size, d.between(0, slowest[kind]))
 	var lasting []int
 	for i, undo := range d.undone {
@@ -63,10 +70,10 @@ func (d *drawing) addEvent(at, paths int) {
 			lasting = append(lasting, i+1)
 		}
 	}
-	if len(lasting) > 0 && size > leastNear && d.Float64() < 0.4 {
+	if len(lasting) > 0 && size > leastNear && d.fraction() < 0.4 {
 		fmt.Fprintf(&d.events, ", near: e%d", anyOf(d, lasting...))
 	}
-	if kind == LinkDown && d.Float64() < 0.3 {
+	if kind == LinkDown && d.fraction() < 0.3 {
 		down := d.between(45, 70)
 		every := down + d.between(25, 45)
 		fmt.Fprintf(&d.events, ", undo_after: %ds, repeat: %d, every: %ds}\n", down, flaps, every)

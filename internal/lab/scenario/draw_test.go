@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"testing"
 )
@@ -31,5 +33,15 @@ func TestSeedListsAndRanges(t *testing.T) {
 		if err := got.UnmarshalText([]byte(text)); (err != nil) != (want == nil) || err == nil && !slices.Equal(got, want) {
 			t.Errorf("%q gives %v and %v, want %v", text, got, err, want)
 		}
+	}
+}
+
+func TestSeedsGiveThePublishedScenarios(t *testing.T) {
+	all := sha256.New()
+	for seed := range uint64(200) {
+		all.Write(Draw(10_000 + seed))
+	}
+	if got := hex.EncodeToString(all.Sum(nil)); got != "db02abf76cfcd21805f647ae492f9cca16e2e6d2d9f9f3397229d0c236a61a7f" {
+		t.Errorf("the scenarios of seeds 10000 to 10199 have changed: their sum is %s", got)
 	}
 }

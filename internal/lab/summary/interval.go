@@ -24,6 +24,13 @@ var (
 // interval is the wider, at each end, of two: one takes the values as independent, and one resamples whole runs,
 // since the events of a run share a network and get in each other's way.
 func (s statistic) interval(byRun [][]float64) (low, high float64) {
+	low, high = s.independent(slices.Concat(byRun...))
+	lowest, highest := resample(byRun, s.of)
+	return min(low, lowest), max(high, highest)
+}
+
+// resample returns the 95% interval of a statistic over runs that are drawn again and again from the given ones.
+func resample(byRun [][]float64, of func([]float64) float64) (low, high float64) {
 	const resamples = 1000
 	random, results := rand.New(rand.NewPCG(1, 1)), make([]float64, resamples)
 	var values []float64
@@ -32,11 +39,10 @@ func (s statistic) interval(byRun [][]float64) (low, high float64) {
 		for range byRun {
 			values = append(values, byRun[random.IntN(len(byRun))]...)
 		}
-		results[i] = s.of(values)
+		results[i] = of(values)
 	}
 	slices.Sort(results)
-	low, high = s.independent(slices.Concat(byRun...))
-	return min(low, results[resamples/40]), max(high, results[resamples-1-resamples/40])
+	return results[resamples/40], results[resamples-1-resamples/40]
 }
 
 func mean(values []float64) float64 {

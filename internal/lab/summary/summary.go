@@ -64,11 +64,20 @@ func orEndless(v *float64) float64 {
 	return *v
 }
 
-func reached(e occurrence) bool { return orEndless(e.Reach) <= score.Checkpoint.Seconds() }
+func inTime(seconds *float64) bool { return orEndless(seconds) <= score.Checkpoint.Seconds() }
+
+func reached(e occurrence) bool { return inTime(e.Reach) }
+
+var (
+	reachedFrozen = shareOf("reach_frozen_s <= 120", func(e occurrence) bool { return inTime(e.ReachFrozen) }, nil)
+	vouchedFor    = shareOf("claimed_120 >= 0.99, of those reached", func(e occurrence) bool { return e.Claimed120 >= 0.99 }, reached)
+)
 
 var measures = []measure{
 	shareOf("reached_share", reached, nil),
 	{"median reach_s", median, func(e occurrence) float64 { return orEndless(e.Reach) }, nil},
+	reachedFrozen,
+	vouchedFor,
 	shareOf("recall_120 >= 0.9", func(e occurrence) bool { return e.Recall120 >= 0.9 }, nil),
 	shareOf("precision_120 >= 0.99", func(e occurrence) bool { return e.Precision120 != nil && *e.Precision120 >= 0.99 }, nil),
 	shareOf("no duplicate", func(e occurrence) bool { return e.Duplicates == 0 }, nil),
@@ -97,6 +106,7 @@ type tally struct {
 
 var tallies = []tally{
 	{name: "false_events", part: func(r *score.Result) int { return r.FalseEvents }},
+	{name: "false_complete", part: func(r *score.Result) int { return r.FalseComplete }},
 	{name: "false_verified", part: func(r *score.Result) int { return r.FalseVerified }},
 	{name: "false_unchanged", part: func(r *score.Result) int { return r.FalseUnchanged }},
 	{name: "false_undone", part: func(r *score.Result) int { return r.FalseUndone }},
@@ -115,29 +125,39 @@ func Of(runs []*score.Result) *Summary {
 		return cmp.Or(cmp.Compare(orEndless(a.ReachedShare), orEndless(b.ReachedShare)),
 			cmp.Compare(orEndless(b.ReachMedian), orEndless(a.ReachMedian)), cmp.Compare(nameOf(a), nameOf(b)))
 	})
-	kinds := map[string]bool{}
 	for _, r := range s.Runs {
 		s.Occurrences += len(r.Events)
-		for _, e := range r.Events {
-			kinds[e.Kind] = true
-		}
 	}
-	all := slices.Clone(measures)
-	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
-		all = append(all, shareOf("reached_share of "+kind, reached, func(e occurrence) bool { return e.Kind == kind }))
-	}
-	for _, m := range all {
+	for _, m := range slices.Concat(measures, byKind(runs)) {
 		if f := m.figure(s.Runs); f.Of > 0 {
 			s.Figures = append(s.Figures, f)
 		}
 	}
-	for _, t := range tallies {
-		s.Counts = append(s.Counts, t.count(s.Runs))
-	}
-	busiest := tally{name: "max_probes_per_router", part: func(r *score.Result) int { return r.MaxProbesPerRouter }}.count(s.Runs)
-	busiest.Value = busiest.Worst
-	s.Counts = append(s.Counts, busiest)
+	s.Counts = counts(s.Runs)
 	return s
+}
+
+// byKind returns the share reached of each kind of event that the runs have.
+func byKind(runs []*score.Result) (all []measure) {
+	kinds := map[string]bool{}
+	for _, r := range runs {
+		for _, e := range r.Events {
+			kinds[e.Kind] = true
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		all = append(all, shareOf("reached_share of "+kind, reached, func(e occurrence) bool { return e.Kind == kind }))
+	}
+	return all
+}
+
+func counts(runs []*score.Result) (all []Count) {
+	for _, t := range tallies {
+		all = append(all, t.count(runs))
+	}
+	busiest := tally{name: "max_probes_per_router", part: func(r *score.Result) int { return r.MaxProbesPerRouter }}.count(runs)
+	busiest.Value = busiest.Worst
+	return append(all, busiest)
 }
 
 func nameOf(r *score.Result) string { return fmt.Sprintf("%s, seed %d", r.Scenario, r.Seed) }
