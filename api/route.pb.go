@@ -98,6 +98,8 @@ const (
 	Evidence_EVIDENCE_CARRIED Evidence = 2
 	// The hop is taken from another path's detour.
 	Evidence_EVIDENCE_PREDICTED Evidence = 3
+	// Nothing answered, but other paths have a reply between the same hops, so the router may have been out of replies. See Route.choices.
+	Evidence_EVIDENCE_UNKNOWN Evidence = 4
 )
 
 // Enum value maps for Evidence.
@@ -107,12 +109,14 @@ var (
 		1: "EVIDENCE_MEASURED",
 		2: "EVIDENCE_CARRIED",
 		3: "EVIDENCE_PREDICTED",
+		4: "EVIDENCE_UNKNOWN",
 	}
 	Evidence_value = map[string]int32{
 		"EVIDENCE_UNSPECIFIED": 0,
 		"EVIDENCE_MEASURED":    1,
 		"EVIDENCE_CARRIED":     2,
 		"EVIDENCE_PREDICTED":   3,
+		"EVIDENCE_UNKNOWN":     4,
 	}
 )
 
@@ -315,6 +319,7 @@ type Route struct {
 	// Stands in for hops in a compact page: indexes into ListPathsResponse.hop_table.
 	HopRefs []uint32 `protobuf:"varint,8,rep,packed,name=hop_refs,json=hopRefs,proto3" json:"hop_refs,omitempty"`
 	// On a predicted route: the TTLs at which a balancer picks among equal-cost hops, in order.
+	// On a path's latest measured route: the silent TTLs at which other paths have a reply between the same hops.
 	Choices       []*Choice `protobuf:"bytes,9,rep,name=choices,proto3" json:"choices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1790,12 +1795,13 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x10STOP_UNREACHABLE\x10\x03\x12\r\n" +
 	"\tSTOP_LOOP\x10\x04\x12\r\n" +
 	"\tSTOP_DARK\x10\x05\x12\x11\n" +
-	"\rSTOP_TOO_LONG\x10\x06*i\n" +
+	"\rSTOP_TOO_LONG\x10\x06*\x7f\n" +
 	"\bEvidence\x12\x18\n" +
 	"\x14EVIDENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11EVIDENCE_MEASURED\x10\x01\x12\x14\n" +
 	"\x10EVIDENCE_CARRIED\x10\x02\x12\x16\n" +
-	"\x12EVIDENCE_PREDICTED\x10\x03*\xc6\x02\n" +
+	"\x12EVIDENCE_PREDICTED\x10\x03\x12\x14\n" +
+	"\x10EVIDENCE_UNKNOWN\x10\x04*\xc6\x02\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fSTALENESS_VANTAGE_POINT_UNHEARD\x10\x01\x12\x15\n" +

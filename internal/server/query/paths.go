@@ -289,6 +289,11 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 		if routed {
 			l.measured(p, route.Trace{Route: r, At: measured, Details: details[d].Details, Mixed: details[d].Mixed}, vp.Routes.Source(d))
 		}
+		if p.Route != nil {
+			for _, u := range vp.Routes.Tree().Unheard(r) {
+				markUnknown(p.Route, &api.Choice{Ttl: uint32(u.TTL), OtherRefs: l.refsOf(u.Hops)})
+			}
+		}
 	}
 	return nil
 }

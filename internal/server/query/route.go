@@ -156,6 +156,9 @@ func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
 	}
 	origins := p.origins()
 	res.Route = detailed(trace, origins)
+	for _, u := range p.vp.Routes.Tree().Unheard(trace.Route) {
+		markUnknown(res.Route, &api.Choice{Ttl: uint32(u.TTL), Others: wire.Addrs(u.Hops)})
+	}
 	res.Imported, _ = p.vp.Routes.Imported(p.dest)
 	reporting := p.vp.Reporting(p.dest)
 	for _, id := range reporting {
@@ -174,6 +177,13 @@ func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
 		}
 	}
 	return res, nil
+}
+
+// markUnknown says of a silent hop that it may be a router which was out of replies.
+func markUnknown(r *api.Route, c *api.Choice) {
+	if r.Choices = append(r.Choices, c); len(r.Details) > 0 {
+		r.Details[c.Ttl-1].Evidence = api.Evidence_EVIDENCE_UNKNOWN
+	}
 }
 
 func detailed(t route.Trace, origins *asn.Table) *api.Route {
