@@ -48,6 +48,7 @@ type serverCmd struct {
 	HopCap     int          `help:"The most probes a second aimed at one router by all vantage points together. By default, 500."`
 	RetainDays int          `help:"For how many days the cluster keeps history. By default, as it was last set, or 30."`
 	Seed       uint64       `help:"Seeds the planner's sampling."`
+	Found      bool         `config:"-" help:"Found a new, empty cluster if none of the peers has one, though the key is over a day old."`
 	TrustDisk  bool         `config:"-" help:"Take part without hearing from servers that are lost for good. If this disk is old, saved data may be lost."`
 	PageCert   string       `help:"A certificate for browsers that ask for one of its names, in place of the cluster's own." placeholder:"FILE"`
 	PageKey    string       `help:"That certificate's key." placeholder:"FILE"`
@@ -62,7 +63,7 @@ type serverCmd struct {
 func (c *serverCmd) serverConfig() server.Config {
 	cfg := c.config()
 	cfg.Shards, cfg.Strategy, cfg.Budget, cfg.HopCap = c.Shards, c.Strategy.Strategy, c.Budget, c.HopCap
-	cfg.RetainDays, cfg.Seed, cfg.TrustDisk = c.RetainDays, c.Seed, c.TrustDisk
+	cfg.RetainDays, cfg.Seed, cfg.Found, cfg.TrustDisk = c.RetainDays, c.Seed, c.Found, c.TrustDisk
 	cfg.Dial, cfg.WallClock = c.dial, c.wallClock
 	cfg.PageCert, cfg.PageKey, cfg.Alerts = c.PageCert, c.PageKey, c.file.Alerts
 	cfg.Feeds.BMP = feed.Inlet{Listen: c.BMPListen, Sources: c.BMPSources}

@@ -81,6 +81,8 @@ type Config struct {
 	Shards int
 	// Replicas is how many servers hold each shard when the cluster is founded. Zero means all.
 	Replicas int
+	// JoinOnly keeps an empty server from founding a cluster.
+	JoinOnly bool
 	// Client reaches the other servers. Its Transport must be an *http.Transport that speaks HTTP/2
 	// with the settings of HTTP2. The node uses copies of that.
 	Client *http.Client
@@ -214,7 +216,7 @@ func (n *Node) openCore() (err error) {
 	c := n.cfg
 	n.core, err = core.Open(core.Config{
 		Name: c.Name, Peers: c.Peers, Shards: c.Shards, Replicas: c.Replicas, Seed: rand.Uint64(), Limits: c.Limits, Log: c.Log,
-		Note: readNote(c), NoteFile: c.NoteFile,
+		Note: readNote(c), NoteFile: c.NoteFile, JoinOnly: c.JoinOnly,
 	}, n.disk)
 	return err
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Peers []string
 	// Shards is fixed when the cluster is founded. Replicas is how many servers hold each, or zero for all.
 	Shards, Replicas int
+	// Found lets empty servers found a cluster with a key that is no longer new.
+	Found bool
 	// TrustDisk lets the server take part without its peers having shown it what it may have forgotten.
 	TrustDisk bool
 	// KeepCredentials has Restore leave in force the backup's tokens and enrolments, even those revoked since.

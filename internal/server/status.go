@@ -186,6 +186,9 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 }
 
 func (v *survey) describeShards(res *api.GetStatusResponse) {
+	if short := v.node.ShortOfVoters(); short != "" {
+		res.Problems = append(res.Problems, short)
+	}
 	for i, census := range v.censuses {
 		group := v.node.Groups[replica.Shard(i)]
 		out := &api.Shard{Index: uint32(i), Leader: group.Leader, Replicas: group.Voters, Available: census != nil}

@@ -22,14 +22,33 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 	} else {
 		totals(t, s)
 	}
-	t.row("Shards", fmt.Sprintf("%d, each on %s", len(s.GetShards()), either(s.GetReplicas() == 0, "every server",
-		fmt.Sprintf("%d servers; saved data survives the loss of a minority of those", s.GetReplicas()))))
+	t.row("Shards", voters(s))
 	for _, p := range s.GetProblems() {
 		t.row("Problem", p)
 	}
 	t.Flush()
 	fmt.Fprintln(w)
 	Servers(w, s)
+}
+
+// voters says how many servers vote in the shards now, which may not be how many should.
+func voters(s *api.GetStatusResponse) string {
+	shards := map[int]int{}
+	for _, shard := range s.GetShards() {
+		shards[len(shard.GetReplicas())]++
+	}
+	all := len(s.GetShards())
+	switch {
+	case shards[0] == all:
+		return fmt.Sprintf("%d, on servers that are not known yet", all)
+	case s.GetReplicas() == 0 && shards[len(s.GetServers())] == all:
+		return fmt.Sprintf("%d, each on every server", all)
+	}
+	var parts []string
+	for _, n := range slices.Sorted(maps.Keys(shards)) {
+		parts = append(parts, either(shards[n] == all, "each", Number(shards[n]))+" on "+Count(n, "server"))
+	}
+	return fmt.Sprintf("%d%s %s; saved data survives the loss of a minority of those", all, either(len(parts) == 1, ",", ":"), strings.Join(parts, " and "))
 }
 
 func totals(t table, s *api.GetStatusResponse) {

@@ -30,6 +30,8 @@ const (
 	Plain Workload = "plain"
 	// Product runs the catalog, shards, planners and probers over a small network whose routes change.
 	Product Workload = "product"
+	// Members is Plain on a cluster that keeps changing its servers, of which some are slow or distant for good.
+	Members Workload = "members"
 )
 
 // Promise is something that a run checks.
@@ -96,6 +98,7 @@ type sim struct {
 	workload workload
 
 	shards, replicas int
+	keyAges          bool // the key is new only until the catalog's first election
 	limits           core.Limits
 	servers          []*server
 	net              network
@@ -116,11 +119,18 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 		result = s.result
 		result.Digest = s.digest.Sum64() ^ s.rand.Uint64()
 	}()
-	s.found([]int{1, 3, 3, 3, 3, 5, 5, 5}[s.rand.IntN(8)])
-	s.rage()
+	if w == Members {
+		s.churn()
+	} else {
+		s.found([]int{1, 3, 3, 3, 3, 5, 5, 5}[s.rand.IntN(8)])
+		s.rage()
+	}
 	s.runFor(stormLasts)
 	s.calm()
 	if s.awaitRecovery() && (!s.workload.encore() || s.awaitRecovery()) {
+		for _, server := range s.servers {
+			server.drag = 0 // a read of a copy takes several of its syncs
+		}
 		s.auditReplicas()
 	}
 	return s.result

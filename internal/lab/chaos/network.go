@@ -13,6 +13,8 @@ type host struct {
 	name string
 	// running is the process that listens there, if any.
 	running *process
+	// distance is added to the delay of all that it sends and is sent.
+	distance time.Duration
 }
 
 // network carries messages between hosts. Each is delayed on its own, so they overtake each other.
@@ -62,7 +64,7 @@ func (n *network) send(from, to *host, receive func()) {
 	if !n.open(from, to) || n.chance(n.loss) {
 		return
 	}
-	n.after(nil, n.delay(), func() {
+	n.after(nil, n.delay()+from.distance+to.distance, func() {
 		if p := to.running; p != nil && p.pausedUntil > n.now {
 			n.after(p, 0, receive)
 		} else if p != nil {

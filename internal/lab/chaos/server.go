@@ -34,6 +34,9 @@ type server struct {
 	forgetful bool
 	removed   bool
 	clockStep time.Duration
+	// slow is what package reach would make of its distance, or of its drag, which is added to each sync.
+	slow bool
+	drag time.Duration
 	// syncTime and applyTime are the longest that a write and a task take.
 	syncTime, applyTime time.Duration
 	hungUntil           time.Duration // no write ends sooner
@@ -98,6 +101,7 @@ func (s *server) start() {
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.shards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
+		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0,
 	}, s.disk)
 	check(err)
 	for id := range roster.Group(sim.shards + 1) {
@@ -139,6 +143,7 @@ func (s *server) crash() {
 func (l *life) mono() lease.Mono { return l.sim.now - l.born }
 
 func (l *life) tick() {
+	l.node.SetSlow(l.slow)
 	l.node.Tick()
 	l.flushSoon()
 }
@@ -190,7 +195,7 @@ func (l *life) save() {
 		return
 	}
 	l.saving, l.waiting = l.waiting, nil
-	l.sim.after(&l.process, max(l.diskTime(l.syncTime), l.hungUntil-l.sim.now), func() {
+	l.sim.after(&l.process, max(l.drag+l.diskTime(l.syncTime), l.hungUntil-l.sim.now), func() {
 		check(core.Save(l.disk, l.saving))
 		l.node.Written(l.saving)
 		l.saving = nil
@@ -204,7 +209,7 @@ func (l *life) sendSnapshot(p *core.Packet) {
 	if store.SendSnapshot(&stream, l.disk.View(), p.Messages[0].Group) == nil {
 		l.sim.net.send(&l.host, &to.host, func() { sent = to.life.receiveSnapshot(p, &stream) })
 	}
-	l.sim.after(&l.process, 500*time.Millisecond, func() {
+	l.sim.after(&l.process, 500*time.Millisecond+2*(l.distance+to.distance), func() {
 		l.node.SnapshotSent(p, sent)
 		l.flushSoon()
 	})

@@ -16,6 +16,7 @@ const (
 	electionTicks = 7  // of silence, after which the first successor stands
 	ballotTicks   = 10 // that an election is given at least
 	rankTicks     = 3  // between one successor and the next
+	quickBallots  = 3  // that may fail by chance. After those, a vote that is needed must be slow to come
 	quorumTicks   = 15 // a leader that hears no majority for this long steps down
 	// backlogLimit is how many entries a server may have left to apply and still lead.
 	backlogLimit = 500
@@ -47,8 +48,16 @@ func (g *group) awaitElection() {
 	if g.raft.BasicStatus().Lead != raft.None {
 		return
 	}
-	g.silent, g.patience = 0, ballotTicks+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
+	slowness := min(max(g.failed-quickBallots, 0)*ballotTicks, lapTicks)
+	g.silent, g.patience = 0, ballotTicks+slowness+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
 	g.failed++
+}
+
+// creditVoters lets a new leader pass Raft's first check of its quorum on the votes that it won. A distant voter's first answer comes too late for that.
+func (g *group) creditVoters() {
+	for _, id := range without(slices.Concat(g.members.Voters, g.members.Outgoing), g.node.id) {
+		g.stepRaft(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(id), Term: new(g.won)})
+	}
 }
 
 // rank is how many servers should stand before this one.

@@ -26,6 +26,9 @@ func (n *Node) resume(saved *store.Server) error {
 	if err := n.checkShards(saved.Genesis); err != nil {
 		return err
 	}
+	if stillborn, err := n.stillborn(saved.Genesis); stillborn || err != nil {
+		return err
+	}
 	h := &hold{genesis: saved.Genesis, catalog: saved.Genesis.Members(roster.Catalog)}
 	catalog, err := store.ReadReplica(n.disk, roster.Catalog)
 	if err != nil {

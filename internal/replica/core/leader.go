@@ -19,6 +19,7 @@ const (
 	settleTicks   = 3   // how long a handover waits for proposals under way
 	handoverTicks = 15  // how long it may take in all
 	shunTicks     = 300 // how long a server is left alone after a handover to it failed
+	lapTicks      = 100 // how far a server may trail the log and still be made a voter
 )
 
 // leadership is what a leader keeps for one term.
@@ -26,9 +27,10 @@ type leadership struct {
 	// won is the term. It is announced only once the applier has been handed all earlier entries, which can take long.
 	won       uint64
 	followers map[roster.ID]*follower
-	// marks holds the commit index at two recent moments. A follower past the older is keeping up.
+	// marks holds the commit index at two recent moments. Only a follower past the older may take over.
 	marks    [2]uint64
 	steady   int
+	heirless int    // ticks for which it has been the last that must go, with nobody fit to take over
 	changeAt uint64 // the index of the last change of members or roster proposed
 	handover *handover
 }
@@ -37,6 +39,11 @@ type follower struct {
 	heard  int
 	sent   store.Position // where the last entries sent to it began
 	sentAt int
+	// A lap ends when it has stored and applied goal, which was the commit index when the lap began.
+	goal     uint64
+	lapBegan int
+	// follows means that it is there, and that its laps are short enough for it to vote.
+	follows bool
 }
 
 type handover struct {
@@ -88,10 +95,29 @@ func (g *group) active(id roster.ID) bool {
 	return id == g.node.id || g.node.now-g.follower(id).heard <= activeTicks
 }
 
-// keepingUp reports whether a follower has stored and applied all but the last moments of the log.
-func (g *group) keepingUp(id roster.ID) bool {
+// timeLaps finds which members follow the log. That asks far less than to lead, so a slow or distant server does.
+func (g *group) timeLaps() {
+	n := g.node
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		f, r := g.follower(id), n.groupReport(id, g.id)
+		inTime := f.goal != 0 && n.now-f.lapBegan <= lapTicks && r != nil && r.Whole && g.active(id)
+		ended := f.goal == 0 || r != nil && min(r.Applied, p.Match) >= f.goal
+		if f.follows = inTime && (f.follows || ended); ended {
+			f.goal, f.lapBegan = g.ballot.Commit, n.now
+		}
+	})
+}
+
+func (g *group) follows(id roster.ID) bool { return id == g.node.id || g.follower(id).follows }
+
+// fitToLead reports whether a follower is willing, and has stored and applied all but the last moments of the log.
+func (g *group) fitToLead(id roster.ID) bool {
 	r := g.node.groupReport(id, g.id)
-	return g.active(id) && r != nil && r.Able && r.Applied >= g.marks[0] && g.progress(id).Match >= g.marks[0]
+	if !g.active(id) || r == nil || !r.Able {
+		return false
+	}
+	// To a distant leader, all seem to lag.
+	return min(r.Applied, g.progress(id).Match) >= g.marks[0] || g.node.slow && g.follows(id)
 }
 
 func (g *group) tickLeader() {
@@ -101,10 +127,14 @@ func (g *group) tickLeader() {
 	if g.won == 0 {
 		return
 	}
-	if g.marks[0] == 0 {
+	if g.marks[0] == 0 { // the term's first tick
+		g.creditVoters()
 		g.marks = [2]uint64{g.ballot.Commit, g.ballot.Commit}
 	} else if g.node.now%markTicks == 0 {
 		g.marks = [2]uint64{g.marks[1], g.ballot.Commit}
+	}
+	if g.leading != 0 {
+		g.timeLaps()
 	}
 	if g.handover == nil {
 		g.reshape()
@@ -138,6 +168,7 @@ func (g *group) yield() {
 		g.steady = 0
 		return
 	}
+	g.heirless = 0
 	if g.steady++; urgent || g.steady >= steadyTicks && n.now > n.lastHandover && !g.changePending() {
 		g.drain() // proposals that were accepted go in first
 		if g.won != 0 {
@@ -160,7 +191,7 @@ func (g *group) heir(passOverSelf bool) roster.ID {
 			}
 		case id == g.shunned && g.node.now < g.shunnedUntil:
 		case mayStay && g.node.up(g.node.peer(id)) && g.node.peer(id).report.Busy:
-		case slices.Contains(g.members.Voters, id) && g.keepingUp(id) && g.node.groupReport(id, roster.Catalog).Able:
+		case slices.Contains(g.members.Voters, id) && g.fitToLead(id) && g.node.groupReport(id, roster.Catalog).Able:
 			return id
 		}
 	}

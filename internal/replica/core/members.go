@@ -23,6 +23,9 @@ const dropTicks = 100
 // deadTicks is how long a leaver must be silent before its groups stop waiting for its successor.
 const deadTicks = 100
 
+// heirTicks is how long a leader that must go waits for a server that is fit to take over.
+const heirTicks = 100
+
 // ErrChanging means that the roster cannot be changed until an earlier change has been applied.
 var ErrChanging = errors.New("another change of servers is under way")
 
@@ -155,7 +158,7 @@ func (n *Node) hasShard(id roster.ID) bool {
 	return slices.ContainsFunc(n.groups, func(g *group) bool { return g.id != roster.Catalog && g.record.Known.Has(id) })
 }
 
-// reshape takes one step towards the roster. A new server first learns, and votes only once it keeps up;
+// reshape takes one step towards the roster. A new server first learns, and votes only once it follows;
 // an old one goes only after that, so the group never has fewer good copies than it should. A dead one is no good copy.
 func (g *group) reshape() {
 	m, places := g.members, g.wanted()
@@ -167,12 +170,20 @@ func (g *group) reshape() {
 		g.proposeChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{single(pb.ConfChangeAddLearnerNode, id)}})
 	} else if id, ok := first(m.Learners, unwanted); ok {
 		g.proposeChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{single(pb.ConfChangeRemoveNode, id)}})
-	} else if id, ok := first(m.Learners, g.keepingUp); ok {
+	} else if id, ok := first(m.Learners, g.follows); ok {
 		g.changeVoters(append(slices.Clone(m.Voters), id), single(pb.ConfChangeAddNode, id))
 	} else if id, ok := g.firstToGo(unwanted); ok && (len(m.Learners) == 0 || g.node.dead(id)) {
-		rest := without(m.Voters, id)
-		g.changeVoters(rest, single(pb.ConfChangeRemoveNode, id))
+		g.removeVoter(id)
+	} else if unwanted(g.node.id) && len(m.Learners) == 0 && slices.ContainsFunc(places, g.node.catalog().Votes) {
+		// A leader hands over before it goes. But if all that stay are slow, they must elect one of themselves.
+		if g.heirless++; g.heirless > heirTicks {
+			g.removeVoter(g.node.id)
+		}
 	}
+}
+
+func (g *group) removeVoter(id roster.ID) {
+	g.changeVoters(without(g.members.Voters, id), single(pb.ConfChangeRemoveNode, id))
 }
 
 func (n *Node) dead(id roster.ID) bool {
@@ -180,7 +191,7 @@ func (n *Node) dead(id roster.ID) bool {
 	return p != nil && n.now-p.heard > deadTicks
 }
 
-// firstToGo prefers a voter that is down. The leader never removes itself: it hands over first.
+// firstToGo prefers a voter that is down, and leaves out the leader.
 func (g *group) firstToGo(unwanted func(roster.ID) bool) (roster.ID, bool) {
 	if id, ok := first(g.members.Voters, func(id roster.ID) bool { return unwanted(id) && !g.active(id) }); ok {
 		return id, true
@@ -191,8 +202,7 @@ func (g *group) firstToGo(unwanted func(roster.ID) bool) (roster.ID, bool) {
 // changeVoters goes through a joint configuration even for one server, because recovery relies on it:
 // once the old voters are out of the configuration, no entry can have been committed by them alone.
 func (g *group) changeVoters(voters []roster.ID, change *pb.ConfChangeSingle) {
-	fit := slices.DeleteFunc(slices.Clone(voters), func(id roster.ID) bool { return id != g.node.id && !g.keepingUp(id) })
-	if len(fit) >= quorum(len(voters)) {
+	if count(voters, g.follows) >= quorum(len(voters)) {
 		g.proposeChange(&pb.ConfChangeV2{
 			Transition: pb.ConfChangeTransitionJointImplicit.Enum(),
 			Changes:    []*pb.ConfChangeSingle{change},

@@ -39,6 +39,8 @@ type Config struct {
 	Shards int
 	// Replicas is used only when the cluster is founded.
 	Replicas int
+	// JoinOnly keeps an empty server from founding a cluster.
+	JoinOnly bool
 	// Note is the last that an earlier run kept, and NoteFile tells an operator where.
 	Note     Note
 	NoteFile string
@@ -85,6 +87,7 @@ type Node struct {
 	stopping     bool
 	slow         bool
 	pacing       bool
+	declined     bool // to found a cluster
 	trusted      bool // during a hold
 	lastHandover int
 	writing      []int // when each unfinished write was issued

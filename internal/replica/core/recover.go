@@ -188,15 +188,6 @@ func (n *Node) recover() {
 	}
 }
 
-// found makes a new cluster. Only the first server does, and only when all say that they know of none.
-func (n *Node) found() {
-	if n.founders.Servers[0].Name != n.cfg.Name || n.listening() || len(n.unanswered()) > 0 {
-		return
-	}
-	must(n.begin(&roster.Genesis{Cluster: n.rand.Uint64() | 1, Roster: n.founders}))
-	n.cfg.Log.Info("founded a new cluster", "servers", len(n.founders.Servers), "shards", n.cfg.Shards)
-}
-
 func (g *group) whole() bool { return g.recovered && g.floor == store.Position{} }
 
 // survey is what the answers so far say about a group.

@@ -60,6 +60,8 @@ type GroupStatus struct {
 	Leader                                  string
 	Voters, Learners                        []string
 	Term, Commit, Applied, Checkpoint, Kept uint64 // Kept counts the entries in the log
+	// Wanted is how many voters it should have.
+	Wanted int
 }
 
 // Status describes the cluster as this server sees it.
@@ -90,6 +92,26 @@ func (n *Node) Status() Status {
 	return s
 }
 
+// ShortOfVoters says which groups have fewer voters than they should, or returns "".
+func (s Status) ShortOfVoters() string {
+	var short []GroupStatus
+	var learners []string
+	for _, g := range s.Groups {
+		if len(g.Voters) < g.Wanted {
+			short, learners = append(short, g), append(learners, g.Learners...)
+		}
+	}
+	if len(short) == 0 {
+		return ""
+	}
+	worst := slices.MinFunc(short, func(a, b GroupStatus) int { return len(a.Voters) - len(b.Voters) })
+	text := fmt.Sprintf("%d of %d groups have fewer voters than they should, and may survive fewer losses: %v has %d of %d.", len(short), len(s.Groups), worst.ID, len(worst.Voters), worst.Wanted)
+	if slices.Sort(learners); len(learners) > 0 {
+		text += fmt.Sprintf(" They wait for %s to catch up.", strings.Join(slices.Compact(learners), ", "))
+	}
+	return text
+}
+
 // WaitingGroups describes the groups of a server that takes part in none.
 func WaitingGroups(shards int) []GroupStatus {
 	groups := make([]GroupStatus, shards+1)
@@ -103,7 +125,7 @@ func (g *group) status() GroupStatus {
 	n, known := g.node, g.record.Known
 	return GroupStatus{
 		ID: g.id, Phase: g.phase(), Leader: n.Name(n.Leader(g.id)),
-		Voters: n.names(slices.Concat(known.Voters, known.Outgoing)), Learners: n.names(known.Learners),
+		Voters: n.names(slices.Concat(known.Voters, known.Outgoing)), Learners: n.names(known.Learners), Wanted: len(g.places()),
 		Term: g.ballot.Term, Commit: g.ballot.Commit, Applied: g.applied,
 		Checkpoint: g.checkpoints.latest.At.Index, Kept: uint64(len(g.log.terms)),
 	}
@@ -183,6 +205,8 @@ func (n *Node) advice(s Status) string {
 		return fmt.Sprintf("This server has no data, and has not heard from %s. A new cluster starts once all its servers are up. To join a running one, add this server to it.", waiting)
 	case waiting == "" && n.listening() && s.Groups[roster.Catalog].Phase == Waiting:
 		return "This server is starting, and listens for a cluster that has it as a member."
+	case n.genesis == nil && n.cfg.JoinOnly:
+		return n.joinOnlyAdvice()
 	case n.genesis == nil:
 		return fmt.Sprintf("This server has no data, and waits for %s to found the cluster.", n.founders.Servers[0].Name)
 	case waiting != "" && !slices.ContainsFunc(s.Waiting, func(name string) bool { return !n.onlyInSettings(name) }):

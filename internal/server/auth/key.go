@@ -46,11 +46,22 @@ var (
 func NewKey() *Key {
 	private := NewPrivateKey()
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Changewatch cluster " + rand.Text()[:8]}, NotBefore: always, NotAfter: never,
+		Subject:   pkix.Name{CommonName: "Changewatch cluster " + rand.Text()[:8], SerialNumber: time.Now().UTC().Format(time.RFC3339)},
+		NotBefore: always, NotAfter: never,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	der := must(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))
 	return keyOf(private, must(x509.ParseCertificate(der)))
+}
+
+// newFor leaves a working day to install a cluster's first servers.
+const newFor = 24 * time.Hour
+
+// IsNew reports whether the key was made so lately that it may have no cluster yet. Its age is all that tells a wiped machine from a new one.
+// A key of an earlier release has no date, and a clock that is far behind proves nothing.
+func (k *Key) IsNew(now time.Time) bool {
+	made, err := time.Parse(time.RFC3339, k.cert.Subject.SerialNumber)
+	return err == nil && now.Sub(made).Abs() < newFor
 }
 
 func keyOf(private *ecdsa.PrivateKey, cert *x509.Certificate) *Key {

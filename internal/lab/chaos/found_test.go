@@ -1,0 +1,49 @@
+package chaos
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestWipedFoundersWithAnOldKeyWaitForTheirCluster(t *testing.T) {
+	s, pair, rest := outgrown(t)
+	s.keyAges = true
+	s.connect(pair, rest)
+	for _, server := range pair {
+		server.disk = newDisk()
+		server.start()
+	}
+	s.runFor(time.Minute)
+	for _, server := range pair {
+		if status := server.life.node.Status(); status.Cluster != 0 || !strings.Contains(status.Advice, "start s0 once with --found") {
+			t.Fatalf("%s has status %+v", server.name, status)
+		}
+	}
+	s.net.censor = nil
+	s.settle()
+	s.end()
+}
+
+func TestADiskFromAFoundingThatNobodyHeardOfJoinsTheLaterOne(t *testing.T) {
+	s := newSim(Plain, 1, 1, nil)
+	first := s.addServer()
+	s.addServer()
+	s.addServer()
+	for _, server := range s.servers {
+		server.start()
+	}
+	s.runFor(time.Second)
+	s.cutOff(&cut{inside: []*host{&first.host}, out: true}, 3*time.Second)
+	s.runFor(2 * time.Second)
+	unheard := first.life.node.Cluster()
+	for _, next := range []*disk{newDisk(), first.disk.afterPowerLoss(0)} {
+		first.crash()
+		first.disk = next
+		first.start()
+		s.runFor(10 * time.Second)
+		if why := s.unready(); why != "" || unheard == 0 || first.life.node.Cluster() == unheard {
+			t.Fatalf("it first founded %d, and now has %d: %s", unheard, first.life.node.Cluster(), why)
+		}
+	}
+}
