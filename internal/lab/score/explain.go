@@ -37,6 +37,7 @@ func (s *Scorer) Explain(w io.Writer, notes Notes) {
 		for _, r := range rounds[:min(len(rounds), 2*examples)] {
 			fmt.Fprintln(w, s.describe(r, o.At))
 		}
+		s.explainLosses(w, o)
 		s.explainMistakes(w, o)
 		s.explainRoutes(w, o)
 	}
@@ -258,8 +259,11 @@ func pair(aName string, a route.Route, bName string, b route.Route) string {
 
 // ranked lists the largest counts first.
 func ranked(counts map[string]int) string {
-	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
-	return brief(names, 8, func(name string) string { return fmt.Sprintf("%s=%d", name, counts[name]) })
+	return brief(largestFirst(counts), 8, func(name string) string { return fmt.Sprintf("%s=%d", name, counts[name]) })
+}
+
+func largestFirst(counts map[string]int) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
 }
 
 // brief writes the first n items, and how many follow.

@@ -57,6 +57,8 @@ type Scorer struct {
 	routesAt time.Duration
 	// noise holds the paths that were stale or touched by background change by the last poll.
 	noise network.Paths
+	// log is nil until the end.
+	log   *network.Log
 	fresh freshness
 	// frozen holds the closed rounds that must not change, of which frozenOthers have no path of a true event.
 	frozen       []*frozen
@@ -157,7 +159,7 @@ func (s *Scorer) Finish(ctx context.Context, log *network.Log) (*Result, error) 
 	if len(s.polls) == 0 {
 		return nil, errors.New("the product was never polled")
 	}
-	s.noise = s.noiseUntil(s.polls[len(s.polls)-1])
+	s.noise, s.log = s.noiseUntil(s.polls[len(s.polls)-1]), log
 	result := &Result{Scenario: s.net.Scenario.Name, Seed: s.net.Scenario.Seed, Strategy: s.cfg.Strategy, Budget: s.net.Scenario.Budget}
 	s.creditRounds(result)
 	probes := s.replay(result, log)
