@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
 	"changewatch.dev/changewatch/internal/replica/disk"
@@ -58,7 +56,14 @@ func Restore(cfg Config, backup io.Reader) error {
 	if err := disk.MarkUnfinished(cfg.FS, cfg.Dir); err != nil {
 		return fmt.Errorf("%w; %s must be an empty directory that this user may write to, or one that it may make", err, cfg.Dir)
 	}
-	if err := withDisk(cfg, disk.Open, func(d *disk.Disk) error { return restoreGroups(d, from, cfg.Name, genesis) }); err != nil {
+	err = untilDiskFails(func(fail func(error)) error {
+		d, err := disk.Open(cfg.FS, cfg.Dir, cfg.Log, fail)
+		if err != nil {
+			return err
+		}
+		return errors.Join(restoreGroups(d, from, cfg.Name, genesis), d.Close())
+	})
+	if err != nil {
 		return fmt.Errorf("%w; delete %s before trying again", err, cfg.Dir)
 	}
 	return disk.MarkFinished(cfg.FS, cfg.Dir)
@@ -75,18 +80,14 @@ func readBackupHeader(from io.Reader) (header backupHeader, err error) {
 	return header, store.CheckFormat("backup", header.Format)
 }
 
-// withDisk opens the data of a server that is not running, for use.
-func withDisk(cfg Config, open func(vfs.FS, string, *slog.Logger, func(error)) (*disk.Disk, error), use func(*disk.Disk) error) error {
+// untilDiskFails runs work on the data of a server that is not running. Once a disk has called fail, the work may never return.
+func untilDiskFails(work func(fail func(error)) error) error {
 	failed, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	d, err := open(cfg.FS, cfg.Dir, cfg.Log, fail)
-	if err != nil {
-		return err
-	}
 	done := make(chan error, 1)
-	go func() { done <- errors.Join(use(d), d.Close()) }()
+	go func() { done <- work(fail) }()
 	select {
-	case err = <-done:
+	case err := <-done:
 		return err
 	case <-failed.Done():
 		return context.Cause(failed)

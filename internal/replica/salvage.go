@@ -1,73 +1,159 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"changewatch.dev/changewatch/internal/replica/disk"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/store/kv"
 )
 
+// ErrOnlyCatalog is what Salvage returns when it has written a sound backup, in which every shard is empty.
+var ErrOnlyCatalog = errors.New("no shard could be read, so the backup has no routes or history, and only the events, exclusions and other settings: try another server's directory too")
+
 // Examiner knows what the groups of a salvage hold. It is shown the shards, and then the catalog.
 type Examiner interface {
-	// Examine may replay a group into a machine. If it returns an error, the group is left out.
-	Examine(id GroupID, replay func(kv.Machine) error) error
+	// Examine is shown copies of a group until one is taken. If it returns an error, that copy is not.
+	Examine(id GroupID, c Copy) error
 	// StandIn returns the only entry of a catalog that takes the place of a lost one.
 	StandIn() []byte
 }
 
-// Salvage makes a backup from the directory of a stopped server, for when a majority is lost for good.
-// It lacks whatever only the others had, and changes nothing. A group that the server has no whole copy of
-// is left empty, with a warning. Of cfg it needs only Dir. Without an Examiner it needs the catalog.
-func Salvage(cfg Config, w io.Writer) error {
-	cfg = cfg.withDefaults()
-	if found, err := pebble.Peek(cfg.Dir, cfg.FS); err != nil || !found.Exists {
-		return errors.Join(fmt.Errorf("%s holds no server's data", cfg.Dir), err)
-	}
-	return withDisk(cfg, disk.OpenToRead, func(d *disk.Disk) error {
-		s := salvage{cfg: cfg, view: store.WithSpares(d.View())}
-		defer s.view.Close()
-		server, err := store.ReadServer(s.view)
+// Copy is one directory's copy of a group.
+type Copy interface {
+	// Replay brings a machine to the copy's state.
+	Replay(kv.Machine) error
+	// CanSpare names rows, with lo <= key < hi, without which the rest is still of use. Calls must be in the order of the keys.
+	CanSpare(lo, hi []byte, what string)
+	// Check reads all the rest.
+	Check() error
+}
+
+// Salvage makes a backup from the directories of stopped servers, cfg.Dir and any others, for when a majority is lost for good.
+// It takes each group from the one that has the latest usable copy, warns of all that it finds missing, and changes nothing.
+// A group of which there is no such copy is left empty. Without an Examiner it needs the catalog.
+func Salvage(cfg Config, w io.Writer, others ...string) error {
+	s := &salvage{cfg: cfg.withDefaults()}
+	return untilDiskFails(func(fail func(error)) error {
+		defer s.close()
+		if err := s.open(append([]string{cfg.Dir}, others...), fail); err != nil {
+			return err
+		}
+		shards, lineage, err := s.identify()
 		if err != nil {
 			return err
 		}
-		if server == nil || server.Genesis == nil {
-			return fmt.Errorf("the server of %s never joined a cluster", cfg.Dir)
+		if err := writeBackup(w, shards, lineage, s.write); err != nil || s.savedShard {
+			return err
 		}
-		return writeBackup(w, len(server.Genesis.Roster.Places)-1, server.Genesis.Lineage, s.write)
+		return ErrOnlyCatalog
 	})
 }
 
 type salvage struct {
-	cfg  Config
-	view store.View
-	// saved is set once a group has been written whole.
-	saved bool
+	cfg Config
+	// used are those of the survivors that are known to be of the cluster.
+	survivors, used []*survivor
+	savedShard      bool
 }
 
 func (s *salvage) write(id GroupID, out io.Writer) error {
-	err := store.Salvage(io.Discard, s.view, id) // what is written cannot be taken back
-	if err != nil && !errors.Is(err, store.ErrNoCopy) && !errors.Is(err, store.ErrRowsAhead) && !disk.IsDamage(err) {
-		return err
-	}
-	if err == nil && s.cfg.Examiner != nil {
-		err = s.cfg.Examiner.Examine(id, func(m kv.Machine) error { return store.Replay(m, s.view, id) })
-	}
+	best, err := s.choose(id)
 	switch {
-	case err == nil:
-		s.saved = true
-		return store.Salvage(out, s.view, id)
+	case best != nil:
+		s.savedShard = s.savedShard || id != Catalog
+		s.report(id, best, err)
+		return best.Backup(out)
 	case id != Catalog:
-		s.cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", err)
+		s.cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", cmp.Or(err, store.ErrNoCopy))
 		return store.BackupAfresh(out, id)
-	case s.cfg.Examiner == nil || !s.saved:
-		return err
+	case s.cfg.Examiner == nil || !s.savedShard:
+		return cmp.Or(err, store.ErrNoCopy)
 	}
 	s.cfg.Log.Warn("the backup lacks the catalog, with all events, exclusions, budgets, labels, tokens and the list for new vantage points; another survivor may have it. "+
-		"The restored cluster is paused: set exclusions and budgets again before you resume", "cause", err)
+		"The restored cluster is paused: set exclusions and budgets again before you resume", "cause", cmp.Or(err, store.ErrNoCopy))
 	return store.BackupAfresh(out, id, s.cfg.Examiner.StandIn())
 }
+
+// choose returns the usable copy with the latest log, or nil, and what is wrong with those that may have been later.
+// As in an election, that log has every acknowledged entry that an earlier one has.
+func (s *salvage) choose(id GroupID) (best *candidate, faults error) {
+	var all []*candidate
+	for _, from := range s.used {
+		if remains, err := store.ReadRemains(from.view, id); err == nil {
+			all = append(all, &candidate{Remains: remains, dir: from.dir})
+		} else if !errors.Is(err, store.ErrNoCopy) {
+			faults = errors.Join(faults, fmt.Errorf("%s: %w", from.dir, err))
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
+	})
+	for _, c := range all {
+		// The rows of a later copy could refer to what this one's log lacks.
+		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool { return other == c || c.Last.Before(other.Last) || len(other.patches) > 0 })
+		err := s.examine(id, c)
+		if err == nil {
+			return c, faults
+		}
+		faults = errors.Join(faults, fmt.Errorf("%s: %w", c.dir, err))
+	}
+	return nil, faults
+}
+
+func (s *salvage) examine(id GroupID, c *candidate) error {
+	if s.cfg.Examiner == nil {
+		return c.Check()
+	}
+	return s.cfg.Examiner.Examine(id, c)
+}
+
+// report warns of what the copy that was taken may lack.
+func (s *salvage) report(id GroupID, c *candidate, faults error) {
+	log := s.cfg.Log.With("group", id, "taken_from", c.dir)
+	if faults != nil {
+		log.Warn("another copy cannot be used, and may have had later data", "cause", faults)
+	}
+	if c.LogOnly {
+		log.Info("some rows cannot be read, but the log makes them all again")
+	}
+	for _, p := range c.patches {
+		if p.donor == nil {
+			log.Warn("the backup lacks part of a shard, which cannot be read; another survivor may have it", "part", p.what)
+		} else if p.donor.Last != c.Last {
+			log.Warn("part of a shard cannot be read, and comes from a copy that is behind", "part", p.what, "copy", p.donor.dir)
+		}
+	}
+}
+
+// candidate implements Copy.
+type candidate struct {
+	*store.Remains
+	dir     string
+	donors  []*candidate
+	patches []patch
+}
+
+// patch is a part that could not be read. It is lost if it has no donor.
+type patch struct {
+	what  string
+	donor *candidate
+}
+
+func (c *candidate) CanSpare(lo, hi []byte, what string) {
+	if c.Readable(lo, hi) {
+		return
+	}
+	p, from := patch{what: what}, (*store.Remains)(nil)
+	if i := slices.IndexFunc(c.donors, func(donor *candidate) bool { return donor.Readable(lo, hi) }); i >= 0 {
+		p.donor, from = c.donors[i], c.donors[i].Remains
+	}
+	c.Replace(lo, hi, from)
+	c.patches = append(c.patches, p)
+}
+
+// Check is a trial, since what is written cannot be taken back.
+func (c *candidate) Check() error { return c.Backup(io.Discard) }

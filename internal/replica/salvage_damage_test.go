@@ -27,7 +27,9 @@ func salvageHarmed(c *cluster, name, harm string) (file []byte, said string) {
 	harms[harm](harmed, name)
 	c.put(harmed)
 	var out, log bytes.Buffer
-	c.must(replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: c.disks["a"], Log: slog.New(slog.NewTextHandler(&log, nil))}, &out))
+	if err := replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: c.disks["a"], Log: slog.New(slog.NewTextHandler(&log, nil))}, &out); !errors.Is(err, replica.ErrOnlyCatalog) {
+		c.must(err)
+	}
 	if !maps.EqualFunc(c.files(), harmed, bytes.Equal) {
 		c.t.Error("the directory was changed")
 	}
@@ -58,7 +60,14 @@ func TestABadTableCostsOnlyTheShardThatItHolds(t *testing.T) {
 	c.must(c.stop("a"))
 	c.start("a") // which moves the log into a table
 	c.must(c.stop("a"))
-	file, said := salvageHarmed(c, largest(c.files(), ".sst"), "flipped early")
+	all := c.files()
+	for name := range all { // its log may be there beside its rows, and either would do
+		if len(all[name]) > 50_000 && name != largest(all, ".sst") {
+			harms["flipped early"](all, name)
+		}
+	}
+	c.put(all)
+	file, said := salvageHarmed(c, largest(all, ".sst"), "flipped early")
 	if strings.Count(said, "lacks a shard") != 1 || !strings.Contains(said, replica.Shard(1).String()) {
 		t.Errorf("it said: %s", said)
 	}

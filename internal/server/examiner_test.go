@@ -12,19 +12,23 @@ import (
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
+type soundCopy func(kv.Machine)
+
+func (c soundCopy) Replay(m kv.Machine) error    { c(m); return nil }
+func (soundCopy) CanSpare(_, _ []byte, _ string) {}
+func (soundCopy) Check() error                   { return nil }
+
 func TestASalvageNamesTheShardThatLacksAForgottenEdit(t *testing.T) {
 	var said strings.Builder
 	x := &examiner{log: slog.New(slog.NewTextHandler(&said, nil))}
 	for i, edited := range []uint64{10, 20, 30} {
-		_ = x.Examine(replica.Shard(i), func(m kv.Machine) error {
+		_ = x.Examine(replica.Shard(i), soundCopy(func(m kv.Machine) {
 			m.(*shard.State).Do(&shard.Entry{Edits: []*edit.Edit{{Number: edited}}}, shard.NewMemRows())
-			return nil
-		})
+		}))
 	}
-	_ = x.Examine(replica.Catalog, func(m kv.Machine) error {
+	_ = x.Examine(replica.Catalog, soundCopy(func(m kv.Machine) {
 		m.(*catalog.State).Do(&catalog.Entry{ForgetEdits: 20})
-		return nil
-	})
+	}))
 	if strings.Count(said.String(), "too far behind") != 1 || !strings.Contains(said.String(), replica.Shard(0).String()) {
 		t.Errorf("it said: %s", &said)
 	}

@@ -1,21 +1,24 @@
 package server
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"strconv"
+	"time"
 
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
-	"changewatch.dev/changewatch/internal/store/kv"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// Salvage makes a backup from a stopped server's directory, and warns of all that it can tell to be missing.
-func Salvage(dir string, log *slog.Logger, w io.Writer) error {
-	return replica.Salvage(replica.Config{Dir: dir, Log: log, Examiner: &examiner{log: log}}, w)
+// Salvage makes a backup from the directories of one or more stopped servers, and warns of all that it can tell to be missing.
+// The backup is sound after replica.ErrOnlyCatalog too.
+func Salvage(dirs []string, log *slog.Logger, w io.Writer) error {
+	return replica.Salvage(replica.Config{Dir: dirs[0], Log: log, Examiner: &examiner{log: log}}, w, dirs[1:]...)
 }
 
 // examiner holds one shard in memory at a time, and notes what the catalog must agree with.
@@ -32,16 +35,19 @@ type examined struct {
 	now    route.Time
 }
 
-func (x *examiner) Examine(id replica.GroupID, replay func(kv.Machine) error) error {
+func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if id == replica.Catalog {
-		return x.examineCatalog(replay)
+		return x.examineCatalog(from)
 	}
 	s := shard.New()
 	s.Unwatched = true
-	if err := replay(s); err != nil {
+	if err := from.Replay(s); err != nil {
 		return err
 	}
-	if err := s.CheckRows1(); err != nil {
+	s.HistoryParts(func(lo, hi []byte, vp route.VP, stored time.Time) {
+		from.CanSpare(lo, hi, fmt.Sprintf("the history of %s that was stored on %s", vp, stored.Format(time.DateOnly)))
+	})
+	if err := cmp.Or(from.Check(), s.CheckRows1()); err != nil {
 		return err
 	}
 	x.shards = append(x.shards, examined{id, s.Edited(), s.Now()})
@@ -49,9 +55,9 @@ func (x *examiner) Examine(id replica.GroupID, replay func(kv.Machine) error) er
 	return nil
 }
 
-func (x *examiner) examineCatalog(replay func(kv.Machine) error) error {
+func (x *examiner) examineCatalog(from replica.Copy) error {
 	c := catalog.New()
-	if err := replay(c); err != nil {
+	if err := cmp.Or(from.Check(), from.Replay(c)); err != nil {
 		return err
 	}
 	for _, s := range x.shards {

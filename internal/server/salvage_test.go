@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,13 +10,14 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
 
-func salvage(dir string) (file *bytes.Buffer, said string, err error) {
+func salvage(dirs ...string) (file *bytes.Buffer, said string, err error) {
 	file, log := new(bytes.Buffer), new(strings.Builder)
-	err = server.Salvage(dir, slog.New(slog.NewTextHandler(log, nil)), file)
+	err = server.Salvage(dirs, slog.New(slog.NewTextHandler(log, nil)), file)
 	return file, log.String(), err
 }
 
@@ -32,7 +34,7 @@ func TestNoOneTableIsNeededForASalvage(t *testing.T) {
 		whole := must(os.ReadFile(table))
 		must(0, os.Truncate(table, 0))
 		file, said, err := salvage(c.Config(0).Dir)
-		if err != nil {
+		if err != nil && !errors.Is(err, replica.ErrOnlyCatalog) {
 			t.Fatalf("without %s: %v", table, err)
 		}
 		if strings.Contains(said, "lacks the catalog") {

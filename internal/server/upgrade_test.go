@@ -157,18 +157,23 @@ func (r *released) plan() *servertest.Cluster {
 	return c
 }
 
-// askAgain reads a list to its end, since a busy server cuts a page short.
-func (a answer) askAgain(address string) (response map[string]any) {
-	res, err := http.Post("http://"+address+"/"+api.ChangewatchName+"/"+a.Method, "application/json", bytes.NewReader(a.Request))
-	must(0, err)
-	defer res.Body.Close()
-	must(0, json.NewDecoder(res.Body).Decode(&response))
+// askAgain returns a server's first answer, read to its end. A busy server cuts a page short, and one that has stood still refuses.
+func (a answer) askAgain(t *testing.T, address string) (response map[string]any) {
+	servertest.Await(t, fmt.Sprintf("%s to answer %s %s", address, a.Method, a.Request), func() bool {
+		res, err := http.Post("http://"+address+"/"+api.ChangewatchName+"/"+a.Method, "application/json", bytes.NewReader(a.Request))
+		must(0, err)
+		defer res.Body.Close()
+		if res.StatusCode == http.StatusServiceUnavailable {
+			return false
+		}
+		return must(true, json.NewDecoder(res.Body).Decode(&response))
+	})
 	if token, _ := response["next_page_token"].(string); token != "" {
 		var request map[string]any
 		must(0, json.Unmarshal(a.Request, &request))
 		request["page_token"], response["next_page_token"] = token, ""
 		a.Request = must(json.Marshal(request))
-		for key, value := range a.askAgain(address) {
+		for key, value := range a.askAgain(t, address) {
 			if rows, ok := value.([]any); ok {
 				response[key] = append(response[key].([]any), rows...)
 			}
@@ -224,7 +229,7 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 	c.AwaitReady()
 	for _, a := range r.answers {
 		ask := func(address string) map[string]any {
-			response := a.askAgain(address)
+			response := a.askAgain(r.t, address)
 			if where := lacks(response, a.Response, ""); where != "" {
 				r.t.Fatalf("%s %s at %s: %s, in %.300s", a.Method, a.Request, address, where, must(json.Marshal(response)))
 			}

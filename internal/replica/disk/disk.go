@@ -18,6 +18,9 @@ import (
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
+// pebbleFormat is the first in which a damaged write-ahead log can be told from one cut short by a crash.
+const pebbleFormat = pebble.FormatWALSyncChunks
+
 var errClosed = errors.New("the server is stopping")
 
 // Disk is an open database.
@@ -28,7 +31,7 @@ type Disk struct {
 	dir     string
 	files   *receiptFS
 	fail    func(error)
-	// bearsDamage says that a read of a bad table fails alone.
+	// bearsDamage says that a read that fails, for whatever cause, does so alone.
 	bearsDamage bool
 	tables      atomic.Uint64 // how many were made for ingestion
 	// ingesting is held from the wait for a flush until a table is handed over.
@@ -43,7 +46,11 @@ type Disk struct {
 // Every later failure goes to fail, which must stop the server: Pebble cannot go on after a failed write,
 // so calls under way may never return.
 func Open(fs vfs.FS, dir string, log *slog.Logger, fail func(error)) (*Disk, error) {
-	return openWith(fs, dir, log, fail, (*Disk).openToWrite)
+	d, err := openWith(fs, dir, log, fail, func(d *Disk) error { return d.openToWrite(log) })
+	if err != nil {
+		return nil, Explain(dir, err)
+	}
+	return d, nil
 }
 
 func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB func(*Disk) error) (*Disk, error) {
@@ -66,8 +73,7 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 	})}
 	d.options = &pebble.Options{
 		FS: d.files, Logger: logger{log, d.fail},
-		// The first format in which a damaged write-ahead log can be told from one cut short by a crash.
-		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		FormatMajorVersion: pebbleFormat,
 		// Pebble takes the memtables, of which it keeps two or three, out of the cache's size.
 		CacheSize: 288 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 6,
 		// Most of what is written is log, and is deleted soon. Stalling it would stall acknowledgements.
@@ -79,7 +85,7 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
-	d.options.Experimental.SpanPolicyFunc = catalogApart
+	d.options.Experimental.SpanPolicyFunc = groupsApart
 	d.options.EnsureDefaults()
 	go func() {
 		var err error
@@ -88,19 +94,19 @@ func openWith(fs vfs.FS, dir string, log *slog.Logger, fail func(error), openDB 
 		err = openDB(d)
 	}()
 	if err := <-opened; err != nil {
-		return nil, Explain(dir, err)
+		return nil, err
 	}
 	d.reader = reader{d, d.db}
 	open.Store(true)
 	return d, nil
 }
 
-// catalogApart gives the catalog tables of its own, so that damage to a shard's, which are most of the disk, does not cost it too.
-func catalogApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+// groupsApart gives each group tables of its own, so that damage to one table costs no more than one group.
+func groupsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	return pebble.SpanPolicy{}, store.PartEnd(first), nil
 }
 
-func (d *Disk) openToWrite() (err error) {
+func (d *Disk) openToWrite(log *slog.Logger) (err error) {
 	fs := d.files.FS
 	if err := makeDir(fs, d.dir); err != nil {
 		return err
@@ -110,6 +116,9 @@ func (d *Disk) openToWrite() (err error) {
 		return err
 	}
 	if d.files.receipts, err = verify(fs, d.dir); err == nil {
+		if len(d.files.Files) == 0 {
+			warnOfBadLog(fs, d.dir, log)
+		}
 		d.db, err = pebble.Open(d.dir, d.options)
 	}
 	if err != nil {
@@ -186,7 +195,9 @@ func (d *Disk) use(operation func() error) error {
 	}
 	defer d.users.Done()
 	err := operation()
-	if err != nil && (!d.bearsDamage || !IsDamage(err)) {
+	if err != nil && d.bearsDamage {
+		return damage{err}
+	} else if err != nil {
 		d.fail(err)
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
@@ -14,12 +13,12 @@ import (
 
 // Only the manifest says which tables count, and in what order. So each is written twice, and salvage reads the better copy.
 
-const manifestPrefix = "MANIFEST-"
+const manifestPrefix, sparePrefix = "MANIFEST-", "SPARE-"
 
 // spareOf returns the path of a manifest's copy, or false for any other file.
 func spareOf(fs vfs.FS, path string) (string, bool) {
 	name := fs.PathBase(path)
-	return fs.PathJoin(fs.PathDir(path), "SPARE-"+name), strings.HasPrefix(name, manifestPrefix)
+	return fs.PathJoin(fs.PathDir(path), sparePrefix+name), strings.HasPrefix(name, manifestPrefix)
 }
 
 // spareFS keeps the copies.
@@ -62,24 +61,6 @@ func (f twinFile) Write(p []byte) (int, error) {
 func (f twinFile) Sync() error     { return errors.Join(f.File.Sync(), f.spare.Sync()) }
 func (f twinFile) SyncData() error { return errors.Join(f.File.SyncData(), f.spare.SyncData()) }
 func (f twinFile) Close() error    { return errors.Join(f.File.Close(), f.spare.Close()) }
-
-// mended shows whichever copy of a manifest has more whole records. It hides the options files, which reading does not need.
-type mended struct{ vfs.FS }
-
-func (fs mended) List(dir string) ([]string, error) {
-	names, err := fs.FS.List(dir)
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, optionsPrefix) }), err
-}
-
-func (fs mended) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if spare, has := spareOf(fs, path); has {
-		own, _ := wholeRecords(fs.FS, path) // a copy that cannot be read has none
-		if others, _ := wholeRecords(fs.FS, spare); others > own {
-			path = spare
-		}
-	}
-	return fs.FS.Open(path, options...)
-}
 
 // wholeRecords counts a manifest's records up to the first bad one, for which it returns an error.
 func wholeRecords(fs vfs.FS, path string) (whole int, err error) {

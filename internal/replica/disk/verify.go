@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -30,7 +31,7 @@ func IsDamage(err error) bool {
 	return ours || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
 }
 
-// verify looks for the damage that Pebble would pass over, and changes nothing. It returns the receipts that hold.
+// verify looks for the damage that Pebble would pass over, and changes nothing. It returns the receipts that are in force.
 // Tables need no such care: each block has a checksum, and the manifest has their lengths.
 func verify(fs vfs.FS, dir string) (receipts, error) {
 	none := receipts{Files: map[string]receipt{}}
@@ -42,16 +43,14 @@ func verify(fs vfs.FS, dir string) (receipts, error) {
 	if err != nil {
 		return none, err
 	}
-	has := func(suffix string) bool { // Pebble's files are numbered, unlike a server.log that someone keeps here
-		return slices.ContainsFunc(names, func(name string) bool { return strings.TrimLeft(name, "0123456789") == suffix })
-	}
-	if !found.Exists && (has(logSuffix) || has(".sst")) {
+	has := func(suffix string) bool { return len(numbered(names, suffix)) > 0 }
+	if !found.Exists && (has(logSuffix) || has(tableSuffix)) {
 		return none, damaged("the marker that names the manifest is missing")
 	}
 	if kept, ok := readReceipts(fs, dir); ok && !later(fs.PathBase(found.OptionsFilename), kept.Options) {
 		for _, name := range slices.Sorted(maps.Keys(kept.Files)) {
 			if err := kept.Files[name].verify(fs, dir, name); err != nil {
-				return none, err
+				return kept, err
 			}
 		}
 		return kept, nil
@@ -66,8 +65,31 @@ func verify(fs vfs.FS, dir string) (receipts, error) {
 	return none, err
 }
 
+// warnOfBadLog is for a directory without receipts, where damage to the log's end cannot be told from what a power loss leaves.
+func warnOfBadLog(fs vfs.FS, dir string, log *slog.Logger) {
+	names, _ := fs.List(dir) // it has just been verified
+	if logs := numbered(names, logSuffix); len(logs) > 0 {
+		if cause := endOfLog(fs, fs.PathJoin(dir, slices.MaxFunc(logs, byNumber))).suspicion(); cause != nil {
+			log.Warn("the log may be damaged: unless other servers have it, data that was acknowledged may be missing", "dir", dir, "cause", cause)
+		}
+	}
+}
+
+const tableSuffix = ".sst"
+
+// isNumbered tells Pebble's files from such as a server.log that someone keeps beside them.
+func isNumbered(name, suffix string) bool {
+	return name != suffix && strings.TrimLeft(name, "0123456789") == suffix
+}
+
+func numbered(names []string, suffix string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isNumbered(name, suffix) })
+}
+
+func byNumber(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+
 // later compares the names of two numbered files.
-func later(a, b string) bool { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) > 0 }
+func later(a, b string) bool { return byNumber(a, b) > 0 }
 
 func readReceipts(fs vfs.FS, dir string) (kept receipts, ok bool) {
 	file, err := fs.Open(fs.PathJoin(dir, receiptsFile))

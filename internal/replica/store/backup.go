@@ -11,7 +11,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
-	"changewatch.dev/changewatch/internal/store/kv"
 )
 
 // restoredTerms is added to a group's term when it is restored. Orders are numbered by term,
@@ -72,22 +71,6 @@ func (r Rows) firstUnsaved(view View) (uint64, error) {
 	return checkpoint.At.Index + 1, nil
 }
 
-// Salvage is Backup for a server that is not running. It takes the whole log, since any entry may have been acknowledged.
-func Salvage(w io.Writer, view View, g roster.Group) error {
-	rec, err := ReadReplica(view, g)
-	if err != nil {
-		return err
-	}
-	last, err := lastEntry(view, g, rec.Base)
-	if err != nil {
-		return err
-	}
-	if last == Origin {
-		return ErrNoCopy
-	}
-	return Rows{g, rec.Generation}.Backup(w, view, last)
-}
-
 // lastEntry returns the end of a log that reaches at least to from.
 func lastEntry(view View, g roster.Group, from Position) (last Position, err error) {
 	last = from
@@ -97,33 +80,6 @@ func lastEntry(view View, g roster.Group, from Position) (last Position, err err
 	})
 	return last, err
 }
-
-// Replay brings a machine to the state that Salvage writes, and changes no row.
-func Replay(m kv.Machine, view View, g roster.Group) error {
-	rec, err := ReadReplica(view, g)
-	if err != nil {
-		return err
-	}
-	rows := Rows{g, rec.Generation}
-	next, err := rows.firstUnsaved(view)
-	if err != nil {
-		return err
-	}
-	failed := m.Load(rows.Reader(view))
-	err = ScanEntries(view, g, next, math.MaxUint64, func(e *pb.Entry) bool {
-		if failed == nil && ForMachine(e) {
-			_, failed = m.Apply(e.GetData(), discard{})
-		}
-		return failed == nil
-	})
-	return errors.Join(err, failed)
-}
-
-type discard struct{}
-
-func (discard) Set(_, _ []byte)         {}
-func (discard) Delete([]byte)           {}
-func (discard) DeleteRange(_, _ []byte) {}
 
 // BackupAfresh writes a group that has no rows, and only the entries given.
 func BackupAfresh(w io.Writer, g roster.Group, entries ...[]byte) error {

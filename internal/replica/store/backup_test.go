@@ -58,7 +58,11 @@ func TestASnapshotIsNotSalvagedWithoutTheEntriesThatWroteItsRows(t *testing.T) {
 	salvage := func() error {
 		view := follower.View()
 		defer view.Close()
-		return store.Salvage(io.Discard, view, group)
+		remains, err := store.ReadRemains(view, group)
+		if err != nil {
+			return err
+		}
+		return remains.Backup(io.Discard)
 	}
 	for _, next := range []uint64{6, 7} {
 		if err := salvage(); !errors.Is(err, store.ErrRowsAhead) {

@@ -128,9 +128,13 @@ func groupKey(kind byte, g roster.Group) []byte {
 	return binary.BigEndian.AppendUint16([]byte{kind}, uint16(g))
 }
 
-// PartEnd returns where, after a key, the shards' logs and rows next begin or end. It is nil after the last such place.
+// PartEnd returns the end of the part that a key is in, or nil for the last. Each shard's log is a part, and so are its rows.
+// The catalog's are in the parts of the records.
 func PartEnd(key []byte) []byte {
-	for _, end := range [][]byte{groupKey('l', roster.Catalog+1), serverKey, groupKey('r', roster.Catalog+1)} {
+	if len(key) >= len(groupKey('l', 0)) && (key[0] == 'l' || key[0] == 'r') {
+		return groupKey(key[0], roster.Group(binary.BigEndian.Uint16(key[1:]))+1)
+	}
+	for _, end := range [][]byte{groupKey('l', roster.Catalog+1), groupKey('r', roster.Catalog+1)} {
 		if bytes.Compare(key, end) < 0 {
 			return end
 		}
