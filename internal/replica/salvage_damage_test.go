@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
