@@ -36,6 +36,8 @@ type Config struct {
 	Step time.Duration
 	// Spooled holds an earlier run's unacknowledged batches, oldest first.
 	Spooled []probe.Batch
+	// Remembered holds the exclusions that an earlier run last obeyed.
+	Remembered probe.Remembered
 	// Started is told of each order just before its first packet, and Acked of each batch that the cluster has saved.
 	Started func(probe.Order)
 	Acked   func(probe.Batch)
@@ -52,6 +54,8 @@ type Core struct {
 	budget   budget
 	excluded *bart.Lite
 	problem  string
+	// remembered is replaced and never modified.
+	remembered *probe.Remembered
 
 	waiting [lines]queue[waitingOrder]
 	spent   probe.Spending
@@ -106,7 +110,7 @@ func New(cfg Config) *Core {
 	c := &Core{cfg: cfg, holder: lease.NewHolder(cfg.VP, cfg.Process, cfg.Limit), excluded: &bart.Lite{}, tracing: underway{}}
 	c.budget.step, c.rtts.timeout = cfg.Step, firstTimeout
 	c.flights.firstID = cfg.Process.Nonce % idCount // so that a predecessor's replies match nothing
-	c.outbox.unacked, c.outbox.hurry = cfg.Spooled, true
+	c.outbox.unacked, c.outbox.hurry, c.remembered = cfg.Spooled, true, &cfg.Remembered
 	return c
 }
 

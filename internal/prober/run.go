@@ -35,14 +35,15 @@ type Options struct {
 	Log   *slog.Logger
 }
 
-// process is a Core with its socket, disk and clock. The spool belongs to the call that is under way.
+// process is a Core with its socket, disk and clock. The spool and the file of exclusions belong to the call that is under way.
 type process struct {
 	Options
-	core  *Core
-	spool *spool.Spool
-	audit AuditRecord
-	born  time.Time
-	buf   []byte
+	core       *Core
+	spool      *spool.Spool
+	exclusions *exclusionsFile
+	audit      AuditRecord
+	born       time.Time
+	buf        []byte
 	// drained is when the sockets were last found empty, and checked when the source addresses were looked for.
 	drained, checked lease.Mono
 
@@ -57,8 +58,8 @@ type process struct {
 }
 
 type outcome struct {
-	reply             *probe.SyncReply
-	callErr, spoolErr error
+	reply                            *probe.SyncReply
+	callErr, spoolErr, exclusionsErr error
 }
 
 // Run probes until ctx ends. It outlasts any fault of the cluster, the network or the disk.
@@ -70,14 +71,18 @@ func Run(ctx context.Context, o Options) error {
 	if found.Damaged > 0 {
 		o.Log.Warn("skipped a damaged part of the spool", "bytes", found.Damaged)
 	}
+	exclusions, err := openExclusions(o.Dir)
+	if err != nil {
+		o.Log.Warn("cannot read the exclusions of the last run, which only a restored cluster would ask for", "error", err)
+	}
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // it never fails
 	cfg := Config{
-		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Source: o.Source, Stalled: o.Conn.Stalled, Spooled: found.Batches,
+		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Source: o.Source, Stalled: o.Conn.Stalled, Spooled: found.Batches, Remembered: *exclusions.kept,
 		Process: probe.Process{Nonce: binary.BigEndian.Uint64(nonce[:]), Seat: disk.Seat()},
 	}
 	p := &process{
-		Options: o, spool: disk, born: time.Now(), contact: time.Now(),
+		Options: o, spool: disk, exclusions: exclusions, born: time.Now(), contact: time.Now(),
 		outcomes: make(chan outcome, 1), complained: map[string]time.Time{},
 	}
 	if o.Audit != nil {
@@ -90,7 +95,7 @@ func Run(ctx context.Context, o Options) error {
 	p.core = New(cfg)
 	o.Log.Info("started", "v4", o.Source.V4, "v6", o.Source.V6, "protocol", o.Source.Flow.Protocol, "spooled_batches", len(found.Batches))
 	p.loop(ctx)
-	return errors.Join(disk.Keep(p.core.Unacked()), disk.Close())
+	return errors.Join(disk.Keep(p.core.Unacked()), exclusions.keep(p.core.remembered), disk.Close())
 }
 
 func (p *process) now() lease.Mono { return time.Since(p.born) }
@@ -178,11 +183,11 @@ func (p *process) call(ctx context.Context) {
 	if req.Warning != "" {
 		p.complain("the probes are in trouble", errors.New(req.Warning))
 	}
-	unacked := slices.Clone(p.core.Unacked())
+	unacked, remembered := slices.Clone(p.core.Unacked()), p.core.remembered
 	p.calling, p.audit.Asked = true, time.Now().UnixNano()
 	go func() {
 		// Batches that cannot be spooled are sent all the same: an acknowledgement is the way to be rid of them.
-		o := outcome{spoolErr: p.spool.Keep(unacked)}
+		o := outcome{spoolErr: p.spool.Keep(unacked), exclusionsErr: p.exclusions.keep(remembered)}
 		o.reply, o.callErr = p.Sync(ctx, &req)
 		p.outcomes <- o
 	}()
@@ -196,6 +201,9 @@ func (p *process) conclude(o outcome) {
 		problem = "cannot spool results: " + o.spoolErr.Error()
 	}
 	p.core.SetProblem(problem)
+	if o.exclusionsErr != nil {
+		p.complain("cannot note the exclusions on disk", o.exclusionsErr)
+	}
 	if o.callErr != nil {
 		// A redirect or an election is routine.
 		if time.Since(p.contact) > 3*time.Second {

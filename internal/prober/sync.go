@@ -30,8 +30,9 @@ type outbox struct {
 	// urgent says that the planner waits for one of the results; hurry, that the next sync should not wait at all.
 	urgent, hurry bool
 	// more says that the latest request left batches out, and failed that it has had no answer.
-	more, failed bool
-	wantInHand   bool
+	more, failed   bool
+	wantInHand     bool
+	wantRemembered int
 }
 
 // seal moves the results into a batch.
@@ -71,6 +72,9 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}
+	if req.Remembers = len(c.remembered.Excluded) > 0; o.wantRemembered > 0 {
+		req.Remembered = c.remembered.Page(o.wantRemembered)
+	}
 	o.asked, o.more, o.failed = now, req.More, true
 	o.urgent, o.hurry = false, false
 	return req
@@ -106,7 +110,7 @@ func (c *Core) Accept(now lease.Mono, r *probe.SyncReply) {
 	if newEpoch || c.holder.Policy().Version != policy {
 		c.applyPolicy(now)
 	}
-	o.failed = false
+	o.failed, o.wantRemembered = false, r.WantRemembered
 	o.hurry = o.more && len(o.unacked) < before || accepted && r.WantInHand && !o.wantInHand
 	if !accepted {
 		return
@@ -129,6 +133,10 @@ func (c *Core) acknowledge(ids []probe.BatchID) {
 
 func (c *Core) applyPolicy(now lease.Mono) {
 	policy := c.holder.Policy()
+	// A cluster that has never had an exclusion lifts none. It may have been started empty, by mistake, before a restore.
+	if policy.ExcludedAt != 0 || len(policy.Excluded) > 0 {
+		c.remembered = &probe.Remembered{At: policy.ExcludedAt, Excluded: policy.Excluded}
+	}
 	c.excluded = &bart.Lite{}
 	for _, prefix := range policy.Excluded {
 		c.excluded.Insert(prefix)

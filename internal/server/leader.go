@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -68,6 +69,9 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	if err := lead.Check(now, req); err != nil {
 		return nil, invalid("%w", err)
 	}
+	if ask, err := s.debrief(ctx, l.shard, req); ask != nil || err != nil {
+		return ask, err
+	}
 	call := &syncCall{term, req, make(chan probe.SyncReply, 1)}
 	if err := hand(ctx, l, term, l.calls, call); err != nil {
 		return nil, err
@@ -76,6 +80,10 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	case reply, ok := <-call.reply:
 		if !ok {
 			return nil, l.shard.notLeader()
+		}
+		// A prober stays with a server that answers, and this one may be a survivor of a cluster that has been restored elsewhere.
+		if reply.Epoch == 0 && len(reply.Acked) == 0 && s.replicas.CatalogAge() > lead.AdriftAfter {
+			return nil, unavailable(noQuorum, replica.Catalog)
 		}
 		return &reply, nil
 	case <-term.ctx.Done():

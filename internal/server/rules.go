@@ -133,7 +133,7 @@ func (s *Server) UpdateExclusions(ctx context.Context, req *api.UpdateExclusions
 	if err := cmp.Or(errAdd, errRemove); err != nil {
 		return nil, err
 	}
-	return s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{Exclude: add, Allow: remove}})
+	return s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{Exclude: add, Allow: remove, At: s.replicas.Now()}})
 }
 
 // SetOrigins replaces the prefix-to-AS table.

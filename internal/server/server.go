@@ -45,6 +45,8 @@ type Server struct {
 	leaders  []*leader
 	// offers holds the writes that are being passed on to a leader, by id.
 	offers sync.Map
+	// debriefing is used only in a restored cluster.
+	debriefing debriefing
 	// rosterChanges have a line of their own, since one may wait long for the one before.
 	catalogWrites, rosterChanges line
 	// pool and adder are set while this server leads the catalog.

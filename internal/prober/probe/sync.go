@@ -81,6 +81,9 @@ type SyncRequest struct {
 	Warning string `cbor:"16,keyasint,omitempty"`
 	// Blind says that its probes do not leave, or draw no reply at all.
 	Blind bool `cbor:"17,keyasint,omitempty"`
+	// Remembers says that the prober has exclusions to tell of, and Remembered answers SyncReply.WantRemembered.
+	Remembers  bool        `cbor:"40,keyasint,omitempty"`
+	Remembered *Remembered `cbor:"41,keyasint,omitempty"`
 }
 
 // Measuring reports whether the prober would notice a change. If not, its call is no sign that its routes are current.
@@ -108,6 +111,8 @@ type SyncReply struct {
 	// WantInHand asks for SyncRequest.InHand, at once: a new leader plans nothing until it has it.
 	WantInHand bool    `cbor:"8,keyasint,omitempty"`
 	Orders     []Order `cbor:"9,keyasint,omitempty"`
+	// WantRemembered asks for a page of what the prober remembers. Such a reply says nothing else.
+	WantRemembered int `cbor:"40,keyasint,omitempty"`
 }
 
 // Policy is what operators have decided for a vantage point.
@@ -118,6 +123,8 @@ type Policy struct {
 	Paused bool `cbor:"3,keyasint,omitempty"`
 	// Excluded lists the destinations that must get no packet, whatever the orders say.
 	Excluded []netip.Prefix `cbor:"4,keyasint,omitempty"`
+	// ExcludedAt is when that list last changed, or zero if it has not since format 2.
+	ExcludedAt route.Time `cbor:"40,keyasint,omitempty"`
 }
 
 // Allowance is the budget in force at a prober whose own configuration allows limit, or sets none if that is zero.

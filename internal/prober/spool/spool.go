@@ -91,7 +91,7 @@ func (s *Spool) load() (found Found, err error) {
 	}
 	s.size = int64(len(data))
 	for len(data) > 0 {
-		body, ok := unframe(data)
+		body, ok := Unframe(data)
 		if !ok {
 			found.Damaged, data = found.Damaged+1, data[1:]
 			continue
@@ -109,12 +109,14 @@ func (s *Spool) load() (found Found, err error) {
 	return found, nil
 }
 
-func frame(body []byte) []byte {
+// Frame puts a marker, a length and a checksum before a record.
+func Frame(body []byte) []byte {
 	b := binary.BigEndian.AppendUint32([]byte(marker), uint32(len(body)))
 	return append(binary.BigEndian.AppendUint32(b, crc32.Checksum(body, castagnoli)), body...)
 }
 
-func unframe(b []byte) (body []byte, ok bool) {
+// Unframe returns the record that b begins with, if that is whole.
+func Unframe(b []byte) (body []byte, ok bool) {
 	if len(b) < headerSize || !bytes.HasPrefix(b, []byte(marker)) {
 		return nil, false
 	}
@@ -148,7 +150,7 @@ func (s *Spool) keep(unacked []probe.Batch) error {
 		if err != nil {
 			return err
 		}
-		if err := s.write(frame(body)); err != nil {
+		if err := s.write(Frame(body)); err != nil {
 			return err
 		}
 		s.stored[b.ID()] = true

@@ -120,7 +120,7 @@ func TestRefusals(t *testing.T) {
 
 	future, err := codec.Marshal(record{Version: version + 1, VP: "other"})
 	check(t, err)
-	check(t, os.WriteFile(filepath.Join(dir, "spool"), frame(future), 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, "spool"), Frame(future), 0o600))
 	refuses(dir, "newer Changewatch")
 }
 

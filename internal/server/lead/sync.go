@@ -120,6 +120,10 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	if vp := l.state.VP(call.VP); vp != nil {
 		record = &vp.Lease
 	}
+	// Results from under a lease that this shard never gave are for another cluster, of which this may be the lost forerunner.
+	if l.adrift(now) && (call.Epoch > record.Epoch || slices.ContainsFunc(call.Batches, func(b probe.Batch) bool { return b.Epoch > record.Epoch })) {
+		return 0
+	}
 	p := l.tray.probers[call.VP]
 	if p == nil {
 		p = &Prober{warden: lease.NewWarden(call.VP, record, l.since, l.cfg.Term, l.cfg.Restore)}

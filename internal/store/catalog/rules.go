@@ -27,6 +27,13 @@ type Rules struct {
 	ExcludedVersion uint64 `cbor:"6,keyasint,omitempty"`
 	// ServersBudget is the one in the servers' configuration, which applies while Budget is unset.
 	ServersBudget int `cbor:"7,keyasint,omitempty"`
+	// ExcludedAt rises with each change of Excluded, and is no earlier than that. Lifted has its value at each network's removal.
+	// They tell a prober's list that is out of date from one that a backup lacks.
+	ExcludedAt route.Time                  `cbor:"40,keyasint,omitempty"`
+	Lifted     map[netip.Prefix]route.Time `cbor:"41,keyasint,omitempty"`
+	// Recovered counts the networks that came from probers since any other change of Excluded, the last of them at RecoveredAt.
+	Recovered   int        `cbor:"42,keyasint,omitempty"`
+	RecoveredAt route.Time `cbor:"43,keyasint,omitempty"`
 
 	excluded *bart.Lite
 }
@@ -55,13 +62,17 @@ type RuleChange struct {
 	Allow   []netip.Prefix `cbor:"7,keyasint,omitempty"`
 	// ServersBudget is for the whole cluster, whatever VPs are.
 	ServersBudget *int `cbor:"8,keyasint,omitempty"`
+	// At dates a change of exclusions. Format 2 has none.
+	At route.Time `cbor:"40,keyasint,omitempty"`
+	// Remembered adds, in place of Exclude, what the rules are Lacking of it.
+	Remembered *probe.Remembered `cbor:"41,keyasint,omitempty"`
 }
 
 // Policy returns what applies to one vantage point, with fallback as the budget if the rules set none.
 // It always has a budget, or a prober's own cap could raise it.
 func (r *Rules) Policy(name route.VP, fallback int) probe.Policy {
 	vp := r.VPs[name]
-	p := probe.Policy{Version: r.Version, Paused: r.Paused || vp.Paused || vp.Removed, Excluded: r.Excluded}
+	p := probe.Policy{Version: r.Version, Paused: r.Paused || vp.Paused || vp.Removed, Excluded: r.Excluded, ExcludedAt: r.ExcludedAt}
 	for _, budget := range []int{probe.DefaultBudget, fallback, r.ServersBudget, r.Budget, vp.Budget} {
 		if budget > 0 {
 			p.Budget = budget
@@ -95,10 +106,10 @@ func (r *Rules) with(c *RuleChange) *Rules {
 			next.VPs[name] = next.VPs[name].with(c)
 		}
 	}
-	if len(c.Exclude)+len(c.Allow) == 0 {
+	if len(c.Exclude)+len(c.Allow) == 0 && c.Remembered == nil {
 		return &next
 	}
-	next.Excluded, next.ExcludedVersion = editPrefixes(r.Excluded, c.Exclude, c.Allow), next.Version
+	next.changeExclusions(c)
 	return next.indexed()
 }
 

@@ -1,0 +1,28 @@
+package probe
+
+import (
+	"net/netip"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// rememberedPage is how many networks go in one request, so that a long list does not make it too slow to succeed.
+const rememberedPage = 10_000
+
+// Remembered is the list of exclusions that a prober last obeyed, or a page of it. A backup may lack some of them.
+type Remembered struct {
+	// At is the policy's ExcludedAt.
+	At       route.Time     `cbor:"1,keyasint,omitempty"`
+	Excluded []netip.Prefix `cbor:"2,keyasint,omitempty"`
+	// Next is the number of the page that follows, or zero.
+	Next int `cbor:"3,keyasint,omitempty"`
+}
+
+// Page returns one of the list's pages, which count from 1.
+func (r Remembered) Page(number int) *Remembered {
+	rest := r.Excluded[min((number-1)*rememberedPage, len(r.Excluded)):]
+	if len(rest) > rememberedPage {
+		return &Remembered{r.At, rest[:rememberedPage], number + 1}
+	}
+	return &Remembered{At: r.At, Excluded: rest}
+}

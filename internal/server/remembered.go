@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// debriefing is how a restored cluster learns what was excluded after its backup.
+type debriefing struct {
+	// done has, by vantage point, the nonce of the process that has told all.
+	done sync.Map
+	// adopting lets the first of many probers with one list spare the rest their entries.
+	adopting sync.Mutex
+}
+
+// debrief returns a reply that asks for more, until a prober that has had no lease since the restore has told what it remembers.
+func (s *Server) debrief(ctx context.Context, sh *shardReplica, req *probe.SyncRequest) (*probe.SyncReply, error) {
+	restore := s.replicas.restore()
+	if restore == 0 || !req.Remembers {
+		return nil, nil
+	}
+	nonce, _ := s.debriefing.done.Load(req.VP)
+	done := nonce == req.Process.Nonce
+	sh.read(func() {
+		vp := sh.state.VP(req.VP)
+		done = done || vp != nil && vp.Lease.Restore == restore
+	})
+	if done {
+		return nil, nil
+	}
+	ask := &probe.SyncReply{Nonce: req.Process.Nonce, Call: req.Call, WantRemembered: 1}
+	if req.Remembered == nil {
+		return ask, nil
+	}
+	if err := s.adopt(ctx, req.VP, req.Remembered); err != nil {
+		return nil, err
+	}
+	if ask.WantRemembered = req.Remembered.Next; ask.WantRemembered > 0 {
+		return ask, nil
+	}
+	s.debriefing.done.Store(req.VP, req.Process.Nonce)
+	return nil, nil
+}
+
+// adopt returns once this server's own catalog excludes what it should of a page.
+func (s *Server) adopt(ctx context.Context, from route.VP, page *probe.Remembered) error {
+	rules, _, err := s.rules(ctx)
+	if err != nil || len(rules.Lacking(page)) == 0 {
+		return err
+	}
+	s.debriefing.adopting.Lock()
+	defer s.debriefing.adopting.Unlock()
+	s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })
+	lacking := rules.Lacking(page)
+	if len(lacking) == 0 {
+		return nil
+	}
+	change := &catalog.RuleChange{At: s.replicas.Now(), Remembered: &probe.Remembered{At: page.At, Excluded: lacking}}
+	if _, err := s.Commit(ctx, &catalog.Entry{Rules: change}); err != nil {
+		return err
+	}
+	s.cfg.Log.Warn("a prober remembers exclusions that the backup lacked, and they are in force again", "vp", from, "networks", len(lacking), "first", lacking[0])
+	_, _, err = s.rules(ctx)
+	return err
+}
