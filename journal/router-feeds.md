@@ -29,6 +29,34 @@ merged, wait in one lane for each BGP peer or syslog sender, and leave in turn, 
   hop that the old and new routes shared. A hint at a prefix says nothing of where the route differs, so it needs a trace.
   With one, five shifts took 0.4 to 0.7 s each at a budget of 300, and up to 9.7 s at 20, where hints get 4 probes a second.
 
+## Reading only the prefixes
+
+Public captures and reports showed seven ways to lose a BMP hint. Five came from using GoBGP's parser, which is made for a BGP speaker: it refuses an OPEN for one unknown
+capability, drops MP_REACH_NLRI for an empty next hop, reads on into the prefix for a withdrawn label, and must be told whether there are path ids.
+FRR 8.4 agrees on ADD-PATH and sends no ids; an old GoBGP did the reverse.
+
+| Option | Result |
+|---|---|
+| Parse with the library, and again the other way after an error | Not built. A wrong reading often has no error: a path id of 1 is three default routes and a /1 |
+| Step over everything but the prefixes, read them both ways, and take what is plausible (chosen) | Below |
+| The same, without reading the OPENs at all | The rows "not agreed" below: it would lose 104 updates in 200,000 from a router with large ids |
+
+Of 200,000 drawn IPv4 updates for each row, with one to four prefixes of which 60% were /24s:
+
+| Path ids sent | ADD-PATH | Lost a prefix | Gave a needless hint |
+|---|---|---|---|
+| none | not agreed | 0 | 0 |
+| none | agreed | 0 | 251 |
+| under 65,536 | either | 0 | 0 |
+| any of 32 bits | agreed | 0 | 1,563 |
+| any of 32 bits | not agreed | 104 | 1,563 |
+
+A Loc-RIB has no address to stand for its flood. Its updates' next hop was considered, but withdrawals have none, and the paths that cross the new next hop now are not
+those that moved. Eight of the prefixes are kept instead. Eight is a guess: about what a vantage point traces for hints in a second.
+
+Syslog's list of event names had grown with each vendor. It is now a thing and what became of it (`NBR_CHG`, `IF_STATE`), or a sentence that says so.
+That admits some messages which are no news, and they cost only hints. The tests' vendor messages are our own, after manuals and reports. None was captured from a router.
+
 ## What it does not do
 
 A real change from a peer that is in flood is lost, and so is one said while the server was down. Both are left to the watch.

@@ -2,15 +2,13 @@ package feed
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net/netip"
-	"slices"
 	"time"
 
-	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
+	"golang.org/x/crypto/cryptobyte"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -26,22 +24,26 @@ const (
 type session struct {
 	router netip.Addr
 	queue  *queue
-	// addPath holds the families in which each peer's prefixes come with a path id (RFC 7911).
-	addPath map[peerKey]map[bgp.Family]bgp.BGPAddPathMode
+	// addPath holds the peers whose prefixes may come with path ids (RFC 7911).
+	addPath map[peerKey]bool
 }
 
+// peerKey tells a router's peers apart (RFC 7854, 4.2). A Loc-RIB has no address, and goes by its BGP id (RFC 9069, 6.1.1).
 type peerKey struct {
 	kind          uint8
 	distinguisher uint64
-	address       netip.Addr
+	address, id   netip.Addr
 }
 
 func keyOf(h bmp.BMPPeerHeader) peerKey {
-	return peerKey{h.PeerType, h.PeerDistinguisher, h.PeerAddress}
+	if h.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB {
+		return peerKey{kind: h.PeerType, distinguisher: h.PeerDistinguisher, id: h.PeerBGPID}
+	}
+	return peerKey{kind: h.PeerType, distinguisher: h.PeerDistinguisher, address: h.PeerAddress}
 }
 
 func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
-	s := session{router, f.queue, map[peerKey]map[bgp.Family]bgp.BGPAddPathMode{}}
+	s := session{router, f.queue, map[peerKey]bool{}}
 	messages := bufio.NewScanner(r)
 	messages.Buffer(nil, mostBMP)
 	messages.Split(splitBMP)
@@ -76,54 +78,59 @@ func (s *session) hear(now time.Time, data []byte) outcome {
 	if peer.DecodeFromBytes(data[bmp.BMP_HEADER_SIZE:]) != nil {
 		return malformed
 	}
-	if kind != bmp.BMP_MSG_ROUTE_MONITORING {
-		return s.peerChanged(now, peer, data)
+	body := data[bmp.BMP_HEADER_SIZE+bmp.BMP_PEER_HEADER_SIZE:]
+	switch kind {
+	case bmp.BMP_MSG_PEER_UP_NOTIFICATION:
+		return s.peerUp(now, keyOf(peer), body)
+	case bmp.BMP_MSG_PEER_DOWN_NOTIFICATION: // its routes are not withdrawn one by one
+		delete(s.addPath, keyOf(peer))
+		return s.hintAt(now, peer.PeerAddress)
 	}
-	who := speaker{s.router, peer.PeerAddress}
+	return s.update(now, speaker{s.router, keyOf(peer), peer.PeerType != bmp.BMP_PEER_TYPE_LOCAL_RIB && peer.IsAdjRIBOut()}, body)
+}
+
+// update hints at an UPDATE's prefixes. One that is malformed may still give some.
+func (s *session) update(now time.Time, who speaker, body []byte) outcome {
 	if s.queue.floods(now, who) {
 		return flooded
 	}
-	message, err := bmp.ParseBMPMessageWithOptions(data, s.options)
-	// An attribute that the library cannot read leaves the prefixes as they are (RFC 7606).
-	if e, ok := errors.AsType[*bgp.MessageError](err); err != nil && (!ok || e.ErrorHandling == bgp.ERROR_HANDLING_SESSION_RESET) {
-		return malformed
-	}
-	subjects := prefixes(message.Body.(*bmp.BMPRouteMonitoring).BGPUpdate)
-	if len(subjects) == 0 {
-		return ignored
-	}
-	s.queue.add(now, who, subjects)
-	return used
-}
-
-func (s *session) options(peer bmp.BMPPeerHeader) []*bgp.MarshallingOption {
-	o := &bgp.MarshallingOption{ExtendedMessage: true, AddPath: map[bgp.Family]bgp.BGPAddPathMode{}}
-	wanted := bgp.BGP_ADD_PATH_RECEIVE
-	if peer.PeerType != bmp.BMP_PEER_TYPE_LOCAL_RIB {
-		if o.Use2ByteAS = peer.Flags&bmp.BMP_PEER_FLAG_TWO_AS != 0; peer.IsAdjRIBOut() {
-			wanted = bgp.BGP_ADD_PATH_SEND
-		}
-	}
-	for family, mode := range s.addPath[keyOf(peer)] {
-		if mode&wanted != 0 {
-			o.AddPath[family] = bgp.BGP_ADD_PATH_RECEIVE
-		}
-	}
-	return []*bgp.MarshallingOption{o}
-}
-
-// peerChanged hints at the ends of a session that has come up or gone down. Its routes are not withdrawn one by one.
-func (s *session) peerChanged(now time.Time, peer bmp.BMPPeerHeader, data []byte) outcome {
-	delete(s.addPath, keyOf(peer))
-	ends := []netip.Addr{peer.PeerAddress}
-	if message, err := bmp.ParseBMPMessage(data); err == nil {
-		if up, ok := message.Body.(*bmp.BMPPeerUpNotification); ok {
-			ends = append(ends, up.LocalAddress)
-			if modes := negotiated(peer, up); len(modes) > 0 && len(s.addPath) < mostAddPath {
-				s.addPath[keyOf(peer)] = modes
+	var subjects []subject
+	all, whole := routesIn(body)
+	for _, r := range all {
+		prefixes, ok := r.prefixes(s.addPath[who.peer])
+		whole = whole && ok
+		for _, p := range prefixes {
+			if !p.Addr().Is4In6() {
+				subjects = append(subjects, subject{prefix: p})
 			}
 		}
 	}
+	switch s.queue.add(now, who, subjects); {
+	case !whole:
+		return malformed
+	case len(subjects) == 0:
+		return ignored
+	}
+	return used
+}
+
+// peerUp adds to what is known of a peer, since there may be one for each family.
+func (s *session) peerUp(now time.Time, peer peerKey, body cryptobyte.String) outcome {
+	const ports = 4
+	var raw [16]byte
+	if !body.CopyBytes(raw[:]) || !body.Skip(ports) {
+		return malformed
+	}
+	if sent, received := offersAddPath(&body), offersAddPath(&body); sent && received && len(s.addPath) < mostAddPath {
+		s.addPath[peer] = true
+	}
+	if peer.address.Is4() {
+		return s.hintAt(now, peer.address, netip.AddrFrom4([4]byte(raw[12:])))
+	}
+	return s.hintAt(now, peer.address, netip.AddrFrom16(raw))
+}
+
+func (s *session) hintAt(now time.Time, ends ...netip.Addr) outcome {
 	var subjects []subject
 	for _, end := range ends {
 		if end.IsGlobalUnicast() {
@@ -132,75 +139,4 @@ func (s *session) peerChanged(now time.Time, peer bmp.BMPPeerHeader, data []byte
 	}
 	s.queue.add(now, speaker{router: s.router}, subjects)
 	return used
-}
-
-// negotiated returns the directions in which the router and its peer agreed on ADD-PATH.
-func negotiated(peer bmp.BMPPeerHeader, up *bmp.BMPPeerUpNotification) map[bgp.Family]bgp.BGPAddPathMode {
-	modes, theirs := offered(up.SentOpenMsg), offered(up.ReceivedOpenMsg)
-	for family, ours := range modes {
-		modes[family] = ours&bgp.BGP_ADD_PATH_RECEIVE&(theirs[family]>>1) | ours&bgp.BGP_ADD_PATH_SEND&(theirs[family]<<1)
-		if peer.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB {
-			modes[family] = bgp.BGP_ADD_PATH_RECEIVE // the capability alone says so (RFC 9069)
-		}
-	}
-	return modes
-}
-
-func offered(message *bgp.BGPMessage) map[bgp.Family]bgp.BGPAddPathMode {
-	modes := map[bgp.Family]bgp.BGPAddPathMode{}
-	open, ok := message.Body.(*bgp.BGPOpen)
-	if !ok {
-		return modes
-	}
-	for _, parameter := range open.OptParams {
-		capabilities, ok := parameter.(*bgp.OptionParameterCapability)
-		if !ok {
-			continue
-		}
-		for _, capability := range capabilities.Capability {
-			if addPath, ok := capability.(*bgp.CapAddPath); ok {
-				for _, t := range addPath.Tuples[:min(len(addPath.Tuples), 16)] {
-					modes[t.Family] = t.Mode
-				}
-			}
-		}
-	}
-	return modes
-}
-
-// prefixes returns the unicast prefixes that an update announces or withdraws, labelled ones included.
-func prefixes(message *bgp.BGPMessage) (subjects []subject) {
-	if message == nil {
-		return nil
-	}
-	update, ok := message.Body.(*bgp.BGPUpdate)
-	if !ok {
-		return nil
-	}
-	all := slices.Concat(update.WithdrawnRoutes, update.NLRI)
-	for _, attribute := range update.PathAttributes {
-		switch a := attribute.(type) {
-		case *bgp.PathAttributeMpReachNLRI:
-			if a.SAFI != bgp.SAFI_MULTICAST {
-				all = append(all, a.Value...)
-			}
-		case *bgp.PathAttributeMpUnreachNLRI:
-			if a.SAFI != bgp.SAFI_MULTICAST {
-				all = append(all, a.Value...)
-			}
-		}
-	}
-	for _, path := range all {
-		var prefix netip.Prefix
-		switch n := path.NLRI.(type) {
-		case *bgp.IPAddrPrefix:
-			prefix = n.Prefix
-		case *bgp.LabeledIPAddrPrefix:
-			prefix = n.Prefix
-		}
-		if prefix.IsValid() && !prefix.Addr().Is4In6() {
-			subjects = append(subjects, subject{prefix: prefix.Masked()})
-		}
-	}
-	return subjects
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -10,6 +11,10 @@ import (
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
+	"golang.org/x/crypto/cryptobyte"
+	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/internal/seeded"
 )
 
 var (
@@ -46,6 +51,10 @@ func bmpStreams() map[string]struct{ stream, want string } {
 	attribute := func(a bgp.PathAttributeInterface) string {
 		return monitor(peer, bgp.NewBGPUpdateMessage(nil, []bgp.PathAttributeInterface{a}, nil))
 	}
+	const reach, unreach = bgp.BGP_ATTR_TYPE_MP_REACH_NLRI, bgp.BGP_ATTR_TYPE_MP_UNREACH_NLRI
+	raw := func(kind bgp.BGPAttrType, value string) string {
+		return attribute(bgp.NewPathAttributeUnknown(bgp.BGP_ATTR_FLAG_OPTIONAL, kind, []byte(value)))
+	}
 	withIDs := monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.18.1.0/24")),
 		&bgp.MarshallingOption{AddPath: map[bgp.Family]bgp.BGPAddPathMode{bgp.RF_IPv4_UC: bgp.BGP_ADD_PATH_BOTH}})
 	old, local := peer, *bmp.NewBMPPeerHeader(bmp.BMP_PEER_TYPE_LOCAL_RIB, 0, 0, netip.IPv4Unspecified(), 64500, ip("192.0.2.1"), 1)
@@ -65,8 +74,16 @@ func bmpStreams() map[string]struct{ stream, want string } {
 		"a broken attribute": {monitor(peer, bgp.NewBGPUpdateMessage(nil, []bgp.PathAttributeInterface{oddAttribute}, nlri("198.18.1.0/24"))), "198.18.1.0/24"},
 		"ADD-PATH agreed":    {peerUp(bgp.BGP_ADD_PATH_RECEIVE, bgp.BGP_ADD_PATH_BOTH) + withIDs, "192.0.2.1 192.0.2.2 198.18.1.0/24"},
 		"ADD-PATH only sent": {peerUp(bgp.BGP_ADD_PATH_BOTH, bgp.BGP_ADD_PATH_RECEIVE) + good, "192.0.2.1 192.0.2.2 198.18.1.0/24"},
-		"peer down":          {string(must(bmp.NewBMPPeerDownNotification(peer, bmp.BMP_PEER_DOWN_REASON_REMOTE_NO_NOTIFICATION, nil, nil).Serialize())), "192.0.2.2"},
-		"after nonsense":     {"\x03\x00\x00\x00\x07\x00x" + "\x03\x00\x00\x00\x06\x63" + good[:len(good)-4] + "\xffxxx" + good, "198.18.1.0/24"},
+		"ids agreed and not sent": {peerUp(bgp.BGP_ADD_PATH_RECEIVE, bgp.BGP_ADD_PATH_BOTH) + announce(peer, "198.18.1.0/24", "198.18.2.0/24") + announce(peer, "198.18.3.0/25"),
+			"192.0.2.1 192.0.2.2 198.18.1.0/24 198.18.2.0/24 198.18.3.0/25"},
+		"ids sent and not agreed": {withIDs, "198.18.1.0/24"},
+		"the default route":       {announce(peer, "0.0.0.0/0", "198.18.1.0/24") + announce(peer, "128.0.0.0/1"), "0.0.0.0/0 128.0.0.0/1 198.18.1.0/24"},
+		"no next hop":             {raw(reach, "\x00\x02\x01\x00\x00\x30\x20\x01\x0d\xb8\x00\x01"), "2001:db8:1::/48"},
+		"a label withdrawn":       {raw(unreach, "\x00\x01\x04\x30\x00\x3e\x80\xc6\x12\x01") + raw(unreach, "\x00\x01\x04\x30\x80\x00\x00\xc6\x12\x03"), "198.18.1.0/24 198.18.3.0/24"},
+		"a stack withdrawn":       {raw(unreach, "\x00\x01\x04\x48\x00\x3e\x80\x00\x3e\x91\xc6\x12\x01"), "198.18.1.0/24"},
+		"a stack announced":       {raw(reach, "\x00\x02\x04\x00\x00\x60\x00\x3e\x80\x20\x3e\x91\x20\x01\x0d\xb8\x00\x01"), "2001:db8:1::/48"},
+		"peer down":               {string(must(bmp.NewBMPPeerDownNotification(peer, bmp.BMP_PEER_DOWN_REASON_REMOTE_NO_NOTIFICATION, nil, nil).Serialize())), "192.0.2.2"},
+		"after nonsense":          {"\x03\x00\x00\x00\x07\x00x" + "\x03\x00\x00\x00\x06\x63" + good[:len(good)-4] + "\xffxxx" + good, "198.18.1.0/24"},
 	}
 }
 
@@ -89,6 +106,58 @@ func TestBMP(t *testing.T) {
 			t.Errorf("%s: got %q and %v, want %q", name, got, err, c.want)
 		}
 	}
+}
+
+func TestAFloodLeavesHintsAndSilencesNoOtherTable(t *testing.T) {
+	table := func(kind, flags uint8, distinguisher uint64, address string) bmp.BMPPeerHeader {
+		return *bmp.NewBMPPeerHeader(kind, flags, distinguisher, ip(address), 64500, ip("192.0.2.1"), 1)
+	}
+	const local, global, outward = bmp.BMP_PEER_TYPE_LOCAL_RIB, bmp.BMP_PEER_TYPE_GLOBAL, 0x10
+	for name, c := range map[string][2]bmp.BMPPeerHeader{
+		"a VRF's Loc-RIB":     {table(local, 0, 7, "0.0.0.0"), table(local, 0, 0, "0.0.0.0")},
+		"what a peer is sent": {table(global, outward, 0, "192.0.2.2"), peer},
+		"an unnumbered peer":  {table(global, 0, 0, "fe80::2"), peer},
+	} {
+		var stream strings.Builder
+		for i := range 2 * mostPerSpeaker {
+			stream.WriteString(announce(c[0], numbered(i).prefix.String()))
+		}
+		f, began := unplugged(), time.Now()
+		_ = f.readBMP(ip("192.0.2.1"), strings.NewReader(stream.String()+announce(c[1], "198.18.1.0/24")))
+		if got := describe(f.queue.take(began, batchSize)); !strings.HasSuffix(got, " 198.18.1.0/24") {
+			t.Errorf("%s: the hints are %s", name, got)
+		}
+	}
+}
+
+func TestAddPathIsFoundAmongCapabilitiesThatAreNotKnown(t *testing.T) {
+	const capabilities = "\x4b\x03abc" + "\x45\x04\x00\x01\x01\x03"
+	for _, parameters := range []string{"\x0d\x02\x0b", "\xff\xff\x00\x0e\x02\x00\x0b"} {
+		body := "\x04\xfb\xf4\x00\x5a\xc0\x00\x02\x01" + parameters + capabilities
+		open := cryptobyte.String(strings.Repeat("\xff", 16) + string([]byte{0, byte(19 + len(body)), 1}) + body)
+		if !offersAddPath(&open) || !open.Empty() {
+			t.Errorf("it was missed behind %q", parameters)
+		}
+	}
+}
+
+func TestNoPrefixIsLostWhateverWasAgreedOnIDs(t *testing.T) {
+	seeded.Check(t, func(t *rapid.T) {
+		r, ids := routes{afi: bgp.AFI_IP, safi: bgp.SAFI_UNICAST}, rapid.Bool().Draw(t, "ids")
+		var sent []netip.Prefix
+		for range rapid.IntRange(1, 5).Draw(t, "prefixes") {
+			raw := binary.BigEndian.AppendUint32(nil, rapid.Uint32Range(1<<24, 223<<24).Draw(t, "address"))
+			p := netip.PrefixFrom(netip.AddrFrom4([4]byte(raw)), rapid.IntRange(8, 32).Draw(t, "bits")).Masked()
+			if ids {
+				r.data = binary.BigEndian.AppendUint32(r.data, rapid.Uint32Max(1<<16).Draw(t, "id"))
+			}
+			r.data, sent = append(append(r.data, byte(p.Bits())), p.Addr().AsSlice()[:(p.Bits()+7)/8]...), append(sent, p)
+		}
+		got, _ := r.prefixes(rapid.Bool().Draw(t, "agreed"))
+		if slices.ContainsFunc(sent, func(p netip.Prefix) bool { return !slices.Contains(got, p) }) {
+			t.Fatalf("%v are read as %v", sent, got)
+		}
+	})
 }
 
 func FuzzBMP(f *testing.F) {

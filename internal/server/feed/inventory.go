@@ -2,6 +2,7 @@ package feed
 
 import (
 	"iter"
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -11,7 +12,7 @@ import (
 
 // inventory finds routers and their interfaces under the names by which their own messages call them.
 type inventory struct {
-	// byName has each router under its name in lower case, and under that less its domain unless another shares it.
+	// byName has each router under its name in lower case, and under each shortening of that unless another shares it.
 	byName    map[string]*router
 	byAddress map[route.Addr]*router
 }
@@ -60,7 +61,9 @@ func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
 	}
 	short := map[string][]*router{}
 	for name, r := range inv.byName {
-		short[hostOf(name)] = append(short[hostOf(name)], r)
+		for _, s := range shortenings(name) {
+			short[s] = append(short[s], r)
+		}
 	}
 	for name, routers := range short {
 		if len(routers) == 1 {
@@ -70,12 +73,20 @@ func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
 	return inv
 }
 
-// hostOf drops the domain of a name, and leaves an address as it is.
-func hostOf(name string) string {
-	if host, _, _ := strings.Cut(name, "."); strings.ContainsFunc(host, unicode.IsLetter) {
-		return host
+// engine matches what Junos adds to a router's name for each routing engine.
+var engine = regexp.MustCompile(`-re[01]$`)
+
+// shortenings returns a name with ever less of its domain, since any dot may begin that. It leaves an address as it is.
+func shortenings(name string) []string {
+	all := []string{name}
+	for end := strings.LastIndex(name, "."); end > 0 && strings.ContainsFunc(name[:end], unicode.IsLetter); end = strings.LastIndex(name, ".") {
+		name = name[:end]
+		all = append(all, name)
 	}
-	return name
+	if bare := engine.ReplaceAllString(name, ""); bare != name {
+		all = append(all, bare)
+	}
+	return all
 }
 
 // routerAmong returns the first router that the words name, or nil.
@@ -86,7 +97,7 @@ func (inv *inventory) routerAmong(words []string) *router {
 		}
 		// IOS XR writes "RP/0/RP0/CPU0:name:Jan".
 		for part := range strings.SplitSeq(word, ":") {
-			for _, name := range [...]string{part, hostOf(part)} {
+			for _, name := range shortenings(part) {
 				if r := inv.byName[name]; r != nil {
 					return r
 				}
@@ -96,17 +107,27 @@ func (inv *inventory) routerAmong(words []string) *router {
 	return nil
 }
 
-// addressesOf returns those of the interfaces that a word names. FRR follows a name with a colon and an address.
-func (r *router) addressesOf(word string) (addrs []route.Addr) {
-	before, _, _ := strings.Cut(word, ":")
-	for _, name := range [...]portName{splitName(word), splitName(before)} {
-		for _, p := range r.ports[name.number] {
-			if name.covers(p.portName) && len(addrs) < mostHops {
-				addrs = append(addrs, p.addr)
+// interfacesAmong returns the addresses of the interfaces that words name. Some routers put a space before the number.
+func (r *router) interfacesAmong(words []string) (addrs []route.Addr) {
+	for i, word := range words {
+		names := readings(word)
+		if i > 0 && strings.IndexFunc(word, unicode.IsDigit) == 0 && !strings.ContainsFunc(words[i-1], unicode.IsDigit) {
+			names = append(names, words[i-1]+word)
+		}
+		for _, name := range names {
+			if named := r.addressesOf(splitName(name)); len(named) > 0 {
+				addrs = append(addrs, named...)
+				break
 			}
 		}
-		if len(addrs) > 0 {
-			break
+	}
+	return addrs
+}
+
+func (r *router) addressesOf(name portName) (addrs []route.Addr) {
+	for _, p := range r.ports[name.number] {
+		if name.covers(p.portName) && len(addrs) < mostHops {
+			addrs = append(addrs, p.addr)
 		}
 	}
 	return addrs

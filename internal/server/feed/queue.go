@@ -2,9 +2,9 @@ package feed
 
 import (
 	"container/list"
+	"fmt"
 	"hash/crc32"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +21,8 @@ const (
 	mostWaiting, mostPerSpeaker = 1 << 16, 1000
 	// A speaker that has filled its lane is in flood, until a second brings fewer than calmRate messages.
 	calmRate = 50
+	// floodSample subjects stand for a flood that has no peer to hint at. The planner finds the rest from any that has moved.
+	floodSample = 8
 )
 
 // subject is a prefix or a hop.
@@ -37,10 +39,26 @@ func (s subject) hint() event.Hint {
 }
 
 // speaker is a router, with the BGP peer whose routes it passes on if there is one.
-type speaker struct{ router, peer netip.Addr }
+type speaker struct {
+	router netip.Addr
+	peer   peerKey
+	// outward says that they are the routes which it sends to that peer.
+	outward bool
+}
 
 func (s speaker) id() uint32 {
-	return max(crc32.ChecksumIEEE(slices.Concat(s.router.AsSlice(), s.peer.AsSlice())), 1)
+	return max(crc32.ChecksumIEEE(fmt.Append(nil, s.router, s.peer.kind, s.peer.distinguisher, s.peer.address, s.peer.id, s.outward)), 1)
+}
+
+// standIns returns what takes the place of all that a speaker has waiting: its peer, or with none a few from all over.
+func (s speaker) standIns(waiting []subject) (few []subject) {
+	if s.peer.address.IsGlobalUnicast() {
+		return []subject{{hop: route.AddrOf(s.peer.address)}}
+	}
+	for i := range floodSample {
+		few = append(few, waiting[i*len(waiting)/floodSample])
+	}
+	return few
 }
 
 // mention is a subject with the one who spoke of it.
@@ -111,7 +129,7 @@ func (l *lane) inFlood(now time.Time) bool {
 }
 
 // add takes what one message said. A session that changes more than a lane holds has one cause, most likely a table
-// being sent or a link to the peer, so the peer takes the place of all its prefixes.
+// being sent or a link to the peer, so a few hints take the place of all its prefixes.
 func (q *queue) add(now time.Time, who speaker, subjects []subject) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -122,9 +140,10 @@ func (q *queue) add(now time.Time, who speaker, subjects []subject) {
 			for _, s := range l.waiting {
 				delete(q.pending, s)
 			}
+			few := who.standIns(l.waiting)
 			l.waiting, l.flood, l.second, l.messages = nil, true, now, 0
-			if who.peer.IsValid() {
-				q.put(now, who, subject{hop: route.AddrOf(who.peer)})
+			for _, s := range few {
+				q.put(now, who, s)
 			}
 			return
 		}

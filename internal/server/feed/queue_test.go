@@ -17,7 +17,7 @@ func numbered(i int) subject {
 }
 
 func speakerOf(i int) speaker {
-	return speaker{ip("192.0.2.1"), netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)})}
+	return speaker{router: ip("192.0.2.1"), peer: peerKey{address: netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)})}}
 }
 
 // clocked drives a queue in virtual time, and notes when each subject was sent.
@@ -68,7 +68,7 @@ func TestATableBecomesOneHintAndHoldsUpNoOtherPeer(t *testing.T) {
 	c.run(10*time.Second, table)
 	c.say(speakerOf(1), numbered(1))
 	c.run(10*time.Second, table)
-	if len(c.sent) != 2 || c.sent[subject{hop: route.AddrOf(speakerOf(0).peer)}] == nil || c.sent[numbered(1)][0] != 10*time.Second {
+	if len(c.sent) != 2 || c.sent[subject{hop: route.AddrOf(speakerOf(0).peer.address)}] == nil || c.sent[numbered(1)][0] != 10*time.Second {
 		t.Errorf("sent %v", c.sent)
 	}
 	c.run(2*time.Second, func() {})

@@ -9,29 +9,11 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
-
-	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/route/ports"
 )
 
-// Routers keep to no one layout of syslog header, so a message is searched for names rather than parsed.
-const (
-	mostSyslog = 8 << 10
-	// The router's name is among the first headerWords words. A message gives mostHops hints at most.
-	headerWords, mostHops = 12, 64
-)
-
-// linkState matches, in lower case, the news that a link or an adjacency has come or gone.
-var linkState = regexp.MustCompile(strings.Join([]string{
-	`updown|link-\d-changed|if_down|if_up`,                               // IOS, IOS XR, EOS, NX-OS
-	`link[ _]?(is |became )?(down|up)|link_state`,                        // Junos, SR OS, VRP, RouterOS, Linux
-	`adjch(g|ange)|adjacency|rpd_(ospf_nbr|isis_adj|bgp_neighbor_state)`, // OSPF, IS-IS and BGP neighbours
-	`bfd\S*(down|_up|state_change)`,
-}, "|"))
+const mostSyslog = 8 << 10
 
 func (f *Feeds) readDatagrams() {
 	buf := make([]byte, mostSyslog+1)
@@ -61,7 +43,7 @@ func (f *Feeds) readSyslog(sender netip.Addr, r io.Reader) error {
 
 var counted = regexp.MustCompile(`^(\d{1,10}) <`)
 
-// splitSyslog takes messages that follow their length, or end in a line feed (RFC 6587).
+// splitSyslog takes messages that follow their length, or end in a line feed or a NUL (RFC 6587).
 func splitSyslog(data []byte, atEOF bool) (advance int, message []byte, err error) {
 	size := 0
 	if match := counted.FindSubmatch(data); match != nil {
@@ -69,8 +51,10 @@ func splitSyslog(data []byte, atEOF bool) (advance int, message []byte, err erro
 		if start := len(match[1]) + 1; len(data)-start >= size {
 			advance, message = start+size, data[start:start+size]
 		}
-	} else if advance, message, _ = bufio.ScanLines(data, atEOF); advance == 0 {
-		size = len(data)
+	} else if end := bytes.IndexAny(data, "\n\x00"); end >= 0 {
+		advance, message = end+1, data[:end]
+	} else if size = len(data); atEOF && size > 0 {
+		advance, message = size, data
 	}
 	if max(size, len(message)) > mostSyslog {
 		return 0, nil, fmt.Errorf("%w: a message is over %d bytes long", errFraming, mostSyslog)
@@ -90,45 +74,4 @@ func (f *Feeds) hearSyslog(now time.Time, sender netip.Addr, message []byte) out
 	}
 	f.queue.add(now, who, subjects)
 	return o
-}
-
-// hopsIn returns the hops that a message in lower case gives reason to probe.
-func (inv *inventory) hopsIn(sender netip.Addr, message string) (hops []route.Addr, o outcome) {
-	news := linkState.FindStringIndex(message)
-	if news == nil {
-		return nil, ignored
-	}
-	// A relay keeps the router's name in the message, and a router that speaks for itself may leave it out.
-	header := words(message[:news[0]])
-	r := inv.routerAmong(header[:min(len(header), headerWords)])
-	if r == nil {
-		r = inv.byAddress[route.AddrOf(sender)]
-	}
-	if r == nil {
-		return nil, unmatched
-	}
-	for _, word := range words(message) {
-		for _, addr := range r.addressesOf(word) {
-			hops = append(append(hops, addr), ports.FarEnds(addr)...)
-		}
-	}
-	for _, word := range words(message[news[1]:]) {
-		if neighbour, err := netip.ParseAddr(word); err == nil && neighbour.IsGlobalUnicast() {
-			hops = append(hops, route.AddrOf(neighbour))
-		}
-	}
-	if len(hops) == 0 {
-		return nil, unmatched
-	}
-	slices.SortFunc(hops, route.Addr.Compare)
-	hops = slices.Compact(hops)
-	return hops[:min(len(hops), mostHops)], used
-}
-
-func words(text string) []string {
-	all := strings.FieldsFunc(text, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`,;()[]<>"'=`, c) })
-	for i, word := range all {
-		all[i] = strings.TrimRight(word, ".:")
-	}
-	return all
 }

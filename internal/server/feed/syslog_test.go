@@ -42,6 +42,46 @@ var syslogs = map[string]string{
 	"<189>core1: %SYS-5-CONFIG_I: Configured from console by admin on vty0 (192.0.2.77), interface Gi0/1":                                        "ignored",
 }
 
+const byUplink = "192.0.2.44 192.0.2.45"
+
+// Each follows a header that names edge2.
+var vendors = [][2]string{
+	{"Bfd: %BFD-5-STATE_CHANGE: peer (vrf:default, ip:2001:db8:7::, intf:uplink, srcIp:0.0.0.0) changed state from Up to Down", byUplink + " 2001:db8:7::"},
+	{"Bfd: %BFD-5-STATE_CHANGE: peer (ip:203.0.113.2, intf:et-0/0/1:2) changed state", "192.0.2.40 192.0.2.41 203.0.113.2"},
+	{"Ospf: %OSPF-4-OSPF_ADJACENCY_TEARDOWN: NGB 203.0.113.2, interface 192.0.2.44 adjacency dropped", byUplink + " 203.0.113.2"},
+	{"TMNX: 77 Base BGP-WARNING-bgpBackwardTransNotification-2039 [Peer 1: 203.0.113.2]: moved from higher state", "203.0.113.2"},
+	{"TMNX: 78 Base BGP-MINOR-bgpEstablishedNotification-2038 [Peer 1: 203.0.113.2]", "203.0.113.2"},
+	{"%%01IFNET/4/IF_STATE(l)[12]:Interface uplink has turned into DOWN state.", byUplink},
+	{"%%01OSPF/3/NBR_CHG_DOWN(l)[1]:(ProcessId=1, NeighborAddress=203.0.113.2)", "203.0.113.2"},
+	{"%%01OSPF/2/ospfNbrStateChange_clear(l):(NbrIpAddress=203.0.113.2, LocalIfIpAddress=192.0.2.44)", byUplink + " 203.0.113.2"},
+	{"%%01ISIS/4/ADJ_CHANGE_LEVEL(l):(IsisProcessId=1, InterfaceName=uplink)", byUplink},
+	{"rpd[1]: RPD_BGP_NEIGHBOR_STATE_CHANGED: BGP peer 203.0.113.2+179 (External AS 64501) changed state", "203.0.113.2"},
+	{"swss#orchagent: :- updatePortOperStatus: Port uplink oper state set from up to down", byUplink},
+	{"System: Interface ethernet 0/0/1:2, state down", "192.0.2.40 192.0.2.41"},
+	{"bgpd[1]: neighbor 203.0.113.2:179: state change Established -> Idle", "203.0.113.2"},
+	{"bird: ospf1: Neighbor 203.0.113.2 on uplink changed state from Full to Down", byUplink + " 203.0.113.2"},
+	{"systemd-networkd[1]: uplink: Lost carrier", byUplink},
+	{"sshd[1]: Accepted publickey for admin from 203.0.113.2 port 4000 ssh2", "ignored"},
+	{"mgd[1]: UI_CMDLINE_READ_LINE: command 'show interface uplink'", "ignored"},
+	{"%PARSER-5-CFGLOG_LOGGEDCMD: logged command:neighbor 203.0.113.2 shutdown", "ignored"},
+}
+
+func init() {
+	for _, c := range vendors {
+		syslogs["<165>Jan  5 10:00:00 edge2 "+c[0]] = c[1]
+	}
+	syslogs["<6>Jan  5 10:00:00 gw.fra.example.net kernel: eth0: Link is Down"] = "192.0.2.52 192.0.2.53"
+	syslogs["<6>1 2027-01-05T10:00:00Z relay rsyslogd 1 - - <6>Jan  5 10:00:00 2027 edge2-re0 kernel: uplink: Link is Down"] = byUplink
+}
+
+func TestAMessageEndsInAnyTrailer(t *testing.T) {
+	for _, trailer := range []string{"\n", "\r\n", "\x00", "\n\x00"} {
+		if _, message, _ := splitSyslog([]byte("<6>news"+trailer), false); strings.TrimSpace(string(message)) != "<6>news" {
+			t.Errorf("%q gives %q", trailer, message)
+		}
+	}
+}
+
 func TestSyslog(t *testing.T) {
 	for message, want := range syslogs {
 		f := unplugged()
