@@ -1,6 +1,8 @@
 package listsync
 
 import (
+	"context"
+	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -8,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/target"
 )
 
@@ -61,4 +64,23 @@ func (l *List) recognise(c *loaded, last *seen) error {
 		l.digest = sent
 	}
 	return err
+}
+
+// presumeLoaded makes up the record that a backup of release 0.1.0 lacks. If the cluster has only some of the file's destinations,
+// the others were removed by hand or are new, and nothing tells which. The file then counts as an old copy until it is touched.
+func (l *List) presumeLoaded(ctx context.Context, r *record, last seen) error {
+	if r.stored != nil || last.Digest != (digest{}) {
+		return nil
+	}
+	var tracked []string
+	for _, row := range l.rows {
+		if _, found := slices.BinarySearchFunc(r.inherited, row.First(), route.Addr.Compare); found {
+			tracked = append(tracked, row.First().String())
+		}
+	}
+	if len(tracked) == 0 || len(tracked) == len(l.rows) {
+		return nil
+	}
+	unknown := sha256.Sum256([]byte("0.1.0"))
+	return r.write(ctx, loaded{Digest: unknown, Written: l.written, Load: 1, Members: union(tracked), Earlier: []digest{l.digest}})
 }

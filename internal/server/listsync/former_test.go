@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/durable"
@@ -43,6 +44,28 @@ func TestAnUpgradeSendsAListOnlyIfItsFileHasChanged(t *testing.T) {
 			}
 			if sent, err := read[0].Send(t.Context(), to, dir); sent != want || err != nil {
 				t.Errorf("%q, start %d: sent is %v; error %v", c.file, start+1, sent, err)
+			}
+		}
+	}
+}
+
+// The catalog is that of a backup by 0.1.0, which had loaded the file before one of its destinations was removed by hand.
+func TestABackupOfTheFirstReleaseIsNotSentItsListAgain(t *testing.T) {
+	for _, starts := range [][]start{
+		{{file: "12", want: "stale"}, {file: "12", reload: true, want: "stale"}, {file: "12", minute: 1, reload: true, want: "+12- "}},
+		{{file: "12", want: "stale"}, {file: "3", minute: 1, want: "+3-1 "}},
+		{{file: "1", want: "+1- "}},
+		{{file: "23", want: "+23- "}},
+	} {
+		dir, to := t.TempDir(), &cluster{catalog: catalog.New()}
+		common, _ := codec.Marshal([]route.Addr{listOf(t, "destinations", "1", 0).rows[0].First()})
+		entry, _ := codec.Marshal(map[int]any{1: 1, 7: catalog.Swap{Key: "destinations", New: common}})
+		if _, err := to.catalog.Apply(entry, nil); err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range starts {
+			if got := s.run(t, "destinations", dir, to); got != s.want {
+				t.Errorf("%+v gives %q", s, got)
 			}
 		}
 	}

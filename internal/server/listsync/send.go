@@ -62,6 +62,9 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 	if err := l.recognise(&r.loaded, &last); err != nil {
 		return false, err
 	}
+	if err := l.presumeLoaded(ctx, r, last); err != nil {
+		return false, err
+	}
 	if r.Digest != l.digest {
 		if err = l.begin(ctx, r, last); err != nil && !errors.Is(err, ErrStale) {
 			return false, err
@@ -105,6 +108,8 @@ type record struct {
 	progress []byte
 	// excluded are all the networks that are, by hand too.
 	excluded []netip.Prefix
+	// inherited are the destinations, sorted, while they are as release 0.1.0 left them.
+	inherited []route.Addr
 }
 
 func (r *record) progressKey() string { return r.key + "/progress" }
@@ -112,6 +117,9 @@ func (r *record) progressKey() string { return r.key + "/progress" }
 func (r *record) read(ctx context.Context) error {
 	_, err := r.host.ReadCatalog(ctx, func(c *catalog.State) {
 		r.stored, r.progress, r.excluded = c.Setting(r.key), c.Setting(r.progressKey()), c.Rules().Excluded
+		if c.CommonIsOfFormat1() {
+			r.inherited = c.Common()
+		}
 	})
 	if err != nil || r.stored == nil {
 		return err

@@ -25,6 +25,9 @@ type edits struct {
 // Common returns the destinations that a new vantage point starts with, sorted. The slice may be kept.
 func (s *State) Common() []route.Addr { return s.edits.Common }
 
+// CommonIsOfFormat1 reports whether the common list is still as release 0.1.0 left it.
+func (s *State) CommonIsOfFormat1() bool { return s.settings[oldCommonKey] != nil }
+
 // LastEdit returns the number of the latest edit that is not forgotten, or zero.
 func (s *State) LastEdit() uint64 {
 	if len(s.edits.Kept) == 0 {
