@@ -77,8 +77,8 @@ func readPieces(from io.Reader) (body pieces, size int64, err error) {
 // whole reads a request's body, and leaves it to be read again.
 func whole(r *http.Request) (pieces, error) {
 	body, size, err := readPieces(r.Body)
-	if _, long := errors.AsType[*http.MaxBytesError](err); long {
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is over the limit of %d bytes", maxBulkRequest))
+	if over, long := errors.AsType[*http.MaxBytesError](err); long {
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is over the limit of %d bytes", over.Limit))
 	} else if errors.Is(err, errSecondMessage) {
 		return nil, invalid("%w", err)
 	} else if err != nil {

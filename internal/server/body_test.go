@@ -100,7 +100,7 @@ func TestRequestsThatWaitForRoomHoldFewBytes(t *testing.T) {
 		const callers = 1000
 		var read atomic.Int64
 		var calls sync.WaitGroup
-		finish, body := make(chan struct{}), strings.Repeat("a", 2*peekBytes)
+		finish, body := make(chan struct{}), strings.Repeat("a", 128<<10)
 		handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			<-finish
 			if got, err := io.ReadAll(r.Body); string(got) != body || err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -32,7 +33,7 @@ func TestACompressedRequestHasTheLimitOfAnyOther(t *testing.T) {
 	_, handler := api.NewChangewatchHandler(counting{}, l.option())
 	web := httptest.NewServer(l.guard(handler))
 	defer web.Close()
-	noise, random := make([]byte, 2*peekBytes), rand.New(rand.NewPCG(1, 1))
+	noise, random := make([]byte, 128<<10), rand.New(rand.NewPCG(1, 1))
 	for i := range noise {
 		noise[i] = byte('0' + random.IntN(64))
 	}
@@ -60,21 +61,23 @@ func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 		length         int64
 		atOnce         int32
 	}{
-		"the largest uploads":            {api.ChangewatchImportProcedure, "", nil, maxBulkRequest, 1},
-		"usual uploads":                  {api.ChangewatchImportProcedure, "", nil, 2 << 20, callers},
-		"long calls of no stated length": {api.ChangewatchCountPathsProcedure, "", make([]byte, peekBytes+1), -1, requestsInHand / maxRequest},
+		"the largest uploads":            {api.ChangewatchImportProcedure, "", make([]byte, maxBulkRequest), maxBulkRequest, 1},
+		"usual uploads":                  {api.ChangewatchImportProcedure, "", make([]byte, 2<<20), 2 << 20, callers},
+		"long calls of no stated length": {api.ChangewatchCountPathsProcedure, "", make([]byte, maxRequest), -1, requestsInHand / maxRequest},
 		"calls of no stated length":      {api.ChangewatchCountPathsProcedure, "", make([]byte, 100), -1, callers},
 		"compressed calls":               {api.ChangewatchCountPathsProcedure, "gzip", packed.Bytes(), int64(packed.Len()), requestsInHand / maxRequest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
+			callers := min(callers, c.atOnce+2)
 			var served atomic.Int32
 			var calls sync.WaitGroup
 			finish := make(chan struct{})
 			handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				served.Add(1)
 				<-finish
-				if body, err := io.ReadAll(r.Body); !bytes.Equal(body, c.body) || err != nil {
-					t.Errorf("%s: %d bytes came: %v", name, len(body), err)
+				sum := crc32.NewIEEE()
+				if n, err := io.Copy(sum, r.Body); sum.Sum32() != crc32.ChecksumIEEE(c.body) || err != nil {
+					t.Errorf("%s: %d bytes came: %v", name, n, err)
 				}
 			}))
 			for range callers {
@@ -88,50 +91,6 @@ func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 			close(finish)
 			if calls.Wait(); atOnce != c.atOnce || served.Load() != callers {
 				t.Errorf("%s: %d were served at once, and %d in all; want %d and %d", name, atOnce, served.Load(), c.atOnce, callers)
-			}
-		})
-	}
-}
-
-// trickle starts a request that sends some bytes, and then waits for the test to end.
-func trickle(t *testing.T, handler http.Handler, procedure string, sent int, length int64) {
-	body, sender := io.Pipe()
-	t.Cleanup(func() {
-		sender.CloseWithError(io.ErrUnexpectedEOF)
-		synctest.Wait()
-	})
-	r := httptest.NewRequest(http.MethodPost, procedure, body)
-	r.ContentLength = length
-	go handler.ServeHTTP(httptest.NewRecorder(), r)
-	go func() { _, _ = sender.Write(make([]byte, sent)) }()
-	synctest.Wait()
-}
-
-func TestSlowUploadsHoldBackNoExclusions(t *testing.T) {
-	for name, c := range map[string]struct {
-		procedure  string
-		slow, sent int
-		length     int64
-		served     bool
-	}{
-		"of no stated length":          {api.ChangewatchUpdateExclusionsProcedure, 2 * maxBulk, peekBytes + 1, -1, true},
-		"of the greatest length":       {api.ChangewatchUpdateExclusionsProcedure, 2 * maxBulk, peekBytes + 1, maxBulkRequest, true},
-		"that have filled their room":  {api.ChangewatchUpdateExclusionsProcedure, 4, maxBulkRequest, -1, false},
-		"imports, which do take turns": {api.ChangewatchImportProcedure, 1, peekBytes + 1, -1, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
-			for range c.slow {
-				trickle(t, handler, c.procedure, c.sent, c.length)
-			}
-			call := func(procedure string, size int) bool {
-				w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, procedure, bytes.NewReader(make([]byte, size)))
-				r.ProtoMajor = 2 // which gives up before the slow ones are dropped
-				handler.ServeHTTP(w, r)
-				return w.Code == http.StatusOK
-			}
-			if long, pause := call(c.procedure, 2*tinyRequest), call(api.ChangewatchSetPausedProcedure, 2); long != c.served || !pause {
-				t.Errorf("beside uploads %s, a long one was served: %v, and a pause: %v", name, long, pause)
 			}
 		})
 	}

@@ -45,27 +45,26 @@ type class struct {
 	slots    chan struct{}
 	maxBytes int64
 	intake   intake
-	// peeks holds the beginnings of requests that are read to learn their size.
-	peeks    intake
 	watchers watchers
-	// arrivals, if set, holds requests until they are whole, so that a slow one takes no room in the intake.
-	arrivals *intake
+	// arrivals holds requests until they are whole, so that a slow one takes no room in the intake.
+	arrivals *arrivals
 	// decoded, if set, admits requests by their weight too.
 	decoded *intake
 }
 
 func newClass(name string, slots int, maxBytes int64) *class {
-	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(max(maxBytes, requestsInHand)), peeks: newIntake(requestsInHand)}
+	room := max(maxBytes, requestsInHand)
+	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(room), arrivals: newArrivals(room)}
 }
 
-// enter takes a slot, if one is free or a watcher gives way.
+// enter takes a slot, if one is free or a late sender or a watcher gives way.
 func (c *class) enter() bool {
 	select {
 	case c.slots <- struct{}{}:
 		return true
 	default:
 	}
-	if !c.watchers.displace() {
+	if !c.arrivals.dropLate(func(*arrival) bool { return true }) && !c.watchers.displace() {
 		return false
 	}
 	select {
@@ -89,7 +88,7 @@ func newLimits() limits {
 	bulk.decoded = new(newIntake(maxWeight))
 	// Stopping probes must work however busy the server is.
 	brakes := newClass("changes to pauses and exclusions", maxCalls, maxBulkRequest)
-	brakes.arrivals, brakes.decoded = new(newIntake(brakesInHand)), new(newIntake(brakesWeight))
+	brakes.arrivals, brakes.decoded = newArrivals(brakesInHand-maxBulkRequest), new(newIntake(brakesWeight))
 	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
 	return limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,
@@ -137,8 +136,9 @@ func (l limits) guard(next http.Handler) http.Handler {
 			return
 		}
 		impatient := &impatient{w, http.NewResponseController(w)}
-		r.Body = impatientBody{http.MaxBytesReader(w, r.Body, c.maxBytes), impatient.control}
-		release, err := c.takeIn(r)
+		body := impatientBody{http.MaxBytesReader(w, r.Body, c.maxBytes), impatient.control}
+		r.Body = body
+		release, err := c.takeIn(r, body.cut)
 		defer release()
 		if err != nil {
 			_ = refusals.Write(w, r, err) // the caller has gone
@@ -177,7 +177,7 @@ func (b impatientBody) Read(p []byte) (int, error) {
 	ended := make(chan struct{})
 	stall := time.AfterFunc(stallTimeout, func() {
 		defer close(ended)
-		_ = b.control.SetReadDeadline(time.Unix(1, 0))
+		b.cut()
 	})
 	defer func() {
 		if !stall.Stop() {
@@ -186,3 +186,5 @@ func (b impatientBody) Read(p []byte) (int, error) {
 	}()
 	return b.ReadCloser.Read(p)
 }
+
+func (b impatientBody) cut() { _ = b.control.SetReadDeadline(time.Unix(1, 0)) } // not every middleware's writer can

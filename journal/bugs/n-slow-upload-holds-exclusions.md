@@ -8,7 +8,7 @@
 
 **Fix.** Pauses and exclusions are read whole first, and pay only for the bytes that have arrived. There may be as many at once as other calls.
 
-**Test.** `TestSlowUploadsHoldBackNoExclusions`.
+**Test.** `TestSlowUploadsHoldBackNoOther`.
 
 **Cost.** Up to 256 MiB for those that are arriving, and one more copy of each.
 
