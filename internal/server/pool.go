@@ -47,7 +47,7 @@ func (s *Server) runPool(t *term) error {
 		return err
 	}
 	// Once this has committed, no entry of an earlier pool is still to come.
-	if err := log(&catalog.Entry{Now: r.Now(), Restore: r.restore()}); err != nil {
+	if err := log(catalog.Opening(r.Now(), r.clock.Wall(), r.restore())); err != nil {
 		return err
 	}
 	var p *lead.Pool

@@ -2,12 +2,17 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
+
+// recoveredShownFor is how long status tells of exclusions that came from probers.
+const recoveredShownFor = 24 * time.Hour
 
 // debriefing is how a restored cluster learns what was excluded after its backup.
 type debriefing struct {
@@ -66,4 +71,12 @@ func (s *Server) adopt(ctx context.Context, from route.VP, page *probe.Remembere
 	s.cfg.Log.Warn("a prober remembers exclusions that the backup lacked, and they are in force again", "vp", from, "networks", len(lacking), "first", lacking[0])
 	_, _, err = s.rules(ctx)
 	return err
+}
+
+// recoveredExclusions returns what status has to say of them.
+func recoveredExclusions(rules *catalog.Rules, now route.Time) []string {
+	if rules.Recovered == 0 || now.Sub(rules.RecoveredAt) > recoveredShownFor {
+		return nil
+	}
+	return []string{fmt.Sprintf("The backup lacked %d of the exclusions that the probers remember. They are in force again: check `changewatch exclusions`.", rules.Recovered)}
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -89,4 +90,7 @@ func TestARestoredClusterExcludesWhatItsProbersRemember(t *testing.T) {
 		t.Fatalf("its first policy has %d exclusions", got)
 	}
 	away.awaitExclusions(t, 1+since)
+	if problems := must(c.Client.GetStatus(t.Context(), &api.GetStatusRequest{})).GetProblems(); !strings.Contains(fmt.Sprint(problems), "lacked 12000 of the exclusions") {
+		t.Errorf("status says %q", problems)
+	}
 }

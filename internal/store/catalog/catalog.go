@@ -23,9 +23,6 @@ import (
 // HintLife is how long a hint is kept for shards that are between leaders.
 const HintLife = 30 * time.Second
 
-// idEvery turns the time of a restore into an event's ID. It keeps those within their 40 bits until the year 2318.
-const idEvery = 10 * time.Millisecond
-
 // Entry is one record of the catalog's log. Fields 1 and 2 are those of format 1.
 type Entry struct {
 	Now route.Time `cbor:"9,keyasint"`
@@ -49,6 +46,9 @@ type Entry struct {
 	Listing *Listing `cbor:"33,keyasint,omitempty"`
 	// Restore is the id of a cluster that began from a backup. The first entry to name it moves the events' IDs on.
 	Restore uint64 `cbor:"40,keyasint,omitempty"`
+	// Leap is how far, if the time cannot say: because the IDs are ahead of it, or it is ahead of the leader's wall clock.
+	Leap       event.ID `cbor:"41,keyasint,omitempty"`
+	ClockAhead bool     `cbor:"42,keyasint,omitempty"`
 	// Guard must hold, or the entry does nothing.
 	Guard *Guard `cbor:"30,keyasint,omitempty"`
 }
@@ -175,10 +175,7 @@ func (s *State) do(e *Entry) Outcome {
 		s.swap(e.Guard.Step)
 	}
 	if e.Restore != 0 && e.Restore != s.restore {
-		// The lost cluster went on giving out IDs, but fewer than one in each idEvery.
-		s.restore = e.Restore
-		s.events.SkipTo(event.ID(s.now.Sub(0) / idEvery))
-		s.inherited = s.events.LastID()
+		s.noteRestore(e)
 	}
 	s.events.Put(e.Events...)
 	for _, snapshot := range e.Events {
