@@ -25,6 +25,17 @@ excluded or the list refused. It failed at its 28th case: in `192.0.2.0,24|` the
 After that it passed 300,000 cases. Five clean lists were also saved again in 212 ways, as spreadsheets and editors do. None was misread. One was refused
 although its content was the same: an AS number written `6.4500E+04`.
 
+## Later finds
+
+`Acme<tab>#<tab>198.18.1.0/24` as a first row lost its address to a comment, and the rest passed for a title. The first idea was one more case for tabs, but bars and
+spaces do the same. So no comment may take a line's only address: between tabs the `#` is a cell, and otherwise the line is refused. That costs a header its right to end in a comment with an address.
+
+Pasted traces now follow the same rule. Three ways to lose or forge a hop had one cause: an address that no time accounted for was dropped. Such a row is now refused with its line.
+A test wraps every sample row at every space and requires the same trace.
+
+275 variants of four lists, a pasted trace and an export gave no silent misreading. They did show that `64501.0`, which pandas writes for a column with a gap, was refused,
+and that a terminal's colour codes hid a trace. Both are now read.
+
 ## The limit
 
 A list could have 512 MiB, and one of 500 MB ran the command out of memory. Streaming the parser would not have helped, since a list is taken whole or not at all,

@@ -83,7 +83,7 @@ func TestACommentNeitherReplacesAHeaderNorBecomesACell(t *testing.T) {
 
 func TestAHashBeforeTheAddressDropsNoRow(t *testing.T) {
 	for _, header := range []string{"", "#customer\tticket\tprefix\n", "customer\tticket\tprefix\n", "Do not probe\n"} {
-		for _, cells := range []string{"Acme\t#", "Acme #5\t#", "Acme\tticket #"} {
+		for _, cells := range []string{"Acme\t#", "Acme #5\t#", "Acme\tticket #", "Acme\t # "} {
 			text := header + cells + "\t192.0.2.0/24\nGlobex\tx\t198.51.100.0/24\n"
 			if got, err := parseExclusions([]byte(text)); len(got) != 2 {
 				t.Errorf("%q gives %v, and %v", text, got, err)

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -86,9 +85,9 @@ func parseMask(cell string, of netip.Addr) (int, error) {
 			return ones, nil
 		}
 	}
-	length, err := strconv.Atoi(cmp.Or(strings.TrimPrefix(cell, "/"), "0"))
-	if err != nil || length < 0 || length > of.Unmap().BitLen() {
+	length, err := parseWhole(strings.TrimPrefix(cell, "/"))
+	if err != nil && !absent(cell) || length > uint64(of.Unmap().BitLen()) {
 		return 0, fmt.Errorf("%.80q is not a mask or a prefix length for %v", cell, of)
 	}
-	return length, nil
+	return int(length), nil
 }

@@ -91,7 +91,7 @@ func uncommented(line string, tabbed bool) (string, error) {
 	_, comment, _ := strings.Cut(line[len(kept):], "#")
 	takesAddress := holdsAddress(comment) && !holdsAddress(kept)
 	switch {
-	case strings.HasPrefix(comment, "\t") && (tabbed || takesAddress), takesAddress && strings.HasPrefix(line, ";"):
+	case strings.HasPrefix(strings.TrimLeft(comment, " "), "\t") && (tabbed || takesAddress), takesAddress && strings.HasPrefix(line, ";"):
 		return line, nil
 	case takesAddress:
 		return "", errors.New("this may be a row or a comment: put the cell with the # in quotes, or the comment on a line of its own")

@@ -142,7 +142,7 @@ func TestInventory(t *testing.T) {
 		"192.0.2.1,core1.example.net,et-0/0/1,Paris Nord":                                                                               0,
 		"#address,site,router,interface\n192.0.2.1/30,Paris Nord,core1.example.net,et-0/0/1":                                            30,
 		"ip,netmask,router,port,site\n192.0.2.1,255.255.255.254,core1.example.net,et-0/0/1,Paris Nord":                                  31,
-		"ip,Prefix Length,router,port,site\n192.0.2.1,29,core1.example.net,et-0/0/1,Paris Nord":                                         29,
+		"ip,Prefix Length,router,port,site\n192.0.2.1,29.0,core1.example.net,et-0/0/1,Paris Nord":                                       29,
 		"Site;Device;Interface;IP\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1/31\nParis Nord;core1.example.net;et-0/0/1;192.0.2.1": 31,
 	} {
 		want := []Interface{{addr("192.0.2.1"), "core1.example.net", "et-0/0/1", "Paris Nord", length}}
@@ -175,7 +175,7 @@ func TestOrigins(t *testing.T) {
 		"pyasn":       "; IP-ASN32-DAT file\n; \n192.0.2.0/24\t64500\n192.0.0.0/16\t1\n",
 		"AS first":    "% a comment\n64500\t192.0.2.0/24\n",
 		"RIS, headed": "origin\tprefix\tpeers\n64500\t192.0.2.0/24\t350\n",
-		"unannounced": "network,asn,as_name\n10.0.0.0/8,,\n10.0.0.0/9,NA,\n192.0.2.0/24,AS64500,Acme\n",
+		"unannounced": "network,asn,as_name\n10.0.0.0/8,,\n10.0.0.0/9,NA,\n192.0.2.0/24,64500.0,Acme\n",
 		"length last": "address,asn,length\n192.0.2.0,64500,24\n",
 		"spaces":      "192.0.2.0/24   AS64500\n",
 		"MaxMind CSV": "network,autonomous_system_number,autonomous_system_organization\n192.0.2.0/24,64500,\"Acme, Inc.\"\n",

@@ -42,8 +42,15 @@ func parseOrigins(data []byte) (*asn.Table, error) {
 
 var originNames = []string{"autonomous_system_number", "asn", "as", "as_number", "origin_as", "origin_asn", "origin"}
 
-// noOrigin is what tables write for space that is not announced.
-var noOrigin = []string{"", "-", "na", "n/a", "none", "null"}
+// absent reports whether a cell says that there is no value, as for space that is not announced.
+func absent(cell string) bool {
+	return slices.Contains([]string{"", "-", "na", "n/a", "nan", "none", "null"}, strings.ToLower(cell))
+}
+
+// parseWhole also takes "7.0", which is how a data frame writes a column that has a gap.
+func parseWhole(cell string) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSuffix(cell, ".0"), 10, 32)
+}
 
 func addOrigin(table *asn.Table, r row) error {
 	text, length := r.cell(r.key), -1
@@ -66,7 +73,7 @@ func addOrigin(table *asn.Table, r row) error {
 	if err != nil {
 		return err
 	}
-	if r.header != nil && column < len(r.cells) && slices.Contains(noOrigin, strings.ToLower(r.cell(column))) {
+	if r.header != nil && column < len(r.cells) && absent(r.cell(column)) {
 		return nil
 	}
 	// CAIDA writes a set of origins so too, but its tables have no header.
@@ -113,7 +120,7 @@ func parseASN(cell string) (route.ASN, error) {
 	if end := strings.IndexAny(first, "_,"); end >= 0 {
 		first = first[:end]
 	}
-	n, err := strconv.ParseUint(first, 10, 32)
+	n, err := parseWhole(first)
 	if err != nil {
 		return 0, fmt.Errorf("%.80q is not an AS number", cell)
 	}

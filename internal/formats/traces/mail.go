@@ -23,6 +23,9 @@ type mailLine struct {
 
 var numbered = regexp.MustCompile(`^\d+\s`)
 
+// unseen matches what a log of a terminal has and its screen did not show.
+var unseen = regexp.MustCompile(`\x1b\[[\d;?]*[A-Za-z]|\x00`)
+
 // mostWraps bounds the lines that are joined into one row.
 const mostWraps = 8
 
@@ -47,7 +50,7 @@ func (m *mailLines) all(yield func(mailLine) bool) {
 	var held *mailLine
 	for m.Scan() {
 		m.read++
-		raw := strings.ReplaceAll(m.Text(), "\u00a0", " ")
+		raw := strings.ReplaceAll(unseen.ReplaceAllString(m.Text(), ""), "\u00a0", " ")
 		text := strings.TrimLeft(raw, "> \t")
 		line := mailLine{strings.TrimSpace(text), m.read, strings.Count(raw[:len(raw)-len(text)], ">"), len(m.Bytes()) + 1}
 		if held != nil {

@@ -88,7 +88,7 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 // unread returns an address that a row's line has, and that would be lost if it were stored as it was parsed.
 func unread(line string, r row) (route.Addr, bool) {
 	if !r.answered() {
-		for _, word := range wordsOf(line) {
+		for _, word := range strings.FieldsFunc(line, func(c rune) bool { return strings.ContainsRune(" \t()[]<>,;*`'\"", c) }) {
 			if addr, ok := bracketed(word); ok {
 				return addr, true
 			}

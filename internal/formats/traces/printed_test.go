@@ -42,9 +42,10 @@ rtt min/avg/max/mdev = 12.3/12.3/12.3/0.0 ms`,
 		"10.0.0.1 2ms [17] [10.0.0.11], gap 0"},
 	"German": {"Routenverfolgung zu example.org [192.0.2.9]\r\n\x81ber maximal 30 Hops:\r\n\r\n  1  *  *  *  Zeit\x81berschreitung der Anforderung.\r\n  2  2 ms  2 ms  2 ms  192.0.2.9\r\n",
 		"*, 192.0.2.9 2ms, reached 0"},
-	"French":  {"D\x82termination de l'itin\x82raire vers 192.0.2.9 avec un maximum de 30 sauts.\n  1  <1 ms  2 ms  2 ms  192.0.2.9", "192.0.2.9 1ms, reached 0"},
-	"Russian": {"Трассировка маршрута к example.org [192.0.2.9]\n  1  <1 мс  <1 мс  <1 мс  192.0.2.9", "192.0.2.9 1ms, reached 0"},
-	"old Mac": {"traceroute to 192.0.2.9 (192.0.2.9)\r 1  10.0.0.1  1.0 ms\r 2  192.0.2.9  2.0 ms\r", "10.0.0.1 1ms, 192.0.2.9 2ms, reached 0"},
+	"French":   {"D\x82termination de l'itin\x82raire vers 192.0.2.9 avec un maximum de 30 sauts.\n  1  <1 ms  2 ms  2 ms  192.0.2.9", "192.0.2.9 1ms, reached 0"},
+	"Russian":  {"Трассировка маршрута к example.org [192.0.2.9]\n  1  <1 мс  <1 мс  <1 мс  192.0.2.9", "192.0.2.9 1ms, reached 0"},
+	"coloured": {"\x1b[?2004ltraceroute to 192.0.2.9\n 1  \x1b[1;32m192.0.2.9\x1b[0m  1.0 ms", "192.0.2.9 1ms, reached 0"},
+	"old Mac":  {"traceroute to 192.0.2.9 (192.0.2.9)\r 1  10.0.0.1  1.0 ms\r 2  192.0.2.9  2.0 ms\r", "10.0.0.1 1ms, 192.0.2.9 2ms, reached 0"},
 	"Junos": {`{master}
 traceroute to 192.0.2.9 (192.0.2.9) from 10.0.0.7, 30 hops max, 52 byte packets
  1  10.0.0.1 (10.0.0.1)  1.000 ms  2.000 ms
@@ -144,6 +145,8 @@ func TestARowMayBeWrappedAtAnySpace(t *testing.T) {
 func TestARowWhoseAddressIsNotReadIsRefused(t *testing.T) {
 	for _, row := range []string{
 		"2  10.0.0.2",
+		"2  *10.0.0.2*  2 ms",
+		"2  10.0.0.2<http://10.0.0.2>  2 ms",
 		"2  * b.example.net (10.0.0.2)",
 		"2  10.0.0.2 via 10.0.0.50  2 ms",
 		"2  10.0.0.2 [MPLS: Label",
