@@ -47,7 +47,7 @@ func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, er
 			return nil, unavailable("%w, and a shard will take it up once it can: %w", listsync.ErrSaved, err)
 		}
 	}
-	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
+	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now()), Warnings: out.Warnings}, nil
 }
 
 // concerned returns the vantage points that an entry's edit is for, or none if it is for all.

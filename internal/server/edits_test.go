@@ -104,3 +104,17 @@ func TestASmallChangeOfALongListTakesLittleDisk(t *testing.T) {
 		t.Errorf("the data takes %d bytes", size)
 	}
 }
+
+func TestTheCallerHearsOfEachDestinationThatIsMovedOrMerged(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1, server.Config{Shards: 1})
+	must(c.Client.SetVantagePoints(t.Context(), &api.SetVantagePointsRequest{Names: []string{"ams"}}))
+	must(c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: "10.0.0.0/16"}}}))
+	ack := must(c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{
+		Add: []*api.Destination{{Address: "10.0.0.0/24"}, {Address: "10.0.0.1"}, {Address: "10.0.0.0/24", Labels: map[string]string{"customer": "acme"}}},
+	}))
+	const want = "[10.0.0.0/24 is listed again with other labels, and its last row counts. 10.0.0.0/16 is now probed at 10.0.1.1, since 10.0.0.1 is in a more specific prefix.]"
+	if got := fmt.Sprint(ack.GetWarnings()); got != want || pathsAt(t, c)["ams"] != 3 {
+		t.Errorf("the paths are %v, and the warnings %s", pathsAt(t, c), got)
+	}
+}
