@@ -28,8 +28,8 @@ type arrivals struct {
 	used int64
 	// coming are those whose senders are being waited for.
 	coming map[*arrival]bool
-	// overdrawn may go past the size. Otherwise bodies that are half in could wait for each other.
-	overdrawn *arrival
+	// outsider is one that did not fit, and is not counted. Otherwise bodies that are half in could wait for each other.
+	outsider *arrival
 	// freed is closed and replaced whenever room is given back.
 	freed chan struct{}
 }
@@ -98,13 +98,16 @@ func (b *arrival) pay() <-chan struct{} {
 	a := b.all
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if owed := b.read - b.held; owed > 0 && a.used+owed > a.size {
-		if a.overdrawn != nil && a.overdrawn != b {
-			return a.freed
-		}
-		a.overdrawn = b
+	switch owed := b.read - b.held; {
+	case a.outsider == b:
+	case a.used+owed <= a.size:
+		a.used += owed
+	case a.outsider == nil:
+		a.outsider, a.used = b, a.used-b.held
+	default:
+		return a.freed
 	}
-	a.used, b.held = a.used+b.read-b.held, b.read
+	b.held = b.read
 	return nil
 }
 
@@ -115,9 +118,12 @@ func (b *arrival) release() {
 	if b.held == 0 {
 		return
 	}
-	if a.used, b.held = a.used-b.held, 0; a.overdrawn == b {
-		a.overdrawn = nil
+	if a.outsider == b {
+		a.outsider = nil
+	} else {
+		a.used -= b.held
 	}
+	b.held = 0
 	close(a.freed)
 	a.freed = make(chan struct{})
 }

@@ -53,8 +53,7 @@ type class struct {
 }
 
 func newClass(name string, slots int, maxBytes int64) *class {
-	room := max(maxBytes, requestsInHand)
-	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(room), arrivals: newArrivals(room)}
+	return &class{name: name, slots: make(chan struct{}, slots), maxBytes: maxBytes, intake: newIntake(max(maxBytes, requestsInHand)), arrivals: newArrivals(requestsInHand)}
 }
 
 // enter takes a slot, if one is free or a late sender or a watcher gives way.
@@ -85,7 +84,7 @@ func newLimits() limits {
 	calls := newClass("calls", maxCalls, maxRequest)
 	streams := newClass("streams", maxStreams, maxRequest)
 	bulk := newClass("uploads", maxBulk, maxBulkRequest)
-	bulk.decoded = new(newIntake(maxWeight))
+	bulk.arrivals, bulk.decoded = newArrivals(maxBulk*maxRequest), new(newIntake(maxWeight))
 	// Stopping probes must work however busy the server is.
 	brakes := newClass("changes to pauses and exclusions", maxCalls, maxBulkRequest)
 	brakes.arrivals, brakes.decoded = newArrivals(brakesInHand-maxBulkRequest), new(newIntake(brakesWeight))
