@@ -86,7 +86,7 @@ func (g *internet) assess(chosen []*candidate) {
 	}
 	cores.Each(len(episodes), func(i int) {
 		episodes[i].What, episodes[i].Cause = g.describe(episodes[i].change), g.cause(episodes[i])
-		episodes[i].Ends = g.ends(episodes[i])
+		episodes[i].Ends, episodes[i].Fault = g.ends(episodes[i]), g.fault(episodes[i].change)
 	})
 }
 

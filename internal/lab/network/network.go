@@ -80,6 +80,8 @@ type Occurrence struct {
 	// Ends is empty unless the cause is a link. Then it holds, for each of its two routers, all the router's addresses,
 	// and those of the hops next to it where it is hidden.
 	Ends [][]route.Addr
+	// Fault is the place itself, with no allowance for what traces cannot see.
+	Fault Fault
 }
 
 // Converged returns when the last router has switched.

@@ -88,8 +88,12 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 				told.Suspects = append(told.Suspects, addrOf(suspect.GetAddress()))
 			}
 			for _, end := range e.GetCause().GetEnds() {
-				told.Ends = append(told.Ends, addrOf(end.GetAddress()))
+				told.Cause.Ends = append(told.Cause.Ends, addrOf(end.GetAddress()))
 			}
+			for _, as := range e.GetCause().GetAsns() {
+				told.Cause.ASes = append(told.Cause.ASes, route.ASN(as))
+			}
+			told.Cause.Kind, told.Cause.Sure = event.CauseKind(e.GetCause().GetKind()), e.GetCause().GetSure()
 			events = append(events, told)
 		}
 	})

@@ -53,6 +53,8 @@ type cheats struct {
 	// all paths in a second event, into which merge says that the first was merged.
 	retract, closeAt, handOver time.Duration
 	merge                      bool
+	// cause is what it blames at a time.
+	cause func(time.Duration) event.Cause
 	// choice gives a prediction's further choices for the first hop.
 	choice func(Change) []route.Addr
 	// pieces is into how many events it splits the one, and burst how many extra probes it sends in one second.
@@ -261,6 +263,9 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 	e := Event{Round: 1, Status: event.Open, Began: start.Add(p.o.At), Suspects: p.o.Cause[:1]}
 	if p.now >= p.o.Undo+delay && !p.neverClose || p.since(p.closeAt) {
 		e.Status = event.Undone
+	}
+	if p.cause != nil {
+		e.Cause = p.cause(p.now)
 	}
 	if p.wrongSuspect {
 		e.Suspects = p.net.Dests[:1]

@@ -48,8 +48,7 @@ type Event struct {
 	Status   event.Status
 	Began    route.Time
 	Suspects []route.Addr
-	// Ends names the ends of the link, if that is given as its cause.
-	Ends []route.Addr
+	Cause    event.Cause
 }
 
 // States holds the paths of one vantage point by state. An absent state has none.

@@ -129,6 +129,10 @@ type EventScore struct {
 	// Merged counts the duplicates that the product later merged into another event.
 	Merged  int  `json:"merged"`
 	Located bool `json:"located"`
+	// Placed and Misplaced judge a cause that is given as sure. WrongBorder is Misplaced for a pair of ASes.
+	Placed      bool `json:"placed"`
+	Misplaced   bool `json:"misplaced"`
+	WrongBorder bool `json:"wrong_border"`
 	// BothEnds is nil unless the cause is a link.
 	BothEnds      *bool   `json:"both_ends"`
 	ProbesPerPath float64 `json:"probes_per_path"`

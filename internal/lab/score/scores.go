@@ -246,8 +246,9 @@ func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {
 	e.Duplicates, e.Merged = len(events)-1, merged
 	e.Located = len(suspects) <= maxSuspects && slices.ContainsFunc(suspects, func(a route.Addr) bool { return slices.Contains(o.Cause, a) })
 	if e.BothEnds != nil {
-		*e.BothEnds = e.Located && namesBoth(o.Ends, slices.Concat(suspects, told.Ends[:min(len(told.Ends), 2)]))
+		*e.BothEnds = e.Located && namesBoth(o.Ends, slices.Concat(suspects, told.Cause.Ends[:min(len(told.Cause.Ends), 2)]))
 	}
+	s.scorePlace(o, largest, e)
 }
 
 // namesBoth reports whether two of the addresses name one end of a link each.
