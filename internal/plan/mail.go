@@ -105,6 +105,10 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 		p.callRoll(now, call)
 		p.pause()
 	}
+	for _, q := range news.Questions {
+		m.next.Replies = append(m.next.Replies, p.reply(q))
+		p.pause()
+	}
 	for _, id := range news.Stirring {
 		if e := p.dossier(id); e != nil {
 			e.stir(now)

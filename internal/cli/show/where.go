@@ -39,6 +39,9 @@ func link(ends []*api.Suspect) string {
 	case 0:
 		return ""
 	case 1:
+		if ends[0].GetRouterOnly() {
+			return "on a link of " + hop(ends[0])
+		}
 		return "on the link into " + hop(ends[0])
 	}
 	return "on the link between " + hop(ends[0]) + " and " + hop(ends[1])

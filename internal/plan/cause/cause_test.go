@@ -99,23 +99,6 @@ func TestARouteThatGoesDarkIsNotMarkedByWhatLayFarBeyond(t *testing.T) {
 	}
 }
 
-func TestAFailedLinkIsNamedByBothEnds(t *testing.T) {
-	suspects, found := failure.Locate(false, asOf)
-	if suspects[0] != addr(22) || found.Kind != event.LinkCause || !slices.Equal(found.Ends, []route.Addr{addr(21), addr(22)}) {
-		t.Errorf("the suspects are %v, and the cause %v", suspects, found)
-	}
-}
-
-func TestABlackHoleIsNamedByItsRouter(t *testing.T) {
-	site := cause.NewSite(cause.Cell{Hop: addr(21), Past: true}, dawn)
-	site.Paths, site.Moved, site.Dark = 100, 100, true
-	p := cause.NewPlace(site)
-	p.Add(change(via(11, 21, 22, 91), dark(11, 21)), asOf)
-	if _, found := (cause.Cause{p}).Locate(false, asOf); found.Kind != event.RouterCause || found.Ends[0] != addr(21) {
-		t.Errorf("the cause is %v", found)
-	}
-}
-
 func TestOnlyTheWayBackUndoesACauseAndOnlyItsHopRepeatsIt(t *testing.T) {
 	back, onward := change(via(11, 21, 23, 24, 91), via(11, 21, 22, 24, 91)), change(via(11, 21, 23, 24, 91), via(11, 21, 29, 24, 91))
 	if !failure.UndoneBy(back, false) || failure.UndoneBy(onward, true) {

@@ -23,8 +23,11 @@ type Place struct {
 	// as owns its hop, and borders are those that the hop's link may be.
 	as      route.ASN
 	borders []atlas.Border
-	// before maps a hop to the one that came before it, which is the other end of its link.
-	before map[route.Addr]route.Addr
+	// Traces are its first few changes and its latest, of Traced in all.
+	Traces []Change
+	Traced int
+	// Passed are the hops that its first change left, and that its roll call found other paths still on.
+	Passed []route.Addr
 }
 
 // mostChanges tell a mark that nine in ten share from one that all do.
@@ -32,7 +35,7 @@ const mostChanges = 60
 
 // NewPlace returns a place with no changes yet.
 func NewPlace(s Site, novel ...Mark) *Place {
-	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, before: map[route.Addr]route.Addr{}, resumed: len(s.Keys) > 0}
+	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, resumed: len(s.Keys) > 0}
 	for _, m := range novel {
 		p.novel[m] = true
 	}
@@ -41,6 +44,12 @@ func NewPlace(s Site, novel ...Mark) *Place {
 
 // Add takes in a change of one of its paths, and reports whether it was still wanted.
 func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
+	// The first show where routes broke, and the latest where they have settled.
+	const first, kept = 6, 24
+	if len(p.Traces) == kept {
+		p.Traces = slices.Delete(p.Traces, first, first+1)
+	}
+	p.Traces, p.Traced = append(p.Traces, *c), p.Traced+1
 	// A loop is routers disagreeing for a moment, and says little of where paths will end up.
 	if p.changes >= mostChanges || p.changes > 0 && c.New.Stop == route.Loop {
 		return false
@@ -51,17 +60,6 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	for _, m := range c.Marks(asOf) {
 		if p.marks[m]++; p.marks[m] == 1 {
 			p.order = append(p.order, m)
-		}
-	}
-	for _, r := range []route.Route{c.Old, c.New} {
-		last := route.Silent
-		for _, hop := range r.Hops {
-			if hop.Answers() {
-				if p.marks[Mark{Hop: hop}]+p.marks[Mark{Hop: hop, Joined: true}] > 0 || hop == p.Cell.Hop {
-					p.before[hop] = last
-				}
-				last = hop
-			}
 		}
 	}
 	for _, b := range bordersAt(c.Old, p.Cell.Hop, c.Dest, asOf) {
@@ -159,7 +157,3 @@ func (p *Place) borderOf(as route.ASN) bool {
 }
 
 func (p *Place) on(border atlas.Border) bool { return slices.Contains(p.borders, border) }
-
-func (p *Place) joinsNovel() bool {
-	return slices.ContainsFunc(p.order, func(m Mark) bool { return m.Joined && p.novel[m] && p.has(m) })
-}

@@ -56,7 +56,7 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 			}
 		case now.Sub(f.Closed) < settling && 4*site.Moved < f.cause.Moved() && f.cause.Touches(place) && (!place.Empty() || site.Held <= f.Closed.Add(-lull) || !f.cause.Repeats(place)):
 			return // the last routers to hear of the undo
-		case f.Opened != 0 && f.cause.Repeats(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark || 20*site.Moved > f.cause.Moved()):
+		case f.Opened != 0 && f.recursAt(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark || 20*site.Moved > f.cause.Moved()):
 			earlier = f
 		}
 	}
@@ -144,7 +144,7 @@ func (p *Pool) reopen(now route.Time, f *file, first *cause.Place, c *cause.Chan
 	for _, was := range earlier {
 		if was.Cell != first.Cell && first.Empty() && was.Moved > 0 {
 			again := *was
-			again.Site = cause.NewSite(was.Cell, c.At)
+			again.Site, again.Traces, again.Traced = cause.NewSite(was.Cell, c.At), nil, 0
 			again.Paths, again.Moved, again.Dark, again.Keys = was.Paths, was.Moved, was.Dark, was.Keys
 			// Its size was last taken while its paths were returning.
 			if was.Empty() || was.First.Stayed == 0 && was.First.Moved >= slight/2 {
@@ -202,6 +202,7 @@ func (p *Pool) review(now route.Time, f *file) {
 		}
 		p.describe(f)
 	}
+	p.locate(now, f)
 	switch {
 	case f.returns.over(now, p.answerable(f), f.cause.Failed()), f.Status == event.Forming && (f.returns.refuted(now) || f.reviewed == now && p.undoes(now, f)):
 		f.close(now, event.Undone)
@@ -353,12 +354,7 @@ func (p *Pool) describe(f *file) {
 		return
 	}
 	vantages := p.whole().vantages
-	hashed, dark := 0, 0
-	for shard, paths := range f.paths {
-		if f.hashed[shard] {
-			hashed += paths
-		}
-	}
+	dark := 0
 	origin := f.cause[0].Cell.Origin
 	for _, place := range f.cause {
 		if place.Dark {
@@ -370,7 +366,6 @@ func (p *Pool) describe(f *file) {
 	}
 	was, paths := f.Event, sum(f.paths)
 	f.Origin, f.Dark = origin.AS(), 2*dark > f.cause.Moved()
-	f.Suspects, f.Cause = f.cause.Locate(2*hashed > paths, p.cfg.ASOf)
 	// Most background change moves one destination, at the vantage points that can see it.
 	// A spare link that has never answered had only stale imports on it.
 	moved, spare := max(paths, f.cause.Moved()), !slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return !p.Unheard })
@@ -378,6 +373,5 @@ func (p *Pool) describe(f *file) {
 	if 5*paths > 6*f.Paths || 6*paths < 5*f.Paths {
 		f.Paths = paths
 	}
-	f.edited = f.edited || f.Paths != was.Paths || f.Origin != was.Origin || f.Dark != was.Dark || f.Background != was.Background ||
-		f.Cause.Kind != was.Cause.Kind || !slices.Equal(f.Suspects, was.Suspects) || !slices.Equal(f.Cause.Ends, was.Cause.Ends)
+	f.edited = f.edited || f.Paths != was.Paths || f.Origin != was.Origin || f.Dark != was.Dark || f.Background != was.Background
 }

@@ -17,9 +17,10 @@ type file struct {
 	cause cause.Cause
 	keys  []cause.Key
 	// paths and hashed are by shard.
-	paths   []int
-	hashed  []bool
-	returns returns
+	paths    []int
+	hashed   []bool
+	returns  returns
+	locating locating
 	// cutOff counts by shard the paths that its undo has left cut off.
 	cutOff map[int]int
 	// traces counts its traced changes: as stayed, those that look like stale imports.
@@ -122,6 +123,10 @@ func (f *file) snapshot() *event.Event {
 
 func (f *file) close(now route.Time, status event.Status) {
 	f.Status, f.Closed, f.edited = status, now, true
+	f.locating.question, f.locating.replies = nil, nil
+	for _, place := range f.cause {
+		place.Traces = nil
+	}
 }
 
 func (p *Pool) tally(now route.Time, f *file, shard int, t Tally) {

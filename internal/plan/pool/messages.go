@@ -30,6 +30,7 @@ type Report struct {
 	Stalled []event.ID `cbor:"12,keyasint,omitempty"`
 	// Unanswerable are the events whose paths are returning elsewhere, and in this shard are all removed or at offline vantage points.
 	Unanswerable []event.ID `cbor:"13,keyasint,omitempty"`
+	Replies      []Reply    `cbor:"18,keyasint,omitempty"`
 }
 
 // Cursor is a place in one pool's run of bulletins.
@@ -48,6 +49,8 @@ type News struct {
 	Stirring []event.ID `cbor:"4,keyasint,omitempty"`
 	// Budget is that of all vantage points together.
 	Budget int `cbor:"12,keyasint,omitempty"`
+	// Questions are those that this shard has not replied to.
+	Questions []*Question `cbor:"18,keyasint,omitempty"`
 }
 
 // Bulletin is what one shard has learnt that the others can use.

@@ -91,6 +91,9 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 		if f.Status.Live() && f.returns.stirring(now) {
 			news.Stirring = append(news.Stirring, f.ID)
 		}
+		if f.locating.awaits(r.Shard) {
+			news.Questions = append(news.Questions, f.locating.question)
+		}
 	}
 	return news
 }
@@ -116,6 +119,11 @@ func (p *Pool) absorb(now route.Time, r *Report) {
 	for _, a := range r.Answers {
 		if i := slices.IndexFunc(p.calls, func(c *rollCall) bool { return c.ID == a.Call }); i >= 0 && len(a.Rolls) == len(p.calls[i].Cells) {
 			p.calls[i].answers[r.Shard] = a
+		}
+	}
+	for _, reply := range r.Replies {
+		if f := p.byID[reply.Event]; f != nil {
+			f.locating.hear(r.Shard, reply)
 		}
 	}
 	sightings := slices.Clone(r.Sightings)

@@ -294,6 +294,16 @@ func (c *rollCall) settles(best estimate) bool {
 	return true
 }
 
+// passed returns the hops on which samples have found paths still in place.
+func (c *rollCall) passed() (hops []route.Addr) {
+	for i, cell := range c.Cells {
+		if e := c.estimate(i); e.count.Stayed > 0 && c.outlived(e.heard) {
+			hops = append(hops, cell.Hop)
+		}
+	}
+	return hops
+}
+
 // lost reports whether some marks are explained by a link that has failed. The spare links that they joined then draw nothing.
 func (p *Pool) lost(marks []cause.Mark) bool {
 	return slices.ContainsFunc(p.files, func(f *file) bool {
@@ -344,7 +354,9 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 		if best.count.Stayed == 0 && !best.Past && best.Wide() {
 			site.Held = min(best.heard, site.Seen)
 		}
-		p.found(now, cause.NewPlace(site, novel...), &change, !c.sighting.Imported || c.sighting.Hinted || best.count.Moved >= 4 && (best.heard != 0 || 5*votes.Old >= votes.Came && (votes.Old >= 4 || 50*site.Moved >= p.whole().paths)), &c.sighting)
+		place := cause.NewPlace(site, novel...)
+		place.Passed = c.passed()
+		p.found(now, place, &change, !c.sighting.Imported || c.sighting.Hinted || best.count.Moved >= 4 && (best.heard != 0 || 5*votes.Old >= votes.Came && (votes.Old >= 4 || 50*site.Moved >= p.whole().paths)), &c.sighting)
 	}
 	if swap := p.swapOf(now, &change); (found && !best.Wide() || !found && len(novel) > 0) && !p.lost(marks) &&
 		swap.spread(p.originOf(&change), len(novel) > 0 || change.Dark()) {

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -69,8 +70,9 @@ func causeMessage(c event.Cause, origins *asn.Table) *api.Cause {
 	if c.Kind == event.UnknownCause {
 		return nil
 	}
-	out := &api.Cause{Kind: api.CauseKind(c.Kind), Ends: suspects(c.Ends, origins), Sure: c.Sure}
-	for i, end := range c.Ends {
+	ends := slices.DeleteFunc(slices.Clone(c.Ends), func(end route.Addr) bool { return !end.Answers() })
+	out := &api.Cause{Kind: api.CauseKind(c.Kind), Ends: suspects(ends, origins), Sure: c.Sure}
+	for i, end := range ends {
 		out.Ends[i].RouterOnly = end != c.Port()
 	}
 	for _, as := range c.ASes {

@@ -158,7 +158,7 @@ func (k CauseKind) String() string {
 type Cause struct {
 	Kind CauseKind `cbor:"1,keyasint,omitempty"`
 	// Ends are an address of the router, or the hops on either side of the link. Only the last of those is on the link itself:
-	// a router answers from the port by which a probe came in.
+	// a router answers from the port by which a probe came in. An end that is not known is Silent.
 	Ends []route.Addr `cbor:"2,keyasint,omitempty"`
 	// ASes are the origin, or the two sides of the border.
 	ASes []route.ASN `cbor:"3,keyasint,omitempty"`

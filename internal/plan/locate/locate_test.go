@@ -1,0 +1,160 @@
+package locate_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"changewatch.dev/changewatch/internal/plan/locate"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
+)
+
+const dawn route.Time = 1_000_000
+
+// way reads numbered hops, whose tens are their AS. A last word may say how the route breaks off.
+func way(text string) route.Route {
+	r := route.Route{Stop: route.Reached}
+	for word := range strings.FieldsSeq(text) {
+		if n, err := strconv.Atoi(word); err == nil {
+			r.Hops = append(r.Hops, routetest.Numbered(byte(n)))
+		} else if word == "*" {
+			r.Hops = append(r.Hops, route.Silent)
+		} else {
+			r.Stop = map[string]route.Stop{"dark": route.Dark, "refused": route.Unreachable}[word]
+		}
+	}
+	return r
+}
+
+// evidence is that of a minute and a half, from lines of "old > new", or of one route that 100 paths have kept.
+func evidence(lines ...string) locate.Evidence {
+	e := locate.Evidence{Hops: map[route.Addr]locate.Hop{}, Began: dawn, ASOf: routetest.ASOf}
+	for _, line := range lines {
+		from, to, moved := strings.Cut(line, ">")
+		old, next := way(from), way(from)
+		if moved {
+			next = way(to)
+			e.Moves = append(e.Moves, locate.Move{Dest: old.At(len(old.Hops)), At: dawn, Old: old, New: next, Zone: route.Diff(old, next)[0], Paths: 100})
+		}
+		for _, hop := range old.Hops {
+			e.Hops[hop] = e.Hops[hop].Plus(locate.Hop{Paths: 100})
+		}
+		for _, hop := range next.Hops {
+			e.Hops[hop] = e.Hops[hop].Plus(locate.Hop{Heard: dawn.Add(90 * time.Second)})
+		}
+	}
+	delete(e.Hops, route.Silent)
+	return e
+}
+
+func spell(f locate.Finding) string {
+	text := f.Cause.Kind.String()
+	if !f.Cause.Sure {
+		text = "perhaps " + text
+	}
+	for _, end := range f.Cause.Ends {
+		text += fmt.Sprint(" ", 10*int(routetest.ASOf(end))+int(end[15]))
+	}
+	for _, as := range f.Cause.ASes {
+		text += fmt.Sprint(" AS", as)
+	}
+	return text
+}
+
+var failedLink = []string{"20 21 22 23 24 25 91 > 20 21 26 27 28 24 25 91", "20 21 22 23 24 25 92 > 20 21 26 27 28 24 25 92", "20 21 22 29 93", "20 21 26 27 28 94"}
+
+func TestEachKindOfHappeningIsNamedOrLeftOpen(t *testing.T) {
+	for name, c := range map[string]struct {
+		want  string
+		lines []string
+	}{
+		"a link past one that others still cross": {"link 22 23", failedLink},
+		"a chain of links with the same paths":    {"perhaps", []string{failedLink[0], failedLink[1], failedLink[3]}},
+		"a router with several links": {"router 22", []string{
+			"20 21 22 24 28 91 > 20 21 26 27 29 28 91", "20 21 22 25 92 > 20 21 26 27 92", "10 11 23 24 28 91 > 10 11 12 26 27 29 28 91", "10 11 12 26 27 29 93",
+		}},
+		"a router that drops packets":     {"router 22", []string{"20 21 22 23 24 91 > 20 21 22 dark", "20 21 22 25 26 81 > 20 21 22 dark", "20 21 22 23 24 92", "20 21 22 25 26 82"}},
+		"a drop before a silent router":   {"perhaps", []string{"20 21 22 * 24 91 > 20 21 22 dark", "20 21 22 * 26 81 > 20 21 22 dark", "20 21 22 * 24 92"}},
+		"a router that never answers":     {"perhaps", []string{"20 21 * 23 24 91 > 20 21 26 27 28 24 91", "20 21 * 25 29 92 > 20 21 26 27 22 29 92"}},
+		"a new link that shortens routes": {"link 21 28", []string{"20 21 22 23 24 91 > 20 21 28 24 91", "20 21 25 26 24 92 > 20 21 28 24 92", "20 21 22 23 93", "20 21 25 26 94"}},
+		"all the links between two ASes": {"border AS2 AS3", []string{
+			"20 21 22 31 32 91 > 20 21 41 42 43 33 32 91", "20 23 24 34 35 92 > 20 23 41 42 43 36 35 92", "20 21 22 81", "20 23 24 82", "20 21 41 42 43 33 36 93",
+		}},
+	} {
+		if found, _ := locate.Locate(evidence(c.lines...), locate.Finding{}); !strings.HasPrefix(spell(found), c.want) {
+			t.Errorf("%s: got %q, want %q", name, spell(found), c.want)
+		}
+	}
+}
+
+func TestARouterThatRationsItsRefusalsIsNotLost(t *testing.T) {
+	lines := append(slices.Repeat([]string{"20 21 22 41 42 91"}, 50), "20 21 22 31 > 20 21 22 refused")
+	for dest := range 8 {
+		lines = append(lines, fmt.Sprint("20 21 22 ", 32+dest, " > 20 21 dark"))
+	}
+	found, _ := locate.Locate(evidence(lines...), locate.Finding{})
+	if ends := found.Cause.Ends; len(ends) == 0 || ends[0] != routetest.Numbered(22) {
+		t.Errorf("got %q", spell(found))
+	}
+}
+
+func TestNothingIsSureUntilItsHopsHaveBeenAskedAbout(t *testing.T) {
+	e := evidence(failedLink...)
+	known := e.Hops
+	e.Hops = map[route.Addr]locate.Hop{}
+	first, ask := locate.Locate(e, locate.Finding{})
+	for _, hop := range ask {
+		e.Hops[hop] = known[hop]
+	}
+	second, _ := locate.Locate(e, first)
+	e.Hops = nil // as for a new leader
+	if third, _ := locate.Locate(e, second); first.Cause.Sure || spell(second) != "link 22 23" || spell(third) != spell(second) {
+		t.Errorf("got %q, %q and %q", spell(first), spell(second), spell(third))
+	}
+}
+
+func TestALinkKeepsItsNameWhicheverPortPathsComeInBy(t *testing.T) {
+	was, _ := locate.Locate(evidence(failedLink...), locate.Finding{})
+	others := slices.Repeat([]string{"10 11 12 23 24 25 91 > 10 11 12 26 27 28 24 25 91"}, 9)
+	if found, _ := locate.Locate(evidence(append(others, failedLink...)...), was); spell(found) != "link 22 23" {
+		t.Errorf("%q became %q", spell(was), spell(found))
+	}
+}
+
+func TestAnyMovesGiveAWellFormedCauseThatSettles(t *testing.T) {
+	seeded.Check(t, func(t *rapid.T) {
+		e := locate.Evidence{Hops: map[route.Addr]locate.Hop{}, Began: dawn, ASOf: func(a route.Addr) route.ASN { return route.ASN(a[15] / 4) }}
+		for i := range rapid.IntRange(0, 6).Draw(t, "moves") {
+			dest := routetest.Numbered(byte(200 + 5*i))
+			old, next := routetest.Draw(t, dest), routetest.Draw(t, dest)
+			for _, z := range route.Diff(old, next) {
+				e.Moves = append(e.Moves, locate.Move{Dest: dest, At: dawn, Old: old, New: next, Zone: z, Paths: 1})
+			}
+			for _, hop := range slices.Concat(old.Hops, next.Hops) {
+				e.Hops[hop] = locate.Hop{Paths: i, Heard: dawn.Add(time.Duration(rapid.IntRange(-1, 1).Draw(t, "heard")) * time.Minute)}
+			}
+		}
+		var was, found locate.Finding
+		for range 5 {
+			was = found
+			found, _ = locate.Locate(e, was)
+		}
+		if c := found.Cause; !c.Equal(was.Cause) || len(found.Suspects) > 5 || len(c.Ends) > 2 || len(c.Ends) > 0 && !slices.ContainsFunc(c.Ends, route.Addr.Answers) {
+			t.Fatalf("%q became %q, with suspects %v", spell(was), spell(found), found.Suspects)
+		}
+	})
+}
+
+func BenchmarkLocate(b *testing.B) {
+	e := evidence(slices.Repeat(failedLink, 192)...)
+	for b.Loop() {
+		locate.Locate(e, locate.Finding{})
+	}
+}
