@@ -127,6 +127,16 @@ func TestPathsThatARepairLeftCutOffPageOnce(t *testing.T) {
 				p.OldRoute.MeasuredAt = s.earlier.GetClosedAt()
 			}
 		}, "opened opened"},
+		"a router further on cuts them off": {func(s *scene) {
+			for _, p := range s.paths {
+				p.NewRoute, p.Route = s.way(2, 3), s.way(2, 3)
+			}
+		}, "opened opened"},
+		"a router on another way cuts them off": {func(s *scene) {
+			for _, p := range s.paths {
+				p.NewRoute, p.Route = s.way(7), s.way(7)
+			}
+		}, "opened opened"},
 		"others join them": {func(s *scene) {
 			s.run(time.Minute)
 			s.refuse("fra", 5)

@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -47,7 +48,7 @@ func (l *looking) toldAlready(rule alert.Rule, e *api.Event, x alert.Extent) (bo
 	return false, nil
 }
 
-// beyond measures an event without the paths that an earlier one cut off, and that were not seen to be back between.
+// beyond measures an event without the paths that an earlier one cut off at the same place, and that were not seen to be back between.
 func (d *Desk) beyond(ctx context.Context, e *api.Event, earlier uint64, filter *api.PathFilter) (alert.Extent, error) {
 	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: earlier})
 	if err != nil {
@@ -72,9 +73,17 @@ func (d *Desk) beyond(ctx context.Context, e *api.Event, earlier uint64, filter 
 			return nil
 		}
 		return d.eachPath(ctx, req, func(then *api.Path) {
-			if i, asked := index[placeOf(then)]; asked && hopsOf(then.GetNewRoute()).Stop.Broken() {
+			if i, asked := index[placeOf(then)]; asked && sameBreak(then.GetNewRoute(), paths[i].GetNewRoute()) {
 				sample.Dismiss(i)
 			}
 		})
 	})
+}
+
+// sameBreak reports whether two routes break off after one router, or in one loop. Most paths are not traced between
+// two failures, so this is all that tells a second from the rest of the first. If it is in doubt, the second pages.
+func sameBreak(first, second *api.Route) bool {
+	a, b := hopsOf(first), hopsOf(second)
+	endsOn := func(r, other route.Route) bool { return len(r.Hops) == 0 || other.Crosses(r.At(len(r.Hops))) }
+	return a.Stop.Broken() && b.Stop.Broken() && endsOn(a, b) && endsOn(b, a)
 }
