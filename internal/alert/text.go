@@ -68,8 +68,7 @@ func (a *Alert) details() string {
 	lines = appendTop(lines, "Origins", d.GetOrigins())
 	lines = appendTop(lines, fmt.Sprintf("Vantage points (%d)", tally.GetVantagePoints()), d.GetVantagePoints())
 	if all := d.GetAll(); all.GetTimed() > 0 {
-		lines = append(lines, fmt.Sprintf("Round trip: %.1f ms before, %.1f ms after (medians of %s)",
-			all.GetRttBeforeMs(), all.GetRttAfterMs(), show.Count(all.GetTimed(), "path")))
+		lines = append(lines, "Round trip: "+show.RoundTrip(all))
 	}
 	lines = append(lines, "Suspects: "+show.Suspects(e), "Evidence: "+show.Evidence(tally))
 	if n := tally.GetShardsBehind(); n > 0 {

@@ -5,17 +5,12 @@ package digest
 import (
 	"fmt"
 	"math"
-	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
-
-// leastTimed keeps one or two paths from speaking for all. Routes that were imported in bulk have no times.
-const leastTimed = 5
 
 // Directory says what is known of addresses.
 type Directory struct {
@@ -123,24 +118,21 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 		return &api.Impact{Paths: paths, Unknown: paths}
 	}
 	var broken float64
-	var unreached int
-	trust := s.trust()
-	var before, after []time.Duration
+	var arriving Sample
+	trust, measured := s.trust(), 0
 	for _, m := range s {
-		switch {
-		case !m.known, m.broken(), m.since == cutOff:
-			broken, unreached = broken+m.lost(trust), unreached+1
-		default:
-			if was, is := m.delays(); was > 0 {
-				before, after = append(before, was), append(after, is)
-			}
+		if m.basis == traced {
+			measured++
+		}
+		if !m.known || m.broken() || m.since == cutOff {
+			broken += m.lost(trust)
+		} else {
+			arriving = append(arriving, m)
 		}
 	}
-	if len(before) < min(leastTimed, len(s)) {
-		before, after = nil, nil
-	}
-	out := &api.Impact{Paths: paths, Unreachable: s.scaleShare(broken, paths), Timed: uint32(len(before))}
-	out.Unknown, out.RttBeforeMs, out.RttAfterMs = s.scale(unreached, paths)-out.Unreachable, median(before), median(after)
+	out := &api.Impact{Paths: paths, Unreachable: s.scaleShare(broken, paths), Measured: s.scale(measured, paths)}
+	out.Unknown = s.scale(len(s)-len(arriving), paths) - out.Unreachable
+	arriving.addDelays(out)
 	return out
 }
 
@@ -152,28 +144,4 @@ func (s Sample) scaleShare(n float64, paths uint32) uint32 {
 
 func (m move) broken() bool {
 	return m.known && m.new.Route.Stop.Broken() && !m.old.Route.Stop.Broken()
-}
-
-// delays returns the round-trip times to the farthest hop past the change that both traces timed, or zeros.
-// That is seldom the destination, since a new trace mostly stops where it meets the old route again.
-func (m move) delays() (before, after time.Duration) {
-	if len(m.zones) == 0 || len(m.old.Details) == 0 {
-		return 0, 0
-	}
-	last := m.zones[len(m.zones)-1]
-	for j := len(m.new.Details) - 1; j >= last.NewAt+len(last.New); j-- {
-		i := slices.Index(m.old.Route.Hops, m.new.Route.Hops[j])
-		if i >= 0 && m.old.Details[i].RTT > 0 && m.new.Details[j].RTT > 0 {
-			return m.old.Details[i].RTT, m.new.Details[j].RTT
-		}
-	}
-	return 0, 0
-}
-
-func median(times []time.Duration) float64 {
-	if len(times) == 0 {
-		return 0
-	}
-	slices.Sort(times)
-	return float64(times[len(times)/2]) / float64(time.Millisecond)
 }

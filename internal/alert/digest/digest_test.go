@@ -66,9 +66,9 @@ func TestASampleIsScaledToTheEvent(t *testing.T) {
 	}
 	paths := slices.Repeat([]*api.Path{path(hops("1.1 1.2 3.1 4.1=14 9.1", reached))}, 7)
 	paths = append(paths, path(hops("1.1 1.2", api.Stop_STOP_DARK)), path(hops("1.1 1.2", api.Stop_STOP_DARK)), path(nil))
-	d := describe(t, 1000, paths...)
+	d := describe(t, 1000, slices.Repeat(paths, 5)...)
 
-	if a := d.All; a.Unreachable != 200 || a.Unknown != 100 || a.Timed != 7 || a.RttBeforeMs != 10 || a.RttAfterMs != 14 {
+	if a := d.All; a.Unreachable != 200 || a.Unknown != 100 || a.Measured != 900 || a.Timed != 35 || a.RttBeforeMs != 10 || a.RttAfterMs != 14 {
 		t.Errorf("the impact is %v", a)
 	}
 	if d.Labels[0].Unreachable != 200 || d.Labels[1].Unknown != 3 {

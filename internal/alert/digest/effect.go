@@ -8,19 +8,14 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-const (
-	// Paths are slower if their round trip grows by both of these. Less is what any reroute does.
-	slowerBy   = 1.2
-	slowerByMs = 5
-	// mostHit is how many names fit in a headline.
-	mostHit = 3
-)
+// mostHit is how many names fit in a headline.
+const mostHit = 3
 
 // Effect sums up a round from its impact, of which so many paths were read, and from the first ranking that names anyone.
 func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Share) *api.Effect {
 	x := &api.Effect{
 		Round: round, Paths: all.GetPaths(), Unreachable: all.GetUnreachable(), Unknown: all.GetUnknown(), Sampled: sampled,
-		RttBeforeMs: all.GetRttBeforeMs(), RttAfterMs: all.GetRttAfterMs(),
+		RttBeforeMs: all.GetRttBeforeMs(), RttAfterMs: all.GetRttAfterMs(), Timed: all.GetTimed(), Slower: all.GetSlower(), Measured: all.GetMeasured(),
 	}
 	for _, shares := range rankings {
 		if len(x.Hit) == 0 {
@@ -31,7 +26,7 @@ func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Sh
 	case x.Unreachable > 0:
 		x.Harm = api.Harm_HARM_UNREACHABLE
 	case 2*x.Unknown > x.Paths || x.Paths == 0: // they may yet prove to be unreachable
-	case x.RttAfterMs >= max(slowerBy*x.RttBeforeMs, x.RttBeforeMs+slowerByMs):
+	case timing{x.RttBeforeMs, x.RttAfterMs}.slower():
 		x.Harm = api.Harm_HARM_SLOWER
 	default:
 		x.Harm = api.Harm_HARM_REROUTED

@@ -96,7 +96,10 @@ func scaled(x *api.Effect, paths uint32) *api.Effect {
 		return uint32((uint64(n)*uint64(paths) + uint64(x.GetPaths()) - 1) / uint64(max(x.GetPaths(), 1)))
 	}
 	if paths != x.GetPaths() && x.GetPaths() > 0 {
-		out.Unreachable, out.Unknown = scale(x.GetUnreachable()), scale(x.GetUnknown())
+		out.Unreachable, out.Unknown, out.Measured = scale(x.GetUnreachable()), scale(x.GetUnknown()), min(x.GetMeasured(), paths)
+		if out.Slower != nil {
+			out.Slower.Paths = scale(out.Slower.Paths)
+		}
 	}
 	out.Paths = paths
 	return out

@@ -138,11 +138,15 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 		t.row(heading, round)
 		heading = ""
 	}
-	if x := e.GetEffect(); x.GetRttBeforeMs() > 0 {
-		t.row("Round trip", fmt.Sprintf("%.1f ms before, %.1f ms after", x.GetRttBeforeMs(), x.GetRttAfterMs()))
+	x := e.GetEffect()
+	if x.GetRttBeforeMs() > 0 {
+		t.row("Round trip", RoundTrip(x))
 	}
 	t.row("Suspects", Suspects(e))
 	t.row("Extent", fmt.Sprintf("%s, %s of them verified", Extent(tally), verified(tally)))
+	if x.GetSampled() > 0 {
+		t.row("New routes", estimate(x.GetMeasured(), x.GetSampled(), x.GetPaths())+" of "+Number(x.GetPaths())+" measured by a trace")
+	}
 	t.row("Complete", fmt.Sprintf("about %s, with an estimated %s not found yet", percent(tally.GetCompleteness()), Count(tally.GetMissing(), "path")))
 	if n := tally.GetShardsBehind(); n > 0 {
 		t.row("", "not counted in full: the paths of "+Count(n, "shard"))

@@ -37,8 +37,12 @@ func What(e *api.Event) string {
 	return harm(x)
 }
 
+// harm gives each harm with its count, so that a few dark paths do not hide many slow ones.
 func harm(x *api.Effect) string {
-	text := Count(x.GetPaths(), "path")
+	text, slow := Count(x.GetPaths(), "path"), x.GetSlower()
+	if slow == nil && x.GetHarm() == api.Harm_HARM_SLOWER { // as in alerts that format 2 stored
+		slow = &api.Slowdown{Paths: x.GetPaths(), RttBeforeMs: x.GetRttBeforeMs(), RttAfterMs: x.GetRttAfterMs()}
+	}
 	switch x.GetHarm() {
 	case api.Harm_HARM_UNREACHABLE:
 		if x.GetUnreachable() < x.GetPaths() {
@@ -46,14 +50,28 @@ func harm(x *api.Effect) string {
 			text = estimate(x.GetUnreachable(), judged, x.GetPaths()) + " of " + text
 		}
 		text += " unreachable"
-	case api.Harm_HARM_SLOWER:
-		text += fmt.Sprintf(" rerouted and slower (%.0f ms, up from %.0f)", x.GetRttAfterMs(), x.GetRttBeforeMs())
-	case api.Harm_HARM_REROUTED:
+	case api.Harm_HARM_SLOWER, api.Harm_HARM_REROUTED:
 		text += " rerouted"
 	default:
 		text += " moved"
 	}
-	return text
+	if slow == nil {
+		return text
+	}
+	if text += " and "; slow.GetPaths() < x.GetPaths() {
+		text += estimate(slow.GetPaths(), x.GetTimed()+x.GetUnreachable(), x.GetPaths()) + " "
+	}
+	return text + fmt.Sprintf("slower (%.0f ms, up from %.0f)", slow.GetRttAfterMs(), slow.GetRttBeforeMs())
+}
+
+// RoundTrip gives an event's round trips, and how many paths they rest on.
+func RoundTrip(x interface {
+	GetRttBeforeMs() float64
+	GetRttAfterMs() float64
+	GetTimed() uint32
+},
+) string {
+	return fmt.Sprintf("%.1f ms before, %.1f ms after (medians of %s)", x.GetRttBeforeMs(), x.GetRttAfterMs(), Count(x.GetTimed(), "path"))
 }
 
 func estimate(n, sampled, of uint32) string {
@@ -118,7 +136,7 @@ func Back(r *api.Recovery, paths uint32) string {
 // Rounds gives the start and end of an event's latest few rounds, a line for each. It is empty unless the event flapped.
 func Rounds(e *api.Event, most int) (lines []string) {
 	rounds := e.GetRounds()
-	if e.GetRound() < 2 {
+	if e.GetRound() < 2 && len(rounds) < 2 {
 		return nil
 	}
 	if len(rounds) > most {

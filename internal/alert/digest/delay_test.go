@@ -1,0 +1,60 @@
+package digest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// retraced returns paths that were traced on two routes, some time apart.
+func retraced(paths int, apart time.Duration, old, next string) []*api.Path {
+	const at route.Time = 1_800_000_000_000
+	p := &api.Path{VantagePoint: "ams", Destination: "240.0.9.1", OldRoute: hops(old, api.Stop_STOP_REACHED), NewRoute: hops(next, api.Stop_STOP_REACHED)}
+	if len(p.NewRoute.Hops) == 1 {
+		p.NewRoute.Stop = api.Stop_STOP_DARK
+	}
+	p.OldRoute.MeasuredAt, p.NewRoute.MeasuredAt = wire.Stamp(at), wire.Stamp(at.Add(apart))
+	return slices.Repeat([]*api.Path{p}, paths)
+}
+
+func TestRoundTripsAreComparedOnlyOnEvidence(t *testing.T) {
+	const (
+		usual, alike, slow = "1.1=1 2.1=3 9.1=7", "1.1=1 3.1=3 9.1=7", "1.1=1 3.1=37 9.1=41"
+		far, farAlike      = "1.1=1 2.1=3 9.1=200", "1.1=1 3.1=3 9.1=200"
+		hour               = time.Hour
+	)
+	for name, c := range map[string]struct {
+		paths    []*api.Path
+		reported uint32
+		timed    uint32
+		want     string
+	}{
+		"the detour is slow":          {retraced(30, hour, usual, slow), 600, 30, "600 paths rerouted and slower (41 ms, up from 7)"},
+		"the old times are old":       {retraced(30, 24*hour, usual, slow), 600, 0, "600 paths rerouted"},
+		"a few speak for many":        {retraced(15, hour, usual, slow), 2673, 0, "2,673 paths rerouted"},
+		"a few speak for themselves":  {retraced(2, hour, usual, slow), 2, 2, "2 paths rerouted and slower (41 ms, up from 7)"},
+		"a later link had slowed":     {retraced(30, time.Minute, usual, "1.1=1 3.1=3 9.1=87"), 30, 0, "30 paths rerouted"},
+		"so, behind a silent hop":     {retraced(30, time.Minute, usual, "1.1=1 3.1=2 * 9.1=87"), 30, 0, "30 paths rerouted"},
+		"an earlier link had slowed":  {retraced(30, time.Minute, usual, "1.1=81 3.1=83 9.1=87"), 30, 0, "30 paths rerouted"},
+		"the detour's last link":      {retraced(30, 9*time.Second, usual, "1.1=1 3.1=3 9.1=87"), 30, 30, "30 paths rerouted and slower (87 ms, up from 7)"},
+		"most changes lack a cause":   {slices.Concat(retraced(30, hour, usual, alike), retraced(70, hour, usual, "1.1=1 3.1=3 9.1=87")), 100, 0, "100 paths rerouted"},
+		"a third are slower":          {slices.Concat(retraced(60, hour, far, farAlike), retraced(30, hour, usual, slow)), 900, 90, "900 paths rerouted and about 300 slower (41 ms, up from 7)"},
+		"a few replies were late":     {slices.Concat(retraced(95, hour, usual, alike), retraced(5, hour, usual, slow)), 100, 100, "100 paths rerouted"},
+		"one path crosses the middle": {slices.Concat(retraced(20, hour, usual, alike), retraced(1, hour, usual, slow), retraced(20, hour, far, farAlike)), 41, 41, "41 paths rerouted"},
+		"a few are cut off": {
+			slices.Concat(retraced(597, hour, usual, slow), retraced(3, hour, usual, "1.1=1")), 600, 597,
+			"3 of 600 paths unreachable and 597 slower (41 ms, up from 7)",
+		},
+	} {
+		d := describe(t, c.reported, c.paths...)
+		got := show.What(&api.Event{Effect: Effect(0, d.GetAll(), d.GetSampled())})
+		if got != c.want || d.GetAll().GetTimed() != c.timed || (c.timed == 0) != (d.GetAll().GetRttAfterMs() == 0) {
+			t.Errorf("%s: %q from %v, want %q from %d paths", name, got, d.GetAll(), c.want, c.timed)
+		}
+	}
+}
