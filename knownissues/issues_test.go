@@ -17,7 +17,6 @@ var issues = map[string]show{
 	"doubts-linger":                   score(flap, "not_current_but_true", 0, 686),
 	"multipath-starves":               goTest("internal/prober", "TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare"),
 	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
-	"notices-given-up":                goTest("internal/alert", "TestAnyNumberOfNoticesOutlastTheirWebhooksLongOutage"),
 	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
 	"lists-from-0.1.0":                goTest("internal/server/listsync", "TestABackupOfTheFirstReleaseIsNotSentItsListAgain"),
 	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),

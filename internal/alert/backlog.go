@@ -14,7 +14,7 @@ import (
 // keepLosses is how long the count of what a receiver never got is shown, from the last.
 const keepLosses = 7 * 24 * time.Hour
 
-// mostOverdue bounds what waits for longer than KeepLetters, since the whole state is written at each change.
+// mostOverdue bounds what waits whole for longer than KeepLetters, since all the state is written at each change.
 const mostOverdue = 256
 
 // Loss counts what was given up for one receiver.
@@ -29,22 +29,27 @@ func (s *State) triedEnough(since route.Time) bool {
 	return s.Through.Sub(max(since, s.Resumed)) > KeepLetters
 }
 
-// abandonLetters gives up an overdue letter if its webhook has gone, or has long been taking others. A webhook that is merely down keeps them.
+func (c Config) has(receiver string) bool {
+	return slices.ContainsFunc(c.Receivers, func(r Receiver) bool { return r.Name == receiver })
+}
+
+// abandonLetters folds the oldest of too many overdue letters, and those that a webhook has long refused while it took others.
+// It gives one up only if its receiver has gone, or refuses the folded ones too.
 func (s *State) abandonLetters(cfg Config, now route.Time) (abandoned []*Letter) {
-	overdue := 0
-	for _, l := range slices.Backward(s.Outbox) {
-		at, lost := wire.Time(l.Notice.Is.GetAt()), &Letter{Notice: l.Notice}
-		if !s.triedEnough(at) {
-			continue
-		}
-		overdue++
-		l.To = slices.DeleteFunc(l.To, func(name string) bool {
-			passed, refuses := l.Passed[name]
-			if overdue <= mostOverdue && slices.Contains(cfg.webhooks(), name) && (!refuses || !s.triedEnough(passed)) {
+	overdue := slices.DeleteFunc(slices.Clone(s.Outbox), func(l *Letter) bool { return !s.triedEnough(wire.Time(l.Notice.Is.GetAt())) })
+	for i, l := range overdue {
+		n, lost := l.Notice.Is, &Letter{Notice: l.Notice}
+		l.To = slices.DeleteFunc(slices.Clone(l.To), func(name string) bool {
+			passed, refused := l.Passed[name]
+			switch refused = refused && s.triedEnough(passed); {
+			case !cfg.has(name), refused && n == s.Missed(name):
+				s.giveUp(name, n, now)
+				lost.To = append(lost.To, name)
+			case n.GetMissed() == nil && (refused || i < len(overdue)-mostOverdue && !s.mustArrive(name, n)):
+				s.fold(cfg, now, name, n)
+			default:
 				return false
 			}
-			s.giveUp(name, at, now)
-			lost.To = append(lost.To, name)
 			return true
 		})
 		if len(lost.To) > 0 {
@@ -69,17 +74,27 @@ func (s *State) forgetAlerts(cfg Config, now route.Time) {
 			}
 		}
 		forgotten[a] = true
-		for name := range a.Hearing {
-			if a.Hearing.Owed(name) {
-				s.giveUp(name, a.Opened, now)
-			}
-		}
+		s.letGo(cfg, now, a.Hearing, &api.Notice{At: wire.Stamp(a.Opened), Alert: &api.Alert{Id: a.ID}})
 	}
 	s.Alerts = slices.DeleteFunc(s.Alerts, func(a *Alert) bool { return forgotten[a] })
 }
 
-// giveUp notes that a receiver will never get something from a time.
-func (s *State) giveUp(receiver string, from, now route.Time) {
+// letGo accounts for an alert that is being forgotten, to the Alertmanagers that have not heard of it.
+func (s *State) letGo(cfg Config, now route.Time, h Hearing, about *api.Notice) {
+	for _, name := range slices.Sorted(maps.Keys(h)) {
+		switch {
+		case !h.Owed(name):
+		case cfg.has(name):
+			s.fold(cfg, now, name, about)
+		default:
+			s.giveUp(name, about, now)
+		}
+	}
+}
+
+// giveUp notes that a receiver will never get a notice, or those that it stands for.
+func (s *State) giveUp(receiver string, n *api.Notice, now route.Time) {
+	from := wire.Time(cmp.Or(n.GetMissed().GetFirst(), n.GetAt()))
 	if s.Losses == nil {
 		s.Losses = map[string]Loss{}
 	}
@@ -87,7 +102,7 @@ func (s *State) giveUp(receiver string, from, now route.Time) {
 	if !known || from < loss.Oldest {
 		loss.Oldest = from
 	}
-	s.Losses[receiver] = Loss{loss.Notices + 1, loss.Oldest, now}
+	s.Losses[receiver] = Loss{loss.Notices + max(n.GetMissed().GetNotices(), 1), loss.Oldest, now}
 }
 
 func (s *State) givenUp() (all []*api.Backlog) {
@@ -100,9 +115,7 @@ func (s *State) givenUp() (all []*api.Backlog) {
 // Shown leaves out of a list the receivers that are no longer configured. What they were owed is still kept,
 // in case it is this configuration that is wrong.
 func (c Config) Shown(list *api.ListAlertsResponse) *api.ListAlertsResponse {
-	gone := func(b *api.Backlog) bool {
-		return !slices.ContainsFunc(c.Receivers, func(r Receiver) bool { return r.Name == b.GetReceiver() })
-	}
+	gone := func(b *api.Backlog) bool { return !c.has(b.GetReceiver()) }
 	list.Backlogs, list.GivenUp = slices.DeleteFunc(list.Backlogs, gone), slices.DeleteFunc(list.GivenUp, gone)
 	return list
 }

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,21 +89,83 @@ func (w *world) owe(notices int) {
 	})
 }
 
-func TestANoticeIsGivenUpWhenItsWebhookHasLongTakenOthers(t *testing.T) {
+func TestARefusedNoticeIsFoldedAndGivenUpOnlyIfThatIsRefusedToo(t *testing.T) {
 	w := newWorld(t)
+	passOver := func() {
+		w.edit(func(s *State) { s.Accepted("pager", "another") })
+		w.skip(KeepLetters + longBreak)
+	}
 	w.owe(2)
-	w.edit(func(s *State) { s.Accepted("pager", s.Waiting("pager")[1].GetId()) })
-	w.skip(KeepLetters + longBreak)
-	if w.expect("pager"); w.state().Losses["pager"].Notices != 1 {
+	if passOver(); len(w.state().Waiting("pager")) != 1 || w.state().Missed("pager").GetMissed().GetNotices() != 2 || len(w.state().Losses) > 0 {
+		t.Errorf("%v are waiting, and the losses are %v", w.state().Waiting("pager"), w.state().Losses)
+	}
+	passOver()
+	if w.expect("pager"); w.state().Losses["pager"].Notices != 2 {
 		t.Errorf("the losses are %v", w.state().Losses)
 	}
 }
 
-func TestOnlyTheOldestOfTooManyOverdueNoticesAreGivenUp(t *testing.T) {
+func TestAnyNumberOfNoticesOutlastTheirWebhooksLongOutage(t *testing.T) {
 	w := newWorld(t)
-	w.owe(mostOverdue + 2)
+	w.owe(mostOverdue + 40)
 	w.skip(KeepLetters + longBreak)
-	if left := w.state().Waiting("pager"); len(left) != mostOverdue || left[0].GetAlert().GetId() != 2 || w.state().Losses["pager"].Notices != 2 {
-		t.Errorf("%d notices are left, and the losses are %v", len(left), w.state().Losses)
+	s := w.state()
+	told := s.Missed("pager").GetMissed().GetAlertIds()
+	for _, n := range s.Waiting("pager") {
+		if n.GetAlert() != nil {
+			told = including(told, n.GetAlert().GetId())
+		}
+	}
+	if len(told) != mostOverdue+40 || len(s.Outbox) != mostOverdue+1 || len(s.Losses) > 0 {
+		t.Errorf("%d alerts are told in %d notices, and the losses are %v", len(told), len(s.Outbox), s.Losses)
+	}
+}
+
+// overdue lets all that is waiting grow old at once.
+func (w *world) overdue() {
+	w.now = w.now.Add(keepWindows + time.Hour)
+	w.edit(func(s *State) { s.Through = w.now })
+	w.run(time.Second)
+}
+
+func TestTheClosingOfAnAlertThatWasHeardOfIsNotFolded(t *testing.T) {
+	w := newWorld(t)
+	e := w.begin(100_000)
+	w.run(time.Minute)
+	w.edit(func(s *State) { s.Outbox = nil })
+	w.end(e, settled)
+	w.run(time.Minute)
+	w.owe(mostOverdue + 1)
+	w.overdue()
+	if s := w.state(); s.Waiting("pager")[0].GetKind() != api.NoticeKind_NOTICE_KIND_CLOSED || s.Missed("pager") == nil {
+		t.Errorf("the first notice is %v, and the sum %v", s.Waiting("pager")[0], s.Missed("pager"))
+	}
+}
+
+func TestAnAlertmanagerIsToldOnceOfAllThatItMissed(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.Receivers = []Receiver{{Name: "am", Alertmanager: "y"}}
+	unheard := func(from, to uint64) {
+		w.edit(func(s *State) {
+			for id := from; id <= to; id++ {
+				s.Alerts = append(s.Alerts, &Alert{ID: id, Event: id, Opened: w.now, Closed: w.now, Hearing: Hearing{"am": 0}})
+			}
+		})
+		w.overdue()
+	}
+	w.edit(func(s *State) {
+		plan := &api.Window{Name: "work", Start: wire.Stamp(w.now), End: wire.Stamp(w.now), Aftermath: &api.Aftermath{Paths: 1}}
+		s.Windows = append(s.Windows, &Window{Plan: Stored[*api.Window]{plan}, Raised: w.now, Hearing: Hearing{"am": 0}})
+	})
+	unheard(1, mostOverdue+2)
+	sent := w.state()
+	unheard(1000, 1000)
+	w.edit(func(s *State) { s.Posted("am", sent, w.now) })
+	if m := w.state().Missed("am").GetMissed(); !slices.Equal(m.GetAlertIds(), []uint64{1, 2, 3}) || MissedText(m) != "Events: 1 2 3\nWindow: work" {
+		t.Errorf("after an earlier sum was accepted, it has missed %v", m)
+	}
+	sent = w.state()
+	if w.edit(func(s *State) { s.Posted("am", sent, w.now) }); w.state().Owes("am") || len(w.state().Losses) > 0 {
+		t.Errorf("it is still owed %v, and the losses are %v", w.state().backlogs(), w.state().Losses)
 	}
 }

@@ -58,6 +58,9 @@ type told struct {
 	At          route.Time `cbor:"1,keyasint"`
 	Paths       uint32     `cbor:"2,keyasint"`
 	Unreachable uint32     `cbor:"3,keyasint"`
+	// Round is the last that they heard of, and Hops all that they have heard blamed.
+	Round uint32   `cbor:"4,keyasint,omitempty"`
+	Hops  []string `cbor:"5,keyasint,omitempty"`
 }
 
 // Look is what the cluster said of events at one time.
@@ -194,7 +197,8 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	switch {
 	case over && !blind && sight.CutOff == 0:
 		s.close(cfg, now, a)
-	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()):
+	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()),
+		len(rules) > 0 && a.elsewhere(sight.Description.GetEvent()):
 		a.describe(sight.Description)
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
 	case len(behind) > 0:
@@ -330,6 +334,22 @@ func (a *Alert) grown(now route.Time, all *api.Impact) bool {
 		(all.GetPaths() >= 2*a.Told.Paths || all.GetUnreachable() > max(2*a.Told.Unreachable, all.GetPaths()/20))
 }
 
+// elsewhere reports whether a later round is another failure of the same paths, at a place that the webhooks have not heard of.
+func (a *Alert) elsewhere(e *api.Event) bool {
+	heard := func(s *api.Suspect) bool { return slices.Contains(a.Told.Hops, s.GetAddress()) }
+	switch {
+	case e.GetRound() <= a.Told.Round || len(a.Told.Hops) == 0 || len(blamed(e)) == 0:
+		return false
+	case e.GetCause().GetSure() && len(e.GetCause().GetEnds()) > 0:
+		return slices.ContainsFunc(e.GetCause().GetEnds(), func(s *api.Suspect) bool { return !heard(s) })
+	}
+	return !slices.ContainsFunc(blamed(e), heard)
+}
+
+func blamed(e *api.Event) []*api.Suspect {
+	return slices.Concat(e.GetCause().GetEnds(), e.GetSuspects())
+}
+
 func (s *State) close(cfg Config, now route.Time, a *Alert) {
 	a.Closed = now
 	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
@@ -338,7 +358,11 @@ func (s *State) close(cfg Config, now route.Time, a *Alert) {
 func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, to []string) {
 	m := a.Message()
 	if len(to) == len(a.To) {
-		a.Told = told{now, m.GetDescription().GetAll().GetPaths(), m.GetDescription().GetAll().GetUnreachable()}
+		all, e := m.GetDescription().GetAll(), m.GetDescription().GetEvent()
+		a.Told = told{now, all.GetPaths(), all.GetUnreachable(), e.GetRound(), a.Told.Hops}
+		for _, s := range blamed(e) {
+			a.Told.Hops = including(a.Told.Hops, s.GetAddress())
+		}
 	}
 	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: m.GetSummary(), Url: a.Link(cfg), Alert: m}, fmt.Sprint("event-", a.ID), to)
 }
@@ -358,6 +382,6 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	}
 	s.forgetAlerts(cfg, now)
 	maps.DeleteFunc(s.Losses, func(_ string, loss Loss) bool { return s.Through.Sub(loss.Last) > keepLosses })
-	s.ageWindows(look)
+	s.ageWindows(cfg, look)
 	return s.abandonLetters(cfg, now)
 }

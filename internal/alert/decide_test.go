@@ -414,3 +414,24 @@ func TestNoticesAlternate(t *testing.T) {
 }
 
 var wellTold = regexp.MustCompile(`^(ou*c)+$`)
+
+func TestARoundAtAnotherPlaceIsToldOnce(t *testing.T) {
+	link := func(near, far string) *api.Cause {
+		return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Sure: true, Ends: []*api.Suspect{{Address: near}, {Address: far}}}
+	}
+	w := newWorld(t)
+	e := w.begin(100_000)
+	first, second := link("192.0.2.1", "192.0.2.2"), link("192.0.2.7", "192.0.2.1")
+	e.Cause = first
+	for _, cause := range []*api.Cause{first, second, first, second} {
+		w.run(20 * time.Second)
+		w.end(e, undone)
+		w.run(10 * time.Second)
+		w.again(e)
+		e.Cause = cause
+	}
+	w.run(20 * time.Second)
+	if n := w.expect("pager", "opened 1", "updated 1")[1]; !strings.Contains(n.GetSummary(), "192.0.2.7") {
+		t.Errorf("the update says %q", n.GetSummary())
+	}
+}

@@ -64,6 +64,9 @@ func (h Hearing) accept(receiver string, opened, closed, at route.Time) {
 
 // Posted notes that an Alertmanager has accepted all that an earlier state held for it at a time.
 func (s *State) Posted(receiver string, earlier *State, at route.Time) {
+	if n := earlier.Missed(receiver); n != nil {
+		s.Accepted(receiver, n.GetId())
+	}
 	for _, old := range earlier.Alerts {
 		for _, a := range s.Alerts {
 			if a.ID == old.ID && a.Opened == old.Opened && len(a.Rules) == len(old.Rules) {

@@ -231,11 +231,15 @@ func (w *Window) names(p Place) bool {
 	})
 }
 
-func (s *State) ageWindows(look *Look) {
+func (s *State) ageWindows(cfg Config, look *Look) {
 	now := look.At
 	s.Windows = slices.DeleteFunc(s.Windows, func(w *Window) bool {
 		w.Sealed = w.Sealed || !look.Partial && now.Sub(w.end()) >= sealAfter
-		return w.Plan.Is.GetAftermath() != nil && now.Sub(w.end()) > keepWindows
+		old := w.Plan.Is.GetAftermath() != nil && now.Sub(w.end()) > keepWindows
+		if old {
+			s.letGo(cfg, now, w.Hearing, &api.Notice{At: wire.Stamp(w.Raised), Window: w.Plan.Is})
+		}
+		return old
 	})
 }
 

@@ -33,7 +33,7 @@ type Posted struct {
 }
 
 // Alerts returns what an Alertmanager should hold: an alert for each rule that has matched an event,
-// and one for each window that has lately left paths behind. Those that go on firing have no end.
+// one for each window that has lately left paths behind, and one for all that it has missed. Those that go on firing have no end.
 func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out []Posted) {
 	for _, a := range s.Alerts {
 		m := a.Message()
@@ -42,10 +42,12 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 				continue
 			}
 			p := Posted{
-				Labels:      a.Postings[rule].Labels,
+				Labels:      maps.Clone(a.Postings[rule].Labels),
 				Annotations: map[string]string{"summary": m.GetSummary(), "description": m.GetDetails(), "occurrences": fmt.Sprint(m.GetOccurrences())},
 				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg),
 			}
+			// To Alertmanager an empty label is none, so it must be no part of how we know an alert there.
+			maps.DeleteFunc(p.Labels, func(_, value string) bool { return value == "" })
 			if a.Closed != 0 {
 				p.EndsAt = a.Hearing.End(r.Name, a.Closed, now).Std()
 			}
@@ -62,6 +64,13 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 				StartsAt:    starts.Std(), EndsAt: ends.Std(), GeneratorURL: w.Link(cfg),
 			})
 		}
+	}
+	if n := s.Missed(r.Name); n != nil {
+		out = append(out, Posted{
+			Labels:      map[string]string{"alertname": "AlertsMissed", "notice": n.GetId(), "severity": "warning"},
+			Annotations: map[string]string{"summary": n.GetSummary(), "description": alert.MissedText(n.GetMissed())},
+			StartsAt:    n.GetAt().AsTime(), EndsAt: now.Add(validFor).Std(), GeneratorURL: n.GetUrl(),
+		})
 	}
 	return out
 }

@@ -44,8 +44,9 @@ func TestAServerWithNoQuorumKeepsOnlyItsNeglectedAlertsFiring(t *testing.T) {
 				posted <- alerts
 			}
 		}))
-		s := newScene(t)
-		if err := s.watcher.SetAlerts(alert.Config{Rules: []alert.Rule{cut}, Receivers: []alert.Receiver{{Name: "am", Alertmanager: mock.URL}}}); err != nil {
+		s, rule := newScene(t), cut
+		rule.AlertLabels = map[string]string{"team": ""} // which Alertmanager drops
+		if err := s.watcher.SetAlerts(alert.Config{Rules: []alert.Rule{rule}, Receivers: []alert.Receiver{{Name: "am", Alertmanager: mock.URL}}}); err != nil {
 			t.Fatal(err)
 		}
 		s.refuse("ams", 10)

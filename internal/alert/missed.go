@@ -1,0 +1,71 @@
+package alert
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// What cannot be kept whole for a receiver is folded into one notice, at a few bytes for each alert.
+
+// Missed returns that notice, or nil if none is waiting.
+func (s *State) Missed(receiver string) *api.Notice {
+	for _, n := range s.Waiting(receiver) {
+		if n.GetMissed() != nil {
+			return n
+		}
+	}
+	return nil
+}
+
+// fold adds a notice to those that a receiver has missed. The sum gets a new id, since the receiver may just have taken the old.
+func (s *State) fold(cfg Config, now route.Time, receiver string, n *api.Notice) {
+	old := s.Missed(receiver)
+	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool { return l.Notice.Is == old })
+	m, at := cmp.Or(old.GetMissed(), &api.Missed{First: n.GetAt()}), wire.Time(n.GetAt())
+	m.Notices, m.First, m.Last = m.Notices+1, wire.Stamp(min(wire.Time(m.First), at)), wire.Stamp(max(wire.Time(m.Last), at))
+	if n.GetWindow() != nil {
+		m.Windows = including(m.Windows, n.GetWindow().GetName())
+	} else {
+		m.AlertIds = including(m.AlertIds, n.GetAlert().GetId())
+	}
+	sum := &api.Notice{Kind: api.NoticeKind_NOTICE_KIND_MISSED, At: wire.Stamp(now), Url: cfg.Link("events"), Missed: m}
+	sum.Summary = fmt.Sprintf("%s could not be delivered, from %s to %s, about %s and %s",
+		show.Count(m.Notices, "notice"), show.When(m.First), show.When(m.Last), show.Count(len(m.AlertIds), "closed alert"), show.Count(len(m.Windows), "window"))
+	s.post(sum, fmt.Sprintf("receiver-%08x", crc32.ChecksumIEEE([]byte(receiver))), []string{receiver})
+}
+
+func including[T cmp.Ordered](sorted []T, value T) []T {
+	if i, found := slices.BinarySearch(sorted, value); !found {
+		return slices.Insert(sorted, i, value)
+	}
+	return sorted
+}
+
+// mustArrive reports whether a notice is of an alert that still fires, or that the receiver was or will be told has opened.
+// There are few of those, and each is more than history.
+func (s *State) mustArrive(receiver string, n *api.Notice) bool {
+	id := n.GetAlert().GetId()
+	_, folded := slices.BinarySearch(s.Missed(receiver).GetMissed().GetAlertIds(), id)
+	follows := n.GetKind() == api.NoticeKind_NOTICE_KIND_UPDATED || n.GetKind() == api.NoticeKind_NOTICE_KIND_CLOSED
+	return follows && !folded || slices.ContainsFunc(s.Alerts, func(a *Alert) bool { return a.ID == id && a.Closed == 0 })
+}
+
+// MissedText lists all that was missed, for a receiver that takes only text.
+func MissedText(m *api.Missed) string {
+	var lines []string
+	if len(m.GetAlertIds()) > 0 {
+		lines = append(lines, "Events: "+strings.Trim(fmt.Sprint(m.GetAlertIds()), "[]"))
+	}
+	for _, name := range m.GetWindows() {
+		lines = append(lines, "Window: "+show.Text(name))
+	}
+	return strings.Join(lines, "\n")
+}
