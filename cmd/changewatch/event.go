@@ -25,7 +25,11 @@ type eventCmd struct {
 
 func (c *eventCmd) Run(ctx context.Context) error {
 	if c.Report || c.Output != "" {
-		return c.writeReport(ctx, cmp.Or(c.Output, fmt.Sprintf("event-%d.html", c.ID)))
+		name := fmt.Sprintf("event-%d.html", c.ID)
+		if c.Round != 0 {
+			name = fmt.Sprintf("event-%d-round-%d.html", c.ID, c.Round)
+		}
+		return c.writeReport(ctx, cmp.Or(c.Output, name))
 	}
 	return answer(ctx, &c.remote, c.api.GetEvent, &api.GetEventRequest{Id: uint64(c.ID), Round: c.Round, Top: c.Top, Effect: true}, show.Event)
 }

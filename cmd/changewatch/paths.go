@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"reflect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
@@ -58,7 +57,7 @@ type pathsCmd struct {
 	pathChoice
 	Routes  bool `help:"Show each path's routes."`
 	Count   bool `help:"Only count the paths."`
-	NotBack bool `help:"With --event alone: the paths that are not known to be back on their routes from before it."`
+	NotBack bool `help:"With --event: the paths that are not known to be back on their routes from before it."`
 	Limit   int  `help:"Stop after this many paths."`
 }
 
@@ -71,10 +70,12 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.NotBack {
-		if c.Event == 0 || c.Count || c.Limit > 0 || !reflect.DeepEqual(c.pathChoice, pathChoice{Event: c.Event}) {
-			return errors.New("--not-back needs --event, and takes no other flag but --routes")
+		if c.Event == 0 || c.Count || c.Limit > 0 || req.GetUnreachable() || len(c.State) > 0 || req.GetAt() != nil || req.GetZonesOf() != nil {
+			return errors.New("--not-back needs --event, and takes no other flag but --routes, --round, --through and the filters on a path's ends")
 		}
-		return c.listUnreturned(ctx, &api.ListUnreturnedRequest{EventId: req.GetEventId(), Routes: c.Routes})
+		return c.listUnreturned(ctx, &api.ListUnreturnedRequest{
+			EventId: req.GetEventId(), Round: req.GetRound(), Filter: req.GetFilter(), Through: req.GetThrough(), Routes: c.Routes,
+		})
 	}
 	if c.Count {
 		count := c.api.CountPaths

@@ -15,5 +15,5 @@ type whyCmd struct {
 }
 
 func (c *whyCmd) Run(ctx context.Context) error {
-	return answer(ctx, &c.remote, c.api.ExplainPath, &api.ExplainPathRequest{VantagePoint: c.VP, Destination: c.Dest}, show.Why)
+	return answer(ctx, &c.remote, c.api.ExplainPath, &api.ExplainPathRequest{VantagePoint: c.VP, Destination: c.Dest, Earlier: true}, show.Why)
 }

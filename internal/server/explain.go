@@ -27,6 +27,9 @@ func (s *Server) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (
 			break
 		}
 	}
+	if err == nil && req.GetEarlier() { // after the open events, so that one which closes meanwhile is not missed
+		res.Earlier, err = s.EarlierMoves(ctx, path)
+	}
 	return res, err
 }
 

@@ -29,6 +29,15 @@ func (d *Desk) GetReport(ctx context.Context, req *api.DescribeEventRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	if req.GetRound() != 0 { // or one round of a flap would read as the whole event
+		_, latest, err := d.describe(ctx, &api.DescribeEventRequest{Id: counts.GetEvent().GetId()})
+		if err != nil {
+			return nil, err
+		}
+		if e := latest.GetEvent(); e.GetId() == counts.GetEvent().GetId() && e.GetRound() > counts.GetEvent().GetRound() {
+			counts.Event.Rounds = e.GetRounds()
+		}
+	}
 	html, err := report.Page(counts, description)
 	return &api.Report{AsOf: description.GetAsOf(), Html: html}, err
 }

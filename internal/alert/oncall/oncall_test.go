@@ -324,3 +324,26 @@ func TestAlertmanagerHearsOfAnAlertThatClosedWhileItWasDown(t *testing.T) {
 		t.Error("the alert came already resolved, of which Alertmanager tells nobody")
 	}
 }
+
+func TestASmallPageIsFullThoughFewPathsPass(t *testing.T) {
+	t.Parallel()
+	r := start(t, 1, alert.Config{})
+	for _, compact := range []bool{false, true} {
+		req := &api.ListPathsRequest{EventId: r.set(true).GetId(), Through: "192.0.2.9", Routes: true, Compact: compact, PageSize: 15}
+		var sizes []int
+		listed := map[string]bool{}
+		for more := true; more; more = req.PageToken != "" {
+			page := must(r.Client.ListPaths(t.Context(), req))
+			page.Expand()
+			for _, p := range page.GetPaths() {
+				if slices.Contains(p.GetOldRoute().GetHops(), req.Through) {
+					listed[p.VantagePoint+p.Destination] = true
+				}
+			}
+			sizes, req.PageToken = append(sizes, len(page.GetPaths())), page.GetNextPageToken()
+		}
+		if !slices.Equal(sizes, []int{15, 15, 10}) || len(listed) != 40 {
+			t.Errorf("pages of %v list %d paths through the hop", sizes, len(listed))
+		}
+	}
+}

@@ -113,10 +113,18 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 		if was[i] = found[p]; found[p] != away || undoneAt(e) == 0 && sameWay(detours[i], p.GetNewRoute()) {
 			continue
 		}
+		if rejoined(e.GetCause(), hopsOf(p.GetOldRoute()), hopsOf(detours[i]), hopsOf(p.GetNewRoute())) {
+			was[i] = back
+			continue
+		}
 		group.Go(func() error {
-			h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Since: e.GetBeganAt()})
+			h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+			if now := p.GetNewRoute(); sameWay(usualRoute(h.GetChanges(), e), now) && !sameWay(detours[i], now) && !wire.Broken(now) {
+				was[i] = back
+			}
 			for _, c := range h.GetChanges() {
 				switch {
+				case wire.Time(c.GetRoute().GetMeasuredAt()) < wire.Time(e.GetBeganAt()):
 				case !showsReturn(c, p.GetOldRoute(), undoneAt(e)) || was[i] == back:
 				case c.GetEventId() == e.GetId() && sameWay(c.GetPrevious(), p.GetOldRoute()) && wire.Time(c.GetPrevious().GetMeasuredAt()) <= undoneAt(e):
 					// It is the event's own move, which was traced only after the undo.
@@ -139,6 +147,34 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 		}
 	}
 	return found, err
+}
+
+// rejoined reports whether a path gets through, and by the hops that an event took it off. It may have changed elsewhere.
+// If the cause is among those hops, that one is enough.
+func rejoined(cause *api.Cause, old, detour, now route.Route) bool {
+	var left []route.Addr
+	for _, z := range route.Diff(old, detour) {
+		left = append(left, z.Old...)
+	}
+	left = slices.DeleteFunc(left, func(hop route.Addr) bool { return !hop.Answers() || detour.Crosses(hop) })
+	atCause := slices.DeleteFunc(slices.Clone(left), func(hop route.Addr) bool {
+		return !slices.ContainsFunc(cause.GetEnds(), func(end *api.Suspect) bool { return end.GetAddress() == hop.String() })
+	})
+	if len(atCause) > 0 {
+		left = atCause
+	}
+	return len(left) > 0 && !now.Stop.Broken() && !slices.ContainsFunc(left, func(hop route.Addr) bool { return !now.Crosses(hop) })
+}
+
+// usualRoute returns a path's last route before an event that no other event had put it on, or nil.
+// An event may find a path on another's detour, which it has no reason to go back to once that is over too.
+func usualRoute(history []*api.Change, e *api.Event) (usual *api.Route) {
+	for _, c := range history {
+		if wire.Time(c.GetRoute().GetMeasuredAt()) < wire.Time(e.GetBeganAt()) && c.GetFate() != api.Fate_FATE_IN_EVENT {
+			usual = c.GetRoute()
+		}
+	}
+	return usual
 }
 
 // showsReturn reports whether a change took a path back to its old route, or after an undo found it there.
@@ -166,21 +202,29 @@ func (d *Desk) recovery(ctx context.Context, e *api.Event, sample []*api.Path) (
 	return r, err
 }
 
-// unreturnedOfEvent sifts one page of an event's paths.
+// unreturnedOfEvent sifts an event's paths.
 func (d *Desk) unreturnedOfEvent(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
 	_, pin, _ := wire.Unpin(req.GetPageToken()) // ListPaths refuses a bad one
-	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: cmp.Or(pin.Event, req.GetEventId()), Round: pin.Round})
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: cmp.Or(pin.Event, req.GetEventId()), Round: cmp.Or(pin.Round, req.GetRound())})
 	if err != nil {
 		return nil, err
 	}
 	e := res.GetEvent()
-	page, err := d.host.ListPaths(ctx, &api.ListPathsRequest{
-		EventId: e.GetId(), Round: e.GetRound(), States: reported, Routes: true, PageSize: min(req.GetPageSize(), sampleSize), PageToken: req.GetPageToken(),
-	})
-	if err != nil {
+	moved := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: req.GetFilter(), Through: req.GetThrough(), Routes: true}
+	if err := d.resolve(ctx, moved); err != nil {
 		return nil, err
 	}
-	found, err := d.afterEvent(ctx, e, page.GetPaths())
-	page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p] == back })
-	return page, err
+	return wire.FillPage(min(req.GetPageSize(), sampleSize), req.GetPageToken(), func(size uint32, token string) (*api.ListPathsResponse, error) {
+		moved.PageSize, moved.PageToken = size, token
+		page, err := d.host.ListPaths(ctx, moved)
+		if err != nil {
+			return nil, err
+		}
+		found, err := d.afterEvent(ctx, e, page.GetPaths())
+		page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p] == back })
+		for _, p := range page.Paths {
+			p.Current = new(found[p] == away)
+		}
+		return page, err
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -104,5 +105,46 @@ func TestAMoveThatIsTracedOnlyAfterTheUndoIsNoReturn(t *testing.T) {
 	found, err := (&Desk{host: tracedLate{}}).afterEvent(t.Context(), undoneEvent(), []*api.Path{p})
 	if err != nil || found[p] != away {
 		t.Errorf("got %v and %v", found[p], err)
+	}
+}
+
+// retraced is a cluster with one path, which has had these routes.
+type retraced struct {
+	movedOn
+	history []*api.Change
+}
+
+func (r retraced) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	return &api.GetHistoryResponse{Changes: r.history}, nil
+}
+
+func (r retraced) ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	return &api.ListPathsResponse{Paths: []*api.Path{{Route: r.history[len(r.history)-1].GetRoute(), Current: new(true)}}}, nil
+}
+
+func TestAChangeElsewhereIsNotBlamedOnAnEventThatIsOver(t *testing.T) {
+	way := func(at route.Time, hops ...int) *api.Route { return (&scene{stage: &stage{now: at}}).way(hops...) }
+	e, old, detour := undoneEvent(), way(5, 1, 2, 3, 6, 99), way(0, 1, 4, 5, 6, 99)
+	e.BeganAt, e.Cause = wire.Stamp(10), &api.Cause{Ends: []*api.Suspect{{Address: "192.0.2.1"}, {Address: "192.0.2.2"}}}
+	for name, c := range map[string]struct {
+		now  *api.Route
+		want whereabouts
+	}{
+		"a change further on":                {way(30, 1, 2, 3, 7, 99), back},
+		"a change just past the link":        {way(30, 1, 2, 8, 7, 99), back},
+		"an earlier event has ended too":     {way(30, 1, 9, 99), back},
+		"a change further on, on the detour": {way(30, 1, 4, 5, 7, 99), away},
+		"another way round the link":         {way(30, 1, 8, 3, 6, 99), away},
+		"cut off behind the link":            {way(30, 1, 2, 3), away},
+	} {
+		history := []*api.Change{
+			{Route: way(1, 1, 9, 99)},
+			{Previous: way(1, 1, 9, 99), Route: old, Fate: api.Fate_FATE_IN_EVENT, EventId: 7},
+			{Previous: old, Route: c.now, Fate: api.Fate_FATE_NOT_SPREADING},
+		}
+		p := &api.Path{OldRoute: old, NewRoute: detour}
+		if found, err := (&Desk{host: retraced{history: history}}).afterEvent(t.Context(), e, []*api.Path{p}); err != nil || found[p] != c.want {
+			t.Errorf("%s: got %v and %v, want %v", name, found[p], err, c.want)
+		}
 	}
 }

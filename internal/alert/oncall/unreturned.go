@@ -27,6 +27,8 @@ func (d *Desk) ListUnreturned(ctx context.Context, req *api.ListUnreturnedReques
 		return nil, refuse(connect.CodeInvalidArgument, "name a window or an event, but not both")
 	case req.GetEventId() != 0:
 		list = d.unreturnedOfEvent
+	case req.GetRound() != 0 || req.GetFilter() != nil || req.GetThrough() != "":
+		return nil, refuse(connect.CodeInvalidArgument, "a round, a filter or a hop needs an event")
 	}
 	page, err := list(ctx, req)
 	for _, p := range page.GetPaths() {

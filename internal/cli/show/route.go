@@ -228,6 +228,10 @@ func Why(w io.Writer, e *api.ExplainPathResponse) {
 	if len(e.GetStandings()) == 0 {
 		fmt.Fprintln(w, "The path is in no open event.")
 	}
+	for _, m := range e.GetEarlier() {
+		r := m.GetRound()
+		fmt.Fprintf(w, "Event %d moved it in round %d, from %s to %s: %s.\n", m.GetEventId(), r.GetNumber(), When(r.GetBeganAt()), When(r.GetClosedAt()), api.Name(m.GetState()))
+	}
 	for _, reason := range e.GetReasons() {
 		fmt.Fprintln(w, reason)
 	}

@@ -36,6 +36,14 @@ func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
 
 // ListPaths returns a page of paths.
 func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	if needsSifting(req) {
+		return s.listSifted(ctx, req)
+	}
+	return s.readPaths(ctx, req)
+}
+
+// readPaths reads as many paths as a page holds, and returns those that pass the sifting.
+func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	a, res := s.begin(ctx), &api.ListPathsResponse{}
 	shards := s.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
 	if len(shards) == 0 { // all are omitted
@@ -51,14 +59,14 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 	scout := &scout{answer: a, shards: shards, q: q}
 	next, err := a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)
-		appendPage(res, part)
+		wire.AppendPage(res, part)
 		return len(part.GetPaths()), part.GetNextPageToken(), err
 	})
 	if err != nil {
 		return nil, err
 	}
 	if err := s.seal(ctx, res, &q.Choice, next); connect.CodeOf(err) == connect.CodeNotFound && req.GetPageToken() == "" {
-		return s.ListPaths(ctx, req) // nothing has been sent, so the merge can be followed
+		return s.readPaths(ctx, req) // nothing has been sent, so the merge can be followed
 	} else if err != nil {
 		return nil, err
 	}
@@ -66,27 +74,6 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 		res.Expand()
 	}
 	return res, nil
-}
-
-// appendPage joins two compact pages.
-func appendPage(to, part *api.ListPathsResponse) {
-	if offset := uint32(len(to.HopTable)); offset > 0 {
-		for _, p := range part.GetPaths() {
-			for _, r := range [...]*api.Route{p.GetOldRoute(), p.GetNewRoute(), p.GetRoute()} {
-				shift(r.GetHopRefs(), offset)
-				for _, c := range r.GetChoices() {
-					shift(c.GetOtherRefs(), offset)
-				}
-			}
-		}
-	}
-	to.Paths, to.HopTable = append(to.Paths, part.GetPaths()...), append(to.HopTable, part.GetHopTable()...)
-}
-
-func shift(refs []uint32, offset uint32) {
-	for i := range refs {
-		refs[i] += offset
-	}
 }
 
 // pathsOp first picks a page's paths, which is quick, and then has them written out side by side.
@@ -152,7 +139,7 @@ func (c *chooser) write(q *pathsQuestion, all []batch, cores int) (*api.ListPath
 	}
 	page := &api.ListPathsResponse{}
 	for _, l := range listers {
-		appendPage(page, q.sift(l.page))
+		wire.AppendPage(page, q.sift(l.page))
 	}
 	return page, nil
 }

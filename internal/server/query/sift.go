@@ -40,6 +40,14 @@ func (q *pathsQuestion) sift(page *api.ListPathsResponse) *api.ListPathsResponse
 	return page
 }
 
+func (s *Service) listSifted(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	part := proto.CloneOf(req)
+	return wire.FillPage(req.GetPageSize(), req.GetPageToken(), func(size uint32, token string) (*api.ListPathsResponse, error) {
+		part.PageSize, part.PageToken = size, token
+		return s.readPaths(ctx, part)
+	})
+}
+
 func (s *Service) countSifted(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
 	if req.GetSets() {
 		return nil, invalid("those paths are not kept as sets: list them")

@@ -31,14 +31,23 @@ func LabelName(name string) string {
 }
 
 // HasLabels reports whether labels holds all the wanted ones, however their names are spelt and in any case.
-// An empty value asks for the label to be absent.
+// An empty value asks for the label to be absent, and an empty name for the value under any name.
 func HasLabels(labels, wanted map[string]string) bool {
 	for name, value := range wanted {
-		if !strings.EqualFold(labelValue(labels, name), value) {
+		if !strings.EqualFold(labelValue(labels, name), value) && (name != "" || !hasValue(labels, value)) {
 			return false
 		}
 	}
 	return true
+}
+
+func hasValue(labels map[string]string, wanted string) bool {
+	for _, value := range labels {
+		if strings.EqualFold(value, wanted) {
+			return true
+		}
+	}
+	return false
 }
 
 func labelValue(labels map[string]string, name string) string {
