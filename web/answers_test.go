@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -16,7 +14,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/web"
 )
 
 // oddities stands in for a small cluster in which names, labels and routes are easy to misread.
@@ -31,12 +28,8 @@ const oddLabel = "O'Reilly; a=b"
 var oddNames = []string{"ams", "6042", "192.0.2.9", "as3356", "site=ams"}
 
 func visitOddities(t *testing.T, view string) (*browser, *oddities) {
-	mux, o := http.NewServeMux(), &oddities{}
-	mux.Handle(api.NewChangewatchHandler(o))
-	web.Mount(mux)
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return newBrowser(t, server.URL+"/"+view), o
+	o := &oddities{}
+	return visitOf(t, o, view), o
 }
 
 func (*oddities) ListVantagePoints(context.Context, *api.ListVantagePointsRequest) (*api.ListVantagePointsResponse, error) {
@@ -290,4 +283,21 @@ func TestATracesFailureGoesOnceThePathIsCurrentAgain(t *testing.T) {
 	b.see("The prober is offline.")
 	o.offline.Store(false)
 	b.await(`!document.body.innerText.includes("The prober is offline.")`)
+}
+
+func TestNextAppliesAFilterThatWasNotEntered(t *testing.T) {
+	b, _ := visitOddities(t, "#/event/1")
+	b.see("1 to 25 of 50 paths")
+	b.filter("ams")
+	b.choose("Next")
+	b.counts(10)
+}
+
+func TestACountLeadsToItsOwnPathsWhateverFilterWasOn(t *testing.T) {
+	b, _ := visitOddities(t, "#/event/1?who=vantage-points&state=unreturned")
+	b.choose("6042")
+	b.counts(11)
+	b.choose("inferred changed")
+	b.see("1 to 25 of 50 paths")
+	b.await(`document.querySelector("#paths input").value === ""`)
 }

@@ -42,7 +42,7 @@ func (incident) event(id uint64, round uint32) *api.Event {
 	e := &api.Event{
 		Id: id, Status: api.EventStatus_EVENT_STATUS_UNDONE, Round: 1, Background: id == incidentEvents,
 		Tally:    &api.Tally{Total: incidentPaths, Reported: incidentPaths, States: map[string]uint32{"inferred_changed": incidentPaths}},
-		Cause:    &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Ends: []*api.Suspect{{Address: hopTable[0], Name: "ams-1"}, {Address: hopTable[1], Name: "fra-2"}}},
+		Cause:    &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Sure: true, Ends: []*api.Suspect{{Address: hopTable[0], Name: "ams-1"}, {Address: hopTable[1], Name: "fra-2"}}},
 		Effect:   &api.Effect{Harm: api.Harm_HARM_SLOWER, Paths: incidentPaths, RttBeforeMs: 20, RttAfterMs: 55.5, Hit: []*api.Share{{Name: "customer=acme"}}},
 		Headline: "The link from ams-1 to fra-2 made paths slower.",
 	}

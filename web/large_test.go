@@ -14,9 +14,11 @@ import (
 )
 
 // visit opens a view of the incident.
-func visit(t *testing.T, view string) *browser {
+func visit(t *testing.T, view string) *browser { return visitOf(t, incident{}, view) }
+
+func visitOf(t *testing.T, cluster api.ChangewatchHandler, view string) *browser {
 	mux := http.NewServeMux()
-	mux.Handle(api.NewChangewatchHandler(incident{}))
+	mux.Handle(api.NewChangewatchHandler(cluster))
 	web.Mount(mux)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -76,7 +78,7 @@ func TestACSVOfMillionsIsWholeOrNotSaved(t *testing.T) {
 	for rows := 100_000; rows < incidentPaths; rows += 100_000 {
 		b.await(fmt.Sprintf(`(/Saving… ([\d,]*)/.exec(document.querySelector("#paths .tools").textContent)?.[1].replaceAll(",", "") ?? Infinity) >= %d`, rows))
 	}
-	_, text := b.saved("event-24.csv")
+	_, text := b.saved("event-24-round-5.csv")
 	last := fmt.Sprintf("ams,%s,inferred_changed,%s,gap,%s %s %s,gap,predicted,2=%s|%s\r\n",
 		destination(incidentPaths-1), strings.Join(hopTable[:3], " "), hopTable[0], hopTable[3], hopTable[2], hopTable[3], hopTable[4])
 	if rows := strings.Count(text, "\n"); rows != incidentPaths+1 || !strings.HasSuffix(text, last) {
@@ -104,4 +106,24 @@ func TestNothingIsOffTheSideOfAPhone(t *testing.T) {
 		b.await(fmt.Sprintf(`document.body.textContent.includes(%q)`, text))
 		b.await(`innerWidth === 390 && [...document.querySelectorAll("body *:not(svg *)")].every((e) => e.getBoundingClientRect().right <= 390)`)
 	}
+}
+
+func TestTheFocusFollowsTheView(t *testing.T) {
+	b := visit(t, "#/event/24")
+	for _, lead := range []func(){func() { b.press("p") }, func() { b.choose("customer=acme") }} {
+		b.see(destination(0))
+		lead()
+		b.await(`document.activeElement.id === "paths" && document.querySelector("#paths tbody a")`)
+		b.press("j")
+		b.await(fmt.Sprintf(`document.activeElement.textContent === %q`, destination(0)))
+		b.onScreen("document.activeElement")
+	}
+}
+
+func TestARoundThatNeverWasHasNoFigures(t *testing.T) {
+	b := visit(t, "#/event/24?round=9")
+	b.see("Event 24 has no round 9.")
+	b.await(`!document.querySelector(".stats")`)
+	b.choose("Latest round")
+	b.see("Paths moved")
 }

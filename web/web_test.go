@@ -69,9 +69,10 @@ func TestPage(t *testing.T) {
 	front := httptest.NewServer(g.wrap(proxy))
 	t.Cleanup(front.Close)
 	net, home, ctx, ok := c.Probe("ams", formula), front.URL+"/", t.Context(), check[*api.Ack](t)
-	ok(c.Client.SetInventory(ctx, &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: servertest.West, Router: markup}, {Address: servertest.Bypass, Router: "bypass"}}}))
+	ok(c.Client.SetInventory(ctx, &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: servertest.West, Router: markup}, {Address: servertest.Bypass, Router: "bypass", Name: "to-west"}}}))
 	ok(c.Client.SetOrigins(ctx, &api.SetOriginsRequest{Origins: []*api.Origin{{Prefix: "198.51.100.0/24", Asn: 64500}, {Prefix: "203.0.113.0/24", Asn: 64501}}}))
 	ok(c.Client.UpdateDestinations(ctx, &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: servertest.Dest(0), Labels: map[string]string{"customer": markup}}}}))
+	ok(c.Client.UpdateDestinations(ctx, &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: servertest.Dest(4), Labels: map[string]string{"customer": "Globex"}}}}))
 	ok(c.Client.SetWindow(ctx, &api.SetWindowRequest{Window: &api.Window{Name: markup, Asns: []uint32{1}}, Length: durationpb.New(time.Hour)}))
 
 	// Each step starts with a new browser, and so shows that its address is a link to share.
@@ -92,7 +93,7 @@ func TestPage(t *testing.T) {
 	})
 	step("one event", "#/event/1", func(_ *testing.T, b *browser) {
 		b.await(`document.querySelector(".node.left.suspect") && document.querySelector(".ribbon.joined") && document.querySelector(".area.changed")`)
-		b.see("changed 200 A probe on this path showed that it moved", "+2.0 ms 20.0 → 22.0 ms", "200 paths rerouted")
+		b.see("changed 200 A probe on this path showed that it moved", "+2.0 ms 20.0 → 22.0 ms", "200 paths rerouted", "New routes measured 200 by a trace, of 200")
 		b.choose("Vantage points")
 		b.see(formula + " 100 – 20.0 22.0")
 		b.choose("Networks")
@@ -124,6 +125,7 @@ func TestPage(t *testing.T) {
 		for _, c := range [][2]string{
 			{"64501", "of 200 paths"}, {"64999", "No path matches"}, {servertest.West, "of 200 paths"}, {servertest.Dest(2), "2 paths First"},
 			{"bypass", "of 200 paths"}, {"192.0.2.1", "of 40 paths"}, {"ams", "of 100 paths"},
+			{"globex", "2 paths First"}, {"AMS", "of 100 paths"}, {"nobody", `No vantage point, router or label is called "nobody".`}, {"BYPASS", "of 200 paths"},
 		} {
 			b.filter(c[0])
 			b.press("\r")
@@ -181,7 +183,9 @@ func TestPage(t *testing.T) {
 		b.see("Timeline")
 		for query, want := range map[string]string{
 			"AS64501": "Yes, now. Event 1 moved 200 paths to AS64501, since", "203.0.113.250": "Not tracked.", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
-			servertest.Dest(1): "No. No event has moved a path to " + servertest.Dest(1) + ". Of its 2 paths", "onerror": servertest.West, "nowhere": "No vantage point or router",
+			servertest.Dest(1): "No event has moved a path to " + servertest.Dest(1) + ". Of its 2 paths", "onerror": servertest.West, "nowhere": "No vantage point or router",
+			"globex": "Yes, now. Event 1 moved 2 paths to globex", "AMS": "Events that moved paths from it", "bypass:to-west": "Paths through it", "AS64500": "Yes, now.",
+			servertest.West: "Yes, now. " + servertest.West + " is a suspect in event 1", "192.0.2.2": "A hop. 192.0.2.2 is on 40 paths",
 			"#99": "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
 		} {
 			b.search(query)
@@ -198,6 +202,15 @@ func TestPage(t *testing.T) {
 		b.see("firing Event 1: 200 paths rerouted")
 		b.choose(markup)
 		b.see("going on", "No path matches")
+	})
+	step("one customer's paths that are not back", "#/event/1?state=unreturned&only=globex", func(t *testing.T, b *browser) {
+		b.counts(2)
+		b.choose("Export CSV")
+		if _, text := b.saved("event-1-not-back.csv"); strings.Count(text, "\n") != 3 || strings.Count(text, servertest.Bypass) != 2 {
+			t.Errorf("it saved:\n%s", text)
+		}
+		b.filter("ams\r")
+		b.see("1 to 25 of 100 paths", "on another route")
 	})
 	step("light and dark", "", func(_ *testing.T, b *browser) {
 		b.see("Timeline")
@@ -221,6 +234,17 @@ func TestPage(t *testing.T) {
 		b.choose(servertest.Dest(0))
 		b.see("It moved this path. The path is back on its old route.")
 		b.marks(servertest.West, servertest.Bypass)
+	})
+	step("a path remembers its event", "#/path/ams/"+servertest.Dest(2), func(_ *testing.T, b *browser) {
+		b.see("Event 1 moved it from", "A probe verified the move at")
+	})
+	step("the post-mortem of an earlier round", "#/event/1?round=1", func(_ *testing.T, b *browser) {
+		net.WestDown.Store(true)
+		b.see("This is round 1 of 2.")
+		b.choose("Save post-mortem")
+		path, _ := b.saved("event-1-round-1.html")
+		b.do(chromedp.Navigate("file://" + path))
+		b.see("The event has happened 2 times. The figures are those of round 1.", "Round 2 begins.")
 	})
 	g.token.Store(new("s3cret"))
 	step("tokens", "#/event/1", func(_ *testing.T, b *browser) {

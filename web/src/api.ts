@@ -3,6 +3,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createClient, type Interceptor } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Changewatch } from "../gen/changewatch/v1/service_pb";
+import { sentence } from "./format";
 import type { ListPathsRequestSchema, PathFilterSchema } from "./messages";
 
 export type PathQuery = Exclude<MessageInitShape<typeof ListPathsRequestSchema>, { $typeName: string }>;
@@ -30,5 +31,5 @@ export const api = createClient(
 export function explain(error: ConnectError): string {
   if (error.code === Code.DeadlineExceeded || error.code === Code.Canceled) return "The server did not answer in time.";
   if (error.cause instanceof TypeError) return "The server cannot be reached.";
-  return error.rawMessage.replace(/^./, (first) => first.toUpperCase()) + ".";
+  return sentence(error.rawMessage);
 }

@@ -3,11 +3,11 @@ import { render } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { api, explain, setToken, token } from "./api";
 import { destinationOf } from "./filter";
-import { clock, millis, span, when } from "./format";
+import { clock, millis, sentence, span, when } from "./format";
 import { freshness, maxAge, useLive, type Live } from "./live";
 import type { GetStatusResponse } from "./messages";
 import { Card, Empty } from "./parts/ui";
-import { findPlace } from "./place";
+import { findPlace, showPaths } from "./place";
 import { go, link, usePlace, type Place } from "./router";
 import { AlertsView, WindowView } from "./views/alerts";
 import { ClusterView } from "./views/cluster";
@@ -44,7 +44,9 @@ function toggleTheme() {
 function stepRow(by: number) {
   const rows = [...document.querySelectorAll("main tbody tr")].filter((row) => row.querySelector("a"));
   const at = rows.findIndex((row) => row.contains(document.activeElement));
-  rows[Math.min(rows.length - 1, Math.max(0, at + by))]?.querySelector("a")?.focus();
+  const below = rows.findIndex((row) => document.activeElement!.compareDocumentPosition(row) & Node.DOCUMENT_POSITION_FOLLOWING);
+  const to = at >= 0 ? at + by : (below < 0 ? rows.length : below) + Math.min(by, 0);
+  rows[Math.min(rows.length - 1, Math.max(0, to))]?.querySelector("a")?.focus();
 }
 
 function onKey(event: KeyboardEvent) {
@@ -55,6 +57,7 @@ function onKey(event: KeyboardEvent) {
     "/": () => document.querySelector<HTMLInputElement>("#search")?.select(),
     j: () => stepRow(1),
     k: () => stepRow(-1),
+    p: showPaths,
     t: toggleTheme,
     ...Object.fromEntries(tabs.map((tab) => [tab.key, () => go(link([tab.view]))])),
   };
@@ -84,7 +87,8 @@ function Currency({ status, lock }: { status?: GetStatusResponse; lock: (locked:
   const stale = age !== undefined && age > maxAge;
   useEffect(() => void (locked && lock(true)), [locked]);
   useEffect(() => void document.documentElement.classList.toggle("stale", stale), [stale]);
-  const unready = status?.ready === false && `This server cannot give a current answer: ${status.problems.join("; ")}.`;
+  const unready =
+    status?.ready === false && `This server cannot give a current answer. ${status.problems.map(sentence).join(" ")}`;
   return (
     <>
       <span class={`pulse ${stale ? "bad" : asOf && !unready ? "good" : "warn"}`}>
@@ -155,7 +159,7 @@ function App() {
             id="search"
             type="search"
             aria-label="Search"
-            placeholder="Address, prefix, AS or vantage point"
+            placeholder="Address, AS, customer, router or vantage point"
             autocomplete="off"
           />
         </form>
@@ -172,7 +176,7 @@ function App() {
       <main tabindex={-1}>{locked ? <SignIn /> : <View key={where} place={place} status={status} />}</main>
       <footer>
         <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>c</kbd> cluster <kbd>j</kbd>
-        <kbd>k</kbd> rows <kbd>t</kbd> light or dark. The address of any view is a link to share.
+        <kbd>k</kbd> rows <kbd>p</kbd> paths <kbd>t</kbd> light or dark. The address of any view is a link to share.
       </footer>
     </>
   );

@@ -1,6 +1,7 @@
 // Reads what a person types into a search or a filter.
 import { Code, ConnectError, type CallOptions } from "@connectrpc/connect";
 import { api, type Filter, type PathQuery } from "./api";
+import type { Interface } from "./messages";
 import { link, pathLink, searchLink } from "./router";
 
 export const isAddress = (text: string) => /^(\d+\.\d+\.\d+\.\d+|[\da-f]*:[\da-f]*:[\da-f:.]*)$/i.test(text);
@@ -27,8 +28,23 @@ export function filterOf(text: string): Filter {
   if (asn > 0 && asn < 2 ** 32) return { asn };
   if (isAddress(text.split("/")[0]!)) return { prefix: text };
   const [, key, value] = /^([^=]+)=(.+)$/s.exec(text) ?? [];
-  return key && value ? { labels: { [key]: value } } : { vantagePoint: text };
+  return key && value ? { labels: { [key === "*" ? "" : key]: value } } : { vantagePoint: text };
 }
+
+/** The text that picks a value under any label. */
+export const labelText = (value: string) => "*=" + value;
+
+const alike = (a: string, b: string) => a.toLowerCase() === b.toLowerCase();
+
+/** The one that is so named or, failing that, in another case. */
+export const findNamed = <T extends { name: string }>(all: T[], name: string) =>
+  all.find((one) => one.name === name) ?? all.find((one) => alike(one.name, name));
+
+/** The inventory's own spelling of a router or an interface, if text names one of these. */
+export const hopNamed = (ports: Interface[], text: string) =>
+  ports.flatMap((p) => [p.router, `${p.router}:${p.name}`, `${p.router} ${p.name}`]).find((name) => alike(name, text));
+
+export const mostPorts = 1000;
 
 /** A label may hold spaces, so only the lack of such a label shows that several things were meant. */
 export async function refuseSeveral(filter: Filter, call: CallOptions) {
@@ -55,19 +71,29 @@ const hopMark = "hop:";
 /** The text that picks a hop, even one that is a destination too. */
 export const hopText = (name: string) => hopMark + name;
 
-/** Reads a filter on an event's paths. An address that none of them leads to, or a name of no vantage point, is taken for a hop. */
+export type Narrowing = Pick<PathQuery, "filter" | "through">;
+
+/** Reads a filter on an event's paths. An address that none of them leads to is taken for a hop. */
 export async function narrowing(
   text: string,
   among: Pick<PathQuery, "eventId" | "round">,
   call: CallOptions,
-): Promise<Pick<PathQuery, "filter" | "through">> {
+): Promise<Narrowing> {
   if (text.startsWith(hopMark) && text !== hopMark) return { through: text.slice(hopMark.length) };
   const filter = filterOf(text);
+  if (text && filter.vantagePoint === text) return byName(text, call);
   await refuseSeveral(filter, call);
-  const isEnd = isAddress(text)
-    ? (await api.countPaths({ ...among, filter }, call)).paths > 0
-    : filter.vantagePoint !== text ||
-      !text ||
-      (await api.listVantagePoints({}, call)).vantagePoints.some((vp) => vp.name === text);
-  return isEnd ? { filter } : { through: text };
+  const isHop = isAddress(text) && !(await api.countPaths({ ...among, filter }, call)).paths;
+  return isHop ? { through: text } : { filter };
+}
+
+async function byName(name: string, call: CallOptions): Promise<Narrowing> {
+  const vantagePoint = findNamed((await api.listVantagePoints({}, call)).vantagePoints, name)?.name;
+  if (vantagePoint) return { filter: { vantagePoint } };
+  const { interfaces } = await api.listInventory({ search: name, limit: mostPorts }, call);
+  const [through, filter] = [hopNamed(interfaces, name), filterOf(labelText(name))];
+  if (through) return { through };
+  if ((await api.countPaths({ filter }, call)).paths) return { filter };
+  if (/[,:]/.test(name)) return { through: name }; // several hops, or a port as only the server can read it
+  throw new ConnectError(`no vantage point, router or label is called "${name}"`, Code.InvalidArgument);
 }

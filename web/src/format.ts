@@ -17,6 +17,9 @@ export function percent(part: number, whole: number): string {
   return share > 0 && share < 1 ? "<1%" : `${Math.floor(share)}%`;
 }
 
+/** Servers' messages come with or without a capital and a full stop. */
+export const sentence = (text: string) => text.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ".");
+
 export const iso = (ms: number) => new Date(ms).toISOString();
 export const clock = (ms: number) => iso(ms).slice(11, 19);
 export const when = (t: Timestamp | undefined) => (t ? iso(millis(t)).slice(0, 19).replace("T", " ") : "–");
@@ -36,7 +39,7 @@ export const ago = (t: Timestamp | undefined, now: Timestamp | undefined) =>
 export const lasted = (e: Event | Round, now: Timestamp | undefined) => span(millis(e.closedAt ?? now) - millis(e.beganAt));
 
 /** From when to when, with the date once if that is enough. */
-export function period({ beganAt, closedAt }: Event | Round): string {
+export function period({ beganAt, closedAt }: { beganAt?: Timestamp; closedAt?: Timestamp }): string {
   const [from, to] = [when(beganAt), when(closedAt)];
   return closedAt ? `${from} to ${to.startsWith(from.slice(0, 10)) ? to.slice(11) : to}` : `since ${from}`;
 }

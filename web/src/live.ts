@@ -33,7 +33,7 @@ export const clusterNow = () => Date.now() + skew;
 /** The oldest answer on the page, and a failure if there is one. */
 export function freshness() {
   const all = [...feeds];
-  const oldest = all.filter((f) => f.age).sort((a, b) => b.age!() - a.age!())[0];
+  const oldest = all.filter((f) => f.age && f.asOf).sort((a, b) => b.age!() - a.age!())[0];
   const locked = all.find((f) => f.error?.code === Code.Unauthenticated);
   return { age: oldest?.age?.(), asOf: oldest?.asOf, error: oldest?.error, locked: locked !== undefined };
 }

@@ -3,3 +3,4 @@ export * from "../gen/changewatch/v1/cluster_pb";
 export * from "../gen/changewatch/v1/event_pb";
 export * from "../gen/changewatch/v1/oncall_pb";
 export * from "../gen/changewatch/v1/route_pb";
+export * from "../gen/changewatch/v1/watched_pb";

@@ -27,10 +27,28 @@ function returnTo({ scroll, href }: Bookmark) {
   link?.focus({ preventScroll: true });
 }
 
+/** Leads to the view's first table of paths. */
+export function showPaths() {
+  const card = document.querySelector<HTMLElement>("#paths, #through");
+  card?.scrollIntoView();
+  card?.focus({ preventScroll: true });
+}
+
 /** A view fills in as its answers come, so this holds the place until the reader moves. It returns a way to stop. */
 export function findPlace(): () => void {
   const [bookmark, show] = [history.state as Bookmark | null, here().params.show];
-  const settle = () => (bookmark ? returnTo(bookmark) : document.getElementById(show ?? "")?.scrollIntoView());
+  let leftBehind = document.activeElement;
+  const lead = () => {
+    const card = document.getElementById(show ?? "");
+    if (!card) return;
+    card.scrollIntoView();
+    // A row of radio buttons keeps the focus, since arrows are the way through it.
+    const stays = card.contains(leftBehind) || leftBehind?.matches("input");
+    if (leftBehind && !stays && [leftBehind, document.body].includes(document.activeElement!))
+      card.focus({ preventScroll: true });
+    leftBehind = null;
+  };
+  const settle = () => (bookmark ? returnTo(bookmark) : lead());
   const growth = new ResizeObserver(settle);
   const rows = new MutationObserver(() => document.activeElement?.tagName === "MAIN" && settle());
   growth.observe(document.body);

@@ -4,7 +4,7 @@ import { base64Decode } from "@bufbuild/protobuf/wire";
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { render } from "preact";
 import { count, millis, number, span, when } from "./format";
-import { DescriptionSchema, EventStatus, type Description, type Progress, type Round } from "./messages";
+import { DescriptionSchema, EventStatus, type Description, type Event, type Progress, type Round } from "./messages";
 import { RouteGraph } from "./parts/graph";
 import { ProgressChart } from "./parts/progress";
 import { Routes } from "./parts/routes";
@@ -17,6 +17,8 @@ function toll({ paths, effect }: Round): string {
   return `, having moved ${count(paths, "path")}${lost}`;
 }
 
+const lastRound = (e: Event) => e.rounds.at(-1)?.number ?? e.round;
+
 function milestones(d: Description): [Timestamp, string][] {
   const e = d.event!;
   const paths = e.tally!.reported;
@@ -24,12 +26,12 @@ function milestones(d: Description): [Timestamp, string][] {
     d.progress.find((p) => p.round === e.round && paths > 0 && value(p) >= share * paths)?.at;
   const all: [Timestamp | undefined, string][] = [
     ...e.rounds
-      .filter((r) => r.number < e.round)
+      .filter((r) => r.number !== e.round)
       .flatMap((r): [Timestamp | undefined, string][] => [
         [r.beganAt, `Round ${r.number} begins.`],
-        [r.closedAt, `Round ${r.number} is undone${toll(r)}.`],
+        [r.closedAt, `Round ${r.number} ends${toll(r)}.`],
       ]),
-    [e.beganAt, e.round > 1 ? `A probe shows the first sign of round ${e.round}.` : "A probe shows the first sign."],
+    [e.beganAt, lastRound(e) > 1 ? `A probe shows the first sign of round ${e.round}.` : "A probe shows the first sign."],
     [e.openedAt, "The event is opened."],
     [reached((p) => p.reported, 0.99), `99% of its ${number(paths)} paths are found.`],
     [reached((p) => p.verified, 0.5), "Half of them are verified by a probe."],
@@ -52,9 +54,13 @@ function Report({ d }: { d: Description }) {
       <Headline d={d} prefix="Post-mortem of event" />
       <p class={e.closedAt ? "sub faint" : "banner warn"}>
         Written by Changewatch at {when(d.asOf)} UTC
-        {e.closedAt ? "." : ", while the event was still open: its figures are not final."}{" "}
-        {e.round > 1 && `The figures are those of round ${e.round}.`} {sampleNote(d)}
+        {e.closedAt ? "." : ", while the event was still open: its figures are not final."} {sampleNote(d)}
       </p>
+      {lastRound(e) > 1 && (
+        <p class="banner info">
+          The event has happened {lastRound(e)} times. The figures are those of round {e.round}.
+        </p>
+      )}
       <Figures d={d} />
       <div class="columns">
         {groups.map(

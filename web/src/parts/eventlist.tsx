@@ -41,7 +41,7 @@ function Times({ event, counted }: { event: Event; counted: boolean }) {
 
 /** With only, the events were listed under that filter, and each leads to the paths that it picks. */
 export function EventTable({ events, asOf, only }: { events: Event[]; asOf?: Timestamp; only?: string }) {
-  const href = (e: Event) => eventLink(e.id, only ? { only, ...lastHit(e), show: "paths" } : {});
+  const href = (e: Event) => eventLink(e.id, only && !e.atAsn ? { only, ...lastHit(e), show: "paths" } : {});
   const whole: Column<Event>[] = [
     { head: "Lasted", cell: (e) => lasted(e, asOf), class: "num" },
     { head: "Verified", cell: (e) => percent(verified(e), size(e)), class: "num" },

@@ -8,7 +8,7 @@ import type { Event, ListPathsResponse } from "../messages";
 import { go, varied, type Params } from "../router";
 import { Download, pathsAsCSV } from "./export";
 import { Namesake } from "./namesake";
-import { Moves, PagedPaths, PathTable } from "./paths";
+import { allPages, Moves, PagedPaths, PathTable, type Lister } from "./paths";
 import { evidenceNote } from "./summary";
 import { Card } from "./ui";
 
@@ -32,6 +32,10 @@ async function queryOf(eventId: bigint, params: Params, call: CallOptions): Prom
   return { ...among, states, unreachable, ...(await narrowing(params.only ?? "", among, call)) };
 }
 
+/** Each round of a flap has files of its own. */
+export const fileName = (latest: Event, round: number | string) =>
+  `event-${latest.id}${latest.round > 1 ? `-round-${round}` : ""}`;
+
 export function EventPaths({ event, params }: { event: Event; params: Params }) {
   const { id } = event;
   const box = useRef<HTMLInputElement>(null);
@@ -40,7 +44,7 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
   useLayoutEffect(() => {
     if (box.current && entered.current !== (params.only ?? "")) box.current.value = params.only ?? "";
     entered.current = undefined;
-  }, [params.only, params.state]);
+  }, [params]);
   // What has been typed counts as entered as soon as anything else in the card is used.
   const typed = () => (box.current ? box.current.value.trim() : params.only);
   const set = (change: Params) => go(varied({ only: typed(), ...change, paths: "", show: "paths" }));
@@ -50,26 +54,34 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
   };
   const unreturned = params.state === "unreturned";
   // The rows, their count, the file and a path's page stay with this round, even when the event happens again.
-  const from = { event: String(id), round: String((!unreturned && roundOf(params)) || event.round) };
+  const from = { event: String(id), round: String(roundOf(params) || event.round) };
+  const file = fileName(event, from.round);
   const asked = { ...params, round: from.round };
+  const renew = () => typed() !== (params.only ?? "") && (set({}), true);
+  const notBack =
+    (only?: string): Lister =>
+    async (page, call) => {
+      const { round, filter, through } = await queryOf(id, { ...asked, only }, call);
+      return api.listUnreturned({ ...page, eventId: id, round, filter, through }, call);
+    };
   const save = async (signal: AbortSignal, progress: (text: string) => void) => {
-    const only = typed();
-    if (only !== (params.only ?? "")) set({});
-    return pathsAsCSV(await queryOf(id, { ...asked, only }, { signal }), signal, progress);
+    const [only, call] = [typed(), { signal }];
+    renew();
+    if (unreturned) return pathsAsCSV(allPages(notBack(only), true, call), progress);
+    const query = await queryOf(id, { ...asked, only }, call);
+    return pathsAsCSV(api.streamPaths({ ...query, routes: true, compact: true }, call), progress);
   };
   const tools = (
     <>
-      {!unreturned && (
-        <input
-          ref={box}
-          type="search"
-          aria-label="Narrow the paths"
-          placeholder="Vantage point, prefix, AS, label or hop"
-          onKeyDown={(key) => key.key === "Enter" && enter()}
-          onInput={() => !typed() && params.only && enter()}
-        />
-      )}
-      {!unreturned && event.rounds.length > 1 && (
+      <input
+        ref={box}
+        type="search"
+        aria-label="Narrow the paths"
+        placeholder="Vantage point, prefix, AS, label or hop"
+        onKeyDown={(key) => key.key === "Enter" && enter()}
+        onInput={() => !typed() && params.only && enter()}
+      />
+      {event.rounds.length > 1 && (
         <select aria-label="Round" value={params.round ?? ""} onChange={(e) => set({ round: e.currentTarget.value })}>
           <option value="">latest round</option>
           {event.rounds.toReversed().map((r) => (
@@ -89,13 +101,14 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
           <option value={params.state}>{words(params.state).replaceAll(",", ", ")}</option>
         )}
       </select>
-      {!unreturned && <Download label="Export CSV" name={`event-${id}.csv`} make={save} />}
+      <Download label="Export CSV" name={`${file}${unreturned ? "-not-back" : ""}.csv`} make={save} />
     </>
   );
   const paging = {
     id: JSON.stringify([from, params.state, params.only]),
     name: "paths",
     params,
+    renew,
     show: (page: ListPathsResponse) => <Moves page={page} from={from} />,
   };
   return (
@@ -105,13 +118,14 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
       tools={tools}
       note={
         <>
-          {evidenceNote} For Parquet: <code>{`changewatch export event ${id} -o event-${id}.parquet`}</code>
+          {evidenceNote} For Parquet:{" "}
+          <code>{`changewatch export event ${id}${event.round > 1 ? ` --round ${from.round}` : ""} -o ${file}.parquet`}</code>
         </>
       }
     >
-      {!unreturned && <Namesake text={params.only ?? ""} hrefOf={(only) => varied({ only, paths: "", show: "paths" })} />}
+      <Namesake text={params.only ?? ""} hrefOf={(only) => varied({ only, paths: "", show: "paths" })} />
       {unreturned ? (
-        <PagedPaths {...paging} list={(page, call) => api.listUnreturned({ ...page, eventId: id }, call)} />
+        <PagedPaths {...paging} list={notBack(params.only)} />
       ) : (
         <PathTable {...paging} query={(call) => queryOf(id, asked, call)} />
       )}

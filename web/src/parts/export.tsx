@@ -1,9 +1,9 @@
 // Files to take away.
 import { ConnectError } from "@connectrpc/connect";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { api, explain, type PathQuery } from "../api";
+import { explain } from "../api";
 import { number, stateName, words } from "../format";
-import { Stop, type Path, type Route } from "../messages";
+import { Stop, type ListPathsResponse, type Path, type Route } from "../messages";
 
 /** A spreadsheet would run a cell that begins like a formula. */
 function cell(text: string): string {
@@ -14,11 +14,14 @@ function cell(text: string): string {
 const header = "vantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence,predicted_choices";
 
 function row(p: Path, hopTable: string[]): string {
-  const hops = (refs: number[], between: string) => refs.map((ref) => hopTable[ref]).join(between);
-  const route = (r?: Route) => (r ? [hops(r.hopRefs, " "), words(Stop[r.stop])] : ["", ""]);
+  const spelt = (hops: string[], refs: number[]) => (refs.length ? refs.map((ref) => hopTable[ref]) : hops);
+  const hops = (r: Route) => spelt(r.hops, r.hopRefs);
+  const route = (r?: Route) => (r ? [hops(r).join(" "), words(Stop[r.stop])] : ["", ""]);
   const evidence = !p.newRoute ? "" : p.newRoute.predicted ? "predicted" : "measured";
   const choices =
-    p.newRoute?.choices.map((c) => `${c.ttl}=${hops([p.newRoute!.hopRefs[c.ttl - 1]!, ...c.otherRefs], "|")}`).join(" ") ?? "";
+    p.newRoute?.choices
+      .map((c) => `${c.ttl}=${[hops(p.newRoute!)[c.ttl - 1], ...spelt(c.others, c.otherRefs)].join("|")}`)
+      .join(" ") ?? "";
   const cells = [
     p.vantagePoint,
     p.destination,
@@ -32,10 +35,10 @@ function row(p: Path, hopTable: string[]): string {
 }
 
 /** Each page becomes a Blob at once, which the browser may keep on disk. */
-export async function pathsAsCSV(query: PathQuery, signal: AbortSignal, progress: (text: string) => void): Promise<Blob> {
+export async function pathsAsCSV(pages: AsyncIterable<ListPathsResponse>, progress: (text: string) => void): Promise<Blob> {
   const parts = [new Blob([`\ufeff${header}\r\n`])];
   let rows = 0;
-  for await (const page of api.streamPaths({ ...query, routes: true, compact: true }, { signal })) {
+  for await (const page of pages) {
     parts.push(new Blob([page.paths.map((p) => row(p, page.hopTable)).join("")]));
     progress(number((rows += page.paths.length)));
   }

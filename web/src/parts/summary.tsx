@@ -27,6 +27,16 @@ const Address = ({ suspect: s, hrefOf }: { suspect: Suspect; hrefOf?: HrefOf }) 
   </Maybe>
 );
 
+/** An address that only stands for its router must not read as a port at fault. */
+function End({ end, isRouter, hrefOf }: { end: Suspect; isRouter: boolean; hrefOf?: HrefOf }) {
+  if (end.routerOnly && end.name) return <Maybe href={hrefOf?.(end.address)}>{end.name}</Maybe>;
+  return (
+    <>
+      {end.routerOnly && !isRouter ? "router" : end.name} <Address suspect={end} hrefOf={hrefOf} />
+    </>
+  );
+}
+
 const causeNames: Record<CauseKind, string> = {
   [CauseKind.UNSPECIFIED]: "Near",
   [CauseKind.LINK]: "Link",
@@ -41,14 +51,20 @@ export function Where({ event: { cause, suspects }, hrefOf }: { event: Event; hr
   const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
   const ends = cause ? cause.ends : suspects.slice(0, 1);
   const networks = [...new Set(cause?.asns.length ? cause.asns : ends.map((s) => s.asn))].filter(Boolean).map(asName);
+  const name = kind === CauseKind.LINK && ends.length === 1 ? "Link into" : (causeNames[kind] ?? "Near");
   if (!ends.length && !networks.length) return <>No suspect yet</>;
   return (
     <span class="suspects">
-      {causeNames[kind] ?? "Near"}{" "}
+      {cause && !cause.sure && (
+        <Badge tone="plain" title="The evidence leaves other places likely">
+          unsure
+        </Badge>
+      )}{" "}
+      {name}{" "}
       {ends.map((s, i) => (
         <>
           {i > 0 && (kind === CauseKind.ROUTER ? ", " : " – ")}
-          {s.name} <Address suspect={s} hrefOf={hrefOf} />
+          <End end={s} isRouter={kind === CauseKind.ROUTER} hrefOf={hrefOf} />
         </>
       ))}{" "}
       <span class={ends.length ? "faint" : ""}>{networks.join(" – ")}</span>
@@ -56,11 +72,22 @@ export function Where({ event: { cause, suspects }, hrefOf }: { event: Event; hr
   );
 }
 
-/** The worst that an event did. */
+/** Each harm that an event did, with its count. */
 export function Harmed({ effect: e }: { effect?: Effect }) {
   if (!e?.harm) return null;
-  if (e.harm === Harm.UNREACHABLE) return <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>;
-  return e.harm === Harm.SLOWER ? <Badge tone="warn">slower, {delay(e)}</Badge> : <Badge tone="info">rerouted</Badge>;
+  const slow = e.slower ?? (e.harm === Harm.SLOWER ? e : undefined);
+  const some = slow && slow.paths < e.paths && roughly(e.timed + e.unreachable < e.paths, slow.paths) + " ";
+  return (
+    <span class="badges">
+      {e.unreachable > 0 && <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>}
+      {slow && (
+        <Badge tone="warn">
+          {some}slower, {delay(slow)}
+        </Badge>
+      )}
+      {!e.unreachable && !slow && <Badge tone="info">rerouted</Badge>}
+    </span>
+  );
 }
 
 export const roughly = (estimate: boolean, n: number) => (estimate && n ? "≈" : "") + number(n);
@@ -114,7 +141,7 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
         hint={
           all.timed
             ? `${all.rttBeforeMs.toFixed(1)} → ${all.rttAfterMs.toFixed(1)} ms, ${count(all.timed, "path")}`
-            : "too few paths timed before"
+            : "too few recent times to compare"
         }
       >
         {all.timed ? delay(all) : "–"}
@@ -125,6 +152,9 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
       {d.recovery && <CameBack recovery={d.recovery} href={hrefOf?.("unreturned")} />}
       <Stat label="Verified" hint={`${number(verified(e))} by a probe, ${number(tally.reported - verified(e))} inferred`}>
         {percent(verified(e), tally.reported)}
+      </Stat>
+      <Stat label="New routes measured" hint={`by a trace, of ${number(tally.reported)}`}>
+        {roughly(estimated(d), all.measured)}
       </Stat>
       <Stat
         label="Found"
@@ -171,7 +201,7 @@ export function Rounds({ d, hrefOf }: { d: Description; hrefOf?: (round: number)
   );
 }
 
-function delay(i: Impact | Effect): string {
+function delay(i: { rttBeforeMs: number; rttAfterMs: number }): string {
   const more = Math.round(10 * (i.rttAfterMs - i.rttBeforeMs)) / 10;
   return `${more < 0 ? "−" : "+"}${Math.abs(more).toFixed(1)} ms`;
 }
@@ -195,7 +225,7 @@ export function Impacts({
       rows={rows}
       keyOf={(i) => i.name}
       columns={[
-        { head, cell: (i) => <Maybe href={hrefOf?.(i.name)}>{i.name}</Maybe>, class: "wrap", plain: true },
+        { head, cell: (i) => <Maybe href={hrefOf?.(i.name)}>{i.name}</Maybe>, class: "fill wrap name", plain: true },
         { head: "Paths", cell: (i) => number(i.paths), class: "num" },
         ...(rows.some((i) => i.weight && i.weight !== i.paths)
           ? [{ head: "Weight", cell: (i: Impact) => number(i.weight), class: "num" }]
@@ -203,7 +233,7 @@ export function Impacts({
         {
           head: "",
           cell: (i) => <Meter part={i.weight || i.paths} whole={rows[0]!.weight || rows[0]!.paths} />,
-          class: "fill wide",
+          class: "wide",
         },
         {
           head: "Unreachable",

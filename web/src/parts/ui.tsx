@@ -14,7 +14,7 @@ export function Card({
   children,
 }: Children & { id?: string; title: string; tools?: ComponentChildren; note?: ComponentChildren }) {
   return (
-    <section id={id} class="card" aria-label={title}>
+    <section id={id} class="card" aria-label={title} tabindex={id ? -1 : undefined}>
       <header>
         <h2>{title}</h2>
         {tools && <div class="tools">{tools}</div>}

@@ -2,20 +2,29 @@ import { useState } from "preact/hooks";
 import { api } from "../api";
 import { hopText, vantageText } from "../filter";
 import { useLive } from "../live";
-import { NodeKind, type Description, type GraphNode } from "../messages";
-import { EventPaths, roundOf } from "../parts/eventpaths";
+import { NodeKind, type Description, type Event, type GraphNode } from "../messages";
+import { EventPaths, fileName, roundOf } from "../parts/eventpaths";
 import { Download } from "../parts/export";
 import { RouteGraph } from "../parts/graph";
-import { Await } from "../parts/loading";
+import { Await, Failure } from "../parts/loading";
 import { ProgressChart } from "../parts/progress";
 import { Figures, Headline, Impacts, Ledger, ledgerNote, Rounds, sampleNote } from "../parts/summary";
 import { Card, Choice } from "../parts/ui";
+import { Gaps } from "../parts/watched";
+import { showPaths } from "../place";
 import { eventLink, go, searchLink, varied, type Params } from "../router";
 
 export function EventView({ id, params }: { id: bigint; params: Params }) {
   const live = useLive(String(id), 2000, (call) => api.describeEvent({ id }, call));
   const show = (latest: Description) => {
     const [e, round] = [latest.event!, roundOf(params)];
+    if (round > e.round || (params.round && !round)) {
+      return (
+        <p class="banner bad" role="alert">
+          Event {String(e.id)} has no round {params.round}. <LatestRound />
+        </p>
+      );
+    }
     const view = { latest, asked: id, params };
     return (
       <>
@@ -27,6 +36,8 @@ export function EventView({ id, params }: { id: bigint; params: Params }) {
   return <Await live={live} show={show} />;
 }
 
+const LatestRound = () => <a href={varied({ round: "", paths: "", show: "" })}>Latest round</a>;
+
 interface View {
   latest: Description;
   asked: bigint;
@@ -37,11 +48,12 @@ interface View {
 function Earlier(view: View) {
   const [id, round] = [view.latest.event!.id, roundOf(view.params)];
   const live = useLive(`${id}/${round}`, 4000, (call) => api.describeEvent({ id, round }, call));
+  if (live.error && !live.data) return <Failure live={live} />;
   return <Described {...view} d={live.data ?? view.latest} />;
 }
 
-/** A link that narrows the table of paths, and leads to it. */
-const narrowed = (params: Params) => varied({ ...params, paths: "", show: "paths" });
+/** A link from a count to its paths. Any filter that was on is dropped, since the count knew nothing of it. */
+const narrowed = (params: Params) => varied({ only: "", state: "", ...params, paths: "", show: "paths" });
 
 function nodeLink(n: GraphNode) {
   if (n.kind === NodeKind.UNREACHABLE) return narrowed({ state: "unreachable" });
@@ -61,17 +73,21 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
       <div class="top">
         <Headline d={d} prefix="Event" hrefOf={searchLink} />
         <div class="tools">
+          <button type="button" onClick={showPaths}>
+            Paths
+          </button>
           <Copy text={`${e.headline}\n${new URL(eventLink(e.id, { round }), location.href).href}`} />
-          <Download label="Save post-mortem" name={`event-${e.id}.html`} make={report} />
+          <Download label="Save post-mortem" name={`${fileName(latest.event!, e.round)}.html`} make={report} />
         </div>
       </div>
       {e.id !== asked && <p class="banner info">Event {String(asked)} proved to be part of this one.</p>}
       {round && (
         <p class="banner info">
-          This is round {round} of {rounds}. <a href={varied({ round: "", paths: "", show: "" })}>Latest round</a>
+          This is round {round} of {rounds}. <LatestRound />
         </p>
       )}
       <Figures d={d} hrefOf={inState} />
+      <Unwatched event={e} />
       <div class="columns">
         <Who d={d} params={params} />
         <div>
@@ -111,6 +127,11 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
   );
 }
 
+function Unwatched({ event: { id, round } }: { event: Event }) {
+  const watched = useLive(`${id}/${round}`, 4000, (call) => api.getEvent({ id, round, watched: true }, call)).data?.watched;
+  return watched?.gaps.length ? <Gaps watched={watched} /> : null;
+}
+
 /** The clipboard's own interface is closed to pages that are served without TLS. */
 function Copy({ text }: { text: string }) {
   const [copied, setCopied] = useState("");
@@ -142,7 +163,7 @@ function Who({ d, params }: { d: Description; params: Params }) {
   return (
     <Card
       title="Who is hit"
-      note="Round-trip times are medians, to the farthest hop past the change that was timed both before and after."
+      note="Round-trip times are medians, to the farthest hop past the change that was timed both before and after. A dash means too few recent times."
       tools={
         <Choice
           label="Group by"

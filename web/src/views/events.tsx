@@ -5,8 +5,9 @@ import { iso, millis, number, short, span } from "../format";
 import { clusterNow, useLive } from "../live";
 import { EventStatus, type Event, type GetStatusResponse } from "../messages";
 import { EventTable, Timeline } from "../parts/eventlist";
-import { Await } from "../parts/loading";
+import { Await, Failure } from "../parts/loading";
 import { Card, Choice, Empty, Stat } from "../parts/ui";
+import { Gaps } from "../parts/watched";
 import { go, link, varied, type Params } from "../router";
 
 const minute = 60_000;
@@ -24,6 +25,7 @@ function question(params: Params, length: number, until: number | undefined) {
     statuses: params.status === "open" ? [EventStatus.OPEN] : [],
     minPaths: Math.max(0, parseInt(params.min ?? "") || 0),
     noBackground: !params.background,
+    noWatched: true,
     pageSize,
   };
 }
@@ -43,6 +45,9 @@ export function EventsView({ params, status }: { params: Params; status?: GetSta
   const live = useLive(JSON.stringify(params), 1000, (call) => listEvents(question(params, length, until), call));
   const effects = useLive(JSON.stringify(params), 3000, (call) =>
     api.listEvents({ ...question(params, length, until), effects: true, pageSize: effectsOf }, call),
+  );
+  const watching = useLive(`${length} ${until}`, 4000, (call) =>
+    api.listEvents({ ...question({}, length, until), noWatched: false, pageSize: 1 }, call),
   );
   const withEffect = (e: Event) => ({ ...e, effect: effects.data?.events.find(({ id }) => id === e.id)?.effect });
   const end = until ?? (millis(live.data?.asOf) || clusterNow());
@@ -114,6 +119,8 @@ export function EventsView({ params, status }: { params: Params; status?: GetSta
             list.events.length ? <EventTable events={list.events.map(withEffect)} asOf={list.asOf} /> : <Empty>No events.</Empty>
           }
         />
+        <Gaps watched={watching.data?.watched} open={live.data?.events.length === 0} />
+        {live.data && <Failure live={watching} />}
       </Card>
     </>
   );

@@ -1,11 +1,12 @@
 import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { ConnectError } from "@connectrpc/connect";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { api, explain } from "../api";
 import { ago, broken, ending, iso, millis, movedStates, period, stateName, states, when, whyStale, words } from "../format";
 import { useLive } from "../live";
 import {
   Fate,
+  PathState,
   type Change,
   type Event,
   type ExplainPathResponse,
@@ -19,16 +20,17 @@ import { Await } from "../parts/loading";
 import { differ, Routes, Swap } from "../parts/routes";
 import { evidenceNote } from "../parts/summary";
 import { Badge, Card, Empty, StateLabel, Table } from "../parts/ui";
+import { Gaps } from "../parts/watched";
 import { eventLink, go, searchLink, varied, type Params } from "../router";
 
 type Key = { vantagePoint: string; destination: string };
 
 export function PathView({ path, params }: { path: Key; params: Params }) {
   const id = JSON.stringify(path);
-  const why = useLive(id, 2000, (call) => api.explainPath(path, call));
+  const why = useLive(id, 2000, (call) => api.explainPath({ ...path, earlier: true }, call));
   const history = useLive(id, 2000, (call) => api.getHistory({ ...path, limit: 200 }, call));
   const now = why.data?.route;
-  const event = eventOf(params, why.data, history.data);
+  const { event, round } = eventOf(params, why.data, history.data);
   const comparing = history.data && history.data.changes.length > 1 && (!event || params.a);
   return (
     <>
@@ -42,7 +44,7 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
         </div>
         <TraceNow path={path} current={now?.current} />
       </div>
-      {event && <InEvent path={path} id={event} round={roundOf(params)} now={now} />}
+      {event && <InEvent path={path} id={event} round={round} now={now} />}
       <div class="columns">
         <Card
           title="Latest route"
@@ -59,6 +61,7 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
           </Card>
           <Card title="History" note={history.data?.truncated && "There are older rows: use changewatch history."}>
             <Await live={history} show={(h) => <History history={h} params={params} comparing={!!comparing} />} />
+            <Gaps watched={history.data?.watched} />
           </Card>
         </div>
       </div>
@@ -68,31 +71,40 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
 }
 
 /** The event from which the path was opened, or else the last that moved it. */
-function eventOf(params: Params, why?: ExplainPathResponse, history?: GetHistoryResponse): bigint | undefined {
-  if (/^\d{1,18}$/.test(params.event ?? "")) return BigInt(params.event!);
-  return why?.route?.eventIds.at(-1) ?? (history?.changes.findLast((c) => c.zones.length)?.eventId || undefined);
+function eventOf(params: Params, why?: ExplainPathResponse, history?: GetHistoryResponse): { event?: bigint; round: number } {
+  if (/^\d{1,18}$/.test(params.event ?? "")) return { event: BigInt(params.event!), round: roundOf(params) };
+  const [open, earlier] = [why?.route?.eventIds.at(-1), why?.earlier[0]];
+  if (!open && earlier) return { event: earlier.eventId, round: earlier.round!.number };
+  return { event: open ?? (history?.changes.findLast((c) => c.zones.length)?.eventId || undefined), round: 0 };
 }
 
 /** What one round of an event did to the path, whatever has happened since. */
 function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: number; now?: GetRouteResponse }) {
+  const latest = useRef(now?.route);
+  latest.current = now?.route;
   const live = useLive(JSON.stringify([path, String(id), round]), 2000, async (call) => {
     const [{ event }, page] = await Promise.all([
       api.getEvent({ id, round }, call),
       api.listPaths({ eventId: id, round, only: [path], routes: true, details: true }, call),
     ]);
-    return { asOf: page.asOf, event: event!, found: page.paths[0] };
+    const found = page.paths[0];
+    // Whether another route is still the event's doing is for the server to say, as it does in the event's own count.
+    const elsewhere = event!.closedAt && found?.oldRoute && latest.current && differ(found.oldRoute, latest.current);
+    const filter = { vantagePoint: path.vantagePoint, prefix: path.destination };
+    const movedOn = elsewhere ? !(await api.listUnreturned({ eventId: id, round, filter }, call)).paths.length : undefined;
+    return { asOf: page.asOf, event: event!, found, movedOn };
   });
   const heading = (side: string, r: Route) => `${side}: ${r.predicted ? "predicted" : `measured ${when(r.measuredAt)} UTC`}`;
   return (
     <Card title={`In event ${live.data?.event.id ?? id}`} note={live.data?.found?.newRoute?.predicted && evidenceNote}>
       <Await
         live={live}
-        show={({ event, found }) => (
+        show={({ event, found, movedOn }) => (
           <>
             <p class="lead">
               <a href={eventLink(event.id, { round: round ? String(round) : "" })}>Event {String(event.id)}</a>
               {event.rounds.length > 1 || event.round > 1 ? `, round ${event.round}` : ""}, {period(event)} UTC.{" "}
-              {found ? outcome(event, found, now) : "This path was no part of it."}
+              {found ? outcome(event, found, movedOn, now) : "This path was no part of it."} {found && proof(found)}
             </p>
             {found?.oldRoute && found.newRoute && (
               <Routes
@@ -110,7 +122,12 @@ function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: numbe
   );
 }
 
-function outcome(event: Event, p: Path, now?: GetRouteResponse): string {
+function proof({ state, proof }: Path): string {
+  if (state === PathState.INFERRED_CHANGED) return "The move was inferred from paths like it, and not verified.";
+  return state === PathState.CHANGED ? `A probe verified the move${proof ? ` at ${when(proof.at)} UTC` : ""}.` : "";
+}
+
+function outcome(event: Event, p: Path, movedOn?: boolean, now?: GetRouteResponse): string {
   if (!movedStates.includes(p.state)) return states[stateName(p.state)];
   const moved = p.newRoute
     ? broken(p.newRoute)
@@ -118,8 +135,10 @@ function outcome(event: Event, p: Path, now?: GetRouteResponse): string {
       : "It moved this path."
     : "It moved this path, to a route that is not known yet.";
   if (!event.closedAt || !now?.route || !p.oldRoute) return moved;
+  if (movedOn) return `${moved} The path came back, though its route has changed for another reason.`;
   if (!now.current) return `${moved} Whether the path is back is not known yet.`;
-  return `${moved} The path is ${differ(p.oldRoute, now.route) ? "not " : ""}back on its old route.`;
+  if (!differ(p.oldRoute, now.route)) return `${moved} The path is back on its old route.`;
+  return movedOn === false ? `${moved} The path is not back on its old route.` : moved;
 }
 
 function standing(r: GetRouteResponse): string {
@@ -127,7 +146,7 @@ function standing(r: GetRouteResponse): string {
   return (
     stale +
     (r.route
-      ? `${r.imported ? "Imported route, measured" : "Measured"} ${ago(r.route.measuredAt, r.asOf)}; last checked ${ago(r.checkedAt, r.asOf)}.`
+      ? `${r.imported ? "Imported route, measured" : "Measured"} ${ago(r.route.measuredAt, r.asOf)}; ${r.checkedAt ? `last checked ${ago(r.checkedAt, r.asOf)}` : "not checked since"}.`
       : "")
   );
 }
@@ -177,6 +196,12 @@ function Reasons({ e }: { e: ExplainPathResponse }) {
         </li>
       ))}
       {!e.standings.length && <li>It is in no open event.</li>}
+      {e.earlier.map(({ eventId, round, state }) => (
+        <li>
+          <a href={eventLink(eventId, { round: String(round!.number) })}>Event {String(eventId)}</a> moved it from{" "}
+          {period(round!)} UTC: <StateLabel state={stateName(state)} />.
+        </li>
+      ))}
       {e.reasons.map((reason) => (
         <li>{reason}</li>
       ))}

@@ -1,20 +1,21 @@
-import { Code, type CallOptions } from "@connectrpc/connect";
+import { Code, ConnectError, type CallOptions } from "@connectrpc/connect";
 import { api, type Filter } from "../api";
-import { canonical, filterOf, isAddress, refuseSeveral, vantageText } from "../filter";
-import { ago, count, millis, movedStates, number, period, roundsHit } from "../format";
-import { useLive } from "../live";
-import type { Event, ListEventsResponse, ListPathsResponse, Path, Suspect } from "../messages";
+import { canonical, filterOf, findNamed, hopNamed, isAddress, labelText, mostPorts, refuseSeveral, vantageText } from "../filter";
+import { movedStates, number } from "../format";
+import { useLive, type Live } from "../live";
+import type { Event, Interface, ListEventsResponse, ListPathsResponse, Path, Suspect } from "../messages";
 import { EventTable, lastHit } from "../parts/eventlist";
 import { roundOf } from "../parts/eventpaths";
 import { Await, Failure } from "../parts/loading";
 import { Namesake } from "../parts/namesake";
 import { Latest, PathTable } from "../parts/paths";
 import { Badge, Card, Empty, Table } from "../parts/ui";
+import { Verdict, type OnTheWay } from "../parts/verdict";
+import { Gaps } from "../parts/watched";
 import { pathLink, searchLink, varied, type Params } from "../router";
 import { VantagePointTable } from "./cluster";
 
 const eventsShown = 20;
-const portsShown = 1000;
 
 export function SearchView({ params }: { params: Params }) {
   const q = params.q ?? "";
@@ -26,19 +27,37 @@ export function SearchView({ params }: { params: Params }) {
       </h1>
       <Namesake text={q} hrefOf={searchLink} />
       {!q ? (
-        <Empty>Search by address, prefix, AS, label (customer=acme), vantage point or router.</Empty>
+        <Empty>Search by address, prefix, AS, label (acme, or customer=acme), vantage point, router or port.</Empty>
       ) : filter.vantagePoint ? (
         <ByName name={filter.vantagePoint} params={params} />
+      ) : filter.asn || isAddress(q) ? (
+        <EndOrOnTheWay q={q} filter={filter} params={params} />
       ) : (
-        <>
-          <Matching q={q} filter={filter} params={params} way="to" />
-          {filter.asn && <Suspected id={q} test={(s) => s.asn === filter.asn} />}
-          {isAddress(q) && <Suspected id={q} test={(s) => canonical(s.address) === canonical(q)} />}
-          {isAddress(q) && <Through hop={q} params={params} />}
-        </>
+        <Matching q={q} filter={filter} params={params} way="to" />
       )}
     </>
   );
+}
+
+/** An address or an AS may be where paths end, or lie on their way, or both. */
+function EndOrOnTheWay({ q, filter, params }: { q: string; filter: Filter; params: Params }) {
+  const test = (s: Suspect) => (filter.asn ? s.asn === filter.asn : canonical(s.address) === canonical(q));
+  const live = useLive(q, 4000, async (call) => {
+    // A private address is refused as a hop, which the table of paths through it explains.
+    const through = isAddress(q) ? await api.countPaths({ through: q }, call).catch(unlessInvalid) : undefined;
+    return { ...(await listSuspected(test, call)), crossing: through?.paths ?? 0 };
+  });
+  return (
+    <>
+      <Matching q={q} filter={filter} params={params} way="to" onTheWay={live} />
+      <Suspected live={live} />
+      {isAddress(q) && <Through hop={q} params={params} />}
+    </>
+  );
+}
+
+function unlessInvalid(thrown: unknown): undefined {
+  if (ConnectError.from(thrown).code !== Code.InvalidArgument) throw thrown;
 }
 
 function Through({ hop, params }: { hop: string; params: Params }) {
@@ -59,30 +78,40 @@ interface Search {
   q: string;
   filter: Filter;
   way: "to" | "from";
+  /** The text that picks the same paths in an event, if that is not q. */
+  only?: string;
+  onTheWay?: Live<OnTheWay>;
 }
 
 /** Lists a page of events. With their effects, a server may send a short one before the last. */
 async function listHits(filter: Filter, pageToken: string, call: CallOptions) {
   await refuseSeveral(filter, call);
-  const list = await api.listEvents({ filter, effects: true, pageSize: eventsShown, pageToken }, call);
+  const req = { filter, effects: true, coverage: true, orAtAsn: !!filter.asn, pageSize: eventsShown };
+  const list = await api.listEvents({ ...req, pageToken }, call);
   while (!list.events.length && list.nextPageToken) {
-    const more = await api.listEvents({ filter, effects: true, pageSize: eventsShown, pageToken: list.nextPageToken }, call);
+    const more = await api.listEvents({ ...req, pageToken: list.nextPageToken }, call);
     Object.assign(list, { events: more.events, nextPageToken: more.nextPageToken, coverage: more.coverage ?? list.coverage });
   }
   return list;
 }
 
-function Matching({ params, ...search }: Search & { params: Params }) {
-  const { q, filter, way } = search;
+function Matching({ q, filter, way, only = q, onTheWay, params }: Search & { params: Params }) {
   const live = useLive(q + params.events, 4000, (call) => listHits(filter, params.events ?? "", call));
   const { events = [], nextPageToken, asOf, coverage } = live.data ?? {};
+  const verdict = (list: ListEventsResponse) =>
+    onTheWay && !list.events.length ? (
+      <Await live={onTheWay} show={(found) => <Verdict q={q} way={way} list={list} onTheWay={found} />} />
+    ) : (
+      <Verdict q={q} way={way} list={list} />
+    );
   const page = (label: string, events: string) => <a href={varied({ events, show: "" })}>{label}</a>;
   return (
     <>
-      <Await live={live} show={(list) => !params.events && <Verdict {...search} list={list} />} />
+      <Await live={live} show={(list) => !params.events && verdict(list)} />
+      {coverage?.paths !== 0 && !!live.data?.watched?.paths && <Gaps watched={live.data.watched} open={!events.length} />}
       {(events.length > 0 || params.events) && (
         <Card
-          title={`Events that moved paths ${way} it`}
+          title={`Events that moved paths ${way} it${events.some((e) => e.atAsn) ? ", or at it" : ""}`}
           note={
             <>
               Only the paths that match are counted.{" "}
@@ -91,10 +120,10 @@ function Matching({ params, ...search }: Search & { params: Params }) {
             </>
           }
         >
-          <EventTable events={events} asOf={asOf} only={filter.vantagePoint ? vantageText(q) : q} />
+          <EventTable events={events} asOf={asOf} only={only} />
         </Card>
       )}
-      {coverage?.paths !== 0 && live.error?.code !== Code.InvalidArgument && (
+      {coverage?.paths !== 0 && live.data?.watched?.paths !== 0n && live.error?.code !== Code.InvalidArgument && (
         <Card
           id="paths"
           title={`Paths ${way} it`}
@@ -110,47 +139,6 @@ function Matching({ params, ...search }: Search & { params: Params }) {
         </Card>
       )}
     </>
-  );
-}
-
-/** A plain yes or no, with the times, or with what the no is worth. */
-function Verdict({ q, way, list: { events, nextPageToken, coverage: c, asOf } }: Search & { list: ListEventsResponse }) {
-  const hits = events.flatMap((event) => roundsHit(event).map((round) => ({ event, round })));
-  const last = hits.toSorted((a, b) => millis(a.round.beganAt) - millis(b.round.beganAt));
-  const latest = last.findLast((hit) => !hit.round.closedAt) ?? last.at(-1);
-  if (latest) {
-    const { event, round } = latest;
-    const lost = event.effect?.round === round.number && event.effect.unreachable;
-    return (
-      <p class={`banner verdict ${round.closedAt ? "warn" : "bad"}`}>
-        <b>{round.closedAt ? "Yes, earlier." : "Yes, now."}</b> Event {String(event.id)} moved {count(round.paths ?? 0, "path")}{" "}
-        {way} {q}
-        {lost ? ` and cut off ${event.effect!.sampled < event.effect!.paths ? "about " : ""}${number(lost)}` : ""},{" "}
-        {round.closedAt && "from "}
-        {period(round)} UTC.{" "}
-        {(hits.length > 1 || nextPageToken) &&
-          `It has been hit ${nextPageToken ? "at least " : ""}${count(hits.length, "time")}.`}
-      </p>
-    );
-  }
-  if (!c?.paths) {
-    return (
-      <p class="banner verdict plain">
-        <b>Not tracked.</b> No path leads {way} {q}.{" "}
-        {c?.nearest && (
-          <>
-            Its network is watched through <a href={searchLink(c.nearest)}>{c.nearest}</a>.
-          </>
-        )}
-      </p>
-    );
-  }
-  return (
-    <p class="banner verdict good">
-      <b>No.</b> No event has moved a path {way} {q}. Of its {count(c.paths, "path")}, {number(c.checkedLastMinute)} were checked
-      in the last minute, {number(c.checkedLastHour)} in the last hour and {number(c.checkedLastDay)} in the last day. Oldest
-      check: {ago(c.oldestCheck, asOf)}.
-    </p>
   );
 }
 
@@ -181,10 +169,22 @@ function Marked({ page, events }: { page: ListPathsResponse; events: Event[] }) 
 /** How many of the newest incidents are looked through for a suspect. */
 const recent = 1000;
 
-function Suspected({ id, test }: { id: string; test: (s: Suspect) => boolean }) {
-  const live = useLive(id, 4000, (call) => api.listEvents({ pageSize: recent, noBackground: true }, call));
+async function listSuspected(test: (s: Suspect) => boolean, call: CallOptions) {
+  const { asOf, events, nextPageToken } = await api.listEvents({ pageSize: recent, noBackground: true }, call);
+  const places = (e: Event) => [...e.suspects, ...[e, ...e.rounds].flatMap(({ cause }) => cause?.ends ?? [])];
+  return { asOf, nextPageToken, suspectIn: events.filter((e) => places(e).some(test)) };
+}
+
+function SuspectedPorts({ ports }: { ports: Interface[] }) {
+  const addresses = new Set(ports.map((p) => p.address));
+  return (
+    <Suspected live={useLive([...addresses].join(), 4000, (call) => listSuspected((s) => addresses.has(s.address), call))} />
+  );
+}
+
+function Suspected({ live }: { live: Live<Awaited<ReturnType<typeof listSuspected>>> }) {
   const { data } = live;
-  const events = data?.events.filter((e) => [...e.suspects, ...(e.cause?.ends ?? [])].some(test));
+  const events = data?.suspectIn;
   return events?.length ? (
     <Card
       title="Events in which it is a suspect"
@@ -201,23 +201,42 @@ function Suspected({ id, test }: { id: string; test: (s: Suspect) => boolean }) 
 
 function ByName({ name, params }: { name: string; params: Params }) {
   const all = useLive("vantage points", 4000, (call) => api.listVantagePoints({}, call));
-  const inventory = useLive(name, 4000, (call) => api.listInventory({ search: name, limit: portsShown + 1 }, call));
-  const ports = inventory.data?.interfaces.slice(0, portsShown) ?? [];
-  const cut = (inventory.data?.interfaces.length ?? 0) > portsShown;
+  const inventory = useLive(name, 4000, (call) => api.listInventory({ search: name, limit: mostPorts + 1 }, call));
+  const ports = inventory.data?.interfaces.slice(0, mostPorts) ?? [];
+  const cut = (inventory.data?.interfaces.length ?? 0) > mostPorts;
   const like = (all.data?.vantagePoints ?? []).filter((vp) => vp.name.toLowerCase().includes(name.toLowerCase()));
-  const exact = like.filter((vp) => vp.name === name);
+  const [exact, hop, label] = [findNamed(like, name), hopNamed(ports, name), filterOf(labelText(name))];
+  const labelled = useLive(name, 4000, (call) => api.countPaths({ filter: label }, call));
+  const isLabel = !!labelled.data?.paths;
   return (
     <>
-      {exact.length > 0 && <Matching q={name} filter={{ vantagePoint: name }} params={params} way="from" />}
+      {exact && (
+        <Matching
+          q={exact.name}
+          only={vantageText(exact.name)}
+          filter={{ vantagePoint: exact.name }}
+          params={params}
+          way="from"
+        />
+      )}
+      {isLabel &&
+        all.data &&
+        (exact ? (
+          <p class="banner info">
+            {name} is also a label's value. <a href={searchLink(labelText(name))}>Search for that</a>
+          </p>
+        ) : (
+          <Matching q={name} only={labelText(name)} filter={label} params={params} way="to" />
+        ))}
       {like.length > 0 && (
         <Card title="Vantage points">
-          <VantagePointTable rows={exact.length ? exact : like} asOf={all.data?.asOf} />
+          <VantagePointTable rows={exact ? [exact] : like} asOf={all.data?.asOf} />
         </Card>
       )}
       {ports.length > 0 && (
         <Card
           title="Inventory"
-          note={cut && `Only the first ${number(portsShown)} interfaces are shown and looked for in events.`}
+          note={cut && `Only the first ${number(mostPorts)} interfaces are shown and looked for in events.`}
         >
           <Table
             rows={ports}
@@ -238,17 +257,28 @@ function ByName({ name, params }: { name: string; params: Params }) {
           />
         </Card>
       )}
-      {ports.length > 0 && <Suspected id={name} test={(s) => ports.some((p) => p.address === s.address)} />}
-      {ports.some((p) => p.router === name) && <Through hop={name} params={params} />}
-      {like.length + ports.length === 0 ? (
+      {ports.length > 0 && <SuspectedPorts ports={ports} />}
+      {hop && <Through hop={hop} params={params} />}
+      {like.length + ports.length === 0 && !isLabel ? (
         <Await
           live={all}
-          show={() => <Await live={inventory} show={() => <Empty>No vantage point or router has such a name.</Empty>} />}
+          show={() => (
+            <Await
+              live={inventory}
+              show={() => (
+                <Await
+                  live={labelled}
+                  show={() => <Empty>No vantage point or router has such a name, and no label such a value.</Empty>}
+                />
+              )}
+            />
+          )}
         />
       ) : (
         <>
           <Failure live={all} />
           <Failure live={inventory} />
+          <Failure live={labelled} />
         </>
       )}
     </>
