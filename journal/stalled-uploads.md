@@ -10,7 +10,7 @@ largest request before it came. Only exclusions paid for bytes as they arrived.
 | Pay as bytes arrive, wait when the room is full, and drop late bodies only when another needs their room or slot (chosen) | room for arriving bodies beside that of admitted ones: up to 80 MiB more for uploads |
 
 Bodies that are half in could wait for each other for ever, so one at a time may stand outside the limit.
-At first that one was counted too, with 64 MiB of room. Then one long upload shut out the rest, and eight imports of 64 MiB at once took a server to 897 MiB, against 788 before (one run each).
+At first that one was counted too, with 64 MiB of room. Then one long upload shut out the rest, and eight imports of 64 MiB at once took a server to 897 MiB, against 788 before. Uncounted, with 16 MiB of room, they take 857 (one run each).
 A body is late when it is a second behind a pace of 64 KiB a second. Silence alone would not do, since a byte now and then would keep the room.
 A fast start earns no credit, or 60 MiB and a stall would hold it for a quarter of an hour. A slow sender that is in nobody's way is left alone.
 

@@ -18,6 +18,5 @@ var issues = map[string]show{
 	"multipath-starves":               goTest("internal/prober", "TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare"),
 	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
 	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
-	"lists-from-0.1.0":                goTest("internal/server/listsync", "TestABackupOfTheFirstReleaseIsNotSentItsListAgain"),
 	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }
