@@ -158,6 +158,9 @@ func (p *Planner) lanes(now route.Time, v *vantage) (lanes []lane) {
 		lanes = append(lanes, lane{discoverWeight * perTrace, p.discoveries(now, v)})
 	}
 	lanes = append(lanes, lane{choreWeight * perTrace * 4, v.rest(now, v.forChores.limit(now, v.chores.share, v.budget, func() (task, bool) { return p.nextChore(now, v) }))})
+	if v.seekUnheard(now) != nil {
+		lanes = append(lanes, lane{choreWeight * perTrace, v.rest(now, v.unheard.share.limit(now, unheardShare, v.budget, func() (task, bool) { return p.nextUnheard(now, v) }))})
+	}
 	if now >= v.alarms {
 		v.alarms = now.Add(time.Second)
 		for _, a := range v.accounts {

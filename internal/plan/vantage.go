@@ -41,6 +41,7 @@ type vantage struct {
 	hinted   hintQueue
 	requests requests
 	chores   chores
+	unheard  unheard
 	// The shares that some kinds of work are held to.
 	forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
 	// barren holds the paths that a trace has left with no route.

@@ -140,8 +140,23 @@ func onward(r route.Route, ttl int) ttls {
 	return ttls{uint8(ttl), uint8(max(answering(r, ttl+1), ttl)), uint8(max(len(r.Hops), ttl))}
 }
 
+// noteMissedReply tells the pacer of the hop that a check asked in vain, before the next one confirmed the route.
+// The watch would otherwise use up that router's ration, and leave no reply for any other work.
+func (p *Planner) noteMissedReply(now route.Time, v *vantage, f *shard.Finding) {
+	var buf [route.MaxHops + 1]route.Addr
+	r, _ := v.Routes.Route(f.Dest, buf[:0])
+	if before := route.Trim(r.Hops[:min(int(f.Result.TTL)-1, len(r.Hops))]); len(before) > 0 {
+		id := p.router(before[len(before)-1])
+		p.pacer.Book(now, id, 0, p.evenRate())
+		p.pacer.Silent(now, id)
+	}
+}
+
 // watched passes a check that disagreed with the stored route to triage.
 func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
+	if f.Verdict == shard.Confirmed && f.Result.Unanswered == 1 {
+		p.noteMissedReply(now, v, f)
+	}
 	if f.Verdict == shard.Confirmed || f.Verdict == shard.Late {
 		return
 	}

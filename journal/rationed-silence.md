@@ -1,0 +1,60 @@
+# Silence that a rate limit caused
+
+Two wrong answers had one cause: a router that is out of replies looks like one that never answers.
+
+- On FRR, a Linux router with no route sends about one refusal a second. Its refusal came at whichever TTL had the luck, so `p1 br1` and `p1 * br1` alternated, and each was recorded as a change.
+- With 400 vantage points of one provider discovering at once, 23% of the first routes lacked a hop.
+
+## Before a route's end
+
+The end answers every TTL from its own on, so this silence changes the route's length, and cannot be left to match anything.
+
+| Option | Outcome |
+|---|---|
+| More tries | Not built. There were five already, and other traces compete for the same reply |
+| Have `Diff` ignore it | Not built. The route would still be wrong, the branch would still be blamed on the hop before, and an old log would apply differently |
+| **A control:** a probe for the end just after each one for the silent TTL | Kept. A ration that allows the second would have allowed the first |
+
+With an end that ignores 0 to 11 packets and then answers once a second, 35 of 72 traces had a false silent hop before, and none after.
+On FRR, none of 103 and of 108 changes was only a silence, in two runs. A real silent router costs two more probes, and only when it is new.
+What remains: a new silent router just before an end that is also out of replies is left out, until a trace finds the end with replies to spare.
+
+## Inside a route
+
+**Holding the route back** until every hop has answered was rejected by arithmetic, and not built. In one provider's network nearly every path crosses a rationed core router,
+so hearing each hop once takes about 14 hours for 90% of the paths, and a Linux router with its default limit would take three days. All that time those paths would be unwatched.
+**Filling the hop in** from other paths was a bug once already: at a balancer the guess is wrong, and its correction is a change.
+
+So the route is stored as measured. A read compares each silence with the vantage point's other routes, and serves it as `unknown`, with their hops as choices.
+That stores nothing, so it covers old data too. A lane of the planner asks those hops again.
+
+`eval`, 100 vantage points of one provider, 50,000 routers, 1,500 destinations, `icmp_rate: 25`, seed 11, one run each. Discovery takes about 190 s.
+
+| | At 30 s: right | Right with choices | At 420 s: right | Right with choices |
+|---|---|---|---|---|
+| The label alone | 59.3% | 89.5% | 58.1% | 97.6% |
+| And asking again | 59.2% | 88.5% | 69.7% | 97.4% |
+
+Without the label the two columns are equal. **Exact routes are still far from 99%:** the routers cannot answer faster, and a remap spends about three of their replies on one hop.
+A discovery that predicts hops and probes only forks is the way to that. Where the choices are wrong, I did not find out why.
+
+## The watch was spending the rations
+
+In a story with a router of 12 replies a second, asking again stalled with 143 and 241 of about 565 hops left. The watch was sending that router 40 probes a second:
+a check whose first TTL was silent, and whose second confirmed the route, told the pacer nothing. Two attempts to tell the pacer from the new lane
+still left one seed in four, and one in eight, stalled. Telling it from the watch left at most 2 hops on eight seeds.
+
+That also helps events. 24 paired runs with 30 vantage points, 168 occurrences, with both changes; the routes there are imported, so the new lane has little to do:
+
+| | Before | After | 95% interval of the change |
+|---|---|---|---|
+| Reached | 57.7% | 58.3% | -5.7 to +6.0 points |
+| Reached at 95% | 71.4% | 77.4% | +1.2 to +10.8 |
+| Mean `recall_120` | 0.882 | 0.926 | +0.013 to +0.076 |
+| Mean `route_sets_120` | 0.744 | 0.799 | +0.025 to +0.086 |
+
+## A warning about the planner's stories
+
+The first version of the lane took part in the draw even with nothing to do, which changed the random stream, and at least two stories of overlapping events failed.
+They pass again now that it joins only when it has work. That is luck and no proof: `TestPathsThatComeBackToAnotherFailureAreReportedInThatOne`
+fails on 12 of 40 seeds at `1fb2b1e`, and the suite plays two.
