@@ -24,11 +24,15 @@ const (
 type view struct {
 	leader         string
 	holders        string
+	lost           string
 	hosted, serves bool
 }
 
 func (g *Group) renewView(c *core.Node) {
 	v := view{leader: c.Name(c.Leader(g.id)), hosted: c.Hosts(g.id)}
+	if v.leader == "" {
+		v.lost = c.Lost(g.id)
+	}
 	if !v.hosted {
 		v.holders = g.holders.of(c, g.id)
 	}
@@ -42,6 +46,9 @@ func (g *Group) Leader() (name string, ok bool) {
 	name = g.view.Load().leader
 	return name, name != ""
 }
+
+// Lost says what the shard has lost and what an operator can do, or returns "".
+func (g *Group) Lost() string { return g.view.Load().lost }
 
 // Hosted reports whether this server holds a copy of the group.
 func (g *Group) Hosted() bool { return g.view.Load().hosted }

@@ -31,6 +31,11 @@ func (n *Node) SetReplicas(ctx context.Context, replicas int) error {
 	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r.WithReplicas(replicas) })
 }
 
+// AcceptLoss lets shards that have lost saved data go on, from the best copy that is left or else empty.
+func (n *Node) AcceptLoss(ctx context.Context, shards []GroupID) error {
+	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return n.core.AcceptLoss(r, shards) })
+}
+
 // changeRoster succeeds only once its own entry has committed.
 func (n *Node) changeRoster(ctx context.Context, change func(*roster.Roster) (*roster.Roster, error)) error {
 	var proposal store.Position

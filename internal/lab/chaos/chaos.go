@@ -32,6 +32,8 @@ const (
 	Product Workload = "product"
 	// Members is Plain on a cluster that keeps changing its servers, of which some are slow or distant for good.
 	Members Workload = "members"
+	// Losses is Plain on a cluster in which all of a shard's servers lose their disks, or die, and the operator accepts that.
+	Losses Workload = "losses"
 )
 
 // Promise is something that a run checks.
@@ -119,9 +121,12 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 		result = s.result
 		result.Digest = s.digest.Sum64() ^ s.rand.Uint64()
 	}()
-	if w == Members {
+	switch w {
+	case Members:
 		s.churn()
-	} else {
+	case Losses:
+		s.bereave()
+	default:
 		s.found([]int{1, 3, 3, 3, 3, 5, 5, 5}[s.rand.IntN(8)])
 		s.rage()
 	}

@@ -14,13 +14,15 @@ const staleAfter = 10 * time.Second
 // plain writes numbers at every server that believes it leads, and reads at any.
 type plain struct {
 	*sim
-	last   uint64
-	groups []plainGroup
+	last    uint64
+	groups  []plainGroup
+	resting bool
 }
 
 type plainGroup struct {
-	acked []ackedNumber
-	seen  int // the most entries that a finished read has shown
+	acked   []ackedNumber
+	seen    int    // the most entries that a finished read has shown
+	resumed uint64 // the term from which it went on after its last loss
 }
 
 type ackedNumber struct {
@@ -63,7 +65,7 @@ func (c *counter) Checkpoint() func(kv.Writer) error {
 
 func (*plain) machine(roster.Group) kv.Machine { return &counter{} }
 func (*plain) applied(*replica, any, bool)     {}
-func (*plain) lead(*replica, uint64)           {}
+func (p *plain) lead(r *replica, _ uint64)     { p.excuse(r) }
 func (p *plain) strike()                       { p.kill() }
 
 func (p *plain) begin() {
@@ -76,6 +78,9 @@ func (p *plain) begin() {
 }
 
 func (p *plain) write(id roster.Group) {
+	if p.resting {
+		return
+	}
 	for _, r := range p.leaders(id) {
 		p.last++
 		number := p.last
@@ -96,8 +101,11 @@ func (p *plain) read(id roster.Group) {
 	if r == nil {
 		return
 	}
-	began, acked, seen := p.now, g.acked, g.seen
+	began, acked, seen, resumed := p.now, g.acked, g.seen, g.resumed
 	r.read(func() {
+		if p.excuse(r); g.resumed != resumed {
+			acked, seen = nil, 0
+		}
 		p.count("reads")
 		if r.entries < seen {
 			p.breach(Ordered, "%s showed %d entries of %v after a reader had seen %d", r.name, r.entries, id, seen)

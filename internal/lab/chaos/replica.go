@@ -17,6 +17,7 @@ import (
 type agreedLog struct {
 	sums    []uint32 // of all the entries up to each one
 	leaders map[uint64]*life
+	ruined  bool // some of its voters were among the victims of a loss
 }
 
 // replica is one group in one life of a server. It wraps the workload's machine, to watch what is applied.

@@ -33,6 +33,7 @@ type server struct {
 	// forgetful is set from the loss of a disk until the server has made it good.
 	forgetful bool
 	removed   bool
+	buried    bool // it never starts again
 	clockStep time.Duration
 	// slow is what package reach would make of its distance, or of its drag, which is added to each sync.
 	slow bool
@@ -83,7 +84,7 @@ func (s *sim) serverOf(id roster.ID) *server {
 }
 
 func (s *server) start() {
-	if s.life != nil {
+	if s.life != nil || s.buried {
 		return
 	}
 	sim := s.sim
@@ -145,6 +146,7 @@ func (l *life) mono() lease.Mono { return l.sim.now - l.born }
 func (l *life) tick() {
 	l.node.SetSlow(l.slow)
 	l.node.Tick()
+	l.checkLosses()
 	l.flushSoon()
 }
 

@@ -94,7 +94,7 @@ func (a *Applier) load(rows store.Rows, at store.Position) error {
 		return fmt.Errorf("%v: loading the checkpoint: %w", rows.Group, err)
 	}
 	batch := a.Disk.Batch()
-	if a.rows != nil {
+	if a.rows != nil && *a.rows != rows {
 		a.rows.Delete(batch)
 	}
 	a.rows, a.applied = &rows, at

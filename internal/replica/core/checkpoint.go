@@ -160,7 +160,7 @@ func (g *group) install(snapshot *pb.Snapshot) {
 	g.reads.askAgain()
 }
 
-// replace swaps the group's rows for another generation, and empties the log.
+// replace makes a generation the group's rows as of a checkpoint, and empties the log.
 func (g *group) replace(generation store.Generation, c store.Checkpoint) {
 	g.log.reset(c.At)
 	g.startFrom(c)
@@ -170,6 +170,9 @@ func (g *group) replace(generation store.Generation, c store.Checkpoint) {
 	g.loading++
 	g.write(func(w kv.Writer) {
 		store.DeleteEntries(w, id, 0, math.MaxUint64)
+		if c.At != store.Origin {
+			rows.WriteCheckpoint(w, c)
+		}
 		record.Write(w, id)
 		ballot.Write(w, id)
 	}, func() {

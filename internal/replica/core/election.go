@@ -103,10 +103,16 @@ func (g *group) stand() {
 // commitKnown commits the log up to a change of members that another server has applied. That change may have made this one
 // a voter, with the only log that the others will vote for, and no leader left to tell it so.
 func (g *group) commitKnown() {
-	known, status := g.record.Known, g.raft.BasicStatus()
-	if term, err := g.log.Term(known.Index); err == nil && term == known.Term && status.GetCommit() < known.Index {
+	known := g.record.Known
+	if term, err := g.log.Term(known.Index); err == nil && term == known.Term {
+		g.commitUpTo(known.Index)
+	}
+}
+
+func (g *group) commitUpTo(index uint64) {
+	if status := g.raft.BasicStatus(); status.GetCommit() < index {
 		// A heartbeat is the only way to tell Raft. Its answer goes to nobody.
-		g.stepRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(roster.Nobody), Term: new(status.GetTerm()), Commit: new(known.Index)})
+		g.stepRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(roster.Nobody), Term: new(status.GetTerm()), Commit: new(index)})
 		_ = g.raft.ForgetLeader() // never refused
 	}
 }

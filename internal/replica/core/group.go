@@ -35,6 +35,7 @@ type group struct {
 	floor     store.Position // zero once the log has reached it
 	votedUpTo uint64         // the last term in which an earlier run may have voted
 	askedAll  bool           // it recovered on the word of every server that it knew of, so each of those knows this run
+	witness
 
 	// Leadership.
 	leading uint64      // the term announced to the applier, or zero
@@ -60,6 +61,10 @@ func openGroup(n *Node, id roster.Group) (*group, error) {
 	if g.ballot, err = store.ReadBallot(n.disk, id); err != nil {
 		return nil, err
 	}
+	if g.stored, err = store.ReadCommitted(n.disk, id); err != nil {
+		return nil, err
+	}
+	g.committed = g.stored
 	if g.log, err = openLog(n.disk, id, g.record.Base); err != nil {
 		return nil, err
 	}
@@ -92,6 +97,7 @@ func (g *group) rows() store.Rows { return store.Rows{Group: g.id, Generation: g
 
 func (g *group) startFrom(c store.Checkpoint) {
 	g.members, g.handed = c.Members, c.At.Index
+	g.noteCommitted(c.At)
 	g.checkpoints.reset(c, g.node.now)
 }
 
@@ -115,6 +121,10 @@ func (g *group) tick() {
 			g.tickFollower()
 		}
 		g.dropIfGone()
+		g.resumeAfterLoss()
+	}
+	if g.node.now%witnessEvery == 0 {
+		g.storeCommitted()
 	}
 	g.tickCheckpoints()
 }
@@ -268,6 +278,7 @@ func (g *group) hand(m *pb.Message) {
 	task.backlog = g.won == 0 && size > g.node.cfg.Limits.MessageBytes/2
 	last := entries[len(entries)-1]
 	g.handed = last.GetIndex()
+	g.noteCommitted(store.Position{Term: last.GetTerm(), Index: g.handed})
 	respond := g.responder(m.GetResponses())
 	g.applying = append(g.applying, g.node.now)
 	g.task(task, func() {

@@ -79,6 +79,7 @@ func (g *group) know(m *roster.Members) {
 	g.write(func(w kv.Writer) { record.Write(w, id) }, nil)
 	if m.Roster != nil {
 		g.node.meet(m.Roster)
+		g.node.heedLosses(m.Roster)
 		if g.node.unlisted() {
 			g.node.cfg.Log.Warn("this server's peers name too few of the members: add the rest, or with a lost or old disk it may take itself for the whole cluster")
 		}
@@ -231,6 +232,11 @@ func (g *group) placedHere() bool {
 	return slices.Contains(catalog.members.Roster.Places[g.id], g.node.id)
 }
 
+// idle reports whether no work on the group's copy is under way.
+func (g *group) idle() bool {
+	return g.writes == 0 && g.loading == 0 && g.applied == g.handed && !g.checkpoints.running && g.leading == 0
+}
+
 // dropIfGone frees the memory and disk of a group that has moved away. No leader can be counting on
 // this copy: none has written to it under a configuration as new as the one that lacks this server,
 // and from now on what leaders and candidates send under older ones is ignored.
@@ -241,8 +247,7 @@ func (g *group) dropIfGone() {
 		return
 	}
 	g.drain()
-	idle := g.writes == 0 && g.loading == 0 && g.applied == g.handed && !g.checkpoints.running && g.leading == 0
-	if !idle || !g.whole() || g.record.Known != known || len(g.log.proposedAfter(known.Index)) > 0 {
+	if !g.idle() || !g.whole() || g.record.Known != known || len(g.log.proposedAfter(known.Index)) > 0 {
 		return
 	}
 	g.record.DroppedAt, g.ballot.Commit = known.Index, store.Origin.Index

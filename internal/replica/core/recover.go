@@ -316,9 +316,8 @@ func (g *group) mayStep(m *pb.Message) bool {
 	}
 }
 
-// electable also refuses a log that lacks the newest known change of members. Servers that were removed
+// electable also refuses a log that lacks an entry known to be committed, such as the newest change of members. Servers that were removed
 // have no floor, and those of them that lost their disks could otherwise revive the old configuration.
 func (g *group) electable(last store.Position) bool {
-	known := g.record.Known
-	return !last.Before(g.floor) && !last.Before(store.Position{Term: known.Term, Index: known.Index})
+	return !last.Before(g.floor) && !last.Before(g.required())
 }

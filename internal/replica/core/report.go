@@ -34,6 +34,8 @@ type GroupReport struct {
 	Leading bool
 	// Able means that the server is willing to lead.
 	Able bool
+	// Required is the latest entry that the server knows to be committed, whether or not it has it.
+	Required store.Position
 }
 
 // Proposed is a log entry that begins a change to new Voters or, without any, ends it.
@@ -47,14 +49,18 @@ func (n *Node) report() *Report {
 	n.drain()
 	r := &Report{Groups: make([]GroupReport, len(n.groups))}
 	for i, g := range n.groups {
-		r.Groups[i] = GroupReport{
-			Term: g.ballot.Term, Last: g.log.last(), Applied: g.applied, Known: g.record.Known,
-			Proposed: g.log.proposedAfter(g.record.Known.Index),
-			Whole:    g.whole(), Leading: g.leading != 0, Able: g.whole() && g.able() && !g.lacksCatalog(outOfTouchTicks/2),
-		}
+		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
 	}
 	return r
+}
+
+func (g *group) report() GroupReport {
+	return GroupReport{
+		Term: g.ballot.Term, Last: g.log.last(), Applied: g.applied, Known: g.record.Known, Required: g.required(),
+		Proposed: g.log.proposedAfter(g.record.Known.Index),
+		Whole:    g.whole(), Leading: g.leading != 0, Able: g.whole() && g.able() && !g.lacksCatalog(outOfTouchTicks/2),
+	}
 }
 
 func (n *Node) gossip() {
@@ -98,6 +104,7 @@ func (n *Node) hear(from *peer, packet *Packet) {
 	for _, g := range n.groups {
 		if theirs := r.of(g.id); theirs != nil && theirs.Known != nil {
 			g.know(theirs.Known)
+			g.noteCommitted(theirs.Required)
 		}
 	}
 	if r.Era != 0 {

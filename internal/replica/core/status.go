@@ -186,6 +186,20 @@ func (n *Node) onlyInSettings(name string) bool {
 	return n.founders.Has(id) && !slices.Contains(n.Roster().Staying(), id)
 }
 
+// deadHolders names the way out for shards whose servers have long been silent, if the catalog can still remove those.
+func (n *Node) deadHolders(s Status) string {
+	var dead []roster.ID
+	for _, g := range n.groups {
+		if s.Groups[g.id].Leader == "" {
+			dead = append(dead, slices.DeleteFunc(slices.Clone(g.record.Known.Voters), func(id roster.ID) bool { return !n.dead(id) })...)
+		}
+	}
+	if len(dead) == 0 || s.Groups[roster.Catalog].Leader == "" {
+		return ""
+	}
+	return fmt.Sprintf(" Start %s, or remove those that are gone for good.", strings.Join(n.names(dead), ", "))
+}
+
 func (n *Node) advice(s Status) string {
 	waiting := strings.Join(s.Waiting, ", ")
 	count := func(is func(GroupStatus) bool) int {
@@ -193,7 +207,9 @@ func (n *Node) advice(s Status) string {
 	}
 	behind := count(func(g GroupStatus) bool { return g.Phase == CatchingUp || g.Phase == Waiting })
 	leaderless := count(func(g GroupStatus) bool { return g.Leader == "" })
-	switch misfit := n.misfit(); {
+	switch misfit, lost := n.misfit(), n.lossAdvice(n.groups); {
+	case lost != "":
+		return lost
 	case misfit != nil && waiting != "":
 		return misfit.name + " " + misfit.misfit
 	case n.hold != nil:
@@ -218,7 +234,7 @@ func (n *Node) advice(s Status) string {
 	case !slices.Contains(n.Roster().Staying(), n.id):
 		return "This server was removed from the cluster. It can be stopped once no group is moving."
 	case leaderless > 0:
-		return fmt.Sprintf("%d of %d groups have no leader. They need a majority of their servers up and in touch.", leaderless, len(s.Groups))
+		return fmt.Sprintf("%d of %d groups have no leader. They need a majority of their servers up and in touch.%s", leaderless, len(s.Groups), n.deadHolders(s))
 	case behind > 0:
 		return fmt.Sprintf("This server is catching up in %d of %d groups.", behind, len(s.Groups))
 	}

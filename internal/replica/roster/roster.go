@@ -55,6 +55,8 @@ type Roster struct {
 	LoneRuns []uint64 `cbor:"4,keyasint,omitempty"`
 	// Left names the latest servers to have left, so that removing one can be repeated.
 	Left []string `cbor:"5,keyasint,omitempty"`
+	// Losses has the last that was accepted of each shard.
+	Losses []Loss `cbor:"6,keyasint,omitempty"`
 }
 
 const leftKept = 64
@@ -143,7 +145,7 @@ func (r *Roster) index(name string) int {
 }
 
 func (r *Roster) clone() *Roster {
-	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places, LoneRuns: r.LoneRuns, Left: r.Left}
+	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places, LoneRuns: r.LoneRuns, Left: r.Left, Losses: r.Losses}
 }
 
 func (r *Roster) placed() (*Roster, error) {

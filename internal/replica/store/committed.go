@@ -1,0 +1,24 @@
+package store
+
+import (
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/kv"
+)
+
+// ReadCommitted returns an entry that the group was heard to have committed, or zero. The log here need not have it.
+func ReadCommitted(r kv.Reader, g roster.Group) (Position, error) {
+	p, err := read[Position](r, groupKey('c', g))
+	if p == nil {
+		return Position{}, err
+	}
+	return *p, nil
+}
+
+// WriteCommitted stores what ReadCommitted returns.
+func WriteCommitted(w kv.Writer, g roster.Group, p Position) { w.Set(groupKey('c', g), Encode(p)) }
+
+// AheadOf reports whether a snapshot brought rows that entries after index wrote.
+func (r Rows) AheadOf(from kv.Reader, index uint64) (bool, error) {
+	reach, err := r.readReach(from)
+	return index < reach, err
+}
