@@ -390,16 +390,21 @@ type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Servers' addresses. The leader is empty if there is none.
-	Leader   string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The servers that vote in it now.
 	Replicas []string `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The counts below are set only if it is available.
 	Available     bool   `protobuf:"varint,4,opt,name=available,proto3" json:"available,omitempty"`
 	VantagePoints uint32 `protobuf:"varint,5,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	Paths         uint64 `protobuf:"varint,6,opt,name=paths,proto3" json:"paths,omitempty"`
 	// Units of index and planning work since the present leader took over.
-	Work          uint64 `protobuf:"varint,7,opt,name=work,proto3" json:"work,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Work uint64 `protobuf:"varint,7,opt,name=work,proto3" json:"work,omitempty"`
+	// It has lost all or most of its copies, and is refused until a good one is back or the loss is accepted.
+	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
+	// When a loss was last accepted. Answers about earlier times may lack its vantage points' paths.
+	LossAcceptedAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -479,6 +484,20 @@ func (x *Shard) GetWork() uint64 {
 		return x.Work
 	}
 	return 0
+}
+
+func (x *Shard) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Shard) GetLossAcceptedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LossAcceptedAt
+	}
+	return nil
 }
 
 type VantagePoint struct {
@@ -1346,6 +1365,51 @@ func (x *RemoveServerRequest) GetAddress() string {
 	return ""
 }
 
+// Each shard goes on 10 seconds later, from the best copy that is left or else empty. A shard that is not lost is refused.
+type AcceptLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AcceptLossRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1354,7 +1418,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[20]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1430,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[20]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1443,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 // The chunks' data, one after another, is the backup file.
@@ -1392,7 +1456,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1468,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1481,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1464,7 +1528,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x129\n" +
 	"\n" +
-	"started_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\xc0\x01\n" +
+	"started_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\x9a\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1472,7 +1536,9 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\tavailable\x18\x04 \x01(\bR\tavailable\x12%\n" +
 	"\x0evantage_points\x18\x05 \x01(\rR\rvantagePoints\x12\x14\n" +
 	"\x05paths\x18\x06 \x01(\x04R\x05paths\x12\x12\n" +
-	"\x04work\x18\a \x01(\x04R\x04work\"\xff\x04\n" +
+	"\x04work\x18\a \x01(\x04R\x04work\x12\x12\n" +
+	"\x04lost\x18\x14 \x01(\bR\x04lost\x12D\n" +
+	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xff\x04\n" +
 	"\fVantagePoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1540,7 +1606,9 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x10AddServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"/\n" +
 	"\x13RemoveServerRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"+\n" +
+	"\x11AcceptLossRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04dataB!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
@@ -1557,7 +1625,7 @@ func file_changewatch_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_cluster_proto_rawDescData
 }
 
-var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*Ack)(nil),                        // 0: changewatch.v1.Ack
 	(*GetStatusRequest)(nil),           // 1: changewatch.v1.GetStatusRequest
@@ -1579,36 +1647,38 @@ var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*Origin)(nil),                     // 17: changewatch.v1.Origin
 	(*AddServerRequest)(nil),           // 18: changewatch.v1.AddServerRequest
 	(*RemoveServerRequest)(nil),        // 19: changewatch.v1.RemoveServerRequest
-	(*BackupRequest)(nil),              // 20: changewatch.v1.BackupRequest
-	(*BackupChunk)(nil),                // 21: changewatch.v1.BackupChunk
-	nil,                                // 22: changewatch.v1.VantagePoint.LabelsEntry
-	nil,                                // 23: changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	nil,                                // 24: changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	nil,                                // 25: changewatch.v1.Destination.LabelsEntry
-	(*timestamppb.Timestamp)(nil),      // 26: google.protobuf.Timestamp
+	(*AcceptLossRequest)(nil),          // 20: changewatch.v1.AcceptLossRequest
+	(*BackupRequest)(nil),              // 21: changewatch.v1.BackupRequest
+	(*BackupChunk)(nil),                // 22: changewatch.v1.BackupChunk
+	nil,                                // 23: changewatch.v1.VantagePoint.LabelsEntry
+	nil,                                // 24: changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	nil,                                // 25: changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	nil,                                // 26: changewatch.v1.Destination.LabelsEntry
+	(*timestamppb.Timestamp)(nil),      // 27: google.protobuf.Timestamp
 }
 var file_changewatch_v1_cluster_proto_depIdxs = []int32{
-	26, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
-	26, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
+	27, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
+	27, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
-	26, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
-	22, // 5: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	26, // 6: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	26, // 7: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	23, // 8: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	26, // 9: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 10: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	24, // 11: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	25, // 12: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 13: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	26, // 14: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 15: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	27, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
+	27, // 5: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
+	23, // 6: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
+	27, // 7: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	27, // 8: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	24, // 9: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	27, // 10: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 11: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	25, // 12: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	26, // 13: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 14: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	27, // 15: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 16: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }
@@ -1623,7 +1693,7 @@ func file_changewatch_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_cluster_proto_rawDesc), len(file_changewatch_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,6 +117,8 @@ const (
 	// ChangewatchRemoveServerProcedure is the fully-qualified name of the Changewatch's RemoveServer
 	// RPC.
 	ChangewatchRemoveServerProcedure = "/changewatch.v1.Changewatch/RemoveServer"
+	// ChangewatchAcceptLossProcedure is the fully-qualified name of the Changewatch's AcceptLoss RPC.
+	ChangewatchAcceptLossProcedure = "/changewatch.v1.Changewatch/AcceptLoss"
 	// ChangewatchBackupProcedure is the fully-qualified name of the Changewatch's Backup RPC.
 	ChangewatchBackupProcedure = "/changewatch.v1.Changewatch/Backup"
 )
@@ -162,6 +164,7 @@ type ChangewatchClient interface {
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
+	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
 	Backup(context.Context, *BackupRequest) (*connect.ServerStreamForClient[BackupChunk], error)
 }
 
@@ -414,6 +417,12 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("RemoveServer")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptLoss: connect.NewClient[AcceptLossRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchAcceptLossProcedure,
+			connect.WithSchema(changewatchMethods.ByName("AcceptLoss")),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[BackupRequest, BackupChunk](
 			httpClient,
 			baseURL+ChangewatchBackupProcedure,
@@ -461,6 +470,7 @@ type changewatchClient struct {
 	setInventory        *connect.Client[SetInventoryRequest, Ack]
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
+	acceptLoss          *connect.Client[AcceptLossRequest, Ack]
 	backup              *connect.Client[BackupRequest, BackupChunk]
 }
 
@@ -776,6 +786,15 @@ func (c *changewatchClient) RemoveServer(ctx context.Context, req *RemoveServerR
 	return nil, err
 }
 
+// AcceptLoss calls changewatch.v1.Changewatch.AcceptLoss.
+func (c *changewatchClient) AcceptLoss(ctx context.Context, req *AcceptLossRequest) (*Ack, error) {
+	response, err := c.acceptLoss.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Backup calls changewatch.v1.Changewatch.Backup.
 func (c *changewatchClient) Backup(ctx context.Context, req *BackupRequest) (*connect.ServerStreamForClient[BackupChunk], error) {
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
@@ -822,6 +841,7 @@ type ChangewatchHandler interface {
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
+	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
 	Backup(context.Context, *BackupRequest, *connect.ServerStream[BackupChunk]) error
 }
 
@@ -1070,6 +1090,12 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("RemoveServer")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchAcceptLossHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchAcceptLossProcedure,
+		svc.AcceptLoss,
+		connect.WithSchema(changewatchMethods.ByName("AcceptLoss")),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchBackupHandler := connect.NewServerStreamHandlerSimple(
 		ChangewatchBackupProcedure,
 		svc.Backup,
@@ -1150,6 +1176,8 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchAddServerHandler.ServeHTTP(w, r)
 		case ChangewatchRemoveServerProcedure:
 			changewatchRemoveServerHandler.ServeHTTP(w, r)
+		case ChangewatchAcceptLossProcedure:
+			changewatchAcceptLossHandler.ServeHTTP(w, r)
 		case ChangewatchBackupProcedure:
 			changewatchBackupHandler.ServeHTTP(w, r)
 		default:
@@ -1303,6 +1331,10 @@ func (UnimplementedChangewatchHandler) AddServer(context.Context, *AddServerRequ
 
 func (UnimplementedChangewatchHandler) RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.RemoveServer is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.AcceptLoss is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) Backup(context.Context, *BackupRequest, *connect.ServerStream[BackupChunk]) error {

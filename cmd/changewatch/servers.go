@@ -13,6 +13,8 @@ type serversCmd struct {
 	List   listServersCmd  `cmd:"" default:"withargs" help:"List the servers."`
 	Add    addServerCmd    `cmd:"" help:"Add a server. Shards and leaders move to it by themselves."`
 	Remove removeServerCmd `cmd:"" help:"Remove a server, running or dead."`
+
+	AcceptLoss acceptLossCmd `cmd:"" help:"Let shards that have lost their copies go on without that data. It cannot be undone."`
 }
 
 type listServersCmd struct{ remote }
@@ -42,4 +44,14 @@ type removeServerCmd struct {
 func (c *removeServerCmd) Run(ctx context.Context) error {
 	return answer(ctx, &c.remote, c.api.RemoveServer, &api.RemoveServerRequest{Address: c.Address},
 		say("Removing %s. Keep it running until it has left the list.", c.Address))
+}
+
+type acceptLossCmd struct {
+	remote
+	Shards []uint32 `arg:"" name:"shard" help:"Their numbers, as 'changewatch status' gives them."`
+}
+
+func (c *acceptLossCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.AcceptLoss, &api.AcceptLossRequest{Shards: c.Shards},
+		say("Accepted. In 10 s each shard goes on from the best copy that is left, or empty."))
 }

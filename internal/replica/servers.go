@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 // AddServer adds a server to the cluster, or changes one's address. It may be started before or after,
@@ -32,8 +33,8 @@ func (n *Node) SetReplicas(ctx context.Context, replicas int) error {
 }
 
 // AcceptLoss lets shards that have lost saved data go on, from the best copy that is left or else empty.
-func (n *Node) AcceptLoss(ctx context.Context, shards []GroupID) error {
-	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return n.core.AcceptLoss(r, shards) })
+func (n *Node) AcceptLoss(ctx context.Context, shards []GroupID, at route.Time) error {
+	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return n.core.AcceptLoss(r, shards, at) })
 }
 
 // changeRoster succeeds only once its own entry has committed.

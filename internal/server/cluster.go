@@ -20,6 +20,8 @@ import (
 type rosterChange struct {
 	Address string `cbor:"1,keyasint"`
 	Remove  bool   `cbor:"2,keyasint,omitempty"`
+	// Lost, in place of those, are shards whose loss is accepted.
+	Lost []replica.GroupID `cbor:"3,keyasint,omitempty"`
 }
 
 // AddServer adds a server to the cluster.
@@ -33,6 +35,21 @@ func (s *Server) AddServer(ctx context.Context, req *api.AddServerRequest) (*api
 // RemoveServer moves every shard off a server, and then forgets it.
 func (s *Server) RemoveServer(ctx context.Context, req *api.RemoveServerRequest) (*api.Ack, error) {
 	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress(), Remove: true})
+}
+
+// AcceptLoss lets shards go on without the data that they have lost.
+func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.Ack, error) {
+	var change rosterChange
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(req.GetShards()))) {
+		if int(index) >= s.cfg.Shards {
+			return nil, invalid("there is no shard %d: they are numbered 0 to %d", index, s.cfg.Shards-1)
+		}
+		change.Lost = append(change.Lost, replica.Shard(int(index)))
+	}
+	if change.Lost == nil {
+		return nil, invalid("name the shards whose loss is accepted, as `changewatch status` gives them")
+	}
+	return s.changeRoster(ctx, &change)
 }
 
 func (s *Server) changeRoster(ctx context.Context, change *rosterChange) (*api.Ack, error) {
@@ -52,9 +69,12 @@ func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (*r
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	if change.Remove {
+	switch {
+	case change.Lost != nil:
+		err = s.Node().AcceptLoss(ctx, change.Lost, s.replicas.Now())
+	case change.Remove:
 		err = s.Node().RemoveServer(ctx, change.Address)
-	} else {
+	default:
 		err = s.Node().AddServer(ctx, change.Address, s.peers.URL(change.Address, ""))
 	}
 	switch {

@@ -80,11 +80,19 @@ func atLeader[Res any](ctx context.Context, m *member, try func(ctx context.Cont
 		}
 		select {
 		case <-ctx.Done():
-			return nil, unavailable("%v did not answer in time", m.group.ID())
+			return nil, m.lostOr(unavailable("%v did not answer in time", m.group.ID()))
 		case <-time.After(leaderPoll):
 		}
 	}
-	return nil, err
+	return nil, m.lostOr(err)
+}
+
+// lostOr gives the deeper cause of a refusal, if the group has lost its copies.
+func (m *member) lostOr(refusal error) error {
+	if lost := m.group.Lost(); lost != "" {
+		return unavailable("%s", lost)
+	}
+	return refusal
 }
 
 // whileLedBy returns a context that ends if another server comes to lead, since a paused one never answers.

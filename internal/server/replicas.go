@@ -175,7 +175,10 @@ func (s *shardReplica) Applied(outcome, tag any) {
 		go chore()
 	}
 	s.witness()
-	s.reached = max(s.reached, s.state.Version())
+	// A leader's copy is the whole shard, even if an accepted loss has made it less than it was.
+	if version := s.state.Version(); version > s.reached || s.term.Load().live() {
+		s.reached = version
+	}
 }
 
 func (s *shardReplica) Lead(number uint64) {
@@ -224,7 +227,7 @@ func (m *member) fresh(ctx context.Context) (route.Time, error) {
 	case errors.Is(err, replica.ErrNotHosted):
 		return 0, query.ErrElsewhere
 	case errors.Is(err, context.DeadlineExceeded):
-		return 0, unavailable("no current answer: "+noQuorum+", or is still catching up here", m.group.ID())
+		return 0, m.lostOr(unavailable("no current answer: "+noQuorum+", or is still catching up here", m.group.ID()))
 	default:
 		return 0, unavailable("%w", err)
 	}

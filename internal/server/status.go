@@ -192,11 +192,14 @@ func (v *survey) describeShards(res *api.GetStatusResponse) {
 	}
 	for i, census := range v.censuses {
 		group := v.node.Groups[replica.Shard(i)]
-		out := &api.Shard{Index: uint32(i), Leader: group.Leader, Replicas: group.Voters, Available: census != nil}
+		out := &api.Shard{Index: uint32(i), Leader: group.Leader, Replicas: group.Voters, Lost: group.Lost, Available: census != nil}
 		if leader := v.servers[group.Leader]; leader != nil {
 			out.Work = leader.Work[i]
 		}
 		res.Shards = append(res.Shards, out)
+	}
+	for _, loss := range v.node.Losses {
+		res.Shards[loss.Group-replica.Shard(0)].LossAcceptedAt = wire.Stamp(loss.At)
 	}
 }
 

@@ -23,6 +23,11 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 		totals(t, s)
 	}
 	t.row("Shards", voters(s))
+	for _, shard := range s.GetShards() {
+		if at := shard.GetLossAcceptedAt(); at != nil {
+			t.row("Accepted loss", fmt.Sprintf("shard %d, %s; answers about earlier times may lack its paths", shard.GetIndex(), ago(at, s.GetAsOf())))
+		}
+	}
 	for _, p := range s.GetProblems() {
 		t.row("Problem", p)
 	}

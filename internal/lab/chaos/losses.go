@@ -63,7 +63,7 @@ func (s *sim) acceptLosses() {
 			if l.node.Lost(id) == "" {
 				continue
 			}
-			if _, err := l.node.ChangeRoster(func(r *roster.Roster) (*roster.Roster, error) { return l.node.AcceptLoss(r, []roster.Group{id}) }); err == nil {
+			if _, err := l.node.ChangeRoster(func(r *roster.Roster) (*roster.Roster, error) { return l.node.AcceptLoss(r, []roster.Group{id}, dawn) }); err == nil {
 				s.say("the operator accepts: %s", l.node.Lost(id))
 			}
 			l.flushSoon()

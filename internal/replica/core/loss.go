@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/kv"
 )
 
@@ -168,13 +169,13 @@ func (n *Node) fate(r *ruin) string {
 }
 
 // AcceptLoss is a change for ChangeRoster that lets lost shards go on. It may be repeated.
-func (n *Node) AcceptLoss(next *roster.Roster, shards []roster.Group) (*roster.Roster, error) {
+func (n *Node) AcceptLoss(next *roster.Roster, shards []roster.Group, at route.Time) (*roster.Roster, error) {
 	for _, id := range shards {
 		g := n.groups[id]
 		switch r, from := g.ruin(), g.required(); {
 		case r != nil:
 			members := &roster.Members{Term: from.Term + lossTerms, Index: from.Index + lossEntries, Voters: []roster.ID{r.best}}
-			next = next.WithLoss(roster.Loss{Group: id, Members: members, Run: n.incarnations.of(r.best)})
+			next = next.WithLoss(roster.Loss{Group: id, Members: members, Run: n.incarnations.of(r.best), At: at})
 		case g.acceptedLoss() == nil && n.Leader(id) == 0:
 			return nil, fmt.Errorf("%v is not known to be lost: start its servers, or remove those that are gone for good and wait 10 s", id)
 		case next.Loss(id) == nil:

@@ -24,6 +24,8 @@ type Status struct {
 	Removed []string
 	// Replicas is how many servers should hold each shard. Zero means all.
 	Replicas int
+	// Losses are those that were accepted.
+	Losses []roster.Loss
 	// Moving is how many groups are not yet where the roster wants them.
 	Moving  int
 	Servers []ServerStatus
@@ -62,11 +64,13 @@ type GroupStatus struct {
 	Term, Commit, Applied, Checkpoint, Kept uint64 // Kept counts the entries in the log
 	// Wanted is how many voters it should have.
 	Wanted int
+	// Lost means that it waits for a good disk, or for its loss to be accepted.
+	Lost bool
 }
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
-	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Unlisted: n.unlisted(), Removed: n.removedPeers()}
+	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Losses: n.Roster().Losses, Unlisted: n.unlisted(), Removed: n.removedPeers()}
 	var missing []roster.ID
 	if n.genesis == nil {
 		missing, s.Groups = n.unanswered(), WaitingGroups(n.cfg.Shards)
@@ -125,7 +129,7 @@ func (g *group) status() GroupStatus {
 	n, known := g.node, g.record.Known
 	return GroupStatus{
 		ID: g.id, Phase: g.phase(), Leader: n.Name(n.Leader(g.id)),
-		Voters: n.names(slices.Concat(known.Voters, known.Outgoing)), Learners: n.names(known.Learners), Wanted: len(g.places()),
+		Voters: n.names(slices.Concat(known.Voters, known.Outgoing)), Learners: n.names(known.Learners), Wanted: len(g.places()), Lost: g.ruin() != nil,
 		Term: g.ballot.Term, Commit: g.ballot.Commit, Applied: g.applied,
 		Checkpoint: g.checkpoints.latest.At.Index, Kept: uint64(len(g.log.terms)),
 	}

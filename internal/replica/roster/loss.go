@@ -1,6 +1,10 @@
 package roster
 
-import "slices"
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
 
 // Loss is an operator's word that a shard may go on without data that it has lost.
 type Loss struct {
@@ -8,7 +12,8 @@ type Loss struct {
 	// Members has one voter, whose copy is the best that is left. Its place is far past the end of any log of the shard.
 	Members *Members `cbor:"2,keyasint"`
 	// Run is the one incarnation of that voter which may act on this. A later one may have lost its disk in turn.
-	Run uint64 `cbor:"3,keyasint"`
+	Run uint64     `cbor:"3,keyasint"`
+	At  route.Time `cbor:"4,keyasint"`
 }
 
 // Loss returns the last loss that was accepted of a group, or nil.

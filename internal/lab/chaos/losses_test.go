@@ -1,0 +1,91 @@
+package chaos
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// wantLost wants every running server to tell of shard 0's fate.
+func (s script) wantLost(fate string) {
+	s.t.Helper()
+	s.runFor(15 * time.Second)
+	for _, server := range s.members() {
+		if advice := server.life.node.Status().Advice; !strings.Contains(advice, fate) || !strings.Contains(advice, "servers accept-loss 0`") {
+			s.t.Fatalf("%s says: %q", server.name, advice)
+		}
+	}
+}
+
+func (s script) wipe(victims []*server) {
+	for _, victim := range victims {
+		victim.disk = newDisk()
+		victim.start()
+	}
+}
+
+func TestALostShardStaysRefusedThroughARestartOfAll(t *testing.T) {
+	s := busy(t, 7, 3)
+	s.wipe(s.ruin(1))
+	const fate = "Shard 0 has lost every copy (empty or out of date: s0, s1, s2)."
+	s.wantLost(fate)
+	s.blackout()
+	s.runFor(longestFault)
+	s.wantLost(fate)
+	s.acceptLosses()
+	if s.runFor(lease.Duration + time.Second); len(s.leaders(1)) > 0 {
+		t.Error("it is led while a lease that it has forgotten may run")
+	}
+	s.settle()
+	s.end()
+}
+
+func TestOneGoodDiskBringsALostShardBackWhole(t *testing.T) {
+	s := busy(t, 7, 3)
+	keeper := s.leaders(1)[0].server
+	victims := s.ruin(1)
+	good := keeper.disk
+	s.wipe(victims)
+	s.wantLost("lost every copy")
+	keeper.crash()
+	keeper.disk = good
+	keeper.start()
+	s.settle()
+	s.end()
+}
+
+func TestAShardGoesOnFromItsOneSurvivor(t *testing.T) {
+	s := busy(t, 6, 3)
+	survivor := s.leaders(1)[0].server
+	for _, victim := range s.servers[:3] {
+		if victim.removed = victim != survivor; victim.removed {
+			victim.crash()
+		}
+	}
+	s.runFor(15 * time.Second)
+	node, acked := s.leaders(roster.Catalog)[0].node, len(s.groups[1].acked)
+	if _, err := node.AcceptLoss(node.Roster(), []roster.Group{1}, dawn); err == nil || !strings.Contains(node.Status().Advice, "Start s1, s2, or remove") {
+		t.Fatalf("while its servers are only down, accepting gives %v, and status says %q", err, node.Status().Advice)
+	}
+	s.enrolSoon()
+	s.wantLost("lost most copies (removed and silent: s1, s2), and the best one left, on s0,")
+	s.acceptLosses()
+	s.resting = true
+	if s.settle(); len(s.groups[1].acked) != acked {
+		t.Errorf("it has %d of the %d entries that the survivor had", len(s.groups[1].acked), acked)
+	}
+	s.end()
+}
+
+func TestEachLossIsAcceptedByItself(t *testing.T) {
+	s := busy(t, 3, 1)
+	s.wipe(s.ruin(1))
+	s.wantLost("lost every copy")
+	s.acceptLosses()
+	s.settle()
+	s.wipe(s.ruin(1))
+	s.wantLost("lost every copy")
+}

@@ -1,0 +1,65 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/servertest"
+)
+
+func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("an accepted loss waits out the probers' leases")
+	}
+	t.Parallel()
+	c, ctx := servertest.Start(t, 3, server.Config{Shards: 3, Replicas: 1}), t.Context()
+	const paths = 20
+	for i := range paths {
+		must(c.Client.Import(ctx, &api.ImportRequest{Records: []*api.Record{record(fmt.Sprint("vp", i), time.Now().Add(-time.Hour), "192.0.2.1")}}))
+	}
+	var lost *api.Shard
+	for _, shard := range must(c.Client.GetStatus(ctx, &api.GetStatusRequest{})).GetShards() {
+		if shard.GetReplicas()[0] == c.Addresses[2] {
+			lost = shard
+		}
+	}
+	accept := &api.AcceptLossRequest{Shards: []uint32{lost.GetIndex()}}
+	_, err := c.Client.AcceptLoss(ctx, accept)
+	refusedWith(t, err, connect.CodeFailedPrecondition, "is not lost")
+	_, err = c.Client.AcceptLoss(ctx, &api.AcceptLossRequest{Shards: []uint32{3}})
+	refusedWith(t, err, connect.CodeInvalidArgument, "numbered 0 to 2")
+
+	c.Stop(2)
+	c.Configure(2, func(cfg *server.Config) { cfg.Dir = t.TempDir() })
+	c.Run(2)
+	for _, address := range c.Addresses {
+		cl := c.Dial(address)
+		servertest.Await(t, "the loss to show", func() bool {
+			status, err := cl.GetStatus(ctx, &api.GetStatusRequest{})
+			if status.GetReady() {
+				t.Fatalf("%s is ready", address)
+			}
+			return err == nil && status.GetShards()[lost.GetIndex()].GetLost()
+		})
+	}
+	for _, address := range c.Addresses[1:] {
+		_, err = c.Dial(address).CountPaths(ctx, &api.ListPathsRequest{})
+		refusedWith(t, err, connect.CodeUnavailable, fmt.Sprint("changewatch servers accept-loss ", lost.GetIndex()))
+	}
+
+	for range 2 {
+		must(c.Client.AcceptLoss(ctx, accept))
+	}
+	c.AwaitReady()
+	if shard := must(c.Client.GetStatus(ctx, &api.GetStatusRequest{})).GetShards()[lost.GetIndex()]; shard.GetLost() || shard.GetLossAcceptedAt() == nil {
+		t.Errorf("status has %v", shard)
+	}
+	if n := must(c.Client.CountPaths(ctx, &api.ListPathsRequest{})).GetPaths(); uint64(n) != paths-lost.GetPaths() || n == paths {
+		t.Errorf("%d paths are left of %d, and the shard had %d", n, paths, lost.GetPaths())
+	}
+}
