@@ -91,6 +91,6 @@ The first two of those last three matter only with five servers, where one of th
 ## Limits
 
 All this assumes that a minority of a group has forgotten at any one time, counting from the loss until the server is whole.
-If two of three lose their disks together, the cluster goes on from the third, which may lack the last entries, and
-nobody can tell. One server alone has nobody to ask, and [listens](bugs/k056-first-server-of-a-grown-cluster.md) in case it only seems so.
+If two of three lose their disks together, the cluster goes on from the third, which may lack the last entries, which
+is noticed only if [some server had heard of them](lost-shards.md). One server alone has nobody to ask, and [listens](bugs/k056-first-server-of-a-grown-cluster.md) in case it only seems so.
 So do [several that restart together](bugs/n-outgrown-minority.md), since they may be a minority of a cluster that has grown.

@@ -45,7 +45,7 @@ To found a new cluster in a former member's place while the other members are do
 
 ## What remains, and why it must
 
-The whole machine is lost or rolled back, note and all; its `peers` name only itself, or a minority that met the same fate; and no member reaches it for 2 s.
+The whole machine is rolled back, or lost [while it may still found a cluster](../founding.md), note and all; its `peers` name only itself, or a minority that met the same fate; and no member reaches it for 2 s.
 
 Compare two runs of a server `a`, started with no `peers` on a machine that holds nothing. In the first it is new. In the second it was one of three, and the other two are cut off.
 Its settings and files are the same, no server's packet comes in either, and a client that knows only `a` sends the same write in both.
