@@ -29,6 +29,7 @@ Laps alone mend the three cases reported. The rest showed only with worse handic
 | The leader is to go, and all that stay are slow, as with `--replicas 1` | A leader never removed itself, and nobody was willing to take over | After 10 s without an heir it removes itself |
 | A vote that is needed takes 2 s to sync | Elections got 4 s at most, and each attempt queued another sync: term 29 after 90 s, and no leader | From the fourth failure on, each gets a second more, up to 10 |
 | A voter that is needed is 2 s away | Raft checks a new leader's quorum after 1.5 s, before any answer can have come: term 41, and no leader | Its election counts for the first check |
+| Two of four voters are slow (seed 838) | The winner of each long election handed over before its first commit, and the heir lost the next | A leader that is able hands over only if a quorum is quick |
 | A distant server has won an election | To it, every heir seems to lag | A slow leader goes by laps too |
 
 ## Wrong guesses, in the new workload itself

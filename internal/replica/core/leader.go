@@ -164,7 +164,9 @@ func (g *group) yield() {
 	n := g.node
 	urgent := !g.able()
 	to := g.heir(urgent)
-	if to == 0 {
+	// An election that needs a slow server's vote takes many tries, and the heir may not win it.
+	quick := func(id roster.ID) bool { return id == n.id || g.fitToLead(id) }
+	if to == 0 || !urgent && count(g.members.Voters, quick) < quorum(len(g.members.Voters)) {
 		g.steady = 0
 		return
 	}
