@@ -45,7 +45,7 @@ func voters(s *api.GetStatusResponse) string {
 	all := len(s.GetShards())
 	switch {
 	case shards[0] == all:
-		return fmt.Sprintf("%d, on servers that are not known yet", all)
+		return fmt.Sprintf("%d, on servers that this one has yet to hear of", all)
 	case s.GetReplicas() == 0 && shards[len(s.GetServers())] == all:
 		return fmt.Sprintf("%d, each on every server", all)
 	}

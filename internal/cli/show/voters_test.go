@@ -12,11 +12,11 @@ func TestStatusGivesTheVotersThatShardsHave(t *testing.T) {
 		replicas uint32
 		voters   []int
 	}{
-		"2, each on every server":               {0, []int{3, 3}},
-		"2, each on 2 servers;":                 {0, []int{2, 2}},
-		"2, each on 3 servers;":                 {5, []int{3, 3}},
-		"3: 1 on 2 servers and 2 on 3 servers;": {3, []int{3, 2, 3}},
-		"1, on servers that are not known yet":  {3, []int{0}},
+		"2, each on every server":                        {0, []int{3, 3}},
+		"2, each on 2 servers;":                          {0, []int{2, 2}},
+		"2, each on 3 servers;":                          {5, []int{3, 3}},
+		"3: 1 on 2 servers and 2 on 3 servers;":          {3, []int{3, 2, 3}},
+		"1, on servers that this one has yet to hear of": {3, []int{0}},
 	} {
 		s := &api.GetStatusResponse{Replicas: c.replicas, Servers: make([]*api.Server, 3)}
 		for _, n := range c.voters {
