@@ -94,7 +94,9 @@ func (s *salvage) choose(id GroupID) (best *candidate, faults error) {
 	})
 	for _, c := range all {
 		// The rows of a later copy could refer to what this one's log lacks.
-		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool { return other == c || c.Last.Before(other.Last) || len(other.patches) > 0 })
+		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool {
+			return other == c || c.Last.Before(other.Last) || other.LogOnly || len(other.patches) > 0
+		})
 		err := s.examine(id, c)
 		if err == nil {
 			return c, faults
@@ -123,8 +125,8 @@ func (s *salvage) report(id GroupID, c *candidate, faults error) {
 	for _, p := range c.patches {
 		if p.donor == nil {
 			log.Warn("the backup lacks part of a shard, which cannot be read; another survivor may have it", "part", p.what)
-		} else if p.donor.Last != c.Last {
-			log.Warn("part of a shard cannot be read, and comes from a copy that is behind", "part", p.what, "copy", p.donor.dir)
+		} else if p.donor.Saved.Index < c.Saved.Index { // the log makes only the later rows again
+			log.Warn("part of a shard cannot be read, and comes from a copy that may lack the latest of it", "part", p.what, "copy", p.donor.dir)
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 type Remains struct {
 	// Last is the end of its log. All of that counts, since any entry may have been acknowledged.
 	Last Position
+	// Saved is its checkpoint's entry. Its rows have what that and all earlier ones wrote.
+	Saved Position
 	// LogOnly is set if the rows cannot be read, but the log was never cut and so makes them again.
 	LogOnly bool
 
@@ -31,12 +33,11 @@ func ReadRemains(view View, g roster.Group) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{view: &patched{View: view}, rows: Rows{g, rec.Generation}}
-	from := rec.Base
+	r := &Remains{view: &patched{View: view}, rows: Rows{g, rec.Generation}, Saved: rec.Base}
 	if checkpoint, _ := r.rows.ReadCheckpoint(view); checkpoint != nil { // if it cannot be read, the whole log may do
-		from = checkpoint.At
+		r.Saved = checkpoint.At
 	}
-	if r.Last, err = lastEntry(view, g, from); err != nil || r.Last == Origin {
+	if r.Last, err = lastEntry(view, g, r.Saved); err != nil || r.Last == Origin {
 		return nil, cmp.Or(err, ErrNoCopy)
 	}
 	if r.LogOnly = rec.Base == Origin && !readable(view, r.rows.key(checkpointPart), r.rows.key(endPart)); r.LogOnly {
