@@ -93,12 +93,14 @@ func (s *salvage) choose(id GroupID) (best *candidate, faults error) {
 		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
 	})
 	for _, c := range all {
-		// The rows of a later copy could refer to what this one's log lacks.
-		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool {
-			return other == c || c.Last.Before(other.Last) || other.LogOnly || len(other.patches) > 0
-		})
+		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool { return !c.mayBorrow(other) })
 		err := s.examine(id, c)
 		if err == nil {
+			for _, other := range all {
+				if c.beganAfter(other) {
+					faults = errors.Join(faults, fmt.Errorf("%s: it is from before the shard's loss was accepted, and can be salvaged by itself", other.dir))
+				}
+			}
 			return c, faults
 		}
 		faults = errors.Join(faults, fmt.Errorf("%s: %w", c.dir, err))
@@ -143,6 +145,14 @@ type candidate struct {
 type patch struct {
 	what  string
 	donor *candidate
+}
+
+// beganAfter reports whether the group was begun anew since the other copy, which makes its log leap further than it ever grows between two copies.
+func (c *candidate) beganAfter(other *candidate) bool { return c.Last.Index > other.Last.Index+1<<31 }
+
+// mayBorrow is false of a copy that has no rows of its own, or whose rows could refer to what this one's log lacks.
+func (c *candidate) mayBorrow(other *candidate) bool {
+	return other != c && !other.LogOnly && len(other.patches) == 0 && !c.Last.Before(other.Last) && !c.beganAfter(other)
 }
 
 func (c *candidate) CanSpare(lo, hi []byte, what string) {

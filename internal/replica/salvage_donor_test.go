@@ -76,3 +76,15 @@ func TestHistoryIsBorrowedInSilenceOnlyFromACopyThatSurelyHasItAll(t *testing.T)
 		}
 	}
 }
+
+func TestACopyFromBeforeAnAcceptedLossLendsNothingAndIsNamed(t *testing.T) {
+	const leap = 1 << 32
+	var said, out strings.Builder
+	s := salvage{
+		cfg:  Config{Examiner: sparesHistory{}, Log: slog.New(slog.NewTextHandler(&said, nil))},
+		used: []*survivor{{dir: "found", view: copyOfShard(t, 3, 5, 7)}, {view: badHistory{copyOfShard(t, leap, leap, leap+1)}}},
+	}
+	if err := s.write(Shard(0), &out); err != nil || strings.Contains(out.String(), "a trace") || !strings.Contains(said.String(), "found: it is from before") {
+		t.Errorf("it returned %v, wrote %q, and said: %s", err, &out, &said)
+	}
+}
