@@ -26,7 +26,7 @@ The changes were measured together. Each is for other files, which the table bel
 | any log | The log ends in the first file that is not closed | It used to end in the last file that let Pebble open, and Pebble opens across a missing one. A log that is already in tables is never opened, so its damage ends nothing |
 | any file, read error | Every failed read is damage while salvaging | We had listed the errors that count, and EIO was not among them |
 | manifest, markers | A marker is made up from the names. With no manifest, all writes are sorted by their sequence numbers and done again in memory | We had [rejected that](bugs/n-salvage-damaged.md), as ingested tables have no numbers. But none of those is under 2 MiB, so the method can tell when it is safe, and refuses otherwise |
-| a table | Each shard's log and rows end a table | A flush now writes up to two files for each shard, where it wrote four in all. Tables are 2 MiB at most when flushed, so a busy server should see little change. That was not measured |
+| a table | Each shard's log and rows end a table | A flush now writes up to two files for each shard, where it wrote four in all. Tables are 2 MiB at most when flushed, so a busy server should see little change. With 16 shards and 128,000 imported traces, three alternate runs restarted in 2.6 to 3.0 s before and 2.6 to 3.1 s after. Full size was not measured |
 | rows, under a log that was never cut | The log makes them again | This helps only in a cluster's first minutes, but costs three lines |
 | history | An unreadable day of one vantage point comes from another copy, or is left out | History is most of a disk, and one bad sector in it cost the shard's routes and all 30 days. The range is hidden at every level, so no deleted row comes back |
 
