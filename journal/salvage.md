@@ -34,6 +34,7 @@ The changes were measured together. Each is for other files, which the table bel
 
 Each group comes from the copy whose log ends latest, by term and then index: Raft's rule for a leader, and for its reason. Groups from different moments were
 [already borne](bugs/n-salvage-catalog-behind.md). History is borrowed only from a copy that is not ahead, since rows name addresses by numbers that the log gives out.
+At first we trusted a lender whose log was as long. But it may not have applied that, so it is the checkpoints that must compare.
 Directories of different clusters, and one that is known to have forked, are refused, because their terms do not compare.
 
 ## Not done
@@ -52,4 +53,4 @@ We made it print the response, and froze the test's process with SIGSTOP, for lo
 | 0.6 to 0.9 s | 0 of 6: the questions mostly fit between two freezes |
 | 0.14 to 0.42 s | 3 of 8, each `unavailable`. One was the very failure: "vantage_points has 0 items, not 2", after 29 s |
 
-No run had a wrong answer. The fifth promise allows the refusal, so the test was wrong. It now asks again after `unavailable`, as a client does, and still fails at the first answer that differs.
+No run had a wrong answer. The fifth promise allows the refusal, so the test was wrong. It now asks again after `unavailable`, as a client does, and still fails at the first answer that differs. Under the same freezes it passed 8 of 8.
