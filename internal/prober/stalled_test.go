@@ -10,15 +10,22 @@ import (
 
 func TestADeadGatewayLeavesOtherPathsTheirShareOfTheBudget(t *testing.T) { loseGateway(t, false) }
 
+func TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare(t *testing.T) { loseGateway(t, true) }
+
 // The host keeps the packets for a dead gateway for 3 s, and then drops them. When it is back they all leave at once.
-// Of a multipath route it cannot say which gateway a packet will take.
+// Of a multipath route it cannot say which gateway a packet will take, until one that it was asked about has waited.
 func loseGateway(t *testing.T, multipath bool) {
 	const dead = 20 * time.Second
 	w := warmWorld(t)
 	var wire, queued []sentProbe
 	back := w.now + dead
 	waits := func(dest route.Addr) bool { return w.now < back && dest != numbered(0) }
-	w.core.cfg.Stalled = func(dest route.Addr) bool { return !multipath && waits(dest) && len(queued) > 0 }
+	tried := map[route.Addr]bool{}
+	w.core.cfg.Stalled = func(dest route.Addr) bool {
+		known := !multipath || tried[dest]
+		tried[dest] = true
+		return known && waits(dest) && len(queued) > 0
+	}
 	healthy := 0
 	for w.sent = nil; w.now < back+2*time.Second; w.sent = nil {
 		for range 3 {

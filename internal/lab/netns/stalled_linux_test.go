@@ -50,7 +50,7 @@ func TestADestinationBehindSeveralNextHopsIsStalledOnlyIfItsPacketsWait(t *testi
 	check(t, host.IP(o.ctx, "route add 198.19.9.0/24 nexthop via 198.18.0.9 nexthop via 198.18.0.1",
 		"route add 2001:db8:9::/48 nexthop via 2001:db8::9 nexthop via 2001:db8::1",
 		"neigh replace 198.18.0.1 lladdr 2:0:0:0:0:1 dev to-gateway", "neigh replace 2001:db8::1 lladdr 2:0:0:0:0:1 dev to-gateway"))
-	for policy, foreseen := range []bool{true, false, true} {
+	for policy := range 3 {
 		check(t, host.Sysctl(fmt.Sprint("ipv4/fib_multipath_hash_policy=", policy)))
 		check(t, host.Do(func() error {
 			source := packet.Source{V4: addr("198.18.0.2"), V6: addr("2001:db8::2"), Flow: packet.DefaultFlow(packet.UDP)}
@@ -58,15 +58,22 @@ func TestADestinationBehindSeveralNextHopsIsStalledOnlyIfItsPacketsWait(t *testi
 			if err != nil {
 				return err
 			}
-			for n := 1; n <= 40; n++ {
+			waited := map[route.Addr]bool{}
+			for i := range 80 { // twice round, since nothing is learnt before the first packet waits
+				n := 1 + i%40
 				for _, dest := range []route.Addr{addr(fmt.Sprint("198.19.9.", n)), addr(fmt.Sprint("2001:db8:9::", n))} {
-					before := conn.Held()
+					before, foreseen := conn.Held(), conn.Stalled(dest)
 					if err := conn.Send(source.Append(nil, packet.Probe{Dest: dest, TTL: 1, ID: 1})); err != nil {
 						t.Error(err)
 					}
-					if want := conn.Held() > before && foreseen && dest.IP().Is4(); conn.Stalled(dest) != want {
-						t.Errorf("with policy %d, %s should be stalled: %v", policy, dest, want)
+					if waited[dest] = conn.Held() > before; foreseen && !waited[dest] {
+						t.Errorf("with policy %d, %s was stalled, though its packet left", policy, dest)
 					}
+				}
+			}
+			for dest, want := range waited {
+				if conn.Stalled(dest) != want {
+					t.Errorf("with policy %d, %s should be stalled: %v", policy, dest, want)
 				}
 			}
 			return conn.Close()

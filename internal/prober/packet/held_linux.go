@@ -2,6 +2,7 @@ package packet
 
 import (
 	"maps"
+	"net"
 	"os"
 	"time"
 
@@ -64,7 +65,7 @@ type nextHop struct {
 	ip   string
 }
 
-// Stalled reports false if the kernel will not say. The packet is then sent, and Held counts it.
+// Stalled reports false if it cannot tell yet. The packet is then sent, and Held counts it.
 func (r *raw) Stalled(dest route.Addr) bool {
 	if r.unresolved == nil {
 		r.unresolved = unresolvedHops()
@@ -81,16 +82,27 @@ func (r *raw) Stalled(dest route.Addr) bool {
 		lookup.FIBMatch = false
 		routes, err = netlink.RouteGetWithOptions(dest.IP().AsSlice(), lookup)
 	}
-	if err != nil || len(routes) == 0 || len(routes[0].MultiPath) > 0 {
+	if err != nil || len(routes) == 0 {
 		return false
 	}
-	next := nextHop{routes[0].LinkIndex, dest.IP().String()}
-	if via, ok := routes[0].Via.(*netlink.Via); ok {
-		next.ip = via.Addr.String()
-	} else if routes[0].Gw != nil {
-		next.ip = routes[0].Gw.String()
+	found := routes[0]
+	if len(found.MultiPath) == 0 {
+		return r.unresolved[nextHopOf(dest, found.LinkIndex, found.Gw, found.Via)]
 	}
-	return r.unresolved[next]
+	var hops []nextHop
+	for _, way := range found.MultiPath {
+		hops = append(hops, nextHopOf(dest, way.LinkIndex, way.Gw, way.Via))
+	}
+	return r.spreads.waits(dest, hops, r.unresolved)
+}
+
+func nextHopOf(dest route.Addr, link int, gateway net.IP, via netlink.Destination) nextHop {
+	if via, ok := via.(*netlink.Via); ok {
+		return nextHop{link, via.Addr.String()}
+	} else if gateway != nil {
+		return nextHop{link, gateway.String()}
+	}
+	return nextHop{link, dest.IP().String()}
 }
 
 // hashesAddressesAlone reports whether a lookup picks the same one of several next hops as a packet does.

@@ -18,6 +18,7 @@ type raw struct {
 	listeners []listener
 	// unresolved holds the next hops that the host is asking for. It is nil until Stalled needs it.
 	unresolved map[nextHop]bool
+	spreads    spreads
 	// inherited holds those that it has been asking for ever since the first call of Held, at began.
 	inherited map[nextHop]bool
 	began     time.Time
@@ -159,8 +160,7 @@ func (r *raw) Send(packet []byte) error {
 	if !ok || sender == nil {
 		return unix.EAFNOSUPPORT
 	}
-	_, to := sockaddr(h.dst.IP(), 0)
-	return unix.Sendto(sender.fd, packet, 0, to)
+	return r.spreads.send(sender.fd, packet, h.dst)
 }
 
 func (r *raw) Receive() ([]byte, time.Duration) {

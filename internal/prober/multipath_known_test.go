@@ -1,7 +1,0 @@
-//go:build knownissues
-
-package prober
-
-import "testing"
-
-func TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare(t *testing.T) { loseGateway(t, true) }
