@@ -62,7 +62,7 @@ func (r *Route) OneOf(ttl int) []string {
 // Add counts the paths of one more page. The count is as old as the first.
 func (c *CountPathsResponse) Add(page *ListPathsResponse) {
 	if c.AsOf == nil {
-		c.AsOf, c.States = page.GetAsOf(), map[string]uint32{}
+		c.AsOf, c.Watched, c.States = page.GetAsOf(), page.GetWatched(), map[string]uint32{}
 	}
 	for _, p := range page.GetPaths() {
 		if c.Paths++; p.GetState() != 0 {

@@ -31,7 +31,7 @@ func (c *eventCmd) Run(ctx context.Context) error {
 		}
 		return c.writeReport(ctx, cmp.Or(c.Output, name))
 	}
-	return answer(ctx, &c.remote, c.api.GetEvent, &api.GetEventRequest{Id: uint64(c.ID), Round: c.Round, Top: c.Top, Effect: true}, show.Event)
+	return answer(ctx, &c.remote, c.api.GetEvent, &api.GetEventRequest{Id: uint64(c.ID), Round: c.Round, Top: c.Top, Effect: true, Watched: true}, show.Event)
 }
 
 func (c *eventCmd) writeReport(ctx context.Context, path string) error {

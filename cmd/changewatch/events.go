@@ -47,7 +47,7 @@ func (c *eventsCmd) list(ctx context.Context, req *api.ListEventsRequest) (*api.
 			return nil, err
 		}
 		if all.AsOf == nil {
-			all.AsOf = page.GetAsOf()
+			all.AsOf, all.Watched = page.GetAsOf(), page.GetWatched()
 		}
 		all.Events, all.NextPageToken = append(all.Events, page.GetEvents()...), page.GetNextPageToken()
 		if len(all.Events) == 0 {

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/formats/export"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -65,6 +66,7 @@ func (f exportFlags) eachPath(ctx context.Context, req *api.ListPathsRequest, vi
 		if err != nil {
 			return err
 		}
+		show.Watched(os.Stderr, page.GetWatched())
 		for _, p := range page.GetPaths() {
 			if err := visit(p); err != nil {
 				return err
@@ -115,6 +117,7 @@ func (c *exportHistoryCmd) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			show.Watched(os.Stderr, page.GetWatched())
 			for _, row := range page.GetChanges() {
 				record := &api.Record{VantagePoint: row.GetVantagePoint(), Destination: row.GetDestination(), Route: row.GetRoute(), OwnFlow: row.GetOwnFlow()}
 				if err := writeRecord(rows, record); err != nil {

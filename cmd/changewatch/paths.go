@@ -82,13 +82,23 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 		if c.Unreachable || c.Event != 0 && c.Through != "" {
 			count = c.countListed
 		}
-		return answer(ctx, &c.remote, count, req, func(w io.Writer, n *api.CountPathsResponse) { fmt.Fprintln(w, n.GetPaths()) })
+		return answer(ctx, &c.remote, count, req, func(w io.Writer, n *api.CountPathsResponse) {
+			fmt.Fprintln(w, n.GetPaths())
+			show.Watched(os.Stderr, n.GetWatched())
+		})
 	}
 	req.Routes = c.Routes
 	if c.Limit > 0 && c.Limit < 1000 {
 		req.PageSize = uint32(c.Limit)
 	}
-	return show.Paths(os.Stdout, c.api.Paths(ctx, req), c.Limit, c.JSON)
+	pages := func(yield func(*api.ListPathsResponse, error) bool) {
+		for page, err := range c.api.Paths(ctx, req) {
+			if show.Watched(os.Stderr, page.GetWatched()); !yield(page, err) {
+				return
+			}
+		}
+	}
+	return show.Paths(os.Stdout, pages, c.Limit, c.JSON)
 }
 
 // countListed is for paths that no index counts. Reading millions of them takes longer than one call may.
@@ -109,8 +119,11 @@ func (r *remote) warnIfBehind(ctx context.Context, w io.Writer, req *api.ListPat
 		return nil
 	}
 	res, err := r.api.GetEvent(ctx, &api.GetEventRequest{
-		Id: req.GetEventId(), Round: req.GetRound(), Filter: &api.PathFilter{VantagePoint: req.GetFilter().GetVantagePoint()},
+		Id: req.GetEventId(), Round: req.GetRound(), Filter: &api.PathFilter{VantagePoint: req.GetFilter().GetVantagePoint()}, Watched: true,
 	})
+	if len(res.GetWatched().GetGaps()) > 0 {
+		show.Watched(w, res.GetWatched())
+	}
 	if n := res.GetEvent().GetTally().GetShardsBehind(); n > 0 {
 		fmt.Fprintf(w, "Warning: this may be partial, since the event as it now stands has yet to reach %s. Ask again in a moment.\n", show.Count(n, "shard"))
 	}

@@ -54,6 +54,7 @@ func fork(p path) string {
 //	"p|q"   one of several routers, chosen packet by packet
 //	"drop"  a black hole
 //	"deny"  the router before has no route, and says so at any TTL that reaches it
+//	"lost"  the same, but it stays silent, even at its own TTL
 //	"loop"  back to the router before last
 type network struct {
 	layout  func(path) string
@@ -153,6 +154,9 @@ func (n *network) pick(word string) route.Addr {
 // reach returns where a probe ends, or Silent.
 func (n *network) reach(p path, ttl int) route.Addr {
 	words := n.words(p)
+	if i := slices.Index(words, "lost"); i > 0 && ttl >= i {
+		return route.Silent
+	}
 	for i, word := range words[:min(ttl, len(words))] {
 		switch word {
 		case "drop":

@@ -255,6 +255,10 @@ func (w *world) probeFrom(vp route.VP, a *agent) {
 	}
 	a.replies, a.answer = a.replies[:0], nil
 	for p, ok := a.core.Next(w.now); ok; p, ok = a.core.Next(w.now) {
+		if p.Dest == w.routers["v-"+string(vp)] {
+			a.replies = append(a.replies, packet.Reply{ID: p.ID, Dest: p.Dest, From: p.Dest, Kind: packet.Arrived})
+			continue
+		}
 		on := path{vp, numberOf(p.Dest)}
 		hop := w.reach(on, int(p.TTL))
 		w.sent = append(w.sent, sentProbe{on, w.now, hop})

@@ -73,6 +73,8 @@ type Core struct {
 
 	flights  flights
 	reviewed lease.Mono
+	// active is when the latest packet left or, before the first, when the lease was granted.
+	active   lease.Mono
 	rtts     roundTrips
 	slow     stragglers
 	doorstep doorstep
@@ -148,6 +150,7 @@ func (c *Core) next(now lease.Mono) (packet.Probe, bool) {
 		c.watchCredit = max(c.watchCredit-1, -probe.WatchShare)
 	}
 	c.watchCredit = min(c.watchCredit+owedToWatch(j.order), 2)
+	c.active = now
 	p := c.launch(now, j)
 	if c.sendsTo(p.Dest) {
 		c.sight.sent(now, p.Dest)

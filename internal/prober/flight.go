@@ -87,7 +87,6 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	if r.Kind == packet.Unreachable && r.From == c.cfg.Source.For(f.dest) {
 		return true // this host gave up on the packet, so it says nothing of the network
 	}
-	f.answered = true
 	rtt := max(at-f.sent, 0)
 	if rtt > c.rtts.timeout {
 		c.slow.add(f.dest, rtt)
@@ -95,6 +94,10 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	c.rtts.add(rtt)
 	c.sight.heard(at, f.dest, f.ttl())
 	r.From = c.aliases.sender(f.dest, r)
+	if c.sight.passage.heard(at, f, r); r.Kind == packet.Unreachable && c.sight.passage.rationed() {
+		return true
+	}
+	f.answered = true
 	if f.variant == 0 {
 		c.doorstep.saw(at, int(f.slot), r.From)
 	}

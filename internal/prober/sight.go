@@ -27,7 +27,8 @@ const (
 // sight follows whether the prober's packets leave, and whether anything comes back.
 // Without that, silence says nothing of the network, and no route can be vouched for.
 type sight struct {
-	sides [2]side
+	sides   [2]side
+	passage passage
 	// unanswered counts the packets since lastReply, the first of which left at quietSince.
 	lastReply, quietSince lease.Mono
 	unanswered            int
@@ -58,17 +59,13 @@ type aim struct {
 	ttl  uint8
 }
 
-func (s *sight) side(a route.Addr) *side {
-	if a.IP().Is4() {
-		return &s.sides[0]
-	}
-	return &s.sides[1]
-}
+func (s *sight) side(a route.Addr) *side { return &s.sides[version(a)] }
 
 func (s *sight) sent(now lease.Mono, dest route.Addr) {
 	if s.unanswered++; s.unanswered == 1 {
 		s.quietSince = now
 	}
+	s.passage.sent(now)
 	side := s.side(dest)
 	side.tried++
 	side.targets[0] = aim{dest, route.MaxHops}
@@ -115,9 +112,9 @@ func (s *sight) deafFor(now lease.Mono) time.Duration {
 	return now - s.quietSince
 }
 
-// heardThrough reports whether the prober has not been deaf since from, and has had a reply since to.
+// heardThrough reports whether silence from one time to another was not of the prober's own making.
 func (s *sight) heardThrough(from, to lease.Mono) bool {
-	return s.deafUntil <= from && s.lastReply >= to
+	return s.deafUntil <= from && s.lastReply >= to || s.passage.explains(from, to)
 }
 
 // verdict says what is wrong, if anything, and whether that leaves the prober blind.
@@ -136,11 +133,17 @@ func (s *sight) verdict(now lease.Mono) (warning string, blind bool) {
 	if s.deafFor(now) >= deafAfter+warnAfter {
 		return "none of its probes is answered, not even by the first hop", true
 	}
+	if s.passage.stoppage.cutOff {
+		warning = "its site is cut off: no destination answers, and no router beyond the first few"
+	}
 	return warning, blind || s.deafFor(now) >= deafAfter
 }
 
 // test returns a Check that would end the doubt, if there is any and one is due.
 func (s *sight) test(now lease.Mono, permitted func(route.Addr) bool) (probe.Order, bool) {
+	if o, due := s.passage.test(now, permitted); due {
+		return o, true
+	}
 	if now-s.lastTest < testEvery {
 		return probe.Order{}, false
 	}
@@ -152,10 +155,16 @@ func (s *sight) test(now lease.Mono, permitted func(route.Addr) bool) (probe.Ord
 			continue
 		}
 		if t := side.targets[s.tests/len(s.sides)%len(side.targets)]; permitted(t.dest) {
-			return probe.Order{ID: selfTest, Purpose: probe.Watch, Dest: t.dest, TTLs: [3]uint8{1, 2, t.ttl}}, true
+			return testOrder(t.dest, 1, 2, t.ttl), true
 		}
 	}
 	return probe.Order{}, false
+}
+
+func testOrder(dest route.Addr, ttls ...uint8) probe.Order {
+	o := probe.Order{ID: selfTest, Purpose: probe.Watch, Dest: dest}
+	copy(o.TTLs[:], ttls)
+	return o
 }
 
 // forget starts afresh, since new exclusions may have barred the destinations at fault, or all that a test could use.

@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -69,6 +70,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.Warning, req.Blind = c.sight.verdict(now)
+	req.CutOff, req.Idle = c.sight.passage.stoppage.cutOff, now-c.active >= probe.NoticeWithin
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}
@@ -105,6 +107,7 @@ func (c *Core) Accept(now lease.Mono, r *probe.SyncReply) {
 		// Another process may have probed in between, so nothing begun under the old lease goes on.
 		o.seal()
 		o.last = probe.BatchID{Epoch: c.holder.Epoch()}
+		c.active = cmp.Or(c.active, now)
 		c.dropAll(now)
 	}
 	if newEpoch || c.holder.Policy().Version != policy {

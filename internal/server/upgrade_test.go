@@ -183,7 +183,7 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 }
 
 // passing are the fields that may change with time or with no prober about.
-var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness"}
+var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness", "watched"}
 
 // lacks returns the first place at which got does not say what want does. It may say more.
 func lacks(got, want any, at string) string {
@@ -232,6 +232,9 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 			response := a.askAgain(r.t, address)
 			if where := lacks(response, a.Response, ""); where != "" {
 				r.t.Fatalf("%s %s at %s: %s, in %.300s", a.Method, a.Request, address, where, must(json.Marshal(response)))
+			}
+			if watched, _ := response["watched"].(map[string]any); watched != nil && watched["share"] != 0.0 {
+				r.t.Fatalf("%s %s at %s claims watching that no release recorded: %v", a.Method, a.Request, address, watched)
 			}
 			return response
 		}

@@ -8,6 +8,7 @@ import (
 
 // allEvents joins the pages of a listing.
 func (d *Desk) allEvents(ctx context.Context, req *api.ListEventsRequest) (events []*api.Event, err error) {
+	req.NoWatched = true
 	for req.PageSize = 1000; ; {
 		page, err := d.host.ListEvents(ctx, req)
 		if err != nil {

@@ -17,6 +17,7 @@ func Events(w io.Writer, list *api.ListEventsResponse) {
 	const roundsListed = 20
 	if len(list.GetEvents()) == 0 {
 		fmt.Fprintln(w, "No events.")
+		Watched(w, list.GetWatched())
 		coverage(w, list)
 		footer(w, list.GetAsOf())
 		return
@@ -45,6 +46,10 @@ func Events(w io.Writer, list *api.ListEventsResponse) {
 	}
 	if list.GetNextPageToken() != "" {
 		fmt.Fprintf(w, "\nThe list is cut at %s, and there may be older ones: use --limit, --until or a filter.\n", Count(len(list.GetEvents()), "event"))
+	}
+	if list.GetWatched().GetPaths() > 0 {
+		fmt.Fprintln(w)
+		Watched(w, list.GetWatched())
 	}
 	footer(w, list.GetAsOf())
 }
@@ -160,6 +165,10 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	shares(w, "VANTAGE POINT", r.GetTopVantagePoints())
 	fmt.Fprintln(w)
 	States(w, tally.GetStates(), tally.GetTotal())
+	if r.GetWatched().GetPaths() > 0 {
+		fmt.Fprintln(w)
+		Watched(w, r.GetWatched())
+	}
 	footer(w, r.GetAsOf())
 }
 

@@ -11,7 +11,12 @@ import (
 )
 
 var staleness = map[api.Staleness]string{
-	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 9 s",
+	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 9 s, or cannot measure",
+	api.Staleness_STALENESS_PAUSED:                "probing is paused",
+	api.Staleness_STALENESS_EXCLUDED:              "its destination is excluded from probing",
+	api.Staleness_STALENESS_VANTAGE_POINT_IDLE:    "its vantage point is sending no probes",
+	api.Staleness_STALENESS_CUT_OFF:               "its vantage point is cut off",
+	api.Staleness_STALENESS_JUST_RESUMED:          "probing has only just resumed",
 	api.Staleness_STALENESS_DOUBTED:               "a probe was answered by another hop",
 	api.Staleness_STALENESS_OUT_OF_TOUCH:          "a server has lost touch with the rest, and may not know of an event",
 	api.Staleness_STALENESS_SUSPECTED:             "an event has moved it or may have, and no trace has settled that yet",
@@ -22,6 +27,7 @@ var staleness = map[api.Staleness]string{
 // Route writes one path's route, hop by hop.
 func Route(w io.Writer, r *api.GetRouteResponse) {
 	describeRoute(w, r, currency(r))
+	Watched(w, r.GetWatched())
 	footer(w, r.GetAsOf())
 }
 
@@ -53,8 +59,8 @@ func describeRoute(w io.Writer, r *api.GetRouteResponse, verdict string) {
 		if r.GetImported() {
 			source = ", imported"
 		}
-		fmt.Fprintf(w, "Measured %s (%s%s), last checked %s.\n\n",
-			When(route.GetMeasuredAt()), ago(route.GetMeasuredAt(), r.GetAsOf()), source, ago(r.GetCheckedAt(), r.GetAsOf()))
+		checked := either(r.GetStaleness() == api.Staleness_STALENESS_PAST, "", ", last checked "+ago(r.GetCheckedAt(), r.GetAsOf()))
+		fmt.Fprintf(w, "Measured %s (%s%s)%s.\n\n", When(route.GetMeasuredAt()), ago(route.GetMeasuredAt(), r.GetAsOf()), source, checked)
 		hops(w, route)
 	}
 	if r.GetPredicted() != nil {
@@ -171,10 +177,12 @@ func History(w io.Writer, h *api.GetHistoryResponse) {
 		changes += min(len(c.GetZones()), 1)
 	}
 	t.Flush()
-	fmt.Fprintf(w, "\nChanges: %d. Last checked %s.\n", changes, ago(h.GetCheckedAt(), h.GetAsOf()))
+	// The time of its last check goes with a path's route, when it is removed.
+	fmt.Fprintf(w, "\nChanges: %d. %s.\n", changes, either(h.GetCheckedAt() == nil, "It has no route now", "Last checked "+ago(h.GetCheckedAt(), h.GetAsOf())))
 	if h.GetTruncated() {
 		fmt.Fprintln(w, "There are older rows: use --until or --limit.")
 	}
+	Watched(w, h.GetWatched())
 	footer(w, h.GetAsOf())
 }
 
@@ -211,6 +219,7 @@ func Diff(w io.Writer, d *api.DiffRoutesResponse) {
 	if len(d.GetZones()) == 0 {
 		fmt.Fprint(w, "\nThe routes do not differ.\n")
 	}
+	Watched(w, d.GetWatched())
 	footer(w, d.GetAsOf())
 }
 

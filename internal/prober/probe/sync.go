@@ -13,6 +13,9 @@ const Version = 1
 // SyncEvery is how often a prober calls its leader. It has one call under way at a time.
 const SyncEvery = 150 * time.Millisecond
 
+// NoticeWithin is how long a prober takes to report that it has ceased to watch.
+const NoticeWithin = 5 * time.Second
+
 // DefaultBudget is a vantage point's probes a second when neither the catalog nor its prober sets a figure.
 const DefaultBudget = 300
 
@@ -81,6 +84,9 @@ type SyncRequest struct {
 	Warning string `cbor:"16,keyasint,omitempty"`
 	// Blind says that its probes do not leave, or draw no reply at all.
 	Blind bool `cbor:"17,keyasint,omitempty"`
+	// CutOff says that none gets beyond the first few routers, and Idle that it has sent none for NoticeWithin.
+	CutOff bool `cbor:"18,keyasint,omitempty"`
+	Idle   bool `cbor:"19,keyasint,omitempty"`
 	// Remembers says that the prober has exclusions to tell of, and Remembered answers SyncReply.WantRemembered.
 	Remembers  bool        `cbor:"40,keyasint,omitempty"`
 	Remembered *Remembered `cbor:"41,keyasint,omitempty"`

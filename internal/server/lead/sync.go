@@ -55,7 +55,7 @@ func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
 	t := &l.tray
 	t.Lock()
 	defer t.Unlock()
-	e := &shard.Entry{Now: now.Time, Decisions: t.decisions}
+	e := &shard.Entry{Now: now.Time, Decisions: t.decisions, Excluded: l.exclusions()}
 	t.decisions = nil
 	var urgent bool
 	e.Watermark, urgent = l.watermark(now)
@@ -65,7 +65,7 @@ func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
 	}
 	l.follow(e)
 	// Even a call that changes nothing waits for an entry: its commit shows that this leader still leads.
-	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil {
+	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil || e.Excluded != nil {
 		r.Entry = e
 	}
 	return r
@@ -157,8 +157,8 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	}
 	// A call may have waited long in a socket, so it vouches only for the moment when it was made,
 	// and only once the prober has set its clock by this leader's.
-	if call.Now != 0 && call.Term == l.cfg.Term && call.Measuring() {
-		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, e.Now)})
+	if call.Now != 0 && call.Term == l.cfg.Term {
+		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, e.Now), Doing: l.doing(call)})
 	}
 	return epoch
 }

@@ -15,8 +15,9 @@ import (
 // tray is all that the two loops share. It is never locked while the planner runs.
 type tray struct {
 	sync.Mutex
-	news    news
-	probers map[route.VP]*Prober
+	news     news
+	probers  map[route.VP]*Prober
+	excluded exclusions
 
 	// findings and hungry wait for the planner: what each entry stored, and the probers that asked for orders.
 	findings [][]shard.Finding

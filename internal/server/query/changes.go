@@ -43,6 +43,9 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 		res.Changes = append(res.Changes, part.GetChanges()...)
 		return len(part.GetChanges()), part.GetNextPageToken(), err
 	})
+	if err == nil && req.GetPageToken() == "" {
+		res.Watched, err = a.watched(filter{VP: q.VP}, q.Since, q.Until)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,11 @@ func (s *Service) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	res := &api.CountPathsResponse{AsOf: a.asOf(), States: map[string]uint32{}}
+	watched, err := a.watchedUpTo(c)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.CountPathsResponse{AsOf: a.asOf(), States: map[string]uint32{}, Watched: watched}
 	for _, part := range parts {
 		res.Paths, res.Accounts = res.Paths+part.GetPaths(), append(res.Accounts, part.GetAccounts()...)
 		for state, n := range part.GetStates() {

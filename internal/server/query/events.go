@@ -133,6 +133,11 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 			return nil, err
 		}
 	}
+	if req.GetWatched() {
+		if res.Watched, err = a.watched(f, e.Began, e.Closed); err != nil {
+			return nil, err
+		}
+	}
 	res.AsOf = a.asOf()
 	return res, nil
 }

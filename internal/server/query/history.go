@@ -36,6 +36,10 @@ var historyOp = pathOp("history", func(p heldPath, q *pathQuestion) (*api.GetHis
 	if len(steps) == 0 && !p.tracked() {
 		return nil, q.untracked()
 	}
+	since := q.From
+	if since == 0 && len(steps) > 0 {
+		since = steps[0].Trace.At
+	}
 	steps = slices.DeleteFunc(steps, func(s shard.Step) bool { return !within(s.Trace.At, q.From, q.To) })
 	_, checked := p.vp.Routes.Times(p.dest)
 	first := pageStart(steps, q.Limit)
@@ -47,7 +51,8 @@ var historyOp = pathOp("history", func(p heldPath, q *pathQuestion) (*api.GetHis
 		}
 		res.Changes = append(res.Changes, change)
 	}
-	return res, nil
+	res.Watched, err = p.watched(since, q.To)
+	return res, err
 })
 
 // pageStart returns the first of the latest steps that fit. The next page ends before its time, so it never parts
@@ -104,5 +109,8 @@ var diffOp = pathOp("diff", func(p heldPath, q *pathQuestion) (*api.DiffRoutesRe
 		}
 		return nil, notFound("no route from %q to %s had been measured by %s", q.VP, q.Dest, to.Std().Format(time.RFC3339))
 	}
-	return &api.DiffRoutesResponse{OldRoute: detailed(*c.Old, p.origins()), NewRoute: detailed(*c.New, p.origins()), Zones: wire.Zones(c.Zones)}, nil
+	res := &api.DiffRoutesResponse{OldRoute: detailed(*c.Old, p.origins()), NewRoute: detailed(*c.New, p.origins()), Zones: wire.Zones(c.Zones)}
+	from := cmp.Or(q.From, c.Old.At)
+	res.Watched, err = p.watched(min(from, to), max(from+1, to))
+	return res, err
 })

@@ -62,6 +62,9 @@ func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 		wire.AppendPage(res, part)
 		return len(part.GetPaths()), part.GetNextPageToken(), err
 	})
+	if err == nil && req.GetPageToken() == "" {
+		res.Watched, err = a.watchedUpTo(q.Choice)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -126,6 +126,12 @@ var routeOp = pathOp("route", func(p heldPath, q *pathQuestion) (*api.GetRouteRe
 	} else if err == nil && !p.tracked() {
 		return nil, q.untracked()
 	}
+	if since := max(q.To.Add(-runUp), 1); err == nil {
+		if ok {
+			since = trace.At
+		}
+		res.Watched, err = p.watched(since, max(q.To, since+1))
+	}
 	return res, err
 })
 

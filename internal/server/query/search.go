@@ -82,6 +82,11 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 			return nil, err
 		}
 	}
+	if (q.since != 0 || q.until != 0 || req.GetCoverage()) && req.GetPageToken() == "" && !req.GetNoWatched() {
+		if res.Watched, err = a.watched(q.filter, q.since, q.until); err != nil {
+			return nil, err
+		}
+	}
 	res.AsOf = a.asOf()
 	return res, nil
 }

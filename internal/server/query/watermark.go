@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // oldestCatalog is how long a server serves routes as current without word from the catalog.
@@ -20,6 +21,7 @@ const oldestCatalog = 5 * time.Second
 type freshness struct {
 	state *shard.State
 	now   route.Time
+	rules *catalog.Rules
 	// adrift is set if this server or the shard's leader has lost touch with the catalog.
 	adrift bool
 	// unheeded are the events that have been revised since the shard's watermark.
@@ -29,6 +31,7 @@ type freshness struct {
 func (r *read) freshness(s *shard.State) freshness {
 	mark := s.Watermark()
 	f := freshness{state: s, now: r.store.Judged(r.index), adrift: r.store.CatalogAge() > oldestCatalog || mark != nil && mark.Adrift}
+	r.store.Catalog(func(c *catalog.State) { f.rules = c.Rules() })
 	if mark != nil && !f.adrift {
 		r.store.Catalog(func(c *catalog.State) { f.unheeded = c.Events().Since(mark.Events) })
 		f.unheeded = slices.DeleteFunc(f.unheeded, func(e *event.Event) bool { return mark.Knows(e.Revised) })
@@ -36,11 +39,27 @@ func (r *read) freshness(s *shard.State) freshness {
 	return f
 }
 
+// stopped is the staleness for what a prober last reported, once the rules no longer stop it.
+var stopped = map[watched.Reason]api.Staleness{
+	watched.Paused: api.Staleness_STALENESS_JUST_RESUMED,
+	watched.Blind:  api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD,
+	watched.Idle:   api.Staleness_STALENESS_VANTAGE_POINT_IDLE,
+	watched.CutOff: api.Staleness_STALENESS_CUT_OFF,
+}
+
 // of returns why a path's route is not current, or zero if it is.
 func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
 	switch stale := vp.Staleness(d, f.now); {
 	case stale != shard.Fresh:
 		return staleness[stale]
+	case f.rules.Pauses(vp.Name):
+		return api.Staleness_STALENESS_PAUSED
+	case f.rules.Excludes(f.state.Table().Addr(d)):
+		return api.Staleness_STALENESS_EXCLUDED
+	case vp.Stops.Begun() && vp.Stops.Doing != watched.Watching:
+		return stopped[vp.Stops.Doing]
+	case f.state.Excluded().Contains(uint32(d)) || vp.JustResumed(d, f.now):
+		return api.Staleness_STALENESS_JUST_RESUMED
 	case f.adrift:
 		return api.Staleness_STALENESS_OUT_OF_TOUCH
 	case slices.ContainsFunc(f.unheeded, func(e *event.Event) bool { return f.concerns(e, vp, d) }):

@@ -72,13 +72,19 @@ type RuleChange struct {
 // It always has a budget, or a prober's own cap could raise it.
 func (r *Rules) Policy(name route.VP, fallback int) probe.Policy {
 	vp := r.VPs[name]
-	p := probe.Policy{Version: r.Version, Paused: r.Paused || vp.Paused || vp.Removed, Excluded: r.Excluded, ExcludedAt: r.ExcludedAt}
+	p := probe.Policy{Version: r.Version, Paused: r.Pauses(name), Excluded: r.Excluded, ExcludedAt: r.ExcludedAt}
 	for _, budget := range []int{probe.DefaultBudget, fallback, r.ServersBudget, r.Budget, vp.Budget} {
 		if budget > 0 {
 			p.Budget = budget
 		}
 	}
 	return p
+}
+
+// Pauses reports whether a vantage point must send no probe.
+func (r *Rules) Pauses(name route.VP) bool {
+	vp := r.VPs[name]
+	return r.Paused || vp.Paused || vp.Removed
 }
 
 // Excludes reports whether dest must get no probe.

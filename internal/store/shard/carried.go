@@ -38,7 +38,8 @@ func carriedFrom(r route.Route, t route.Trace) bool {
 	}
 	for _, z := range route.Diff(r, t.Route) {
 		from, to := z.NewAt, z.NewAt+len(z.New)
-		if len(z.Joined()) == 0 { // with no new hop, only the branch and the join show a change
+		// With no new hop, only the branch and the join show a change. A dark end is shown by the silence after it.
+		if len(z.Joined()) == 0 && (t.Route.Stop != route.Dark || from < len(t.Route.Hops)) {
 			from, to = max(from-1, 0), min(to+1, len(t.Details))
 		}
 		if carries(t.Details[from:to]) {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -36,6 +38,7 @@ type head struct {
 	Watermark *Watermark         `cbor:"20,keyasint,omitempty"`
 	Oldest    map[day]route.Time `cbor:"30,keyasint,omitempty"`
 	Edited    uint64             `cbor:"31,keyasint,omitempty"`
+	Excluded  *roaring.Bitmap    `cbor:"60,keyasint,omitzero"`
 }
 
 type varyingHop struct {
@@ -78,6 +81,7 @@ const (
 	droppedPart
 	mixedPart
 	turnsPart
+	pathGapsPart
 	vpParts
 )
 
@@ -90,11 +94,16 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		LastDay1: s.lastDay1, LastTime1: s.lastTime1, Oldest: maps.Clone(s.oldest), Watermark: s.watermark, Edited: s.edited,
 	}
 	h.Ended, _ = s.ended.ToBytes() // writing to memory cannot fail
+	if !s.excluded.IsEmpty() {
+		h.Excluded = s.excluded
+	}
 	h.Varying, h.Lost = listHops(s.varying), listHops(s.lost)
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
 	for _, vp := range s.vps {
-		h.VPs = append(h.VPs, VantagePoint{Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered})
+		h.VPs = append(h.VPs, VantagePoint{
+			Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered, Stops: vp.Stops,
+		})
 		writes = append(writes, vp.capture())
 	}
 	s.saved = savedState{version: s.version, hops: len(hops), dests: len(dests), dropped: map[roundID]bool{}}
@@ -128,8 +137,8 @@ func captureAddrs(prefix string, addrs []route.Addr, saved int) func(kv.Writer) 
 func (v *VantagePoint) capture() func(kv.Writer) {
 	index, routes := v.Index, v.Routes.Checkpoint()
 	parts := [vpParts]func() []byte{
-		suspicionsPart: v.suspicions.capture(),
-		droppedPart:    v.past.dropped.capture(), mixedPart: v.past.mixed.capture(), turnsPart: v.past.captureTurns(),
+		suspicionsPart: v.suspicions.capture(), pathGapsPart: v.pathGaps.capture(),
+		droppedPart: v.past.dropped.capture(), mixedPart: v.past.mixed.capture(), turnsPart: v.past.captureTurns(),
 	}
 	if v.notes.unsaved {
 		parts[notesPart] = (&notes{v.notes.doubts.clone(), v.notes.detoured.Clone(), v.notes.outdated.Clone(), true}).encode
@@ -222,6 +231,7 @@ func (s *State) load(value []byte) error {
 	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1
+	s.excluded = cmp.Or(h.Excluded, s.excluded)
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
 	s.varying, s.lost = mapHops(h.Varying), mapHops(h.Lost)
@@ -253,7 +263,7 @@ func loadAddrs[ID any](s *State, prefix string, add func(route.Addr) ID) error {
 func (s *State) loadVP(saved *VantagePoint) (err error) {
 	vp := s.addVP(saved.Name)
 	vp.Heard, vp.LastResult, vp.Lease, vp.Removed, vp.Discovered = saved.Heard, saved.LastResult, saved.Lease, saved.Removed, saved.Discovered
-	vp.departures.floor = max(s.now, vp.LastResult)
+	vp.Stops, vp.departures.floor = saved.Stops, max(s.now, vp.LastResult)
 	var parts [vpParts][]byte
 	for part := range parts {
 		if parts[part], err = s.rows.Get(vpKey(vp.Index, part)); err != nil {
@@ -266,7 +276,7 @@ func (s *State) loadVP(saved *VantagePoint) (err error) {
 	decoders := [vpParts]func([]byte) error{
 		notesPart:      func(value []byte) error { return vp.notes.decode(value, s.table) },
 		suspicionsPart: vp.suspicions.decode, coursesPart: vp.courses.load, repliesPart: vp.replies.decode,
-		droppedPart: vp.past.dropped.decode, mixedPart: vp.past.mixed.decode, turnsPart: vp.past.decodeTurns,
+		droppedPart: vp.past.dropped.decode, mixedPart: vp.past.mixed.decode, turnsPart: vp.past.decodeTurns, pathGapsPart: vp.pathGaps.decode,
 	}
 	for part := notesPart; part < vpParts && err == nil; part++ {
 		if parts[part] != nil {

@@ -5,16 +5,21 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/kv"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // Entry is one entry of a shard's log. Its fields are applied in order.
 type Entry struct {
 	Now route.Time `cbor:"12,keyasint"`
+	// Excluded, if set, holds the numbers of all the destinations that are excluded from now on.
+	Excluded *roaring.Bitmap `cbor:"60,keyasint,omitzero"`
 	// Decisions were made before the entry's Saves were known.
 	Decisions *Decisions    `cbor:"2,keyasint,omitempty"`
 	Grants    []lease.Grant `cbor:"3,keyasint,omitempty"`
@@ -44,6 +49,8 @@ type Entry struct {
 type Heard struct {
 	VP route.VP   `cbor:"1,keyasint"`
 	At route.Time `cbor:"2,keyasint"`
+	// Doing is zero before format 3, which logged no call of a prober that was blind.
+	Doing watched.Reason `cbor:"3,keyasint,omitempty"`
 }
 
 // Tracking adds and removes destinations. A removed path loses its current route; its history rows age out.
@@ -139,6 +146,9 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	s.version++
 	s.advance(e.Now)
 	a := applier{State: s, write: rows}
+	if e.Excluded != nil {
+		s.exclude(e.Excluded)
+	}
 	if e.Decisions != nil {
 		a.decide(e.Decisions)
 	}
@@ -148,7 +158,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	}
 	for _, h := range e.Heard {
 		if vp := s.VP(h.VP); vp != nil {
-			vp.Heard = max(vp.Heard, h.At)
+			s.hear(vp, h)
 		}
 	}
 	a.noteLastRoutes(e.LastRoutes)

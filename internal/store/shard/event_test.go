@@ -128,7 +128,7 @@ func TestATraceFromBeforeTheUndoDoesNotMakeTheDetourCurrent(t *testing.T) {
 func TestSettledEventLeavesInferredRoutesSuspect(t *testing.T) {
 	f, _ := failB(t)
 	f.trace("A E C x", 12)
-	f.apply(Entry{Now: second(1810), Heard: []Heard{{"vp", second(1810)}}})
+	f.apply(Entry{Now: second(1810), Heard: []Heard{{VP: "vp", At: second(1810)}}})
 	f.update(EventUpdate{ID: 1, Round: 1, Moves: []Move{f.moves(ledger.Offline, "w"), f.moves(ledger.Budget, "v")}, Close: event.Settled})
 	f.want([]any{f.stalenesses("x z w v"), f.Event(1).Counts[ledger.Superseded]}, "[[fresh suspected suspected suspected] 2]")
 }

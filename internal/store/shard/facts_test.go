@@ -355,7 +355,7 @@ func TestAnIncidentsUndoDoubtsEveryChangeSinceItBegan(t *testing.T) {
 		f.apply(Entry{Now: second(100), Decisions: &Decisions{Events: []EventUpdate{{ID: 1, Round: 2, Left: reached("B").Hops}}}})
 		f.restart()
 		f.apply(Entry{Now: second(120), Decisions: &Decisions{Events: []EventUpdate{{ID: 1, Round: 2, Close: event.Undone, Background: background}}}})
-		f.apply(Entry{Heard: []Heard{{"vp", f.now}}})
+		f.apply(Entry{Heard: []Heard{{VP: "vp", At: f.now}}})
 		f.want(f.stalenesses("u v t"), want)
 	}
 }

@@ -105,7 +105,7 @@ func (f *fixture) paths(names string) *roaring.Bitmap {
 func (f *fixture) result(r probe.Result) Finding {
 	f.seq++
 	save := Save{"vp", probe.Batch{Epoch: 1, Seq: f.seq, Results: []probe.Result{r}}}
-	return f.apply(Entry{Now: r.At, Heard: []Heard{{"vp", r.At}}, Saves: []Save{save}}).Findings[0]
+	return f.apply(Entry{Now: r.At, Heard: []Heard{{VP: "vp", At: r.At}}, Saves: []Save{save}}).Findings[0]
 }
 
 func (f *fixture) traceOf(dest string, t route.Trace) Finding {

@@ -93,7 +93,7 @@ func storeSample(t *testing.T) {
 	}))
 	trace := &route.Trace{Route: reached("A J w"), At: second(2001)}
 	for _, e := range []Entry{
-		{Now: second(2001), Heard: []Heard{{"vp", second(2001)}}, Grants: []lease.Grant{{VP: "other", Epoch: 2}}, Saves: []Save{{"vp", probe.Batch{
+		{Now: second(2001), Heard: []Heard{{VP: "vp", At: second(2001)}}, Grants: []lease.Grant{{VP: "other", Epoch: 2}}, Saves: []Save{{"vp", probe.Batch{
 			Epoch: 1, Seq: 99, Results: []probe.Result{{Dest: addr("w"), At: trace.At, Trace: trace}, {Dest: addr("z"), At: trace.At, TTL: 2, Hop: addr("J")}},
 		}}}},
 		{Decisions: &Decisions{Fates: []Fate{{f.Undecided()[0].Key, InEvent, 2}}, Refreeze: []route.VP{"vp"}, Events: []EventUpdate{{

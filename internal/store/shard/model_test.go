@@ -153,7 +153,7 @@ func TestAnyOrderOfTheSameFactsGivesTheSameAnswers(t *testing.T) {
 				f.restart()
 			}
 		}
-		f.apply(Entry{Heard: []Heard{{"vp", f.now}}})
+		f.apply(Entry{Heard: []Heard{{VP: "vp", At: f.now}}})
 		f.want(f.current("x"), spell(s.routeAt(routeset.MaxTime)))
 		f.want(f.question("x"), fmt.Sprint(s.inQuestion()))
 		f.want(f.stalenesses("x")[0] == Fresh, fmt.Sprint(len(s.inQuestion()) == 0 && !s.withheld(f.now)))

@@ -76,7 +76,7 @@ func drawEntry(t *rapid.T, f *fixture) Entry {
 	switch pick(t, 12, "entry") {
 	default:
 		f.seq++
-		e.Saves, e.Heard = []Save{{vp, probe.Batch{Epoch: 1, Seq: f.seq, Results: []probe.Result{drawResult(t, at)}}}}, []Heard{{vp, e.Now}}
+		e.Saves, e.Heard = []Save{{vp, probe.Batch{Epoch: 1, Seq: f.seq, Results: []probe.Result{drawResult(t, at)}}}}, []Heard{{VP: vp, At: e.Now}}
 	case 3, 4, 5:
 		e.Decisions = drawDecisions(t, f, vp)
 	case 7, 8:

@@ -19,7 +19,7 @@ func (f *fixture) refused(hops string, at int) {
 }
 
 func (f *fixture) stalenessAt(at int) Staleness {
-	f.apply(Entry{Now: second(at), Heard: []Heard{{"vp", second(at)}}})
+	f.apply(Entry{Now: second(at), Heard: []Heard{{VP: "vp", At: second(at)}}})
 	return f.stalenesses("x")[0]
 }
 

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -11,11 +10,12 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // UnheardAfter is how long a vantage point may be silent before its routes are no longer current.
 // It leaves a second of the promised ten for the answer to travel.
-const UnheardAfter = 9 * time.Second
+const UnheardAfter = watched.UnheardAfter
 
 // Staleness says why a route may not be the one that packets take.
 type Staleness uint8

@@ -11,6 +11,8 @@ import (
 	"hash/fnv"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
@@ -72,6 +74,7 @@ type State struct {
 
 	watermark *Watermark
 	edited    uint64
+	excluded  *roaring.Bitmap
 
 	saved savedState
 	spare Saves
@@ -81,7 +84,7 @@ type State struct {
 func New() *State {
 	return &State{
 		rows: NewMemRows(), table: routeset.NewTable(), byName: map[route.VP]*VantagePoint{}, varying: map[SeenHop]route.Time{}, lost: map[SeenHop]route.Time{},
-		retainDays: DefaultRetainDays, oldest: map[day]route.Time{},
+		retainDays: DefaultRetainDays, oldest: map[day]route.Time{}, excluded: roaring.New(),
 		strays: map[event.ID][]ChangeKey{}, books: newBookCache(), old: newOldCache(), frozenAtOnce: usualFrozenAtOnce, smallTree: usualSmallTree,
 		saved: savedState{dropped: map[roundID]bool{}},
 	}

@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // VantagePoint is all that a shard keeps in memory of one vantage point. Its fields are read-only.
@@ -26,6 +27,9 @@ type VantagePoint struct {
 	Discovered route.Time `cbor:"52,keyasint,omitempty"`
 	// Removed vantage points have no paths. They keep their lease, so that old batches are still known.
 	Removed bool `cbor:"5,keyasint,omitempty"`
+	// Stops says when its prober was not watching, and what it is doing now.
+	Stops    watched.Stops `cbor:"60,keyasint,omitzero"`
+	pathGaps pathGaps
 
 	table   *routeset.Table
 	undone  *sites         // the shard's
@@ -64,7 +68,7 @@ func (v *VantagePoint) Imports() uint64 { return v.imports }
 func (s *State) addVP(name route.VP) *VantagePoint {
 	vp := s.VP(name)
 	if vp == nil {
-		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone}
+		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone, pathGaps: newPathGaps()}
 		vp.notes = notes{doubts: newDoubts(), detoured: roaring.New(), outdated: roaring.New()}
 		s.vps, s.byName[name] = append(s.vps, vp), vp
 	}
@@ -168,7 +172,9 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	a.freezeAny(vp, paths)
 	a.endCourses(vp, paths)
 	a.keepHistory(vp, paths)
+	a.recordPaths(vp, vp.Discovered)
 	vp.Routes.Untrack(paths)
+	a.recordPaths(vp, a.now)
 	vp.replies.void(paths)
 	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {
 		vp.settleDoubts(d, func(Doubt) bool { return true })

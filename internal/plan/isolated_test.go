@@ -1,0 +1,44 @@
+package plan_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+func TestASiteThatIsCutOffIsOneEventHoweverItsRouterAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 15 s")
+	}
+	fromAms := func(p path) bool { return p.vp == "ams" }
+	for _, c := range []struct {
+		cut    string
+		ration int
+	}{{"v-ams deny", 0}, {"v-ams deny", 1}, {"v-ams deny", 10}, {"v-ams drop", 0}, {"v-ams drop", 1}, {"v-ams lost", 0}, {"v-ams u-ams deny", 1}, {"v-ams u-ams lost", 1}} {
+		for _, s := range []setup{{dests: 220, budget: 300, discovered: true}, {dests: 1000}} {
+			s.layout = func(p path) string { return strings.Replace(fork(p), " a1", fmt.Sprintf(" u-%s a1", p.vp), 1) }
+			t.Run(fmt.Sprint(c, s.dests), func(t *testing.T) {
+				play(t, s, func(w *world) {
+					w.run(warmUp + 20*second)
+					if c.ration > 0 {
+						w.quotas[w.hop("v-ams")], w.quotas[w.hop("u-ams")] = &quota{perSecond: c.ration}, &quota{perSecond: c.ration}
+					}
+					undo := w.reroute(fromAms, "v-ams u-ams", c.cut)
+					id := w.awaitEvent(30*second, 1)
+					w.awaitReach(20*second, id, fromAms)
+					w.run(60 * second)
+					w.awaitStatus(0, id, event.Open)
+					w.awaitReach(0, id, fromAms)
+					undo()
+					w.awaitStatus(30*second, id, event.Undone)
+					w.run(30 * second)
+					if len(w.events()) != 1 {
+						w.Errorf("want one event:\n%s", w)
+					}
+				})
+			})
+		}
+	}
+}

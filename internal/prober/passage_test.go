@@ -1,0 +1,91 @@
+package prober
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// watch keeps the prober busy with checks, has a route traced each second, and returns what the traces found.
+func (w *world) watch(known route.Route, seconds int) (found []route.Route) {
+	w.results = nil
+	for range seconds {
+		w.checks(100, probe.Watch, 2, 3, 6)
+		w.order(trace(known))
+		w.run(time.Second)
+	}
+	for _, r := range w.results {
+		if r.Trace != nil {
+			found = append(found, r.Trace.Route)
+		}
+	}
+	return found
+}
+
+func TestASiteThatIsCutOffSaysSoAndItsRoutesEndAtItsGateway(t *testing.T) {
+	whole, gateway := path("A B C D E Z"), addr("A")
+	for name, ration := range map[string]time.Duration{"rationed": time.Second, "seldom": 5 * time.Second, "silent": time.Hour} {
+		for _, restarted := range []bool{false, true} {
+			w := newWorld(t, along(whole))
+			if w.watch(whole, 3); restarted {
+				w.restart(Config{})
+			}
+			last := w.now
+			w.answer = func(p packet.Probe) packet.Reply {
+				if p.Dest == gateway {
+					return packet.Reply{From: gateway, Kind: packet.Arrived}
+				} else if w.now-last < ration {
+					return packet.Reply{}
+				}
+				last = w.now
+				return packet.Reply{From: gateway, Kind: packet.Unreachable}
+			}
+			w.watch(whole, 7)
+			found := w.watch(whole, 10)
+			if req := w.lastRequest(); !req.CutOff || !req.Measuring() || req.Warning == "" {
+				t.Errorf("%s, restarted %v: the request is %+v", name, restarted, req)
+			}
+			if len(found) == 0 || slices.ContainsFunc(found, func(r route.Route) bool { return !r.Equal(stopped("A", route.Dark)) }) {
+				t.Errorf("%s, restarted %v: the traces found %v", name, restarted, found)
+			}
+			w.answer = along(whole)
+			if w.watch(whole, 3); w.lastRequest().CutOff {
+				t.Errorf("%s, restarted %v: it is still cut off", name, restarted)
+			}
+		}
+	}
+}
+
+func TestASiteWhoseDestinationsAreMostlySilentIsNotCutOff(t *testing.T) {
+	w := newWorld(t, func(p packet.Probe) packet.Reply {
+		if p.Dest == target {
+			return along(path("A B Z"))(p)
+		}
+		return along(path("A B"))(p)
+	})
+	w.measure(trace(path("A B Z")))
+	for range 100 {
+		w.checks(50, probe.Watch, 4, 2)
+		w.run(time.Second)
+	}
+	if slices.ContainsFunc(w.requests, func(r probe.SyncRequest) bool { return r.CutOff }) {
+		t.Error("it counted as cut off")
+	}
+	if slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.Dest == target && p.at > witnessLife+5*time.Second }) {
+		t.Error("it went on testing a destination for which no order comes")
+	}
+}
+
+func TestAProberWithNoOrdersSaysThatItIsIdle(t *testing.T) {
+	w := newWorld(t, along(path("A B Z")))
+	if w.run(probe.NoticeWithin); !w.lastRequest().Idle {
+		t.Error("it is not idle")
+	}
+	if w.watch(path("A B Z"), 1); w.lastRequest().Idle {
+		t.Error("it is still idle")
+	}
+}

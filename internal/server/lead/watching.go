@@ -1,0 +1,53 @@
+package lead
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/watched"
+)
+
+// doing returns what a call shows its prober to be doing. The tray must be locked.
+func (l *Leader) doing(call *probe.SyncRequest) watched.Reason {
+	switch {
+	case !call.Measuring():
+		return watched.Blind
+	case l.tray.news.rules.Pauses(call.VP):
+		return watched.Paused
+	case call.Idle:
+		return watched.Idle
+	case call.CutOff:
+		return watched.CutOff
+	}
+	return watched.Watching
+}
+
+// exclusions are those of the shard's first destinations that a version of the rules excludes.
+type exclusions struct {
+	version uint64
+	tested  int
+	dests   *roaring.Bitmap
+	// logged is the shard's own set, when it was last found to be the same.
+	logged *roaring.Bitmap
+}
+
+// exclusions returns the excluded destinations for the next entry, or nil if the log has them. The tray must be locked.
+func (l *Leader) exclusions() *roaring.Bitmap {
+	x, rules, table := &l.tray.excluded, l.tray.news.rules, l.state.Table()
+	if x.dests == nil || x.version != rules.ExcludedVersion {
+		*x = exclusions{version: rules.ExcludedVersion, dests: roaring.New()}
+	}
+	for ; len(rules.Excluded) > 0 && x.tested < table.Dests(); x.tested++ {
+		if rules.Excludes(table.Addr(routeset.Dest(x.tested))) {
+			x.dests.AddInt(x.tested)
+			x.logged = nil
+		}
+	}
+	if own := l.state.Excluded(); x.logged == own || x.dests.Equals(own) {
+		x.logged = own
+		return nil
+	}
+	x.dests.RunOptimize()
+	return x.dests.Clone()
+}

@@ -1,0 +1,202 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watched"
+)
+
+const (
+	mostGaps, mostGapNames = 20, 5
+	// sameGap is how far apart the ends of one gap may be at different vantage points.
+	sameGap = 3 * time.Second
+	// runUp is the span that stands for a past moment.
+	runUp = time.Minute
+)
+
+// watchedQuestion is about the paths that pass a filter. Since may be zero.
+type watchedQuestion struct {
+	Filter       filter
+	Since, Until route.Time
+}
+
+// watchedVP is one vantage point's part of the answer.
+type watchedVP struct {
+	Name   route.VP
+	Paths  uint64
+	Losses []watched.Loss
+}
+
+// watched says how much of a span the paths that pass a filter were watched for. Either time may be zero.
+func (a *answer) watched(f filter, since, until route.Time) (*api.Watched, error) {
+	until = notAfter(until, a.store.Now())
+	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &watchedQuestion{f, since, until})
+	if err != nil {
+		return nil, err
+	}
+	var all []watchedVP
+	for _, part := range parts {
+		all = append(all, *part...)
+	}
+	return watchedMessage(since, until, all), nil
+}
+
+// watchedUpTo is watched for a choice by the routes of a past time. It returns nil for any other.
+func (a *answer) watchedUpTo(c choice) (*api.Watched, error) {
+	if c.At == 0 {
+		return nil, nil
+	}
+	until := notAfter(c.At, a.store.Now())
+	return a.watched(c.Filter, max(until.Add(-runUp), 1), until)
+}
+
+func notAfter(until, now route.Time) route.Time { return min(cmp.Or(until, now), now) }
+
+var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP, error) {
+	dests, err := r.matching(q.Filter)
+	if err != nil {
+		return nil, err
+	}
+	var res []watchedVP
+	lo, hi, err := r.vantagePoints(q.Filter.VP)
+	for index := lo; index < hi && err == nil; index++ {
+		err = r.hold(func(s *shard.State) error {
+			vp := s.VPs()[index]
+			record := s.Watched(vp, max(r.store.Judged(r.index), q.Until))
+			if paths := dests.narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() {
+				res = append(res, watchedVP{vp.Name, paths.GetCardinality(), record.Losses(q.Since, q.Until, paths, s.Excluded())})
+			}
+			return nil
+		})
+	}
+	return &res, err
+})
+
+// watched says how much of a span the path was watched for. Either time may be zero.
+func (p heldPath) watched(since, until route.Time) (*api.Watched, error) {
+	until = notAfter(until, max(p.store.Now(), p.state.Now()))
+	record := p.state.Watched(p.vp, max(p.store.Judged(p.index), until))
+	losses := record.Losses(since, until, roaring.BitmapOf(uint32(p.dest)), p.state.Excluded())
+	// The record has one time for many paths' discovery, and the history has this one's own.
+	if i := slices.IndexFunc(losses, func(l watched.Loss) bool { return l.Reason == watched.Undiscovered }); i >= 0 {
+		steps, err := p.state.History(p.vp, p.dest)
+		if err != nil {
+			return nil, err
+		}
+		if own := slices.IndexFunc(steps, func(s shard.Step) bool { return s.Source == routeset.Probed && !s.Trace.Mixed }); own >= 0 {
+			losses[i].To = min(losses[i].To, steps[own].Trace.At)
+		}
+		losses = slices.DeleteFunc(losses, func(l watched.Loss) bool { return l.To <= l.From })
+	}
+	return watchedMessage(since, until, []watchedVP{{p.vp.Name, 1, losses}}), nil
+}
+
+func watchedMessage(since, until route.Time, vps []watchedVP) *api.Watched {
+	if since == 0 {
+		since = startWithHistory(vps, until)
+	}
+	res, lost := &api.Watched{Since: wire.Stamp(min(since, until)), Until: wire.Stamp(until)}, 0.0
+	for _, vp := range vps {
+		res.Paths, lost = res.Paths+vp.Paths, lost+min(watched.Lost(vp.Losses), float64(vp.Paths)*float64(until-since))
+	}
+	if res.Paths == 0 || since >= until {
+		return res
+	}
+	gaps := gather(vps)
+	if res.Share = max(1-lost/float64(res.Paths)/float64(until-since), 0); len(gaps) > 0 {
+		res.Share = min(res.Share, math.Nextafter(1, 0))
+	}
+	if len(gaps) > mostGaps {
+		slices.SortStableFunc(gaps, func(a, b *gap) int { return cmp.Compare(b.cost, a.cost) })
+		gaps, res.MoreGaps = gaps[:mostGaps], uint32(len(gaps)-mostGaps)
+	}
+	slices.SortStableFunc(gaps, func(a, b *gap) int { return cmp.Compare(a.From, b.From) })
+	for _, g := range gaps {
+		res.Gaps = append(res.Gaps, g.message())
+	}
+	return res
+}
+
+// startWithHistory returns when the first of some vantage points' histories begins, and cuts their losses to that.
+func startWithHistory(vps []watchedVP, until route.Time) route.Time {
+	since := until
+	for _, vp := range vps {
+		for _, l := range vp.Losses {
+			if l.Reason == watched.BeforeHistory {
+				since = min(since, l.To)
+			}
+		}
+	}
+	for i, vp := range vps {
+		for k := range vp.Losses {
+			vp.Losses[k].From = max(vp.Losses[k].From, since)
+		}
+		vps[i].Losses = slices.DeleteFunc(vp.Losses, func(l watched.Loss) bool { return l.To <= l.From })
+	}
+	return since
+}
+
+// gap is the like losses of several vantage points.
+type gap struct {
+	watched.Loss
+	// firstEnd is that of the first loss, with which the others are compared.
+	firstEnd route.Time
+	paths    map[route.VP]uint64
+	cost     float64
+}
+
+// gather makes one gap of the losses that have the same reason and times, and one of all discovery.
+func gather(vps []watchedVP) (gaps []*gap) {
+	type loss struct {
+		watched.Loss
+		vp *watchedVP
+	}
+	var losses []loss
+	for i, vp := range vps {
+		for _, l := range vp.Losses {
+			losses = append(losses, loss{l, &vps[i]})
+		}
+	}
+	slices.SortFunc(losses, func(a, b loss) int {
+		return cmp.Or(cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	var open []*gap
+	for _, l := range losses {
+		all := l.Reason == watched.Undiscovered
+		open = slices.DeleteFunc(open, func(g *gap) bool { return g.Reason != l.Reason || !all && l.From.Sub(g.From) > sameGap })
+		same := func(g *gap) bool {
+			return l.From < g.firstEnd && max(l.From.Sub(g.From), l.To.Sub(g.firstEnd).Abs()) <= sameGap
+		}
+		i := slices.IndexFunc(open, func(g *gap) bool { return all || same(g) })
+		if i < 0 {
+			i, open = len(open), append(open, &gap{Loss: l.Loss, firstEnd: l.To, paths: map[route.VP]uint64{}})
+			gaps = append(gaps, open[i])
+		}
+		g := open[i]
+		g.To, g.InPart = max(g.To, l.To), g.InPart || l.InPart || !same(g)
+		g.paths[l.vp.Name] = min(g.paths[l.vp.Name]+l.Paths, l.vp.Paths)
+		g.cost += float64(l.Paths) * float64(l.To-l.From)
+	}
+	return gaps
+}
+
+func (g *gap) message() *api.Gap {
+	out := &api.Gap{Since: wire.Stamp(g.From), Until: wire.Stamp(g.To), Reason: api.GapReason(g.Reason), InPart: g.InPart, VantagePoints: uint32(len(g.paths))}
+	for _, name := range slices.Sorted(maps.Keys(g.paths)) {
+		if out.Paths += g.paths[name]; len(out.Names) < mostGapNames {
+			out.Names = append(out.Names, string(name))
+		}
+	}
+	return out
+}

@@ -1,0 +1,122 @@
+package watched
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	mostStops = 256
+	// startUp is how long a prober may take to get orders after a stop. That is no stop of its own.
+	startUp = 3 * time.Second
+)
+
+// Stops holds the gaps that concern all of a vantage point's paths. A copy is not affected by later changes.
+type Stops struct {
+	// Gaps is in order, with no overlap. Unless it is empty, the first is the time before the history.
+	Gaps []Gap `cbor:"1,keyasint,omitempty"`
+	// Reported is when the prober last said what it was Doing.
+	Reported route.Time `cbor:"2,keyasint,omitempty"`
+	Doing    Reason     `cbor:"3,keyasint,omitempty"`
+}
+
+// Begun reports whether anything is recorded.
+func (s *Stops) Begun() bool { return len(s.Gaps) > 0 }
+
+// Begin starts the record of a vantage point that may have probed between two times, which may be the same.
+func (s *Stops) Begin(first, last route.Time) {
+	*s = Stops{Gaps: []Gap{{To: first, Reason: BeforeHistory}}, Reported: last, Doing: Offline}
+	s.add(Gap{From: first, To: last, Reason: Unrecorded})
+}
+
+// Report notes what the prober was doing at a time.
+func (s *Stops) Report(at route.Time, doing Reason) {
+	if at < s.Reported {
+		return
+	}
+	if at.Sub(s.Reported) >= UnheardAfter {
+		s.add(Gap{From: s.Reported, To: at, Reason: Offline})
+	} else if s.Doing != Watching {
+		s.add(Gap{From: s.Reported, To: at, Reason: s.Doing})
+	}
+	if doing != Watching {
+		s.add(Gap{From: min(s.Reported, at.Add(-unnoticed(doing))), To: at, Reason: doing})
+	}
+	s.Reported, s.Doing = at, doing
+}
+
+// unnoticed is how long a stop has lasted by the time that a prober reports it.
+func unnoticed(why Reason) time.Duration {
+	if why == Paused {
+		return 0
+	}
+	return probe.NoticeWithin
+}
+
+func (s *Stops) add(g Gap) {
+	n := len(s.Gaps) - 1
+	last := s.Gaps[n]
+	if g.From = max(g.From, last.To); g.length() == 0 {
+		return
+	}
+	if g.From == last.To && g.Reason == last.Reason {
+		last.To = g.To
+		s.Gaps = append(s.Gaps[:n:n], last)
+	} else if s.Gaps = append(slices.Clip(s.Gaps), g); len(s.Gaps) > mostStops {
+		s.joinNearest()
+	}
+}
+
+// joinNearest makes one of the two gaps that span the least time together. It leaves the first and the latest alone.
+func (s *Stops) joinNearest() {
+	best := 1
+	for i := 2; i < len(s.Gaps)-2; i++ {
+		if s.Gaps[i+1].To-s.Gaps[i].From < s.Gaps[best+1].To-s.Gaps[best].From {
+			best = i
+		}
+	}
+	a, b := s.Gaps[best], s.Gaps[best+1]
+	if b.length() > a.length() {
+		a.Reason = b.Reason
+	}
+	a.To, a.InPart = b.To, true
+	s.Gaps = slices.Replace(s.Gaps, best, best+2, a)
+}
+
+// Forget has the history begin at a time, if that is later than it does.
+func (s *Stops) Forget(before route.Time) {
+	if before <= s.Gaps[0].To {
+		return
+	}
+	kept := []Gap{{To: before, Reason: BeforeHistory}}
+	for _, g := range s.Gaps {
+		if g.To > before {
+			kept = append(kept, g.within(before, forever))
+		}
+	}
+	s.Gaps = kept
+}
+
+// Resumed returns when the latest stop ended, or zero if there has been none.
+func (s *Stops) Resumed() route.Time {
+	if n := len(s.Gaps); n > 1 && s.Gaps[n-1].Reason != Unrecorded {
+		return s.Gaps[n-1].To
+	}
+	return 0
+}
+
+// upTo returns the gaps as they stand at a time, without the moments that a prober took to start again.
+func (s Stops) upTo(now route.Time) (gaps []Gap) {
+	s.Report(now, s.Doing)
+	for _, g := range s.Gaps {
+		if n := len(gaps) - 1; g.Reason == Idle && g.From == gaps[n].To && g.To.Sub(g.From) < startUp {
+			gaps[n].To = g.To
+		} else {
+			gaps = append(gaps, g)
+		}
+	}
+	return gaps
+}
