@@ -262,7 +262,7 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	value, err := codec.Marshal(head{Format: formatVersion + 1})
 	f.ok(err)
 	f.rows.Set([]byte(headKey), value)
-	if err := f.Load(f.rows); err == nil || !strings.Contains(err.Error(), "format version 3") {
+	if err := f.Load(f.rows); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", formatVersion+1)) {
 		t.Errorf("got %v", err)
 	}
 }
