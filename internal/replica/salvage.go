@@ -121,6 +121,12 @@ func (s *salvage) report(id GroupID, c *candidate, faults error) {
 	if faults != nil {
 		log.Warn("another copy cannot be used, and may have had later data", "cause", faults)
 	}
+	if slices.ContainsFunc(s.used, func(from *survivor) bool {
+		committed, _ := store.ReadCommitted(from.view, id) // a record that cannot be read shows nothing
+		return committed.Index > c.Last.Index
+	}) {
+		log.Warn("this copy is behind what the cluster had acknowledged; another survivor may have the rest")
+	}
 	if c.LogOnly {
 		log.Info("some rows cannot be read, but the log makes them all again")
 	}

@@ -34,7 +34,7 @@ func (sparesHistory) Examine(_ GroupID, c Copy) error {
 	return c.Check()
 }
 
-// copyOfShard has the entries after base up to last, and a checkpoint at saved.
+// copyOfShard has the entries after base up to last, and a checkpoint at saved. It has heard that entry 7 was committed.
 func copyOfShard(t *testing.T, base, saved, last uint64) store.View {
 	d, err := disk.Open(vfs.NewMem(), "data", slog.Default(), func(err error) { t.Error(err) })
 	if err != nil {
@@ -43,6 +43,7 @@ func copyOfShard(t *testing.T, base, saved, last uint64) store.View {
 	w, rows := d.Batch(), store.Rows{Group: Shard(0)}
 	store.Replica{Base: store.Position{Term: 1, Index: base}}.Write(w, rows.Group)
 	rows.WriteCheckpoint(w, store.Checkpoint{At: store.Position{Term: 1, Index: saved}})
+	store.WriteCommitted(w, rows.Group, store.Position{Term: 1, Index: 7})
 	rows.Writer(w).Set([]byte("history"), []byte("a trace"))
 	for i := base + 1; i <= last; i++ {
 		store.WriteEntry(w, rows.Group, &pb.Entry{Term: new(uint64(1)), Index: new(i)})
@@ -74,6 +75,14 @@ func TestHistoryIsBorrowedInSilenceOnlyFromACopyThatSurelyHasItAll(t *testing.T)
 		if err != nil || strings.Contains(out.String(), "a trace") != c.borrowed || !strings.Contains(said.String(), c.warning) || (said.Len() == 0) != (c.warning == "") {
 			t.Errorf("with a copy %s it returned %v, wrote %q, and said: %s", name, err, &out, &said)
 		}
+	}
+}
+
+func TestACopyThatIsKnownToBeBehindGetsAWarning(t *testing.T) {
+	var said, out strings.Builder
+	s := salvage{cfg: Config{Log: slog.New(slog.NewTextHandler(&said, nil))}, used: []*survivor{{view: copyOfShard(t, 3, 5, 6)}}}
+	if err := s.write(Shard(0), &out); err != nil || !strings.Contains(said.String(), "is behind") {
+		t.Errorf("it returned %v, and said: %s", err, &said)
 	}
 }
 
