@@ -14,7 +14,8 @@ import (
 type doubtful struct{ incident }
 
 func (doubtful) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
-	return &api.GetStatusResponse{AsOf: minute(290), Problems: []string{"Shard 1 has no quorum.", "the catalog has none"}}, nil
+	shards := []*api.Shard{{Replicas: []string{"a", "b", "c"}}, {Index: 1, Replicas: []string{"a", "b"}}}
+	return &api.GetStatusResponse{AsOf: minute(290), Replicas: 3, Shards: shards, Problems: []string{"Shard 1 has no quorum.", "the catalog has none"}}, nil
 }
 
 func (doubtful) ListEvents(_ context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
@@ -59,9 +60,13 @@ func TestFindingNothingComesWithWhatWasNotWatched(t *testing.T) {
 	b.see("Not while it was watched.", gap)
 }
 
+func TestShardsAreCountedByTheVotersThatTheyHave(t *testing.T) {
+	visitOf(t, doubtful{}, "#/cluster").see("Shards: 1 on 2 servers and 1 on 3 servers;")
+}
+
 func TestAnEventHedgesItsCauseAndGivesEachHarm(t *testing.T) {
 	b := visitOf(t, doubtful{}, "#/event/24")
-	b.see("unsure Link ams-1 – fra-2 "+hopTable[1], "≈7,000 unreachable ≈900,000 slower, +34.0 ms")
+	b.see("unsure Link from ams-1 – fra-2 "+hopTable[1], "≈7,000 unreachable ≈900,000 slower, +34.0 ms")
 }
 
 func TestAPathThatWasNeverTracedRemembersItsEvent(t *testing.T) {

@@ -185,8 +185,9 @@ func TestPage(t *testing.T) {
 			"AS64501": "Yes, now. Event 1 moved 200 paths to AS64501, since", "203.0.113.250": "Not tracked.", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
 			servertest.Dest(1): "No event has moved a path to " + servertest.Dest(1) + ". Of its 2 paths", "onerror": servertest.West, "nowhere": "No vantage point or router",
 			"globex": "Yes, now. Event 1 moved 2 paths to globex", "AMS": "Events that moved paths from it", "bypass:to-west": "Paths through it", "AS64500": "Yes, now.",
-			servertest.West: "Yes, now. " + servertest.West + " is a suspect in event 1", "192.0.2.2": "A hop. 192.0.2.2 is on 40 paths",
-			"#99": "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
+			servertest.West: "Yes, now. " + servertest.West + " is a suspect in event 1", "192.0.2.3": "Event 1 moved paths that cross 192.0.2.3",
+			"192.0.2.2": "A hop. 192.0.2.2 is on 40 paths",
+			"#99":       "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
 		} {
 			b.search(query)
 			b.see(want)

@@ -51,7 +51,14 @@ export function Where({ event: { cause, suspects }, hrefOf }: { event: Event; hr
   const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
   const ends = cause ? cause.ends : suspects.slice(0, 1);
   const networks = [...new Set(cause?.asns.length ? cause.asns : ends.map((s) => s.asn))].filter(Boolean).map(asName);
-  const name = kind === CauseKind.LINK && ends.length === 1 ? "Link into" : (causeNames[kind] ?? "Near");
+  const name =
+    kind !== CauseKind.LINK
+      ? (causeNames[kind] ?? "Near")
+      : ends[0]?.routerOnly
+        ? "Link from"
+        : ends.length === 1
+          ? "Link into"
+          : "Link";
   if (!ends.length && !networks.length) return <>No suspect yet</>;
   return (
     <span class="suspects">
@@ -240,7 +247,8 @@ export function Impacts({
           cell: (i) =>
             i.unreachable || i.unknown ? (
               <>
-                {i.unreachable > 0 && <b class="bad">{roughly(estimated(d), i.unreachable)}</b>}{" "}
+                {i.unreachable > 0 && <b class="bad">{roughly(estimated(d), i.unreachable)}</b>}
+                {i.unreachable > 0 && i.unknown > 0 && " and "}
                 {i.unknown > 0 && <span class="warn">{roughly(estimated(d) && i.unknown < i.paths, i.unknown)} unknown</span>}
               </>
             ) : (

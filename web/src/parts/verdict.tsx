@@ -5,6 +5,8 @@ import { searchLink } from "../router";
 
 /** What is known of the thing searched for as a place on the way, rather than as an end of paths. */
 export interface OnTheWay {
+  /** Those in which it is a suspect, and those whose paths cross it. */
+  events: Event[];
   suspectIn: Event[];
   crossing: number;
 }
@@ -20,14 +22,17 @@ function latestOf(events: Event[]) {
 type Props = { q: string; way: "to" | "from"; list: ListEventsResponse; onTheWay?: OnTheWay };
 
 export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, watched, asOf }, onTheWay }: Props) {
-  const latest = latestOf(events) ?? latestOf(onTheWay?.suspectIn ?? []);
+  const latest = latestOf(events) ?? latestOf(onTheWay?.events ?? []);
   if (latest) {
     const { event, round, times } = latest;
     const lost = event.effect?.round === round.number && event.effect.unreachable;
+    const passed = onTheWay?.suspectIn.includes(event)
+      ? `${q} is a suspect in event ${event.id}`
+      : `Event ${event.id} moved paths that cross ${q} before or after`;
     const moved = `Event ${event.id} moved ${count(round.paths ?? 0, "path")} ${event.atAsn ? "at" : way} ${q}`;
     return (
       <p class={`banner verdict ${round.closedAt ? "warn" : "bad"}`}>
-        <b>{round.closedAt ? "Yes, earlier." : "Yes, now."}</b> {events.length ? moved : `${q} is a suspect in event ${event.id}`}
+        <b>{round.closedAt ? "Yes, earlier." : "Yes, now."}</b> {events.length ? moved : passed}
         {lost ? ` and cut off ${event.effect!.sampled < event.effect!.paths ? "about " : ""}${number(lost)}` : ""},{" "}
         {round.closedAt && "from "}
         {period(round)} UTC.{" "}
@@ -48,7 +53,7 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
         <b>Not tracked.</b> No path {way === "to" ? "ends" : "begins"} at {q}, and no event has been placed there.{" "}
         {c?.nearest && (
           <>
-            Its network is watched through <a href={searchLink(c.nearest)}>{c.nearest}</a>.
+            The nearest tracked address is <a href={searchLink(c.nearest)}>{c.nearest}</a>.
           </>
         )}
       </p>

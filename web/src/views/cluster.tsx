@@ -68,10 +68,20 @@ function Started({ server: { startedAt }, asOf }: { server: Server; asOf?: Times
   );
 }
 
+/** How many servers vote in the shards now, which may not be how many should. */
+function voters({ shards }: GetStatusResponse): string {
+  const sizes = shards.map((shard) => shard.replicas.length);
+  const on = (n: number) =>
+    `${number(sizes.filter((size) => size === n).length)} on ${n ? count(n, "server") : "servers not known yet"}`;
+  return `Shards: ${[...new Set(sizes)]
+    .sort((a, b) => a - b)
+    .map(on)
+    .join(" and ")}`;
+}
+
 function Servers({ status: s }: { status: GetStatusResponse }) {
-  const held = s.replicas ? `Each shard is on ${count(s.replicas, "server")}` : "Every server holds every shard";
   return (
-    <Card title="Servers" note={`${held}; saved data survives the loss of a minority of those. Strategy: ${s.strategy}.`}>
+    <Card title="Servers" note={`${voters(s)}; saved data survives the loss of a minority of those. Strategy: ${s.strategy}.`}>
       <Table
         rows={s.servers}
         keyOf={(server) => server.address}

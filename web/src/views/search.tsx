@@ -44,8 +44,8 @@ function EndOrOnTheWay({ q, filter, params }: { q: string; filter: Filter; param
   const test = (s: Suspect) => (filter.asn ? s.asn === filter.asn : canonical(s.address) === canonical(q));
   const live = useLive(q, 4000, async (call) => {
     // A private address is refused as a hop, which the table of paths through it explains.
-    const through = isAddress(q) ? await api.countPaths({ through: q }, call).catch(unlessInvalid) : undefined;
-    return { ...(await listSuspected(test, call)), crossing: through?.paths ?? 0 };
+    const through = isAddress(q) ? await api.countPaths({ through: q }, call).catch(unlessRefused) : undefined;
+    return { ...(await listSuspected(test, through && q, call)), crossing: through?.paths ?? 0 };
   });
   return (
     <>
@@ -56,8 +56,8 @@ function EndOrOnTheWay({ q, filter, params }: { q: string; filter: Filter; param
   );
 }
 
-function unlessInvalid(thrown: unknown): undefined {
-  if (ConnectError.from(thrown).code !== Code.InvalidArgument) throw thrown;
+function unlessRefused(thrown: unknown): undefined {
+  if (![Code.InvalidArgument, Code.NotFound].includes(ConnectError.from(thrown).code)) throw thrown;
 }
 
 function Through({ hop, params }: { hop: string; params: Params }) {
@@ -169,26 +169,40 @@ function Marked({ page, events }: { page: ListPathsResponse; events: Event[] }) 
 /** How many of the newest incidents are looked through for a suspect. */
 const recent = 1000;
 
-async function listSuspected(test: (s: Suspect) => boolean, call: CallOptions) {
+/** How many of the newest are also sampled for paths that cross a hop, and how many paths of each. */
+const [sampledEvents, sampledPaths] = [10, 200];
+
+/** An event names few suspects, and maybe none of this hop's family, so its paths are asked too. */
+async function listSuspected(test: (s: Suspect) => boolean, through: string | undefined, call: CallOptions) {
   const { asOf, events, nextPageToken } = await api.listEvents({ pageSize: recent, noBackground: true }, call);
-  const places = (e: Event) => [...e.suspects, ...[e, ...e.rounds].flatMap(({ cause }) => cause?.ends ?? [])];
-  return { asOf, nextPageToken, suspectIn: events.filter((e) => places(e).some(test)) };
+  const suspects = (e: Event) => [...e.suspects, ...[e, ...e.rounds].flatMap(({ cause }) => cause?.ends ?? [])].some(test);
+  const crosses = async ({ id, tally }: Event) => {
+    const req = {
+      eventId: id,
+      through,
+      states: movedStates,
+      oneIn: Math.ceil((tally?.reported ?? 0) / sampledPaths),
+      pageSize: 1,
+    };
+    return through && (await api.listPaths(req, call).catch(unlessRefused))?.paths.length;
+  };
+  const crossed = await Promise.all(events.slice(0, sampledEvents).map(crosses));
+  return { asOf, nextPageToken, suspectIn: events.filter(suspects), events: events.filter((e, i) => suspects(e) || crossed[i]) };
 }
 
-function SuspectedPorts({ ports }: { ports: Interface[] }) {
+function SuspectedPorts({ ports, hop }: { ports: Interface[]; hop?: string }) {
   const addresses = new Set(ports.map((p) => p.address));
-  return (
-    <Suspected live={useLive([...addresses].join(), 4000, (call) => listSuspected((s) => addresses.has(s.address), call))} />
-  );
+  const live = useLive([...addresses].join(), 4000, (call) => listSuspected((s) => addresses.has(s.address), hop, call));
+  return <Suspected live={live} />;
 }
 
 function Suspected({ live }: { live: Live<Awaited<ReturnType<typeof listSuspected>>> }) {
   const { data } = live;
-  const events = data?.suspectIn;
+  const events = data?.events;
   return events?.length ? (
     <Card
-      title="Events in which it is a suspect"
-      note={data?.nextPageToken && `Only the newest ${number(recent)} incidents were looked through.`}
+      title="Events in which it is a suspect, or whose paths cross it"
+      note={`Suspects are those of the newest ${number(recent)} incidents. Paths are a sample of the newest ${sampledEvents}.`}
     >
       <div class="capped">
         <EventTable events={events} asOf={data?.asOf} />
@@ -257,7 +271,7 @@ function ByName({ name, params }: { name: string; params: Params }) {
           />
         </Card>
       )}
-      {ports.length > 0 && <SuspectedPorts ports={ports} />}
+      {ports.length > 0 && <SuspectedPorts hop={hop} ports={ports} />}
       {hop && <Through hop={hop} params={params} />}
       {like.length + ports.length === 0 && !isLabel ? (
         <Await
