@@ -272,7 +272,7 @@ func (a *account) write(now route.Time, moves []shard.Move, batch, last bool) []
 	judged := !slices.ContainsFunc(a.parts, func(t *part) bool { return t.q.assessed == 0 })
 	rewrite := (a.stale || a.mayRecant(now)) && (judged || last)
 	if len(a.proofs) > 0 && (batch || rewrite) {
-		moves, a.proofs = append(moves, shard.Move{VP: a.v.Name, To: ledger.Changed, Paths: routeset.Bitmap(a.proofs)}), nil
+		moves = a.proofMoves(moves)
 	}
 	if last {
 		moves = a.list(moves, a.unlisted(), ledger.Pending)

@@ -80,6 +80,7 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 		}
 	}
 	if f.Verdict != shard.Late {
+		v.noteReplies(f.Dest, t)
 		p.admit(v, f.Dest, t.Route)
 		v.chores.noteEnd(now, f.Dest, v.stored(f.Dest).Stop) // the trace may have been set aside
 	}

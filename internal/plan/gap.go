@@ -72,6 +72,7 @@ func (p *Planner) inherit(now route.Time, changes []*shard.Change) {
 		if p.start.Sub(stored.Key.At) > leastGap {
 			v.gaps.add(stored)
 		}
+		v.noteReplies(c.dest, &route.Trace{Route: stored.New})
 		p.rule(now, c, job{spreads: true})
 	}
 }

@@ -131,6 +131,9 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		case f.Result.Trace == nil:
 			p.hear(f.Result.Hop, f.Result.At)
 			p.regainWay(now, v, f)
+			if f.Result.Hop.Answers() {
+				v.noteAnswer(f.Dest)
+			}
 		case p.noteDiscovery(v, f):
 			p.traced(now, v, f, j)
 		}

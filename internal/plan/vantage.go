@@ -46,6 +46,8 @@ type vantage struct {
 	forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
 	// barren holds the paths that a trace has left with no route.
 	barren roaring.Bitmap
+	// unanswered holds the paths that have had no reply since their latest trace began.
+	unanswered roaring.Bitmap
 
 	deck []watch.Pick
 	turn watch.Turn
