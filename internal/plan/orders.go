@@ -19,6 +19,9 @@ const (
 
 // The most of the budget that each kind of work may take. The watch makes better use of the rest.
 const (
+	// Beyond urgentShare, urgent tasks take turns with the other work.
+	urgentShare  = 0.4
+	wayShare     = 0.1
 	suspectShare = 0.3
 	lessonShare  = 0.3
 	hintShare    = 0.2
@@ -27,8 +30,12 @@ const (
 	restShare = 0.5
 )
 
+// urgentSavings lets a roll call have a whole second of the budget at once.
+const urgentSavings = 2500 * time.Millisecond
+
 // The weights of the lanes when they compete for a vantage point's budget, in probes.
 const (
+	urgentWeight   = 4
 	suspectWeight  = 4
 	hintWeight     = 4
 	requestWeight  = 2
@@ -50,6 +57,11 @@ type lane struct {
 type share route.Time
 
 func (s *share) limit(now route.Time, part float64, budget int, next func() (task, bool)) func() (task, bool) {
+	return s.save(now, part, budget, time.Second/2, next)
+}
+
+// save is limit for work that comes in bursts. It may spend at once what it has left unspent for some time.
+func (s *share) save(now route.Time, part float64, budget int, upTo time.Duration, next func() (task, bool)) func() (task, bool) {
 	return func() (task, bool) {
 		if route.Time(*s) > now {
 			return task{}, false
@@ -57,7 +69,7 @@ func (s *share) limit(now route.Time, part float64, budget int, next func() (tas
 		t, ok := next()
 		if ok {
 			lasts := time.Duration(float64(t.cost()) / (part * float64(max(budget, 1))) * float64(time.Second))
-			*s = share(max(route.Time(*s), now.Add(-time.Second/2)).Add(lasts))
+			*s = share(max(route.Time(*s), now.Add(-upTo)).Add(lasts))
 		}
 		return t, ok
 	}
@@ -75,17 +87,19 @@ func (p *Planner) Orders(now route.Time, vp *shard.VantagePoint, budget int, bac
 			orders, room = append(orders, o), room-o.Cost()
 		}
 	}
-	requested := v.requests.share.limit(now, requestShare, budget, func() (task, bool) { return v.requests.next(now) })
-	for room > -budget {
-		t, ok := requested()
-		if !ok {
-			break
+	// Within their shares these may run ahead of the others, since the prober serves them first.
+	for _, next := range [...]func() (task, bool){
+		v.requests.share.limit(now, requestShare, budget, func() (task, bool) { return v.requests.next(now) }),
+		v.forUrgent.save(now, urgentShare, budget, urgentSavings, v.urgent.next),
+		v.forWays.save(now, v.wayShare(now), budget, urgentSavings, v.wayChecks.next),
+	} {
+		for room > -budget {
+			t, ok := next()
+			if !ok {
+				break
+			}
+			give(t)
 		}
-		give(t)
-	}
-	// Urgent checks may run ahead of the others, since the prober serves them first.
-	for len(v.urgent) > 0 && room > -budget {
-		give(pop(&v.urgent))
 	}
 	for lanes := p.lanes(now, v); room > 0 && len(lanes) > 0; {
 		i := p.draw(lanes)
@@ -124,6 +138,13 @@ func (v *vantage) suspectShare(now route.Time) float64 {
 	return suspectShare
 }
 
+func (v *vantage) wayShare(now route.Time) float64 {
+	if v.isPressed(now) {
+		return wayShare / 5
+	}
+	return wayShare
+}
+
 // rest holds some routine work to its share, which is small while samples are pressing.
 func (v *vantage) rest(now route.Time, next func() (task, bool)) func() (task, bool) {
 	return v.forRest.limit(now, v.restShare(now), v.budget, next)
@@ -145,6 +166,9 @@ func (v *vantage) roomy() bool {
 }
 
 func (p *Planner) lanes(now route.Time, v *vantage) (lanes []lane) {
+	if len(v.urgent) > 0 {
+		lanes = append(lanes, lane{urgentWeight, v.urgent.next})
+	}
 	if len(v.suspects) > 0 {
 		lanes = append(lanes, lane{suspectWeight * perTrace, v.forSuspects.limit(now, v.suspectShare(now), v.budget, func() (task, bool) { return p.nextSuspect(now, v) })})
 	}

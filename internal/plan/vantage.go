@@ -36,14 +36,16 @@ type vantage struct {
 	busy   map[routeset.Dest]int
 
 	// urgent tasks go first. suspects wait for a trace, and hinted for the hints' share.
-	urgent   []task
+	urgent   tasks
 	suspects []suspect
 	hinted   hintQueue
 	requests requests
 	chores   chores
 	unheard  unheard
+	// wayChecks are those of the tests of balancers' ways.
+	wayChecks tasks
 	// The shares that some kinds of work are held to.
-	forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
+	forUrgent, forWays, forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
 	// barren holds the paths that a trace has left with no route.
 	barren roaring.Bitmap
 	// unanswered holds the paths that have had no reply since their latest trace began.
@@ -102,6 +104,16 @@ type task struct {
 	kind    probe.Kind
 	purpose probe.Purpose
 	ttls    ttls
+}
+
+// tasks wait in order.
+type tasks []task
+
+func (q *tasks) next() (task, bool) {
+	if len(*q) == 0 {
+		return task{}, false
+	}
+	return pop((*[]task)(q)), true
 }
 
 // ttls are those of a check, in the order in which they are tried.

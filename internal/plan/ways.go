@@ -75,6 +75,10 @@ func (p *Planner) testWay(now route.Time, v *vantage, f *shard.Finding, r route.
 	if !hop.Answers() || !reply.Answers() || reply == hop || ttl == len(r.Hops) || p.state.Lost(v.VantagePoint, hop) {
 		return
 	}
+	// The tests that have begun go first. This hop stays due.
+	if float64(len(v.wayChecks)) > v.wayShare(now)*float64(v.budget) {
+		return
+	}
 	if (f.Verdict == shard.Unknown || forks.Explain(r, ttl, reply) || p.wayGone(v, hop)) && p.wayDue(now, v, hop) {
 		p.ways.noteTest(now, v, hop)
 		p.seekWay(path{v, f.Dest}, ttl, hop, func(now route.Time) {
@@ -124,7 +128,7 @@ func (p *Planner) askWay(t *wayTest) {
 	waiting := min((t.asked+1)/2, burst)
 	t.asked += waiting
 	for range waiting {
-		t.v.urgent = append(t.v.urgent, checkTask(t.dest, ttls{uint8(t.ttl)}, probe.Triage, func(now route.Time, f *shard.Finding) {
+		t.v.wayChecks = append(t.v.wayChecks, checkTask(t.dest, ttls{uint8(t.ttl)}, probe.Triage, func(now route.Time, f *shard.Finding) {
 			switch {
 			case f == nil || f.Result.Hop == t.hop:
 				t.over = true

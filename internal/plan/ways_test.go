@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
 )
 
 // awaitNoneCurrent waits until none of some paths is current on a route through a hop.
@@ -53,4 +55,25 @@ func TestAWayIsLostAtOneVantagePointOnly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTestsOfManyLostWaysKeepToTheirShare(t *testing.T) {
+	layout := func(p path) string { return fmt.Sprintf("v-ams a1 x-%[1]d|x+%[1]d x1", p.origin()) }
+	play(t, setup{layout: layout, vps: 1, dests: 1000}, func(w *world) {
+		w.run(3 * time.Minute)
+		for origin := range w.cfg.dests / 10 {
+			w.reroute(everywhere, fmt.Sprintf("x-%[1]d|x+%[1]d", origin), fmt.Sprint("x-", origin))
+		}
+		w.started = nil
+		w.run(30 * second)
+		checks := 0
+		for _, o := range w.started {
+			if o.Purpose == probe.Triage && o.Kind == probe.Check && o.TTLs[1] == 0 {
+				checks++
+			}
+		}
+		if share := float64(checks) / 30 / float64(w.cfg.budget); share < 0.05 || share > 0.15 {
+			w.Errorf("they took %.2f of the budget", share)
+		}
+	})
 }
