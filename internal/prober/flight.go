@@ -94,7 +94,8 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	c.rtts.add(rtt)
 	c.sight.heard(at, f.dest, f.ttl())
 	r.From = c.aliases.sender(f.dest, r)
-	if c.sight.passage.heard(at, f, r); r.Kind == packet.Unreachable && c.sight.passage.rationed() {
+	passage := &c.sight.side(f.dest).passage
+	if passage.heard(at, f, r); r.Kind == packet.Unreachable && passage.rationed() {
 		return true
 	}
 	f.answered = true

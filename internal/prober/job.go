@@ -102,7 +102,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 		j.tracer = takeSpare(&c.spareTracers)
 		j.tracer.begin(o, c.cfg.GapLimit, &c.atlas)
 		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
-		c.sight.passage.expect(now, o.Dest, j.tracer.known)
+		c.sight.side(o.Dest).passage.expect(now, o.Dest, j.tracer.known)
 		if o.Purpose == probe.Discover {
 			c.atlas.used = now
 		} else if o.Purpose != probe.Request {
@@ -174,11 +174,11 @@ func (c *Core) advance(now lease.Mono, j *job) {
 			c.finish(j, probe.Result{})
 			return
 		}
-		if j.replies < j.sent && !t.asKnown() && !c.sight.heardThrough(j.began, t.silentAt()) {
+		if j.replies < j.sent && !t.asKnown() && !c.sight.heardThrough(t.dest, j.began, t.silentAt()) {
 			c.giveUp(j) // what it lacks may as well be the prober's own fault
 			return
 		}
-		if !t.asKnown() && c.sight.passage.mayBeRationed(j) {
+		if !t.asKnown() && c.sight.side(t.dest).passage.mayBeRationed(j) {
 			c.giveUp(j)
 			return
 		}
@@ -200,7 +200,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 }
 
 func (c *Core) finishTrace(j *job, trace *route.Trace) {
-	c.sight.passage.carry(trace, j.tracer.known, j.order.Dest, j.began)
+	c.sight.side(j.order.Dest).passage.carry(trace, j.tracer.known, j.began)
 	trace.At, *j.found = j.at, trace.Route
 	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed(), Began: j.first})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// siteRouters is how many routers of one IP version may answer a site that is cut off.
+	// siteRouters is how many routers may answer a site that is cut off.
 	siteRouters = len(doorstep{})
 	// cutOffTests must go unanswered for a site to count as cut off.
 	cutOffTests = 4
@@ -23,15 +23,16 @@ const (
 	hearingProof = time.Second
 )
 
-// passage follows whether probes get out of the site. They do not if no destination answers, not even those that
+// passage follows whether one IP version's probes get out of the site. They do not if no destination answers, not even those that
 // lately did, and a few routers at most. Silence is then the network's, however seldom those routers break it.
 type passage struct {
 	// witnesses are destinations that should answer, the latest first.
 	witnesses [cutOffTests]sighting
 	// gateway is the first hop. With no route to send them by it may drop all probes unanswered, but not one to itself.
-	gateway  route.Addr
-	lastTest lease.Mono
-	stoppage stoppage
+	gateway route.Addr
+	// gotOut is when a probe last did.
+	gotOut, lastTest lease.Mono
+	stoppage         stoppage
 }
 
 // sighting is an address, and when it was last of use.
@@ -47,17 +48,10 @@ type stoppage struct {
 	since lease.Mono
 	// failed counts the probes that were refused or have had no reply. Old ones count for less.
 	failed, refused, tests int
-	routers                [2][siteRouters]sighting
+	routers                [siteRouters]sighting
 	// firstReply and lastReply are those since the first test.
 	firstReply, lastReply lease.Mono
 	cutOff                bool
-}
-
-func version(a route.Addr) int {
-	if a.IP().Is4() {
-		return 0
-	}
-	return 1
 }
 
 // expect learns from a stored route, which is all that a prober has that starts while its site is cut off.
@@ -104,13 +98,12 @@ func (p *passage) heard(at lease.Mono, f *flight, r packet.Reply) {
 	if arrived && ordered {
 		p.addWitness(at, f.dest)
 	}
-	routers := &s.routers[version(f.dest)]
-	place := slices.IndexFunc(routers[:], func(o sighting) bool { return o.addr == r.From || !o.addr.Answers() })
+	place := slices.IndexFunc(s.routers[:], func(o sighting) bool { return o.addr == r.From || !o.addr.Answers() })
 	if arrived || place < 0 {
-		*s = stoppage{}
+		*s, p.gotOut = stoppage{}, at
 		return
 	}
-	if routers[place] = (sighting{r.From, f.sent}); s.tests > 0 {
+	if s.routers[place] = (sighting{r.From, f.sent}); s.tests > 0 {
 		if s.lastReply = at; s.firstReply == 0 {
 			s.firstReply = at
 		}
@@ -139,7 +132,7 @@ func (p *passage) mayBeRationed(j *job) bool {
 
 // carry gives a dark trace the first hops of its known route that are still answering other probes.
 // Every trace ends at those routers while none gets out, so few get a reply, and each would put the hole elsewhere.
-func (p *passage) carry(t *route.Trace, known route.Route, dest route.Addr, began lease.Mono) {
+func (p *passage) carry(t *route.Trace, known route.Route, began lease.Mono) {
 	s := &p.stoppage
 	if t.Route.Stop != route.Dark || s.failed < deafProbes || s.since > began {
 		return
@@ -154,7 +147,7 @@ func (p *passage) carry(t *route.Trace, known route.Route, dest route.Addr, bega
 		}
 	}
 	for i, hop := range slices.Backward(first) {
-		if !hop.Answers() || !slices.ContainsFunc(s.routers[version(dest)][:], func(o sighting) bool { return o.addr == hop && o.at >= began }) {
+		if !hop.Answers() || !slices.ContainsFunc(s.routers[:], func(o sighting) bool { return o.addr == hop && o.at >= began }) {
 			continue
 		}
 		for len(t.Route.Hops) <= i {

@@ -2,6 +2,7 @@ package prober
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,38 @@ func TestASiteThatIsCutOffSaysSoAndItsRoutesEndAtItsGateway(t *testing.T) {
 				t.Errorf("%s, restarted %v: it is still cut off", name, restarted)
 			}
 		}
+	}
+}
+
+func TestASiteMayBeCutOffOverOneIPVersion(t *testing.T) {
+	whole := path("A B C D E Z")
+	var last time.Duration
+	w, cut := newWorld(t, nil), false
+	w.answer = func(p packet.Probe) packet.Reply {
+		switch {
+		case p.Dest == target6:
+			return packet.Reply{From: target6, Kind: packet.Arrived}
+		case !cut:
+			return along(whole)(p)
+		case w.now-last < time.Second/5:
+			return packet.Reply{}
+		}
+		last = w.now
+		return packet.Reply{From: addr("A"), Kind: packet.Unreachable}
+	}
+	var found []route.Route
+	for second := range 20 {
+		cut = second >= 3
+		w.order(probe.Order{Dest: target6, TTLs: [3]uint8{9}})
+		if routes := w.watch(whole, 1); second >= 10 {
+			found = append(found, routes...)
+		}
+	}
+	if req := w.lastRequest(); req.CutOff || !strings.Contains(req.Warning, "no IPv4 destination") {
+		t.Errorf("the request is %+v", req)
+	}
+	if len(found) == 0 || slices.ContainsFunc(found, func(r route.Route) bool { return !r.Equal(stopped("A", route.Dark)) }) {
+		t.Errorf("the traces found %v", found)
 	}
 }
 

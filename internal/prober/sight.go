@@ -27,8 +27,7 @@ const (
 // sight follows whether the prober's packets leave, and whether anything comes back.
 // Without that, silence says nothing of the network, and no route can be vouched for.
 type sight struct {
-	sides   [2]side
-	passage passage
+	sides [2]side
 	// unanswered counts the packets since lastReply, the first of which left at quietSince.
 	lastReply, quietSince lease.Mono
 	unanswered            int
@@ -41,6 +40,7 @@ type sight struct {
 
 // side is the state of one IP version.
 type side struct {
+	passage passage
 	// lost says why the source address is no use. cutAt is when the side was last known to be cut off.
 	lost  error
 	cutAt lease.Mono
@@ -59,14 +59,25 @@ type aim struct {
 	ttl  uint8
 }
 
-func (s *sight) side(a route.Addr) *side { return &s.sides[version(a)] }
+func (s *sight) side(a route.Addr) *side {
+	if a.IP().Is4() {
+		return &s.sides[0]
+	}
+	return &s.sides[1]
+}
+
+// isolated reports whether the site is cut off over one IP version, and nothing has got out over the other since.
+func (s *sight) isolated() bool {
+	a, b := &s.sides[0].passage, &s.sides[1].passage
+	return a.stoppage.cutOff && b.gotOut < a.stoppage.since+deafAfter || b.stoppage.cutOff && a.gotOut < b.stoppage.since+deafAfter
+}
 
 func (s *sight) sent(now lease.Mono, dest route.Addr) {
 	if s.unanswered++; s.unanswered == 1 {
 		s.quietSince = now
 	}
-	s.passage.sent(now)
 	side := s.side(dest)
+	side.passage.sent(now)
 	side.tried++
 	side.targets[0] = aim{dest, route.MaxHops}
 }
@@ -112,9 +123,10 @@ func (s *sight) deafFor(now lease.Mono) time.Duration {
 	return now - s.quietSince
 }
 
-// heardThrough reports whether silence from one time to another was not of the prober's own making.
-func (s *sight) heardThrough(from, to lease.Mono) bool {
-	return s.deafUntil <= from && s.lastReply >= to || s.passage.explains(from, to)
+// heardThrough reports whether a path's silence from one time to another was not of the prober's own making.
+func (s *sight) heardThrough(dest route.Addr, from, to lease.Mono) bool {
+	return s.deafUntil <= from && s.lastReply >= to || s.side(dest).passage.explains(from, to) ||
+		s.isolated() && (s.sides[0].passage.explains(from, to) || s.sides[1].passage.explains(from, to))
 }
 
 // verdict says what is wrong, if anything, and whether that leaves the prober blind.
@@ -126,6 +138,8 @@ func (s *sight) verdict(now lease.Mono) (warning string, blind bool) {
 			return "it cannot probe over " + version + ": " + side.lost.Error(), true
 		case side.muteFor(now) >= muteAfter+warnAfter:
 			return fmt.Sprintf("it cannot send %s probes: %v", version, side.refusal), true
+		case side.passage.stoppage.cutOff:
+			warning = "its site is cut off: no " + version + " destination answers, and no router beyond the first few"
 		case side.refusal != nil && now-side.refusedAt < refusalNews && side.refusedAt-side.muteSince < muteAfter:
 			warning = fmt.Sprintf("its host has refused some probes, the last to %s: %v", side.refusedDest, side.refusal)
 		}
@@ -133,16 +147,15 @@ func (s *sight) verdict(now lease.Mono) (warning string, blind bool) {
 	if s.deafFor(now) >= deafAfter+warnAfter {
 		return "none of its probes is answered, not even by the first hop", true
 	}
-	if s.passage.stoppage.cutOff {
-		warning = "its site is cut off: no destination answers, and no router beyond the first few"
-	}
 	return warning, blind || s.deafFor(now) >= deafAfter
 }
 
 // test returns a Check that would end the doubt, if there is any and one is due.
 func (s *sight) test(now lease.Mono, permitted func(route.Addr) bool) (probe.Order, bool) {
-	if o, due := s.passage.test(now, permitted); due {
-		return o, true
+	for i := range s.sides {
+		if o, due := s.sides[i].passage.test(now, permitted); due {
+			return o, true
+		}
 	}
 	if now-s.lastTest < testEvery {
 		return probe.Order{}, false

@@ -70,7 +70,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.Warning, req.Blind = c.sight.verdict(now)
-	req.CutOff, req.Idle = c.sight.passage.stoppage.cutOff, now-c.active >= probe.NoticeWithin
+	req.CutOff, req.Idle = c.sight.isolated(), now-c.active >= probe.NoticeWithin
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}

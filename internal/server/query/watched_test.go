@@ -102,13 +102,16 @@ func TestGapsOfSomePathsAreNamedOnlyForThose(t *testing.T) {
 		track(shard.Tracking{Add: []route.Addr{dest(500), dest(501)}, Remove: []route.Addr{dest(6)}})
 		w.report(watched.Watching, 15)
 		w.save(0, probe.Result{Dest: dest(500), Trace: &route.Trace{Route: via(west, 500)}})
+		w.save(0, probe.Result{Dest: dest(8), Unsent: true})
 		w.report(watched.Watching, 25)
 		w.restart()
 		w.exclude()
-		w.report(watched.Watching, 50)
+		w.report(watched.Watching, 15)
+		w.save(0, probe.Result{Dest: dest(8), TTL: 2, Hop: west})
+		w.report(watched.Watching, 35)
 		for i, gaps := range map[int]string{
 			3: "1.000 of 0-100", 4: "0.600 of 0-100, excluded 10-50 1", 6: "0.100 of 0-100, removed 10-100 1",
-			500: "0.750 of 0-100, undiscovered 0-25 1", 501: "0.000 of 0-100, undiscovered 0-100 1",
+			500: "0.750 of 0-100, undiscovered 0-25 1", 501: "0.000 of 0-100, undiscovered 0-100 1", 8: "0.500 of 0-100, blind 20-70 1",
 		} {
 			req := &api.ListEventsRequest{Since: atSecond(0), Filter: &api.PathFilter{VantagePoint: "vp0", Prefix: dest(i).String()}}
 			want(t, dest(i).String(), gapsOf(must(s.ListEvents(t.Context(), req)).GetWatched()), gaps)

@@ -68,6 +68,7 @@ func (a *applier) save(save Save) {
 			a.out.skip(Malformed)
 		default:
 			vp.LastResult = max(vp.LastResult, result.At)
+			vp.noteSending(d, result.Unsent)
 			if f := a.store(vp, d, result); !a.Unwatched {
 				a.out.Findings = append(a.out.Findings, f)
 			}

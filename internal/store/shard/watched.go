@@ -18,27 +18,44 @@ const discoveriesEvery = 10 * time.Second
 // pathGaps is a vantage point's record of the paths that it has not always watched.
 type pathGaps struct {
 	*watched.Paths
+	// unsent are the paths whose latest probes did not leave the host.
+	unsent *roaring.Bitmap
+	// saved is the record of the latest checkpoint, or nil if unsent has changed since.
 	saved *watched.Paths
+}
+
+type storedPathGaps struct {
+	*watched.Paths
+	Unsent *roaring.Bitmap `cbor:"10,keyasint"`
+}
+
+func (v *VantagePoint) noteSending(d routeset.Dest, unsent bool) {
+	if p := &v.pathGaps; v.Stops.Begun() && unsent != p.unsent.Contains(uint32(d)) {
+		p.unsent.Flip(uint64(d), uint64(d)+1)
+		p.saved = nil
+	}
 }
 
 func newPathGaps() pathGaps {
 	none := watched.NoPaths()
-	return pathGaps{none, none}
+	return pathGaps{none, roaring.New(), none}
 }
 
 func (p *pathGaps) capture() func() []byte {
-	record := p.Paths
-	if record == p.saved {
+	if p.Paths == p.saved {
 		return nil
 	}
-	p.saved = record
+	record := storedPathGaps{p.Paths, p.unsent.Clone()}
+	p.saved = p.Paths
 	return func() []byte {
 		value, _ := codec.Marshal(record) // plain data always encodes
 		return value
 	}
 }
 
-func (p *pathGaps) decode(value []byte) error { return codec.Unmarshal(value, p.Paths) }
+func (p *pathGaps) decode(value []byte) error {
+	return codec.Unmarshal(value, &storedPathGaps{p.Paths, p.unsent})
+}
 
 // Excluded returns the destinations that the leader has logged as excluded. It is read-only.
 func (s *State) Excluded() *roaring.Bitmap { return s.excluded }
@@ -81,7 +98,12 @@ func (s *State) stopsOf(vp *VantagePoint, at route.Time) watched.Stops {
 }
 
 func (s *State) pathsOf(vp *VantagePoint, at route.Time) *watched.Paths {
-	return vp.pathGaps.With(at, roaring.AndNot(vp.Routes.Tracked(), vp.Routes.Unrouted()), s.excluded)
+	routed, recorded := roaring.AndNot(vp.Routes.Tracked(), vp.Routes.Unrouted()), vp.pathGaps.Unsent()
+	paths := vp.pathGaps.With(at, routed, s.excluded, recorded)
+	if unsent := vp.pathGaps.unsent; !unsent.Equals(recorded) { // it changed at some time since it was last recorded
+		paths = paths.With(s.now.Add(-discoveriesEvery), routed, s.excluded, roaring.Or(unsent, recorded)).With(s.now, routed, s.excluded, unsent)
+	}
+	return paths
 }
 
 // recordPaths notes what has become of a vantage point's paths since the last call, as of a time.

@@ -19,18 +19,15 @@ type Loss struct {
 	Reason   Reason
 	InPart   bool
 	Paths    uint64
-}
-
-// OfAll reports whether the whole vantage point was not watching.
-func (l Loss) OfAll() bool {
-	return l.Reason != Undiscovered && l.Reason != Excluded && l.Reason != Removed
+	// stop says that the whole vantage point was not watching.
+	stop bool
 }
 
 // Losses returns the gaps of some paths between two times. Of those that have never had a route, it takes the excluded to have always been so.
 func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (losses []Loss) {
 	add := func(g Gap, paths uint64) {
 		if g = g.within(from, to); g.length() > 0 && paths > 0 {
-			losses = append(losses, Loss{g.From, g.To, g.Reason, g.InPart, paths})
+			losses = append(losses, Loss{g.From, g.To, g.Reason, g.InPart, paths, g.Paths == nil})
 		}
 	}
 	stops := r.Stops.upTo(r.Now)
@@ -45,8 +42,8 @@ func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (lo
 	}
 	never := roaring.AndNot(paths, r.Paths.known())
 	barred := never.AndCardinality(excluded)
-	add(Gap{From: recorded, To: forever, Reason: Excluded}, barred)
-	add(Gap{From: recorded, To: forever, Reason: Undiscovered}, never.GetCardinality()-barred)
+	add(Gap{From: recorded, To: forever, Reason: Excluded, Paths: never}, barred)
+	add(Gap{From: recorded, To: forever, Reason: Undiscovered, Paths: never}, never.GetCardinality()-barred)
 	for _, g := range stops {
 		add(g, paths.GetCardinality())
 	}
@@ -57,9 +54,9 @@ func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (lo
 func Lost(losses []Loss) (sum float64) {
 	for _, l := range losses {
 		length := l.To - l.From
-		for _, stop := range losses {
-			if stop.OfAll() && !l.OfAll() {
-				length -= max(min(l.To, stop.To)-max(l.From, stop.From), 0)
+		for _, other := range losses {
+			if other.stop && !l.stop {
+				length -= max(min(l.To, other.To)-max(l.From, other.From), 0)
 			}
 		}
 		sum += float64(length) * float64(l.Paths)

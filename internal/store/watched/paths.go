@@ -27,11 +27,12 @@ type Paths struct {
 // NoPaths returns the record of a vantage point that has never had a route.
 func NoPaths() *Paths { return &Paths{Covered: roaring.New()} }
 
-// With returns the record once the paths that have a route, and those that are excluded, have changed at a time.
+// With returns the record once the paths that have a route, are excluded, or whose probes cannot be sent have changed at a time.
 // If that changes nothing it returns p.
-func (p *Paths) With(at route.Time, routed, excluded *roaring.Bitmap) *Paths {
+func (p *Paths) With(at route.Time, routed, excluded, unsent *roaring.Bitmap) *Paths {
 	covered := roaring.AndNot(routed, excluded)
-	lasting := map[Reason]*roaring.Bitmap{Excluded: roaring.And(routed, excluded), Removed: roaring.AndNot(p.known(), routed)}
+	lasting := map[Reason]*roaring.Bitmap{Excluded: roaring.And(routed, excluded), Removed: roaring.AndNot(p.known(), routed), Blind: roaring.And(covered, unsent)}
+	covered.AndNot(unsent)
 	next, changed := &Paths{Covered: covered, Allowed: p.Allowed}, !covered.Equals(p.Covered)
 	for _, g := range p.Gaps {
 		if g.To == forever {
@@ -47,12 +48,13 @@ func (p *Paths) With(at route.Time, routed, excluded *roaring.Bitmap) *Paths {
 		}
 		next.Gaps = append(next.Gaps, g)
 	}
-	if !changed && lasting[Excluded].IsEmpty() {
+	if !changed && lasting[Excluded].IsEmpty() && lasting[Blind].IsEmpty() {
 		return p
 	}
 	next.add(Gap{To: at, Reason: Undiscovered}, roaring.AndNot(routed, p.known()))
-	next.add(Gap{From: at, To: forever, Reason: Excluded}, lasting[Excluded])
-	next.add(Gap{From: at, To: forever, Reason: Removed}, lasting[Removed])
+	for _, why := range []Reason{Excluded, Removed, Blind} {
+		next.add(Gap{From: at, To: forever, Reason: why}, lasting[why])
+	}
 	for next.Covered = compact(covered); next.overfull() && next.joinNearest(); {
 		continue
 	}
@@ -139,10 +141,15 @@ func (p *Paths) AllowedAfter(path uint32, after route.Time) (at route.Time) {
 }
 
 // TrackedAfter returns the removed paths that may still have been tracked after a time.
-func (p *Paths) TrackedAfter(at route.Time) *roaring.Bitmap {
+func (p *Paths) TrackedAfter(at route.Time) *roaring.Bitmap { return p.lasting(Removed, at) }
+
+// Unsent returns the paths whose probes cannot be sent.
+func (p *Paths) Unsent() *roaring.Bitmap { return p.lasting(Blind, 0) }
+
+func (p *Paths) lasting(why Reason, after route.Time) *roaring.Bitmap {
 	paths := roaring.New()
 	for _, g := range p.Gaps {
-		if g.Reason == Removed && g.To == forever && g.From > at {
+		if g.Reason == why && g.To == forever && g.From > after {
 			paths.Or(g.Paths)
 		}
 	}

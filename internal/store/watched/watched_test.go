@@ -20,7 +20,7 @@ func second(n int) route.Time { return dawn.Add(time.Duration(n) * time.Second) 
 func live(seed uint64, paths, seconds int) (Record, []*roaring.Bitmap) {
 	rng, r := rand.New(rand.NewPCG(seed, 0)), Record{Paths: NoPaths(), Now: second(seconds)}
 	r.Stops.Begin(dawn, dawn)
-	truth, routed, excluded := make([]*roaring.Bitmap, seconds), roaring.New(), roaring.New()
+	truth, routed, excluded, unsent := make([]*roaring.Bitmap, seconds), roaring.New(), roaring.New(), roaring.New()
 	doing := Watching
 	for n := range seconds {
 		if n%20 == 10 {
@@ -33,11 +33,11 @@ func live(seed uint64, paths, seconds int) (Record, []*roaring.Bitmap) {
 			r.Stops.Report(second(n), doing)
 		}
 		if path := rng.Uint64N(uint64(paths)); rng.IntN(8) == 0 {
-			[]*roaring.Bitmap{routed, routed, excluded}[rng.IntN(3)].Flip(path, path+1)
-			r.Paths = r.Paths.With(second(n), routed, excluded)
+			[]*roaring.Bitmap{routed, routed, excluded, unsent}[rng.IntN(4)].Flip(path, path+1)
+			r.Paths = r.Paths.With(second(n), routed, excluded, unsent)
 		}
 		if truth[n] = roaring.New(); doing == Watching {
-			truth[n] = roaring.AndNot(routed, excluded)
+			truth[n] = roaring.AndNot(routed, roaring.Or(excluded, unsent))
 		}
 	}
 	return r, truth
@@ -86,7 +86,7 @@ func TestAScatteredDiscoveryTakesFewBytes(t *testing.T) {
 	p, routed := NoPaths(), roaring.New()
 	for i, path := range rand.New(rand.NewPCG(1, 0)).Perm(250_000) {
 		if routed.AddInt(path); i%2500 == 2499 {
-			p = p.With(second(i), routed, roaring.New())
+			p = p.With(second(i), routed, roaring.New(), roaring.New())
 		}
 	}
 	if data, err := codec.Marshal(p); err != nil || len(data) > mostPathBytes+1000 {
@@ -99,7 +99,7 @@ func TestWhatRetentionHasPassedIsBeforeTheHistory(t *testing.T) {
 	r.Stops.Forget(second(200))
 	r.Paths = r.Paths.Without(second(200))
 	got := r.Losses(dawn, second(200), roaring.BitmapOf(0), roaring.New())
-	if !slices.Equal(got, []Loss{{From: dawn, To: second(200), Reason: BeforeHistory, Paths: 1}}) {
+	if !slices.Equal(got, []Loss{{From: dawn, To: second(200), Reason: BeforeHistory, Paths: 1, stop: true}}) {
 		t.Errorf("got %+v", got)
 	}
 }
