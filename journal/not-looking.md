@@ -27,6 +27,8 @@ could then never be confirmed, and the alert took 63 s. Such a trace is now give
 | Drops all, and rations its other replies | no event, 220 dead routes current | alert at 28 s |
 | A `blackhole` route, which silences even TTL 1 | not run | no route current at 5 s, alert at 25 s |
 
+Cutting both uplinks then gave one event, one alert and no dead route as current in all of 22 runs: ten with the budget capped at the prober, six with 100 set in the cluster, and six at 300.
+
 **Not chosen.** Taking any long deafness for a cut: a filter on the prober's own host would then page for the whole Internet. So a gateway that answers nothing
 at all, even to its own address, is a problem in `status` and no event. Making up the missing refusals: the route would name a reply that never came.
 
@@ -55,3 +57,13 @@ A budget of 0 needs no rule: it means the default.
 
 [The earlier attempt](bugs/n-multipath-false-dark.md) found that no route lookup says where a raw packet will go. The prober now learns it from each destination's first packet.
 The socket's memory cannot show that, since a busy device holds it too and a healthy path would go dark. The kernel's `TX_SCHED` timestamp can: it comes within the call unless the packet waits for its next hop.
+
+Probes a second on the healthy half of the paths, in the three half minutes after the gateway died. Their share is 147 of a budget of 300. One run each, on Linux with ports hashed:
+
+| Destinations | Before | After |
+|---|---|---|
+| 300 | 8, 10, 5 | 43, 149, 148 |
+| 10,000 | 9, 8, 9 | 28, 54, 36 |
+
+No healthy path went dark. Each lesson still holds a place in the budget for up to 3 s, so `multipath-starves` stays open for long lists.
+`MSG_PROBE` with `MSG_CONFIRM` might show the next hop with no packet, but was not tried: it would tell the kernel that a dying gateway is alive.

@@ -8,13 +8,13 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-func TestADeadGatewayLeavesOtherPathsTheirShareOfTheBudget(t *testing.T) { loseGateway(t, false) }
+func TestADeadGatewayLeavesOtherPathsTheirShareOfTheBudget(t *testing.T) { loseGateway(t, false, 2) }
 
-func TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare(t *testing.T) { loseGateway(t, true) }
+func TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare(t *testing.T) { loseGateway(t, true, 2) }
 
 // The host keeps the packets for a dead gateway for 3 s, and then drops them. When it is back they all leave at once.
 // Of a multipath route it cannot say which gateway a packet will take, until one that it was asked about has waited.
-func loseGateway(t *testing.T, multipath bool) {
+func loseGateway(t *testing.T, multipath bool, behind int) {
 	const dead = 20 * time.Second
 	w := warmWorld(t)
 	var wire, queued []sentProbe
@@ -26,10 +26,14 @@ func loseGateway(t *testing.T, multipath bool) {
 		tried[dest] = true
 		return known && waits(dest) && len(queued) > 0
 	}
-	healthy := 0
+	healthy, turn := 0, 0
 	for w.sent = nil; w.now < back+2*time.Second; w.sent = nil {
 		for range 3 {
-			w.checks(3, probe.Watch, 1)
+			w.checks(1, probe.Watch, 1)
+			for range 2 {
+				turn++
+				w.order(probe.Order{Purpose: probe.Watch, Dest: numbered(1 + turn%behind), TTLs: [3]uint8{1}})
+			}
 		}
 		w.core.Held(w.now+DefaultStep, len(queued))
 		if w.step(); w.now >= back {
