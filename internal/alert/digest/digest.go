@@ -124,7 +124,7 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 		if m.basis == traced {
 			measured++
 		}
-		if !m.known || m.broken() || m.since == cutOff {
+		if !m.known || m.broken() || m.fades() || m.since == cutOff {
 			broken += m.lost(trust)
 		} else {
 			arriving = append(arriving, m)
@@ -144,4 +144,9 @@ func (s Sample) scaleShare(n float64, paths uint32) uint32 {
 
 func (m move) broken() bool {
 	return m.known && m.new.Route.Stop.Broken() && !m.old.Route.Stop.Broken()
+}
+
+// fades reports whether a path that used to arrive was traced only until it fell silent. That does not show that it gets through.
+func (m move) fades() bool {
+	return m.basis == traced && m.new.Route.Stop == route.Gap && m.old.Route.Stop == route.Reached
 }

@@ -34,6 +34,9 @@ func (m move) basisOf(p *api.Path) basis {
 func (s Sample) trust() float64 {
 	var all, broken [traced + 1]float64
 	for _, m := range s {
+		if m.fades() {
+			continue
+		}
 		if all[m.basis]++; m.broken() {
 			broken[m.basis]++
 		}
