@@ -54,16 +54,20 @@ func adding(rows, going []target.Row) *api.UpdateDestinationsRequest {
 func (l *List) replacing(gone []string, alone *api.UpdateDestinationsRequest) *api.UpdateDestinationsRequest {
 	named := make(map[string]target.Row, len(l.rows))
 	for i, d := range alone.GetAdd() {
-		named[d.GetAddress()] = l.rows[i]
+		if d.GetAddress() == l.rows[i].First().String() { // a prefix takes over no destination but its first host
+			named[d.GetAddress()] = l.rows[i]
+		}
 	}
-	var going []target.Row
+	var going, narrowed []target.Row
 	for _, member := range gone {
 		was, _ := wire.ParseDest(member) // it was parsed before it became one
 		if now, found := named[was.First().String()]; !found || !was.Bare && (!was.Fixed() || !now.Fixed()) {
 			going = append(going, was)
+		} else if now.Bare && !was.Prefix.IsSingleIP() { // a bare address would leave the prefix listed
+			narrowed = append(narrowed, was)
 		}
 	}
-	req := adding(l.rows, going)
+	req := adding(l.rows, append(narrowed, going...))
 	for _, r := range going {
 		req.Remove = append(req.Remove, r.String())
 	}

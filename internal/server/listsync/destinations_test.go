@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -79,11 +83,37 @@ func TestEditsOfAListKeepEachPrefixTracked(t *testing.T) {
 		{"10.0.1.0/24,net 10.0.1.1,host", "10.0.1.1,host 10.0.1.2,net"},
 		{"10.0.1.0/24,net", "10.0.1.2,net"},
 		{"10.9.0.0/24,other", "10.9.0.1,other"},
+		{"10.0.1.1,host", "10.0.1.1,host"},
+		{"10.0.0.0/16,big 10.0.0.1/24,fixed", "10.0.0.1,fixed 10.0.1.2,big"},
+		{"10.0.0.1,host", "10.0.0.1,host"},
+		{"10.0.0.0/28,net", "10.0.0.2,net"},
 	} {
 		if got := c.load(c.read(step[0], minute)); got != step[1] {
 			t.Fatalf("%s gives %s, want %s", step[0], got, step[1])
 		}
 	}
+}
+
+func TestAfterAnyEditsJustTheListsRowsAreTracked(t *testing.T) {
+	rows := []string{
+		"10.0.0.0/16,a", "10.0.0.0/23,b", "10.0.0.0/24,c", "10.0.1.0/24,d", "10.0.0.0/28,e",
+		"10.0.0.1,f", "10.0.0.1/24,f", "10.0.0.1/32,f", "10.0.1.1,g", "10.0.0.2,h", "10.0.0.5/24,i",
+	}
+	label := func(row string) string { return row[strings.Index(row, ",")+1:] }
+	labels := func(rows []string) (all []string) {
+		for _, row := range rows {
+			all = append(all, label(row))
+		}
+		return slices.Sorted(slices.Values(all))
+	}
+	seeded.Check(t, func(r *rapid.T) {
+		c := newTracking(t)
+		for minute, file := range rapid.SliceOfN(rapid.SliceOfNDistinct(rapid.SampledFrom(rows), 1, 3, label), 2, 12).Draw(r, "files") {
+			if got := c.load(c.read(strings.Join(file, " "), minute)); !slices.Equal(labels(strings.Fields(got)), labels(file)) {
+				r.Fatalf("%v gives %s", file, got)
+			}
+		}
+	})
 }
 
 func TestAnUpgradeFromAddressesToPrefixesIsNoEdit(t *testing.T) {
