@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // choice says which paths a request is about. Zones goes with neither Event nor Through.
@@ -52,7 +53,7 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	if c.States, err = parseStates(req.GetStates()); err != nil {
 		return c, err
 	}
-	if c.Only, err = parseOnly(req.GetOnly()); err != nil {
+	if c.Only, err = a.parseOnly(req.GetOnly()); err != nil {
 		return c, err
 	}
 	switch {
@@ -86,16 +87,19 @@ func parseHops(list string, vp route.VP) (hops []route.Addr, err error) {
 	return hops, nil
 }
 
-func parseOnly(keys []*api.PathKey) (map[route.VP][]route.Addr, error) {
-	only := map[route.VP][]route.Addr{}
-	for _, key := range keys {
-		p, err := ParsePath(key.GetVantagePoint(), key.GetDestination())
-		if err != nil {
+func (a *answer) parseOnly(keys []*api.PathKey) (_ map[route.VP][]route.Addr, err error) {
+	paths, rows := make([]Path, len(keys)), make([]target.Row, len(keys))
+	for i, key := range keys {
+		if paths[i], rows[i], err = parsePath(key.GetVantagePoint(), key.GetDestination()); err != nil {
 			return nil, err
 		}
-		only[p.VP] = append(only[p.VP], p.Dest)
 	}
-	return only, nil
+	dests, err := a.targetsOf(rows...)
+	only := map[route.VP][]route.Addr{}
+	for i, dest := range dests {
+		only[paths[i].VP] = append(only[paths[i].VP], dest)
+	}
+	return only, err
 }
 
 var ruleOp = pathOp("rule", func(p heldPath, q *pathQuestion) (*shard.ZoneRule, error) {

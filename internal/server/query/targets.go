@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -13,14 +14,39 @@ import (
 // FindPath is ParsePath, with a listed prefix standing for its target.
 func (s *Service) FindPath(ctx context.Context, vp, dest string) (Path, error) {
 	p, row, err := parsePath(vp, dest)
-	if err != nil || row.Fixed() {
+	if err != nil {
 		return p, err
 	}
-	if err := s.begin(ctx).freshCatalog(); err != nil {
+	dests, err := s.begin(ctx).targetsOf(row)
+	if err != nil {
 		return p, err
 	}
-	s.store.Catalog(func(c *catalog.State) { p.Dest, _ = c.Targets().Of(row) })
+	if p.Dest = dests[0]; !p.Dest.Answers() {
+		return p, notFound("%v is not listed, and %v is probed for another prefix", row, row.First())
+	}
 	return p, nil
+}
+
+// targetsOf returns the address that each row names. That is silent for an unlisted prefix whose first host is another's.
+func (a *answer) targetsOf(rows ...target.Row) (dests []route.Addr, err error) {
+	for _, row := range rows {
+		dests = append(dests, row.First())
+	}
+	if !slices.ContainsFunc(rows, func(row target.Row) bool { return !row.Fixed() }) {
+		return dests, nil
+	}
+	if err := a.freshCatalog(); err != nil {
+		return nil, err
+	}
+	a.store.Catalog(func(c *catalog.State) {
+		for i, row := range rows {
+			var own bool
+			if dests[i], own = c.Targets().Of(row); !own {
+				dests[i] = route.Silent
+			}
+		}
+	})
+	return dests, nil
 }
 
 // nearest returns a tracked destination that may stand for an address. That is the target of the listed prefix around it,

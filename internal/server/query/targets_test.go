@@ -3,10 +3,13 @@ package query_test
 import (
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 func TestOnlyItsOwnPrefixStandsForAnAddress(t *testing.T) {
@@ -21,5 +24,31 @@ func TestOnlyItsOwnPrefixStandsForAnAddress(t *testing.T) {
 			want(t, address, none.GetCoverage().GetNearest(), nearest)
 		}
 		want(t, "a prefix's path", must(s.FindPath(t.Context(), "vp0", "198.18.0.0/16")).Dest.String(), "198.18.1.1")
+	})
+}
+
+func TestAPrefixNeverNamesThePathOfAnother(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		const wide, narrow = "203.0.1.0/24", "203.0.1.0/25"
+		add := func(prefix string) {
+			w.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{must(wire.ParseDest(prefix))}}})
+		}
+		only := func(prefixes ...string) (dests string) {
+			req := &api.ListPathsRequest{}
+			for _, prefix := range prefixes {
+				req.Only = append(req.Only, &api.PathKey{VantagePoint: "vp0", Destination: prefix})
+			}
+			for _, p := range must(s.ListPaths(t.Context(), req)).GetPaths() {
+				dests += p.GetDestination() + " "
+			}
+			return dests
+		}
+		add(narrow)
+		_, err := s.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp0", Destination: wide})
+		want(t, "an unlisted prefix's route", connect.CodeOf(err), connect.CodeNotFound)
+		want(t, "its paths", only(wide), "")
+		want(t, "beside a listed one", only(wide, narrow), "203.0.1.1 ")
+		add(wide)
+		want(t, "once it is listed", only(wide), "203.0.1.129 ")
 	})
 }
