@@ -21,10 +21,10 @@ type mailLine struct {
 	number, quotes, size int
 }
 
-var numbered = regexp.MustCompile(`^\d+\s`)
+var numbered = regexp.MustCompile(`^\d+(\s|$)`)
 
-// unseen matches what a log of a terminal has and its screen did not show.
-var unseen = regexp.MustCompile(`\x1b\[[\d;?]*[A-Za-z]|\x00`)
+// unseen matches what a terminal's log or a web page has, and the screen did not show.
+var unseen = regexp.MustCompile(`\x1b\[[\d;?]*[A-Za-z]|[\x00\p{Cf}]`)
 
 // mostWraps bounds the lines that are joined into one row.
 const mostWraps = 8
@@ -77,6 +77,9 @@ func (m *mailLines) all(yield func(mailLine) bool) {
 // continues reports whether a line adds to a row only what a row has behind its TTL. A sentence may name addresses and times too.
 func continues(row, line string) bool {
 	before, words := wordsOf(row), wordsOf(row+" "+line)
+	if len(before) == 1 && strings.HasPrefix(line, "*") { // Windows follows its stars with a sentence
+		return true
+	}
 	for i := len(before); i < len(words); i++ {
 		word, rest := words[i], words[i+1:]
 		if len(rest) == 0 && i > len(before) {

@@ -89,8 +89,10 @@ func splitPrinted(r io.Reader, emit func(object) error) error {
 func unread(line string, r row) (route.Addr, bool) {
 	if !r.answered() {
 		for _, word := range strings.FieldsFunc(line, func(c rune) bool { return strings.ContainsRune(" \t()[]<>,;*`'\"", c) }) {
-			if addr, ok := bracketed(word); ok {
-				return addr, true
+			for _, text := range []string{word, strings.TrimRight(word, ".:")} {
+				if addr, ok := bracketed(text); ok {
+					return addr, true
+				}
 			}
 		}
 	}

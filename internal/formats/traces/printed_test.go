@@ -42,6 +42,8 @@ rtt min/avg/max/mdev = 12.3/12.3/12.3/0.0 ms`,
 		"10.0.0.1 2ms [17] [10.0.0.11], gap 0"},
 	"German": {"Routenverfolgung zu example.org [192.0.2.9]\r\n\x81ber maximal 30 Hops:\r\n\r\n  1  *  *  *  Zeit\x81berschreitung der Anforderung.\r\n  2  2 ms  2 ms  2 ms  192.0.2.9\r\n",
 		"*, 192.0.2.9 2ms, reached 0"},
+	"odd name": {"Tracing route to 192.0.2.9\n  1  1 ms  1 ms  1 ms  2.0.0.10 [10.0.0.2]", "10.0.0.2 1ms, gap 0"},
+	"web page": {"traceroute to 192.0.2.9\n 1  \u200e192.0.\u200b2.9  1.0 ms", "192.0.2.9 1ms, reached 0"},
 	"French":   {"D\x82termination de l'itin\x82raire vers 192.0.2.9 avec un maximum de 30 sauts.\n  1  <1 ms  2 ms  2 ms  192.0.2.9", "192.0.2.9 1ms, reached 0"},
 	"Russian":  {"Трассировка маршрута к example.org [192.0.2.9]\n  1  <1 мс  <1 мс  <1 мс  192.0.2.9", "192.0.2.9 1ms, reached 0"},
 	"coloured": {"\x1b[?2004ltraceroute to 192.0.2.9\n 1  \x1b[1;32m192.0.2.9\x1b[0m  1.0 ms", "192.0.2.9 1ms, reached 0"},
@@ -127,7 +129,7 @@ func TestPrintedTraces(t *testing.T) {
 }
 
 func TestARowMayBeWrappedAtAnySpace(t *testing.T) {
-	rows := regexp.MustCompile(`(?m)^ *\d+ +([^\r\n]*)`)
+	rows := regexp.MustCompile(`(?m)^ *\d+( +[^\r\n]*)`)
 	for name, c := range printedTraces {
 		for _, row := range rows.FindAllStringSubmatchIndex(c.text, -1) {
 			for i := row[2]; i < row[3]; i++ {
@@ -145,6 +147,7 @@ func TestARowMayBeWrappedAtAnySpace(t *testing.T) {
 func TestARowWhoseAddressIsNotReadIsRefused(t *testing.T) {
 	for _, row := range []string{
 		"2  10.0.0.2",
+		"2  10.0.0.2:  2 ms",
 		"2  *10.0.0.2*  2 ms",
 		"2  10.0.0.2<http://10.0.0.2>  2 ms",
 		"2  * b.example.net (10.0.0.2)",

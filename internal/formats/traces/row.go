@@ -90,6 +90,7 @@ func parseRow(line string, dest route.Addr) (r row, ok bool) {
 			return row{}, false
 		}
 		switch {
+		case isAddr && i+1 < len(words) && words[i+1][0] == '[' && isAddress(words[i+1]): // a name that looks like one
 		case isAddr && !named:
 			for j := range r.replies {
 				r.replies[j].from = addr
