@@ -28,7 +28,8 @@ func salvageHarmed(c *cluster, name, harm string) (file []byte, said string) {
 	harms[harm](harmed, name)
 	c.put(harmed)
 	var out, log bytes.Buffer
-	if err := replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: c.disks["a"], Log: slog.New(slog.NewTextHandler(&log, nil))}, &out); !errors.Is(err, replica.ErrOnlyCatalog) {
+	if err := replica.Salvage(replica.Config{Dir: c.config("a").Dir, FS: c.disks["a"], Log: slog.New(slog.NewTextHandler(&log, nil))}, &out); !errors.Is(err, replica.ErrOnlyCatalog) ||
+		strings.Count(log.String(), "lacks a shard") != c.config("a").Shards {
 		c.must(err)
 	}
 	if !maps.EqualFunc(c.files(), harmed, bytes.Equal) {

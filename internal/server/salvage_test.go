@@ -34,7 +34,11 @@ func TestNoOneTableIsNeededForASalvage(t *testing.T) {
 		whole := must(os.ReadFile(table))
 		must(0, os.Truncate(table, 0))
 		file, said, err := salvage(c.Config(0).Dir)
-		if err != nil && !errors.Is(err, replica.ErrOnlyCatalog) {
+		var want error
+		if strings.Contains(said, "lacks a shard") { // which is the only one
+			want = replica.ErrOnlyCatalog
+		}
+		if !errors.Is(err, want) {
 			t.Fatalf("without %s: %v", table, err)
 		}
 		if strings.Contains(said, "lacks the catalog") {
