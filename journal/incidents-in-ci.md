@@ -1,0 +1,32 @@
+# Real routers in CI
+
+The first trial on FRR routers found ten wrong answers that the simulator cannot show. [The incidents](../docs/incidents.md) keep such a network in CI.
+The difficulty was to make a test of real processes and the real clock that never fails by chance.
+
+## Which incidents
+
+The first choice was five ports that go down. Four of those cannot be in CI, because Changewatch itself does not answer them rightly every time.
+
+| Incident | What went wrong |
+|---|---|
+| A core link, a peering or a router goes down | Packets are lost until the routers converge. In one of about 20 such failures, the headline of a clean reroute read "1 of 659 paths unreachable", and stayed so. Probably one trace met the convergence |
+| The customer's port goes down | The router then has no route, and Linux sends about one refusal a second. All 60 paths were cut off, and four runs read 55 of 60, 49 of 58, 17 of 60 and 54 of 60 unreachable. One had two events, and in one the event was open a minute after the repair |
+| Both upstreams go down | The same: about 498, 519 and 541 of 600 |
+
+So CI drains the link, the peering and the router, which moves the same kinds of path and loses no packet, and cuts the customer off with a filter.
+The others stay in `play.py`, under the same judge. The cost is that CI sees a loss of carrier, and rationed refusals, only at the isolated site.
+
+Not chosen: a judge that allows a few unreachable paths, or a second event. It would pass exactly the answers that are wrong.
+
+## What makes the lab steady
+
+| Was | Trouble | Is |
+|---|---|---|
+| Routes had to hold for 11 s, since OSPF delays updates | Time, and no proof | OSPF has no delay, and the lab waits for the designed routes and for the spare BGP route |
+| 96 traceroutes at once, 35 s into a fault | With nine labs on two cores, a neighbouring lab's fault began 9 s late. They also spend the refusals that the prober needs | 36 at once, after the answers have been read |
+| A change was anything that traceroute showed | A half-converged network could start the clock | The clock starts when a sample shows the whole of the expected change, and all 660 paths must then confirm it |
+| OSPF's dead interval was 4 s | A starved daemon could add a fault. This was foreseen, not seen | 120 s |
+
+The judge still sleeps until 35 s and 60 s. Polling until an answer is right would pass one that is right only for a moment, and an event that closes too soon.
+
+Ten labs side by side on two cores take 160 to 183 s each.
