@@ -80,6 +80,7 @@ type Core struct {
 	doorstep doorstep
 	atlas    atlas
 	aliases  aliases
+	hosts    hosts
 	forks    forks
 	sight    sight
 

@@ -1,6 +1,9 @@
 package prober
 
-import "changewatch.dev/changewatch/internal/route"
+import (
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/route"
+)
 
 // The host that ends a route, by arrival or refusal, answers every TTL from its own on. So a silent TTL just before it
 // is either a router, or the end itself with a reply that was lost or rationed. This file tells them apart.
@@ -80,4 +83,18 @@ func (t *tracer) dropUnprovenSilence() {
 		t.hops[at] = t.hops[t.last]
 		t.survey()
 	}
+}
+
+// placeFarRefusal ends the route with a refusal that only the packet with the highest TTL drew, at the nearest place that it can have.
+func (t *tracer) placeFarRefusal() {
+	far := t.hops[farSlot]
+	if t.ended || !far.answered() || far.kind != packet.Unreachable {
+		return
+	}
+	at := t.last + 1
+	if pos := t.find(far.addr, t.hops[t.last].pos, 0); pos > 0 && t.placed(t.last) {
+		at = min(pos+t.shift(t.last), route.MaxHops)
+	}
+	t.hops[at], t.top = far, max(t.top, at)
+	t.survey()
 }

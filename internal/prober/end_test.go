@@ -63,3 +63,31 @@ func TestANewSilentRouterBeforeTheEndIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatRationsItsRepliesIsNoBlackHole(t *testing.T) {
+	truth, w := path("A B C Z"), warmWorld(t)
+	w.answer, w.busy = rationedEnd(w, truth, 0), true
+	for range 6 {
+		w.run(3 * time.Second)
+		w.measure(trace(path("A B C")))
+	}
+	for hops, want := range map[string]route.Stop{"A B C": route.Gap, "A B": route.Dark} {
+		w.answer = along(path(hops))
+		if got := w.measure(trace(truth)).Route; !got.Equal(stopped(hops, want)) {
+			t.Errorf("with replies from only %s, the route is %v", hops, got)
+		}
+	}
+}
+
+func TestARefusalOfOnlyTheFarthestPacketEndsTheRoute(t *testing.T) {
+	truth, w := stopped("A B C", route.Unreachable), warmWorld(t)
+	w.answer, w.busy = func(p packet.Probe) packet.Reply {
+		if p.TTL >= 3 && p.TTL < route.MaxHops {
+			return packet.Reply{}
+		}
+		return along(truth)(p)
+	}, true
+	if got := w.measure(trace(path("A B C D Z"))).Route; !got.Equal(truth) {
+		t.Errorf("%v was found as %v", truth, got)
+	}
+}

@@ -103,6 +103,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 		j.tracer.begin(o, c.cfg.GapLimit, &c.atlas)
 		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
 		c.sight.side(o.Dest).passage.expect(now, o.Dest, j.tracer.known)
+		j.tracer.destRations = c.hosts.ration(j.tracer.known)
 		if o.Purpose == probe.Discover {
 			c.atlas.used = now
 		} else if o.Purpose != probe.Request {
@@ -183,6 +184,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 			return
 		}
 		c.aliases.learn(t.dest, &t.hops[t.last])
+		c.hosts.learn(t)
 		if !c.cfg.Source.Translated(t.dest) {
 			c.finishTrace(j, t.result())
 			return

@@ -74,6 +74,8 @@ type tracer struct {
 	spare    probe.TTLSet
 	tries    int
 	gapLimit int
+	// destRations says that the silence of the destination shows nothing.
+	destRations bool
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
 	// charted counts the atlas's paths when a discovery began.

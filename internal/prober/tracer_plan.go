@@ -38,6 +38,7 @@ func (t *tracer) plan() bool {
 	}
 	if t.planControl(); !t.open {
 		t.dropUnprovenSilence()
+		t.placeFarRefusal()
 	}
 	return !t.open
 }
@@ -304,12 +305,12 @@ func (t *tracer) planRun(length, ahead int, sameEnd bool) {
 func (t *tracer) planWitnesses(ahead int) (reach int) {
 	var space [darkWitnesses]int
 	witnesses := space[:0]
-	most := darkWitnesses
-	if t.known.Stop == route.Reached {
+	most, destAnswers := darkWitnesses, t.known.Stop == route.Reached && !t.destRations
+	if destAnswers {
 		most--
 	}
 	for d := 1; d <= ahead && len(witnesses) < most; d++ {
-		if t.reliable(t.hops[t.last].pos+d) && !t.hops[t.last+d].nameless {
+		if pos := t.hops[t.last].pos + d; t.reliable(pos) && !t.hops[t.last+d].nameless && (!t.destRations || pos < len(t.known.Hops)) {
 			witnesses, reach = append(witnesses, t.last+d), d
 		}
 	}
@@ -320,7 +321,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 	if t.hops[lead].misses() == 0 {
 		return reach
 	}
-	if t.known.Stop == route.Reached {
+	if destAnswers {
 		witnesses = append(witnesses, farSlot)
 	}
 	if t.hops[farSlot].answered() {
