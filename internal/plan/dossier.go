@@ -248,6 +248,14 @@ func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
 		p.ended = append(p.ended, e)
 	} else {
 		for _, v := range p.vantages {
+			// The sites that were found while it held its paths have yet to consider them.
+			for _, a := range v.accounts {
+				for _, t := range a.parts {
+					if e.cuts() && !a.e.over {
+						t.q.reconsiderFor(v)
+					}
+				}
+			}
 			v.forgetDetours(func(_ routeset.Dest, was former) bool { return was.by == e })
 		}
 	}

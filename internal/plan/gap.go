@@ -90,7 +90,7 @@ func (q *inquiry) reconsiderFor(v *vantage) {
 	if !q.Cell.Wide() || !q.Dark || !q.Cell.Past && p.heard(q.Cell.Hop) > until {
 		return
 	}
-	for _, c := range p.state.Unclaimed(v.VantagePoint, until.Add(-pursuit), until) {
+	for _, c := range p.state.LastMoves(v.VantagePoint, until.Add(-pursuit), until) {
 		z := route.Diff(c.Old, c.New)
 		i := slices.IndexFunc(z, q.Cell.Has)
 		if c.New.Stop == route.Dark && i >= 0 && len(z[i].Left()) > 0 && p.heard(z[i].Left()[0]) <= c.Key.At {

@@ -14,3 +14,6 @@ In the one that was read, a smaller event of the same hole had taken the path fi
 **Cost.** A trace for each such path. On 66 fresh seeds of `n-healed-black-hole.yaml` and 28 of `flap.yaml` no count of wrong answers rose; 3 of 264 events of the first fell under a precision of 0.99. The event is still found as late.
 
 **Attempts that failed.** Taking only the changes that had found no event missed those of a round that was dropped unshown.
+
+**Later.** On 20 seeds of the test's six timings, 7 of 120 stories failed at `1fb2b1e`, and 8 once other work had changed the random stream. In three, a small event held the first paths
+while the wide site was gathered, and was then dropped. The same step now runs again when such an event ends, which leaves 5. In those the hole is shown as two events, which only recomputed events can mend.

@@ -140,9 +140,9 @@ func (s *State) Unexplained(vp *VantagePoint, since, until route.Time) []*Change
 	return s.lastChanges(vp, since, until, func(g leg) bool { return g.fate == NotSpreading })
 }
 
-// Unclaimed is Unexplained, with the changes of the rounds that have ended too.
-func (s *State) Unclaimed(vp *VantagePoint, since, until route.Time) []*Change {
-	return s.lastChanges(vp, since, until, func(g leg) bool { return g.fate == NotSpreading || g.fate == InEvent && g.closed != 0 })
+// LastMoves is Unexplained, with the changes that events have taken too.
+func (s *State) LastMoves(vp *VantagePoint, since, until route.Time) []*Change {
+	return s.lastChanges(vp, since, until, func(g leg) bool { return g.fate == NotSpreading || g.fate == InEvent })
 }
 
 func (s *State) lastChanges(vp *VantagePoint, since, until route.Time, wanted func(leg) bool) (changes []*Change) {
