@@ -19,6 +19,13 @@ With an end that ignores 0 to 11 packets and then answers once a second, 35 of 7
 On FRR, none of 103 and of 108 changes was only a silence, in two runs. A real silent router costs two more probes, and only when it is new.
 What remains: a new silent router just before an end that is also out of replies is left out, until a trace finds the end with replies to spare.
 
+Two independent attempts to break this found two more of the kind.
+
+- A refusal that only the probe with TTL 64 drew was dropped. The trace ended as a `gap`, and the old route passed for confirmed. It now ends the route.
+- With UDP probes, two Linux hosts with 200 targets and the default limit gave a false event of 62 unreachable paths, and a page. The prober now counts, for each last router,
+  the destinations that answer and then ignore a second probe, and takes no such host's silence for a black hole. Counting every miss was rejected, since a hole that heals under a trace would look the same.
+  In one run afterwards no path was unreachable, but **an event of 10 "rerouted" paths remained**, which I did not trace. Most of those routes end in `gap`, which claims nothing.
+
 ## Inside a route
 
 **Holding the route back** until every hop has answered was rejected by arithmetic, and not built. In one provider's network nearly every path crosses a rationed core router,
