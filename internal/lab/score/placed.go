@@ -12,20 +12,40 @@ import (
 // placingTime is how long after an event has converged its cause may still be wrong.
 const placingTime = 10 * time.Second
 
-// scorePlace judges the causes that clients were told for an occurrence's largest round.
-func (s *Scorer) scorePlace(o *occurrence, largest *round, e *EventScore) {
-	if at := s.pollsUntil(o.checkpoint) - 1; largest.told[0].at <= at {
-		e.Placed = placed(o.Fault, largest.asOf(at).Cause)
-	}
-	from := s.pollsUntil(o.Converged() + placingTime - 1)
-	for i, t := range largest.told {
-		until := poll(len(s.polls))
-		if i+1 < len(largest.told) {
-			until = largest.told[i+1].at
+// scorePlace judges, poll by poll, the cause of the round that reports most paths. Once none reports any, the last one that did is judged.
+func (s *Scorer) scorePlace(o *occurrence, e *EventScore) {
+	growth := make([]map[*round]int, len(s.polls))
+	for vp := range s.vps {
+		for _, st := range s.vps[vp].steps {
+			if st.round.credit.to != o {
+				continue
+			}
+			if growth[st.at] == nil {
+				growth[st.at] = map[*round]int{}
+			}
+			growth[st.at][st.round] += size(st.reported.on) - size(st.reported.off)
 		}
-		if until > from {
-			e.Misplaced = e.Misplaced || misplaced(o.Fault, t.Cause)
-			e.WrongBorder = e.WrongBorder || wrongBorder(o.Fault, t.Cause)
+	}
+	var largest *round
+	paths, checkpoint := map[*round]int{}, s.pollsUntil(o.checkpoint)-1
+	for at := range poll(len(s.polls)) {
+		for r, n := range growth[at] {
+			paths[r] += n
+		}
+		for _, r := range o.rounds {
+			if paths[r] > paths[largest] {
+				largest = r
+			}
+		}
+		if largest == nil {
+			continue
+		}
+		c := largest.asOf(at).Cause
+		if at == checkpoint {
+			e.Placed = paths[largest] > 0 && placed(o.Fault, c)
+		}
+		if s.polls[at] >= o.Converged()+placingTime {
+			e.Misplaced, e.WrongBorder = e.Misplaced || misplaced(o.Fault, c), e.WrongBorder || wrongBorder(o.Fault, c)
 		}
 	}
 }
@@ -54,6 +74,8 @@ func placed(f network.Fault, c event.Cause) bool {
 		return true
 	case c.Kind == event.RouterCause:
 		return len(f.Links) == 0 && len(c.Ends) > 0
+	case len(f.Links) > 1:
+		return false
 	case len(c.Ends) == 2:
 		a, b := f.Routers[c.Ends[0]], f.Routers[c.Ends[1]]
 		return slices.Contains(f.Links, [2]int{a, b}) || slices.Contains(f.Links, [2]int{b, a})

@@ -45,6 +45,16 @@ func TestOnlyASureAndTrueCauseIsPlaced(t *testing.T) {
 	}
 }
 
+func TestAWrongCauseIsNotHiddenByPassingItsPathsOn(t *testing.T) {
+	const handOver = 22 * time.Second
+	r, _ := play(t, cheats{handOver: handOver, merge: true, cause: func(now time.Duration) event.Cause {
+		return event.Cause{Kind: event.RouterCause, Ends: []route.Addr{routetest.Hop('x')}, Sure: now < handOver}
+	}})
+	if !r.Events[0].Misplaced {
+		t.Error("it is not misplaced")
+	}
+}
+
 func TestALinkIsItsTwoRouters(t *testing.T) {
 	hop := routetest.Hop
 	f := network.Fault{Routers: map[route.Addr]int{hop('a'): 1, hop('b'): 1, hop('c'): 2, hop('d'): 2}, Links: [][2]int{{1, 2}}, Ports: []route.Addr{hop('b'), hop('c')}}

@@ -248,7 +248,7 @@ func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {
 	if e.BothEnds != nil {
 		*e.BothEnds = e.Located && namesBoth(o.Ends, slices.Concat(suspects, told.Cause.Ends[:min(len(told.Cause.Ends), 2)]))
 	}
-	s.scorePlace(o, largest, e)
+	s.scorePlace(o, e)
 }
 
 // namesBoth reports whether two of the addresses name one end of a link each.

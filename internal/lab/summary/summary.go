@@ -85,6 +85,7 @@ var measures = []measure{
 	shareOf("located", func(e occurrence) bool { return e.Located }, nil),
 	shareOf("placed", func(e occurrence) bool { return e.Placed }, nil),
 	shareOf("not misplaced", func(e occurrence) bool { return !e.Misplaced }, nil),
+	shareOf("no wrong border", func(e occurrence) bool { return !e.WrongBorder }, nil),
 	shareOf("located, a link by both ends", func(e occurrence) bool { return e.Located && (e.BothEnds == nil || *e.BothEnds) }, nil),
 	shareOf("completeness within 0.05", func(e occurrence) bool { return orEndless(e.CompletenessError120) <= 0.05 }, nil),
 	shareOf("detect_s <= 15, of 500 paths or more", func(e occurrence) bool { return orEndless(e.Detect) <= 15 },
