@@ -6,10 +6,10 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Shifts returns, for each path whose new route is known, the hops that it left or took.
+// Shifts returns, for each path whose new route is known, the hops that it took and, if asked, those that it left.
 // Where a route breaks off, only the first hop that it lacks is among them. The rest merely lie behind that one,
 // and are returned apart unless another path left or took them.
-func (s Sample) Shifts() (all [][]route.Addr, behind map[route.Addr]bool) {
+func (s Sample) Shifts(left bool) (all [][]route.Addr, behind map[route.Addr]bool) {
 	behind = map[route.Addr]bool{}
 	first := func(lacking []route.Addr) []route.Addr {
 		for _, hop := range lacking {
@@ -28,6 +28,9 @@ func (s Sample) Shifts() (all [][]route.Addr, behind map[route.Addr]bool) {
 			}
 			if !z.Join.Answers() && m.old.Route.Stop.Broken() {
 				z.New = first(z.New)
+			}
+			if !left {
+				z.Old = nil
 			}
 			hops = slices.Concat(hops, z.Old, z.New)
 		}

@@ -32,6 +32,7 @@ func (s *scene) blame(near, far string) {
 	s.event.Cause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Sure: true, Ends: []*api.Suspect{
 		{Address: "192.0.2." + near, RouterOnly: true}, {Address: "192.0.2." + far},
 	}}
+	s.event.Suspects = []*api.Suspect{{Address: "192.0.2." + far}, {Address: "192.0.2." + near}}
 }
 
 // sifting is a scene that knows which paths cross a hop.
@@ -69,7 +70,7 @@ func TestAWindowOnAPortCoversItsLinkAndNoOther(t *testing.T) {
 		covered        bool
 	}{
 		{"br:peer", "6", "10", true}, {"br", "6", "10", true}, {"core:br", "2", "6", true}, {"br:core", "2", "6", true},
-		{"br:core", "6", "10", false}, {"br:transit", "6", "10", false}, {"br:peer", "10", "14", false},
+		{"br:core", "6", "10", false}, {"br:transit", "6", "10", false}, {"br:peer", "10", "14", false}, {"192.0.2.14", "6", "10", false},
 	} {
 		s := newBorder(t)
 		if err := s.plan(&api.Window{Hops: []string{c.hop}}); err != nil {

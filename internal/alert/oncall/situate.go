@@ -23,9 +23,15 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 		}
 		s.Places, before = append(s.Places, place), place.Addr
 	}
-	// Work on a port that paths merely left or took is no excuse for a fault that is surely on another link.
-	pinned := e.GetCause().GetSure() && before.Answers() && e.GetCause().GetKind() != api.CauseKind_CAUSE_KIND_ROUTER
+	// Paths leave every hop on the way to a fault. Work on one of those is no excuse for a fault that is surely on another link,
+	// nor is work on the port by which they come to the router whose link it is.
+	ends := e.GetCause().GetEnds()
+	onLink := len(ends) > 0 && e.GetCause().GetKind() != api.CauseKind_CAUSE_KIND_ROUTER
+	pinned := onLink && e.GetCause().GetSure() && !ends[len(ends)-1].GetRouterOnly()
 	bothEnds := func(hop route.Addr) []alert.Place {
+		if onLink && (len(ends) == 2 || ends[0].GetRouterOnly()) && inv.OneRouter(addrOf(ends[0]), hop) {
+			return nil
+		}
 		if exit, ok := inv.Exit(route.Silent, hop); ok && !pinned {
 			return []alert.Place{placeAt(exit), placeAt(hop)}
 		}
@@ -43,7 +49,7 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 			return sample, err
 		})
 	}
-	shifts, behind := sample.Shifts()
+	shifts, behind := sample.Shifts(!pinned)
 	for _, suspect := range e.GetSuspects() {
 		if hop := addrOf(suspect); !behind[hop] {
 			s.Places = append(s.Places, bothEnds(hop)...)
