@@ -39,6 +39,9 @@ func TestHopsAreCountedAndJoinedIntoRouters(t *testing.T) {
 	if a.Router(id(21)) != a.Router(id(22)) || a.Router(id(31)) == a.Router(id(41)) {
 		t.Error("the hops before one link are not one router, or those of two links are")
 	}
+	if got := a.Aliases(id(21)); !slices.Equal(got, []route.Addr{addr(22)}) {
+		t.Errorf("21 has the aliases %v", got)
+	}
 	if got := a.Crossing(id(41)); !slices.Contains(got, [2]route.ASN{2, 4}) {
 		t.Errorf("41 lies between %v", got)
 	}

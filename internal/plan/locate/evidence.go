@@ -17,6 +17,8 @@ type Evidence struct {
 	Moves []Move
 	// Hops has the answers so far about the hops that Locate has asked for.
 	Hops map[route.Addr]Hop
+	// Emptied are hops that all their paths have left, the busiest first.
+	Emptied []route.Addr
 	// Began is its first sign.
 	Began route.Time
 	// Hashed says that paths which are alike in every way went different ways.

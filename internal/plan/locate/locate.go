@@ -23,6 +23,7 @@ const (
 // Locate returns where the evidence points, and the hops that it wants to know about next time.
 // What was found before stands until the evidence is clearly for something else.
 func Locate(e Evidence, was Finding) (found Finding, ask []route.Addr) {
+	all := e.Moves
 	e.Moves = oneFamily(e.Moves, cmp.Or(was.Suspects...))
 	s := newSurvey(&e)
 	if len(s.spots) == 0 {
@@ -35,8 +36,11 @@ func Locate(e Evidence, was Finding) (found Finding, ask []route.Addr) {
 		found.Cause = v.cause(event.Cause{})
 	}
 	found.Suspects = v.suspects(found.Cause)
+	likeliest := min(2, len(found.Suspects))
+	twins := v.twins(all)
+	found.Suspects = distinct(slices.Insert(found.Suspects, likeliest, twins...), mostSuspects)
 	fresh := func(hop route.Addr) bool { return !slices.Contains(was.Suspects, hop) }
-	if found.Cause.Equal(was.Cause) && !slices.ContainsFunc(found.Suspects[:min(2, len(found.Suspects))], fresh) {
+	if found.Cause.Equal(was.Cause) && !slices.ContainsFunc(found.Suspects[:min(likeliest+len(twins), len(found.Suspects))], fresh) {
 		found.Suspects = was.Suspects
 	}
 	return found, v.questions()
@@ -80,6 +84,19 @@ func (v verdict) suspects(c event.Cause) []route.Addr {
 		}
 	}
 	return distinct(hops, mostSuspects)
+}
+
+// twins returns the emptied hops that explain moves which the likeliest theory does not: its other direction, family or links.
+func (v verdict) twins(moves []Move) (hops []route.Addr) {
+	moves = slices.Clone(moves)
+	for i, hop := range slices.Concat([]route.Addr{v.address(v.theories[0])}, v.Emptied) {
+		all := len(moves)
+		moves = slices.DeleteFunc(moves, func(m Move) bool { return m.Old.Crosses(hop) || m.New.Crosses(hop) })
+		if i > 0 && len(moves) < all {
+			hops = append(hops, hop)
+		}
+	}
+	return hops
 }
 
 // questions returns the hops whose use would tell the theories apart, those of the likeliest first.

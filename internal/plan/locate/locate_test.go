@@ -77,6 +77,12 @@ func TestEachKindOfHappeningIsNamedOrLeftOpen(t *testing.T) {
 	}{
 		"a link past one that others still cross": {"link 22 23", failedLink},
 		"a chain of links with the same paths":    {"perhaps", []string{failedLink[0], failedLink[1], failedLink[3]}},
+		"the only link out of a router": {"perhaps link 22 24", []string{
+			"20 21 22 24 31 91 > 20 21 25 26 31 91", "20 21 22 24 31 92 > 20 21 25 26 31 92", "29 28 23 24 31 91 > 29 28 27 26 31 91",
+		}},
+		"a first router that has lost its routes": {"perhaps link 20 0", []string{
+			"20 21 22 31 32 91 > dark", "20 21 22 31 32 92 > 20 refused", "20 21 22 41", "29 28 22 31 32 91", "29 28 22 31 32 92", "27 28 22 31 32 92",
+		}},
 		"a router with several links": {"router 22", []string{
 			"20 21 22 24 28 91 > 20 21 26 27 29 28 91", "20 21 22 25 92 > 20 21 26 27 92", "10 11 23 24 28 91 > 10 11 12 26 27 29 28 91", "10 11 12 26 27 29 93",
 		}},
@@ -102,6 +108,14 @@ func TestARouterThatRationsItsRefusalsIsNotLost(t *testing.T) {
 	found, _ := locate.Locate(evidence(lines...), locate.Finding{})
 	if ends := found.Cause.Ends; len(ends) == 0 || ends[0] != routetest.Numbered(22) {
 		t.Errorf("got %q", spell(found))
+	}
+}
+
+func TestTheOtherDirectionOfALinkIsASuspect(t *testing.T) {
+	e := evidence(append([]string{"10 11 12 13 81 > 10 11 14 15 13 81"}, failedLink...)...)
+	e.Emptied = []route.Addr{routetest.Numbered(23), routetest.Numbered(12)}
+	if found, _ := locate.Locate(e, locate.Finding{}); found.Suspects[0] != e.Emptied[0] || !slices.Contains(found.Suspects, e.Emptied[1]) {
+		t.Errorf("the suspects are %v", found.Suspects)
 	}
 }
 

@@ -74,6 +74,8 @@ func (r routers) of(hop route.Addr) []route.Addr {
 	return []route.Addr{hop}
 }
 
+func (r routers) same(a, b route.Addr) bool { return r.of(a)[0] == r.of(b)[0] }
+
 // depths returns the most hops that any route shows in each AS. One that hides its inner hops in tunnels shows few.
 func depths(moves []Move, asOf func(route.Addr) route.ASN) map[route.ASN]int {
 	most := map[route.ASN]int{}

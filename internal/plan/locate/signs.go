@@ -24,7 +24,7 @@ type theory struct {
 
 // seen reports whether it is of something that traces show, if only as a destination's answer.
 func (t *theory) seen() bool {
-	return !t.tunnel && (t.shape <= border || t.own[route.Silent] < t.weight/2)
+	return !t.tunnel && t.deed != refused && (t.shape <= border || t.own[route.Silent] < t.weight/2)
 }
 
 // theories returns those of some spots, the likeliest first. What is missing to one is the chance that it is none of them.
@@ -54,7 +54,7 @@ func (s *survey) elsewhere(most float64) signs {
 }
 
 func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
-	miss := 1 - at.weight/most
+	miss := max(1-(at.weight+s.likewise(at))/most, 0)
 	v := signs{misses: miss, missesAny: math.Sqrt(miss)}
 	add := func(on atlas.Border, is sign) {
 		t := &theory{spot: at, on: on, signs: v}
@@ -70,7 +70,6 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 	onBorders := func(is sign) {
 		for _, b := range slices.SortedFunc(maps.Keys(at.borders), func(a, b atlas.Border) int { return slices.Compare(a[:], b[:]) }) {
 			if v[offBorder] = max(1-at.borders[b]/at.weight, 0); v[offBorder] < 0.7 {
-				v[keepsBorder] = 1 - s.overlap(at, func(o *spot) bool { return o.border == b && o.deed == at.deed })
 				add(b, is)
 			}
 		}
@@ -78,10 +77,11 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 	var inside atlas.Border
 	if at.deed == joined {
 		v[gainedLonger] = s.longer
-		v[emptiesLink] = s.overlap(at, func(o *spot) bool { return o.shape == link && o.deed == left && !s.inUse(o.hop) })
 	}
 	crosses := s.overlap(at, func(o *spot) bool { return o.shape == border && o.deed == at.deed })
 	switch {
+	case at.deed == refused:
+		add(inside, isRefusal)
 	case at.shape == link:
 		inner, outer := s.linkSigns(at, &v)
 		v[leavesAS], v[gainedShortcut] = crosses, max(-v[gainedLonger], 0)
@@ -102,41 +102,59 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 		add(at.border, isGainedBorder)
 	case at.shape == router && at.deed == left:
 		s.routerSigns(at, &v)
-		v[routerRest], v[routerLeavesAS] = 1-most, crosses
+		v[routerLeavesAS] = crosses
 		add(inside, isRouter)
 	case at.shape == router:
 		add(inside, isHole)
 		next, _ := at.next.winner()
 		tunnel(next)
 	default:
-		v[unseenLeavesAS] = crosses
-		v[unseenRest], v[unseenMirrored] = 1-most, at.mirrored/at.weight
+		v[unseenRest] = 1 - most
 		if at.deed == left {
 			v[unseenManyIn] = one(s.manyRouters(at.near))
 			v[unseenLeadsOn], v[unseenNearIdle] = share(at.next, s.inUse), 1-share(at.near, s.inUse)
 		}
 		add(inside, [...]sign{left: isUnseenLost, joined: isUnseenGained, vanished: isUnseenHole}[at.deed])
-		v[unseenLeavesAS], v[isUnseenBorderLink] = 0, 1
 		onBorders([...]sign{left: isUnseenLost, joined: isUnseenGained, vanished: isUnseenHole}[at.deed])
 	}
 	return all
 }
 
+// likewise returns the weight of the moves that a link would explain without having its hop: those of its other direction,
+// and those that go on from its near end to silence, since a router that paths have just come to soon runs out of replies.
+func (s *survey) likewise(at *spot) (weight float64) {
+	if at.shape != link {
+		return 0
+	}
+	near, _ := at.near.winner()
+	for _, o := range s.spots {
+		if o.shape != link || o.deed != at.deed || o.weight <= weight || s.shared(at, o) > 0 {
+			continue
+		}
+		// Often only one of the two routers is known by both its addresses.
+		if back, _ := o.near.winner(); s.routers.same(near, o.hop) || s.routers.same(back, at.hop) {
+			weight = o.weight
+		}
+	}
+	if o := s.byPlace[place{shape: after, deed: joined, hop: s.routers.of(near)[0]}]; o != nil && at.deed == joined {
+		weight += o.weight - s.shared(at, o)
+	}
+	return weight
+}
+
 // linkSigns also returns what the link is, inside an AS and between two.
 func (s *survey) linkSigns(at *spot, v *signs) (inner, outer sign) {
-	load := float64(s.Hops[at.hop].Paths) / (s.paths * at.weight)
 	if at.deed == joined {
-		v[gainedNovel], v[gainedBusy] = one(!s.known(at.hop)), min(math.Log1p(load), 3)
+		v[gainedNovel] = one(!s.known(at.hop))
 		v[gainedAlone] = min(at.first, at.last) / at.weight
 		v[nearNovel] = 1 - share(at.near, s.known)
 		return isGainedLink, isGainedBorderLink
 	}
 	v[linkInUse], v[linkBusy] = one(s.inUse(at.hop)), s.busy(at, sorted(at.own))
-	v[linkFirst], v[linkLast] = (1-s.cut)*at.first/at.weight, (1-s.cut)*at.last/at.weight
+	v[linkLast] = (1 - s.cut) * at.last / at.weight
 	v[nearIdle], v[brokeHere] = 1-share(at.near, s.inUse), s.brokeAt(at)
 	v[lingers] = s.lingered(at)
 	v[farPassed] = one(s.passed(at.hop))
-	v[nearPassed] = share(at.near, s.passed)
 	return isLostLink, isLostBorderLink
 }
 

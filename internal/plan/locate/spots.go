@@ -30,6 +30,7 @@ const (
 	left deed = iota
 	joined
 	vanished
+	refused
 )
 
 // place names a spot.
@@ -45,8 +46,8 @@ type spot struct {
 	place
 	moves  []int
 	weight float64
-	// first and last are of those whose zone begins or ends with it, and mirrored of those whose other route is silent there too.
-	first, last, mirrored float64
+	// first and last are of those whose zone begins or ends with it.
+	first, last float64
 	// near has the hops just before it, own its addresses, and next the hops just after.
 	near, own, next votes
 	// borders are those that a link may be on. It is numbered from either side's space.
@@ -84,12 +85,14 @@ func newSurvey(e *Evidence) *survey {
 		m := &e.Moves[i]
 		z := m.Zone
 		s.weights[i] /= all
-		s.walk(i, left, m.Old, z.OldAt, len(z.Old), z.New)
+		s.walk(i, left, m.Old, z.OldAt, len(z.Old))
 		if !m.cut() {
-			s.walk(i, joined, m.New, z.NewAt, len(z.New), z.Old)
+			s.walk(i, joined, m.New, z.NewAt, len(z.New))
 			s.longer += s.weights[i] * float64(cmp.Compare(len(z.New), len(z.Old)))
 		} else if s.cut += s.weights[i]; m.vanishes() {
 			s.vanish(i, ends)
+		} else if m.New.Stop == route.Unreachable {
+			s.refuse(i, slices.Index(m.Old.Hops, m.New.At(len(m.New.Hops)))+1)
 		}
 	}
 	return s
@@ -101,16 +104,27 @@ func (s *survey) vanish(move int, ends map[route.Addr]route.Stop) {
 	old, ttl := s.Moves[move].Old, s.Moves[move].Zone.OldAt
 	switch ends[s.routers.of(old.At(ttl + 1))[0]] {
 	case route.Unreachable:
+		s.refuse(move, ttl+1)
 		return
 	case route.Dark:
 		ttl++
 	default:
+		if ttl == 0 {
+			s.refuse(move, 1)
+		}
 	}
 	if last := s.routers.of(old.At(ttl))[0]; last.Answers() {
 		s.note(move, place{shape: router, deed: vanished, hop: last}, old, ttl)
 		if !old.At(ttl + 1).Answers() {
 			s.note(move, place{shape: after, deed: vanished, hop: last}, old, ttl+1)
 		}
+	}
+}
+
+// refuse notes that the router at a TTL of a move's old route has no way on.
+func (s *survey) refuse(move, ttl int) {
+	if old := s.Moves[move].Old; old.At(ttl).Answers() {
+		s.note(move, place{shape: after, deed: refused, hop: s.routers.of(old.At(ttl))[0]}, old, ttl+1)
 	}
 }
 
@@ -133,17 +147,16 @@ func (s *survey) note(move int, p place, way route.Route, ttl int) (*spot, float
 }
 
 // walk notes the places on one side of a move's zone, which has so many hops after the first few of a route.
-func (s *survey) walk(move int, d deed, way route.Route, skip, hops int, other []route.Addr) {
+func (s *survey) walk(move int, d deed, way route.Route, skip, hops int) {
 	m := &s.Moves[move]
 	crossings := s.crossings(way, m.Dest)
 	// A destination answers from its own address, which says nothing of the link into it.
 	shows := func(ttl int) bool { return way.At(ttl).Answers() && way.At(ttl) != m.Dest }
 	for ttl := skip + 1; ttl <= skip+hops; ttl++ {
 		first, last := ttl == skip+1, ttl == skip+hops
-		mirrored := len(other) > 0 && (first && !other[0].Answers() || last && !other[len(other)-1].Answers())
 		note := func(shape shape, hop route.Addr) {
 			at, w := s.note(move, place{shape: shape, deed: d, hop: hop}, way, ttl)
-			at.first, at.last, at.mirrored = at.first+w*one(first), at.last+w*one(last), at.mirrored+w*one(mirrored)
+			at.first, at.last = at.first+w*one(first), at.last+w*one(last)
 			for _, c := range crossings {
 				if c.near <= ttl && ttl <= c.far {
 					at.borders[c.border] += w

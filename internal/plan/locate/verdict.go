@@ -12,6 +12,9 @@ import (
 // A name becomes sure at one chance, and stays so down to a lower one.
 const sureFrom, sureUntil = 0.8, 0.6
 
+// mostMoves is the share that a sure name must explain. With less, it may be only one part of what has happened.
+const mostMoves = 0.75
+
 // verdict weighs names against the theories, which are in order of chance.
 type verdict struct {
 	*survey
@@ -27,7 +30,7 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		if t.chance < v.theories[0].chance/3 || !v.informed(t) {
 			break
 		}
-		if t.shape == router && v.orLink(t) != t {
+		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t {
 			continue
 		}
 		for _, c := range v.namesOf(t) {
@@ -58,7 +61,7 @@ func detail(c event.Cause) float64 {
 // sameAs reports whether two causes differ at most in the address by which they call a router.
 func (v verdict) sameAs(a, b event.Cause) bool {
 	return a.Kind == b.Kind && a.Port() == b.Port() && slices.Equal(a.ASes, b.ASes) &&
-		slices.EqualFunc(a.Ends, b.Ends, func(x, y route.Addr) bool { return v.routers.of(x)[0] == v.routers.of(y)[0] })
+		slices.EqualFunc(a.Ends, b.Ends, v.routers.same)
 }
 
 // informed reports whether the question about a theory's hop has been answered. Until then the hop only seems idle.
@@ -67,11 +70,12 @@ func (v verdict) informed(t *theory) bool {
 	return answered
 }
 
-// orLink returns a link of a router or a border in its place, if that is not far less likely. Its name has the other's in it.
-func (v verdict) orLink(t *theory) *theory {
+// orLink returns a link of a router or a border in its place, unless that is so many times less likely.
+// Its name has the other's in it.
+func (v verdict) orLink(t *theory, times float64) *theory {
 	for _, o := range v.theories {
 		part := t.shape == router && v.touches(o, t.hop) || t.shape == border && o.on == t.on
-		if part && o.shape == link && o.seen() && o.chance >= t.chance/4 {
+		if part && o.shape == link && o.seen() && o.chance >= t.chance/times {
 			return o
 		}
 	}
@@ -80,7 +84,7 @@ func (v verdict) orLink(t *theory) *theory {
 
 // guess returns the likeliest name, or the last one while that is a third as likely.
 func (v verdict) guess(was event.Cause) event.Cause {
-	c := v.namesOf(v.orLink(v.theories[0]))[0]
+	c := v.namesOf(v.orLink(v.theories[0], 10))[0]
 	if plain := (event.Cause{Kind: event.LinkCause, Ends: c.Ends}); c.Port().Answers() && v.chance(c) < 0.7*v.chance(plain) {
 		c = plain
 	}
@@ -137,7 +141,7 @@ func (v verdict) address(t *theory) route.Addr {
 	switch {
 	case t.shape == before:
 		return t.hop
-	case slices.ContainsFunc(t.moves, func(i int) bool { return v.Moves[i].Dest == own }):
+	case t.deed == refused, slices.ContainsFunc(t.moves, func(i int) bool { return v.Moves[i].Dest == own }):
 		return cmp.Or(near, own)
 	}
 	return cmp.Or(own, near, next)

@@ -146,8 +146,7 @@ func (p *Pool) reopen(now route.Time, f *file, first *cause.Place, c *cause.Chan
 			again := *was
 			again.Site, again.Traces, again.Traced = cause.NewSite(was.Cell, c.At), nil, 0
 			again.Paths, again.Moved, again.Dark, again.Keys = was.Paths, was.Moved, was.Dark, was.Keys
-			// Its size was last taken while its paths were returning.
-			if was.Empty() || was.First.Stayed == 0 && was.First.Moved >= slight/2 {
+			if wasEmptied(was) {
 				again.Moved, again.First.Moved = was.Paths, slight/2
 			}
 			p.file(f, &again)

@@ -30,9 +30,8 @@ type locating struct {
 	// question is the one that is out, if any, and replies are by shard.
 	question *Question
 	replies  map[int][]locate.Hop
-	// began is when the round was first located, and due when it will be next. traces is how many it had had by the last time.
+	// began is when the round was first located, and due when it will be next.
 	began, due route.Time
-	traces     int
 }
 
 const (
@@ -40,6 +39,8 @@ const (
 	locatingSites = 16
 	// relearnt traces let a new pool question what the last one found.
 	relearnt = 16
+	// locatingTime after a round was shown its cause is final. Later traces are ever more often of other events.
+	locatingTime = 70 * time.Second
 )
 
 // locate names an event's cause anew, ever less often as it ages. Paths that return would show a failed link in use again,
@@ -53,15 +54,15 @@ func (p *Pool) locate(now route.Time, f *file) {
 		l.began = now
 	}
 	l.due = now.Add(max(time.Second, now.Sub(l.began)/8))
-	if len(f.Suspects) > 0 && f.returns.stirring(now) {
-		l.question = nil
+	if final := f.Opened != 0 && now.Sub(f.Opened) > locatingTime; len(f.Suspects) > 0 && (final || f.returns.stirring(now)) {
+		l.question, l.replies = nil, nil
 		return
 	}
 	traces := 0
 	for _, place := range f.cause {
 		traces += place.Traced
 	}
-	if !l.readReplies(f.paths) && traces == l.traces && now.Sub(l.began) > grouping || f.resumed && traces < relearnt && f.Cause.Kind != event.UnknownCause {
+	if l.readReplies(f.paths); f.resumed && traces < relearnt && f.Cause.Kind != event.UnknownCause {
 		return
 	}
 	was := locate.Finding{Cause: f.Cause, Suspects: f.Suspects}
@@ -71,9 +72,9 @@ func (p *Pool) locate(now route.Time, f *file) {
 	}
 	found, ask := locate.Locate(p.evidence(f), was)
 	f.edited = f.edited || !found.Cause.Equal(f.Cause) || !slices.Equal(found.Suspects, f.Suspects)
-	f.Cause, f.Suspects, l.traces = found.Cause, found.Suspects, traces
+	f.Cause, f.Suspects = found.Cause, found.Suspects
 	// A thousand background changes are open at any time, and a guess will do for them.
-	if len(ask) > 0 && !f.Background && now.Sub(l.began) <= grouping {
+	if len(ask) > 0 && !f.Background {
 		l.question, l.replies = &Question{f.ID, now, ask}, map[int][]locate.Hop{}
 	}
 }
@@ -86,15 +87,15 @@ func (l *locating) hear(shard int, r Reply) {
 	}
 }
 
-// readReplies ends the question, and reports whether all the shards that have some of the event's paths had replied.
-func (l *locating) readReplies(paths []int) bool {
+// readReplies ends the question. The replies count if all the shards that have some of the event's paths have sent theirs.
+func (l *locating) readReplies(paths []int) {
 	q := l.question
 	if l.question = nil; q == nil || len(l.replies) == 0 {
-		return false
+		return
 	}
 	for shard, n := range paths {
 		if n > 0 && l.replies[shard] == nil {
-			return false
+			return
 		}
 	}
 	if l.hops == nil {
@@ -110,7 +111,6 @@ func (l *locating) readReplies(paths []int) bool {
 		l.hops[addr] = h
 	}
 	l.replies = nil
-	return true
 }
 
 func (p *Pool) evidence(f *file) locate.Evidence {
@@ -123,6 +123,9 @@ func (p *Pool) evidence(f *file) locate.Evidence {
 	e.Hashed = 2*hashed > sum(f.paths)
 	places := slices.SortedStableFunc(slices.Values(f.cause), func(a, b *cause.Place) int { return b.Moved - a.Moved })
 	for _, place := range places[:min(len(places), locatingSites)] {
+		if place.Cell.Wide() && place.Empty() && 10*place.Moved >= places[0].Moved {
+			e.Emptied = append(e.Emptied, place.Cell.Hop)
+		}
 		for _, c := range place.Traces {
 			paths := float64(max(place.Moved, 1)) / float64(len(place.Traces))
 			e.Moves = append(e.Moves, locate.Move{Dest: c.Dest, At: c.At, Old: c.Old, New: c.New, Zone: c.Zone, Paths: paths})
@@ -137,8 +140,18 @@ func (f *file) recursAt(o *cause.Place) bool {
 	if !f.cause.Repeats(o) {
 		return false
 	}
-	main := slices.MaxFunc(f.cause, func(a, b *cause.Place) int { return a.Moved - b.Moved })
-	failed := main.Empty() && main.Cell.Wide() && !main.Cell.Past && main.Cell != o.Cell
 	then := locate.Evidence{Hops: f.locating.hops, Began: f.Began}
-	return !failed || !slices.Contains(o.Passed, main.Cell.Hop) && (!o.Cell.Wide() || slices.Contains(f.cells(), o.Cell) || !then.InUse(o.Cell.Hop))
+	if o.Cell.Wide() && !slices.Contains(f.cells(), o.Cell) && then.InUse(o.Cell.Hop) {
+		return false
+	}
+	moved := f.cause.Moved()
+	return !slices.ContainsFunc(f.cause, func(p *cause.Place) bool {
+		failed := p.Cell.Wide() && !p.Cell.Past && wasEmptied(p) && 4*p.Paths >= moved
+		return failed && (p.Cell.Hop != o.Cell.Hop || o.Cell.Past) && slices.Contains(o.Passed, p.Cell.Hop)
+	})
+}
+
+// wasEmptied reports whether all paths had left a place of a closed round, whose size was last taken while they were returning.
+func wasEmptied(p *cause.Place) bool {
+	return p.Empty() || p.First.Stayed == 0 && p.First.Moved >= slight/2
 }

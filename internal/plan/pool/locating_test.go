@@ -13,9 +13,13 @@ import (
 )
 
 // fail has a path leave both 22 and 23 because the link into one of them has failed, while the other keeps some paths.
-// That lasts for a time, and is then undone.
 func (d *desk) fail(hop byte, lasting time.Duration) {
-	old, next := via(11, 20, 21, 22, 23, 24, 91), via(11, 20, 21, 25, 26, 27, 24, 91)
+	d.reroute(via(11, 20, 21, 25, 26, 27, 24, 91), lasting, hop)
+}
+
+// reroute moves the path, and takes all others off some hops. That lasts for a time, and is then undone.
+func (d *desk) reroute(next route.Route, lasting time.Duration, empty ...byte) {
+	old, idle := via(11, 20, 21, 22, 23, 24, 91), via(empty...).Crosses
 	change := cause.Change{Sighting: event.Sighting{VP: "ams", Dest: addr(91), At: d.now, Old: old, New: next}, Zone: route.Diff(old, next)[0]}
 	d.send(0, pool.Report{Sightings: []pool.Sighting{{Change: change}}})
 	for undo := d.now.Add(lasting); d.now < undo.Add(time.Minute); d.pass(time.Second / 2) {
@@ -24,7 +28,7 @@ func (d *desk) fail(hop byte, lasting time.Duration) {
 			for _, call := range news.Calls {
 				a := pool.Answer{Call: call.ID, Done: true, Rolls: make([]pool.Roll, len(call.Cells)), Known: change.Marks(config.ASOf)}
 				for i, cell := range call.Cells {
-					if cell.Wide() && cell.Hop == addr(hop) {
+					if cell.Wide() && idle(cell.Hop) {
 						a.Rolls[i] = emptied
 					} else if cell.Wide() {
 						a.Rolls[i] = pool.Roll{Paths: 20_000, Count: belief.Count{Moved: 10, Stayed: 10}, Heard: d.now}
@@ -36,7 +40,7 @@ func (d *desk) fail(hop byte, lasting time.Duration) {
 				reply := pool.Reply{Event: q.Event, Asked: q.Asked}
 				for _, asked := range q.Hops {
 					h := locate.Hop{Paths: 20_000, Heard: d.now}
-					if asked == addr(hop) && d.now < undo {
+					if idle(asked) && d.now < undo {
 						h = locate.Hop{Paths: 10_000}
 					}
 					reply.Hops = append(reply.Hops, h)
