@@ -767,8 +767,10 @@ type Slowdown struct {
 	// An estimate, unless every path that arrives was timed.
 	Paths uint32 `protobuf:"varint,1,opt,name=paths,proto3" json:"paths,omitempty"`
 	// The median before, and that plus the median change.
-	RttBeforeMs   float64 `protobuf:"fixed64,2,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
-	RttAfterMs    float64 `protobuf:"fixed64,3,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
+	RttBeforeMs float64 `protobuf:"fixed64,2,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
+	RttAfterMs  float64 `protobuf:"fixed64,3,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
+	// The median time between the two measurements, to the nearest minute. The old route may have slowed within it.
+	MinutesApart  uint32 `protobuf:"varint,4,opt,name=minutes_apart,json=minutesApart,proto3" json:"minutes_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *Slowdown) GetRttBeforeMs() float64 {
 func (x *Slowdown) GetRttAfterMs() float64 {
 	if x != nil {
 		return x.RttAfterMs
+	}
+	return 0
+}
+
+func (x *Slowdown) GetMinutesApart() uint32 {
+	if x != nil {
+		return x.MinutesApart
 	}
 	return 0
 }
@@ -3271,12 +3280,13 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05timed\x18\n" +
 	" \x01(\rR\x05timed\x120\n" +
 	"\x06slower\x18\v \x01(\v2\x18.changewatch.v1.SlowdownR\x06slower\x12\x1a\n" +
-	"\bmeasured\x18\f \x01(\rR\bmeasured\"f\n" +
+	"\bmeasured\x18\f \x01(\rR\bmeasured\"\x8b\x01\n" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12\"\n" +
 	"\rrtt_before_ms\x18\x02 \x01(\x01R\vrttBeforeMs\x12 \n" +
 	"\frtt_after_ms\x18\x03 \x01(\x01R\n" +
-	"rttAfterMs\"d\n" +
+	"rttAfterMs\x12#\n" +
+	"\rminutes_apart\x18\x04 \x01(\rR\fminutesApart\"d\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\rR\x04back\x12\x12\n" +
 	"\x04away\x18\x02 \x01(\rR\x04away\x12\x16\n" +

@@ -76,6 +76,7 @@ func (m move) caused(t timing) bool {
 // addDelays fills in the round trips of the paths that still arrive, for which the sample stands, if enough of it tells.
 func (s Sample) addDelays(to *api.Impact) {
 	var timed, slower []timing
+	var apart []float64
 	compared := 0
 	for _, m := range s {
 		t, ok := m.timing()
@@ -86,7 +87,7 @@ func (s Sample) addDelays(to *api.Impact) {
 			continue
 		}
 		if timed = append(timed, t); t.slower() {
-			slower = append(slower, t)
+			slower, apart = append(slower, t), append(apart, max(m.new.At.Sub(m.old.At).Minutes(), 0))
 		}
 	}
 	arriving := int(to.Paths - to.Unreachable - to.Unknown)
@@ -98,6 +99,7 @@ func (s Sample) addDelays(to *api.Impact) {
 	if leastSlower*len(slower) >= len(timed) && len(slower) >= min(3, len(timed)) {
 		those := typical(slower)
 		to.Slower = &api.Slowdown{Paths: uint32(len(slower) * arriving / len(timed)), RttBeforeMs: those.before, RttAfterMs: those.after}
+		to.Slower.MinutesApart = uint32(math.Round(median(apart)))
 	}
 }
 

@@ -34,21 +34,21 @@ func TestRoundTripsAreComparedOnlyOnEvidence(t *testing.T) {
 		timed    uint32
 		want     string
 	}{
-		"the detour is slow":          {retraced(30, hour, usual, slow), 600, 30, "600 paths rerouted and slower (41 ms, up from 7)"},
+		"the detour is slow":          {retraced(30, hour, usual, slow), 600, 30, "600 paths rerouted and slower than 60 minutes earlier (41 ms, up from 7)"},
 		"the old times are old":       {retraced(30, 24*hour, usual, slow), 600, 0, "600 paths rerouted"},
 		"a few speak for many":        {retraced(15, hour, usual, slow), 2673, 0, "2,673 paths rerouted"},
-		"a few speak for themselves":  {retraced(2, hour, usual, slow), 2, 2, "2 paths rerouted and slower (41 ms, up from 7)"},
+		"a few speak for themselves":  {retraced(2, hour, usual, slow), 2, 2, "2 paths rerouted and slower than 60 minutes earlier (41 ms, up from 7)"},
 		"a later link had slowed":     {retraced(30, time.Minute, usual, "1.1=1 3.1=3 9.1=87"), 30, 0, "30 paths rerouted"},
 		"so, behind a silent hop":     {retraced(30, time.Minute, usual, "1.1=1 3.1=2 * 9.1=87"), 30, 0, "30 paths rerouted"},
 		"an earlier link had slowed":  {retraced(30, time.Minute, usual, "1.1=81 3.1=83 9.1=87"), 30, 0, "30 paths rerouted"},
 		"the detour's last link":      {retraced(30, 9*time.Second, usual, "1.1=1 3.1=3 9.1=87"), 30, 30, "30 paths rerouted and slower (87 ms, up from 7)"},
 		"most changes lack a cause":   {slices.Concat(retraced(30, hour, usual, alike), retraced(70, hour, usual, "1.1=1 3.1=3 9.1=87")), 100, 0, "100 paths rerouted"},
-		"a third are slower":          {slices.Concat(retraced(60, hour, far, farAlike), retraced(30, hour, usual, slow)), 900, 90, "900 paths rerouted and about 300 slower (41 ms, up from 7)"},
+		"a third are slower":          {slices.Concat(retraced(60, hour, far, farAlike), retraced(30, hour, usual, slow)), 900, 90, "900 paths rerouted and about 300 slower than 60 minutes earlier (41 ms, up from 7)"},
 		"a few replies were late":     {slices.Concat(retraced(95, hour, usual, alike), retraced(5, hour, usual, slow)), 100, 100, "100 paths rerouted"},
 		"one path crosses the middle": {slices.Concat(retraced(20, hour, usual, alike), retraced(1, hour, usual, slow), retraced(20, hour, far, farAlike)), 41, 41, "41 paths rerouted"},
 		"a few are cut off": {
 			slices.Concat(retraced(597, hour, usual, slow), retraced(3, hour, usual, "1.1=1")), 600, 597,
-			"3 of 600 paths unreachable and 597 slower (41 ms, up from 7)",
+			"3 of 600 paths unreachable and 597 slower than 60 minutes earlier (41 ms, up from 7)",
 		},
 	} {
 		d := describe(t, c.reported, c.paths...)

@@ -146,7 +146,9 @@ func (m move) broken() bool {
 	return m.known && m.new.Route.Stop.Broken() && !m.old.Route.Stop.Broken()
 }
 
-// fades reports whether a path that used to arrive was traced only until it fell silent. That does not show that it gets through.
+// fades reports whether a path that used to arrive now falls silent: in its own trace, or by a prediction that ends on the old route.
+// That does not show that it gets through.
 func (m move) fades() bool {
-	return m.basis == traced && m.new.Route.Stop == route.Gap && m.old.Route.Stop == route.Reached
+	old, next := m.old.Route, m.new.Route
+	return m.known && next.Stop == route.Gap && old.Stop == route.Reached && (m.basis == traced || old.Crosses(next.At(len(next.Hops))))
 }

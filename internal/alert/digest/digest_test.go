@@ -128,9 +128,9 @@ func TestAPathThatFallsSilentIsNotTakenToArrive(t *testing.T) {
 	path := func(stop api.Stop) *api.Path {
 		return &api.Path{Destination: "240.0.9.1", OldRoute: hops("1.1 1.2 2.1 9.1", api.Stop_STOP_REACHED), NewRoute: hops("1.1 1.2", stop)}
 	}
-	guess := path(api.Stop_STOP_DARK)
-	guess.NewRoute.Predicted = true
-	if a := describe(t, 4, path(api.Stop_STOP_DARK), path(api.Stop_STOP_GAP), guess, guess).All; a.Unreachable != 3 || a.Unknown != 1 {
+	guess, vague := path(api.Stop_STOP_DARK), path(api.Stop_STOP_GAP)
+	guess.NewRoute.Predicted, vague.NewRoute.Predicted = true, true
+	if a := describe(t, 5, path(api.Stop_STOP_DARK), path(api.Stop_STOP_GAP), guess, guess, vague).All; a.Unreachable != 3 || a.Unknown != 2 {
 		t.Errorf("the impact is %v", a)
 	}
 }

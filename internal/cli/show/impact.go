@@ -61,7 +61,10 @@ func harm(x *api.Effect) string {
 	if text += " and "; slow.GetPaths() < x.GetPaths() {
 		text += estimate(slow.GetPaths(), x.GetTimed()+x.GetUnreachable(), x.GetPaths()) + " "
 	}
-	return text + fmt.Sprintf("slower (%.0f ms, up from %.0f)", slow.GetRttAfterMs(), slow.GetRttBeforeMs())
+	if text += "slower"; slow.GetMinutesApart() > 0 {
+		text += " than " + Count(slow.GetMinutesApart(), "minute") + " earlier"
+	}
+	return text + fmt.Sprintf(" (%.0f ms, up from %.0f)", slow.GetRttAfterMs(), slow.GetRttBeforeMs())
 }
 
 // RoundTrip gives an event's round trips, and how many paths they rest on.

@@ -89,7 +89,7 @@ export function Harmed({ effect: e }: { effect?: Effect }) {
       {e.unreachable > 0 && <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>}
       {slow && (
         <Badge tone="warn">
-          {some}slower, {delay(slow)}
+          {some}slower{e.slower?.minutesApart ? ` than ${e.slower.minutesApart} min earlier` : ""}, {delay(slow)}
         </Badge>
       )}
       {!e.unreachable && !slow && <Badge tone="info">rerouted</Badge>}
