@@ -15,6 +15,7 @@ var issues = map[string]show{
 	"events-found-late":               score(flap, "reached_share", 1, 686),
 	"false-events":                    score("knownissues/stale.yaml", "false_events", 0, 204, 218, 220, 226),
 	"doubts-linger":                   score(flap, "not_current_but_true", 0, 686),
+	"multipath-starves":               goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
 	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
 	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
 	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
