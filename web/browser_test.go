@@ -28,6 +28,9 @@ func needChromium(t *testing.T) string {
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
+	if testing.Short() {
+		t.Skip("a browser is slow")
+	}
 	return path
 }
 

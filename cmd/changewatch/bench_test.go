@@ -33,6 +33,9 @@ queries: {rate: 50}
 
 // lab returns a command whose scenario and temporary files are in a directory of the test's own.
 func lab(t *testing.T, subcommand, scenario string, args ...string) *exec.Cmd {
+	if testing.Short() {
+		t.Skip("a scenario plays in real time")
+	}
 	t.Parallel()
 	dir := t.TempDir()
 	file := filepath.Join(dir, "tiny.yaml")

@@ -102,6 +102,9 @@ func play(t *testing.T, s setup, story func(*world)) {
 			s.plan.Seed = seed
 			story(newWorld(t, s))
 		})
+		if testing.Short() {
+			return
+		}
 	}
 }
 

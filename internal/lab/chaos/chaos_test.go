@@ -36,6 +36,9 @@ func TestSeeds(t *testing.T) {
 			if count == 0 {
 				count = usual[w]
 			}
+			if testing.Short() {
+				count = min(count, 4)
+			}
 			totals := runSeeds(t, w, count)
 			for _, what := range slices.Sorted(maps.Keys(totals)) {
 				t.Logf("%10d %s", totals[what], what)
