@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,7 @@ type replayCmd struct {
 	Seed     scenario.Seeds `placeholder:"N,N-M" help:"Record each scenario with these seeds in place of its own."`
 	Draw     scenario.Seeds `placeholder:"N,N-M" help:"Also record the scenarios that draw makes from these seeds."`
 	Keep     string         `type:"existingdir" placeholder:"DIR" help:"Save the new recordings here."`
+	Every    int            `default:"20" enum:"5,10,20" help:"Judge the routes every 5, 10 or 20 seconds."`
 	Jobs     int            `short:"j" default:"1" help:"How many run at once."`
 	Mistakes bool           `help:"Print each route that the model had wrong, on standard error."`
 	JSON     bool           `help:"Print each run's scores as JSON instead of tables of their sum."`
@@ -81,7 +83,7 @@ func (c *replayCmd) judge(source recordingSource) (*replay.Scores, error) {
 	if c.Mistakes {
 		mistakes = &said
 	}
-	scores, err := replay.Judge(rec, mistakes)
+	scores, err := replay.Judge(rec, time.Duration(c.Every)*time.Second, mistakes)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "%sreplayed %s, seed %d\n", &said, rec.Name, rec.Seed)
 	}

@@ -35,14 +35,15 @@ type judge struct {
 	mistakes io.Writer
 }
 
-// Judge replays a recording. It writes each of the model's wrong routes to mistakes.
-func Judge(rec *Recording, mistakes io.Writer) (*Scores, error) {
+// Judge replays a recording, and looks at its samples every so often. It writes each of the model's wrong routes to mistakes.
+func Judge(rec *Recording, every time.Duration, mistakes io.Writer) (*Scores, error) {
 	p, err := newPlayer(rec)
 	if err != nil {
 		return nil, err
 	}
 	j := judge{p, newScores(), mistakes}
-	moments := slices.Clone(rec.Looks)
+	looks := slices.DeleteFunc(slices.Clone(rec.Looks), func(at time.Duration) bool { return at%every != 0 })
+	moments := slices.Clone(looks)
 	for _, c := range rec.Censuses {
 		moments = append(moments, c.At)
 	}
@@ -54,7 +55,7 @@ func Judge(rec *Recording, mistakes io.Writer) (*Scores, error) {
 	for _, now := range moments {
 		p.advance(now)
 		p.cluster.Settle(rec.Zero.Add(now))
-		if slices.Contains(rec.Looks, now) {
+		if slices.Contains(looks, now) {
 			j.look(now)
 		}
 		for _, c := range rec.Censuses {

@@ -160,7 +160,8 @@ func (p *player) moved(at time.Duration) (lists []network.Paths) {
 		}
 		var path model.Path
 		for dest := range roaring.Values(roaring.FastOr(candidates...)) {
-			for _, link := range p.routeAt(&path, vp, int(dest), at).By {
+			p.cluster.Shards[p.shardOf[vp]].Path(model.PathID{VP: uint32(vp), Dest: dest}, &path)
+			for _, link := range p.cluster.Board.MovedBy(&path, p.Zero.Add(at)) {
 				lists[index[link]][vp].Add(dest)
 			}
 		}

@@ -11,23 +11,6 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
-// News is what the pool has concluded since it last spoke. The catalog can log it as it is.
-type News struct {
-	Suspects []*Suspect `cbor:"1,keyasint,omitempty"`
-	Switches []*Switch  `cbor:"2,keyasint,omitempty"`
-	Kins     []*Kin     `cbor:"5,keyasint,omitempty"`
-	// Cleared links are suspects no longer, and Ended ones have no switch.
-	Cleared []Link `cbor:"3,keyasint,omitempty"`
-	Ended   []Link `cbor:"4,keyasint,omitempty"`
-	// Horizon, if set, is the time before which facts are forgotten from now on.
-	Horizon route.Time `cbor:"6,keyasint,omitempty"`
-}
-
-// Empty reports whether nothing has changed.
-func (n News) Empty() bool {
-	return len(n.Suspects)+len(n.Switches)+len(n.Kins)+len(n.Cleared)+len(n.Ended) == 0 && n.Horizon == 0
-}
-
 // Board holds the switches and the suspects. Any number of goroutines may read it, while none applies news.
 type Board struct {
 	origins *asn.Table
@@ -36,6 +19,8 @@ type Board struct {
 	kins    map[Link]*kin
 	// No fact is older than horizon, and no spell began before earliest.
 	horizon, earliest route.Time
+	// cutting counts the switches whose paths break off.
+	cutting int
 	// These remember what was worked out since the last news.
 	near, asked sync.Map
 }
@@ -70,7 +55,7 @@ func (b *Board) kinNamed(name Link) *kin {
 
 // cuts reports whether a route crosses a switch whose paths break off.
 func (b *Board) cuts(r route.Route) bool {
-	return slices.ContainsFunc(r.Hops, func(hop route.Addr) bool {
+	return b.cutting > 0 && slices.ContainsFunc(r.Hops, func(hop route.Addr) bool {
 		return slices.ContainsFunc(b.hop(hop).switches, func(sw *wired) bool { return sw.ends != 0 })
 	})
 }
@@ -83,6 +68,8 @@ type Changes struct {
 	suspected map[Link]int32
 	// cuts lists the hops beyond which every reply means something else now.
 	cuts []route.Addr
+	// ranked lists the links whose ranks may have changed.
+	ranked []Link
 }
 
 func (c Changes) touch(hop route.Addr, all bool) { c.hops[hop] = c.hops[hop] || all }
@@ -95,6 +82,7 @@ func NewBoard(origins *asn.Table) *Board {
 // Apply takes in news. Each of the board's shards must Follow before it is used again.
 func (b *Board) Apply(n News) Changes {
 	c := &Changes{hops: map[route.Addr]bool{}, suspected: map[Link]int32{}}
+	n = b.expand(n)
 	for _, l := range n.Ended {
 		b.setSwitch(l, nil, c)
 	}
@@ -145,6 +133,7 @@ func (b *Board) setSwitch(l Link, sw *Switch, c *Changes) {
 		return
 	}
 	if was.ends != is.ends {
+		b.cutting += one(is.ends != 0) - one(was.ends != 0)
 		c.cuts = append(c.cuts, l.Hop)
 		c.touch(l.Hop, false)
 	}
@@ -177,14 +166,7 @@ func (b *Board) setSuspect(l Link, s *Suspect, c *Changes) {
 	if (old != nil && old.Varies) != (s != nil && s.Varies) {
 		c.cuts = append(c.cuts, l.Hop)
 	}
-	if sw := b.wiredAt(l); sw != nil {
-		if sw.ends != 0 {
-			c.cuts = append(c.cuts, l.Hop)
-		}
-		for hop := range sw.signs {
-			c.touch(hop, false)
-		}
-	}
+	c.ranked = append(c.ranked, l)
 }
 
 var nothing atHop
@@ -231,7 +213,7 @@ func (b *Board) All() News {
 		}
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(b.kins), Link.Compare) {
-		n.Kins = append(n.Kins, &Kin{name, b.kins[name].who})
+		n.Kins = append(n.Kins, &Kin{Name: name, Who: b.kins[name].who})
 	}
 	slices.SortFunc(n.Suspects, func(a, b *Suspect) int { return a.Compare(b.Link) })
 	slices.SortFunc(n.Switches, func(a, b *Switch) int { return a.Compare(b.Link) })

@@ -53,7 +53,7 @@ func (c *Cluster) Exchange(now route.Time, shards ...*Shard) bool {
 	return !news.Empty()
 }
 
-// Settle exchanges until there is no news. That takes four exchanges at most, since nothing depends on itself:
+// Settle exchanges until there is no news. That takes a few exchanges, since nothing depends on itself:
 // suspects follow from facts, moves from suspects, and when and who from moves.
 func (c *Cluster) Settle(now route.Time) {
 	for c.Exchange(now, c.Shards...) {

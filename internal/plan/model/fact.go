@@ -45,32 +45,64 @@ type Path struct {
 	hops []route.Addr
 }
 
-// Link is what traffic can be off. An address is the far end of one link, so most are known by Hop alone.
+// Way says how a link lies to its hop.
+type Way uint8
+
+const (
+	// Into is the link whose far end has the hop's address.
+	Into Way = iota
+	// Across leads to the hop from another, with nothing answering between them.
+	Across
+	// Unseen leads from the hop to a router that does not answer.
+	Unseen
+	// Past stands for all the ways on from the hop, as a black hole cuts them.
+	Past
+)
+
+// Link is what traffic can be off.
 type Link struct {
 	Hop route.Addr `cbor:"1,keyasint"`
-	// From answers Span TTLs before Hop. They are set for a way to Hop on which nothing answers.
+	// From answers Span TTLs before Hop, on a link Across.
 	From route.Addr `cbor:"2,keyasint"`
-	Span uint32     `cbor:"3,keyasint,omitempty"`
 	// Scope stands for the vantage point, if Hop is a private address.
-	Scope uint32 `cbor:"4,keyasint,omitempty"`
-	// Past stands for all the ways on from Hop, as a black hole cuts them.
-	Past bool `cbor:"5,keyasint,omitempty"`
+	Scope uint32 `cbor:"3,keyasint,omitempty"`
+	Span  uint8  `cbor:"4,keyasint,omitempty"`
+	Way   Way    `cbor:"5,keyasint,omitempty"`
+}
+
+func (l Link) String() string {
+	return [...]string{Across: l.From.String() + ">", Past: ""}[l.Way] + l.Hop.String() + [...]string{Unseen: ">*", Past: ">"}[l.Way]
 }
 
 // Compare orders links.
 func (l Link) Compare(o Link) int {
-	return cmp.Or(l.Hop.Compare(o.Hop), l.From.Compare(o.From), cmp.Compare(l.Span, o.Span), cmp.Compare(l.Scope, o.Scope), one(l.Past)-one(o.Past))
+	if l.Hop != o.Hop {
+		return l.Hop.Compare(o.Hop)
+	}
+	return cmp.Or(cmp.Compare(l.Way, o.Way), l.From.Compare(o.From), cmp.Compare(l.Span, o.Span), cmp.Compare(l.Scope, o.Scope))
 }
 
-// endsAt reports whether a route from vp crosses the link to reach a TTL.
-func (l Link) endsAt(vp route.VP, r route.Route, ttl int) bool {
-	return r.At(ttl) == l.Hop && (l.Span == 0 || r.At(ttl-int(l.Span)) == l.From) && (l.Scope == 0 || l.Scope == hashVP(vp)) &&
-		(!l.Past || ttl < len(r.Hops) || r.Stop == route.Gap)
+// leadsOn reports whether the link lies beyond its hop, whose own replies then say nothing of it.
+func (l Link) leadsOn() bool { return l.Way == Unseen || l.Way == Past }
+
+// liesAt reports whether a route from vp crosses the link, with its hop at a TTL.
+func (l Link) liesAt(vp route.VP, r route.Route, ttl int) bool {
+	switch {
+	case r.At(ttl) != l.Hop || l.Scope != 0 && l.Scope != hashVP(vp):
+		return false
+	case l.Way == Across:
+		return r.At(ttl-int(l.Span)) == l.From
+	case l.Way == Unseen:
+		return ttl < len(r.Hops) && !r.Hops[ttl].Answers()
+	case l.Way == Past:
+		return ttl < len(r.Hops) || r.Stop == route.Gap
+	}
+	return true
 }
 
 // on returns the TTL at which a route from vp crosses the link, or 0.
 func (l Link) on(vp route.VP, r route.Route) int {
-	if ttl := slices.Index(r.Hops, l.Hop) + 1; ttl > 0 && l.endsAt(vp, r, ttl) {
+	if ttl := slices.Index(r.Hops, l.Hop) + 1; ttl > 0 && l.liesAt(vp, r, ttl) {
 		return ttl
 	}
 	return 0
@@ -90,8 +122,8 @@ func linksLeft(vp route.VP, z route.Zone, next route.Route) (links []Link) {
 			links = append(links, l)
 		}
 	}
-	if next.Stop == route.Dark && len(z.New) == 0 {
-		add(Link{Hop: z.Branch, Past: true}) // packets that vanish say nothing of the links further on
+	if next.Stop == route.Dark && len(z.New) == 0 && z.Branch.Answers() {
+		add(Link{Hop: z.Branch, Way: Past}) // packets that vanish say nothing of the links further on
 		return links
 	}
 	for _, hop := range z.Old {
@@ -102,7 +134,12 @@ func linksLeft(vp route.VP, z route.Zone, next route.Route) (links []Link) {
 		if last > 0 {
 			from = z.Old[last-1]
 		}
-		add(Link{Hop: z.Join, From: from, Span: uint32(len(z.Old) - last + 1)})
+		add(Link{Hop: z.Join, From: from, Span: uint8(len(z.Old) - last + 1), Way: Across})
+	}
+	for i, before := 0, z.Branch; i < len(z.Old); i, before = i+1, z.Old[i] {
+		if !z.Old[i].Answers() {
+			add(Link{Hop: before, Way: Unseen})
+		}
 	}
 	return links
 }
@@ -169,14 +206,4 @@ func hashVP(vp route.VP) (h uint32) {
 		h = mix(h, uint32(vp[i]))
 	}
 	return h | 1
-}
-
-func (l Link) String() string {
-	if l.Past {
-		return l.Hop.String() + ">"
-	}
-	if l.Span > 0 {
-		return l.From.String() + ">" + l.Hop.String()
-	}
-	return l.Hop.String()
 }

@@ -17,6 +17,8 @@ type Kin struct {
 	// Name is the link of its largest switch.
 	Name Link `cbor:"1,keyasint"`
 	Who  Who  `cbor:"2,keyasint"`
+	// Patch is set only in news. It says that Who has only those leans that differ from the board's.
+	Patch bool `cbor:"3,keyasint,omitempty"`
 }
 
 // marksOf returns what a move may share with others of its cause: the hops that it joined, and the ASes between which it turned or broke off.
@@ -68,6 +70,9 @@ func (p *Pool) redraft(l Link, d *draft) {
 	p.drafts[l] = d
 }
 
+// Beyond so many switches, those with the fewest moves are dropped.
+const mostSwitches = 20_000
+
 // kinShare of a switch's moves must resemble a kin's, for it to join.
 const kinShare = 0.5
 
@@ -78,6 +83,11 @@ const common = 0.1
 // so no small switch can tie two large ones together.
 func (p *Pool) relate() map[Link][]*draft {
 	drafts := slices.SortedFunc(maps.Values(p.drafts), func(a, b *draft) int { return cmp.Or(len(b.Moves)-len(a.Moves), a.Compare(b.Link)) })
+	for _, d := range drafts[min(len(drafts), mostSwitches):] {
+		delete(p.drafts, d.Link)
+		p.due[d.Link] = true
+	}
+	drafts = drafts[:min(len(drafts), mostSwitches)]
 	kins, marked := map[Link][]*draft{}, map[uint32][]int{}
 	var like []int
 	for i, d := range drafts {
@@ -89,7 +99,7 @@ func (p *Pool) relate() map[Link][]*draft {
 			}
 			slices.Sort(like)
 			for _, k := range slices.Compact(like) {
-				if elder := drafts[k].When; !elder.holds(d.Moves[m].At) || len(d.When) > 0 && d.When[len(d.When)-1].From < elder[0].From-converge/2 {
+				if !drafts[k].When.holds(d.Moves[m].At) || !d.mayFollow(drafts[k].When) {
 					continue
 				}
 				if votes[k]++; float64(votes[k]) >= kinShare*float64(len(d.marks)) && (votes[k] > votes[best] || votes[k] == votes[best] && k < best) {
@@ -111,6 +121,14 @@ func (p *Pool) relate() map[Link][]*draft {
 	return kins
 }
 
+// mayFollow reports whether a switch can have come on with another. A small one takes longer to find.
+func (d *draft) mayFollow(elder When) bool {
+	const large = 64
+	return len(d.When) == 0 || slices.ContainsFunc(d.When, func(s Spell) bool {
+		return slices.ContainsFunc(elder, func(e Spell) bool { return s.From >= e.From-early && (s.From <= e.From+early || len(d.Moves) < large) })
+	})
+}
+
 // gather adds to the news the switches and kins that differ from the board's.
 func (p *Pool) gather(n *News) {
 	kins, due := p.relate(), map[Link]bool{}
@@ -130,11 +148,11 @@ func (p *Pool) gather(n *News) {
 		switches, who := p.refine(kins[name])
 		for _, sw := range switches {
 			if was := p.board.wiredAt(sw.Link); was == nil || !sw.equal(was.Switch) {
-				n.Switches = append(n.Switches, sw)
+				n.Switches = append(n.Switches, p.board.shortSwitch(*sw))
 			}
 		}
 		if was := p.board.kins[name]; was == nil || kins[name] == nil || !reflect.DeepEqual(who, was.who) {
-			n.Kins = append(n.Kins, &Kin{name, who})
+			n.Kins = append(n.Kins, p.board.shortKin(name, who))
 		}
 	}
 }
@@ -148,6 +166,9 @@ func (p *Pool) refine(drafts []*draft) (switches []*Switch, who Who) {
 	for _, d := range drafts {
 		samples = append(samples, d.samples...)
 	}
+	for _, s := range samples {
+		s.foretold = 0 // it may be thinned out this time
+	}
 	// A kin whose first facts are forgotten, or out of reach, keeps what it had learnt.
 	kept := len(drafts[0].begun) > 0
 	if kept {
@@ -158,7 +179,7 @@ func (p *Pool) refine(drafts []*draft) (switches []*Switch, who Who) {
 	for i, d := range drafts {
 		sw := new(d.Switch)
 		if len(sw.When) > 0 {
-			sw.When = d.when(d.chances(who, kept), false)
+			sw.When = d.when(d.chances(who, kept), telling)
 		}
 		if switches = append(switches, sw); i > 0 {
 			d.follow(sw.When, switches[0].When)
@@ -181,7 +202,7 @@ func (d *draft) chances(who Who, kept bool) []float64 {
 	}
 	for i := range chances {
 		if chances[i] == 0 {
-			chances[i] = max(who.Chance(&d.paths[i]), firstChance)
+			chances[i] = max(who.Chance(&d.paths[i].Traits), firstChance)
 		}
 	}
 	return chances
@@ -197,7 +218,7 @@ func (d *draft) follow(w, largest When) {
 		if s.Until <= open.From {
 			continue
 		}
-		if seen := d.seen(s.From - converge); s.From <= seen && seen <= s.Until {
+		if seen := d.seen(s.From - converge); max(s.From, open.From) <= seen && seen <= s.Until {
 			open.Last, open.Until = seen, max(s.Until, seen+second)
 			return
 		}

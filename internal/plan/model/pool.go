@@ -27,17 +27,6 @@ type Pool struct {
 	drafts  map[Link]*draft
 }
 
-// filed is a link's sums, in the order of their seconds and then their shards.
-type filed struct {
-	keys []sumKey
-	sums []*Sum
-}
-
-type sumKey struct {
-	second route.Time
-	shard  int
-}
-
 // NewPool returns a pool that goes on from a board. All its news must be applied to that before it decides again.
 func NewPool(shards int, board *Board) *Pool {
 	return &Pool{owed: make([]Owed, shards), board: board, drafts: map[Link]*draft{}, links: map[Link]*filed{}, due: map[Link]bool{}, heard: make([]bool, shards)}
@@ -50,42 +39,19 @@ func (p *Pool) Take(r Report) (taken bool) {
 	}
 	if r.Whole && p.heard[r.Shard] {
 		for l, f := range p.links {
-			for _, key := range slices.Clone(f.keys) {
-				if key.shard == r.Shard {
-					p.file(r.Shard, &Sum{Slot: Slot{l, key.second}})
-				}
-			}
+			p.due[l] = f.drop(func(s filedSum) bool { return s.shard == r.Shard }) || p.due[l]
 		}
 	}
 	if p.heard[r.Shard] = true; r.Owed != nil {
 		p.owed[r.Shard], p.stale = *r.Owed, 0
 	}
 	for _, s := range r.Sums {
-		p.file(r.Shard, &s)
+		if p.links[s.Link] == nil {
+			p.links[s.Link] = &filed{}
+		}
+		p.due[s.Link] = p.links[s.Link].put(r.Shard, s) || p.due[s.Link]
 	}
 	return true
-}
-
-func (p *Pool) file(shard int, s *Sum) {
-	f := p.links[s.Link]
-	if f == nil {
-		f = &filed{}
-		p.links[s.Link] = f
-	}
-	key, rows := sumKey{s.Second, shard}, len(s.Rows) > 0
-	at, known := slices.BinarySearchFunc(f.keys, key, func(a, b sumKey) int { return cmp.Or(cmp.Compare(a.second, b.second), a.shard-b.shard) })
-	if known {
-		rows = !slices.Equal(f.sums[at].Rows, s.Rows) || slices.CompareFunc(f.sums[at].Moves, s.Moves, compareMoves) != 0
-	}
-	switch {
-	case known && s.empty():
-		f.keys, f.sums = slices.Delete(f.keys, at, at+1), slices.Delete(f.sums, at, at+1)
-	case known:
-		f.sums[at] = s
-	case !s.empty():
-		f.keys, f.sums = slices.Insert(f.keys, at, key), slices.Insert(f.sums, at, s)
-	}
-	p.due[s.Link] = p.due[s.Link] || rows
 }
 
 // Stale returns the chance that an import is wrong about a hop. It is a power of two, so it seldom changes.
@@ -93,7 +59,7 @@ func (p *Pool) Stale() float64 {
 	wrong, all := 10.0, 1000.0
 	if f := p.links[Link{}]; f != nil {
 		for _, s := range f.sums {
-			wrong, all = wrong+float64(s.All[Differs]), all+float64(s.All[Differs])+float64(s.All[Stayed])
+			wrong, all = wrong+float64(s.all[Differs]), all+float64(s.all[Differs])+float64(s.all[Stayed])
 		}
 	}
 	return math.Exp2(math.Ceil(math.Log2(wrong / all)))
@@ -107,18 +73,15 @@ func (p *Pool) Decide(now route.Time) (n News) {
 	}
 	p.review()
 	for _, l := range slices.SortedFunc(maps.Keys(p.due), Link.Compare) {
-		var sums []*Sum
-		if f := p.links[l]; f != nil {
-			sums = f.sums
-		}
-		if len(sums) == 0 {
+		f := cmp.Or(p.links[l], &filed{})
+		if len(f.sums) == 0 {
 			delete(p.links, l)
 		}
 		past := p.past(l)
 		if p.due[l] {
-			p.redraft(l, p.hold(l, sums, fit(past, sums, p.stale)))
+			p.redraft(l, p.hold(l, f, fit(past, f, p.stale)))
 		}
-		switch is, was := suspect(l, sums, past.When), p.board.suspectAt(l); {
+		switch is, was := suspect(l, f.sums, past.When), p.board.suspectAt(l); {
 		case p.unheard > 0 && (is == nil || p.drafts[l] != nil && p.drafts[l].held):
 		case is == nil && was != nil:
 			n.Cleared = append(n.Cleared, l)
@@ -136,8 +99,7 @@ func (p *Pool) review() {
 	forgets, unheard := p.horizon != p.board.horizon, 0
 	if p.horizon = p.board.horizon; forgets {
 		for _, f := range p.links {
-			n := sort.Search(len(f.keys), func(i int) bool { return f.keys[i].second >= p.horizon })
-			f.keys, f.sums = slices.Delete(f.keys, 0, n), slices.Delete(f.sums, 0, n)
+			f.drop(func(s filedSum) bool { return s.second < p.horizon })
 		}
 	}
 	for _, heard := range p.heard {
@@ -172,9 +134,9 @@ func (p *Pool) past(l Link) Switch {
 }
 
 // hold keeps the board's switch in place of a draft, while a new pool lacks most shards or most of the switch's moves.
-func (p *Pool) hold(l Link, sums []*Sum, d *draft) *draft {
+func (p *Pool) hold(l Link, f *filed, d *draft) *draft {
 	if was := p.board.wiredAt(l); was != nil && p.unheard > 0 && (d == nil || 2*p.unheard >= len(p.heard) || 2*len(d.Moves) < len(was.Moves)) {
-		d = fit(*was.Switch, sums, p.stale)
+		d = fit(*was.Switch, f, p.stale)
 		d.Moves, d.held = was.Moves, true
 	}
 	return d

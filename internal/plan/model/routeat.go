@@ -1,10 +1,10 @@
 package model
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 
-	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/detour"
 )
@@ -33,6 +33,8 @@ type moment struct {
 	at          route.Time
 	without     []Link
 	withoutHash uint64
+	// routeless says that only Answer.By is wanted.
+	routeless bool
 }
 
 func (m *moment) on(sw *wired) bool {
@@ -44,18 +46,29 @@ func (m *moment) on(sw *wired) bool {
 // It takes the path's newest trace that was made while the switches on it stood as they do at that time.
 // Failing that it takes the nearest, applies the switches that differ, and repeats on the result.
 func (b *Board) RouteAt(p *Path, at route.Time, without ...Link) Answer {
-	if len(p.Traces) == 0 {
-		return Answer{}
-	}
-	home, doubt := b.home(p)
-	if home != nil {
-		p = home
-	}
 	m := moment{Board: b, at: at, without: without}
 	for _, l := range without {
 		m.withoutHash += maphash.Comparable(seed, l)
 	}
-	a, by := m.place(p, b.under(p, at))
+	return m.answer(p)
+}
+
+// MovedBy returns the switches that have moved a path at a time. It is empty just when RouteAt's By is,
+// and quicker, since it composes a detour only if that may lead to another switch.
+func (b *Board) MovedBy(p *Path, at route.Time) []Link {
+	m := moment{Board: b, at: at, routeless: true}
+	return m.answer(p).By
+}
+
+func (m *moment) answer(p *Path) Answer {
+	if len(p.Traces) == 0 {
+		return Answer{}
+	}
+	home, doubt := m.home(p)
+	if home != nil {
+		p = home
+	}
+	a, by := m.place(p, m.under(p, m.at))
 	if first := p.Traces[0].At; home != nil && a.Traced == first {
 		a.Traced, a.Predicted = p.Traces[1].At, true
 	} else if doubt != nil && a.Traced == first && !m.on(doubt) {
@@ -69,157 +82,124 @@ func (b *Board) RouteAt(p *Path, at route.Time, without ...Link) Answer {
 
 var seed = maphash.MakeSeed()
 
-// home handles a path whose first route has the whole detour of a switch that was on. It returns the path with the route
-// that it must have had put in front. A detour no longer than the way it replaces may always have been in use, so for
-// that it returns only the switch.
-func (b *Board) home(p *Path) (_ *Path, doubt *wired) {
-	t := &p.Traces[0]
-	for ttl := 1; t.At >= b.earliest && ttl <= len(t.Hops); ttl++ {
-		for _, l := range b.hop(t.Hops[ttl-1]).signs {
-			sw := b.wiredAt(l)
-			if !sw.When.holds(t.At) || sw.on(p.VP, t.Route) > 0 {
-				continue
-			}
-			for _, z := range sw.zones[t.Hops[ttl-1]] {
-				from, to := ttl-1, ttl-1+len(z.New)
-				if t.Route.At(from) != z.Branch || t.Route.At(to+1) != z.Join {
-					continue
-				}
-				if len(z.Old) == len(z.New) || len(t.Hops)+len(z.Old) > route.MaxHops {
-					return nil, sw
-				}
-				before := Trace{Route: t.Route, At: t.At - 1, Carried: ^probe.TTLSet(0)}
-				before.Hops = slices.Concat(t.Hops[:from], z.Old, t.Hops[to:])
-				return &Path{VP: p.VP, Class: p.Class, Checks: p.Checks, Traces: append([]Trace{before}, p.Traces...)}, nil
-			}
-		}
-	}
-	return nil, nil
-}
-
-// under lists for the first trace, and each other up to a time, the switches that had put the path there.
-func (b *Board) under(p *Path, at route.Time) [][]*wired {
-	under := firstUnder[:1:1]
-	for i := 1; i < len(p.Traces) && p.Traces[i].At <= at; i++ {
-		under = append(under, b.causes(p, under))
-	}
-	return under
-}
-
-var firstUnder [1][]*wired
-
-// early is how long a path may have been off a link before enough others showed it.
-const early = 15 * second
-
-// causes returns the switches that explain why a path's next trace is not on its first route.
-func (b *Board) causes(p *Path, under [][]*wired) (by []*wired) {
-	t := &p.Traces[len(under)]
-	m := moment{Board: b, at: t.At}
-	for i := len(under) - 1; i >= 0; i-- {
-		if len(route.Diff(p.Traces[i].Route, t.Route)) == 0 && (len(under[i]) == 0 && (i == 0 || i == len(under)-1) || len(under[i]) > 0 && m.stands(under[i])) {
-			return under[i]
-		}
-	}
-	avoided := func(sw *wired) bool { return sw.on(p.VP, t.Route) == 0 }
-	from := len(under) - 1
-	for from > 0 && (!m.stands(under[from]) || slices.ContainsFunc(under[from], func(sw *wired) bool { return !avoided(sw) })) {
-		from--
-	}
-	by, r := slices.Clone(under[from]), p.Traces[from].Route
-	for _, z := range route.Diff(r, t.Route) {
-		var culprit *wired
-		best := 0.0
-		for _, l := range linksLeft(p.VP, z, t.Route) {
-			sw := b.wiredAt(l)
-			if sw == nil || slices.Contains(by, sw) || !sw.When.holds(t.At) && !sw.When.holds(t.At+early) {
-				continue
-			}
-			if chance := b.chance(sw, p, r, l.on(p.VP, r)) + 0.01*float64(1+b.rank(l, t.At)); chance > best {
-				culprit, best = sw, chance
-			}
-		}
-		if culprit == nil || b.balanced(z) {
-			continue
-		}
-		by = append(by, culprit)
-	}
-	return by
-}
-
 func (m *moment) stands(under []*wired) bool {
 	return !slices.ContainsFunc(under, func(sw *wired) bool { return !m.on(sw) })
 }
 
 func (m *moment) place(p *Path, under [][]*wired) (a Answer, by []*wired) {
 	from := -1
-	var sw *wired
+	var ahead []*wired
 	for i := len(under) - 1; i >= 0; i-- {
 		if !m.stands(under[i]) {
 			continue
 		}
-		next, doubt := m.diverts(p, p.Traces[i].Route, under, nil)
+		next, doubt := m.diverting(p, p.Traces[i].Route, under, nil)
 		if from < 0 || next == nil {
-			from, sw, a.Doubt = i, next, doubt
+			from, ahead, a.Doubt = i, next, doubt
 		}
-		// A trace that no switch explains replaces all before it, but for those that a switch which is on again does.
 		if next == nil {
 			break
 		}
-		if len(under[i]) == 0 {
-			for i > 0 && !slices.Contains(under[i-1], sw) {
-				i--
-			}
+		// A trace that no switch explains replaces all before it, except those of a switch that is on again.
+		for replaces := len(under[i]) == 0; replaces && i > 0 && !slices.ContainsFunc(next, func(sw *wired) bool { return slices.Contains(under[i-1], sw) }); {
+			i--
 		}
 	}
 	a.Route, a.Traced, by = p.Traces[from].Route, p.Traces[from].At, slices.Clone(under[from])
-	for step := 0; sw != nil && step < mostSteps; step++ {
-		by = append(by, sw)
-		book, ttl := m.book(sw.kin), sw.on(p.VP, a.Route)
-		ask := detour.Path{VP: p.VP, Old: a.Route}
-		for _, c := range p.Checks {
-			if c.At <= m.at && c.At >= sw.When[sw.When.find(m.at)].Steady && c.Hop.Answers() && !a.Crosses(c.Hop) {
-				ask.TTL, ask.Hop = int(c.TTL), c.Hop
-			}
+	for step := 0; ahead != nil && step < mostSteps; step++ {
+		beyond := func(o *wired) bool { return m.on(o) && ahead[0].signs[o.Hop]&joined != 0 }
+		if m.routeless && !slices.ContainsFunc(m.neighbours(ahead[0]), beyond) {
+			return a, append(by, ahead[0])
 		}
-		next, ok := book.Predict(ask)
-		if !ok && ask.TTL > 0 {
-			next, ok = book.Predict(detour.Path{VP: p.VP, Old: a.Route})
-		}
-		if !ok {
-			next = detour.Prediction{Route: route.Route{Hops: route.Trim(a.Hops[:ttl-1])}}
-		}
-		a.Prediction = next
-		a.Predicted = true
-		sw, a.Doubt = m.diverts(p, a.Route, under, by)
+		sw, next := m.apply(ahead, p, a.Route)
+		a.Prediction, a.Predicted, by = next, true, append(by, sw)
+		ahead, a.Doubt = m.diverting(p, a.Route, under, by)
 	}
 	return a, by
 }
 
-// diverts returns the first switch that takes a path off a route, or else the highest chance that one does.
-func (m *moment) diverts(p *Path, r route.Route, under [][]*wired, applied []*wired) (_ *wired, doubt float64) {
+// apply takes a path off a route by the first of some switches that knows the whole way, or else by the very first.
+func (m *moment) apply(switches []*wired, p *Path, r route.Route) (chosen *wired, next detour.Prediction) {
+	for _, sw := range switches {
+		if guess, whole := m.detour(sw, p, r); whole {
+			return sw, guess
+		} else if chosen == nil {
+			chosen, next = sw, guess
+		}
+	}
+	return chosen, next
+}
+
+// detour predicts where a switch sends a path, and reports whether the traces show the whole way.
+func (m *moment) detour(sw *wired, p *Path, r route.Route) (_ detour.Prediction, whole bool) {
+	book, ttl, ask := m.book(sw.kin), sw.on(p.VP, r), detour.Path{VP: p.VP, Old: r}
+	for _, c := range p.Checks {
+		if c.At <= m.at && c.At >= sw.When[sw.When.find(m.at)].Steady && c.Hop.Answers() && !r.Crosses(c.Hop) {
+			ask.TTL, ask.Hop = int(c.TTL), c.Hop
+		}
+	}
+	next, ok := book.Predict(ask)
+	if !ok && ask.TTL > 0 {
+		next, ok = book.Predict(detour.Path{VP: p.VP, Old: r})
+	}
+	if !ok {
+		return detour.Prediction{Route: route.Route{Hops: route.Trim(r.Hops[:ttl-1+one(sw.leadsOn())])}}, false
+	}
+	if whole = next.Stop != route.Gap || r.Stop == route.Gap && r.At(len(r.Hops)) == next.At(len(next.Hops)); !whole {
+		next.Route, whole = m.onward(next.Route, r, ttl)
+	}
+	return next, whole
+}
+
+// onward continues a prediction that broke off, along any switch's move that leads from its last hop to the old route beyond a TTL.
+func (m *moment) onward(r, old route.Route, ttl int) (route.Route, bool) {
+	last := r.At(len(r.Hops))
+	for _, l := range m.hop(last).signs {
+		moves := m.wiredAt(l).via[last]
+		for _, move := range slices.Backward(moves[max(len(moves)-128, 0):]) {
+			for _, hops := range [...][]route.Addr{move.New.Hops, move.Old.Hops} {
+				from := slices.Index(hops, last) + 1
+				for i := from; from > 0 && i < len(hops); i++ {
+					if k := slices.Index(old.Hops[ttl:], hops[i]); k >= 0 && hops[i].Answers() && len(r.Hops)+i-from+len(old.Hops)-ttl-k <= route.MaxHops {
+						return route.Route{Hops: slices.Concat(r.Hops, hops[from:i], old.Hops[ttl+k:]), Stop: old.Stop, Code: old.Code}, true
+					}
+				}
+			}
+		}
+	}
+	return r, false
+}
+
+// diverting returns the switches that take a path off a route, and the highest chance that another does.
+// The best known comes first. One that cuts paths short comes last, since a detour may pass it by.
+func (m *moment) diverting(p *Path, r route.Route, under [][]*wired, applied []*wired) (found []*wired, doubt float64) {
 	for ttl, sw := range m.along(p.VP, r) {
 		if !m.on(sw) || slices.Contains(applied, sw) {
 			continue
 		}
-		chance, own := m.ownWord(sw, p, r, ttl, under)
-		if !own {
-			chance = m.chance(sw, p, r, ttl)
+		if chance := m.ownWord(sw, p, r, ttl, under); chance >= sure {
+			found = append(found, sw)
+		} else {
+			doubt = max(doubt, chance)
 		}
-		if chance >= sure {
-			return sw, 0
-		}
-		doubt = max(doubt, chance)
 	}
-	return nil, doubt
+	slices.SortStableFunc(found, func(a, b *wired) int { return cmp.Or(one(a.Way == Past)-one(b.Way == Past), len(b.Moves)-len(a.Moves)) })
+	return found, doubt
 }
 
 func (b *Board) chance(sw *wired, p *Path, r route.Route, ttl int) float64 {
+	if who := sw.kin.who; who.whole(sw.Link) {
+		return float64(who.Tree[0].Percent) / 100
+	}
 	t := b.traitsOf(p, sw.Link, r, ttl)
 	return sw.kin.who.Chance(&t)
 }
 
 // ownWord returns 1 or 0 if the path's own newest fact from a spell of the switch has it off or on the link.
-func (m *moment) ownWord(sw *wired, p *Path, r route.Route, ttl int, under [][]*wired) (chance float64, known bool) {
+// Failing that it returns the chance by its peers.
+func (m *moment) ownWord(sw *wired, p *Path, r route.Route, ttl int, under [][]*wired) float64 {
+	chance := m.chance(sw, p, r, ttl)
+	likely := chance > telling
 	var newest route.Time
 	note := func(at route.Time, moved bool) {
 		if at > newest && at <= m.at && (moved && sw.When.holds(at) || sw.When.steady(at)) {
@@ -243,7 +223,7 @@ func (m *moment) ownWord(sw *wired, p *Path, r route.Route, ttl int, under [][]*
 			}
 		case m.varies(c.Hop) && m.wavers(r, c):
 		case c.Hop != r.Expect(int(c.TTL)):
-			if fit := sw.explains(r, ttl, c); fit == foreseen && !r.Crosses(c.Hop) || fit != unexplained && m.chance(sw, p, r, ttl) > telling {
+			if fit := sw.explains(r, ttl, c); fit == foreseen && !r.Crosses(c.Hop) || fit != unexplained && likely {
 				note(c.At, true)
 			}
 		case sw.sign(r, ttl, c)&displaced != 0:
@@ -251,5 +231,5 @@ func (m *moment) ownWord(sw *wired, p *Path, r route.Route, ttl int, under [][]*
 			silences = 0
 		}
 	}
-	return chance, newest != 0
+	return chance
 }

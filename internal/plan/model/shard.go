@@ -2,6 +2,7 @@ package model
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -34,6 +35,8 @@ type Shard struct {
 	traces map[PathID]*traced
 	// tracedAt lists the paths with a trace through each hop.
 	tracedAt map[route.Addr][]PathID
+	// hinging holds the paths with a check whose meaning hinges on a link's rank.
+	hinging map[Link]map[PathID]struct{}
 
 	cast  map[PathID][]*ballot
 	boxes map[Slot]*box
@@ -51,7 +54,8 @@ type traced struct{ given, mended []Trace }
 func NewShard(index int, store Store, board *Board) *Shard {
 	return &Shard{
 		index: index, store: store, board: board, checks: checkLog{horizon: board.horizon}, traces: map[PathID]*traced{}, tracedAt: map[route.Addr][]PathID{},
-		cast: map[PathID][]*ballot{}, boxes: map[Slot]*box{}, due: map[PathID]struct{}{}, unsent: map[Slot]struct{}{},
+		hinging: map[Link]map[PathID]struct{}{},
+		cast:    map[PathID][]*ballot{}, boxes: map[Slot]*box{}, due: map[PathID]struct{}{}, unsent: map[Slot]struct{}{},
 	}
 }
 
@@ -76,7 +80,7 @@ func (s *Shard) AddCheck(id PathID, c Check) {
 }
 
 func (s *Shard) countReply(l Link, id PathID, at route.Time, n int32) {
-	if l.Past {
+	if l.leadsOn() {
 		return
 	}
 	if l != (Link{Hop: l.Hop}) {
@@ -89,7 +93,7 @@ func (s *Shard) countReply(l Link, id PathID, at route.Time, n int32) {
 
 // AddTrace files a trace or an import under the time of its measurement. One during which the route changed is no fact.
 func (s *Shard) AddTrace(id PathID, t Trace) {
-	if t.At < s.board.horizon {
+	if t.At < s.board.horizon || len(t.Hops) == 0 && t.Stop != route.Dark {
 		return
 	}
 	if s.traces[id] == nil {
@@ -143,6 +147,10 @@ func (s *Shard) Follow(c Changes) {
 			}
 		}
 	}
+	for _, l := range c.ranked {
+		maps.Copy(s.due, s.hinging[l])
+		delete(s.hinging, l)
+	}
 	for _, hop := range c.cuts {
 		for id := range s.store.Through(s.index, hop) {
 			if s.checks.has(id) {
@@ -167,6 +175,12 @@ func (s *Shard) Report(whole bool) Report {
 	for id := range s.due {
 		s.Path(id, &w.Path)
 		s.recast(id, w.testify())
+		for _, l := range w.ranked {
+			if s.hinging[l] == nil {
+				s.hinging[l] = map[PathID]struct{}{}
+			}
+			s.hinging[l][id] = struct{}{}
+		}
 	}
 	r := Report{Shard: s.index, Whole: whole || !s.reported}
 	if r.Whole || s.owedAt != s.board.horizon {

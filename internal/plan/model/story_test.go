@@ -99,7 +99,9 @@ func nameOf(hop route.Addr) string { return string(max(rune(hop[15]), '*')) }
 
 func linkName(l model.Link) string {
 	switch {
-	case l.Past:
+	case l.Way == model.Unseen:
+		return nameOf(l.Hop) + ">*"
+	case l.Way == model.Past:
 		return nameOf(l.Hop) + ">"
 	case l.Span > 0:
 		return nameOf(l.From) + ">" + nameOf(l.Hop)

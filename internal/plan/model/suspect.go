@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -25,33 +26,42 @@ type Suspect struct {
 }
 
 // suspect returns nil if too few paths have left the link. The sums are in the order of time.
-func suspect(l Link, sums []*Sum, begun When) *Suspect {
+func suspect(l Link, sums []filedSum, begun When) *Suspect {
 	left := 0
 	var weights []weight
-	varies := false
-	for _, s := range sums {
-		left, varies = left+int(s.All[Left])+int(s.All[Differs]), varies || s.All[Varies] > 0
+	turns := 0
+	for i := range sums {
+		s := &sums[i]
+		left, turns = left+int(s.all[Left])+int(s.all[Differs]), turns+one(s.all[Varies] > 0)
 	}
-	if left < fewest && !varies && len(begun) == 0 {
+	if left < fewest && turns == 0 && len(begun) == 0 {
 		return nil
 	}
 	scales := scalesFor(leastShare, 0)
-	for _, s := range sums {
-		weightAt(&weights, s.Second).add(s.All, scales)
+	for i := range sums {
+		s := &sums[i]
+		weightAt(&weights, s.second).add(s.all, scales)
 	}
-	found := &Suspect{Link: l, When: flips(begun, weights), Varies: varies}
+	found := &Suspect{Link: l, When: flips(begun, weights)}
 	counts := make([]Count, len(found.When))
-	for _, s := range sums {
-		if i := found.When.find(s.Second); i >= 0 {
-			counts[i].add(s.All)
+	for i := range sums {
+		s := &sums[i]
+		if i := found.When.find(s.second); i >= 0 {
+			counts[i].add(s.all)
 		}
 	}
+	var all tally
 	for _, c := range counts {
+		all = all.plus(tally{int32(c[Stayed]), int32(c.moved())})
 		moved := float64(max(c.moved(), 1))
 		share := moved / (moved + float64(c[Stayed]) + 1)
 		rank := max(int(2*math.Log2(moved*share*share))+40, 1)
 		found.Ranks = append(found.Ranks, rank)
 	}
+	// A link that fails or returns under a burst of probes seems to vary too, but only then, and it loses most of its paths.
+	found.Varies = turns > 0 && (all[1] < 4*all[0]+10 || slices.ContainsFunc(sums, func(s filedSum) bool {
+		return s.all[Varies] > 0 && !found.When.flipsNear(s.second)
+	}))
 	return found
 }
 
@@ -92,7 +102,7 @@ func (b *Board) returns(z route.Zone, then, now route.Time) bool {
 func (b *Board) blame(links []Link, at route.Time) (culprit Link) {
 	best := 0
 	for _, l := range links {
-		if rank := b.rank(l, at); rank > best {
+		if rank := cmp.Or(b.rank(l, at), b.rank(l, at+early)); rank > best {
 			culprit, best = l, rank
 		}
 	}

@@ -16,6 +16,8 @@ type Switch struct {
 	Kin Link `cbor:"3,keyasint"`
 	// Moves are examples of where the traffic goes, oldest first.
 	Moves []*Move `cbor:"4,keyasint,omitempty"`
+	// Kept is set only in news. It is the range of the board's moves that come before these.
+	Kept [2]int `cbor:"5,keyasint"`
 }
 
 // fluke is the chance that a path changes by itself, or that a reply misleads.
@@ -48,26 +50,13 @@ type draft struct {
 	begun When
 	// held says that it is the board's switch, since the shards that know of it have not been heard.
 	held bool
-	sums []*Sum
-	// paths has the traits of each path that has voted, and pathOf an index of it for each row of the sums.
-	paths  []Traits
-	pathOf []int32
-	stale  float64
+	*filed
+	stale float64
 	// quiet has the weight of a silence of each hop that was asked.
 	quiet   map[uint32]float64
 	samples []*sample
 	// marks has, for each move, what it has in common with others of its cause.
 	marks [][]uint32
-}
-
-func (d *draft) each(visit func(at route.Time, path int32, r *Row)) {
-	n := 0
-	for _, s := range d.sums {
-		for i := range s.Rows {
-			visit(s.Second, d.pathOf[n], &s.Rows[i])
-			n++
-		}
-	}
 }
 
 // firstChance is the least chance with which a switch is taken to move a path.
@@ -79,30 +68,21 @@ const firstQuiet = 0.7
 // fit returns nil if no move is blamed on the link. When and who each need the other, so it starts from
 // a guess that the switch moves few paths. The sums are in the order of time.
 // past is what the board knows of the time before them.
-func fit(past Switch, sums []*Sum, stale float64) *draft {
-	d := &draft{Switch: Switch{Link: past.Link, Moves: examples(past.Moves, sums)}, begun: past.When, stale: stale}
+func fit(past Switch, f *filed, stale float64) *draft {
+	d := &draft{Switch: Switch{Link: past.Link, Moves: examples(past.Moves, f.sums)}, filed: f, begun: past.When, stale: stale}
 	if len(d.Moves) == 0 {
 		return nil
 	}
-	d.sums, d.quiet = slices.Clone(sums), map[uint32]float64{}
-	numbers := map[[2]uint32]int32{}
-	for _, s := range sums {
-		for i := range s.Rows {
-			t := &s.Rows[i].Traits
-			n, known := numbers[[2]uint32{t[vantage], t[dest]}]
-			if !known {
-				n = int32(len(d.paths))
-				numbers[[2]uint32{t[vantage], t[dest]}], d.paths = n, append(d.paths, *t)
-			}
-			if d.pathOf = append(d.pathOf, n); s.Rows[i].Count[Silent] > 0 {
-				d.quiet[s.Rows[i].Asked] = firstQuiet
-			}
+	d.quiet = map[uint32]float64{}
+	d.each(func(_ route.Time, r *row) {
+		if r.Count[Silent] > 0 {
+			d.quiet[r.asked] = firstQuiet
 		}
-	}
+	})
 	chances := slices.Repeat([]float64{firstChance}, len(d.paths))
-	if d.When = d.when(chances, true); len(d.quiet) > 0 {
+	if d.When = d.when(chances, 0); len(d.quiet) > 0 {
 		d.weighSilence()
-		d.When = d.when(chances, true)
+		d.When = d.when(chances, 0)
 	}
 	d.samples = d.sample(d.When)
 	return d
@@ -112,15 +92,15 @@ func fit(past Switch, sums []*Sum, stale float64) *draft {
 // one that was sent while the switch was off, or on a path that is known to stay.
 func (d *draft) weighSilence() {
 	stays := make([]bool, len(d.paths))
-	d.each(func(at route.Time, path int32, r *Row) {
-		stays[path] = stays[path] || r.Count[Stayed] > 0 && d.When.steady(at)
+	d.each(func(at route.Time, r *row) {
+		stays[r.path] = stays[r.path] || r.Count[Stayed] > 0 && d.When.steady(at)
 	})
 	var all tally
 	routers := map[uint32]tally{}
-	d.each(func(at route.Time, path int32, r *Row) {
-		if r.Asked != 0 && (stays[path] || d.When.At(at) == Off || at < d.Moves[0].At-converge) {
+	d.each(func(at route.Time, r *row) {
+		if r.asked != 0 && (stays[r.path] || d.When.At(at) == Off || at < d.Moves[0].At-converge) {
 			t := tally{int32(r.Count[Stayed]), int32(r.Count[Silent])}
-			all, routers[r.Asked] = all.plus(t), routers[r.Asked].plus(t)
+			all, routers[r.asked] = all.plus(t), routers[r.asked].plus(t)
 		}
 	})
 	usual := (float64(all[1]) + 1) / (float64(all[0]+all[1]) + 30)
@@ -133,48 +113,69 @@ func (d *draft) weighSilence() {
 // The stay of a path with less than this chance to move keeps a switch off, but cannot turn it off.
 const telling = 0.3
 
-// when puts the votes to the flip test. A stay weighs as much as the switch is likely to move its path.
-func (d *draft) when(chances []float64, first bool) When {
+// Within this time a path that is still away says nothing new, and nor does a second stay of one origin.
+const echo = 10 * second
+
+// when puts the votes to the flip test. A stay weighs as much as the switch is likely to move its path,
+// and can turn the switch off if that chance is at least some.
+func (d *draft) when(chances []float64, least float64) When {
 	var weights []weight
 	s, silent := scalesFor(0, d.stale), make([]bool, len(d.paths))
-	stays := make([]float64, len(chances))
-	for i, chance := range chances {
-		stays[i] = -math.Log(max(1-chance, fluke))
-	}
-	d.each(func(at route.Time, path int32, r *Row) {
-		w := weightAt(&weights, at)
-		s.stay = stays[path]
-		c := r.Count
-		if !first && chances[path] < telling {
-			w.repeats[Off] += s.stay * float64(c[Stayed])
-			c[Stayed] = 0
+	awayAt, stayedAt := make([]route.Time, len(d.paths)), make([]route.Time, len(d.origins))
+	d.each(func(at route.Time, r *row) {
+		w, c, chance := weightAt(&weights, at), r.Count, chances[r.path]
+		if o := d.paths[r.path].origin; c[Stayed] > 0 {
+			if s.stay = stayWeights[int(100*chance)]; at-stayedAt[o] < echo || chance < least {
+				w.repeats[Off], c[Stayed] = w.repeats[Off]+s.stay*float64(c[Stayed]), 0
+			}
+			if at-stayedAt[o] >= echo {
+				stayedAt[o] = at
+			}
 		}
-		w.add(c, s)
-		if r.Count[Silent] > 0 && silent[path] {
-			w.repeats[On] += d.quiet[r.Asked]
-		} else if r.Count[Silent] > 0 {
-			w.news[On] += d.quiet[r.Asked]
+		if c[Away] > 0 && at-awayAt[r.path] >= echo {
+			w.news[On], c[Away], awayAt[r.path] = w.news[On]+0.4*s.turn, c[Away]-1, at
+		} else if c[Left]+c[Differs] > 0 {
+			awayAt[r.path] = at
 		}
-		silent[path] = r.Count[Stayed]+r.Count[Back] == 0
+		if w.add(c, s); c[Silent] > 0 && silent[r.path] {
+			w.repeats[On] += d.quiet[r.asked]
+		} else if c[Silent] > 0 {
+			w.news[On] += d.quiet[r.asked]
+		}
+		silent[r.path] = r.Count[Stayed]+c[Back] == 0
 	})
-	w := flips(d.begun, weights)
+	return d.detail(flips(d.begun, weights))
+}
+
+var stayWeights = func() (weights [101]float64) {
+	for percent := range weights {
+		weights[percent] = scalesFor(float64(percent)/100, 0).stay
+	}
+	return weights
+}()
+
+// detail adds when each spell became steady, and whether the last has been lost from sight.
+func (d *draft) detail(w When) When {
+	if len(w) == 0 {
+		return nil
+	}
 	for i := range w {
-		w[i].Steady = w[i].From + 2*second
+		w[i].Steady = max(w[i].Steady, w[i].From+2*second)
 	}
 	var seen route.Time
 	lost := 0
-	d.each(func(at route.Time, _ int32, r *Row) {
+	d.each(func(at route.Time, r *row) {
 		if r.Count[Lagged] > 0 {
 			if i := w.find(at); i >= 0 && at < w[i].From+converge {
 				w[i].Steady = max(w[i].Steady, at+second)
 			}
 		}
-		if lost += int(r.Count[Lost]); r.Count.moved() > 0 {
+		if lost += int(r.Count[Lost]); r.moved() > 0 || r.Count[Stayed] > 0 {
 			seen, lost = at, 0
 		}
 	})
-	if n := len(w) - 1; n >= 0 && w[n].Until == 0 && seen != 0 {
-		w[n].Last = seen * route.Time(one(lost >= fewest))
+	if last := &w[len(w)-1]; last.Until == 0 && seen != 0 {
+		last.Last = seen * route.Time(one(lost >= fewest))
 	}
 	return w
 }
@@ -186,16 +187,25 @@ func (d *draft) sample(w When) (samples []*sample) {
 		moved, stayed bool
 		quiet         float64
 	}
-	records := make([]record, len(d.paths)*one(len(w) > 0))
-	d.each(func(at route.Time, path int32, r *Row) {
+	if len(w) == 0 {
+		return nil
+	}
+	records := make([]record, len(d.paths))
+	d.each(func(at route.Time, r *row) {
 		if w.holds(at) {
-			x := records[path]
-			records[path] = record{cmp.Or(x.first, at), x.moved || r.Count.moved() > 0, x.stayed || r.Count[Stayed] > 0 && w.steady(at), x.quiet + d.quiet[r.Asked]*float64(r.Count[Silent])}
+			x := &records[r.path]
+			if x.first == 0 || !x.moved && r.moved() > 0 {
+				x.first = at
+			}
+			x.moved, x.stayed = x.moved || r.moved() > 0, x.stayed || r.Count[Stayed] > 0 && w.steady(at)
+			if r.Count[Silent] > 0 {
+				x.quiet += d.quiet[r.asked] * float64(r.Count[Silent])
+			}
 		}
 	})
 	for i, x := range records {
 		if moved := x.moved || x.quiet > 2 && !x.stayed; moved || x.stayed {
-			samples = append(samples, &sample{Traits: &d.paths[i], path: i, at: x.first, moved: moved})
+			samples = append(samples, &sample{Traits: &d.paths[i].Traits, path: i, at: x.first, moved: moved})
 		}
 	}
 	return samples
@@ -204,9 +214,9 @@ func (d *draft) sample(w When) (samples []*sample) {
 // seen returns the last second in which a path that left after some time was off the link.
 func (d *draft) seen(since route.Time) (last route.Time) {
 	left := make([]route.Time, len(d.paths))
-	d.each(func(at route.Time, path int32, r *Row) {
-		if r.Count.moved() > 0 || r.Count[Silent] > 0 && d.Past {
-			if left[path] = cmp.Or(left[path], at); left[path] >= since {
+	d.each(func(at route.Time, r *row) {
+		if r.moved() > 0 || r.Count[Silent] > 0 && d.Way == Past {
+			if left[r.path] = cmp.Or(left[r.path], at); left[r.path] >= since {
 				last = at
 			}
 		}

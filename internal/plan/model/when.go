@@ -43,6 +43,11 @@ func (w When) find(at route.Time) int {
 
 func (w When) holds(at route.Time) bool { return w.find(at) >= 0 }
 
+func (w When) flipsNear(at route.Time) bool {
+	near := func(flip route.Time) bool { return max(at-flip, flip-at) <= echo }
+	return slices.ContainsFunc(w, func(s Spell) bool { return near(s.From) || near(s.Until) })
+}
+
 // across returns the spell that began before a time and lasted beyond it, if there is one.
 func (w When) across(at route.Time) When {
 	if i := w.find(at); i >= 0 && w[i].From < at {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -13,12 +14,17 @@ import (
 const mostExamples = 2048
 
 // examples picks the moves that a switch keeps. The sums are in the order of time.
-func examples(older []*Move, sums []*Sum) []*Move {
+func examples(older []*Move, sums []filedSum) []*Move {
 	moves := slices.Clone(older)
 	for _, s := range sums {
-		moves = append(moves, s.Moves...)
+		moves = append(moves, s.moves...)
 	}
-	return moves[max(len(moves)-mostExamples, 0):]
+	// The newest wait until they are about 2% of all, since every server builds its books again when the moves change.
+	n := len(moves)
+	if n > 256 {
+		n -= n % min(1<<(bits.Len(uint(n))-6), mostExamples/32)
+	}
+	return moves[max(n-mostExamples, 0):n]
 }
 
 // sign is what a hop's reply, or the lack of it, says of a switch.
@@ -39,11 +45,13 @@ type whereTo struct {
 	ends sign
 	// zones has the detours that rejoin the old route, by their first hop.
 	zones map[route.Addr][]route.Zone
+	// via has the moves that joined each hop.
+	via map[route.Addr][]*Move
 }
 
 func newWhereTo(sw *Switch) *whereTo {
 	type fate struct{ had, kept, mute int }
-	fates, signs := map[route.Addr]fate{}, map[route.Addr]sign{}
+	fates, signs, via := map[route.Addr]fate{}, map[route.Addr]sign{}, map[route.Addr][]*Move{}
 	for _, m := range sw.Moves {
 		for i, hop := range m.Old.Hops {
 			f, now := fates[hop], m.New.Expect(i+1)
@@ -51,7 +59,7 @@ func newWhereTo(sw *Switch) *whereTo {
 		}
 		for _, hop := range m.New.Hops {
 			if !m.Old.Crosses(hop) {
-				signs[hop] = joined
+				signs[hop], via[hop] = joined, append(via[hop], m)
 			}
 		}
 	}
@@ -63,7 +71,7 @@ func newWhereTo(sw *Switch) *whereTo {
 		}
 	}
 	delete(signs, route.Silent)
-	w, broken, dark := &whereTo{signs: signs, zones: map[route.Addr][]route.Zone{}}, 0, 0
+	w, broken, dark := &whereTo{signs: signs, via: via, zones: map[route.Addr][]route.Zone{}}, 0, 0
 	for _, m := range sw.Moves {
 		for _, z := range route.Diff(m.Old, m.New) {
 			known := func(o route.Zone) bool { return o.Branch == z.Branch && o.Join == z.Join && len(o.New) == len(z.New) }
@@ -79,7 +87,7 @@ func newWhereTo(sw *Switch) *whereTo {
 
 // sign returns that of the hop which a check expects, on a route that crosses the switch at a TTL.
 func (sw *wired) sign(r route.Route, ttl int, c Check) sign {
-	if sw.ends != 0 && int(c.TTL) >= ttl+one(sw.Past) && r.Expect(int(c.TTL)).Answers() {
+	if sw.ends != 0 && int(c.TTL) >= ttl+one(sw.leadsOn()) && r.Expect(int(c.TTL)).Answers() {
 		return sw.ends
 	}
 	return sw.signs[r.Expect(int(c.TTL))]
@@ -100,7 +108,7 @@ func (sw *wired) explains(r route.Route, ttl int, c Check) fitness {
 	switch {
 	case !c.Hop.Answers():
 		return foreseen * fitness(one(expected&muted != 0))
-	case sw.Past:
+	case sw.Way == Past:
 		return unexplained
 	case expected&displaced != 0 && (onDetour || r.Crosses(c.Hop)):
 		return foreseen
@@ -111,7 +119,7 @@ func (sw *wired) explains(r route.Route, ttl int, c Check) fitness {
 }
 
 // book returns the detours of a kin at some moment. It leaves out those that went round a switch which is off by then,
-// or across one that has come on since.
+// or across one that has come on since, and those that broke off while routers converged.
 func (m *moment) book(k *kin) *detour.Book {
 	asked := question{k, m.at - m.at%second, m.withoutHash}
 	if book, ok := m.asked.Load(asked); ok {
@@ -124,6 +132,9 @@ func (m *moment) book(k *kin) *detour.Book {
 		}
 		over := slices.DeleteFunc(slices.Clone(m.neighbours(sw)), m.on)
 		standing := slices.DeleteFunc(slices.Clone(sw.Moves), func(move *Move) bool {
+			if move.New.Stop.Broken() && sw.ends == 0 && !sw.When.steady(move.At) {
+				return true
+			}
 			for _, o := range m.along(move.VP, move.New) {
 				if m.on(o) && !o.When.holds(move.At) {
 					return true

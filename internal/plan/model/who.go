@@ -30,10 +30,12 @@ const (
 // Traits are hashes of what may decide whether a path leaves a link.
 type Traits [traits]uint32
 
+func (l Link) trait() uint32 { return mixHops(uint32(l.Way), l.Hop, l.From) }
+
 // traitsOf returns the traits of a path whose route crosses a link at a TTL.
 func (b *Board) traitsOf(p *Path, l Link, r route.Route, ttl int) Traits {
 	t := Traits{vantage: hashVP(p.VP), origin: p.Class.Origin, class: mix(p.Class.Origin, p.Class.Alike), dest: p.Class.Dest}
-	t[link] = mixHops(uint32(one(l.Past)), l.Hop, l.From)
+	t[link] = l.trait()
 	var hops [route.MaxHops]route.Addr
 	var ases [route.MaxHops]route.ASN
 	n, at := 0, 0
@@ -178,6 +180,14 @@ func (w Who) Chance(t *Traits) float64 {
 	return chance
 }
 
+// whole reports whether all the paths of a link have the chance of the tree's root, whatever their traits.
+func (w Who) whole(l Link) bool {
+	return len(w.Tree) == 1 && w.Breadth[0] > broad && w.Tree[0].Percent >= 90 && w.Peers[here][here.of(&Traits{link: l.trait()})] == moved
+}
+
+// Beyond this breadth, novelty makes no difference.
+const broad = 200
+
 type sample struct {
 	*Traits
 	at    route.Time
@@ -193,9 +203,15 @@ type lesson struct {
 	moved bool
 }
 
+// mostSamples is how many a kin learns from. A hash thins out the rest.
+const mostSamples = 65536
+
 func learn(samples []*sample) (w Who) {
 	if len(samples) == 0 {
 		return w
+	}
+	for mask := uint32(1); len(samples) > mostSamples && mask != 0; mask <<= 1 {
+		samples = slices.DeleteFunc(slices.Clone(samples), func(s *sample) bool { return mix(s.Traits[dest], s.Traits[vantage])&mask != 0 })
 	}
 	slices.SortFunc(samples, func(a, b *sample) int {
 		if a.at != b.at {
@@ -204,24 +220,32 @@ func learn(samples []*sample) (w Who) {
 		return slices.Compare(a.Traits[:], b.Traits[:])
 	})
 	lessons := make([]lesson, len(samples))
-	var peers [len(likenesses)]map[uint32]tally
+	type record struct {
+		tally
+		stayed route.Time
+	}
+	var peers [len(likenesses)]map[uint32]record
 	for k, l := range likenesses {
-		peers[k] = map[uint32]tally{}
+		peers[k] = map[uint32]record{}
 		for i, s := range samples {
 			key := l.of(s.Traits)
 			t := peers[k][key]
 			lessons[i].leans[k], lessons[i].moved = t.lean(), s.moved
-			if k < len(w.Breadth) && s.moved && t[1] == 0 {
+			if k < len(w.Breadth) && s.moved && t.tally[1] == 0 {
 				w.Breadth[k]++
 			}
-			t[one(s.moved)]++
+			if t.tally[one(s.moved)]++; !s.moved {
+				t.stayed = s.at
+			} else if s.at-t.stayed > early {
+				t.tally[0] = (t.tally[0]*3 + 1) / 4 // the stays may be from before a further cause
+			}
 			peers[k][key] = t
 		}
 	}
 	w.grow(slices.Clone(lessons), 0.5, 0)
 	w.foretell(samples, lessons)
 	for k, l := range likenesses {
-		if !slices.Contains(gates[:], l) && (k >= len(w.Breadth) || w.Breadth[k] > 200) && !slices.ContainsFunc(w.Tree, func(f Fork) bool { return f.Likeness == l }) {
+		if !slices.Contains(gates[:], l) && (k >= len(w.Breadth) || w.Breadth[k] > broad) && !slices.ContainsFunc(w.Tree, func(f Fork) bool { return f.Likeness == l }) {
 			continue
 		}
 		if w.Peers == nil {
@@ -241,10 +265,15 @@ func (w Who) foretell(samples []*sample, lessons []lesson) {
 	for i, f := range w.Tree {
 		asks[i] = slices.Index(likenesses[:], f.Likeness)
 	}
+	whole, counted := map[uint32]tally{}, 0
 	before, since := make([]tally, len(w.Tree)), make([]tally, len(w.Tree))
 	for i, s := range samples {
 		if i > 0 && s.at != samples[i-1].at {
 			copy(before, since)
+			for ; counted < i; counted++ {
+				o := samples[counted]
+				whole[o.Traits[link]] = whole[o.Traits[link]].plus(tally{int32(one(!o.moved)), int32(one(o.moved))})
+			}
 		}
 		s.foretold = 0.5
 		for f := uint16(0); ; f = w.Tree[f].Next[lessons[i].leans[asks[f]]] {
@@ -252,6 +281,10 @@ func (w Who) foretell(samples []*sample, lessons []lesson) {
 			if s.foretold = before[f].chance(s.foretold); asks[f] < 0 {
 				break
 			}
+		}
+		// Where some paths stay, a few more may be a kind that no probe had met yet.
+		if whole[s.Traits[link]].lean() < moved {
+			s.foretold = min(s.foretold, 0.6)
 		}
 	}
 }

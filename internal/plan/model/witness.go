@@ -17,6 +17,8 @@ type witness struct {
 	stances []stance
 	known   []standing
 	ballots []ballot
+	// ranked lists the links whose ranks decided what a check meant.
+	ranked []Link
 }
 
 // stance is how a trace stands to the routes that the path had before.
@@ -40,13 +42,13 @@ type standing struct {
 	Link
 	traits Traits
 	// gone says that it is off the link, away that the link is blamed for that, and dated that our own probe has found it there.
-	gone, away, dated bool
+	gone, away, dated, returned bool
 	// silences counts its unanswered checks since it was last found there.
 	silences int
 }
 
 func (w *witness) testify() []ballot {
-	w.stances, w.known, w.ballots = w.stances[:0], w.known[:0], w.ballots[:0]
+	w.stances, w.known, w.ballots, w.ranked = w.stances[:0], w.known[:0], w.ballots[:0], w.ranked[:0]
 	for i := range w.Traces {
 		w.stances = append(w.stances, w.stanceOf(i))
 	}
@@ -86,7 +88,7 @@ func (w *witness) hearTurns() {
 var bottom = []int{0}
 
 // stanceOf compares a trace with the path's first route. It goes on to the detour that followed that one only while
-// the trace is off the link that caused the detour, so a return blames no link of a detour.
+// the trace is still off the stretch that the detour avoids, so a return blames no link of a detour.
 func (w *witness) stanceOf(i int) (s stance) {
 	if i == 0 {
 		return stance{ladder: bottom}
@@ -105,12 +107,9 @@ func (w *witness) stanceOf(i int) (s stance) {
 		}
 		s.ladder = append(s.ladder, from)
 		for _, z := range zones {
-			if w.balanced(z) {
-				continue
-			}
 			links := linksLeft(w.VP, z, t.Route)
 			culprit := w.blame(links, t.At)
-			if w.returns(z, w.Traces[from].At, t.At) || slices.Contains(w.stances[i-1].off, absence{Link: culprit, from: from, alone: true}) {
+			if w.balanced(z) || w.returns(z, w.Traces[from].At, t.At) || slices.Contains(w.stances[i-1].off, absence{Link: culprit, from: from, alone: true}) {
 				culprit = Link{}
 			}
 			for _, l := range links {
@@ -122,13 +121,24 @@ func (w *witness) stanceOf(i int) (s stance) {
 				}
 			}
 		}
-		mended := func(a absence) bool { return a.blamed && a.from == from && a.on(w.VP, t.Route) > 0 }
-		if rung+1 < len(ladder) && slices.ContainsFunc(w.stances[ladder[rung+1]].off, mended) {
+		if rung+1 < len(ladder) && undoes(w.VP, t.Route, w.Traces[from].Route, w.Traces[ladder[rung+1]].Route) {
 			break
 		}
 	}
 	s.ladder = append(s.ladder, i)
 	return s
+}
+
+// undoes reports whether a route is back on most of some zone in which a detour left an old route.
+// It must not ask who was blamed: the suspects rest on its answer, and would then rest on themselves.
+func undoes(vp route.VP, r, old, detour route.Route) bool {
+	return slices.ContainsFunc(route.Diff(old, detour), func(z route.Zone) bool {
+		links, back := linksLeft(vp, z, detour), 0
+		for _, l := range links {
+			back += one(l.on(vp, r) > 0)
+		}
+		return 3*back > 2*len(links)
+	})
 }
 
 func (w *witness) standingAt(l Link) *standing {
@@ -166,7 +176,7 @@ func (w *witness) hearTrace(i int) {
 			continue
 		}
 		for _, suspect := range w.Board.hop(hop).suspects {
-			if suspect.endsAt(w.VP, t.Route, ttl) {
+			if suspect.liesAt(w.VP, t.Route, ttl) {
 				w.count(suspect.Link, t.At, Stayed)
 			}
 		}
@@ -183,7 +193,7 @@ func (w *witness) hearTrace(i int) {
 		}
 		if s.on(w.VP, t.Route) > 0 {
 			w.count(s.Link, t.At, Back)
-		} else if s.away && s.Past && len(off) > 0 && t.Stop != route.Dark {
+		} else if s.away && s.Way == Past && t.At-w.Traces[i-1].At < converge && len(off) > 0 && t.Stop != route.Dark {
 			w.cast(s, t, t.At, Back, nil) // routers have found a way round
 		} else if s.away {
 			w.cast(s, t, t.At, Lost, nil)
@@ -239,33 +249,44 @@ func (w *witness) hearCheck(c Check, ladder []int) {
 	}
 }
 
+// claim is a switch that could explain a reply. Its strength is odd if it foresaw that, and so needs no rank.
+type claim struct {
+	*wired
+	old      *Trace
+	strength int
+}
+
 // hearStray gives a reply that no trace of the path has to the switch that explains it best, if any does.
 func (w *witness) hearStray(c Check, ladder []int) {
-	if w.varies(c.Hop) && w.wavers(w.Traces[ladder[len(ladder)-1]].Route, c) {
-		return
-	}
-	if t := &w.Traces[0]; len(w.Traces) == 1 && c.Hop.Answers() && t.Route.At(int(c.TTL)).Answers() && !t.Crosses(c.Hop) && !w.wavers(t.Route, c) {
+	if t := &w.Traces[0]; len(w.Traces) == 1 && c.Hop.Answers() && t.Route.At(int(c.TTL)).Answers() && !slices.Contains(t.Hops[:c.TTL], c.Hop) {
 		s := w.standingAt(scoped(w.VP, Link{Hop: t.Route.At(int(c.TTL))}))
 		w.count(s.Link, c.At, leaving(s.gone, !t.Imported))
 		s.gone = true
 	}
-	var culprit *wired
-	var old *Trace
-	best := 0
+	if w.varies(c.Hop) && w.wavers(w.Traces[ladder[len(ladder)-1]].Route, c) {
+		return
+	}
+	var buf [8]claim
+	claims := buf[:0]
 	for _, i := range ladder {
 		t := &w.Traces[i]
 		for ttl, sw := range w.along(w.VP, t.Route) {
-			fit := sw.explains(t.Route, ttl, c)
-			if fit == unexplained || fit == possible && w.wavers(t.Route, c) {
-				continue
-			}
-			if rank := 2*w.rank(sw.Link, c.At) + one(fit == foreseen); rank > best {
-				culprit, old, best = sw, t, rank
+			if fit := sw.explains(t.Route, ttl, c); fit != unexplained {
+				claims = append(claims, claim{sw, t, 2*w.rank(sw.Link, c.At) + one(fit == foreseen)})
 			}
 		}
 	}
-	switch {
-	case culprit == nil:
+	var culprit claim
+	for _, x := range claims {
+		if x.strength > culprit.strength {
+			culprit = x
+		}
+		if (len(claims) > 1 || x.strength%2 == 0) && !slices.Contains(w.ranked, x.Link) {
+			w.ranked = append(w.ranked, x.Link)
+		}
+	}
+	switch old := culprit.old; {
+	case old == nil:
 	case c.Hop.Answers():
 		w.leave(culprit.Link, old, c.At, nil)
 	default:
@@ -288,7 +309,7 @@ func leaving(again, dated bool) Vote {
 
 func (w *witness) leave(l Link, old *Trace, at route.Time, m *Move) {
 	s := w.standingAt(l)
-	for i := len(w.ballots) - 1; !s.away && i >= 0 && w.ballots[i].Second > at-converge; i-- {
+	for i := len(w.ballots) - 1; !s.away && !s.returned && i >= 0 && w.ballots[i].Second > at-converge; i-- {
 		if b := &w.ballots[i]; b.Link == l && b.traits != (Traits{}) && b.vote == Stayed {
 			b.vote = Lagged
 		}
@@ -300,7 +321,7 @@ func (w *witness) leave(l Link, old *Trace, at route.Time, m *Move) {
 func (w *witness) stay(l Link, on *Trace, at route.Time) {
 	s, v := w.standingAt(l), Stayed
 	if s.away || s.silences > 1 {
-		v = Back
+		v, s.returned = Back, true
 	}
 	w.cast(s, on, at, v, nil)
 	s.away, s.dated, s.silences = false, true, 0
