@@ -20,11 +20,10 @@ func loseGateway(t *testing.T, multipath bool, behind int) {
 	var wire, queued []sentProbe
 	back := w.now + dead
 	waits := func(dest route.Addr) bool { return w.now < back && dest != numbered(0) }
-	tried := map[route.Addr]bool{}
+	asked, tried := map[route.Addr]bool{}, map[route.Addr]bool{}
 	w.core.cfg.Stalled = func(dest route.Addr) bool {
-		known := !multipath || tried[dest]
-		tried[dest] = true
-		return known && waits(dest) && len(queued) > 0
+		asked[dest] = true
+		return (!multipath || tried[dest]) && waits(dest) && len(queued) > 0
 	}
 	healthy, turn := 0, 0
 	for w.sent = nil; w.now < back+2*time.Second; w.sent = nil {
@@ -46,7 +45,7 @@ func loseGateway(t *testing.T, multipath bool, behind int) {
 		}
 		for _, p := range w.sent {
 			if waits(p.Dest) {
-				queued = append(queued, p)
+				queued, tried[p.Dest] = append(queued, p), asked[p.Dest]
 			} else if wire = append(wire, p); w.now < back {
 				healthy++
 			}

@@ -50,7 +50,7 @@ func TestADestinationBehindSeveralNextHopsIsStalledOnlyIfItsPacketsWait(t *testi
 	check(t, host.IP(o.ctx, "route add 198.19.9.0/24 nexthop via 198.18.0.9 nexthop via 198.18.0.1",
 		"route add 2001:db8:9::/48 nexthop via 2001:db8::9 nexthop via 2001:db8::1",
 		"neigh replace 198.18.0.1 lladdr 2:0:0:0:0:1 dev to-gateway", "neigh replace 2001:db8::1 lladdr 2:0:0:0:0:1 dev to-gateway"))
-	for policy := range 3 {
+	for policy, lookedUp := range []bool{true, false, true} {
 		check(t, host.Sysctl(fmt.Sprint("ipv4/fib_multipath_hash_policy=", policy)))
 		check(t, host.Do(func() error {
 			source := packet.Source{V4: addr("198.18.0.2"), V6: addr("2001:db8::2"), Flow: packet.DefaultFlow(packet.UDP)}
@@ -68,6 +68,9 @@ func TestADestinationBehindSeveralNextHopsIsStalledOnlyIfItsPacketsWait(t *testi
 					}
 					if waited[dest] = conn.Held() > before; foreseen && !waited[dest] {
 						t.Errorf("with policy %d, %s was stalled, though its packet left", policy, dest)
+					}
+					if lookedUp && dest.IP().Is4() && conn.Stalled(dest) != waited[dest] {
+						t.Errorf("with policy %d, %s should be stalled at once: %v", policy, dest, waited[dest])
 					}
 				}
 			}
