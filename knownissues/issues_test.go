@@ -8,6 +8,8 @@ const flap = "journal/second-look/flap.yaml"
 var issues = map[string]show{
 	"restart-with-one-down":           restartWithOneDown,
 	"founder-alone-again":             founderAloneAgain,
+	"sure-but-wrong":                  goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
+	"other-cause-next-round":          goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"two-causes-one-event":            goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
 	"undone-by-another":               score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 3017, 3221),
 	"relapse-lacks-paths":             goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),

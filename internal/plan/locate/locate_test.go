@@ -83,6 +83,9 @@ func TestEachKindOfHappeningIsNamedOrLeftOpen(t *testing.T) {
 		"a first router that has lost its routes": {"perhaps link 20 0", []string{
 			"20 21 22 31 32 91 > dark", "20 21 22 31 32 92 > 20 refused", "20 21 22 41", "29 28 22 31 32 91", "29 28 22 31 32 92", "27 28 22 31 32 92",
 		}},
+		"a peering whose spare had never been used": {"perhaps border 22 31 AS2 AS3", []string{
+			"20 21 22 31 32 91 > 20 21 22 41 42 91", "20 21 22 31 32 92 > 20 21 22 41 42 92",
+		}},
 		"a router with several links": {"router 22", []string{
 			"20 21 22 24 28 91 > 20 21 26 27 29 28 91", "20 21 22 25 92 > 20 21 26 27 92", "10 11 23 24 28 91 > 10 11 12 26 27 29 28 91", "10 11 12 26 27 29 93",
 		}},

@@ -53,6 +53,7 @@ const (
 	nearNovel      // nor the link before it
 	gainedAlone    // it is all of the new way
 	gainedShortcut // it is inside an AS, and the new ways are shorter
+	gainedSpare    // all its paths have left one link, which has none left: a failure brings a spare into use
 	gainedLonger   // the new ways are longer
 
 	unseenLeadsOn  // the link out of it is still in use
@@ -118,6 +119,7 @@ var worth = signs{
 	nearNovel:          -1.2,
 	gainedAlone:        0.6,
 	gainedShortcut:     1.2,
+	gainedSpare:        -1.5,
 	gainedLonger:       -2.4,
 	unseenLeadsOn:      -0.6,
 	unseenManyIn:       -1.0,

@@ -77,6 +77,8 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 	var inside atlas.Border
 	if at.deed == joined {
 		v[gainedLonger] = s.longer
+		emptied := s.overlap(at, func(o *spot) bool { return o.shape == link && o.deed == left && !s.inUse(o.hop) })
+		v[gainedSpare] = one(emptied > 0.98 && s.longer >= 0)
 	}
 	crosses := s.overlap(at, func(o *spot) bool { return o.shape == border && o.deed == at.deed })
 	switch {
