@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	mostStops = 256
+	mostStops = 128
 	// startUp is how long a prober may take to get orders after a stop. That is no stop of its own.
 	startUp = 3 * time.Second
 )
