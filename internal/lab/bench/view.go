@@ -69,7 +69,7 @@ func (p auditor) Through(ctx context.Context, vp int, hops []route.Addr) ([]*roa
 
 // dropCompleteness removes the scores that set the product's estimate for a whole event against one part's paths.
 func dropCompleteness(result *score.Result) {
-	result.CompletenessError, result.FalseComplete = nil, 0
+	result.CompletenessError, result.FalseComplete = nil, nil
 	for i := range result.Events {
 		result.Events[i].MissingEstimate120, result.Events[i].CompletenessError120, result.Events[i].Claimed120 = nil, nil, 0
 	}

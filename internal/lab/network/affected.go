@@ -57,6 +57,11 @@ func (n *Network) sameEvents(a, b time.Duration) bool {
 	return slices.Equal(inForce(a), inForce(b))
 }
 
+// WithoutAndWith returns the routes that a path would have at a time, once all that has begun has converged, without o and with it.
+func (n *Network) WithoutAndWith(o *Occurrence, t time.Duration, vp, dest int) (Truth, Truth) {
+	return n.fabric.truth(without(o, t), vp, dest), n.fabric.truth(with(o, t), vp, dest)
+}
+
 // ByHash reports whether o moved a path only by changing a balancer's hash: another flow of the path could still
 // cross every hop that it left.
 func (n *Network) ByHash(o *Occurrence, vp, dest int) bool {

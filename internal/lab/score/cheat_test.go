@@ -35,7 +35,7 @@ func TestHonestPlayWinsEveryScore(t *testing.T) {
 		"left out":     0 < e.Scored && e.Scored < e.Affected,
 		"deferred":     len(e.Deferred120) == 1 && e.Deferred120["inferred_unchanged"] > 0,
 		"grouping":     e.Duplicates == 0 && is(e.Largest120, 1) && e.Located && r.ReportedEvents == 1 && r.FalseEvents == 0 && r.BackgroundEvents == 0,
-		"completeness": is(r.CompletenessError, 0) && e.Claimed120 == 1 && r.FalseComplete == 0,
+		"completeness": is(r.CompletenessError, 0) && e.Claimed120 == 1 && *r.FalseComplete == 0,
 		"summary":      is(r.ReachedShare, 1) && is(r.ReachMedian, noticed) && is(e.ReachFrozen, noticed),
 		"probes":       r.Probes == e.Affected+300 && r.MaxProbesPerSecond == 300,
 		"promises":     r.Err() == nil && r.Checked.ZonePaths > e.Affected && r.FalseUnchanged+r.FalseUndone == 0,
@@ -94,11 +94,11 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 			return is(e.Reach, 5+PollEvery.Seconds())
 		}},
 		{"hides what it missed", cheats{hide: 30}, false, func(r *Result, e EventScore) bool {
-			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25 && r.FalseComplete == 1
+			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25 && *r.FalseComplete == 1
 		}},
-		{"vouches for nothing", cheats{cannotTell: true}, false, func(r *Result, e EventScore) bool { return e.Claimed120 == 0 && r.FalseComplete == 0 }},
+		{"vouches for nothing", cheats{cannotTell: true}, false, func(r *Result, e EventScore) bool { return e.Claimed120 == 0 && *r.FalseComplete == 0 }},
 		{"owns up to what it missed", cheats{hide: 30, admit: true}, false, func(r *Result, e EventScore) bool {
-			return e.Reach == nil && *r.CompletenessError < 0.01 && r.FalseComplete == 0 && e.Claimed120 < 0.75
+			return e.Reach == nil && *r.CompletenessError < 0.01 && *r.FalseComplete == 0 && e.Claimed120 < 0.75
 		}},
 		{"invents an event", cheats{alsoReport: unmoved}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 && r.BackgroundEvents == 0 }},
 		{"pads a wrong guess with stale imports", cheats{alsoReport: padded}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 }},

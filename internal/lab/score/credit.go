@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/lab/cores"
+	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -31,8 +32,8 @@ func (c credit) isFalse() bool { return c.unmoved*2 > c.paths-c.stale }
 func (s *Scorer) creditRounds(result *Result) {
 	cores.Each(len(s.shown), func(i int) {
 		r := s.shown[i]
-		r.credit = s.creditOf(r, s.polls[r.told[0].at])
-		r.credit.frozen = s.creditOf(r, never).to
+		r.credit = s.creditOf(r, s.polls[r.told[0].at], func(*occurrence) network.Paths { return s.noise })
+		r.credit.frozen = s.creditOf(r, never, func(o *occurrence) network.Paths { return o.noise }).to
 	})
 	background, untrue := map[event.ID]bool{}, map[event.ID]bool{}
 	for _, r := range s.shown {
@@ -48,8 +49,8 @@ func (s *Scorer) creditRounds(result *Result) {
 	result.ReportedEvents, result.BackgroundEvents, result.FalseEvents = len(s.latest), len(background), len(untrue)
 }
 
-// creditOf goes by the paths that each occurrence had affected by a time.
-func (s *Scorer) creditOf(r *round, by time.Duration) credit {
+// creditOf goes by the paths that each occurrence had affected by a time, less its noise.
+func (s *Scorer) creditOf(r *round, by time.Duration, noise func(*occurrence) network.Paths) credit {
 	var c credit
 	opened, background := s.polls[r.told[0].at], 0
 	explained := make([]int, len(s.occurrences))
@@ -70,7 +71,7 @@ func (s *Scorer) creditOf(r *round, by time.Duration) credit {
 		background += int(paths.AndCardinality(s.noise[vp]))
 		explains := func(o *occurrence, paths *roaring.Bitmap) int {
 			own := roaring.And(paths, o.truth.at(by).ever[vp])
-			return size(own) - int(own.AndCardinality(o.noise[vp]))
+			return size(own) - int(own.AndCardinality(noise(o)[vp]))
 		}
 		// An event that was undone before the round opened no longer affects the paths of one that is in force.
 		unclaimed := roaring.And(rest, paths)
@@ -84,7 +85,13 @@ func (s *Scorer) creditOf(r *round, by time.Duration) credit {
 			if opened > o.Undo {
 				explained[o.index] += explains(o, unclaimed)
 			}
-			rest.AndNot(o.truth.last().ever[vp])
+			rest.AndNot(o.Affected[vp])
+			// A path may enter only because o keeps another event from moving it.
+			for dest := range roaring.Values(roaring.And(rest, o.truth.last().ever[vp])) {
+				if _, next := s.moveOf(o, Path{vp, dest}); !next.Equal(s.net.Before(o.Occurrence, vp, int(dest)).Route) {
+					rest.Remove(dest)
+				}
+			}
 		}
 		c.unmoved += size(rest)
 	}

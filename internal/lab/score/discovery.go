@@ -36,7 +36,8 @@ func (s *Scorer) scoreDiscovery(ctx context.Context, log *network.Log) (*Discove
 		known[vp] = roaring.New()
 		routed := map[int]time.Duration{}
 		for _, c := range history {
-			if known[vp].CheckedAdd(c.Dest) {
+			// A route that is mended though the path never moved was still being discovered.
+			if known[vp].CheckedAdd(c.Dest) || !s.touched(Path{vp, c.Dest}) {
 				routed[int(c.Dest)] = c.At.Sub(s.cfg.Start)
 			}
 		}
@@ -69,7 +70,11 @@ func (s *Scorer) scoreDiscovery(ctx context.Context, log *network.Log) (*Discove
 	return &Discovery{share(int(probes.Load()), paths), share(paths, len(s.vps)*len(s.net.Dests)), share(right, len(sample)), share(among, len(sample))}, nil
 }
 
-// discoveryProbes counts a vantage point's probes on paths that had no route yet. routed says when each got its first.
+func (s *Scorer) touched(p Path) bool {
+	return s.noise[p.VP].Contains(p.Dest) || slices.ContainsFunc(s.occurrences, func(o *occurrence) bool { return o.truth.last().ever[p.VP].Contains(p.Dest) })
+}
+
+// discoveryProbes counts a vantage point's probes on paths that had no route yet. routed says when each got it.
 // That word is not taken for a route dated before any probe on its path.
 func discoveryProbes(log *network.Log, vp int, routed map[int]time.Duration) (probes int64) {
 	probed := roaring.New()

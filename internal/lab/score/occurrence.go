@@ -86,8 +86,9 @@ func (s *Scorer) newOccurrence(index int, truth *network.Occurrence) *occurrence
 	o.checkpoint = min(o.At+Checkpoint, o.end)
 	o.noise = s.noiseUntil(o.end)
 	o.truth = newTruth(o.Affected, s.net.Revisions()[index], o.noise, o.end)
-	for _, p := range draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(index))), o.truth[0].owed, RoutesSample) {
-		o.sample = append(o.sample, sampled{Path: p, old: s.net.Before(truth, p.VP, int(p.Dest)), new: s.net.After(truth, p.VP, int(p.Dest))})
+	for _, p := range draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(index))), o.truth.everOwed(), RoutesSample) {
+		old, next := s.moveOf(o, p)
+		o.sample = append(o.sample, sampled{Path: p, old: old, new: next})
 	}
 	return o
 }
@@ -134,7 +135,7 @@ func (s *Scorer) sampleRoutes(ctx context.Context, o *occurrence) error {
 			all = append(all, i)
 		}
 	}
-	if len(all) == 0 {
+	if owed.Count() == 0 {
 		return nil // the last reading stands
 	}
 	if now := s.cfg.Clock(); s.cfg.Virtual && !o.showsRoutes(now) {

@@ -236,7 +236,8 @@ func (s *Scorer) tells(o *occurrence, vp int, p network.Seen) bool {
 	if !shows(p) {
 		return false
 	}
-	return !s.net.Before(o.Occurrence, vp, p.Dest).Admits(p.TTL, s.net.RouteAt(p.At, vp, p.Dest).Expect(p.TTL))
+	old, _ := s.moveOf(o, Path{vp, uint32(p.Dest)})
+	return !old.Admits(p.TTL, s.net.RouteAt(p.At, vp, p.Dest).Expect(p.TTL))
 }
 
 // shows reports whether a probe's outcome is down to the route. That of a lost or rate-limited one is not.

@@ -20,15 +20,15 @@ type Result struct {
 	// CompletenessError is the largest of the events' errors.
 	CompletenessError *float64 `json:"completeness_error"`
 
-	ReportedEvents   int `json:"reported_events"`
-	BackgroundEvents int `json:"background_events"`
-	FalseEvents      int `json:"false_events"`
-	FalseComplete    int `json:"false_complete"`
-	FalseVerified    int `json:"false_verified"`
-	FalseUnchanged   int `json:"false_unchanged"`
-	FalseUndone      int `json:"false_undone"`
-	RevisedAnswers   int `json:"revised_answers"`
-	WrongCurrent     int `json:"wrong_current"`
+	ReportedEvents   int  `json:"reported_events"`
+	BackgroundEvents int  `json:"background_events"`
+	FalseEvents      int  `json:"false_events"`
+	FalseComplete    *int `json:"false_complete"`
+	FalseVerified    int  `json:"false_verified"`
+	FalseUnchanged   int  `json:"false_unchanged"`
+	FalseUndone      int  `json:"false_undone"`
+	RevisedAnswers   int  `json:"revised_answers"`
+	WrongCurrent     int  `json:"wrong_current"`
 	// NotCurrent counts the answers, of Checked.Routes, that were served as not current. Doubting all is no way to be right.
 	NotCurrent        int `json:"not_current"`
 	NotCurrentButTrue int `json:"not_current_but_true"`

@@ -2,6 +2,7 @@ package score
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ const maxSuspects = 5
 
 // scoreOccurrences fills in the events' scores and those drawn from them. sent counts the probes by each poll.
 func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
-	result.Events = []EventScore{}
+	result.Events, result.FalseComplete = []EventScore{}, new(0)
 	var reaches []float64
 	reached := 0
 	for _, o := range s.occurrences {
@@ -30,7 +31,7 @@ func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 			reached++
 		}
 		if e.FalselyComplete() {
-			result.FalseComplete++
+			*result.FalseComplete++
 		}
 		if worst := result.CompletenessError; e.CompletenessError120 != nil && (worst == nil || *e.CompletenessError120 > *worst) {
 			result.CompletenessError = e.CompletenessError120
@@ -165,7 +166,7 @@ func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 		e.Precision120 = new(share(c.found, c.found+c.wrong))
 	}
 	byState, all, missing := map[ledger.State]int{}, 0, 0
-	vouched := 0.0
+	vouched, largest, ofLargest := 0.0, 0, 0.0
 	for _, r := range o.rounds {
 		whole := o.ledgers[r]
 		if whole == nil {
@@ -180,7 +181,9 @@ func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 			}
 			reported += size(states.reported())
 		}
-		vouched += whole.Claimed * float64(reported)
+		if vouched += whole.Claimed * float64(reported); reported > largest {
+			largest, ofLargest = reported, whole.Claimed
+		}
 	}
 	e.Deferred120 = map[string]float64{}
 	for state, n := range byState {
@@ -189,7 +192,7 @@ func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 		}
 	}
 	if reported := byState[ledger.Changed] + byState[ledger.InferredChanged]; reported > 0 {
-		e.MissingEstimate120, e.Claimed120 = &missing, vouched/float64(reported)
+		e.MissingEstimate120, e.Claimed120 = &missing, max(vouched/float64(reported), ofLargest)
 		e.CompletenessError120 = new(math.Abs(share(reported, reported+missing) - e.Recall120))
 	}
 }
@@ -212,13 +215,13 @@ func (s *Scorer) largestShare(o *occurrence) *float64 {
 }
 
 func (s *Scorer) hashedShare(o *occurrence) float64 {
-	hashed := 0
-	for _, p := range o.sample {
+	sample, hashed := draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, 13)), o.truth[0].owed, RoutesSample), 0
+	for _, p := range sample {
 		if s.net.ByHash(o.Occurrence, p.VP, int(p.Dest)) {
 			hashed++
 		}
 	}
-	return share(hashed, len(o.sample))
+	return share(hashed, len(sample))
 }
 
 func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {

@@ -76,3 +76,20 @@ func (t truth) last() *stage { return &t[len(t)-1] }
 func (t truth) at(when time.Duration) *stage {
 	return &t[sort.Search(len(t), func(i int) bool { return t[i].from > when })-1]
 }
+
+// everOwed returns the paths that some stage owes.
+func (t truth) everOwed() network.Paths {
+	paths := slices.Clone(t[0].owed)
+	for _, s := range t[1:] {
+		for vp := range paths {
+			paths[vp] = roaring.Or(paths[vp], s.owed[vp])
+		}
+	}
+	return paths
+}
+
+// moveOf returns a path's routes without o and with it, as of when it first became one of o's.
+func (s *Scorer) moveOf(o *occurrence, p Path) (old, next network.Truth) {
+	first := max(slices.IndexFunc(o.truth, func(s stage) bool { return s.ever[p.VP].Contains(p.Dest) }), 0)
+	return s.net.WithoutAndWith(o.Occurrence, max(o.truth[first].from, o.Converged()), p.VP, int(p.Dest))
+}

@@ -74,6 +74,10 @@ func TestTheTruthFollowsOtherEvents(t *testing.T) {
 	if n := both.Count(); 20*first.Count() > 19*n || 20*later.Count() > 19*n {
 		t.Fatalf("too few paths enter or leave: %d, then %d, and %d in all", first.Count(), later.Count(), n)
 	}
+	s := New(Config{}, net, nil)
+	if !slices.ContainsFunc(s.occurrences[0].sample, func(p sampled) bool { return !first.Has(p.VP, int(p.Dest)) && !p.old.Equal(p.new.Route) }) {
+		t.Error("no path that enters has its routes checked")
+	}
 	noticed, due := delay.Seconds(), link.Converged()+Checkpoint
 	for _, c := range []struct {
 		name    string

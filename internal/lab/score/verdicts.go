@@ -85,7 +85,7 @@ func (s *Scorer) falseUndone() int {
 		}
 		sample, away := draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(r.id))), paths, undoneSample), 0
 		for _, p := range sample {
-			if o.Affected.Has(p.VP, int(p.Dest)) && !s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Equal(s.routeAt(s.polls[end.at], p).Route) {
+			if o.truth.at(s.polls[end.at]).ever.Has(p.VP, int(p.Dest)) && !s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Equal(s.routeAt(s.polls[end.at], p).Route) {
 				away++
 			}
 		}

@@ -109,7 +109,7 @@ type tally struct {
 
 var tallies = []tally{
 	{name: "false_events", part: func(r *score.Result) int { return r.FalseEvents }},
-	{name: "false_complete", part: func(r *score.Result) int { return r.FalseComplete }},
+	{name: "false_complete", part: func(r *score.Result) int { return *cmp.Or(r.FalseComplete, new(0)) }},
 	{name: "false_verified", part: func(r *score.Result) int { return r.FalseVerified }},
 	{name: "false_unchanged", part: func(r *score.Result) int { return r.FalseUnchanged }},
 	{name: "false_undone", part: func(r *score.Result) int { return r.FalseUndone }},
