@@ -985,16 +985,20 @@ type Tally struct {
 	States map[string]uint32 `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Changed and inferred_changed together.
 	Reported uint32 `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
-	// An estimate of the affected paths that have not been found yet.
+	// An estimate of the affected paths that have not been found yet. It goes by the places where the event is known,
+	// so it is often too low. The audit gives a bound.
 	Missing uint32 `protobuf:"varint,4,opt,name=missing,proto3" json:"missing,omitempty"`
-	// reported / (reported + missing).
+	// The share of its paths that the event vouches for having found, among its candidates: reported / (reported + audit.missing_at_most).
+	// It is 0 without an audit. Only a round that closed before releases had audits gives reported / (reported + missing).
 	Completeness float64 `protobuf:"fixed64,5,opt,name=completeness,proto3" json:"completeness,omitempty"`
 	// How many vantage points have a reported path.
 	VantagePoints uint32 `protobuf:"varint,6,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	// When the oldest pending path became so.
 	PendingSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	// How many shards have yet to take in the event as it now stands. While any has, missing allows for their paths.
-	ShardsBehind  uint32 `protobuf:"varint,10,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
+	ShardsBehind uint32 `protobuf:"varint,10,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
+	// Absent if the event cannot tell how complete it is: in its first seconds, while a shard is behind, under a filter, or as background.
+	Audit         *Audit `protobuf:"bytes,20,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1089,103 @@ func (x *Tally) GetShardsBehind() uint32 {
 	return 0
 }
 
+func (x *Tally) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+// Audit is what a random sample has shown of an event's candidates. Those are the paths that it does not report, and that
+// crossed a hop which its paths have left, or lead from any vantage point to an origin that it has moved. It vouches for no other path.
+type Audit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most paths that it may have moved and does not report, with 95% confidence. It includes unsampled and unrouted.
+	MissingAtMost uint32 `protobuf:"varint,1,opt,name=missing_at_most,json=missingAtMost,proto3" json:"missing_at_most,omitempty"`
+	Candidates    uint32 `protobuf:"varint,2,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	// How many candidates were looked at, and how many of those had moved.
+	Sampled uint32 `protobuf:"varint,3,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Moved   uint32 `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Candidates that the sample says nothing of, such as those of a vantage point that is offline.
+	Unsampled uint32 `protobuf:"varint,5,opt,name=unsampled,proto3" json:"unsampled,omitempty"`
+	// Paths that had no route when the event began, so that nothing can show whether they moved.
+	Unrouted      uint32 `protobuf:"varint,6,opt,name=unrouted,proto3" json:"unrouted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Audit) GetMissingAtMost() uint32 {
+	if x != nil {
+		return x.MissingAtMost
+	}
+	return 0
+}
+
+func (x *Audit) GetCandidates() uint32 {
+	if x != nil {
+		return x.Candidates
+	}
+	return 0
+}
+
+func (x *Audit) GetSampled() uint32 {
+	if x != nil {
+		return x.Sampled
+	}
+	return 0
+}
+
+func (x *Audit) GetMoved() uint32 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
+func (x *Audit) GetUnsampled() uint32 {
+	if x != nil {
+		return x.Unsampled
+	}
+	return 0
+}
+
+func (x *Audit) GetUnrouted() uint32 {
+	if x != nil {
+		return x.Unrouted
+	}
+	return 0
+}
+
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any status if empty.
@@ -1114,7 +1215,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	mi := &file_changewatch_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1227,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[8]
+	mi := &file_changewatch_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1240,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListEventsRequest) GetStatuses() []EventStatus {
@@ -1242,7 +1343,7 @@ type PathFilter struct {
 
 func (x *PathFilter) Reset() {
 	*x = PathFilter{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[9]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1355,7 @@ func (x *PathFilter) String() string {
 func (*PathFilter) ProtoMessage() {}
 
 func (x *PathFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[9]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1368,7 @@ func (x *PathFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathFilter.ProtoReflect.Descriptor instead.
 func (*PathFilter) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathFilter) GetVantagePoint() string {
@@ -1315,7 +1416,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1428,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1441,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1394,7 +1495,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1507,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1520,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Coverage) GetPaths() uint32 {
@@ -1484,7 +1585,7 @@ type GetEventRequest struct {
 
 func (x *GetEventRequest) Reset() {
 	*x = GetEventRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1597,7 @@ func (x *GetEventRequest) String() string {
 func (*GetEventRequest) ProtoMessage() {}
 
 func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1610,7 @@ func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventRequest.ProtoReflect.Descriptor instead.
 func (*GetEventRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetEventRequest) GetId() uint64 {
@@ -1580,7 +1681,7 @@ type GetEventResponse struct {
 
 func (x *GetEventResponse) Reset() {
 	*x = GetEventResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1693,7 @@ func (x *GetEventResponse) String() string {
 func (*GetEventResponse) ProtoMessage() {}
 
 func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1706,7 @@ func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventResponse.ProtoReflect.Descriptor instead.
 func (*GetEventResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetEventResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1698,7 +1799,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1811,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1824,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Share) GetName() string {
@@ -1759,7 +1860,7 @@ type ChangeKey struct {
 
 func (x *ChangeKey) Reset() {
 	*x = ChangeKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1872,7 @@ func (x *ChangeKey) String() string {
 func (*ChangeKey) ProtoMessage() {}
 
 func (x *ChangeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1885,7 @@ func (x *ChangeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKey.ProtoReflect.Descriptor instead.
 func (*ChangeKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeKey) GetVantagePoint() string {
@@ -1847,7 +1948,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1960,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1973,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPathsRequest) GetEventId() uint64 {
@@ -1997,7 +2098,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2110,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2123,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PathKey) GetVantagePoint() string {
@@ -2058,7 +2159,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2171,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2184,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2159,7 +2260,7 @@ type Path struct {
 
 func (x *Path) Reset() {
 	*x = Path{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2272,7 @@ func (x *Path) String() string {
 func (*Path) ProtoMessage() {}
 
 func (x *Path) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2285,7 @@ func (x *Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Path.ProtoReflect.Descriptor instead.
 func (*Path) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Path) GetVantagePoint() string {
@@ -2284,7 +2385,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2397,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2410,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proof) GetAt() *timestamppb.Timestamp {
@@ -2349,7 +2450,7 @@ type CountPathsResponse struct {
 
 func (x *CountPathsResponse) Reset() {
 	*x = CountPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2462,7 @@ func (x *CountPathsResponse) String() string {
 func (*CountPathsResponse) ProtoMessage() {}
 
 func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2475,7 @@ func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountPathsResponse.ProtoReflect.Descriptor instead.
 func (*CountPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2428,7 +2529,7 @@ type MembershipRequest struct {
 
 func (x *MembershipRequest) Reset() {
 	*x = MembershipRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2541,7 @@ func (x *MembershipRequest) String() string {
 func (*MembershipRequest) ProtoMessage() {}
 
 func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2554,7 @@ func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRequest.ProtoReflect.Descriptor instead.
 func (*MembershipRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipRequest) GetEventId() uint64 {
@@ -2501,7 +2602,7 @@ type MembershipUpdate struct {
 
 func (x *MembershipUpdate) Reset() {
 	*x = MembershipUpdate{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2614,7 @@ func (x *MembershipUpdate) String() string {
 func (*MembershipUpdate) ProtoMessage() {}
 
 func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2627,7 @@ func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipUpdate.ProtoReflect.Descriptor instead.
 func (*MembershipUpdate) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MembershipUpdate) GetAsOf() *timestamppb.Timestamp {
@@ -2584,7 +2685,7 @@ type Numbering struct {
 
 func (x *Numbering) Reset() {
 	*x = Numbering{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2697,7 @@ func (x *Numbering) String() string {
 func (*Numbering) ProtoMessage() {}
 
 func (x *Numbering) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2710,7 @@ func (x *Numbering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbering.ProtoReflect.Descriptor instead.
 func (*Numbering) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Numbering) GetShard() uint32 {
@@ -2650,7 +2751,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2763,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2776,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Account) GetEventId() uint64 {
@@ -2732,7 +2833,7 @@ type PathSet struct {
 
 func (x *PathSet) Reset() {
 	*x = PathSet{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2845,7 @@ func (x *PathSet) String() string {
 func (*PathSet) ProtoMessage() {}
 
 func (x *PathSet) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2858,7 @@ func (x *PathSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathSet.ProtoReflect.Descriptor instead.
 func (*PathSet) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PathSet) GetState() PathState {
@@ -2788,7 +2889,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2901,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2914,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchEventsRequest) GetCursor() string {
@@ -2851,7 +2952,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2964,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2977,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2912,7 +3013,7 @@ type ExplainPathRequest struct {
 
 func (x *ExplainPathRequest) Reset() {
 	*x = ExplainPathRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3025,7 @@ func (x *ExplainPathRequest) String() string {
 func (*ExplainPathRequest) ProtoMessage() {}
 
 func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3038,7 @@ func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathRequest.ProtoReflect.Descriptor instead.
 func (*ExplainPathRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainPathRequest) GetVantagePoint() string {
@@ -2976,7 +3077,7 @@ type ExplainPathResponse struct {
 
 func (x *ExplainPathResponse) Reset() {
 	*x = ExplainPathResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3089,7 @@ func (x *ExplainPathResponse) String() string {
 func (*ExplainPathResponse) ProtoMessage() {}
 
 func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3102,7 @@ func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathResponse.ProtoReflect.Descriptor instead.
 func (*ExplainPathResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExplainPathResponse) GetAsOf() *timestamppb.Timestamp {
@@ -3052,7 +3153,7 @@ type EarlierMove struct {
 
 func (x *EarlierMove) Reset() {
 	*x = EarlierMove{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3165,7 @@ func (x *EarlierMove) String() string {
 func (*EarlierMove) ProtoMessage() {}
 
 func (x *EarlierMove) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3178,7 @@ func (x *EarlierMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierMove.ProtoReflect.Descriptor instead.
 func (*EarlierMove) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EarlierMove) GetEventId() uint64 {
@@ -3114,7 +3215,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[32]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3227,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[32]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3240,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Standing) GetEventId() uint64 {
@@ -3176,7 +3277,7 @@ type HintRequest struct {
 
 func (x *HintRequest) Reset() {
 	*x = HintRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[33]
+	mi := &file_changewatch_v1_event_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3289,7 @@ func (x *HintRequest) String() string {
 func (*HintRequest) ProtoMessage() {}
 
 func (x *HintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[33]
+	mi := &file_changewatch_v1_event_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3302,7 @@ func (x *HintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
 func (*HintRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HintRequest) GetHops() []string {
@@ -3297,7 +3398,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1f\n" +
 	"\vrouter_only\x18\x04 \x01(\bR\n" +
-	"routerOnly\"\xfa\x02\n" +
+	"routerOnly\"\xa7\x03\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x129\n" +
 	"\x06states\x18\x02 \x03(\v2!.changewatch.v1.Tally.StatesEntryR\x06states\x12\x1a\n" +
@@ -3307,10 +3408,20 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x0evantage_points\x18\x06 \x01(\rR\rvantagePoints\x12?\n" +
 	"\rpending_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\fpendingSince\x12#\n" +
 	"\rshards_behind\x18\n" +
-	" \x01(\rR\fshardsBehind\x1a9\n" +
+	" \x01(\rR\fshardsBehind\x12+\n" +
+	"\x05audit\x18\x14 \x01(\v2\x15.changewatch.v1.AuditR\x05audit\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd3\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb9\x01\n" +
+	"\x05Audit\x12&\n" +
+	"\x0fmissing_at_most\x18\x01 \x01(\rR\rmissingAtMost\x12\x1e\n" +
+	"\n" +
+	"candidates\x18\x02 \x01(\rR\n" +
+	"candidates\x12\x18\n" +
+	"\asampled\x18\x03 \x01(\rR\asampled\x12\x14\n" +
+	"\x05moved\x18\x04 \x01(\rR\x05moved\x12\x1c\n" +
+	"\tunsampled\x18\x05 \x01(\rR\tunsampled\x12\x1a\n" +
+	"\bunrouted\x18\x06 \x01(\rR\bunrouted\"\xd3\x03\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -3545,7 +3656,7 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
@@ -3559,125 +3670,127 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	(*Recovery)(nil),              // 9: changewatch.v1.Recovery
 	(*Suspect)(nil),               // 10: changewatch.v1.Suspect
 	(*Tally)(nil),                 // 11: changewatch.v1.Tally
-	(*ListEventsRequest)(nil),     // 12: changewatch.v1.ListEventsRequest
-	(*PathFilter)(nil),            // 13: changewatch.v1.PathFilter
-	(*ListEventsResponse)(nil),    // 14: changewatch.v1.ListEventsResponse
-	(*Coverage)(nil),              // 15: changewatch.v1.Coverage
-	(*GetEventRequest)(nil),       // 16: changewatch.v1.GetEventRequest
-	(*GetEventResponse)(nil),      // 17: changewatch.v1.GetEventResponse
-	(*Share)(nil),                 // 18: changewatch.v1.Share
-	(*ChangeKey)(nil),             // 19: changewatch.v1.ChangeKey
-	(*ListPathsRequest)(nil),      // 20: changewatch.v1.ListPathsRequest
-	(*PathKey)(nil),               // 21: changewatch.v1.PathKey
-	(*ListPathsResponse)(nil),     // 22: changewatch.v1.ListPathsResponse
-	(*Path)(nil),                  // 23: changewatch.v1.Path
-	(*Proof)(nil),                 // 24: changewatch.v1.Proof
-	(*CountPathsResponse)(nil),    // 25: changewatch.v1.CountPathsResponse
-	(*MembershipRequest)(nil),     // 26: changewatch.v1.MembershipRequest
-	(*MembershipUpdate)(nil),      // 27: changewatch.v1.MembershipUpdate
-	(*Numbering)(nil),             // 28: changewatch.v1.Numbering
-	(*Account)(nil),               // 29: changewatch.v1.Account
-	(*PathSet)(nil),               // 30: changewatch.v1.PathSet
-	(*WatchEventsRequest)(nil),    // 31: changewatch.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 32: changewatch.v1.WatchEventsResponse
-	(*ExplainPathRequest)(nil),    // 33: changewatch.v1.ExplainPathRequest
-	(*ExplainPathResponse)(nil),   // 34: changewatch.v1.ExplainPathResponse
-	(*EarlierMove)(nil),           // 35: changewatch.v1.EarlierMove
-	(*Standing)(nil),              // 36: changewatch.v1.Standing
-	(*HintRequest)(nil),           // 37: changewatch.v1.HintRequest
-	nil,                           // 38: changewatch.v1.Tally.StatesEntry
-	nil,                           // 39: changewatch.v1.PathFilter.LabelsEntry
-	nil,                           // 40: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
-	(*Watched)(nil),               // 42: changewatch.v1.Watched
-	(*Change)(nil),                // 43: changewatch.v1.Change
-	(*Route)(nil),                 // 44: changewatch.v1.Route
-	(Staleness)(0),                // 45: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 46: changewatch.v1.GetRouteResponse
+	(*Audit)(nil),                 // 12: changewatch.v1.Audit
+	(*ListEventsRequest)(nil),     // 13: changewatch.v1.ListEventsRequest
+	(*PathFilter)(nil),            // 14: changewatch.v1.PathFilter
+	(*ListEventsResponse)(nil),    // 15: changewatch.v1.ListEventsResponse
+	(*Coverage)(nil),              // 16: changewatch.v1.Coverage
+	(*GetEventRequest)(nil),       // 17: changewatch.v1.GetEventRequest
+	(*GetEventResponse)(nil),      // 18: changewatch.v1.GetEventResponse
+	(*Share)(nil),                 // 19: changewatch.v1.Share
+	(*ChangeKey)(nil),             // 20: changewatch.v1.ChangeKey
+	(*ListPathsRequest)(nil),      // 21: changewatch.v1.ListPathsRequest
+	(*PathKey)(nil),               // 22: changewatch.v1.PathKey
+	(*ListPathsResponse)(nil),     // 23: changewatch.v1.ListPathsResponse
+	(*Path)(nil),                  // 24: changewatch.v1.Path
+	(*Proof)(nil),                 // 25: changewatch.v1.Proof
+	(*CountPathsResponse)(nil),    // 26: changewatch.v1.CountPathsResponse
+	(*MembershipRequest)(nil),     // 27: changewatch.v1.MembershipRequest
+	(*MembershipUpdate)(nil),      // 28: changewatch.v1.MembershipUpdate
+	(*Numbering)(nil),             // 29: changewatch.v1.Numbering
+	(*Account)(nil),               // 30: changewatch.v1.Account
+	(*PathSet)(nil),               // 31: changewatch.v1.PathSet
+	(*WatchEventsRequest)(nil),    // 32: changewatch.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 33: changewatch.v1.WatchEventsResponse
+	(*ExplainPathRequest)(nil),    // 34: changewatch.v1.ExplainPathRequest
+	(*ExplainPathResponse)(nil),   // 35: changewatch.v1.ExplainPathResponse
+	(*EarlierMove)(nil),           // 36: changewatch.v1.EarlierMove
+	(*Standing)(nil),              // 37: changewatch.v1.Standing
+	(*HintRequest)(nil),           // 38: changewatch.v1.HintRequest
+	nil,                           // 39: changewatch.v1.Tally.StatesEntry
+	nil,                           // 40: changewatch.v1.PathFilter.LabelsEntry
+	nil,                           // 41: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
+	(*Watched)(nil),               // 43: changewatch.v1.Watched
+	(*Change)(nil),                // 44: changewatch.v1.Change
+	(*Route)(nil),                 // 45: changewatch.v1.Route
+	(Staleness)(0),                // 46: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 47: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	41, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	41, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	41, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	41, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	42, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	42, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	42, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	42, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
 	10, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
 	11, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
 	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
 	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
 	7,  // 9: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	41, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	41, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	42, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	42, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
 	7,  // 12: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
 	6,  // 13: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
 	2,  // 14: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
 	10, // 15: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
 	3,  // 16: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	18, // 17: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	19, // 17: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
 	8,  // 18: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
-	38, // 19: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	41, // 20: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	0,  // 21: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	41, // 22: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	41, // 23: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	13, // 24: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	39, // 25: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	41, // 26: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 27: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	15, // 28: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	42, // 29: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	41, // 30: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	13, // 31: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	41, // 32: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 33: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	43, // 34: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	18, // 35: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	18, // 36: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	18, // 37: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	9,  // 38: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	42, // 39: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	41, // 40: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	19, // 41: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	41, // 42: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 43: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	13, // 44: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	21, // 45: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	41, // 46: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	23, // 47: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	42, // 48: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 49: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	44, // 50: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	44, // 51: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	44, // 52: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	45, // 53: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	41, // 54: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	24, // 55: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	41, // 56: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	41, // 57: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	40, // 58: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	29, // 59: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	42, // 60: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 61: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	41, // 62: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 63: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	28, // 64: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	29, // 65: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	30, // 66: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 67: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	41, // 68: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 69: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	41, // 70: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	46, // 71: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	36, // 72: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	35, // 73: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	5,  // 74: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 75: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 76: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	39, // 19: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	42, // 20: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	12, // 21: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
+	0,  // 22: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	42, // 23: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	42, // 24: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	14, // 25: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	40, // 26: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	42, // 27: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 28: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	16, // 29: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	43, // 30: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	42, // 31: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	14, // 32: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	42, // 33: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 34: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	44, // 35: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	19, // 36: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	19, // 37: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	19, // 38: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	9,  // 39: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	43, // 40: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	42, // 41: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	20, // 42: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	42, // 43: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 44: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	14, // 45: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	22, // 46: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	42, // 47: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	24, // 48: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	43, // 49: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 50: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	45, // 51: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	45, // 52: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	45, // 53: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	46, // 54: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	42, // 55: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	25, // 56: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	42, // 57: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	42, // 58: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	41, // 59: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	30, // 60: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	43, // 61: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 62: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	42, // 63: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 64: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	29, // 65: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	30, // 66: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	31, // 67: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 68: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	42, // 69: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 70: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	42, // 71: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	47, // 72: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	37, // 73: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	36, // 74: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	5,  // 75: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 76: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 77: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3688,14 +3801,14 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
-	file_changewatch_v1_event_proto_msgTypes[19].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,8 @@ type account struct {
 	wake route.Time
 
 	canvass canvass
+	// auditor is nil until the event is audited.
+	auditor *auditor
 
 	wanted   []routeset.Dest
 	wantedAt route.Time
@@ -48,6 +50,7 @@ type account struct {
 type written struct {
 	at                    route.Time
 	leads, sites, missing int
+	audit                 ledger.Audit
 }
 
 // writeEvery batches the proofs, which come by the thousand.
@@ -297,7 +300,10 @@ func (e *dossier) publish(now route.Time, last bool) {
 	if last {
 		u.Crossed = e.Leads
 	}
-	u.Missing = int(missing + 0.5)
+	u.Missing = int(missing + e.unroutedMissing() + 0.5)
+	if e.audit.result != e.written.audit {
+		u.Audit = new(e.audit.result)
+	}
 	proofs := last || now.Sub(e.written.at) >= writeEvery
 	for _, a := range e.accounts {
 		if gathered && !a.orphans.waiting.IsEmpty() {
@@ -316,8 +322,8 @@ func (e *dossier) publish(now route.Time, last bool) {
 		}
 	}
 	drifted := 20*max(u.Missing-e.written.missing, e.written.missing-u.Missing) > e.written.missing && proofs
-	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes)+len(u.Crossed) > 0 || u.Leads > e.written.leads || drifted {
-		e.written = written{now, u.Leads, len(e.inquiries), u.Missing}
+	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes)+len(u.Crossed) > 0 || u.Leads > e.written.leads || drifted || u.Audit != nil {
+		e.written = written{now, u.Leads, len(e.inquiries), u.Missing, e.audit.result}
 		e.p.decisions.Events = append(e.p.decisions.Events, u)
 	}
 }

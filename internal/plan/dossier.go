@@ -54,6 +54,7 @@ type dossier struct {
 	left, joined     map[route.Addr]int
 	lessons, refused int
 
+	audit     audit
 	survey    survey
 	nearby    nearby
 	panel     panel
@@ -132,6 +133,7 @@ func (p *Planner) open(e *event.Event) *dossier {
 	d.word = p.newWord()
 	i, _ := p.findDossier(e.ID)
 	p.dossiers = slices.Insert(p.dossiers, i, d)
+	d.openAudit()
 	d.enlist()
 	d.recallStranded()
 	d.recallLessons()
@@ -155,6 +157,7 @@ func (e *dossier) update(latest *event.Event) {
 		q := e.p.sites[site.ID]
 		if q == nil {
 			q = e.p.newInquiry(e, site)
+			e.audit.scope.AddHops(site.Cell.Hop)
 		}
 		q.update(site)
 		e.wide = e.wide || site.Cell.Wide()
@@ -204,6 +207,8 @@ func (e *dossier) absorb(from *dossier) {
 	for i, a := range from.accounts {
 		e.accounts[i].absorb(a)
 	}
+	e.audit.scope.Absorb(&from.audit.scope)
+	e.audit.result.Unrouted = max(e.audit.result.Unrouted, from.audit.result.Unrouted)
 	for hop, n := range from.left {
 		e.left[hop] += n
 	}
@@ -227,7 +232,7 @@ func (p *Planner) closeLedger(u shard.EventUpdate) {
 
 func (p *Planner) end(now route.Time, e *dossier, status event.Status) {
 	e.publish(now, true)
-	p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Close: status, Background: e.Background || e.Opened == 0})
+	p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Missing: e.written.missing, Close: status, Background: e.Background || e.Opened == 0})
 	p.shelve(now, e, status)
 }
 
@@ -279,7 +284,7 @@ func (e *dossier) inheritDetours() {
 
 // retire frees all that an event held, but for the cells of its sites.
 func (p *Planner) retire(e *dossier) {
-	e.over, e.word, e.learner, e.survey = true, nil, nil, survey{}
+	e.over, e.word, e.learner, e.survey, e.audit = true, nil, nil, survey{}, audit{}
 	p.dossiers = slices.DeleteFunc(p.dossiers, func(o *dossier) bool { return o == e })
 	delete(p.mail.tallied, e.ID)
 	for _, a := range e.accounts {
@@ -320,6 +325,7 @@ func (p *Planner) pursue(now route.Time) {
 		}
 		e.searchNearby(now)
 		e.sendPanel(now)
+		e.reviewAudit(now)
 		e.publish(now, false)
 	}
 }

@@ -278,6 +278,7 @@ func (e *dossier) countLesson(c *cause.Change) {
 	if e.lessons++; c.New.Stop == route.Unreachable {
 		e.refused++
 	}
+	e.audit.scope.AddZone(c.Left(), c.Joined())
 	for _, hop := range c.Left() {
 		e.left[hop]++
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/search"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -67,6 +68,10 @@ func (a *account) lanes(now route.Time, lanes []lane) []lane {
 			weight /= 8
 		}
 		lanes = append(lanes, lane{weight, a.v.forSurveys.limit(now, surveyShare, a.v.budget, func() (task, bool) { return a.nextLook(now) })})
+	}
+	if enough := search.Enough(a.e.size()); a.auditor != nil && a.e.ledger() != nil && a.auditor.wants(enough) {
+		next := func() (task, bool) { return a.auditor.next(now, enough) }
+		lanes = append(lanes, lane{auditWeight, a.v.rest(now, a.v.forAudits.limit(now, auditShare, a.v.budget, next))})
 	}
 	if len(a.canvass.strays) > 0 {
 		lanes = append(lanes, lane{suspectWeight * perTrace, a.v.forSuspects.limit(now, a.v.suspectShare(now), a.v.budget, func() (task, bool) { return a.nextStray(now) })})

@@ -136,6 +136,13 @@ func (p *Planner) read(now route.Time, b pool.Bulletin, came route.Time) {
 			rest.Detours = append(rest.Detours, d)
 		}
 	}
+	for _, o := range b.Origins {
+		if q := p.sites[o.Site]; q == nil {
+			rest.Origins = append(rest.Origins, o)
+		} else if d, ok := p.table.DestOf(o.Dest); ok {
+			q.e.auditOrigin(d)
+		}
+	}
 	for _, s := range b.Samples {
 		if q := p.sites[s.Site]; q == nil {
 			rest.Samples = append(rest.Samples, s)
@@ -143,7 +150,7 @@ func (p *Planner) read(now route.Time, b pool.Bulletin, came route.Time) {
 			q.count(q.model.Row(s.Source, s.Leg), d, s.At, s.Moved, s.Fair)
 		}
 	}
-	if len(rest.Samples)+len(rest.Lessons)+len(rest.Detours) > 0 && now.Sub(came) < catalogLag {
+	if len(rest.Samples)+len(rest.Lessons)+len(rest.Detours)+len(rest.Origins) > 0 && now.Sub(came) < catalogLag {
 		p.mail.early = append(p.mail.early, earlyBulletin{rest, came})
 	}
 	p.work += uint64(4 * len(b.Samples))

@@ -26,7 +26,8 @@ const (
 	lessonShare  = 0.3
 	hintShare    = 0.2
 	surveyShare  = 0.4
-	// restShare is for verifying, new routes and chores together.
+	auditShare   = 0.05
+	// restShare is for verifying, audits, new routes and chores together.
 	restShare = 0.5
 )
 
@@ -41,6 +42,7 @@ const (
 	requestWeight  = 2
 	learnWeight    = 12
 	surveyWeight   = 6
+	auditWeight    = 2
 	routesWeight   = 1
 	verifyWeight   = 3
 	choreWeight    = 0.5

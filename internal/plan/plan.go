@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/search"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -60,6 +61,10 @@ type Planner struct {
 	pacer    pace.Pacer
 	watchCap watchCap
 	hearings hearings
+	// shuffled is the order in which audits draw destinations.
+	shuffled search.Order
+	// lots is the audits' own source of chance, so that their draws owe nothing to the other work's.
+	lots *rand.Rand
 
 	dossiers []*dossier // the live ones, by ID
 	ended    []*dossier // those lately undone
@@ -87,6 +92,7 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 	p := &Planner{
 		cfg: cfg, state: state, table: state.Table(), start: now,
 		rng:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
+		lots:  rand.New(rand.NewPCG(^cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
 		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
 		triage: triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
 		ways:   ways{hopTimes{}, hopTimes{}, hopTimes{}},

@@ -45,7 +45,7 @@ type vantage struct {
 	// wayChecks are those of the tests of balancers' ways.
 	wayChecks tasks
 	// The shares that some kinds of work are held to.
-	forUrgent, forWays, forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
+	forAudits, forUrgent, forWays, forSuspects, forHints, forChores, forSurveys, forLessons, forRest, forBarren share
 	// barren holds the paths that a trace has left with no route.
 	barren roaring.Bitmap
 	// unanswered holds the paths that have had no reply since their latest trace began.

@@ -104,8 +104,32 @@ func Extent(t *api.Tally) string {
 
 // Evidence says how much of a count rests on probes.
 func Evidence(t *api.Tally) string {
-	return fmt.Sprintf("%s of %s verified by a probe, %s inferred; an estimated %s more not found yet",
-		Number(t.GetStates()["changed"]), Count(t.GetReported(), "path"), Number(t.GetStates()["inferred_changed"]), Number(t.GetMissing()))
+	return fmt.Sprintf("%s of %s verified by a probe, %s inferred; %s",
+		Number(t.GetStates()["changed"]), Count(t.GetReported(), "path"), Number(t.GetStates()["inferred_changed"]), notFound(t))
+}
+
+// notFound says how many more paths there may be. Only an audit can tell.
+func notFound(t *api.Tally) string {
+	a := t.GetAudit()
+	if a == nil && t.GetCompleteness() > 0 { // a round from before audits
+		return "an estimated " + Number(t.GetMissing()) + " more not found yet"
+	}
+	if a == nil {
+		return "cannot tell how many more moved"
+	}
+	text := fmt.Sprintf("at most %s more among %s", Number(a.GetMissingAtMost()-a.GetUnrouted()), Count(a.GetCandidates(), "other candidate"))
+	if a.GetUnrouted() > 0 {
+		text += ", and nothing is known of " + Count(a.GetUnrouted(), "path") + " that had no route"
+	}
+	return text
+}
+
+// complete says what share of its paths an event vouches for having found. It never rounds up.
+func complete(t *api.Tally) string {
+	if t.GetAudit() == nil {
+		return notFound(t)
+	}
+	return fmt.Sprintf("%.4g%% or more: %s", math.Floor(1000*t.GetCompleteness())/10, notFound(t))
 }
 
 // Standing says where an event stands, in one line.
@@ -152,7 +176,10 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	if x.GetSampled() > 0 {
 		t.row("New routes", estimate(x.GetMeasured(), x.GetSampled(), x.GetPaths())+" of "+Number(x.GetPaths())+" measured by a trace")
 	}
-	t.row("Complete", fmt.Sprintf("about %s, with an estimated %s not found yet", percent(tally.GetCompleteness()), Count(tally.GetMissing(), "path")))
+	t.row("Complete", complete(tally))
+	if a := tally.GetAudit(); a != nil {
+		t.row("", fmt.Sprintf("of %s drawn at random, %s had moved. Candidates crossed a hop that was left, or lead to a moved origin", Number(a.GetSampled()), Number(a.GetMoved())))
+	}
 	if n := tally.GetShardsBehind(); n > 0 {
 		t.row("", "not counted in full: the paths of "+Count(n, "shard"))
 	}

@@ -59,6 +59,14 @@ type Bulletin struct {
 	Lessons []Lesson     `cbor:"2,keyasint,omitempty"`
 	Forks   []atlas.Fork `cbor:"3,keyasint,omitempty"`
 	Detours []Detour     `cbor:"9,keyasint,omitempty"`
+	Origins []Origin     `cbor:"20,keyasint,omitempty"`
+}
+
+// Origin is one that a site's event reports a path to, known by that path's destination. Every shard audits its own paths to it.
+type Origin struct {
+	_    struct{} `cbor:",toarray"`
+	Site cause.SiteID
+	Dest route.Addr
 }
 
 // Detour is a trace that showed something new of the routes of a site's event.
@@ -69,7 +77,7 @@ type Detour struct {
 }
 
 func (b *Bulletin) size() int {
-	return len(b.Samples) + 16*(len(b.Lessons)+len(b.Detours)) + 2*len(b.Forks)
+	return len(b.Samples) + len(b.Origins) + 16*(len(b.Lessons)+len(b.Detours)) + 2*len(b.Forks)
 }
 
 // Sample is a belief.Sample in terms that every shard shares.

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	audit "changewatch.dev/changewatch/internal/plan/search"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -54,7 +55,20 @@ func tallyMessage(t tally) *api.Tally {
 		out.ShardsBehind = uint32(t.Behind)
 		out.Missing += uint32(max(1, t.Counts.Reported()*t.Absent/max(t.Shards-t.Absent, 1)))
 	}
-	out.Completeness = float64(out.Reported) / float64(max(out.Reported+out.Missing, 1))
+	shareFound := func(missing uint32) float64 {
+		return float64(out.Reported) / max(float64(out.Reported)+float64(missing), 1)
+	}
+	switch most, ok := audit.Bound(t.Audit); {
+	case ok && t.Behind == 0:
+		a := t.Audit
+		out.Audit = &api.Audit{
+			MissingAtMost: uint32(most), Candidates: uint32(a.Open), Sampled: uint32(a.InPlace + a.Misses), Moved: uint32(a.Misses),
+			Unsampled: uint32(a.Unknown), Unrouted: uint32(a.Unrouted),
+		}
+		out.Missing, out.Completeness = min(max(out.Missing, uint32(a.Moved)), uint32(most)), shareFound(uint32(most))
+	case t.Audit.Shards == 0 && t.Shards > 0: // a round from before audits keeps its estimate
+		out.Completeness = shareFound(out.Missing)
+	}
 	for state, n := range t.Counts {
 		if n > 0 {
 			out.States[ledger.State(state).String()] = uint32(n)
@@ -113,7 +127,8 @@ func (a *answer) gather(events []*event.Event, f filter) ([]tally, error) {
 	}
 	for i, e := range events {
 		if f.empty() && e.Counted() { // a salvage may lack ledgers that were counted
-			sums[i].Missing += max(0, e.Total.Sum.Counts.Reported()-sums[i].Counts.Reported())
+			lost := max(0, e.Total.Sum.Counts.Reported()-sums[i].Counts.Reported())
+			sums[i].Add(tally{Missing: lost, Audit: ledger.Audit{Blind: min(lost, 1)}})
 		}
 	}
 	return sums, nil
@@ -164,7 +179,7 @@ func wholeTally(s *shard.State, of round) (tally, error) {
 	if l == nil {
 		return t, err
 	}
-	t.Counts, t.Missing, t.Reporting = l.Counts, l.Missing, l.Reporting
+	t.Counts, t.Missing, t.Reporting, t.Audit = l.Counts, l.Missing, l.Reporting, l.Audit
 	for _, account := range l.Accounts() {
 		t.Add(tally{PendingSince: account.PendingSince})
 	}
@@ -187,10 +202,11 @@ func progress(s *shard.State, of round, l *shard.EventLedger) tally {
 	return t
 }
 
-// filteredTally has no estimate of missing paths, since nobody knows where those lead.
+// filteredTally has no estimate or audit of missing paths, since nobody knows where those lead.
 func filteredTally(s *shard.State, of round, only route.VP, dests destSet) (t tally, err error) {
 	l, err := ledgerOf(s, of, s.Ledger)
 	t = progress(s, of, l)
+	t.Audit = ledger.Audit{Shards: 1, Blind: 1}
 	for vp, account := range l.Accounts() {
 		if only != "" && vp.Name != only {
 			continue

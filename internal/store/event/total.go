@@ -2,24 +2,48 @@ package event
 
 import (
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 // Sum is some shards' ledgers of one round, added up.
 type Sum struct {
-	_                  struct{} `cbor:",toarray"`
-	Counts             ledger.Counts
-	Missing, Reporting int
-	PendingSince       route.Time
+	Counts       ledger.Counts `cbor:"1,keyasint"`
+	Missing      int           `cbor:"2,keyasint,omitempty"`
+	Reporting    int           `cbor:"3,keyasint,omitempty"`
+	PendingSince route.Time    `cbor:"4,keyasint,omitempty"`
 	// Unfollowed is how many of the event's latest leads some ledger does not cover yet.
-	Unfollowed int
+	Unfollowed int `cbor:"5,keyasint,omitempty"`
 	// Behind counts those of the Shards that have not caught up with the event, and Absent those of them with no ledger yet.
-	Shards, Behind, Absent int
+	Shards int          `cbor:"6,keyasint,omitempty"`
+	Behind int          `cbor:"7,keyasint,omitempty"`
+	Absent int          `cbor:"8,keyasint,omitempty"`
+	Audit  ledger.Audit `cbor:"9,keyasint,omitempty"`
+}
+
+// UnmarshalCBOR also reads format 2, in which a Sum is an array with no audit.
+func (s *Sum) UnmarshalCBOR(data []byte) error {
+	const majorType, array = 0xe0, 0x80 // RFC 8949, section 3
+	if data[0]&majorType != array {
+		type plain Sum
+		return codec.Unmarshal(data, (*plain)(s))
+	}
+	var old struct {
+		_                                  struct{} `cbor:",toarray"`
+		Counts                             ledger.Counts
+		Missing, Reporting                 int
+		PendingSince                       route.Time
+		Unfollowed, Shards, Behind, Absent int
+	}
+	err := codec.Unmarshal(data, &old)
+	*s = Sum{old.Counts, old.Missing, old.Reporting, old.PendingSince, old.Unfollowed, old.Shards, old.Behind, old.Absent, ledger.Audit{}}
+	return err
 }
 
 // Add adds other shards' part.
 func (s *Sum) Add(o Sum) {
 	s.Counts.Add(o.Counts)
+	s.Audit.Add(o.Audit)
 	s.Missing, s.Reporting = s.Missing+o.Missing, s.Reporting+o.Reporting
 	s.Shards, s.Behind, s.Absent = s.Shards+o.Shards, s.Behind+o.Behind, s.Absent+o.Absent
 	s.Unfollowed = max(s.Unfollowed, o.Unfollowed)

@@ -47,6 +47,8 @@ type EventUpdate struct {
 	Missing int             `cbor:"4,keyasint,omitempty"`
 	Detours []detour.Detour `cbor:"5,keyasint,omitempty"`
 	Moves   []Move          `cbor:"6,keyasint,omitempty"`
+	// Audit replaces the earlier one, unless it is nil.
+	Audit *ledger.Audit `cbor:"60,keyasint,omitempty"`
 	// Crossed has the leads of a round that is about to close. Traces through them may have been saved since its paths were listed.
 	Crossed []event.Lead `cbor:"52,keyasint,omitempty"`
 	// Close is Undone, Settled or Merged to close the ledger after the moves.
@@ -172,6 +174,9 @@ func (a *applier) listTraced(l *EventLedger, lead event.Lead) {
 
 func (l *EventLedger) revise(u *EventUpdate, version uint64) {
 	l.Leads, l.Missing, l.Version, l.revised = max(l.Leads, u.Leads), u.Missing, version, version
+	if u.Audit != nil {
+		l.Audit = *u.Audit
+	}
 	for _, d := range u.Detours {
 		l.Detours.Add(d)
 	}

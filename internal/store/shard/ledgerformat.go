@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -19,21 +20,42 @@ import (
 
 // A ledger's stored form is its summary, a body of detours and accounts, and in a checkpoint of format 2 the rest.
 
+// audited is added to the status in a summary that ends with an audit, as none did before format 3.
+const audited = 1 << 8
+
 func (l *EventLedger) writeSummary(w *blob.Writer) {
+	status := int(l.ClosedAs)
+	if l.Audit != (ledger.Audit{}) {
+		status |= audited
+	}
 	w.Uint(uint64(l.ID))
 	w.Uint(l.Version)
 	w.Int(int64(l.ClosedAt))
-	for _, n := range append([]int{int(l.ClosedAs), l.Round, l.Leads, l.Missing, l.Reporting}, l.Counts[:]...) {
+	for _, n := range append([]int{status, l.Round, l.Leads, l.Missing, l.Reporting}, l.Counts[:]...) {
 		w.Int(int64(n))
+	}
+	if status&audited != 0 {
+		for _, n := range l.Audit.Counts() {
+			w.Int(int64(*n))
+		}
+		w.Uint(math.Float64bits(l.Audit.Stride))
 	}
 }
 
 func readSummary(in *blob.Reader) *EventLedger {
-	l := &EventLedger{ID: event.ID(in.Uint()), Version: in.Uint(), ClosedAt: route.Time(in.Int()), ClosedAs: event.Status(in.Int())}
+	l := &EventLedger{ID: event.ID(in.Uint()), Version: in.Uint(), ClosedAt: route.Time(in.Int())}
+	status := in.Int()
+	l.ClosedAs = event.Status(status &^ audited)
 	l.Closed = !l.ClosedAs.Live()
 	l.Round, l.Leads, l.Missing, l.Reporting = int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int())
 	for state := range ledger.Undone + 1 { // the states of formats 1 and 2
 		l.Counts[state] = int(in.Int())
+	}
+	if status&audited != 0 {
+		for _, n := range l.Audit.Counts() {
+			*n = int(in.Int())
+		}
+		l.Audit.Stride = math.Float64frombits(in.Uint())
 	}
 	return l
 }

@@ -24,6 +24,7 @@ type EventLedger struct {
 	Leads int
 	// Missing estimates the affected paths that have not been found yet.
 	Missing int
+	Audit   ledger.Audit
 	Closed  bool
 	// ClosedAs and ClosedAt are zero while it is open.
 	ClosedAs event.Status

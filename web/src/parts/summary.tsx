@@ -163,19 +163,27 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
       <Stat label="New routes measured" hint={`by a trace, of ${number(tally.reported)}`}>
         {roughly(estimated(d), all.measured)}
       </Stat>
-      <Stat
-        label="Found"
-        hint={
-          tally.missing
-            ? `about ${short(tally.missing)} still to find`
-            : found
-              ? `99% of these within ${found}`
-              : "by the planner's estimate"
-        }
-      >
-        {percent(tally.completeness, 1)}
-      </Stat>
+      <Found tally={tally} within={found} />
     </dl>
+  );
+}
+
+/** Only an audit can tell how many paths are missing, and only among its candidates. */
+function Found({ tally: { audit, completeness, missing }, within }: { tally: Tally; within?: string }) {
+  const speed = within ? `; 99% of those found came within ${within}` : "";
+  if (!audit) {
+    return (
+      <Stat label="Found" hint={`not audited${missing ? `; about ${short(missing)} still to find` : ""}${speed}`}>
+        cannot tell
+      </Stat>
+    );
+  }
+  const among = `at most ${number(audit.missingAtMost - audit.unrouted)} more among ${count(audit.candidates, "other candidate")}`;
+  const unrouted = audit.unrouted ? `; ${count(audit.unrouted, "path")} had no route` : "";
+  return (
+    <Stat label="Found" hint={among + unrouted + speed}>
+      {completeness < 0.01 ? "cannot tell" : `≥ ${percent(completeness, 1)}`}
+    </Stat>
   );
 }
 
