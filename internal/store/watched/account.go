@@ -19,8 +19,8 @@ type Loss struct {
 	Reason   Reason
 	InPart   bool
 	Paths    uint64
-	// stop says that the whole vantage point was not watching.
-	stop bool
+	// Stop says that the whole vantage point was not watching.
+	Stop bool
 }
 
 // Losses returns the gaps of some paths between two times. Of those that have never had a route, it takes the excluded to have always been so.
@@ -55,7 +55,7 @@ func Lost(losses []Loss) (sum float64) {
 	for _, l := range losses {
 		length := l.To - l.From
 		for _, other := range losses {
-			if other.stop && !l.stop {
+			if other.Stop && !l.Stop {
 				length -= max(min(l.To, other.To)-max(l.From, other.From), 0)
 			}
 		}

@@ -99,7 +99,20 @@ func TestWhatRetentionHasPassedIsBeforeTheHistory(t *testing.T) {
 	r.Stops.Forget(second(200))
 	r.Paths = r.Paths.Without(second(200))
 	got := r.Losses(dawn, second(200), roaring.BitmapOf(0), roaring.New())
-	if !slices.Equal(got, []Loss{{From: dawn, To: second(200), Reason: BeforeHistory, Paths: 1, stop: true}}) {
+	if !slices.Equal(got, []Loss{{From: dawn, To: second(200), Reason: BeforeHistory, Paths: 1, Stop: true}}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestLossesAddUpTheSameAtAnotherServer(t *testing.T) {
+	r, _ := live(1, 6, 300)
+	var arrived []Loss
+	losses := r.Losses(dawn, r.Now, roaring.BitmapOf(0, 1, 2, 3, 4, 5), roaring.New())
+	sent, err := codec.Marshal(losses)
+	if err == nil {
+		err = codec.Unmarshal(sent, &arrived)
+	}
+	if err != nil || Lost(arrived) != Lost(losses) {
+		t.Errorf("%v ms were lost, and %v by what arrived: %v", Lost(losses), Lost(arrived), err)
 	}
 }
