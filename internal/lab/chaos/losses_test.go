@@ -80,6 +80,28 @@ func TestAShardGoesOnFromItsOneSurvivor(t *testing.T) {
 	s.end()
 }
 
+func TestALostShardGoesOnFromTheLatestOfItsOldDisks(t *testing.T) {
+	t.Parallel()
+	s := busy(t, 7, 3)
+	s.copyDisk()
+	s.runFor(2 * time.Second)
+	acked := len(s.groups[1].acked)
+	s.runFor(time.Second)
+	s.copyDisk()
+	s.runFor(3 * time.Second)
+	for i, victim := range s.ruin(1) {
+		victim.disk = victim.copies[i%2] // the best is neither the first nor the last
+		victim.start()
+	}
+	s.wantLost("lost most copies")
+	s.acceptLosses()
+	s.resting = true
+	if s.settle(); len(s.groups[1].acked) < acked {
+		t.Errorf("it has %d entries, and one disk had %d", len(s.groups[1].acked), acked)
+	}
+	s.end()
+}
+
 func TestEachLossIsAcceptedByItself(t *testing.T) {
 	s := busy(t, 3, 1)
 	s.wipe(s.ruin(1))
