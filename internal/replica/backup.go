@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
@@ -22,6 +23,8 @@ type backupHeader struct {
 	Format  int    `cbor:"2,keyasint"`
 	Shards  int    `cbor:"4,keyasint"`
 	Lineage uint64 `cbor:"5,keyasint,omitempty"`
+	// Losses are those that were accepted, since the data still lacks what they cost.
+	Losses []roster.Loss `cbor:"6,keyasint,omitempty"`
 }
 
 const (
@@ -52,7 +55,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer releaseAll(stills)
-	return writeBackup(w, n.cfg.Shards, lineage, func(id GroupID, out io.Writer) error {
+	return writeBackup(w, n.cfg.Shards, lineage, n.Status().Losses, func(id GroupID, out io.Writer) error {
 		defer stills[id].release()
 		return stills[id].write(out)
 	})
@@ -118,12 +121,12 @@ func (g *Group) stillAnywhere(ctx context.Context) (*still, error) {
 	}
 }
 
-func writeBackup(w io.Writer, shards int, lineage uint64, writeGroup func(GroupID, io.Writer) error) error {
+func writeBackup(w io.Writer, shards int, lineage uint64, losses []roster.Loss, writeGroup func(GroupID, io.Writer) error) error {
 	out, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	header := backupHeader{backupMagic, store.Format, shards, lineage}
+	header := backupHeader{backupMagic, store.Format, shards, lineage, losses}
 	if err := store.WriteFrame(out, store.Encode(header)); err != nil {
 		return err
 	}

@@ -45,6 +45,9 @@ func Restore(cfg Config, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
+	for _, loss := range header.Losses {
+		founders = founders.WithLoss(loss.Inherited())
+	}
 	if names, _ := cfg.FS.List(cfg.Dir); len(names) > 0 { // any other trouble shows when it is opened
 		return fmt.Errorf("%s is not empty: restore into a new directory", cfg.Dir)
 	}

@@ -46,7 +46,7 @@ func Salvage(cfg Config, w io.Writer, others ...string) error {
 		if err != nil {
 			return err
 		}
-		if err := writeBackup(w, shards, lineage, s.write); err != nil || s.savedShard {
+		if err := writeBackup(w, shards, lineage, s.losses(), s.write); err != nil || s.savedShard {
 			return err
 		}
 		return ErrOnlyCatalog

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
@@ -97,4 +98,20 @@ func (s *salvage) identifyByCheckpoint(unnamed error) (shards int, lineage uint6
 		}
 	}
 	return 0, 0, unnamed
+}
+
+// losses returns the accepted ones, by the newest roster that can be read.
+func (s *salvage) losses() (losses []roster.Loss) {
+	var newest uint64
+	for _, from := range s.used {
+		catalog, _ := store.ReadReplica(from.view, Catalog) // a record that cannot be read shows nothing
+		known := catalog.Known
+		if known == nil && from.server != nil {
+			known = from.server.Genesis.Members(Catalog)
+		}
+		if known != nil && known.Index > newest {
+			newest, losses = known.Index, known.Roster.Losses
+		}
+	}
+	return losses
 }

@@ -1,7 +1,10 @@
 package server_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -61,5 +64,25 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 	}
 	if n := must(c.Client.CountPaths(ctx, &api.ListPathsRequest{})).GetPaths(); uint64(n) != paths-lost.GetPaths() || n == paths {
 		t.Errorf("%d paths are left of %d, and the shard had %d", n, paths, lost.GetPaths())
+	}
+
+	var backup, salvaged bytes.Buffer
+	var dirs []string
+	must(0, c.Client.TakeBackup(ctx, false, func(write func(io.Writer) error) error { return write(&backup) }))
+	for i := range c.Addresses {
+		c.Stop(i)
+		dirs = append(dirs, c.Config(i).Dir)
+	}
+	must(0, server.Salvage(dirs, slog.New(slog.DiscardHandler), &salvaged))
+	for name, file := range map[string]io.Reader{"backup": &backup, "salvage": &salvaged} {
+		restored := servertest.Plan(t, 1, server.Config{Shards: 3})
+		must(0, server.Restore(restored.Config(0), file))
+		restored.Run(0)
+		restored.AwaitReady()
+		for _, shard := range must(restored.Client.GetStatus(ctx, &api.GetStatusRequest{})).GetShards() {
+			if told := shard.GetLossAcceptedAt() != nil; told != (shard.GetIndex() == lost.GetIndex()) {
+				t.Errorf("after restoring a %s, status has %v", name, shard)
+			}
+		}
 	}
 }

@@ -16,6 +16,9 @@ type Loss struct {
 	At  route.Time `cbor:"4,keyasint"`
 }
 
+// Inherited returns the loss as a restored cluster has it: to tell of, with no members to act on it.
+func (l Loss) Inherited() Loss { return Loss{Group: l.Group, Members: &Members{}, At: l.At} }
+
 // Loss returns the last loss that was accepted of a group, or nil.
 func (r *Roster) Loss(g Group) *Loss {
 	if i := slices.IndexFunc(r.Losses, func(l Loss) bool { return l.Group == g }); i >= 0 {
