@@ -41,3 +41,4 @@ The last row was the worry: a fair share of the simulator's replies come 10 ms l
 If all of a detour's delay is in its last link, and the router there answers from one address, the case cannot be told from the first. It reads "rerouted", with no figure.
 If the link that was *left* had slowed before the event, "before" is too low. That is no rare case: on the FRR routers a peering went from 7 to 80 ms and was shut 45 s later.
 Its paths took 40 ms by the transit, and were called slower. The headline now says "slower than N minutes earlier", which is true, but only times from checks would show that they became faster.
+No rule in `digest` can mend that: its two traces are those of a move to a slow transit, which must be told. It is the known issue `faster-called-slower`.

@@ -13,3 +13,9 @@
 **Cost.** One read of such a path's history. It is not in the next round, unless it was traced home before that. One that is cut off is still news.
 
 **Attempts that failed.** Going by the path's course, which does not say when its first route was found.
+
+**What is left.** Three known issues also begin with a detour as the first route that is known, each for its own reason. No fix was tried.
+
+- `imported-on-detour`: a move off an imported route is never put to this rule. In the story, some twenty events form and are dropped unshown, and one is shown 37 s after the undo.
+- `discovered-on-detour`: an emptied shard finds its paths on the detour. The event lacks them, and after the repair calls 9 to 13 of 60 `inferred_unchanged`. With real servers it was 3 of 120. Destinations that are added during an event fare the same: 5 and 8 of 60.
+- `upgrade-detour-as-old-route`: the upgrade from format 1 makes no courses, so the detour is the only leg from which an old route can be chosen.
