@@ -26,6 +26,11 @@ During discovery, one had 2% of its paths and said "0 not found yet".
 | **The same, paid from the share of verifying and chores** | 1 | 4% | −1.8 (−6.3, +3.0) |
 | The same, with [that share cut to 30%](audit/smaller-rest.patch) | 0 | 2% | −3.9 (−8.8, +1.4) |
 
+The chosen variant was the best of four, so it was tried again on 24 fresh pairs, seeds 3003 to 3095, now with random numbers of its own.
+`false_complete` went from 17 to 0 of 174, and reach changed by −1.1 points (−5.1, +2.8). Every trial's change is below zero, so a small loss is likely.
+No reached event vouched for 0.99, and the median one for 0.08. In three runs of 60 vantage points it was none of 17, with a median of 0.47.
+On three real servers with four shards, an event of 4,800 paths vouched for 0.992 after its leader had been killed.
+
 **One probe is no look.** The draw has a known chance, but one probe's chance of seeing a move is unknown. On seed 2051 a link's IPv6 side had moved to a parallel link.
 159 looks at such paths found the last router in place, and 4 found a difference. So a look now asks every hop that may have been left, at several times the price.
 

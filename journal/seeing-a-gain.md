@@ -37,6 +37,8 @@ began, and for ever. The definition does so only once that has converged, and fo
 By kind: `link_down` 60 of 87, `depeer` 12 of 17, `reweight` 13 of 21, `router_down` 17 of 28, `link_up` 5 of 9, `prefix_shift` 10 of 23, `blackhole` 10 of 30, `new_peering` 0 of 13.
 Mean `verified_120` is 0.50, `false_complete` 26, and `false_undone` 1.
 
+Only three runs of 60 vantage points were made, on seeds 2014, 2018 and 2022: 13 of 20 reached by the frozen truth, and 16 by the following one.
+
 ## Pairs
 
 `changewatch compare` resamples pairs of runs. On 32 runs that gives ±3 to ±6 points in place of ±8. Pairing removes the luck of the draw, but not the chaos:

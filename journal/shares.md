@@ -25,4 +25,6 @@ finds an event's other sites and the next event, and most missed paths are at no
 ## `false_verified`
 
 Seeds 2038 and 2219 had one cause, which the network's log showed. A router with no route had run out of replies, so every probe of a trace went unanswered. The trace was stored as
-dark, and taken as proof. The path had moved, but nothing had shown it. Such a path is now `inferred_changed` until some probe of it is answered. The 15 of `focus` were not looked at.
+dark, and taken as proof. The path had moved, but nothing had shown it. Such a path is now `inferred_changed` until some probe of it is answered. On `1fb2b1e` with that change alone, seed 2219 goes from 3 to 1.
+The last one, `vp25` to `3fff:0:5ad1:ce11:5cfc:943:88e9:11a0`, is rightly held back at 37.7 s, and is `changed` at 47.5 s by some other way that has not been found.
+Seed 2038 was not run again, and the 15 of `focus` were not looked at.
