@@ -49,6 +49,10 @@ def start_probers() -> None:
     note("every route is current, and agrees with traceroute")
 
 
+def add_window(port: str) -> None:
+    sh("changewatch", "maintenance", "add", "elsewhere", "--for", "1h", "--hop", port)
+
+
 def text(*args: str) -> str:
     """All that a command prints, even if it fails."""
     done = run("changewatch", *args)

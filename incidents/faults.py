@@ -8,13 +8,14 @@ from network import ADDRESS, Key
 
 @dataclass
 class Fault(ABC):
-    """Takes all paths off a router's links towards some of its neighbours."""
+    """Takes paths off a router's links towards some of its neighbours."""
     router: str
     towards: list[str]
     at: set[str]  # the event's place must have one of these routers,
     near: set[str] = field(default_factory=set)  # may have these too, and no others,
     origin: int = 0  # or it may be "the routes to this AS"
     cuts_off: bool = False  # the paths have no other way
+    window: str = ""  # a healthy port that is under maintenance meanwhile
 
     @abstractmethod
     def begin(self) -> None: ...
@@ -62,6 +63,19 @@ class Filter(Fault):
 
     def may_be_at_router(self, router: str) -> bool:
         return router == self.router
+
+
+class Unroute(Fault):
+    """The router refuses all but the customer's networks, and rations those refusals."""
+
+    def begin(self) -> None:
+        network.ip(self.router, *(f"route add unreachable 198.19.{n}.0/24" for n in network.ANNOUNCES["far"]))
+
+    def mend(self) -> None:
+        network.ip(self.router, "route flush type unreachable")
+
+    def moves(self) -> set[Key]:
+        return {k for k in super().moves() if network.owner(k[1]) != "cust"}
 
 
 class Drain(Fault):

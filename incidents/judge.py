@@ -91,6 +91,7 @@ class Judge:
                 self._expect(r in self.placed, f"place: {event['headline']}")
             if r == largest:
                 self._expect("closed_at" not in event, "closes: the event closed before the repair")
+                self._expect(not event.get("maintenance"), f"window: one on {self.fault.window} covers the event")
                 self._expect(self._has_harm(event["effect"]), f"harm: {event['headline']}")
 
     def _judge_closing(self, due: float) -> None:

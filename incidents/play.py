@@ -7,7 +7,7 @@ from pathlib import Path
 import cluster
 import network
 import sandbox
-from faults import Depreference, Down, Drain, Fault, Filter, Overload
+from faults import Depreference, Down, Drain, Fault, Filter, Overload, Unroute
 from judge import Judge
 
 INCIDENTS = {
@@ -17,10 +17,12 @@ INCIDENTS = {
     "customer-filtered": Filter("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True),
     "link-down": Down("p1", ["br1"], at={"p1", "br1"}),
     "peering-down": Down("br1", ["peer"], at={"br1", "peer"}),
+    "peering-down-beside-work": Down("br1", ["peer"], at={"br1", "peer"}, window="br1:to-tr"),
     "router-down": Down("p1", network.neighbours("p1"), at={"p1"}, near={"br1"}),
     "customer-down": Down("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True),
     "site-down": Down("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, cuts_off=True),
     "site-filtered": Filter("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, cuts_off=True),
+    "site-unrouted": Unroute("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True),
     "upstreams-down": Down("br1", ["peer", "tr"], at={"br1", "peer"}, origin=network.ASN["far"], cuts_off=True),
 }
 
@@ -30,6 +32,8 @@ def play(fault: Fault) -> int:
     cluster.start_server()
     network.start()
     cluster.start_probers()
+    if fault.window:
+        cluster.add_window(fault.window)
     wrong = Judge(fault).play()
     if wrong:
         print(cluster.text("events", "--background"), cluster.text("status"), *wrong, sep="\n")

@@ -16,6 +16,16 @@ The first choice was five ports that go down. Four of those cannot be in CI, bec
 So CI drains the link, the peering and the router, which moves the same kinds of path and loses no packet, and cuts the customer off with a filter.
 The others stay in `play.py`, under the same judge. The cost is that CI sees a loss of carrier, and rationed refusals, only at the isolated site.
 
+Those counts were too low because a trace that fell silent counted as arriving. Since it counts as unknown, four runs of four have passed `harm`.
+One of them still had two events, and another left one open after the repair.
+
+Two more incidents fail, and are known issues:
+
+| Incident | What goes wrong |
+|---|---|
+| `site-unrouted` | The paths break off at their first hop. In nine runs of nine an event was "perhaps" four hops further on, at a link that the other sites still crossed. Two of those also had one that was sure of `br1` |
+| `peering-down-beside-work` | Traces cannot tell this peering from the next link, so its cause stays a guess. A window on any hop that the paths left or took then covers it |
+
 Not chosen: a judge that allows a few unreachable paths, or a second event. It would pass exactly the answers that are wrong.
 
 ## What makes the lab steady
@@ -29,4 +39,4 @@ Not chosen: a judge that allows a few unreachable paths, or a second event. It w
 
 The judge still sleeps until 35 s and 60 s. Polling until an answer is right would pass one that is right only for a moment, and an event that closes too soon.
 
-Ten labs side by side on two cores take 160 to 183 s each.
+With ten to twelve labs side by side on two cores, a run takes 160 to 221 s. CI's five passed all of 38 such runs, on four builds.

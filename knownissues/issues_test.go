@@ -10,6 +10,8 @@ var issues = map[string]show{
 	"founder-alone-again":             founderAloneAgain,
 	"sure-but-wrong":                  goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
 	"other-cause-next-round":          goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
+	"break-placed-far-away":           incident("site-unrouted", "place"),
+	"window-covers-a-guess":           incident("peering-down-beside-work", "window"),
 	"two-causes-one-event":            goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
 	"undone-by-another":               score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 3017, 3221),
 	"relapse-lacks-paths":             goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),
