@@ -45,11 +45,34 @@ func drawFacts(rng *rand.Rand) (lines []string) {
 	return lines
 }
 
+// drawNonsense returns facts that no network would give: hops repeat, P is private, and TTLs run past the end.
+func drawNonsense(rng *rand.Rand) (lines []string) {
+	hop := func() string { return string("abcdexyP*"[rng.IntN(9)]) }
+	for range 150 {
+		at, n, hops := 1+rng.IntN(40), 1+rng.IntN(12), ""
+		for range rng.IntN(7) {
+			hops += hop() + " "
+		}
+		hops += [...]string{"", "", "", "a dark", "x dark"}[rng.IntN(5)]
+		kinds := [...]string{fmt.Sprint(" trace ", n, " ", hops), fmt.Sprint(" check ", n, " ttl ", rng.IntN(9), " ", hop())}
+		lines = append(lines, fmt.Sprint(at, kinds[min(rng.IntN(3), 1)]))
+	}
+	return lines
+}
+
 func TestNoAnswerDependsOnTheOrderOfFactsOrOnElections(t *testing.T) {
+	t.Run("plausible", func(t *testing.T) { checkOrder(t, drawFacts) })
+	if !testing.Short() {
+		t.Run("nonsense", func(t *testing.T) { checkOrder(t, drawNonsense) })
+	}
+}
+
+func checkOrder(t *testing.T, draw func(*rand.Rand) []string) {
+	t.Parallel()
 	withSwitches := 0
 	seeded.Check(t, func(t *rapid.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		facts, orderly, shuffled := drawFacts(rng), newWorld(), newWorld()
+		facts, orderly, shuffled := draw(rng), newWorld(), newWorld()
 		for _, w := range []*world{orderly, shuffled} {
 			w.do(fmt.Sprint("0 stored 1-", drawnPaths, " a b c d e"))
 		}
@@ -73,7 +96,7 @@ func TestNoAnswerDependsOnTheOrderOfFactsOrOnElections(t *testing.T) {
 		withSwitches += min(len(want.Switches), 1)
 		for n := uint32(1); n <= drawnPaths; n++ {
 			at := timeOf(fmt.Sprint(rng.IntN(200)))
-			if got, want := shuffled.where(shuffled.Board, n, at), orderly.where(orderly.Board, n, at); got != want {
+			if got, want := shuffled.where(shuffled.follower, n, at), orderly.where(orderly.Board, n, at); got != want {
 				t.Fatalf("path %d is on %s, and was on %s with the facts in order", n, got, want)
 			}
 		}

@@ -26,11 +26,14 @@ type world struct {
 	log  [shards][]func(*model.Shard)
 	down [shards]bool
 	now  route.Time
+	// follower is the board of a server that only reads the catalog's log. It gives all answers.
+	follower *model.Board
 }
 
 func newWorld() *world {
 	w := &world{first: map[uint32]model.Trace{}}
-	w.Cluster = model.NewCluster(shards, w, nil)
+	w.Cluster, w.follower = model.NewCluster(shards, w, nil), model.NewBoard(nil)
+	w.Overhear = func(_ []model.Report, news model.News) { w.follower.Apply(viaLog(news)) }
 	return w
 }
 
@@ -72,6 +75,9 @@ func timeOf(word string) route.Time {
 func hopOf(word string) route.Addr {
 	if word == "*" {
 		return route.Silent
+	}
+	if word == "P" {
+		return route.AddrOf(netip.AddrFrom4([4]byte{10, 0, 0, word[0]}))
 	}
 	return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, word[0]}))
 }
@@ -121,25 +127,28 @@ func (w *world) settle() {
 			up = append(up, s)
 		}
 	}
-	for w.Exchange(w.now, up...) {
+	for n := 0; w.Exchange(w.now, up...); n++ {
+		if n > 8 {
+			panic("the shards and the pool do not come to rest")
+		}
 	}
 }
 
-// logged returns the board as another server would read it from the catalog's log.
-func (w *world) logged() *model.Board {
-	var news model.News
-	if err := codec.Unmarshal(must(codec.Marshal(w.Board.All())), &news); err != nil {
+// viaLog returns a value as another server would read it.
+func viaLog[T any](v T) (read T) {
+	if err := codec.Unmarshal(must(codec.Marshal(v)), &read); err != nil {
 		panic(err)
 	}
-	board := model.NewBoard(nil)
-	board.Apply(news)
-	return board
+	return read
 }
 
 func (w *world) where(board *model.Board, n uint32, at route.Time, without ...model.Link) string {
 	var p model.Path
 	w.Shards[n%shards].Path(idOf(n), &p)
 	a := board.RouteAt(&p, at, without...)
+	if without == nil && (len(a.By) == 0) != (len(board.MovedBy(&p, at)) == 0) {
+		panic("MovedBy and RouteAt disagree")
+	}
 	var words []string
 	for _, hop := range a.Hops {
 		words = append(words, nameOf(hop))
@@ -183,6 +192,8 @@ func (w *world) do(line string) string {
 			})
 		}
 	case "elect":
+		w.Board = model.NewBoard(nil)
+		w.Board.Apply(viaLog(w.follower.All()))
 		w.ElectPool()
 		for i := range shards {
 			w.Elect(i)
@@ -202,7 +213,7 @@ func (w *world) do(line string) string {
 func (w *world) answer(at route.Time, verb string, args []string) string {
 	var answers []string
 	var without []model.Link
-	board := w.logged()
+	board := w.follower
 	for _, sw := range board.All().Switches {
 		if verb == "switches" && len(sw.When) > 0 {
 			answers = append(answers, fmt.Sprint(linkName(sw.Link), " ", sw.When.At(at)))
