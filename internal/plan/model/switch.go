@@ -182,7 +182,7 @@ func (d *draft) detail(w When) When {
 
 // sample notes what each path did while the switch was on. A stay counts only once routers had converged.
 func (d *draft) sample(w When) (samples []*sample) {
-	type record struct {
+	type conduct struct {
 		first         route.Time
 		moved, stayed bool
 		quiet         float64
@@ -190,7 +190,7 @@ func (d *draft) sample(w When) (samples []*sample) {
 	if len(w) == 0 {
 		return nil
 	}
-	records := make([]record, len(d.paths))
+	records := make([]conduct, len(d.paths))
 	d.each(func(at route.Time, r *row) {
 		if w.holds(at) {
 			x := &records[r.path]
@@ -205,7 +205,7 @@ func (d *draft) sample(w When) (samples []*sample) {
 	})
 	for i, x := range records {
 		if moved := x.moved || x.quiet > 2 && !x.stayed; moved || x.stayed {
-			samples = append(samples, &sample{Traits: &d.paths[i].Traits, path: i, at: x.first, moved: moved})
+			samples = append(samples, &sample{Traits: d.paths[i].Traits, path: i, at: x.first, moved: moved})
 		}
 	}
 	return samples
