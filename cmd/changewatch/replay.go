@@ -57,7 +57,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	for i, source := range sources {
 		group.Go(func() (err error) {
 			if err = ctx.Err(); err == nil {
-				scores[i], err = c.judge(source)
+				scores[i], err = c.judge(ctx, source)
 			}
 			return err
 		})
@@ -73,7 +73,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 
 type recordingSource func() (*replay.Recording, error)
 
-func (c *replayCmd) judge(source recordingSource) (*replay.Scores, error) {
+func (c *replayCmd) judge(ctx context.Context, source recordingSource) (*replay.Scores, error) {
 	rec, err := source()
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (c *replayCmd) judge(source recordingSource) (*replay.Scores, error) {
 	if c.Mistakes {
 		mistakes = &said
 	}
-	scores, err := replay.Judge(rec, time.Duration(c.Every)*time.Second, mistakes)
+	scores, err := replay.Judge(ctx, rec, time.Duration(c.Every)*time.Second, mistakes)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "%sreplayed %s, seed %d\n", &said, rec.Name, rec.Seed)
 	}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -36,7 +37,7 @@ type judge struct {
 }
 
 // Judge replays a recording, and looks at its samples every so often. It writes each of the model's wrong routes to mistakes.
-func Judge(rec *Recording, every time.Duration, mistakes io.Writer) (*Scores, error) {
+func Judge(ctx context.Context, rec *Recording, every time.Duration, mistakes io.Writer) (*Scores, error) {
 	p, err := newPlayer(rec)
 	if err != nil {
 		return nil, err
@@ -53,6 +54,9 @@ func Judge(rec *Recording, every time.Duration, mistakes io.Writer) (*Scores, er
 	slices.Sort(moments)
 	moments = slices.Compact(moments)
 	for _, now := range moments {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		p.advance(now)
 		p.cluster.Settle(rec.Zero.Add(now))
 		if slices.Contains(looks, now) {

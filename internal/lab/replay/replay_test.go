@@ -39,7 +39,7 @@ func TestARecordedRunIsReplayedInAnyOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	rec := must(Load(name))
-	scores := must(Judge(rec, lookEvery, io.Discard))
+	scores := must(Judge(t.Context(), rec, lookEvery, io.Discard))
 	for situation, most := range map[string]float64{single: 0.3, undone: 0.05, untouched: 0.01} {
 		if x := scores.Situations[situation]; x.Looks < 100 || share(x.Model, x.Looks) > most {
 			t.Errorf("%s: the model had %d of %d routes wrong", situation, x.Model, x.Looks)
