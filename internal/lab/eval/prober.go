@@ -8,11 +8,15 @@ import (
 
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/prober"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
 )
 
 // vantagePoint is a prober, and what is on its way to and from it.
 type vantagePoint struct {
+	// toGateway is the latest probe that the wire carries under another destination than its own.
+	toGateway packet.Probe
+
 	index int
 	core  *prober.Core
 	// flying holds the answered probes whose reply has not arrived yet, in the order of their arrival.
@@ -51,9 +55,12 @@ func (v *vantagePoint) step(r *Run, at time.Duration) {
 		v.reply = nil
 	}
 	for p, ok := v.core.Next(now); ok; p, ok = v.core.Next(now) {
-		dest, known := r.net.DestOf(p.Dest)
+		dest, known := r.net.Carrier(v.index, p.Dest, p.TTL)
 		if !known {
 			panic(fmt.Sprintf("a probe was sent to %s, which nobody asked to track", p.Dest))
+		}
+		if p.Dest != r.net.Dests[dest] || p.ID == v.toGateway.ID {
+			v.toGateway = p
 		}
 		r.wire.Send(v.index, network.Probe{At: at, Dest: dest, TTL: p.TTL, ID: p.ID})
 		if v.spent != nil && at >= 0 {
@@ -77,7 +84,11 @@ func (v *vantagePoint) receive(r *Run, at time.Duration) {
 	}
 	n := 0
 	for ; n < len(v.flying) && arrival(&v.flying[n]) <= at; n++ {
-		v.core.Receive(r.moment(arrival(&v.flying[n])).Mono, r.net.Packet(&v.flying[n]))
+		reply := r.net.Packet(&v.flying[n])
+		if reply.ID == v.toGateway.ID {
+			reply.Dest, v.toGateway = v.toGateway.Dest, packet.Probe{}
+		}
+		v.core.Receive(r.moment(arrival(&v.flying[n])).Mono, reply)
 	}
 	v.flying = slices.Delete(v.flying, 0, n)
 }

@@ -179,7 +179,7 @@ func (s *Sim) take(port int, batch []datagram) {
 	for _, d := range batch {
 		sent, isProbe := packet.ParseProbe(d.packet)
 		vp, fromVP := s.net.VPOf(sent.Source)
-		dest, toDest := s.net.DestOf(sent.Dest)
+		dest, toDest := s.net.Carrier(vp, sent.Dest, sent.TTL)
 		if !isProbe || !fromVP || !toDest || sent.Source != s.net.VPs[vp].Source(sent.Dest) {
 			s.ignored.Add(1)
 			continue
