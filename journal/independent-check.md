@@ -4,6 +4,7 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner, the ledgers, the catalog and the replicas
 were rewritten, another separate model added six checks, ran it again and reviewed the changed tests. That one also made six of the fixes, so those had no outside check of their own.
 A third, which made no fix, repeated all that in [the eighth check](#the-eighth-check), and a fourth in [the ninth](#the-ninth-check).
+[The tenth](#the-tenth-check) is of format 3, and used another harness.
 
 **At `b595929`, four runs, of 3 and of 5 servers, found no breach in 54 checks.** In the two of upkeep, three checks had no case.
 Two upgrades from 0.1.0 changed nothing that the audit compares, but for adding the field `rounds`. Later runs, at `ddcd2f6` and `536944f`, found the same.
@@ -46,6 +47,63 @@ and another fails, and at last some of a border's paths move, under about 450 ca
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The tenth check
+
+A model that wrote none of the product checked format 3. **No run broke one of the five promises. Two smaller ones were broken**, and the checker fixed both, so those fixes had no outside review.
+
+It did not run `audit/`. Its harness, which is not in this repository, uses only the command line and JSON calls, and knows the true routes. Six probers watch 184 destinations each, while servers are
+killed, paused, cut off, wiped, rolled back, slowed, removed and added, and probers meet the like. It has 51 checks of the promises above and of the API, and got six more:
+
+| New promise | Check |
+|---|---|
+| [Answers say what was not watched](../docs/api.md#how-much-was-watched) | G1: no 9.5 s without a probe on the wire is called watched. G2: an acknowledged pause or exclusion is a gap. G3: a gap's reason is true. G4: all servers give the same answer, before and after all are killed |
+| A path that is not watched is not current | G5: from the acknowledgement of its pause or exclusion |
+| `status` gives the voters that shards have | V1: each once, with a problem if they are too few. It holds `status` only to itself |
+
+Every run is listed. They shared two to four cores.
+
+| Commit | Servers, seed | Calls | Faults of servers, probers | Result |
+|---|---|---|---|---|
+| `ecbc77d` | 3, 1 | 37,418 | 16, 14 | no breach of the 51 |
+| | 5, 2; TLS, lossy network | 23,852 | 12, 14 | none of the 57 |
+| | 6 with `--replicas 3`, 3 | 44,405 | 17, 12 | **G4: 132 of 648.** G3: 1, by the check's error |
+| `c1605ba` | the same, 4; one slow throughout | 15,741 | 5, 10 | **G4: 141 of 504.** Every change of members ended, the slow server's own too. The check of recovery failed once, since that server was not ready within 60 s: [a stated limit](slow-members.md#limits). Three plants went unnoticed |
+| | `bench`, 3: `slow_link`, `bulk_import` and a kill at once | 19,937 reads | 3, 0 | none; 3.5 s without an acknowledgement at most |
+| `c7a70ff`'s code | 3, 5; all, or a majority, down for 18 s | 22,225 | 5, 0 | void: writers gave up during the outage, and the judge took their last tries for acknowledged |
+| `7d28784` | the same, with writers that keep trying | 31,990 | 5, 0 | none. Two checks had no case, and two missed their plants |
+| | 6 with `--replicas 3`, 6; TLS | 41,350 | 15, 18 | **none of the 57**, and each caught its plant |
+
+Two checks were changed after they failed, and nobody else has reviewed that. G3 looked for a gap's cause only from the start of the span asked for, though the gap began earlier.
+The check of an event's sums had the old meaning of `completeness`, and failed 1,328 times in the last run. It now wants the documented formula, as exactly. Both records were judged again, and not made again.
+
+### Lost shards, and founding
+
+Seven servers with `--replicas 3` lost a shard in five ways, under 3,000 to 4,000 calls each. All its servers, or two, were only cut off, and came back after the acceptance. Or the chosen server was killed 3 s after it, and
+restarted empty, restarted as the one survivor, or stayed dead. In those three the loss must be accepted again, and `status` says so.
+Nothing was answered from the lost shard, and every later import was kept. A list that was edited meanwhile was loaded, the exclusion held, the lost time was a gap, a new event raised its alert, and a backup restored whole.
+
+One run at `ecbc77d` was void by the script's errors. The next five counted 41 to 51 probes in a second against a budget of 40, by a busy Python thread's clock. With the kernel's timestamps, on `c7a70ff`'s code, all five ways passed.
+Ten steps of founding with an undated key, `--found`, wipes and a restore went as the manual says, once the script gave `restore` the right flags.
+
+| Found | Outcome |
+|---|---|
+| `watched.share` depended on the server asked: 0.44 or 0.35. The mark of a whole vantage point's stop was not sent between servers, so gaps inside a stop counted twice | Fixed in `ed81656` |
+| After a backup and restore, `status` no longer told of an accepted loss | Fixed in `c7a70ff`, for a salvage too |
+| Paths that are discovered anew on a detour end `inferred_unchanged` | Known, as `discovered-on-detour` |
+| Several alerts said, for instance, "36 paths rerouted and 10 slower (11 ms, up from 1)" of a detour that adds no delay. The mock's replies were late only when its host was busy | Not examined |
+
+### Changes to the workloads `members` and `losses`
+
+Each was taken back, to see what then fails.
+
+| Change | Without it | Verdict |
+|---|---|---|
+| At least 1 s of log is kept | 7 of 60 seeds do not recover in time. None breaks a promise | Hides no fault: the product keeps 90 s, which cannot be set |
+| Slow disks recover before the audit | With the disks still slow and 30 s for the audit, 200 seeds pass | Hides none. That form would be stricter |
+| A slow server may lead two voters | Of the three cases with two voters, it leads one group in one, and none from 15 s on | Hides only a passing state. The exemption has no end, so it would miss one that never hands over |
+| Removed, silent voters excuse a false "lost" | 3 of 100 seeds of `members` say "lost" and then recover unaided. Two say it while some server leads the shard, and in one the catalog's leader says it | Within the manual's definition, and nothing is lost unless an operator accepts. But it does hide that the advice can be premature. It also goes by the message's words, not by the simulation's truth |
+| An accepted loss is excused at the first read too | 34 of 40 seeds fail. Those looked at lack only entries from before the loss | Hides none. But nothing bounded what is excused: taking the first copy for the best passed all four scripts and 20 seeds. `TestALostShardGoesOnFromTheLatestOfItsOldDisks` now catches that |
 
 ## The ninth check
 
