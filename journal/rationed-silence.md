@@ -60,6 +60,9 @@ That also helps events. 24 paired runs with 30 vantage points, 168 occurrences, 
 | Mean `recall_120` | 0.882 | 0.926 | +0.013 to +0.076 |
 | Mean `route_sets_120` | 0.744 | 0.799 | +0.025 to +0.086 |
 
+**That gain did not hold on unseen seeds.** With this and all the other changes of format 3, 342 occurrences gave +0.9 points at 95% (-3.0 to +4.7), and -0.008 in recall.
+Either it was luck, or another change took it back.
+
 ## A warning about the planner's stories
 
 The first version of the lane took part in the draw even with nothing to do, which changed the random stream, and at least two stories of overlapping events failed.
