@@ -27,3 +27,4 @@ Faults that independent models saw while testing format 3, and that have neither
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
+- The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.

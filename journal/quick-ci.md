@@ -14,3 +14,5 @@ and a rolling restart did not get round its servers in time. No test was changed
 
 `knownissues` used to pass whether or not a bug showed. Now a row fails if its bug does not show or its set-up fails, and so does a row of the README that has no test.
 The price is that a change to the planner's random stream can need new seeds there.
+
+On a quiet machine of 32 cores with warm caches, the whole run takes 518 s, with five incidents on FRR routers that it did not have before. The two passes by the clock are its critical path, at 204 and 305 s.

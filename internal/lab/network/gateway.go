@@ -17,7 +17,7 @@ func (n *Network) Carrier(vp int, to route.Addr, ttl uint8) (dest int, ok bool) 
 			continue
 		}
 		truth := n.RouteAt(0, vp, dest)
-		if truth.Route.At(1) == to || slices.ContainsFunc(truth.Others, func(r route.Route) bool { return r.At(1) == to }) {
+		if truth.At(1) == to || slices.ContainsFunc(truth.Others, func(r route.Route) bool { return r.At(1) == to }) {
 			return dest, true
 		}
 	}
