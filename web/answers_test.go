@@ -21,6 +21,8 @@ type oddities struct {
 	incident
 	// offline is the prober's state. hung holds traces up, and behind makes counts those of an earlier moment.
 	offline, hung, behind atomic.Bool
+	// unread refuses to explain paths.
+	unread atomic.Bool
 }
 
 const oddLabel = "O'Reilly; a=b"
@@ -121,6 +123,9 @@ func (*oddities) DiffRoutes(_ context.Context, req *api.DiffRoutesRequest) (*api
 }
 
 func (o *oddities) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (*api.ExplainPathResponse, error) {
+	if o.unread.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the shard has no leader"))
+	}
 	res, err := o.incident.ExplainPath(ctx, req)
 	res.Route.Current = !o.offline.Load()
 	return res, err
@@ -273,6 +278,18 @@ func TestATraceThatIsNotAnsweredEnds(t *testing.T) {
 	b.eval(`[setTimeout].map((real) => (window.setTimeout = (f, ms) => real(f, ms > 20000 ? 1 : ms)))`) // long waits pass at once
 	b.choose("Trace now")
 	b.see("The server did not answer in time.")
+}
+
+func TestATracesFailureOutlastsThePathsFirstAnswer(t *testing.T) {
+	o := &oddities{}
+	o.unread.Store(true)
+	b := visitOf(t, o, "#/path/ams/"+destination(0))
+	b.choose("Trace now")
+	b.see("The prober is offline.")
+	o.unread.Store(false)
+	b.see("It is in no open event.")
+	o.offline.Store(true)
+	b.see("not current", "The prober is offline.") // a later answer, so the first has had all its effects
 }
 
 func TestATracesFailureGoesOnceThePathIsCurrentAgain(t *testing.T) {

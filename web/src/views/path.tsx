@@ -1,6 +1,6 @@
 import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { ConnectError } from "@connectrpc/connect";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { api, explain } from "../api";
 import { ago, broken, ending, iso, millis, movedStates, period, stateName, states, when, whyStale, words } from "../format";
 import { useLive } from "../live";
@@ -156,7 +156,8 @@ const traceTimeout = 25_000;
 
 function TraceNow({ path, current }: { path: Key; current?: boolean }) {
   const [said, say] = useState<{ text: string; failed?: boolean }>();
-  useEffect(() => void (current && say((old) => (old?.failed ? undefined : old))), [current]);
+  // A failure goes as the path stops being stale. An ordinary effect runs late, and could take a newer failure with it.
+  useLayoutEffect(() => (current === false ? () => say((old) => (old?.failed ? undefined : old)) : undefined), [current]);
   const trace = () => {
     say({ text: "Tracing…" });
     api.trace(path, { timeoutMs: traceTimeout }).then(
