@@ -55,7 +55,11 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer releaseAll(stills)
-	return writeBackup(w, n.cfg.Shards, lineage, n.Status().Losses, func(id GroupID, out io.Writer) error {
+	losses := n.Status().Losses
+	if n.life.Err() != nil {
+		return ErrStopped // the status of a stopped server has no losses
+	}
+	return writeBackup(w, n.cfg.Shards, lineage, losses, func(id GroupID, out io.Writer) error {
 		defer stills[id].release()
 		return stills[id].write(out)
 	})
