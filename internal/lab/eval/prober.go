@@ -62,7 +62,7 @@ func (v *vantagePoint) step(r *Run, at time.Duration) {
 		if p.Dest != r.net.Dests[dest] || p.ID == v.toGateway.ID {
 			v.toGateway = p
 		}
-		r.wire.Send(v.index, network.Probe{At: at, Dest: dest, TTL: p.TTL, ID: p.ID})
+		r.wire.Send(v.index, network.Probe{At: at, Dest: dest, TTL: p.TTL, ID: p.ID, ToGateway: p.Dest != r.net.Dests[dest]})
 		if v.spent != nil && at >= 0 {
 			v.spent[at/time.Second][v.purposes[dest]]++
 		}

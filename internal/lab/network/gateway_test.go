@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/lab/scenario"
@@ -24,5 +25,13 @@ func TestOnlyTheGatewayMayBeProbedBesidesTheDestinations(t *testing.T) {
 		if _, ok := n.Carrier(0, r.At(c.hop), c.ttl); ok != c.want {
 			t.Errorf("a probe to hop %d with TTL %d is carried: %t", c.hop, c.ttl, ok)
 		}
+	}
+
+	w := n.NewWire()
+	w.Send(0, Probe{Dest: 7, TTL: 1, ToGateway: true})
+	w.Settle()
+	answer, logged := w.Receive(0)[0], slices.Collect(w.Log().Probes(0))
+	if answer.Outcome != Answered || len(logged) != 1 || logged[0].Outcome != Lost {
+		t.Errorf("a probe to the gateway must be answered, and logged as load alone: %+v, %+v", answer, logged)
 	}
 }

@@ -18,6 +18,8 @@ type Probe struct {
 	ID packet.ID
 	// Flow is 0 for the path's own flow. Any other value is another flow, which balancers may send elsewhere.
 	Flow uint64
+	// ToGateway says that Dest is only its Carrier. It counts as load, and shows nothing of that path.
+	ToGateway bool
 }
 
 // Outcome is what became of a probe.
@@ -29,7 +31,7 @@ const (
 	Answered Outcome = iota
 	// Unanswered means that no one answers there: a silent router or destination, or a black hole.
 	Unanswered
-	// Lost means that the probe or its reply was lost by chance.
+	// Lost means that the probe or its reply was lost by chance. The log also says so of one that was ToGateway.
 	Lost
 	// Limited means that the router had used up its ration of replies.
 	Limited
@@ -162,7 +164,11 @@ func (w *Wire) Receive(vp int) []Exchange {
 	l.exchanges, l.spare = l.spare[:0], done
 	for i := range done {
 		e := &done[i]
-		w.log.add(vp, Seen{At: e.At, Dest: e.Dest, TTL: int(e.TTL), Outcome: e.Outcome})
+		seen := Seen{At: e.At, Dest: e.Dest, TTL: int(e.TTL), Outcome: e.Outcome}
+		if e.ToGateway && seen.Outcome != Limited {
+			seen.Outcome = Lost
+		}
+		w.log.add(vp, seen)
 	}
 	return done
 }

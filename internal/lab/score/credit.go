@@ -6,7 +6,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/lab/cores"
-	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -32,8 +31,8 @@ func (c credit) isFalse() bool { return c.unmoved*2 > c.paths-c.stale }
 func (s *Scorer) creditRounds(result *Result) {
 	cores.Each(len(s.shown), func(i int) {
 		r := s.shown[i]
-		r.credit = s.creditOf(r, s.polls[r.told[0].at], func(*occurrence) network.Paths { return s.noise })
-		r.credit.frozen = s.creditOf(r, never, func(o *occurrence) network.Paths { return o.noise }).to
+		r.credit = s.creditOf(r, s.polls[r.told[0].at])
+		r.credit.frozen = s.creditOf(r, never).to
 	})
 	background, untrue := map[event.ID]bool{}, map[event.ID]bool{}
 	for _, r := range s.shown {
@@ -50,7 +49,7 @@ func (s *Scorer) creditRounds(result *Result) {
 }
 
 // creditOf goes by the paths that each occurrence had affected by a time, less its noise.
-func (s *Scorer) creditOf(r *round, by time.Duration, noise func(*occurrence) network.Paths) credit {
+func (s *Scorer) creditOf(r *round, by time.Duration) credit {
 	var c credit
 	opened, background := s.polls[r.told[0].at], 0
 	explained := make([]int, len(s.occurrences))
@@ -71,7 +70,7 @@ func (s *Scorer) creditOf(r *round, by time.Duration, noise func(*occurrence) ne
 		background += int(paths.AndCardinality(s.noise[vp]))
 		explains := func(o *occurrence, paths *roaring.Bitmap) int {
 			own := roaring.And(paths, o.truth.at(by).ever[vp])
-			return size(own) - int(own.AndCardinality(noise(o)[vp]))
+			return size(own) - int(own.AndCardinality(o.noise[vp]))
 		}
 		// An event that was undone before the round opened no longer affects the paths of one that is in force.
 		unclaimed := roaring.And(rest, paths)

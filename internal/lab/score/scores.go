@@ -192,7 +192,11 @@ func (s *Scorer) scoreCheckpoint(o *occurrence, e *EventScore) {
 		}
 	}
 	if reported := byState[ledger.Changed] + byState[ledger.InferredChanged]; reported > 0 {
-		e.MissingEstimate120, e.Claimed120 = &missing, max(vouched/float64(reported), ofLargest)
+		// Where pieces claim differently, the product gets whichever reading is worse for it.
+		mean := vouched / float64(reported)
+		if e.MissingEstimate120, e.Claimed120 = &missing, max(mean, ofLargest); !e.FalselyComplete() {
+			e.Claimed120 = min(mean, ofLargest)
+		}
 		e.CompletenessError120 = new(math.Abs(share(reported, reported+missing) - e.Recall120))
 	}
 }

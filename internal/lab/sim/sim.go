@@ -184,7 +184,7 @@ func (s *Sim) take(port int, batch []datagram) {
 			s.ignored.Add(1)
 			continue
 		}
-		arrivals = append(arrivals, arrival{d, port, vp, network.Probe{Dest: dest, TTL: sent.TTL, Flow: flowOf(sent.Flow)}})
+		arrivals = append(arrivals, arrival{d, port, vp, network.Probe{Dest: dest, TTL: sent.TTL, Flow: flowOf(sent.Flow), ToGateway: sent.Dest != s.net.Dests[dest]}})
 	}
 	s.inboxMu.Lock()
 	defer s.inboxMu.Unlock()
