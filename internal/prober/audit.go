@@ -23,6 +23,8 @@ type AuditRecord struct {
 	Acked []probe.Batch `cbor:"5,keyasint,omitempty"`
 	// Started lists the orders begun since the record before.
 	Started []StartedOrder `cbor:"6,keyasint,omitempty"`
+	// Ordered counts the orders in the reply.
+	Ordered int `cbor:"7,keyasint,omitempty"`
 }
 
 // StartedOrder is an order, without its Known route, and the time just before its first packet.

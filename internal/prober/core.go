@@ -34,6 +34,8 @@ type Config struct {
 	Stalled func(dest route.Addr) bool
 	// Step is how often the caller drains Next.
 	Step time.Duration
+	// Reserve has it set orders aside for a time without a planner. A simulation that has no faults does without.
+	Reserve bool
 	// Spooled holds an earlier run's unacknowledged batches, oldest first.
 	Spooled []probe.Batch
 	// Remembered holds the exclusions that an earlier run last obeyed.
@@ -62,6 +64,7 @@ type Core struct {
 	backlog probe.Backlog
 	// watchCredit counts the packets that the watch is owed.
 	watchCredit float64
+	reserve     reserve
 
 	jobs    []*job // under way
 	tracing underway
@@ -195,7 +198,13 @@ func (c *Core) pick(now lease.Mono) *job {
 	if j := c.pickAmong(now, 0, probe.Watch-1); j != nil {
 		return j
 	}
-	return c.pickAmong(now, probe.Watch, restOfWatch)
+	if j := c.pickAmong(now, probe.Watch, restOfWatch); j != nil {
+		return j
+	}
+	if o, due := c.reserve.next(now, c.cfg.Step); due && c.permitted(o.Dest) {
+		return c.start(now, o)
+	}
+	return nil
 }
 
 // pickAmong prefers started work, which is worth nothing until it is finished.

@@ -79,7 +79,7 @@ func Run(ctx context.Context, o Options) error {
 	_, _ = rand.Read(nonce[:]) // it never fails
 	cfg := Config{
 		VP: o.VP, Limit: o.Limit, GapLimit: o.GapLimit, Source: o.Source, Stalled: o.Conn.Stalled, Spooled: found.Batches, Remembered: *exclusions.kept,
-		Process: probe.Process{Nonce: binary.BigEndian.Uint64(nonce[:]), Seat: disk.Seat()},
+		Process: probe.Process{Nonce: binary.BigEndian.Uint64(nonce[:]), Seat: disk.Seat()}, Reserve: true,
 	}
 	p := &process{
 		Options: o, spool: disk, exclusions: exclusions, born: time.Now(), contact: time.Now(),
@@ -214,6 +214,7 @@ func (p *process) conclude(o outcome) {
 	}
 	p.contact = time.Now()
 	p.core.Accept(p.now(), o.reply)
+	p.audit.Ordered = len(o.reply.Orders)
 	state := "probing"
 	switch {
 	case problem != "":

@@ -119,8 +119,11 @@ func (c *Core) Accept(now lease.Mono, r *probe.SyncReply) {
 		return
 	}
 	o.wantInHand = r.WantInHand
+	c.reserve.hear(now, r)
 	for _, order := range r.Orders {
-		c.enqueue(now, order)
+		if !c.cfg.Reserve || !c.reserve.keeps(order, c.holder.Budget()) {
+			c.enqueue(now, order)
+		}
 	}
 }
 
@@ -154,6 +157,7 @@ func (c *Core) applyPolicy(now lease.Mono) {
 func (c *Core) dropAll(now lease.Mono) {
 	c.abandon(func(*job) bool { return true })
 	c.dropWaiting(now + 1)
+	c.reserve = reserve{}
 }
 
 // Unacked returns the batches that the cluster is not known to have saved, oldest first, with every result so far.

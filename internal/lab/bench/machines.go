@@ -18,7 +18,8 @@ func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
 		QueryP99:           r.readers.latency.quantile(0.99, time.Millisecond),
 		AckP99:             r.record.ackLatency.quantile(0.99, time.Millisecond),
 		LongestUnavailable: in(unavailable, time.Second),
-		LongestPause:       in(r.longestPause(span), time.Second),
+		LongestPause:       in(r.longestGap("pause", r.record.acks, span), time.Second),
+		LongestUnplanned:   in(r.longestGap("wait for orders", r.record.orders, span), time.Second),
 		Recovery:           r.faults.recovery.quantile(1, time.Second),
 	}
 	if asked := r.readers.asked.Load(); asked > 0 {
@@ -32,19 +33,19 @@ func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
 	return m
 }
 
-// longestPause leaves out the pauses that a fault on the vantage point itself had a part in.
-func (r *run) longestPause(span promise.Span) (longest time.Duration) {
+// longestGap leaves out the gaps that a fault on the vantage point itself had a part in.
+func (r *run) longestGap(name string, pulses []pulse, span promise.Span) (longest time.Duration) {
 	var at int
 	var from promise.Wall
-	for vp := range r.record.acks {
+	for vp := range pulses {
 		ill := append(r.faults.spans(vp, span.To, silencing...), r.faults.spans(vp, span.To, scenario.FullDisk)...)
-		for _, gap := range r.record.acks[vp].gaps(span) {
+		for _, gap := range pulses[vp].gaps(span) {
 			if length := gap.To.Sub(gap.From); length > longest && !overlaps(gap, ill) {
 				longest, at, from = length, vp, gap.From
 			}
 		}
 	}
-	r.Sayf("the longest pause was %.1f s, at %s from %.1fs", longest.Seconds(), r.Net.VPs[at].Name, from.Sub(promise.WallOf(r.Zero)).Seconds())
+	r.Sayf("the longest %s was %.1f s, at %s from %.1fs", name, longest.Seconds(), r.Net.VPs[at].Name, from.Sub(promise.WallOf(r.Zero)).Seconds())
 	return longest
 }
 

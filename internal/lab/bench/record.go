@@ -35,9 +35,9 @@ type record struct {
 	net       *network.Network
 	popular   *popularity
 	witnesses []*promise.Witness
-	// acks has a beat for each sync that had results acknowledged.
-	acks       []pulse
-	ackLatency latencies
+	// acks has a beat for each sync that had results acknowledged, and orders for each that brought some.
+	acks, orders []pulse
+	ackLatency   latencies
 
 	mu     sync.RWMutex
 	closed bool
@@ -45,7 +45,7 @@ type record struct {
 }
 
 func newRecord(n *network.Network) *record {
-	r := &record{net: n, popular: newPopularity(n), acks: make([]pulse, len(n.VPs))}
+	r := &record{net: n, popular: newPopularity(n), acks: make([]pulse, len(n.VPs)), orders: make([]pulse, len(n.VPs))}
 	favourites := make([]map[route.Addr]bool, len(n.VPs))
 	for vp := range favourites {
 		favourites[vp] = map[route.Addr]bool{}
@@ -78,6 +78,9 @@ func (r *record) audit(vp int, log io.Reader) {
 		// A restarted prober may deliver its spool long before it gets the lease, and is not healthy until then.
 		if probing = probing || len(entry.Started) > 0; probing && len(entry.Acked) > 0 {
 			r.acks[vp].beat(promise.Wall(entry.Answered))
+		}
+		if entry.Ordered > 0 {
+			r.orders[vp].beat(promise.Wall(entry.Answered))
 		}
 	}
 	_, _ = io.Copy(io.Discard, log)

@@ -56,7 +56,7 @@ func (s *station) start() {
 	p.say("%s starts", s.name)
 	l := &proberLife{station: s, born: p.now}
 	l.core = prober.New(prober.Config{
-		VP: s.vp.name, Process: probe.Process{Nonce: p.rand.Uint64(), Seat: s.name}, Step: proberStep,
+		VP: s.vp.name, Process: probe.Process{Nonce: p.rand.Uint64(), Seat: s.name}, Step: proberStep, Reserve: true,
 		Spooled: slices.Clone(s.spool), Acked: func(b probe.Batch) { p.acknowledged(s.vp, b) },
 		Started: func(o probe.Order) { p.truth.begun[order{s.vp.name, o.ID}] = true },
 	})

@@ -74,6 +74,7 @@ type Machines struct {
 	RefusedShare       *float64 `json:"refused_share"`
 	LongestUnavailable *float64 `json:"longest_unavailable_s"`
 	LongestPause       *float64 `json:"longest_pause_s"`
+	LongestUnplanned   *float64 `json:"longest_unplanned_s"`
 	Recovery           *float64 `json:"recovery_s"`
 
 	DiskBytes      *int64   `json:"disk_bytes"`

@@ -16,6 +16,9 @@ const SyncEvery = 150 * time.Millisecond
 // NoticeWithin is how long a prober takes to report that it has ceased to watch.
 const NoticeWithin = 5 * time.Second
 
+// UnplannedAfter is how long a planner may leave a prober unserved, before that watches on by itself.
+const UnplannedAfter = time.Second
+
 // DefaultBudget is a vantage point's probes a second when neither the catalog nor its prober sets a figure.
 const DefaultBudget = 300
 
@@ -117,6 +120,10 @@ type SyncReply struct {
 	// WantInHand asks for SyncRequest.InHand, at once: a new leader plans nothing until it has it.
 	WantInHand bool    `cbor:"8,keyasint,omitempty"`
 	Orders     []Order `cbor:"9,keyasint,omitempty"`
+	// Unplanned says that the planner has not served this prober lately, so a lack of orders is no wish for rest.
+	Unplanned bool `cbor:"10,keyasint,omitempty"`
+	// List changes whenever a destination may have been removed. It is zero if the leader does not say.
+	List uint64 `cbor:"11,keyasint,omitempty"`
 	// WantRemembered asks for a page of what the prober remembers. Such a reply says nothing else.
 	WantRemembered int `cbor:"40,keyasint,omitempty"`
 }

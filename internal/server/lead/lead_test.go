@@ -152,6 +152,13 @@ func TestResultsAreAcknowledgedWhileThePlannerIsBusy(t *testing.T) {
 	if again := unplanned(p.request(c)).Orders; len(late) == 0 || len(again) > len(late)/4 {
 		t.Fatalf("the next replies had %d orders and %d", len(late), len(again))
 	}
+	c.mono += probe.UnplannedAfter
+	if !unplanned(p.request(c)).Unplanned {
+		t.Error("the prober is not told that its planner has stalled")
+	}
+	if c.leader.Plan(c.now()); unplanned(p.request(c)).Unplanned {
+		t.Error("the prober is not told that its planner is back")
+	}
 }
 
 func TestRulesReachTheProberInOneSync(t *testing.T) {

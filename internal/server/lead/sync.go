@@ -184,6 +184,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 		r.Policy = &policy
 	}
 	p := l.tray.probers[call.VP]
+	r.List, r.Unplanned = l.state.Edited()+1, !p.adopted || p.want != nil && now.Mono-p.ordered > probe.UnplannedAfter/2
 	if call.Call < p.call {
 		return r, false
 	}
