@@ -69,6 +69,16 @@ func (g *Group) Able() (names []string) {
 	return names
 }
 
+// Next reports whether this server is the one to lead the group when its present leader goes or gives way.
+func (g *Group) Next() (next bool) {
+	g.node.inspect(func(c *core.Node) { next = c.Next(g.id) })
+	return next
+}
+
+// SetWarm says whether this server could lead the group without first having to prepare or, if it leads, has finished preparing.
+// It is handed a group back only if it is warm there, and in all that it leads. Until it says otherwise, it is.
+func (g *Group) SetWarm(warm bool) { g.node.inspect(func(c *core.Node) { c.SetWarm(g.id, warm) }) }
+
 // Proposal is an entry on its way.
 type Proposal struct {
 	tag     any

@@ -158,7 +158,6 @@ type Node struct {
 	core      *core.Node
 	reach     *reach.Map
 	links     map[linkKey]*link
-	viewed    time.Time
 	lastRound time.Time
 	pacer     *time.Timer
 	// gathering is set while proposals wait for gatherer.
@@ -304,12 +303,11 @@ func (n *Node) flush(c *core.Node) {
 	}
 	work := n.flushPaced(c)
 	n.genesis.Store(c.Genesis())
-	n.renewNote(c)
-	if time.Since(n.viewed) >= viewEvery {
-		n.viewed = time.Now()
-		for _, g := range n.groups {
-			g.renewView(c)
-		}
+	if len(work.Writes) > 0 { // the note is kept only before a write
+		n.renewNote(c)
+	}
+	for _, id := range work.Stirred {
+		n.groups[id].renewView(c)
 	}
 	for _, p := range work.Packets {
 		n.dispatch(c, p)

@@ -12,8 +12,6 @@ import (
 // Nothing that a reader calls takes the node's lock. Thousands of them would queue there ahead of Raft's packets and ticks.
 
 const (
-	// viewEvery is how often, at most, readers' views are renewed.
-	viewEvery = 2 * time.Millisecond
 	// roundEvery spaces the rounds that confirm reads of a large cluster's catalog.
 	roundEvery = 8 * time.Millisecond
 	// readersKept bounds a group's requests under way.
@@ -111,10 +109,10 @@ func (g *Group) join() *readers {
 
 // admit asks the core on behalf of those who have arrived. Whoever comes after the swap waits for the next request.
 func (g *Group) admit(c *core.Node) {
-	r := g.arriving.Swap(nil)
-	if r == nil {
+	if g.arriving.Load() == nil {
 		return
 	}
+	r := g.arriving.Swap(nil)
 	if r.ticket, r.err = c.Read(g.id); r.err != nil {
 		close(r.ready)
 		return

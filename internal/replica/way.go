@@ -67,7 +67,9 @@ func (n *Node) tick(c *core.Node) {
 		n.link(linkKey{to: b.To}).send(&parcel{Beacon: b})
 	}
 	for _, s := range servers {
-		n.steer(c, s.Name, n.reach.Way(roster.IDOf(s.Name)))
+		id := roster.IDOf(s.Name)
+		n.steer(c, s.Name, n.reach.Way(id))
+		c.SetGrace(id, n.reach.Grace(id))
 	}
 	c.SetSlow(n.reach.Slow())
 	c.Tick()

@@ -34,6 +34,8 @@ const (
 	Members Workload = "members"
 	// Losses is Plain on a cluster in which all of a shard's servers lose their disks, or die, and the operator accepts that.
 	Losses Workload = "losses"
+	// Busy is Plain on servers that are short of cores, and that allow for it in each other.
+	Busy Workload = "busy"
 )
 
 // Promise is something that a run checks.
@@ -101,6 +103,7 @@ type sim struct {
 
 	shards, replicas int
 	keyAges          bool // the key is new only until the catalog's first election
+	beacons          bool // servers send them, and so give each other grace
 	limits           core.Limits
 	servers          []*server
 	net              network
@@ -124,6 +127,8 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 	switch w {
 	case Members:
 		s.churn()
+	case Busy:
+		s.overwork()
 	case Losses:
 		s.bereave()
 	default:

@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/horizon"
+	"changewatch.dev/changewatch/internal/replica/reach"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/route"
@@ -49,6 +50,7 @@ type life struct {
 	process
 	*server
 	node     *core.Node
+	reach    *reach.Map
 	replicas []*replica
 	born     time.Duration
 	clock    *lease.Clock
@@ -98,7 +100,7 @@ func (s *server) start() {
 			peers[other.name] = other.name
 		}
 	}
-	l := &life{server: s, born: sim.now}
+	l := &life{server: s, born: sim.now, reach: reach.New(roster.IDOf(s.name))}
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.shards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
@@ -144,6 +146,9 @@ func (s *server) crash() {
 func (l *life) mono() lease.Mono { return l.sim.now - l.born }
 
 func (l *life) tick() {
+	if l.sim.beacons {
+		l.sendBeacons()
+	}
 	l.node.SetSlow(l.slow)
 	l.node.Tick()
 	l.checkLosses()

@@ -35,6 +35,7 @@ func (t *Task) Heavy() bool { return t.load != nil || t.backlog }
 
 // Done tells the node that a task is finished.
 func (n *Node) Done(t *Task) {
+	n.groups[t.Group].stir()
 	if t.then != nil {
 		t.then()
 	}

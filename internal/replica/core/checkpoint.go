@@ -115,7 +115,9 @@ func (n *Node) SnapshotSent(packet *Packet, ok bool) {
 	if ok {
 		status = raft.SnapshotFinish
 	}
-	n.groups[packet.Messages[0].Group].raft.ReportSnapshot(packet.To, status)
+	g := n.groups[packet.Messages[0].Group]
+	g.stir()
+	g.raft.ReportSnapshot(packet.To, status)
 }
 
 // staged is a snapshot whose rows are on this server's disk.

@@ -48,7 +48,7 @@ func (g *group) awaitElection() {
 	if g.raft.BasicStatus().Lead != raft.None {
 		return
 	}
-	slowness := min(max(g.failed-quickBallots, 0)*ballotTicks, lapTicks)
+	slowness := min(max(g.failed-quickBallots, 0)*ballotTicks, lapTicks) + g.node.grace
 	g.silent, g.patience = 0, ballotTicks+slowness+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
 	g.failed++
 }
@@ -56,8 +56,13 @@ func (g *group) awaitElection() {
 // creditVoters lets a new leader pass Raft's first check of its quorum on the votes that it won. A distant voter's first answer comes too late for that.
 func (g *group) creditVoters() {
 	for _, id := range without(slices.Concat(g.members.Voters, g.members.Outgoing), g.node.id) {
-		g.stepRaft(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(id), Term: new(g.won)})
+		g.credit(id)
 	}
+}
+
+// credit tells Raft that a voter is there. It confirms no read.
+func (g *group) credit(id roster.ID) {
+	g.stepRaft(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(id), Term: new(g.won)})
 }
 
 // rank is how many servers should stand before this one.
@@ -76,12 +81,13 @@ func (g *group) rank() (ahead int) {
 func (g *group) places() []roster.ID { return g.node.Roster().Places[g.id] }
 
 func (g *group) tickFollower() {
-	if g.silent++; g.silent == forgetTicks {
+	grace := g.node.graceOf(g.lastLeader)
+	if g.silent++; g.silent >= forgetTicks+grace && g.raft.BasicStatus().Lead != raft.None {
 		_ = g.raft.ForgetLeader() // never refused
 	}
 	patience := g.patience
 	if patience == 0 {
-		patience = electionTicks + g.rank()*rankTicks
+		patience = electionTicks + grace + g.rank()*rankTicks
 	}
 	if !slices.Equal(g.members.Voters, []roster.ID{g.node.id}) && !g.able() {
 		patience += 2 * ballotTicks

@@ -28,6 +28,7 @@ type group struct {
 	applying []int
 	writes   int  // unfinished
 	loading  int  // unfinished load tasks
+	stirred  bool // something has happened to it since the last Flush
 	swept    bool // generations left by a crash are deleted, so new ones may be made
 
 	// Recovery.
@@ -113,6 +114,7 @@ func (g *group) startRaft() (err error) {
 }
 
 func (g *group) tick() {
+	g.stir()
 	g.log.fetched = nil
 	if g.recovered {
 		if g.raft.BasicStatus().RaftState == raft.StateLeader {
@@ -141,9 +143,20 @@ func (g *group) step(m *pb.Message) {
 
 // stepRaft ignores Raft's refusals: they are for strangers' messages, and for proposals
 // whose loss shows as a lost leadership or is made good at the next tick.
-func (g *group) stepRaft(m *pb.Message) { _ = g.raft.Step(m) }
+func (g *group) stepRaft(m *pb.Message) {
+	g.stir()
+	_ = g.raft.Step(m)
+}
+
+// stir has the next Flush attend to the group. It passes over the others, of which a large cluster has hundreds.
+func (g *group) stir() {
+	if !g.stirred {
+		g.stirred, g.node.work.Stirred = true, append(g.node.work.Stirred, g.id)
+	}
+}
 
 func (g *group) propose(entry []byte, tag any) {
+	g.stir()
 	g.queued = append(g.queued, &pb.Entry{Data: entry})
 	g.tags = append(g.tags, tag)
 }
@@ -253,6 +266,7 @@ func (g *group) responder(responses []*pb.Message) func() {
 func (g *group) write(change func(kv.Writer), then func()) {
 	g.writes++
 	g.node.write(change, func() {
+		g.stir()
 		g.writes--
 		if then != nil {
 			then()

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -57,7 +58,7 @@ func (g *group) follower(id roster.ID) *follower {
 		if g.followers == nil {
 			g.followers = map[roster.ID]*follower{}
 		}
-		g.followers[id] = &follower{heard: -activeTicks - 1}
+		g.followers[id] = &follower{heard: math.MinInt32}
 	}
 	return g.followers[id]
 }
@@ -69,7 +70,7 @@ func (g *group) justSent(m *pb.Message) bool {
 		return false
 	}
 	f, from := g.follower(m.GetTo()), store.Position{Term: m.GetTerm(), Index: m.GetIndex()}
-	if f.sent == from && g.node.now-f.sentAt < resendTicks {
+	if f.sent == from && g.node.now-f.sentAt < resendTicks+g.node.graceOf(m.GetTo()) {
 		return true
 	}
 	f.sent, f.sentAt = from, g.node.now
@@ -92,7 +93,7 @@ func (g *group) progress(id roster.ID) (found tracker.Progress) {
 }
 
 func (g *group) active(id roster.ID) bool {
-	return id == g.node.id || g.node.now-g.follower(id).heard <= activeTicks
+	return id == g.node.id || g.node.now-g.follower(id).heard <= activeTicks+g.node.graceOf(id)
 }
 
 // timeLaps finds which members follow the log. That asks far less than to lead, so a slow or distant server does.
@@ -122,6 +123,7 @@ func (g *group) fitToLead(id roster.ID) bool {
 
 func (g *group) tickLeader() {
 	g.election = election{lastLeader: g.node.id}
+	g.creditBusy()
 	g.raft.Tick()
 	g.drain()
 	if g.won == 0 {
@@ -156,7 +158,7 @@ func (g *group) able() bool {
 }
 
 // yield starts a handover if another server should lead: at once if this one cannot or may not,
-// and otherwise one group at a time, when the other has been fit for a while.
+// and otherwise when the other has been fit for a while, and asks for it.
 func (g *group) yield() {
 	if g.won == 0 || g.handover != nil {
 		return
@@ -171,10 +173,11 @@ func (g *group) yield() {
 		return
 	}
 	g.heirless = 0
-	if g.steady++; urgent || g.steady >= steadyTicks && n.now > n.lastHandover && !g.changePending() {
+	asked := g.invitedBy(to) || g.steady > shunTicks && !slices.Contains(g.places(), n.id) // one that must go does not wait for ever
+	if g.steady++; urgent || g.steady >= steadyTicks && asked && !g.changePending() {
 		g.drain() // proposals that were accepted go in first
 		if g.won != 0 {
-			g.handover, n.lastHandover = &handover{to: to, began: n.now}, n.now
+			g.handover = &handover{to: to, began: n.now}
 			g.pursueHandover()
 		}
 	}

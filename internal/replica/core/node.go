@@ -84,14 +84,16 @@ type Node struct {
 	groups       []*group
 	peers        []*peer
 
-	stopping     bool
-	slow         bool
-	pacing       bool
-	declined     bool // to found a cluster
-	trusted      bool // during a hold
-	lastHandover int
-	writing      []int // when each unfinished write was issued
-	work         Work
+	stopping bool
+	slow     bool
+	pacing   bool
+	declined bool // to found a cluster
+	trusted  bool // during a hold
+	grace    int
+	cold     []bool        // by group
+	invited  *roster.Group // the one that it last asked to lead
+	writing  []int         // when each unfinished write was issued
+	work     Work
 }
 
 // Failure is a reason why the server must stop.
@@ -106,7 +108,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, id: roster.IDOf(cfg.Name), disk: disk, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), founders: founders}
+	n := &Node{cfg: cfg, id: roster.IDOf(cfg.Name), disk: disk, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), founders: founders, cold: make([]bool, cfg.Shards+1)}
 	n.meet(founders)
 	saved, err := store.ReadServer(disk)
 	if err != nil {
@@ -216,6 +218,7 @@ func (n *Node) Hosts(id roster.Group) bool {
 func (n *Node) Stop() {
 	n.stopping = true
 	for _, g := range n.groups {
+		g.stir()
 		g.yield()
 	}
 }
@@ -237,7 +240,9 @@ func (n *Node) SetSlow(slow bool) {
 func (n *Node) able() bool { return !n.stopping && !n.slow && !n.stalled(n.writing) }
 
 // stalled reports whether the oldest of some unfinished work, given by when it was issued, has taken too long.
-func (n *Node) stalled(issued []int) bool { return len(issued) > 0 && n.now-issued[0] >= stalledAfter }
+func (n *Node) stalled(issued []int) bool {
+	return len(issued) > 0 && n.now-issued[0] >= stalledAfter+n.grace
+}
 
 func must(err error) {
 	if err != nil {

@@ -74,6 +74,7 @@ type peer struct {
 	appends []Message
 	round   *Message // the wide group's latest heartbeat for readers, whose answer also serves those before
 
+	grace     int
 	heard     int     // when its last report came
 	report    *Report // its last report
 	answer    *Report // its last report from disk

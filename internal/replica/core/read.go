@@ -49,6 +49,7 @@ func (n *Node) Read(id roster.Group) (ticket uint64, err error) {
 	if !n.Hosts(id) {
 		return 0, ErrNotHosted
 	}
+	n.groups[id].stir()
 	r := &n.groups[id].reads
 	if r.wanted <= r.served {
 		r.owedSince = n.now
@@ -70,7 +71,7 @@ func (g *group) askIndex() {
 		return
 	}
 	leader := g.raft.BasicStatus().Lead
-	due := r.wanted > r.asked && r.asked-r.answered < readsInFlight || leader != r.askedOf || g.node.now-r.askedAt >= readRetryTicks
+	due := r.wanted > r.asked && r.asked-r.answered < readsInFlight || leader != r.askedOf || g.node.now-r.askedAt >= readRetryTicks+g.node.graceOf(leader)
 	if due && leader != raft.None && g.mayAskIndex() {
 		r.asked, r.askedAt, r.askedOf = r.asked+1, g.node.now, leader
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(g.readPrefix(), r.asked))
@@ -146,5 +147,5 @@ func (g *group) releaseReads() {
 // its leader cannot be reached, or the copy here lags.
 func (g *group) lacksCatalog(ticks int) bool {
 	r := &g.node.groups[roster.Catalog].reads
-	return g.id != roster.Catalog && r.wanted > r.served && g.node.now-r.owedSince >= ticks && g.node.Hosts(roster.Catalog)
+	return g.id != roster.Catalog && r.wanted > r.served && g.node.now-r.owedSince >= ticks+g.node.graceOf(r.askedOf) && g.node.Hosts(roster.Catalog)
 }

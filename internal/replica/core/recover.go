@@ -83,6 +83,7 @@ func (n *Node) learn(theirs incarnations) {
 
 // discount stops counting on what a server's last run promised.
 func (g *group) discount(id roster.ID) {
+	g.stir()
 	delete(g.followers, id)
 	state := g.raft.BasicStatus().RaftState
 	switch {
@@ -273,6 +274,7 @@ func (g *group) answerOf(id roster.ID) *GroupReport {
 func quorum(voters int) int { return voters/2 + 1 }
 
 func (g *group) conclude(s survey) {
+	g.stir()
 	if !s.voter {
 		s.floor = store.Position{}
 	}

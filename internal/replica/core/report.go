@@ -18,6 +18,8 @@ type Report struct {
 	Era uint64 `cbor:"3,keyasint,omitempty"`
 	// Busy means that the server is catching up in some group, which takes all its cores.
 	Busy bool `cbor:"4,keyasint,omitempty"`
+	// Invites is the one group that the server is ready to take over.
+	Invites *roster.Group `cbor:"5,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -47,7 +49,7 @@ type Proposed struct {
 
 func (n *Node) report() *Report {
 	n.drain()
-	r := &Report{Groups: make([]GroupReport, len(n.groups))}
+	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited}
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
@@ -64,9 +66,10 @@ func (g *group) report() GroupReport {
 }
 
 func (n *Node) gossip() {
-	if n.genesis == nil || n.now%gossipEvery != 0 {
+	if n.genesis == nil || n.now%gossipEvery != 0 && !n.accepted() {
 		return
 	}
+	n.invite()
 	report := n.report()
 	for _, p := range n.peers {
 		if n.Roster().Has(p.id) || n.up(p) {
@@ -75,7 +78,9 @@ func (n *Node) gossip() {
 	}
 }
 
-func (n *Node) up(p *peer) bool { return p != nil && p.report != nil && n.now-p.heard <= freshFor }
+func (n *Node) up(p *peer) bool {
+	return p != nil && p.report != nil && n.now-p.heard <= freshFor+p.grace
+}
 
 // groupReport returns what a server lately said of a group, or nil.
 func (n *Node) groupReport(id roster.ID, g roster.Group) *GroupReport {

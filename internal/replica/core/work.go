@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/store/kv"
@@ -18,6 +20,8 @@ type Work struct {
 	Tasks []*Task
 	// Reads have become safe.
 	Reads []Readable
+	// Stirred are the groups of which what the node says may have changed. Every tick stirs them all.
+	Stirred []roster.Group
 	// Round means that heartbeats were waiting which Pace keeps back, if it is on.
 	Round bool
 }
@@ -51,7 +55,12 @@ func (n *Node) Written(writes []*Write) {
 
 // Flush returns the work that earlier calls gave rise to. The less often it is called, the larger the batches.
 func (n *Node) Flush() Work {
-	n.drain()
+	slices.Sort(n.work.Stirred)
+	for i := 0; i < len(n.work.Stirred); i++ { // the catalog may stir others
+		g := n.groups[n.work.Stirred[i]]
+		g.drain()
+		g.stirred = false
+	}
 	for _, p := range n.peers {
 		n.post(p)
 	}

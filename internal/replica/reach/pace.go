@@ -12,7 +12,8 @@ const (
 	// The delay is the median of the worst in each of the last few spells, so a single stall does not count.
 	spell  = 400 * time.Millisecond
 	spells = 5
-	// A server is slow if its delay is over slowFrom, and slowFactor times the worst in a majority's last spells.
+	// A server is slow if its delay is over slowFrom, and slowFactor times what a majority have lately had at worst.
+	// So nothing is handed to servers that are only between two bursts of their own load.
 	slowFrom   = 80 * time.Millisecond
 	slowFactor = 4
 	// slowTicks is how long it stays so afterwards. Moving a leadership has a cost too.
@@ -23,6 +24,7 @@ type pace struct {
 	began     time.Duration // the present spell
 	worstSync time.Duration
 	recent    [spells]time.Duration
+	delays    peaks
 	slowUntil int
 }
 
@@ -42,9 +44,13 @@ func (m *Map) judgePace(now time.Duration) {
 			quickest = p.worst
 		}
 		p.worst = 0
+		p.jitter.nextSpell()
 	}
 	copy(m.recent[1:], m.recent[:])
 	m.recent[0], m.began, m.worstSync = max(quickest, m.worstSync), now, 0
+	m.late.nextSpell()
+	m.delays.nextSpell()
+	m.delays.note(m.recent[0])
 	delay := slices.Sorted(slices.Values(m.recent[:]))[spells/2]
 
 	quicker := 0

@@ -3,6 +3,7 @@
 package reach
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,9 +27,13 @@ type Beacon struct {
 	Echo time.Duration `cbor:"4,keyasint,omitempty"`
 	// Reaches lists the servers with which the sender's links work both ways.
 	Reaches []roster.ID `cbor:"5,keyasint,omitempty"`
-	// Delay is the longest that the sender took to respond in its last spell.
+	// Delay is the longest that the sender took to respond, in its last spell or more than once lately.
 	Delay time.Duration `cbor:"6,keyasint,omitempty"`
 	Slow  bool          `cbor:"7,keyasint,omitempty"`
+	// Late is how late the sender's ticks have lately been.
+	Late time.Duration `cbor:"8,keyasint,omitempty"`
+	// Faint lists those of Reaches that are silent, but still within their grace.
+	Faint []roster.ID `cbor:"9,keyasint,omitempty"`
 }
 
 // Way says how to reach a server.
@@ -50,6 +55,10 @@ type peer struct {
 	reached  int // the last tick at which there was a way
 	via      roster.ID
 	worst    time.Duration // round trip in this spell
+
+	trip   time.Duration // the last round trip
+	jitter peaks         // of the differences between one and the next
+	grace  int
 }
 
 // Map is one server's picture. It is not safe for concurrent use.
@@ -58,6 +67,9 @@ type Map struct {
 	now   int
 	peers []*peer
 	pace
+	ticked  time.Duration
+	stalled int   // the last tick that came a whole tick late
+	late    peaks // of this server's ticks
 }
 
 // New returns the Map of a server that has heard nothing yet.
@@ -75,7 +87,9 @@ func (m *Map) Hear(now time.Duration, b *Beacon) {
 	if p := m.peer(b.From); p != nil && b.To == m.self {
 		p.last, p.heard, p.heardAt = b, m.now, now
 		if b.Echo != 0 {
-			p.worst = max(p.worst, now-b.Echo, 1)
+			trip := max(now-b.Echo, 1)
+			p.jitter.note((trip - cmp.Or(p.trip, trip)).Abs())
+			p.worst, p.trip = max(p.worst, trip), trip
 		}
 	}
 }
@@ -84,15 +98,19 @@ func (m *Map) Hear(now time.Duration, b *Beacon) {
 func (m *Map) Tick(now time.Duration, servers []roster.Server) (beacons []*Beacon) {
 	m.now++
 	m.enrol(servers)
+	m.judgeGrace(now)
 	m.judgePace(now)
-	var reaches []roster.ID
+	var reaches, faint []roster.ID
 	for _, p := range m.peers {
-		if m.steer(p); m.direct(p) {
-			reaches = append(reaches, p.id)
+		if m.steer(now, p); m.direct(p) {
+			if reaches = append(reaches, p.id); !p.works(now) {
+				faint = append(faint, p.id)
+			}
 		}
 	}
+	delay, late := max(m.recent[0], m.delays.recurring()), m.late.recurring()
 	for _, p := range m.peers {
-		b := &Beacon{From: m.self, To: p.id, Sent: now, Reaches: reaches, Delay: m.recent[0], Slow: m.Slow()}
+		b := &Beacon{From: m.self, To: p.id, Sent: now, Reaches: reaches, Faint: faint, Delay: delay, Slow: m.Slow(), Late: late}
 		if m.heardWithin(p, silentTicks) {
 			b.Echo = p.last.Sent + now - p.heardAt
 		}
@@ -113,13 +131,21 @@ func (m *Map) enrol(servers []roster.Server) {
 	m.peers = peers
 }
 
-func (m *Map) heardWithin(p *peer, ticks int) bool { return p.last != nil && m.now-p.heard <= ticks }
+func (m *Map) heardWithin(p *peer, ticks int) bool {
+	return p.last != nil && m.now-p.heard <= ticks+p.grace
+}
 
 func (m *Map) direct(p *peer) bool { return m.heardWithin(p, silentTicks) && p.last.Echo != 0 }
 
-func (m *Map) steer(p *peer) {
-	helper := m.helper(p)
-	if p.helped++; m.direct(p) || helper == 0 {
+// works reports whether the link has just been seen to, with no grace. Only such a link is a reason to give up another.
+func (p *peer) works(now time.Duration) bool {
+	return p.last != nil && now-p.heardAt <= silentTicks*TickEvery && p.last.Echo != 0
+}
+
+func (m *Map) steer(now time.Duration, p *peer) {
+	helper := m.helper(now, p)
+	// After a stall here, the others say for a moment that they do not hear this server.
+	if p.helped++; m.direct(p) || helper == 0 || m.now-m.stalled <= silentTicks {
 		p.helped = 0
 	}
 	if p.helped >= cutTicks {
@@ -137,10 +163,11 @@ func (m *Map) steer(p *peer) {
 }
 
 // helper returns a server that reaches both this one and p: the one in use if it still does, or else a quick one.
-func (m *Map) helper(p *peer) (best roster.ID) {
+func (m *Map) helper(now time.Duration, p *peer) (best roster.ID) {
 	for _, h := range m.peers {
 		switch {
 		case !m.direct(h) || !slices.Contains(h.last.Reaches, p.id):
+		case h.id != p.via && (!h.works(now) || slices.Contains(h.last.Faint, p.id)):
 		case h.id == p.via && !h.last.Slow:
 			return h.id
 		case best == 0 || !h.last.Slow:

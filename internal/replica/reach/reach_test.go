@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -147,5 +148,43 @@ func TestOnlyAServerSlowerThanTheRestIsSlow(t *testing.T) {
 		if w.run(time.Minute, func() bool { return !slices.Equal(w.slow(), test.want) }) {
 			t.Errorf("%s: the slow servers are %v, want %v", name, w.slow(), test.want)
 		}
+	}
+}
+
+// starved stops each server for up to some time, again and again.
+func (w *world) starved(longest time.Duration) func(roster.ID) bool {
+	random, until := rand.New(rand.NewPCG(1, 2)), map[roster.ID]time.Duration{}
+	return func(id roster.ID) bool {
+		if w.now > until[id]+2*step && random.IntN(20) == 0 {
+			until[id] = w.now + time.Duration(random.Int64N(int64(longest)))
+		}
+		return w.now < until[id]
+	}
+}
+
+func TestBusyServersAreNeitherGoneRoundNorSlow(t *testing.T) {
+	w := newWorld()
+	remedied := func() bool { return w.relaying() || len(w.slow()) > 0 || w.maps[a].Way(b).Down }
+	for _, longest := range []time.Duration{3 * tick, 8 * tick} {
+		if w.stopped = w.starved(longest); w.run(time.Minute, remedied) {
+			t.Fatalf("with waits of up to %v, relaying is %v, and %v are slow", longest, w.relaying(), w.slow())
+		}
+	}
+	w.stopped = func(roster.ID) bool { return false }
+	if w.run(12*time.Second, nil); w.maps[a].Grace(b) != 0 {
+		t.Errorf("the grace is still %d ticks", w.maps[a].Grace(b))
+	}
+}
+
+func TestNeitherDistanceNorOnePauseEarnsGrace(t *testing.T) {
+	w := newWorld()
+	graced := func() bool { return w.maps[a].Grace(b)+w.maps[b].Grace(a)+w.maps[b].Grace(b) > 0 }
+	w.delay = func(*Beacon) time.Duration { return 3 * tick }
+	if w.run(12*time.Second, nil); graced() {
+		t.Error("distance did")
+	}
+	end := w.now + 5*time.Second
+	if w.stopped = func(id roster.ID) bool { return id == b && w.now < end }; w.run(20*time.Second, graced) {
+		t.Error("a pause did")
 	}
 }
