@@ -75,6 +75,13 @@ func (a *allowance) earn() {
 	a.debt = max(a.debt-1, 0)
 }
 
+// suspend allows none for the next hedgeBurst reads.
+func (a *allowance) suspend() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.debt = hedgeBurst*hedgeCost + hedgeBurst
+}
+
 func (a *allowance) spend() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -142,6 +142,7 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 				return a
 			}
 			if a.busy() { // the caller rests before it tries the next
+				p.hedges.suspend()
 				return a
 			}
 			waiting = slices.DeleteFunc(waiting, func(server int) bool { return server == a.server })
@@ -173,7 +174,7 @@ func quorumCheck(ctx context.Context, header http.Header) *http.Request {
 func (p *pool) write(req *http.Request, body []byte) attempt {
 	ctx, cancel := context.WithTimeout(req.Context(), writeTimeout)
 	defer cancel()
-	for start := time.Now(); ; time.Sleep(retryPause) {
+	for start, first := time.Now(), true; ; first = false {
 		a := p.pick(req)
 		if a.err != nil {
 			return a
@@ -181,9 +182,11 @@ func (p *pool) write(req *http.Request, body []byte) attempt {
 		if a.settles() {
 			a = p.fetchWhileAlive(ctx, req, body, a.server)
 		}
-		if a.settles() || a.busy() || ctx.Err() != nil || time.Since(start) > 2*MaxAge {
+		// An import that gave way to probing may have taken all that time before a leader was lost.
+		if a.settles() || a.busy() || ctx.Err() != nil || !first && time.Since(start) > 2*MaxAge {
 			return a
 		}
+		time.Sleep(retryPause)
 	}
 }
 

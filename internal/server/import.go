@@ -4,19 +4,27 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// recordsAtOnce is the most records in one entry. Applying more would hold up the shard's results.
-const recordsAtOnce = 2000
+const (
+	// recordsAtOnce is the most records in one entry. Applying more would hold up the shard's results.
+	recordsAtOnce = 2000
+	// packedAtOnce is the same for the routes of a pack. Each slice has the whole tree rebuilt, so smaller ones cost more, and gain little.
+	packedAtOnce = 1 << 15
+)
 
 // Import stores routes that were measured elsewhere.
 func (s *Server) Import(ctx context.Context, req *api.ImportRequest) (*api.ImportResponse, error) {
@@ -37,7 +45,7 @@ func (s *Server) Import(ctx context.Context, req *api.ImportRequest) (*api.Impor
 	}
 	res := &api.ImportResponse{Skipped: map[string]uint32{}}
 	var mu sync.Mutex
-	err = s.commitToShards(ctx, entries, func(out *imported) {
+	err = s.commitImport(ctx, entries, proto.Size(req), func(out *imported) {
 		mu.Lock()
 		defer mu.Unlock()
 		res.Stored += uint32(out.Stored)
@@ -101,24 +109,55 @@ func latestIn(entries map[int][]shard.Entry) (latest route.Time) {
 
 func (s *Server) shardOf(vp route.VP) int { return shard.Of(vp, len(s.leaders)) }
 
-// commitToShards commits each shard's entries in order, the shards side by side. done may be nil.
-func (s *Server) commitToShards(ctx context.Context, entries map[int][]shard.Entry, done func(*imported)) error {
+// commitImport commits each shard's entries in order, the shards side by side. Where it would hold up probing,
+// it waits for its turn, and goes in small steps.
+func (s *Server) commitImport(ctx context.Context, entries map[int][]shard.Entry, bytes int, done func(*imported)) (err error) {
+	var turn *admit.Import
+	if s.replicas.probing() {
+		if turn, err = s.door.Import(ctx, bytes); err != nil {
+			return err
+		}
+		defer turn.End()
+	}
 	var group errgroup.Group
 	for index, list := range entries {
 		group.Go(func() error {
-			for _, e := range list {
-				out, err := s.commitToShard(ctx, index, e)
-				if err != nil {
-					return err
-				}
-				if done != nil {
+			if turn != nil {
+				list = slicePacks(list)
+			}
+			for i, e := range list {
+				if err := turn.Step(ctx, index, func() (time.Duration, error) {
+					out, err := s.commitToShard(ctx, index, e)
+					if i > 0 && connect.CodeOf(err) == connect.CodeUnavailable { // the caller would send all the earlier ones again too
+						out, err = s.commitToShard(ctx, index, e)
+					}
+					if err != nil {
+						return 0, err
+					}
 					done(out)
+					return out.Wait, nil
+				}); err != nil {
+					return err
 				}
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+func slicePacks(entries []shard.Entry) (sliced []shard.Entry) {
+	for _, e := range entries {
+		pack, err := routepack.Decode(e.Pack)
+		if err != nil || len(pack.Paths) <= packedAtOnce { // the shard refuses a bad one
+			sliced = append(sliced, e)
+			continue
+		}
+		for paths := range slices.Chunk(pack.Paths, packedAtOnce) {
+			sliced = append(sliced, shard.Entry{Pack: pack.Only(paths).Encode()})
+		}
+	}
+	return sliced
 }
 
 func (s *Server) byShard(vps []route.VP) map[int][]route.VP {

@@ -223,6 +223,8 @@ type imported struct {
 	Stored  int                  `cbor:"1,keyasint,omitempty"`
 	Skipped map[shard.Reason]int `cbor:"2,keyasint,omitempty"`
 	At      route.Time           `cbor:"4,keyasint"`
+	// Wait says how busy the leader is.
+	Wait time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*imported, error) {
@@ -263,5 +265,5 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	if out.Refused != nil {
 		return nil, refused("%w", out.Refused)
 	}
-	return &imported{out.Stored, out.Skipped, stamped.Now}, err
+	return &imported{out.Stored, out.Skipped, stamped.Now, s.door.Wait()}, err
 }

@@ -40,6 +40,8 @@ type replicas struct {
 	clock   *clock.Clock
 	catalog *catalogReplica
 	shards  []*shardReplica
+	// probedAt is a recent route.Time at which some shard here heard from a prober.
+	probedAt atomic.Int64
 
 	// closing is held for reading by every query, so that none is in the rows when the disk closes.
 	closing sync.RWMutex
@@ -175,6 +177,9 @@ func (s *shardReplica) Applied(outcome, tag any) {
 		go chore()
 	}
 	s.witness()
+	if now := s.state.Now(); slices.ContainsFunc(s.state.VPs(), func(vp *shard.VantagePoint) bool { return now.Sub(vp.Heard) < shard.UnheardAfter }) {
+		s.all.probedAt.Store(max(int64(now), s.all.probedAt.Load()))
+	}
 	// A leader's copy is the whole shard, even if an accepted loss has made it less than it was.
 	if version := s.state.Version(); version > s.reached || s.term.Load().live() {
 		s.reached = version
@@ -243,6 +248,11 @@ func (r *replicas) now() lead.Now {
 }
 
 func (r *replicas) Now() route.Time { return r.now().Time }
+
+// probing reports whether probers have lately been at work.
+func (r *replicas) probing() bool {
+	return r.Now() < route.Time(r.probedAt.Load()).Add(shard.UnheardAfter)
+}
 
 func (r *replicas) Lineage() (uint64, bool) { return r.node.Lineage() }
 

@@ -20,6 +20,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/auth/gate"
 	"changewatch.dev/changewatch/internal/server/feed"
 	"changewatch.dev/changewatch/internal/server/fit"
@@ -56,6 +57,7 @@ type Server struct {
 	// Go looks for what has come from the network only on an idle core. deciders keeps some of those cores for making orders.
 	planners, deciders chan struct{}
 	limits             limits
+	door               *admit.Door
 	gate               *gate.Gate
 	feeds              *feed.Feeds
 	metrics            *metrics.Metrics
@@ -70,7 +72,7 @@ func Open(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits()}
+	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits(), door: admit.New(cfg.Shards)}
 	s.started = route.TimeOf(time.Now())
 	s.planners = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+7)/8)
 	s.deciders = make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4)
@@ -86,7 +88,7 @@ func Open(cfg Config) (*Server, error) {
 	if s.feeds, err = feed.Open(cfg.Feeds, s, cfg.Log); err != nil {
 		return nil, errors.Join(err, s.listener.Close())
 	}
-	s.metrics = metrics.New(s, s.feeds.Collectors()...)
+	s.metrics = metrics.New(s, append(s.feeds.Collectors(), metrics.CoreWait(s.door.Wait))...)
 	if s.replicas, err = openReplicas(cfg, s.peers, s.metrics.Locked); err != nil {
 		s.feeds.Close()
 		return nil, errors.Join(err, s.listener.Close())
@@ -112,7 +114,7 @@ func (s *Server) routes() {
 	s.peers.Calling = s.metrics.CalledPeer
 	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), retryable{}, marks{s.replicas}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
+	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), s.door, retryable{}, marks{s.replicas}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
 		json, s.limits.option(), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.guard(room.New().Wrap(public)))
@@ -160,6 +162,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.replicas.keepTime(work) })
 	workers.Go(s.replicas.onceTimed(work, s.Attend))
 	workers.Go(func() { s.feeds.Run(work) })
+	workers.Go(func() { s.door.Run(work) })
 
 	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.mux)))), make(chan error, 1)
 	workers.Go(func() {

@@ -57,6 +57,28 @@ func TestRoutesRoundTrip(t *testing.T) {
 	})
 }
 
+func TestSlicesHoldThePacksRoutes(t *testing.T) {
+	seeded.Check(t, func(t *rapid.T) {
+		e := NewEncoder("vp", rapid.Bool().Draw(t, "own flow"))
+		for i, dest := range rapid.SliceOfN(rapid.SampledFrom(routetest.Dests), 1, 20).Draw(t, "dests") {
+			e.Add(dest, routetest.Draw(t, dest), route.Time(i))
+		}
+		whole := e.Packs()[0]
+		pack, err := Decode(whole)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var sliced []byte
+		for paths := range slices.Chunk(pack.Paths, rapid.IntRange(1, 5).Draw(t, "paths in a slice")) {
+			sliced = append(sliced, pack.Only(paths).Encode()...)
+		}
+		want, _ := readAll(whole)
+		if got, err := readAll(sliced); err != nil || !slices.EqualFunc(got, want, same) {
+			t.Fatalf("got %v, want %v: %v", got, want, err)
+		}
+	})
+}
+
 func TestIncompressibleRoutesAreCutToSize(t *testing.T) {
 	const routes = 20_000
 	random := rand.NewChaCha8([32]byte{})

@@ -64,6 +64,13 @@ func New(s Server, more ...prometheus.Collector) *Metrics {
 	return m
 }
 
+// CoreWait returns the gauge of how busy the server is.
+func CoreWait(wait func() time.Duration) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "changewatch_core_wait_seconds", Help: "How long work has lately waited for a core. Imports and reads are held back while it is long.",
+	}, func() float64 { return wait().Seconds() })
+}
+
 // Handler serves a scrape.
 func (m *Metrics) Handler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})

@@ -1,0 +1,76 @@
+// Package admit orders a server's work when it is short of cores. Go has no priorities, so the order is kept at the door.
+// Raft and the probers' calls never wait there. Short reads are let in as fast as the cores can take them, other reads
+// only while there is more room than that, and imports and exports get what is left.
+package admit
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	sampleEvery = 20 * time.Millisecond
+	// The wait is the upper quartile of so many samples, so a burst that passes by itself does not count.
+	// The median stays low on cores that are full, since the system favours a thread that has slept.
+	samples     = 15
+	adjustEvery = 100 * time.Millisecond
+
+	// Each kind of work is held back while the wait for a core is longer than its tolerance.
+	shortTolerance = 12 * time.Millisecond
+	longTolerance  = 6 * time.Millisecond
+	bulkTolerance  = 4 * time.Millisecond
+)
+
+// Door is one server's. It holds nothing back for want of cores until Run is called.
+type Door struct {
+	shards               int
+	wait                 atomic.Int64
+	short, long, imports *lane
+	// importing has a seat for each shard.
+	importing []chan struct{}
+}
+
+// New returns the Door of a server in a cluster of so many shards.
+func New(shards int) *Door {
+	d := &Door{shards: shards, short: newLane(2, widest, readQueueFor), long: newLane(1, widest, readQueueFor)}
+	d.imports = newLane(1, float64(max(1, runtime.GOMAXPROCS(0)*3/4)), importQueueFor)
+	for range shards {
+		d.importing = append(d.importing, make(chan struct{}, 1))
+	}
+	return d
+}
+
+// Wait returns how long work that is ready to run has lately waited for a core, in Go's queues and the system's.
+// It grows with load, and not with distance or a slow disk.
+func (d *Door) Wait() time.Duration { return time.Duration(d.wait.Load()) }
+
+// Run measures that until ctx ends.
+func (d *Door) Run(ctx context.Context) {
+	var waits [samples]time.Duration
+	for i, adjusted := 0, time.Now(); ctx.Err() == nil; i++ {
+		due := time.Now().Add(sampleEvery)
+		time.Sleep(sampleEvery)
+		runtime.Gosched() // a timer's goroutine jumps the queue
+		if waits[i%samples] = time.Since(due); time.Since(adjusted) >= adjustEvery {
+			adjusted = time.Now()
+			d.adjust(slices.Sorted(slices.Values(waits[:]))[samples*3/4])
+		}
+	}
+}
+
+func (d *Door) adjust(wait time.Duration) {
+	d.wait.Store(int64(wait))
+	d.short.adjust(wait > shortTolerance)
+	d.long.adjust(wait > longTolerance)
+	d.imports.adjust(wait > bulkTolerance)
+}
+
+// giveWay waits while the server has no core to spare, for some time at most.
+func (d *Door) giveWay(most time.Duration) {
+	for end := time.Now().Add(most); d.Wait() > bulkTolerance && time.Now().Before(end); {
+		time.Sleep(min(adjustEvery, time.Until(end)))
+	}
+}

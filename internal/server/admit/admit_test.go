@@ -1,0 +1,163 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// request is a call of one method.
+type request struct {
+	connect.AnyRequest
+	spec connect.Spec
+}
+
+func (r request) Spec() connect.Spec { return r.spec }
+
+const readTakes = 10 * time.Millisecond
+
+func call(ctx context.Context, d *Door, spec connect.Spec) error {
+	_, err := d.WrapUnary(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+		time.Sleep(readTakes)
+		return connect.NewResponse(&api.Ack{}), nil
+	})(ctx, request{spec: spec})
+	return err
+}
+
+func read(method string) connect.Spec {
+	return connect.Spec{Procedure: method, IdempotencyLevel: connect.IdempotencyNoSideEffects}
+}
+
+// crowd is some callers who each call again as soon as they can.
+type crowd struct{ served, refused atomic.Int64 }
+
+func newCrowd(t *testing.T, d *Door, spec connect.Spec, callers int) *crowd {
+	c := &crowd{}
+	var all sync.WaitGroup
+	t.Cleanup(all.Wait)
+	for range callers {
+		all.Go(func() {
+			for t.Context().Err() == nil {
+				began := time.Now()
+				if err := call(t.Context(), d, spec); err == nil {
+					c.served.Add(1)
+				} else if c.refused.Add(1); connect.CodeOf(err) != connect.CodeResourceExhausted || time.Since(began) > readQueueFor {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			}
+		})
+	}
+	return c
+}
+
+func (c *crowd) take() (served, refused int64) { return c.served.Swap(0), c.refused.Swap(0) }
+
+func waitsFor(d *Door, wait, lasts time.Duration) {
+	for range lasts / adjustEvery {
+		d.adjust(wait)
+		time.Sleep(adjustEvery)
+	}
+}
+
+func TestCostlyReadsGiveWayFirstAndAllComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callers, full = 120, 120 * int64(time.Second/readTakes) * 9 / 10
+		d := New(160)
+		routes, pages := newCrowd(t, d, read(api.ChangewatchGetRouteProcedure), callers), newCrowd(t, d, read(api.ChangewatchListPathsProcedure), callers)
+		operator := newCrowd(t, d, read(api.ChangewatchListEventsProcedure), 1)
+		brakes := newCrowd(t, d, connect.Spec{Procedure: api.ChangewatchSetPausedProcedure}, 1)
+		for _, step := range []struct {
+			wait                  time.Duration
+			routesFull, pagesFull bool
+		}{{0, true, true}, {shortTolerance, true, false}, {time.Second, false, false}, {0, true, true}} {
+			waitsFor(d, step.wait, 5*time.Second)
+			for _, c := range []*crowd{routes, pages, operator, brakes} {
+				c.take()
+			}
+			waitsFor(d, step.wait, time.Second)
+			if served, _ := routes.take(); served > full != step.routesFull || served == 0 {
+				t.Errorf("at a wait of %v, %d routes were served in a second", step.wait, served)
+			}
+			if served, refused := pages.take(); served > full != step.pagesFull || refused == 0 != step.pagesFull || served == 0 {
+				t.Errorf("at a wait of %v, %d pages were served in a second, and %d refused", step.wait, served, refused)
+			}
+			for _, c := range []*crowd{operator, brakes} {
+				if served, refused := c.take(); served < 20 || refused > 0 {
+					t.Errorf("at a wait of %v, a lone caller was served %d times in a second, and refused %d", step.wait, served, refused)
+				}
+			}
+		}
+	})
+}
+
+func TestLightUseOfABusyMachineIsNotHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := New(16)
+		waitsFor(d, time.Second, time.Second)
+		began := time.Now()
+		var all sync.WaitGroup
+		for range 50 {
+			all.Go(func() {
+				if err := call(t.Context(), d, read(api.ChangewatchListPathsProcedure)); err != nil || time.Since(began) != readTakes {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+		}
+		all.Wait()
+	})
+}
+
+func TestAnImportTakesWhatIsLeftAndStillEndsInTime(t *testing.T) {
+	const steps, large = 8, 1 << 20
+	for name, c := range map[string]struct {
+		bytes               int
+		here, leader, takes time.Duration
+		want                time.Duration
+	}{
+		"cores to spare": {bytes: large, takes: 50 * time.Millisecond, want: 800 * time.Millisecond},
+		"busy here":      {bytes: large, here: time.Second, takes: 50 * time.Millisecond, want: 3600 * time.Millisecond},
+		"a busy leader":  {bytes: large, leader: time.Second, takes: 50 * time.Millisecond, want: 3600 * time.Millisecond},
+		"very slow":      {bytes: large, here: time.Second, takes: 2 * time.Second, want: restsFor + 12*time.Second},
+		"a few routes":   {bytes: 1000, here: time.Second, takes: 50 * time.Millisecond, want: 400 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, began := New(1), time.Now()
+			d.adjust(c.here)
+			turn, err := d.Import(t.Context(), c.bytes)
+			for i := 0; i < steps && err == nil; i++ {
+				err = turn.Step(t.Context(), 0, func() (time.Duration, error) {
+					time.Sleep(c.takes)
+					return c.leader, nil
+				})
+			}
+			if time.Since(began) != c.want || err != nil {
+				t.Errorf("%s: it took %v, want %v: %v", name, time.Since(began), c.want, err)
+			}
+		})
+	}
+}
+
+func TestABusyServerTakesOneImportAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := New(1)
+		d.adjust(time.Second)
+		first, err := d.Import(t.Context(), 1<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := d.Import(t.Context(), 1<<20); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("a second got %v", err)
+		}
+		time.AfterFunc(time.Second, first.End)
+		if _, err := d.Import(t.Context(), 1<<20); err != nil {
+			t.Errorf("once the first had ended: %v", err)
+		}
+	})
+}
