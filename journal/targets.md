@@ -19,6 +19,8 @@ guessed prefixes as short as /8, and called another customer's /24 "the same net
   An edit that each shard applies "wherever this is tracked" would mend that.
 - A bare address is not recorded. Recording it as a /32 looked cleaner, but then exporting the paths, labelling their addresses and adding them again
   would move every prefix aside and double the load. So an address and a prefix are set apart only where one list has both.
+- That lost a host with no word when its prefix was later moved aside. So a target remembers that it was listed as an address too, and then stays as a /32.
+  Removing a prefix still removes such an address, since programs written for format 2 rely on it, but says so.
 
 ## Configured lists
 

@@ -65,7 +65,9 @@ func (s *State) takeListing(l *Listing) (number uint64, warnings []string) {
 	s.move(moves, e)
 	for _, r := range l.Remove {
 		if dest, own := s.targets.Of(r); own {
-			e.Remove = append(e.Remove, dest)
+			if e.Remove = append(e.Remove, dest); !r.Fixed() && s.tracks(dest) && !s.targets.OnlyFor(r.Prefix, dest) {
+				w.Addf("%v was listed as an address, and is removed as the target of %v. Add it again to keep it.", dest, r)
+			}
 		} else {
 			owner, _ := s.targets.Owner(dest)
 			w.Addf("%v is not listed. %v stays, since it is probed for %v.", r, dest, owner)
@@ -82,7 +84,10 @@ func (s *State) move(moves []target.Move, next *edit.Edit) {
 	var e edit.Edit
 	var labels []Labelled
 	for _, m := range moves {
-		if e.Remove = append(e.Remove, m.From); m.To.Answers() {
+		if !m.Shared {
+			e.Remove = append(e.Remove, m.From)
+		}
+		if m.To.Answers() {
 			e.Add, labels = append(e.Add, m.To), append(labels, Labelled{m.To, s.labels[m.From]})
 		}
 	}

@@ -16,6 +16,8 @@ type Claim struct {
 	Fixed bool  `cbor:"2,keyasint,omitempty"`
 	// Partial says that only some vantage points track it. Which is not known here, so it cannot be moved.
 	Partial bool `cbor:"3,keyasint,omitempty"`
+	// Shared says that the address was listed by itself too, so it stays if the prefix moves.
+	Shared bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (c Claim) prefix(addr route.Addr) netip.Prefix {
@@ -28,7 +30,7 @@ type network struct {
 	fixed  int
 }
 
-// Table holds the targets of prefixes, and knows nothing of bare addresses. The zero value is empty.
+// Table holds the targets of prefixes, and knows of a bare address only if it is one of those. The zero value is empty.
 //
 // The catalog's log is replayed through it, so what it chooses for a given history must never change.
 type Table struct {
@@ -92,6 +94,12 @@ func (t *Table) Owner(addr route.Addr) (netip.Prefix, bool) {
 	return c.prefix(addr), claimed
 }
 
+// OnlyFor reports whether an address is tracked for a prefix, and was not listed by itself.
+func (t *Table) OnlyFor(prefix netip.Prefix, addr route.Addr) bool {
+	c, claimed := t.claims[addr]
+	return claimed && !c.Shared && c.prefix(addr) == prefix
+}
+
 // Of returns the address that a row names. For a prefix that is not listed that is its first host, as earlier releases
 // chose it. It reports false if that is another prefix's.
 func (t *Table) Of(r Row) (route.Addr, bool) {
@@ -112,7 +120,11 @@ func (t *Table) Around(addr route.Addr) (netip.Prefix, route.Addr) {
 }
 
 // Move is a target's giving way to a more specific prefix. To is silent if no address is left.
-type Move struct{ From, To route.Addr }
+type Move struct {
+	From, To route.Addr
+	// Shared says that From stays, as an address.
+	Shared bool
+}
 
 // Add lists rows, at every vantage point unless partial. It returns the target of each, which is silent if no address
 // is left. used reports the destinations that there are; a prefix takes over such a one only if it is its first host.
@@ -121,8 +133,10 @@ func (t *Table) Add(rows []Row, partial bool, used func(route.Addr) bool, w *War
 	type seeker struct {
 		prefix netip.Prefix
 		had    route.Addr
+		shared bool
 	}
 	var seekers []seeker
+	vacated := map[route.Addr]bool{}
 	prefixes := slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Bare })
 	for _, r := range prefixes {
 		for _, addr := range t.inTheWayOf(r) {
@@ -131,8 +145,14 @@ func (t *Table) Add(rows []Row, partial bool, used func(route.Addr) bool, w *War
 				w.Addf("%v is probed at %v, which is in %v: remove the first and add it again to move it.", owner, addr, r)
 				continue
 			}
-			t.Release(addr)
-			seekers = append(seekers, seeker{owner, addr})
+			shared := t.claims[addr].Shared
+			if shared {
+				t.claim(addr, Claim{Bits: uint8(addr.IP().BitLen()), Fixed: true})
+			} else {
+				t.Release(addr)
+			}
+			vacated[addr] = true
+			seekers = append(seekers, seeker{owner, addr, shared})
 		}
 	}
 	for _, r := range prefixes {
@@ -152,10 +172,11 @@ func (t *Table) Add(rows []Row, partial bool, used func(route.Addr) bool, w *War
 		}
 		addr := t.choose(s.prefix, func(a route.Addr) bool { return a != s.had && used(a) }, w)
 		if addr.Answers() {
+			c.Shared = used(addr) && !vacated[addr]
 			t.claim(addr, c)
 		}
 		if s.had.Answers() && addr != s.had {
-			if moves = append(moves, Move{s.had, addr}); addr.Answers() {
+			if moves = append(moves, Move{s.had, addr, s.shared}); addr.Answers() {
 				w.Addf("%v is now probed at %v, since %v is in a more specific prefix.", s.prefix, addr, s.had)
 			}
 		}
@@ -165,6 +186,10 @@ func (t *Table) Add(rows []Row, partial bool, used func(route.Addr) bool, w *War
 		if targets[i] = r.First(); !r.Fixed() {
 			n, _ := t.networks.Get(r.Prefix)
 			targets[i] = n.chosen
+		}
+		if c, claimed := t.claims[targets[i]]; claimed && r.Bare {
+			c.Shared = true
+			t.claims[targets[i]] = c
 		}
 	}
 	return targets, moves
