@@ -81,6 +81,7 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 		if !ok {
 			return nil, l.shard.notLeader()
 		}
+		s.door.Synced(s.replicas.Now().Sub(now), reply.Unplanned)
 		// A prober stays with a server that answers, and this one may be a survivor of a cluster that has been restored elsewhere.
 		if reply.Epoch == 0 && len(reply.Acked) == 0 && s.replicas.CatalogAge() > lead.AdriftAfter {
 			return nil, unavailable(noQuorum, replica.Catalog)

@@ -19,5 +19,5 @@ for ((turn = 0; ; turn++)); do
 		{ date '+now %T'; curl -s -m 2 "http://$address/metrics" | grep -E '^(process_cpu|changewatch_(lock|calls|group|ready|core_wait))'; } >>"$dir/metrics-${address#*:}" &
 	done
 done
-grep -E 'bulk import saved|longest pause|simulator|caught up' "$dir/progress"
+grep -E 'bulk import saved|the longest|simulator|caught up' "$dir/progress"
 tr -d ' \n' <"$dir/scores.json" | grep -oE '"(reach_s|undo_s|false_events|longest_[a-z]*_s|query_p99_ms|ack_p99_ms|refused_share|lost_observations|order_violations|stale_answers|budget_violations|unaccounted_paths|reissued_probes|wrong_current)":[^,}]*' | tr -d '"' | xargs

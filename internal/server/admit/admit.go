@@ -22,12 +22,19 @@ const (
 	shortTolerance = 12 * time.Millisecond
 	longTolerance  = 6 * time.Millisecond
 	bulkTolerance  = 4 * time.Millisecond
+	// Reads get leniency times their tolerance, except for hinderedFor after probing has suffered. Full cores are no harm by themselves.
+	leniency    = 4
+	hinderedFor = 2 * time.Second
+	// slowSync is longer than any distance accounts for.
+	slowSync = 500 * time.Millisecond
 )
 
 // Door is one server's. It holds nothing back for want of cores until Run is called.
 type Door struct {
-	shards               int
-	wait                 atomic.Int64
+	shards int
+	wait   atomic.Int64
+	// hindered counts down the adjustments that are left of hinderedFor.
+	hindered             atomic.Int64
 	short, long, imports *lane
 	// importing has a seat for each shard.
 	importing []chan struct{}
@@ -61,11 +68,21 @@ func (d *Door) Run(ctx context.Context) {
 	}
 }
 
+// Synced notes how long a prober's call took, and whether the planner has left it without orders.
+func (d *Door) Synced(took time.Duration, unplanned bool) {
+	if took > slowSync || unplanned {
+		d.hindered.Store(int64(hinderedFor / adjustEvery))
+	}
+}
+
 func (d *Door) adjust(wait time.Duration) {
 	d.wait.Store(int64(wait))
+	d.imports.adjust(wait > bulkTolerance)
+	if d.hindered.Add(-1) < 0 {
+		wait /= leniency
+	}
 	d.short.adjust(wait > shortTolerance)
 	d.long.adjust(wait > longTolerance)
-	d.imports.adjust(wait > bulkTolerance)
 }
 
 // giveWay waits while the server has no core to spare, for some time at most.

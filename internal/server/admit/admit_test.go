@@ -59,8 +59,9 @@ func newCrowd(t *testing.T, d *Door, spec connect.Spec, callers int) *crowd {
 
 func (c *crowd) take() (served, refused int64) { return c.served.Swap(0), c.refused.Swap(0) }
 
-func waitsFor(d *Door, wait, lasts time.Duration) {
+func waitsFor(d *Door, wait, lasts time.Duration, unplanned bool) {
 	for range lasts / adjustEvery {
+		d.Synced(0, unplanned)
 		d.adjust(wait)
 		time.Sleep(adjustEvery)
 	}
@@ -74,14 +75,19 @@ func TestCostlyReadsGiveWayFirstAndAllComeBack(t *testing.T) {
 		operator := newCrowd(t, d, read(api.ChangewatchListEventsProcedure), 1)
 		brakes := newCrowd(t, d, connect.Spec{Procedure: api.ChangewatchSetPausedProcedure}, 1)
 		for _, step := range []struct {
-			wait                  time.Duration
-			routesFull, pagesFull bool
-		}{{0, true, true}, {shortTolerance, true, false}, {time.Second, false, false}, {0, true, true}} {
-			waitsFor(d, step.wait, 5*time.Second)
+			wait                             time.Duration
+			unplanned, routesFull, pagesFull bool
+		}{
+			{wait: shortTolerance, routesFull: true, pagesFull: true},
+			{wait: shortTolerance, unplanned: true, routesFull: true},
+			{wait: time.Second},
+			{unplanned: true, routesFull: true, pagesFull: true},
+		} {
+			waitsFor(d, step.wait, 5*time.Second, step.unplanned)
 			for _, c := range []*crowd{routes, pages, operator, brakes} {
 				c.take()
 			}
-			waitsFor(d, step.wait, time.Second)
+			waitsFor(d, step.wait, time.Second, step.unplanned)
 			if served, _ := routes.take(); served > full != step.routesFull || served == 0 {
 				t.Errorf("at a wait of %v, %d routes were served in a second", step.wait, served)
 			}
@@ -100,7 +106,7 @@ func TestCostlyReadsGiveWayFirstAndAllComeBack(t *testing.T) {
 func TestLightUseOfABusyMachineIsNotHeldBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := New(16)
-		waitsFor(d, time.Second, time.Second)
+		waitsFor(d, time.Second, time.Second, true)
 		began := time.Now()
 		var all sync.WaitGroup
 		for range 50 {
