@@ -94,3 +94,22 @@ All this assumes that a minority of a group has forgotten at any one time, count
 If two of three lose their disks together, the cluster goes on from the third, which may lack the last entries, which
 is noticed only if [some server had heard of them](lost-shards.md). One server alone has nobody to ask, and [listens](bugs/k056-first-server-of-a-grown-cluster.md) in case it only seems so.
 So do [several that restart together](bugs/n-outgrown-minority.md), since they may be a minority of a cluster that has grown.
+
+## A clean restart with one server down
+
+With one of three dead, restarting a second stopped the cluster until an operator vouched for its disk. That is the very time at which one wants to change a setting.
+
+| Option | Verdict |
+|---|---|
+| Mark the disk at a clean stop, and believe the mark | Not built. An image is usually taken of a stopped server, so it has the mark too |
+| Leave a token with the peers, and believe any peer that still has it | Unsafe. B restarts on A's word and commits with A. Then B gets the image again, and C, which heard none of it, vouches. Run as a broken build, 9 of 200 seeds failed |
+| **Name on the disk who may vouch** | Chosen |
+
+The last write of a clean stop holds the run's incarnation, and the servers that were up. If a group of three voters has just one of those, every later run must be answered by that witness:
+by this rule with this disk, and by the old rule with any other. The witness says which incarnation it knew before the asker's present one. If that is the sealed one, no run came between.
+No message is needed at the stop. It does not apply during a change of voters, to a server that was not whole, or if the restarted server is killed before it has been answered.
+
+The workload `restarts` aims at this, on three servers and on six with three copies. **At first it had no teeth for the main rule.** Believing any sealed disk was not caught in 1,000 seeds, since the witness's own log was
+the floor, and had everything. The fault now lets the restarted server commit with the *other* one while the witness is cut off, before it gets its image back.
+
+It also showed an old fault. A leader that restarted at once had the same rank as its successor, which still left it out of the order, and the two split the vote for up to 5.6 s.

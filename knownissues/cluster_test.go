@@ -11,16 +11,6 @@ import (
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
 
-func restartWithOneDown(a attempt) error {
-	c := servertest.Start(a, 3, server.Config{Shards: 1})
-	c.Stop(2)
-	time.Sleep(15 * time.Second)
-	c.Stop(1)
-	c.Run(1)
-	_, err := c.Client.SetPaused(a.Context(), &api.SetPausedRequest{Paused: true})
-	return bugIf(err != nil, "with two of three servers up, a write gets: %v", err)
-}
-
 func founderAloneAgain(a attempt) error {
 	c := servertest.Start(a, 1, server.Config{Shards: 1})
 	for range 2 {

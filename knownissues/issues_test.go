@@ -6,7 +6,6 @@ const flap = "journal/second-look/flap.yaml"
 
 // issues has a row for each known issue of the README, by the name that it has there.
 var issues = map[string]show{
-	"restart-with-one-down":           restartWithOneDown,
 	"founder-alone-again":             founderAloneAgain,
 	"sure-but-wrong":                  goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
 	"other-cause-next-round":          goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),

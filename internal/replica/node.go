@@ -427,6 +427,7 @@ func (n *Node) shutDown() error {
 			n.transports[kind].CloseIdleConnections()
 			n.relays[kind].CloseIdleConnections()
 		}
+		n.seal()
 		closed <- n.disk.Close()
 	}()
 	select {
@@ -437,6 +438,18 @@ func (n *Node) shutDown() error {
 	case <-time.After(closeLimit):
 		n.cfg.Log.Warn("stopping with the disk still in use; all that was acknowledged is on it")
 		return nil
+	}
+}
+
+// seal needs every worker to have ended.
+func (n *Node) seal() {
+	if n.Err() != nil {
+		return
+	}
+	if last := n.core.Seal(); last != nil {
+		if err := core.Save(n.disk, last); err != nil {
+			n.cfg.Log.Warn("cannot note that this stop was clean, so the next start is like one after a crash", "error", err)
+		}
 	}
 }
 

@@ -94,7 +94,9 @@ func TestOldAndEmptyDisksCatchUp(t *testing.T) {
 func TestRestartWaitsForTheMissingServerUntilTrusted(t *testing.T) {
 	c := started(t, 1, "a", "b", "c")
 	c.must(c.stop("c"))
+	crashed := c.copyDisk("b")
 	c.must(c.stop("b"))
+	c.disks["b"] = crashed
 	c.start("b")
 	b := c.servers()["b"]
 	c.await("b waits for c alone", func() bool { return slices.Equal(b.Status().Waiting, []string{"c"}) })
@@ -112,6 +114,21 @@ func TestRestartWaitsForTheMissingServerUntilTrusted(t *testing.T) {
 	c.must(c.stop("b"))
 	c.start("b") // and now a's word is enough
 	c.write(1)
+	c.check()
+}
+
+func TestACleanRestartDoesNotWaitForAServerThatWasDownAlready(t *testing.T) {
+	c := started(t, 1, "a", "b", "c")
+	c.write(3)
+	c.settle()
+	c.must(c.stop("c"))
+	c.await("b sees that c alone is down", func() bool {
+		return !slices.ContainsFunc(c.servers()["b"].Status().Servers, func(s replica.ServerStatus) bool { return s.Up == (s.Name == "c") })
+	})
+	c.write(3)
+	c.must(c.stop("b"))
+	c.start("b")
+	c.write(3)
 	c.check()
 }
 

@@ -23,6 +23,11 @@ var brokenBuilds = []struct {
 		Plain, string(Saved),
 	},
 	{
+		"believing any sealed disk", "replica/core/seal.go",
+		" && n.answerOf(witness).RunBefore == n.seal.Run", "",
+		Restarts, string(Agreement),
+	},
+	{
 		"reading without a quorum", "replica/core/read.go",
 		"return r.wanted, nil", "n.work.Reads = append(n.work.Reads, Readable{id, r.wanted}); return r.wanted, nil",
 		Plain, string(Ordered),

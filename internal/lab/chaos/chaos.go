@@ -36,6 +36,8 @@ const (
 	Losses Workload = "losses"
 	// Busy is Plain on servers that are short of cores, and that allow for it in each other.
 	Busy Workload = "busy"
+	// Restarts is Plain on servers that stop cleanly, often while another is away.
+	Restarts Workload = "restarts"
 )
 
 // Promise is something that a run checks.
@@ -127,6 +129,8 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 	switch w {
 	case Members:
 		s.churn()
+	case Restarts:
+		s.cycle()
 	case Busy:
 		s.overwork()
 	case Losses:

@@ -47,10 +47,11 @@ type group struct {
 	shunned      roster.ID // a server that failed to take over
 	shunnedUntil int
 
-	reads       reads
-	checkpoints checkpoints
-	neededAt    uint64 // the newest configuration under which a message was sent here
-	knownSince  int
+	reads        reads
+	checkpoints  checkpoints
+	neededAt     uint64 // the newest configuration under which a message was sent here
+	knownSince   int
+	knownAtStart uint64 // the index of the configuration that the disk had
 }
 
 func openGroup(n *Node, id roster.Group) (*group, error) {
@@ -84,6 +85,7 @@ func openGroup(n *Node, id roster.Group) (*group, error) {
 	if g.record.Known == nil || g.record.Known.Index < checkpoint.Members.Index {
 		g.record.Known = checkpoint.Members
 	}
+	g.knownAtStart = g.record.Known.Index
 	g.startFrom(*checkpoint)
 	g.write(g.rows().DeleteOthers, func() { g.swept = true })
 	g.load(g.rows(), checkpoint.At)

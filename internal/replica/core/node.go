@@ -80,7 +80,9 @@ type Node struct {
 	hold         *hold           // in place of genesis, while the disk may not be used
 	incarnations incarnations
 	alone        store.Alone
-	unsaved      bool // genesis, incarnations or alone changed since they were last written
+	seal         *store.Seal // that the disk had at the start
+	unwholeAt    int         // the last tick in which some group was not whole
+	unsaved      bool        // genesis, incarnations or alone changed since they were last written
 	groups       []*group
 	peers        []*peer
 
@@ -121,7 +123,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		if saved.Alone.Forked {
 			return nil, errForked
 		}
-		n.incarnations, n.alone = saved.Incarnations, saved.Alone
+		n.incarnations, n.alone, n.seal = saved.Incarnations, saved.Alone, saved.Seal
 		if saved.Genesis != nil {
 			if err := n.resume(saved); err != nil {
 				return nil, err

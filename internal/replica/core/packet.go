@@ -74,6 +74,7 @@ type peer struct {
 	appends []Message
 	round   *Message // the wide group's latest heartbeat for readers, whose answer also serves those before
 
+	runBefore uint64 // the incarnation that was known before its present one
 	grace     int
 	heard     int     // when its last report came
 	report    *Report // its last report

@@ -63,7 +63,8 @@ func (n *Node) reincarnate() {
 
 func (n *Node) learn(theirs incarnations) {
 	for _, i := range theirs {
-		if i.Number <= n.incarnations.of(i.Server) {
+		before := n.incarnations.of(i.Server)
+		if i.Number <= before {
 			continue
 		}
 		n.drain() // so that messages for the old incarnation are seen to be such
@@ -73,7 +74,7 @@ func (n *Node) learn(theirs incarnations) {
 			continue
 		}
 		if p := n.peer(i.Server); p != nil {
-			p.urgent, p.appends, p.round, p.report = nil, nil, nil, nil
+			p.urgent, p.appends, p.round, p.report, p.runBefore = nil, nil, nil, nil, before
 		}
 		for _, g := range n.groups {
 			g.discount(i.Server)
@@ -85,6 +86,9 @@ func (n *Node) learn(theirs incarnations) {
 func (g *group) discount(id roster.ID) {
 	g.stir()
 	delete(g.followers, id)
+	if id == g.lastLeader {
+		g.lastLeader = 0 // it will stand too, and two of one rank split the vote
+	}
 	state := g.raft.BasicStatus().RaftState
 	switch {
 	case !g.members.Has(id):
@@ -117,9 +121,10 @@ func (n *Node) ask() {
 	every := recheckEvery
 	if n.genesis == nil || slices.ContainsFunc(n.groups, func(g *group) bool { return !g.recovered }) {
 		every = askEvery
-	} else if !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.whole() }) {
+	} else if n.whole() {
 		return
 	}
+	n.unwholeAt = n.now
 	if n.now%every == 0 {
 		n.askAll()
 		n.recover()
@@ -143,7 +148,7 @@ func (n *Node) answer(to *peer) {
 	}
 	to.answering = true
 	r := n.report()
-	r.Genesis, r.Era = n.genesis, n.incarnations.era()
+	r.Genesis, r.Era, r.RunBefore = n.genesis, n.incarnations.era(), to.runBefore
 	n.save()
 	n.write(nil, func() {
 		to.answering = false
@@ -259,7 +264,7 @@ func (g *group) surveyVoters(s *survey, voters []roster.ID) {
 			}
 		}
 	}
-	if whole <= len(voters)-quorum(len(voters)) {
+	if whole <= len(voters)-quorum(len(voters)) && !g.sealHolds() {
 		s.missing, s.unvouched = append(s.missing, silent...), true
 	}
 }
@@ -275,6 +280,7 @@ func quorum(voters int) int { return voters/2 + 1 }
 
 func (g *group) conclude(s survey) {
 	g.stir()
+	g.node.unwholeAt = g.node.now
 	if !s.voter {
 		s.floor = store.Position{}
 	}

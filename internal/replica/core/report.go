@@ -20,6 +20,8 @@ type Report struct {
 	Busy bool `cbor:"4,keyasint,omitempty"`
 	// Invites is the one group that the server is ready to take over.
 	Invites *roster.Group `cbor:"5,keyasint,omitempty"`
+	// RunBefore is set in an answer. It is the asker's incarnation that was known before its present one.
+	RunBefore uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.

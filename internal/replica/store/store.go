@@ -90,6 +90,15 @@ type Server struct {
 	// Restoring is set until a backup has been restored in full.
 	Restoring bool  `cbor:"5,keyasint,omitempty"`
 	Alone     Alone `cbor:"6,keyasint"`
+	// Seal is set from a clean stop until the next start.
+	Seal *Seal `cbor:"7,keyasint,omitempty"`
+}
+
+// Seal says that a disk has all that one run of its server promised.
+type Seal struct {
+	Run uint64 `cbor:"1,keyasint"`
+	// Witnesses are the servers that were up when it ended.
+	Witnesses []roster.ID `cbor:"2,keyasint,omitempty"`
 }
 
 // ErrRestoring refuses a directory that has only part of a backup.

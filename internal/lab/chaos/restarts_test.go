@@ -1,0 +1,57 @@
+package chaos
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/replica/core"
+)
+
+func TestWithOneOfThreeDeadTheOthersMayRestartCleanly(t *testing.T) {
+	s := newSteady(1, 3, time.Millisecond)
+	s.servers[0].crash()
+	s.runFor(4 * time.Second)
+	for _, server := range []*server{s.servers[1], s.servers[2], s.servers[2], s.servers[1]} {
+		server.seal()
+		server.start()
+		if s.runFor(6 * time.Second); s.pause > 3*time.Second || len(s.result.Broken) > 0 {
+			t.Fatalf("when %s restarted, writes paused for %v. %v", server.name, s.pause, s.result)
+		}
+	}
+}
+
+func TestOnlyTheLatestDiskIsVouchedForAndOnlyByItsWitness(t *testing.T) {
+	for name, story := range map[string]func(s *steady, dead, second, third *server){
+		"a crash": func(_ *steady, _, second, _ *server) { second.crash() },
+		"a sealed disk that has run since": func(s *steady, _, second, _ *server) {
+			second.seal()
+			second.start()
+			s.runFor(5 * time.Second)
+			second.seal()
+			second.disk = second.copies[0]
+		},
+		"another witness": func(s *steady, _, second, third *server) {
+			second.seal()
+			s.net.cuts = nil
+			third.crash()
+		},
+		"one of two witnesses": func(s *steady, dead, second, _ *server) {
+			s.net.cuts = nil
+			s.runFor(3 * time.Second)
+			second.seal()
+			dead.crash()
+		},
+	} {
+		for seed := range uint64(4) { // a run from a copy may number itself above the one that it has forgotten, or below
+			s := newSteady(seed, 3, time.Millisecond)
+			dead, second := s.servers[0], s.servers[1]
+			s.cutOff(&cut{inside: []*host{&dead.host}, out: true, in: true}, time.Hour)
+			s.runFor(3 * time.Second)
+			story(s, dead, second, s.servers[2])
+			second.start()
+			if s.runFor(4 * time.Second); catalogAt(second).Phase != core.Waiting {
+				t.Errorf("with %s, the server is %v", name, catalogAt(second).Phase)
+			}
+		}
+	}
+}
