@@ -15,6 +15,9 @@ import (
 // slowFollowerKeeps is how many times longer entries are kept for a follower that is fetching them.
 const slowFollowerKeeps = 10
 
+// leastFetchTicks is the least that comes to. If entries go sooner than a snapshot arrives, another snapshot must follow, for ever.
+const leastFetchTicks = 20
+
 type checkpoints struct {
 	latest  store.Checkpoint
 	at      int // when it was made
@@ -48,7 +51,7 @@ func (g *group) tickCheckpoints() {
 		return
 	}
 	oldest := c.uncompacted[0]
-	if age := now - oldest.at; age >= limits.KeepTicks*slowFollowerKeeps || age >= limits.KeepTicks && !g.fetching(oldest.index) {
+	if age := now - oldest.at; age >= max(limits.KeepTicks*slowFollowerKeeps, leastFetchTicks) || age >= limits.KeepTicks && !g.fetching(oldest.index) {
 		c.uncompacted = c.uncompacted[1:]
 		g.compact(oldest.index - 1) // a leader needs the last entry to probe its followers
 	}
