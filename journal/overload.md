@@ -110,4 +110,5 @@ during every repair and restart. The extra load is what any cluster of three mus
 
 - Snapshots, checkpoints and a restarted server's catching up give way to nothing. That took 46 to 65 s on two cores.
 - A read that another server passes on is admitted only there.
-- In 1,000 seeds of the simulation's `members`, one did not finish removing servers in the 90 s that it is given. Three of its five servers took 2 s for each sync, and elections 30 s. Nothing was lost.
+- In 1,000 seeds of the simulation's `members`, one did not finish removing servers in the 90 s that it is given. Three of its five servers took 2 s for each sync, and elections 30 s.
+  The simulated operator then stopped the leavers, and a shard was left with no majority. That is seed 406. The code before these changes passes all 1,000, so they may be the cause, or only have changed the draws.
