@@ -23,9 +23,10 @@ const (
 )
 
 type election struct {
-	silent     int // ticks without a leader's message or a vote
-	patience   int // how many of those before standing
-	failed     int // terms since a leader was heard
+	silent     int  // ticks without a leader's message or a vote
+	patience   int  // how many of those before standing
+	failed     int  // terms since a leader was heard
+	voted      bool // for a candidate that may yet win, which may be this server
 	lastLeader roster.ID
 }
 
@@ -51,6 +52,41 @@ func (g *group) awaitElection() {
 	slowness := min(max(g.failed-quickBallots, 0)*ballotTicks, lapTicks) + g.node.grace
 	g.silent, g.patience = 0, ballotTicks+slowness+g.rank()*rankTicks+g.node.rand.IntN(1+rankTicks*min(g.failed, 10))
 	g.failed++
+	g.voted = g.members.Votes(g.ballot.Vote)
+}
+
+// voteTicks is how long the disks of the quickest majority may take over their votes: the write under way, and then the vote's own.
+// Whoever stands again before that throws those votes away.
+func (g *group) voteTicks() (most int) {
+	n := g.node
+	for _, voters := range [][]roster.ID{g.members.Voters, g.members.Outgoing} {
+		var takes []int
+		for _, id := range voters {
+			if id == n.id {
+				takes = append(takes, n.writeTicks())
+			} else if p := n.peer(id); n.up(p) {
+				takes = append(takes, p.report.WriteTicks)
+			}
+		}
+		if needed := quorum(len(voters)); len(takes) >= needed {
+			slices.Sort(takes)
+			most = max(most, takes[needed-1])
+		}
+	}
+	return min(2*most, lapTicks)
+}
+
+// grantPreVotes delivers the pre-votes among responses, and returns the rest. They promise nothing, so they need not wait for the disk.
+// Behind a slow write those of all successors would come together, and split the vote.
+func (g *group) grantPreVotes(responses []*pb.Message) (rest []*pb.Message) {
+	for i, m := range responses {
+		if m.GetType() == pb.MsgPreVoteResp && !m.GetReject() {
+			g.responder(responses[i : i+1])()
+		} else {
+			rest = append(rest, m)
+		}
+	}
+	return rest
 }
 
 // creditVoters lets a new leader pass Raft's first check of its quorum on the votes that it won. A distant voter's first answer comes too late for that.
@@ -92,6 +128,9 @@ func (g *group) tickFollower() {
 	if !slices.Equal(g.members.Voters, []roster.ID{g.node.id}) && !g.able() {
 		patience += 2 * ballotTicks
 	}
+	if g.voted {
+		patience += g.voteTicks()
+	}
 	if g.silent >= patience {
 		g.stand()
 	}
@@ -99,7 +138,7 @@ func (g *group) tickFollower() {
 
 // stand asks for pre-votes, which disturbs nobody, so it may soon be tried again.
 func (g *group) stand() {
-	g.silent, g.patience = 0, rankTicks+g.node.rand.IntN(2*rankTicks)
+	g.silent, g.patience, g.voted = 0, rankTicks+g.node.rand.IntN(2*rankTicks), false
 	g.commitKnown()
 	if g.electable(g.log.last()) && !g.node.stopping && g.members.Votes(g.node.id) {
 		_ = g.raft.Campaign() // never refused

@@ -211,7 +211,7 @@ func (g *group) send(m *pb.Message) {
 
 // store writes what Raft asks, and holds back Raft's responses until that is on disk.
 func (g *group) store(m *pb.Message) {
-	respond := g.responder(m.GetResponses())
+	respond := g.responder(g.grantPreVotes(m.GetResponses()))
 	voted := m.GetTerm() != 0 && (m.GetTerm() != g.ballot.Term || m.GetVote() != g.ballot.Vote)
 	if m.GetTerm() != 0 {
 		g.ballot = store.Ballot{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}

@@ -95,6 +95,7 @@ type Node struct {
 	cold     []bool        // by group
 	invited  *roster.Group // the one that it last asked to lead
 	writing  []int         // when each unfinished write was issued
+	wrote    int           // how many ticks the last finished one took
 	work     Work
 }
 

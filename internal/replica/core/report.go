@@ -22,6 +22,8 @@ type Report struct {
 	Invites *roster.Group `cbor:"5,keyasint,omitempty"`
 	// RunBefore is set in an answer. It is the asker's incarnation that was known before its present one.
 	RunBefore uint64 `cbor:"6,keyasint,omitempty"`
+	// WriteTicks is how long the server takes to store something, such as a vote.
+	WriteTicks int `cbor:"7,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -51,7 +53,7 @@ type Proposed struct {
 
 func (n *Node) report() *Report {
 	n.drain()
-	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited}
+	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks()}
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp

@@ -45,12 +45,22 @@ func Save(disk store.Disk, writes []*Write) error {
 
 // Written tells the node that writes are on the disk.
 func (n *Node) Written(writes []*Write) {
-	n.writing = n.writing[len(writes):]
+	if len(writes) > 0 {
+		n.wrote, n.writing = n.now-n.writing[0], n.writing[len(writes):]
+	}
 	for _, w := range writes {
 		if w.then != nil {
 			w.then()
 		}
 	}
+}
+
+// writeTicks is how long a write takes at present, with its wait for those before it.
+func (n *Node) writeTicks() int {
+	if len(n.writing) == 0 {
+		return n.wrote
+	}
+	return max(n.wrote, n.now-n.writing[0])
 }
 
 // Flush returns the work that earlier calls gave rise to. The less often it is called, the larger the batches.
