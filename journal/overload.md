@@ -106,9 +106,44 @@ during every repair and restart. The extra load is what any cluster of three mus
 
 **A cluster that has grown has the worst of both.** Going from 3 servers to 12 one at a time left 46 of the 66 pairs sharing a shard, and one heir still took 7 leaderships of 13. Regrouping would copy whole histories, and was not built.
 
+## Elections on slow disks
+
+Seed 406 of the simulation's `members` did not finish removing servers in the 90 s that it is given. The simulated operator then stopped the leavers, and a shard had no majority.
+**That was lost time, and no wrong answer:** the shard refused, and `status` named the stopped servers, whose disks had its data. Three of the five took 2 s for each sync, and two elections in a row took 30 and 32 s.
+
+**Our guess was the changes above, and it was wrong.** That story has no grace and no seal, and the new `TestAnElectionWaitsForVotesOnSlowDisks` fails in all 15 cases on 43768e6, which is before them. They only changed the draws. There were two causes.
+
+1. A ballot was given 1 s, and from the fifth on a second more each time. A vote waits for the write under way and then for its own, so it came after its ballot had been given up.
+   Each server now reports how long its writes take. Whoever has voted waits longer by twice what the quickest majority of live voters need, and by 10 s at most. A slow minority adds nothing.
+2. Raft holds pre-votes behind the writes under way. So all successors got theirs at one moment, whatever their rank, and split the vote. A granted pre-vote promises nothing, and now leaves at once.
+
+From the leader's death to the next one's first commit, over that test's five layouts:
+
+| A sync takes | 1 s | 2 s | 4 s | Terms |
+|---|---|---|---|---|
+| Before | 5 to 22 s | 32 to 60 s | 84 to over 90 s | 2 to 11 |
+| Waiting for votes, alone | 6 to 10 s | 10 to 58 s | 31 to 32 s | 1 to 6 |
+| **And prompt pre-votes** | 3 to 4 s | 6 to 8 s | 12 to 16 s | 1 |
+
+Distant voters are still allowed for only by the ballots' growing. Each step of a change of members still takes two syncs.
+
+## Paths pending past the deadline
+
+`overload.yaml` with its three servers on one core once ended with 4.68 million `unaccounted_paths`. On b97ccd4 with seed 31 it was 8.01 million, of 10.4 million checked. Other work shared those cores, and the simulator fell behind, so `bench` does not count the run.
+No observation was lost, and no answer was out of order, stale or wrongly current.
+
+**They are late, and we found none dropped.** The score counts every path across the zones of a change that is undecided after 30 s. All twelve cases that `bench` described were such, of three changes, which were at least 27, 59 and 64 s old when the load ended.
+Four minutes later those three had their fates, as had all 3,069 changes since the run's 111th second. The audit was not made again then, so a few drops could hide in that total.
+
+**The cause is the atlas,** which the planner draws inside `Decide`, before it rules on anything. Shards went without orders for 20 to 70 s at a time, which fits that, though we took no profile. `TestAStarvedNewLeaderRulesOnChangesInTime` shows it in small, and `TestAStarvedNewLeaderDropsNoPath` that all is made up for.
+**The hand-back was a wrong guess:** no leader changed in this run's last 100 s. The import is enough to have the atlas drawn again and again.
+The same stalls held the event to 57% of its paths until its undo. Five vantage points reported nothing.
+
+The server spreads the harm. With up to four cores it has one seat for deciding, so a shard that draws holds up the rulings of all that are led beside it.
+We did not let a long decision give up its seat. Those that wait for the seat still make orders, and if all drew at once each would be without them for the sum of their drawings. `Decide` is meant to take tens of milliseconds, and that is what must be mended.
+
 ## Left open
 
 - Snapshots, checkpoints and a restarted server's catching up give way to nothing. That took 46 to 65 s on two cores.
 - A read that another server passes on is admitted only there.
-- In 1,000 seeds of the simulation's `members`, one did not finish removing servers in the 90 s that it is given. Three of its five servers took 2 s for each sync, and elections 30 s.
-  The simulated operator then stopped the leavers, and a shard was left with no majority. That is seed 406. The code before these changes passes all 1,000, so they may be the cause, or only have changed the draws.
+- On one shared core, a restarted server had not caught up after 115 s of load. It did within a minute of getting more cores.

@@ -26,6 +26,7 @@ var issues = map[string]show{
 	"upgrade-detour-as-old-route":     goTest("internal/store/shard", "TestADetourThatFormat1SawUndoneIsNoOldRoute"),
 	"faster-called-slower":            goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":        goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
+	"pending-when-starved":            goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
 	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
 	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
