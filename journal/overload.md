@@ -109,7 +109,7 @@ during every repair and restart. The extra load is what any cluster of three mus
 ## Elections on slow disks
 
 Seed 406 of the simulation's `members` did not finish removing servers in the 90 s that it is given. The simulated operator then stopped the leavers, and a shard had no majority.
-**That was lost time, and no wrong answer:** the shard refused, and `status` named the stopped servers, whose disks had its data. Three of the five took 2 s for each sync, and two elections in a row took 30 and 32 s.
+**That was lost time, and no wrong answer:** the shard refused, and `status` named the stopped servers, whose disks had its data. Three of the five took 2 s for each sync, and two elections took 30 and 32 s.
 
 **Our guess was the changes above, and it was wrong.** That story has no grace and no seal, and the new `TestAnElectionWaitsForVotesOnSlowDisks` fails in all 15 cases on 43768e6, which is before them. They only changed the draws. There were two causes.
 
@@ -136,7 +136,7 @@ No observation was lost, and no answer was out of order, stale or wrongly curren
 Four minutes later those three had their fates, as had all 3,069 changes since the run's 111th second. The audit was not made again then, so a few drops could hide in that total.
 
 **The cause is the atlas,** which the planner draws inside `Decide`, before it rules on anything. Shards went without orders for 20 to 70 s at a time, which fits that, though we took no profile. `TestAStarvedNewLeaderRulesOnChangesInTime` shows it in small, and `TestAStarvedNewLeaderDropsNoPath` that all is made up for.
-**The hand-back was a wrong guess:** no leader changed in this run's last 100 s. The import is enough to have the atlas drawn again and again.
+**It needs no hand-back,** as we had guessed: no leader changed in this run's last 100 s. The import is enough to have the atlas drawn again and again.
 The same stalls held the event to 57% of its paths until its undo. Five vantage points reported nothing.
 
 The server spreads the harm. With up to four cores it has one seat for deciding, so a shard that draws holds up the rulings of all that are led beside it.
@@ -146,4 +146,4 @@ We did not let a long decision give up its seat. Those that wait for the seat st
 
 - Snapshots, checkpoints and a restarted server's catching up give way to nothing. That took 46 to 65 s on two cores.
 - A read that another server passes on is admitted only there.
-- On one shared core, a restarted server had not caught up after 115 s of load. It did within a minute of getting more cores.
+- On one shared core, a restarted server had not caught up after 115 s of load. It was ready 95 s after the load ended.

@@ -23,7 +23,7 @@ func TestAnElectionWaitsForVotesOnSlowDisks(t *testing.T) {
 				s.runFor(3 * sync)
 				old := s.leaders(roster.Catalog)[0]
 				term := old.term
-				old.server.crash()
+				old.crash()
 				// The vote and the new leader's first entry may each wait for a write that is under way.
 				s.runFor(4*sync + 2*time.Second)
 				if next := s.leaders(roster.Catalog); len(next) != 1 || next[0].term != term+1 {
@@ -32,6 +32,7 @@ func TestAnElectionWaitsForVotesOnSlowDisks(t *testing.T) {
 				for _, server := range s.servers {
 					server.drag = 0
 				}
+				old.start()
 				s.end()
 			})
 		}
