@@ -25,7 +25,9 @@ func TestAnElectionWaitsForVotesOnSlowDisks(t *testing.T) {
 				term := old.term
 				old.crash()
 				// The vote and the new leader's first entry may each wait for a write that is under way.
-				s.runFor(4*sync + 2*time.Second)
+				for end := s.now + 4*sync + 2*time.Second; s.now < end && len(s.leaders(roster.Catalog)) == 0; {
+					s.runFor(10 * time.Millisecond) // a slow winner soon hands over, in a later term
+				}
 				if next := s.leaders(roster.Catalog); len(next) != 1 || next[0].term != term+1 {
 					t.Fatalf("the first ballot gave no leader: term %d has become %d", term, catalogAt(s.servers[1]).Term)
 				}
