@@ -4,7 +4,7 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner, the ledgers, the catalog and the replicas
 were rewritten, another separate model added six checks, ran it again and reviewed the changed tests. That one also made six of the fixes, so those had no outside check of their own.
 A third, which made no fix, repeated all that in [the eighth check](#the-eighth-check), and a fourth in [the ninth](#the-ninth-check).
-[The tenth](#the-tenth-check) is of format 3, and used another harness.
+[The tenth](#the-tenth-check) and [the eleventh](#the-eleventh-check) are of format 3, and used another harness.
 
 **At `b595929`, four runs, of 3 and of 5 servers, found no breach in 54 checks.** In the two of upkeep, three checks had no case.
 Two upgrades from 0.1.0 changed nothing that the audit compares, but for adding the field `rounds`. Later runs, at `ddcd2f6` and `536944f`, found the same.
@@ -47,6 +47,58 @@ and another fails, and at last some of a border's paths move, under about 450 ca
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The eleventh check
+
+A model that wrote none of the product, and made no fix, checked [overload](overload.md), [clean restarts](recovery.md#a-clean-restart-with-one-server-down) and [the prober's reserve](watching-on.md) with the tenth check's harness.
+**No run broke one of the five promises. One page of a list was torn, and a server that runs in snatches held up calls.**
+
+G3 now looks back 9 s for the cause of `OFFLINE`, and 5 s for `BLIND`, `CUT_OFF` and `IDLE`, where the tenth check had allowed 9.5 s. It found no breach.
+One check was widened to the new manual, before any record was judged: a busy server may refuse a read after 1 s, or an import after 10 s.
+
+Every run is listed. Each had two to four cores of a busy machine. A flood is 39 heavy readers and one importer of future-dated records, for 25 s in every 40.
+
+| Commit | Servers, seed | Calls | Faults of servers, probers | Breaches of the 57 checks |
+|---|---|---|---|---|
+| `75f5881` | 3, 201 | 37,014 | 18, 15 | **3 of 401 stream messages came up to 2.8 s apart**, at one moment. Messages made 0.5 s apart were read in a burst, so the reader seems to have stalled |
+| | 5, 202, twice | | | void: set-up failed on cores that other clusters filled, once for want of a quorum and once in discovery |
+| | 5, 202; lossy network | 44,371 | 20, 17 | **While two servers ran in snatches, 4 of 7 calls to the rest timed out at 1 s** |
+| | 6 with `--replicas 3`, 203 | 45,612 | 20, 16 | **The same check: 18 of 50.** Three ran in snatches, which is no minority |
+| | 3, 204; flood | 38,670 | 20, 16 | **One torn page in 624.** 80 reads were refused as busy, none of them of a single path |
+| | 6 with `--replicas 3`, 205; flood, one victim at a time | 34,087 | 17, 21 | none |
+| | 5, 206; flood | 23,898 | 15, 14 | **An event was of no detour.** Its one path had truly moved, in a way for which the check expects no event |
+
+With seeds 201 and 205, no twin prober gave a case. With 204 and 206 one plant each went unnoticed: one fell inside a fault, and one changed nothing. No check was changed after it failed.
+
+| New promise | Tried at `75f5881` | Result |
+|---|---|---|
+| With one of three down for 3 s, a second may restart cleanly | 12 clusters under writes | It served in 0.4 to 2.7 s |
+| No other disk is trusted | A sealed image that had run since; the same with the witness dead, or cut off meanwhile; a rolled-back witness; a seal with two witnesses; a wipe; a crash | Each waited. Of 2,319 acknowledged imports none was lost or read as missing |
+| The reserve keeps to the budget, and repeats nothing | 75,048 orders, through nine losses of the planner | At most 98 of 100 a second, and 19 of 20. No order twice |
+| It obeys exclusions, pauses and removals | Each 0.6 s before the planner went | The last probe left 0.14, 0.05 and 1.0 s after the acknowledgement |
+| A cut-off prober stops within 8 s | An exclusion and a removal that it could not hear | It probed those destinations for 5.9 and 6.2 s. The reserve makes that bound a usual time |
+| An import in slices is whole once acknowledged | 8 packs of 100,000 routes, with the leader killed or paused between slices | Every server counted them all |
+| A dead or paused leader is replaced under load | Kills, pauses and cuts of one of three servers, in the flood | Slow writes and reads of routes ended within 2.2 s. Once, writes took up to 0.9 s until 5.4 s |
+
+| Found | Outcome |
+|---|---|
+| A filtered page that is read while one call swaps a destination for another can have neither, since the filter is matched first. With no fault, 13 of 27,771 pages were torn in 622 edits, and 13 of 25,687 at `1fb2b1e`. A path that stayed was never missing | Open. The manual says that a list is no snapshot, but not that a page is none |
+| One of three servers runs for 0.1 s in about every 1.2. After its first 4 s, a write to the others failed or took over 1 s in 3 of 9 runs, and in 0 of 9 before the longer patience. Ten more runs at once on two cores were void, and both builds failed there | Open. The runs are few, and the cause was not traced. It led nothing in the end |
+
+### Tests changed from `43768e6` to `5ee19d8`
+
+No scenario changed. These were reviewed by reading, but for the two known issues.
+
+| Change | Verdict |
+|---|---|
+| `longest_pause_s` counts acknowledgements of the reserve's results | **Weaker in effect**: a stalled planner can hide for 8 s of budget. `longest_unplanned_s` shows that. No test bounds either |
+| Rounds are credited less each occurrence's own noise | **A little easier than at `43768e6`**: less is taken off, so a round may go to a true event that went to the background. It is the rule of `1fb2b1e`. No test came with it |
+| `claimed_120` is the worse of two readings | Stricter, and `false_complete` is the same. No test came with it |
+| A probe to the gateway is logged as lost | Stricter for `false_verified`. It can no longer contradict a route in `wrong_current`, which is right, since it was not on that path |
+| The tests of `restart-with-one-down` and `host-lost-to-a-prefix` are deleted | Run unchanged at `75f5881`, neither shows its bug. **Removing a prefix still removes a host that is its target**, now with a warning, and the new cases expect that |
+| `TestRestartWaitsForTheMissingServerUntilTrusted` restarts from an unsealed copy | As strict for a crash. The clean stop has new tests, and a broken build |
+| The seeded simulation's probers have a reserve; all other tests | As strict. They follow the product, or only gain cases |
+| `TestAnElectionWaitsForVotesOnSlowDisks`, itself new, stops at the first leader, and restarts the dead one before the audit | The same deadline and term. **A little weaker**: a winner that a rival deposes at once would pass. The restart is sound |
 
 ## The tenth check
 
