@@ -67,6 +67,7 @@ Every run is listed. Each had two to four cores of a busy machine. A flood is 39
 | | 3, 204; flood | 38,670 | 20, 16 | **One torn page in 624.** 80 reads were refused as busy, none of them of a single path |
 | | 6 with `--replicas 3`, 205; flood, one victim at a time | 34,087 | 17, 21 | none |
 | | 5, 206; flood | 23,898 | 15, 14 | **An event was of no detour.** Its one path had truly moved, in a way for which the check expects no event |
+| `5ee19d8` | 3, 207; 100 s, with slow disks | 19,772 | 10, 5 | **none**, and each caught its plant. Three cases of a sealed image passed again too |
 
 With seeds 201 and 205, no twin prober gave a case. With 204 and 206 one plant each went unnoticed: one fell inside a fault, and one changed nothing. No check was changed after it failed.
 
