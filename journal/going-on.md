@@ -27,6 +27,27 @@ The patch goes when the branch is merged.
 
 It merges when all tests pass, it gives no more wrong answers than the planner, it reaches no less at any of the three sizes, and it plans a core link at full size within four cores.
 
+## Where it stands
+
+The same comparison at `a27a024` of the branch, on the 47 of 50 seeds whose runs ended in time: 320 occurrences. **The work since the choice gained no reach on unseen seeds,** though tuning seeds had shown about 75%.
+
+| | The planner | The model |
+|---|---|---|
+| Reached; with the truth frozen | 61.6%; 60.3% | 62.2%; 58.4%. The first difference lies between −4.3 and +5.4 points |
+| Recall of 0.99 at 120 s; precision of 0.99 | 214; 287 | 242; 267 |
+| Prefix shifts, of 39; new peerings, of 14; routers down, of 42 | 18; 1; 22 | 10; 3; 28 |
+| Mean `verified_120`; undone within 20 s | 0.56; 196 | 0.60; 227 |
+| `false_verified`; `false_events`; `false_undone`; `wrong_current` | 0; 2; 0; 0 | 957; 23; 10; 1 |
+| CPU seconds a run | 48 | 163 |
+
+So the queue finds more, and precision and lapses give it back. On tuning seeds the causes were wrong merges, one switch serving two causes, and young switches that list unmoved paths for a few seconds.
+
+- 20 of 173 stories fail, and six slow ones were left out of that count. Nobody has reviewed the stories that were changed or deleted.
+- At full size the listing takes about 4 cores, the model 3.5 and the search 2. No such run has been scored, nor any paired run of 60 vantage points.
+- A doubtful undo closes as no longer observable, and no score counts a wrong one. That can flatter `false_undone`.
+- The audit vouches for fewer candidates than the planner's does, and the listing's memory has no bound.
+- A settled event that ends makes no new event, and a route predicted through two switches can be wrong.
+
 ## A wrong guess
 
 We expected to merge it at once, and so cut the old parts out together, where the design had asked for one question at a time. That spared the bridges between old and new state.

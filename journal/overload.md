@@ -85,6 +85,16 @@ Every longest pause on two cores overlapped the end of the restarted server's ca
 Reads of a shard stopped for 0.74 to 0.85 s, so elections are no slower, and none was refused. But the p99 of reads was **76, 56 and 89 ms** against 30, the longest pause **5.9, 3.5 and 11.5 s** against 1.5,
 the longest wait for orders 8.4, 8.0 and 13 s, and `reach_s` 16, 169 and 2.9.
 
+Old and new were later run by turns on seeds 10051 to 10053. The host withheld cores, each simulator fell behind, and **no run counts,** so we still do not know whether failover has become quicker or slower.
+
+| Seed | Core seconds withheld: old; new | `longest_pause_s` | `reach_s` | Reads refused | `false_events` |
+|---|---|---|---|---|---|
+| 10051 | 11,558; 9,696 | 284, and it never recovered; 72 | no score; 115 | no score; 89% | no score; 0 |
+| 10052 | 3,252; 570 | 48; 20 | 46; 33 | 0.4%; 0.3% | 1; 3 |
+| 10053 | 804; 3,645 | 4.3; 51 | 6.2; 26 | 0; 61% | 5; 1 |
+
+The new code's first run counted **2 `order_violations`**, with replies up to 13 s late. Earlier code has done that under a late simulator too, but nobody has shown whether the lab or the product is at fault.
+
 ## Handing back
 
 Each leader used to hand over a group at every tick, and all did so at once. Only the receiver can space those, so it now names in its reports the one group that it wants. It must be warm there, and in all that it leads.
