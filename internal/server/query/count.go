@@ -47,6 +47,10 @@ func (s *Service) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 }
 
 var countOp = newOp("count", func(r *read, q *countQuestion) (*api.CountPathsResponse, error) {
+	return untorn(r, &q.Choice, q.answer)
+})
+
+func (q *countQuestion) answer(r *read) (*api.CountPathsResponse, error) {
 	c, err := r.chooser(&q.Choice)
 	if err != nil {
 		return nil, err
@@ -84,7 +88,7 @@ var countOp = newOp("count", func(r *read, q *countQuestion) (*api.CountPathsRes
 		}
 	}
 	return res, nil
-})
+}
 
 // byState splits the chosen paths of one vantage point by state. Paths that have none are under ledger.None.
 func (c *chooser) byState(index int) (sets [ledger.States]*roaring.Bitmap, err error) {

@@ -131,7 +131,7 @@ func (a *answer) read(index int) (*read, error) {
 		return nil, err
 	}
 	a.drawsOn(asOf)
-	return &read{a.Service, a.ctx, index}, nil
+	return &read{a.Service, a.ctx, index, nil}, nil
 }
 
 // confirmCatalog starts bringing the catalog up to date, unless that has been done, and returns what waits for it.
@@ -215,10 +215,17 @@ type read struct {
 	*Service
 	ctx   context.Context
 	index int
+	// held is set if the shard is held for the whole op.
+	held *shard.State
 }
 
 // hold holds the shard still for a short answer.
-func (r *read) hold(f func(*shard.State) error) error { return r.store.Shard(r.index, f) }
+func (r *read) hold(f func(*shard.State) error) error {
+	if r.held != nil {
+		return f(r.held)
+	}
+	return r.store.Shard(r.index, f)
+}
 
 // step holds the shard still for one part of a long answer.
 func (r *read) step(f func(*shard.State) error) error {
@@ -227,6 +234,9 @@ func (r *read) step(f func(*shard.State) error) error {
 
 // work does one part of a long answer, when its turn comes.
 func (r *read) work(f func() error) error {
+	if r.held != nil { // it has its turn
+		return f()
+	}
 	select {
 	case r.slots <- struct{}{}:
 		defer func() { <-r.slots }()

@@ -79,8 +79,16 @@ func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 	return res, nil
 }
 
-// pathsOp first picks a page's paths, which is quick, and then has them written out side by side.
 var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResponse, error) {
+	return untorn(r, &q.Choice, q.answer)
+})
+
+// answer first picks a page's paths, which is quick, and then has them written out side by side.
+func (q *pathsQuestion) answer(r *read) (*api.ListPathsResponse, error) {
+	if r.held != nil {
+		q = new(*q)
+		q.Page.Size = min(q.Page.Size, pathsAtOnce)
+	}
 	c, err := r.chooser(&q.Choice)
 	if err != nil {
 		return nil, err
@@ -101,7 +109,7 @@ var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResp
 		page.NextPageToken = p.Next
 	}
 	return page, err
-})
+}
 
 func (c *chooser) pick(q *pathsQuestion) (p *picked, err error) {
 	p, atOnce := &picked{}, pathsAtOnce

@@ -1,0 +1,76 @@
+package query
+
+import (
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+const (
+	// A shard takes up an edit within a round of its leader. A read waits for that so often, and so long each time.
+	editPolls, editPoll = 2000, 2 * time.Millisecond
+)
+
+var errEdited = connect.NewError(connect.CodeUnavailable, errors.New("the destinations are being changed, and a shard has yet to catch up: ask again"))
+
+// edition is how far the edits of destinations have come in a shard and, if its labels matter, in the catalog.
+type edition struct{ shard, catalog uint64 }
+
+func (r *read) edition(f filter) (e edition, err error) {
+	err = r.hold(func(s *shard.State) error {
+		e = edition{s.Edited(), s.Edited()}
+		return nil
+	})
+	if len(f.Labels) > 0 {
+		r.store.Catalog(func(c *catalog.State) { e.catalog = max(c.LastEdit(), c.ForgottenEdits()) })
+	}
+	return e, err
+}
+
+// untorn makes an answer about the tracked paths that no edit of the destinations falls within. If one does fall between
+// the holds of the first attempt, the next is made in a single hold, which it must keep short.
+func untorn[Res any](r *read, c *choice, answer func(*read) (*Res, error)) (res *Res, err error) {
+	if c.accounted() || c.At != 0 {
+		return answer(r)
+	}
+	var tried, whole bool
+	var confirmed uint64
+	var before edition
+	attempt := func(r *read) (err error) {
+		// A salvaged shard may stay ahead of the catalog.
+		if before, err = r.edition(c.Filter); err != nil || before.shard < before.catalog || before.shard > max(before.catalog, confirmed) {
+			return err
+		}
+		if res, err = answer(r); err != nil {
+			return err
+		}
+		after, err := r.edition(c.Filter)
+		tried, whole = true, after == before
+		return err
+	}
+	for range editPolls {
+		if tried {
+			err = r.step(func(s *shard.State) error { return attempt(&read{r.Service, r.ctx, r.index, s}) })
+		} else {
+			err = attempt(r)
+		}
+		switch {
+		case err != nil || whole:
+			return res, err
+		case before.shard > before.catalog:
+			_, err = r.store.FreshCatalog(r.ctx)
+			confirmed = before.shard
+		case before.shard < before.catalog:
+			time.Sleep(editPoll)
+			_, err = r.store.FreshShard(r.ctx, r.index)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, errEdited
+}
