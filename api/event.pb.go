@@ -300,6 +300,10 @@ type Event struct {
 	Rounds []*Round `protobuf:"bytes,21,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// Unset if nothing better than the suspects is known.
 	Cause *Cause `protobuf:"bytes,22,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Unset until the operator has named their own networks.
+	Locality *Locality `protobuf:"bytes,40,opt,name=locality,proto3" json:"locality,omitempty"`
+	// What routers said at this round's place and time, oldest first. Set by GetEvent and DescribeEvent.
+	RouterMessages []*RouterMessage `protobuf:"bytes,41,rep,name=router_messages,json=routerMessages,proto3" json:"router_messages,omitempty"`
 	// Everyday change at the edge, and not an incident.
 	Background bool `protobuf:"varint,23,opt,name=background,proto3" json:"background,omitempty"`
 	// What it did, and to whom. Set where the request asks for it.
@@ -433,6 +437,20 @@ func (x *Event) GetCause() *Cause {
 	return nil
 }
 
+func (x *Event) GetLocality() *Locality {
+	if x != nil {
+		return x.Locality
+	}
+	return nil
+}
+
+func (x *Event) GetRouterMessages() []*RouterMessage {
+	if x != nil {
+		return x.RouterMessages
+	}
+	return nil
+}
+
 func (x *Event) GetBackground() bool {
 	if x != nil {
 		return x.Background
@@ -470,7 +488,8 @@ type Round struct {
 	ClosedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
 	// How many paths it moved, of those that pass the request's filter. Set by GetEvent with effect, and by ListEvents
 	// with a filter or min_paths, for the rounds in its span of time.
-	Paths *uint32 `protobuf:"varint,4,opt,name=paths,proto3,oneof" json:"paths,omitempty"`
+	Paths    *uint32   `protobuf:"varint,4,opt,name=paths,proto3,oneof" json:"paths,omitempty"`
+	Locality *Locality `protobuf:"bytes,40,opt,name=locality,proto3" json:"locality,omitempty"`
 	// What it did to them, without who was hit. Set by GetEvent with effect, for the latest 10 rounds of a flap.
 	Effect *Effect `protobuf:"bytes,5,opt,name=effect,proto3" json:"effect,omitempty"`
 	// Where this round was. A later round does not change it.
@@ -537,6 +556,13 @@ func (x *Round) GetPaths() uint32 {
 	return 0
 }
 
+func (x *Round) GetLocality() *Locality {
+	if x != nil {
+		return x.Locality
+	}
+	return nil
+}
+
 func (x *Round) GetEffect() *Effect {
 	if x != nil {
 		return x.Effect
@@ -560,7 +586,11 @@ type Cause struct {
 	// The origin, or the two sides of the border.
 	Asns []uint32 `protobuf:"varint,3,rep,packed,name=asns,proto3" json:"asns,omitempty"`
 	// The evidence leaves no other place likely. Otherwise this is only the best guess, and the suspects are the others.
-	Sure          bool `protobuf:"varint,4,opt,name=sure,proto3" json:"sure,omitempty"`
+	Sure bool `protobuf:"varint,4,opt,name=sure,proto3" json:"sure,omitempty"`
+	// The answering hops just before and after the ends, on the old route of the first change that was seen, if that crosses them.
+	// With no ends, they are those between which that route was left.
+	HopBefore     string `protobuf:"bytes,40,opt,name=hop_before,json=hopBefore,proto3" json:"hop_before,omitempty"`
+	HopAfter      string `protobuf:"bytes,41,opt,name=hop_after,json=hopAfter,proto3" json:"hop_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +651,20 @@ func (x *Cause) GetSure() bool {
 		return x.Sure
 	}
 	return false
+}
+
+func (x *Cause) GetHopBefore() string {
+	if x != nil {
+		return x.HopBefore
+	}
+	return ""
+}
+
+func (x *Cause) GetHopAfter() string {
+	if x != nil {
+		return x.HopAfter
+	}
+	return ""
 }
 
 // Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -1208,7 +1252,10 @@ type ListEventsRequest struct {
 	// With filter.asn: also the events that are in that AS or at its border, whatever their paths' origins.
 	OrAtAsn bool `protobuf:"varint,15,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
 	// Leave out watched, which needs every shard that the filter concerns.
-	NoWatched     bool `protobuf:"varint,30,opt,name=no_watched,json=noWatched,proto3" json:"no_watched,omitempty"`
+	NoWatched bool `protobuf:"varint,30,opt,name=no_watched,json=noWatched,proto3" json:"no_watched,omitempty"`
+	// Only events with a round on one of these sides, or at this neighbour. A page may then be short without being the last.
+	Sides         []Side `protobuf:"varint,40,rep,packed,name=sides,proto3,enum=changewatch.v1.Side" json:"sides,omitempty"`
+	NeighbourAsn  uint32 `protobuf:"varint,41,opt,name=neighbour_asn,json=neighbourAsn,proto3" json:"neighbour_asn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1372,20 @@ func (x *ListEventsRequest) GetNoWatched() bool {
 		return x.NoWatched
 	}
 	return false
+}
+
+func (x *ListEventsRequest) GetSides() []Side {
+	if x != nil {
+		return x.Sides
+	}
+	return nil
+}
+
+func (x *ListEventsRequest) GetNeighbourAsn() uint32 {
+	if x != nil {
+		return x.NeighbourAsn
+	}
+	return 0
 }
 
 // PathFilter picks paths by their ends. Every field that is set must match.
@@ -3330,7 +3391,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\x05\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/network.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x06\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -3347,26 +3408,32 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	" \x01(\v2\x15.changewatch.v1.TallyR\x05tally\x12 \n" +
 	"\vmaintenance\x18\x14 \x01(\tR\vmaintenance\x12-\n" +
 	"\x06rounds\x18\x15 \x03(\v2\x15.changewatch.v1.RoundR\x06rounds\x12+\n" +
-	"\x05cause\x18\x16 \x01(\v2\x15.changewatch.v1.CauseR\x05cause\x12\x1e\n" +
+	"\x05cause\x18\x16 \x01(\v2\x15.changewatch.v1.CauseR\x05cause\x124\n" +
+	"\blocality\x18( \x01(\v2\x18.changewatch.v1.LocalityR\blocality\x12F\n" +
+	"\x0frouter_messages\x18) \x03(\v2\x1d.changewatch.v1.RouterMessageR\x0erouterMessages\x12\x1e\n" +
 	"\n" +
 	"background\x18\x17 \x01(\bR\n" +
 	"background\x12.\n" +
 	"\x06effect\x18\x18 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12\x1a\n" +
 	"\bheadline\x18\x19 \x01(\tR\bheadline\x12\x15\n" +
-	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\"\x91\x02\n" +
+	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\"\xc7\x02\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x125\n" +
 	"\bbegan_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
 	"\tclosed_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bclosedAt\x12\x19\n" +
-	"\x05paths\x18\x04 \x01(\rH\x00R\x05paths\x88\x01\x01\x12.\n" +
+	"\x05paths\x18\x04 \x01(\rH\x00R\x05paths\x88\x01\x01\x124\n" +
+	"\blocality\x18( \x01(\v2\x18.changewatch.v1.LocalityR\blocality\x12.\n" +
 	"\x06effect\x18\x05 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12+\n" +
 	"\x05cause\x18\x06 \x01(\v2\x15.changewatch.v1.CauseR\x05causeB\b\n" +
-	"\x06_paths\"\x8b\x01\n" +
+	"\x06_paths\"\xc7\x01\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
 	"\x04asns\x18\x03 \x03(\rR\x04asns\x12\x12\n" +
-	"\x04sure\x18\x04 \x01(\bR\x04sure\"\x87\x03\n" +
+	"\x04sure\x18\x04 \x01(\bR\x04sure\x12\x1d\n" +
+	"\n" +
+	"hop_before\x18( \x01(\tR\thopBefore\x12\x1b\n" +
+	"\thop_after\x18) \x01(\tR\bhopAfter\"\x87\x03\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
@@ -3421,7 +3488,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\asampled\x18\x03 \x01(\rR\asampled\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\rR\x05moved\x12\x1c\n" +
 	"\tunsampled\x18\x05 \x01(\rR\tunsampled\x12\x1a\n" +
-	"\bunrouted\x18\x06 \x01(\rR\bunrouted\"\xd3\x03\n" +
+	"\bunrouted\x18\x06 \x01(\rR\bunrouted\"\xa4\x04\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -3437,7 +3504,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	" \x01(\bR\aeffects\x12\x1a\n" +
 	"\tor_at_asn\x18\x0f \x01(\bR\aorAtAsn\x12\x1d\n" +
 	"\n" +
-	"no_watched\x18\x1e \x01(\bR\tnoWatched\"\xd6\x01\n" +
+	"no_watched\x18\x1e \x01(\bR\tnoWatched\x12*\n" +
+	"\x05sides\x18( \x03(\x0e2\x14.changewatch.v1.SideR\x05sides\x12#\n" +
+	"\rneighbour_asn\x18) \x01(\rR\fneighbourAsn\"\xd6\x01\n" +
 	"\n" +
 	"PathFilter\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
@@ -3701,11 +3770,14 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	nil,                           // 40: changewatch.v1.PathFilter.LabelsEntry
 	nil,                           // 41: changewatch.v1.CountPathsResponse.StatesEntry
 	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
-	(*Watched)(nil),               // 43: changewatch.v1.Watched
-	(*Change)(nil),                // 44: changewatch.v1.Change
-	(*Route)(nil),                 // 45: changewatch.v1.Route
-	(Staleness)(0),                // 46: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 47: changewatch.v1.GetRouteResponse
+	(*Locality)(nil),              // 43: changewatch.v1.Locality
+	(*RouterMessage)(nil),         // 44: changewatch.v1.RouterMessage
+	(Side)(0),                     // 45: changewatch.v1.Side
+	(*Watched)(nil),               // 46: changewatch.v1.Watched
+	(*Change)(nil),                // 47: changewatch.v1.Change
+	(*Route)(nil),                 // 48: changewatch.v1.Route
+	(Staleness)(0),                // 49: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 50: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
@@ -3717,80 +3789,84 @@ var file_changewatch_v1_event_proto_depIdxs = []int32{
 	11, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
 	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
 	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
-	7,  // 9: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	42, // 10: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	42, // 11: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
-	7,  // 12: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
-	6,  // 13: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
-	2,  // 14: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
-	10, // 15: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
-	3,  // 16: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	19, // 17: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
-	8,  // 18: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
-	39, // 19: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	42, // 20: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	12, // 21: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
-	0,  // 22: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	42, // 23: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	42, // 24: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	14, // 25: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	40, // 26: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	42, // 27: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 28: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	16, // 29: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	43, // 30: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	42, // 31: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	14, // 32: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	42, // 33: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 34: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	44, // 35: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	19, // 36: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	19, // 37: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	19, // 38: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	9,  // 39: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	43, // 40: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	42, // 41: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	20, // 42: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	42, // 43: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 44: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	14, // 45: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	22, // 46: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	42, // 47: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	24, // 48: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	43, // 49: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 50: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	45, // 51: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	45, // 52: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	45, // 53: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	46, // 54: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	42, // 55: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	25, // 56: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	42, // 57: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	42, // 58: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	41, // 59: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	30, // 60: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	43, // 61: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 62: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	42, // 63: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 64: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	29, // 65: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	30, // 66: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	31, // 67: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 68: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	42, // 69: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 70: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	42, // 71: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	47, // 72: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	37, // 73: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	36, // 74: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	5,  // 75: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 76: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 77: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	43, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
+	44, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
+	7,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
+	42, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	42, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	43, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
+	7,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
+	6,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
+	2,  // 17: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
+	10, // 18: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
+	3,  // 19: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
+	19, // 20: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	8,  // 21: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
+	39, // 22: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	42, // 23: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	12, // 24: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
+	0,  // 25: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	42, // 26: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	42, // 27: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	14, // 28: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	45, // 29: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
+	40, // 30: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	42, // 31: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 32: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	16, // 33: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	46, // 34: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	42, // 35: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	14, // 36: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	42, // 37: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 38: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	47, // 39: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	19, // 40: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	19, // 41: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	19, // 42: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	9,  // 43: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	46, // 44: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	42, // 45: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	20, // 46: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	42, // 47: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 48: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	14, // 49: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	22, // 50: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	42, // 51: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	24, // 52: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	46, // 53: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 54: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	48, // 55: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	48, // 56: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	48, // 57: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	49, // 58: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	42, // 59: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	25, // 60: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	42, // 61: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	42, // 62: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	41, // 63: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	30, // 64: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	46, // 65: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 66: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	42, // 67: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 68: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	29, // 69: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	30, // 70: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	31, // 71: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 72: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	42, // 73: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 74: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	42, // 75: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	50, // 76: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	37, // 77: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	36, // 78: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	5,  // 79: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 80: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 81: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3798,6 +3874,7 @@ func file_changewatch_v1_event_proto_init() {
 	if File_changewatch_v1_event_proto != nil {
 		return
 	}
+	file_changewatch_v1_network_proto_init()
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}

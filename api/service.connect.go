@@ -112,6 +112,11 @@ const (
 	// ChangewatchSetInventoryProcedure is the fully-qualified name of the Changewatch's SetInventory
 	// RPC.
 	ChangewatchSetInventoryProcedure = "/changewatch.v1.Changewatch/SetInventory"
+	// ChangewatchListNetworksProcedure is the fully-qualified name of the Changewatch's ListNetworks
+	// RPC.
+	ChangewatchListNetworksProcedure = "/changewatch.v1.Changewatch/ListNetworks"
+	// ChangewatchSetNetworksProcedure is the fully-qualified name of the Changewatch's SetNetworks RPC.
+	ChangewatchSetNetworksProcedure = "/changewatch.v1.Changewatch/SetNetworks"
 	// ChangewatchAddServerProcedure is the fully-qualified name of the Changewatch's AddServer RPC.
 	ChangewatchAddServerProcedure = "/changewatch.v1.Changewatch/AddServer"
 	// ChangewatchRemoveServerProcedure is the fully-qualified name of the Changewatch's RemoveServer
@@ -162,6 +167,8 @@ type ChangewatchClient interface {
 	ListUnreturned(context.Context, *ListUnreturnedRequest) (*ListPathsResponse, error)
 	ListInventory(context.Context, *ListInventoryRequest) (*ListInventoryResponse, error)
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
+	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
+	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
@@ -405,6 +412,19 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("SetInventory")),
 			connect.WithClientOptions(opts...),
 		),
+		listNetworks: connect.NewClient[ListNetworksRequest, ListNetworksResponse](
+			httpClient,
+			baseURL+ChangewatchListNetworksProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListNetworks")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		setNetworks: connect.NewClient[SetNetworksRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchSetNetworksProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SetNetworks")),
+			connect.WithClientOptions(opts...),
+		),
 		addServer: connect.NewClient[AddServerRequest, Ack](
 			httpClient,
 			baseURL+ChangewatchAddServerProcedure,
@@ -468,6 +488,8 @@ type changewatchClient struct {
 	listUnreturned      *connect.Client[ListUnreturnedRequest, ListPathsResponse]
 	listInventory       *connect.Client[ListInventoryRequest, ListInventoryResponse]
 	setInventory        *connect.Client[SetInventoryRequest, Ack]
+	listNetworks        *connect.Client[ListNetworksRequest, ListNetworksResponse]
+	setNetworks         *connect.Client[SetNetworksRequest, Ack]
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
 	acceptLoss          *connect.Client[AcceptLossRequest, Ack]
@@ -768,6 +790,24 @@ func (c *changewatchClient) SetInventory(ctx context.Context, req *SetInventoryR
 	return nil, err
 }
 
+// ListNetworks calls changewatch.v1.Changewatch.ListNetworks.
+func (c *changewatchClient) ListNetworks(ctx context.Context, req *ListNetworksRequest) (*ListNetworksResponse, error) {
+	response, err := c.listNetworks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetNetworks calls changewatch.v1.Changewatch.SetNetworks.
+func (c *changewatchClient) SetNetworks(ctx context.Context, req *SetNetworksRequest) (*Ack, error) {
+	response, err := c.setNetworks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AddServer calls changewatch.v1.Changewatch.AddServer.
 func (c *changewatchClient) AddServer(ctx context.Context, req *AddServerRequest) (*Ack, error) {
 	response, err := c.addServer.CallUnary(ctx, connect.NewRequest(req))
@@ -839,6 +879,8 @@ type ChangewatchHandler interface {
 	ListUnreturned(context.Context, *ListUnreturnedRequest) (*ListPathsResponse, error)
 	ListInventory(context.Context, *ListInventoryRequest) (*ListInventoryResponse, error)
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
+	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
+	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
@@ -1078,6 +1120,19 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("SetInventory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchListNetworksHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListNetworksProcedure,
+		svc.ListNetworks,
+		connect.WithSchema(changewatchMethods.ByName("ListNetworks")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchSetNetworksHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSetNetworksProcedure,
+		svc.SetNetworks,
+		connect.WithSchema(changewatchMethods.ByName("SetNetworks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchAddServerHandler := connect.NewUnaryHandlerSimple(
 		ChangewatchAddServerProcedure,
 		svc.AddServer,
@@ -1172,6 +1227,10 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchListInventoryHandler.ServeHTTP(w, r)
 		case ChangewatchSetInventoryProcedure:
 			changewatchSetInventoryHandler.ServeHTTP(w, r)
+		case ChangewatchListNetworksProcedure:
+			changewatchListNetworksHandler.ServeHTTP(w, r)
+		case ChangewatchSetNetworksProcedure:
+			changewatchSetNetworksHandler.ServeHTTP(w, r)
 		case ChangewatchAddServerProcedure:
 			changewatchAddServerHandler.ServeHTTP(w, r)
 		case ChangewatchRemoveServerProcedure:
@@ -1323,6 +1382,14 @@ func (UnimplementedChangewatchHandler) ListInventory(context.Context, *ListInven
 
 func (UnimplementedChangewatchHandler) SetInventory(context.Context, *SetInventoryRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetInventory is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListNetworks is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetNetworks is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) AddServer(context.Context, *AddServerRequest) (*Ack, error) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // onePath holds the arguments that name a path.
@@ -57,12 +58,9 @@ func (m *moment) UnmarshalText(text []byte) error {
 type asNumber uint32
 
 func (a *asNumber) UnmarshalText(text []byte) error {
-	n, err := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(string(text)), "AS"), 10, 32)
-	if err != nil || n == 0 {
-		return fmt.Errorf("%q is not an AS number", text)
-	}
+	n, err := wire.ParseASN(string(text))
 	*a = asNumber(n)
-	return nil
+	return err
 }
 
 // eventID is written 12 or #12.

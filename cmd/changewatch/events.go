@@ -16,8 +16,10 @@ type eventsCmd struct {
 	period
 	pathFilter
 	Status     []string `help:"Only events that are open, undone or settled."`
+	Where      []string `help:"Only events inside your network, at its border, beyond it, or unknown."`
+	Neighbour  asNumber `help:"Only events at your border with this AS, or in that neighbour." placeholder:"AS" aliases:"neighbor"`
 	MinPaths   uint32   `help:"Only events that moved at least this many paths."`
-	Background bool     `help:"Also list everyday changes at the edge, as a search by --prefix, --as or --label does."`
+	Background bool     `help:"Also list everyday changes at the edge, as a search by --prefix, --as, --label or --neighbour does."`
 	Limit      uint32   `help:"List at most this many." default:"100"`
 }
 
@@ -26,9 +28,14 @@ func (c *eventsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	sides, err := enums[api.Side]("--where", c.Where)
+	if err != nil {
+		return err
+	}
 	req := &api.ListEventsRequest{
 		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths, Coverage: true, Effects: true,
-		NoBackground: !c.Background && c.Prefix == "" && c.AS == 0 && len(c.Label) == 0, OrAtAsn: true,
+		NoBackground: !c.Background && c.Prefix == "" && c.AS == 0 && len(c.Label) == 0 && c.Neighbour == 0, OrAtAsn: true,
+		Sides: sides, NeighbourAsn: uint32(c.Neighbour),
 	}
 	return answer(ctx, &c.remote, c.list, req, func(w io.Writer, list *api.ListEventsResponse) {
 		if show.Events(w, list); req.GetNoBackground() {

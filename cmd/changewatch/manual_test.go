@@ -25,6 +25,7 @@ func TestTheExamplesInTheManualRun(t *testing.T) {
 	for name, text := range map[string]string{
 		"customers.csv": "address,customer\n203.0.113.1,acme\n", "old.txt": "203.0.113.200\n",
 		"inventory.csv": "192.0.2.1,core1,et-0/0/1,fra\n", "routeviews-rv2.pfx2as.gz": "203.0.113.0\t24\t64500\n",
+		"networks.csv":      blocks(readDoc(t, "own-network.md"), "csv")[0],
 		"results-1.json.gz": `{"type":"traceroute","prb_id":7,"dst_addr":"203.0.113.9","timestamp":1600000000,"result":[]}`,
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
@@ -41,7 +42,7 @@ func TestTheExamplesInTheManualRun(t *testing.T) {
 
 	commands, _, _ := strings.Cut(readDoc(t, "cli.md"), "## The cluster")
 	windows, names, _ := strings.Cut(readDoc(t, "alerts.md"), "## Naming hops")
-	examples := strings.Join(blocks(commands+names+windows+readDoc(t, "files.md"), "sh"), "")
+	examples := strings.Join(blocks(commands+names+windows+readDoc(t, "files.md")+readDoc(t, "own-network.md"), "sh"), "")
 	examples = strings.NewReplacer("event 12", "event 1", "2027-01-04T15:04:05.120Z", changedAt, "2027-03-01", "2999-03-01",
 		`curl -s "$URL"`, "cat results-1.json.gz").Replace(examples)
 	ran := 0

@@ -50,6 +50,10 @@ type Rule struct {
 	AS           uint32            `yaml:"as"`
 	Labels       map[string]string `yaml:"labels"`
 
+	// Where holds sides of the operator's border, and Neighbours AS numbers and relations.
+	Where      []string `yaml:"where"`
+	Neighbours []string `yaml:"neighbours"`
+
 	MinPaths uint32 `yaml:"min_paths"`
 	// MinPercent is of the tracked paths that pass the filters. With MinUnreachable, it is they that must be unreachable.
 	MinPercent     float64 `yaml:"min_percent"`
@@ -107,6 +111,17 @@ func (c Config) Link(view string) string {
 // Filter returns the paths that the rule counts.
 func (r Rule) Filter() *api.PathFilter {
 	return &api.PathFilter{VantagePoint: r.VantagePoint, Prefix: r.Prefix, Asn: r.AS, Labels: r.Labels}
+}
+
+// Concerns reports whether an event is where the rule looks. One that cannot be placed may be, and must not go untold.
+func (r Rule) Concerns(l *api.Locality) bool {
+	n := l.GetNeighbour()
+	isNeighbour := func(text string) bool {
+		as, _ := wire.ParseASN(text)
+		return as != 0 && uint32(as) == n.GetAsn() || text == api.Name(n.GetRelation())
+	}
+	return l == nil || l.GetSide() == api.Side_SIDE_UNKNOWN ||
+		(len(r.Where) == 0 || slices.Contains(r.Where, api.Name(l.GetSide()))) && (len(r.Neighbours) == 0 || slices.ContainsFunc(r.Neighbours, isNeighbour))
 }
 
 // Least returns the fewest reported paths with which an event can match, given how many pass the filters.
@@ -206,6 +221,19 @@ func (r Rule) check(receivers map[string]bool) error {
 	}
 	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 && r.MinWeight == 0 {
 		return errors.New("set min_paths, min_percent, min_weight or min_unreachable")
+	}
+	for _, side := range r.Where {
+		if !slices.Contains([]string{"inside", "border", "beyond"}, side) {
+			return fmt.Errorf("where: %q is none of inside, border, beyond", side)
+		}
+	}
+	for _, text := range r.Neighbours {
+		if _, err := wire.ParseASN(text); err != nil && !slices.Contains([]string{"customer", "peer", "transit"}, text) {
+			return fmt.Errorf("neighbours: %q is neither an AS number nor one of customer, peer, transit", text)
+		}
+	}
+	if len(r.Neighbours) > 0 && slices.Contains(r.Where, "inside") {
+		return errors.New("an event inside your network is at no neighbour: make that a rule of its own")
 	}
 	if r.Prefix != "" {
 		if _, err := wire.ParsePrefix(r.Prefix); err != nil {

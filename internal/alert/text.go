@@ -71,6 +71,9 @@ func (a *Alert) details() string {
 		lines = append(lines, "Round trip: "+show.RoundTrip(all))
 	}
 	lines = append(lines, "Suspects: "+show.Suspects(e), "Evidence: "+show.Evidence(tally))
+	for _, m := range e.GetRouterMessages() {
+		lines = append(lines, "Router said: "+show.RouterMessage(m))
+	}
 	if n := tally.GetShardsBehind(); n > 0 {
 		lines = append(lines, "Not counted in full: the paths of "+show.Count(n, "shard"))
 	}

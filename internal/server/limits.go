@@ -97,6 +97,7 @@ func newLimits() limits {
 		api.ChangewatchImportProcedure:             bulk,
 		api.ChangewatchUpdateDestinationsProcedure: bulk,
 		api.ChangewatchSetInventoryProcedure:       bulk,
+		api.ChangewatchSetNetworksProcedure:        bulk,
 		api.ChangewatchSetOriginsProcedure:         bulk,
 		api.ChangewatchUpdateExclusionsProcedure:   brakes,
 		api.ChangewatchSetPausedProcedure:          brakes,

@@ -10,6 +10,7 @@ import { ProgressChart } from "./parts/progress";
 import { Routes } from "./parts/routes";
 import { Figures, Headline, Impacts, Ledger, ledgerNote, roughly, sampleNote } from "./parts/summary";
 import { Card, Table } from "./parts/ui";
+import { RoutersSaid } from "./parts/whose";
 
 function toll({ paths, effect }: Round): string {
   if (paths === undefined) return "";
@@ -62,6 +63,7 @@ function Report({ d }: { d: Description }) {
         </p>
       )}
       <Figures d={d} />
+      <RoutersSaid event={e} />
       <div class="columns">
         {groups.map(
           ([head, rows]) =>

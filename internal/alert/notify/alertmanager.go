@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
@@ -45,6 +46,12 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 				Labels:      maps.Clone(a.Postings[rule].Labels),
 				Annotations: map[string]string{"summary": m.GetSummary(), "description": m.GetDetails(), "occurrences": fmt.Sprint(m.GetOccurrences())},
 				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg),
+			}
+			// These are no labels, since an event's place may change as more is found.
+			if l := m.GetDescription().GetEvent().GetLocality(); l != nil {
+				if p.Annotations["where"] = api.Name(l.GetSide()); l.GetNeighbour() != nil {
+					p.Annotations["neighbour"] = show.Network(l.GetNeighbour())
+				}
 			}
 			// To Alertmanager an empty label is none, so it must be no part of how we know an alert there.
 			maps.DeleteFunc(p.Labels, func(_, value string) bool { return value == "" })

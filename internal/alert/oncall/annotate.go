@@ -8,17 +8,20 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
-// annotator adds to answers what operators have said: the names of hops, and which events were planned.
+// annotator adds to answers what operators have said: the names and owners of hops, and which events were planned.
 type annotator struct {
-	inventory inventory
+	territory
 	alerts    *alert.State
 	headlines bool
 }
 
 // annotator leaves out what it cannot decode. The calls that are about those settings report the failure.
 func (d *Desk) annotator() (a annotator) {
-	var names, alerts []byte
-	d.peek(func(c *catalog.State) { names, alerts = c.Setting(inventoryKey), c.Setting(alertsKey) })
+	var names, alerts, networks []byte
+	d.peek(func(c *catalog.State) {
+		names, alerts, networks, a.origins = c.Setting(inventoryKey), c.Setting(alertsKey), c.Setting(networksKey), c.Origins()
+	})
+	a.networks, _ = d.networks.of(networks, decodeNetworks)
 	a.inventory, _ = d.inventory.of(names, decodeInventory)
 	a.alerts, _ = d.alerts.of(alerts, alert.Decode)
 	return a
@@ -56,8 +59,10 @@ func (a annotator) events(events ...*api.Event) {
 			s.Name = a.name(s.GetAddress())
 		}
 		a.cause(e.GetCause())
+		e.Locality = a.locality(e.GetCause())
 		for _, r := range e.GetRounds() {
 			a.cause(r.GetCause())
+			r.Locality = a.locality(r.GetCause())
 		}
 		if a.headlines {
 			e.Headline = show.Headline(e)

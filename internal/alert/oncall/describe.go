@@ -56,6 +56,9 @@ func (d *Desk) describe(ctx context.Context, req *api.DescribeEventRequest) (*ap
 	notes := d.annotator()
 	notes.headlines = true
 	notes.annotate(res)
+	if err := d.addMessages(notes.territory, res.GetEvent()); err != nil {
+		return nil, nil, err
+	}
 	dir := d.directory()
 	dir.Name = notes.inventory.name
 	out := sample.Describe(res, dir)

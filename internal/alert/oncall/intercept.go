@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -75,15 +76,23 @@ func (s *stream) Send(m any) error {
 
 // complete adds to an answer what its request asks of the Desk.
 func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
-	headlines := false
+	headlines, a := false, d.annotator()
 	switch req := request.(type) {
 	case *api.GetEventRequest:
 		if headlines = req.GetEffect(); headlines {
 			_, err = d.assess(ctx, answer.(*api.GetEventResponse), req.GetFilter())
 		}
+		err = cmp.Or(err, d.addMessages(a.territory, answer.(*api.GetEventResponse).GetEvent()))
 	case *api.ListEventsRequest:
+		page := answer.(*api.ListEventsResponse)
+		if len(req.GetSides()) > 0 || req.GetNeighbourAsn() != 0 {
+			if len(a.networks.own) == 0 {
+				return errNoNetworks
+			}
+			a.annotate(page)
+			sift(page, req)
+		}
 		if headlines = req.GetEffects(); headlines {
-			page := answer.(*api.ListEventsResponse)
 			var n int
 			n, err = d.addEffects(ctx, page.GetEvents(), req.GetFilter())
 			wire.CutEvents(page, n)
@@ -99,7 +108,6 @@ func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
 			_, err = d.addEffects(ctx, largest, nil)
 		}
 	}
-	a := d.annotator()
 	a.headlines = headlines
 	a.annotate(answer)
 	return err

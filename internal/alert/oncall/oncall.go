@@ -59,6 +59,7 @@ type Desk struct {
 	setup atomic.Pointer[setup]
 
 	inventory decoded[inventory]
+	networks  decoded[networks]
 	alerts    decoded[*alert.State]
 	effects   effects
 }
@@ -94,6 +95,7 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() { d.repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
 	jobs.Go(func() { d.repeat(ctx, "recording the progress of events", (&recorder{Desk: d}).step) })
 	jobs.Go(func() { d.repeat(ctx, "counting the paths that maintenance left behind", (&reckoner{Desk: d}).step) })
+	jobs.Go(func() { d.repeat(ctx, "filing what routers have said", (&clerk{Desk: d}).step) })
 	for ctx.Err() == nil {
 		d.deliver(ctx, d.setup.Load())
 	}

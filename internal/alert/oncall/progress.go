@@ -130,29 +130,33 @@ func (r *recorder) step(ctx context.Context) error {
 		}
 	}
 	if time.Since(r.pruned) > pruneEvery {
-		r.peek(func(c *catalog.State) { swaps, r.pruned = append(swaps, surplus(c)...), time.Now() })
+		r.peek(func(c *catalog.State) { swaps, r.pruned = append(swaps, surplus(c, progressKeys)...), time.Now() })
 	}
-	// A swap that misses costs one point of a chart, so it is not tried again.
+	return r.swapEach(ctx, swaps)
+}
+
+// swapEach tries no swap again that misses. The next step makes up for it.
+func (d *Desk) swapEach(ctx context.Context, swaps []*catalog.Swap) error {
 	var writes errgroup.Group
 	writes.SetLimit(mostWrites)
 	for _, swap := range swaps {
 		writes.Go(func() error {
-			_, err := r.host.Commit(ctx, &catalog.Entry{Swap: swap})
+			_, err := d.host.Commit(ctx, &catalog.Entry{Swap: swap})
 			return err
 		})
 	}
 	return writes.Wait()
 }
 
-// surplus returns swaps that delete the courses of events that are gone, and of the smallest if there are too many.
-func surplus(c *catalog.State) (swaps []*catalog.Swap) {
+// surplus returns swaps that delete one kind of setting for events that are gone, and for the smallest if there are too many.
+func surplus(c *catalog.State, keys string) (swaps []*catalog.Swap) {
 	type held struct {
 		swap  *catalog.Swap
 		paths int
 	}
 	var closed []held
-	for key, value := range c.Settings(progressKeys) {
-		id, _ := strconv.ParseUint(strings.TrimPrefix(key, progressKeys), 10, 64)
+	for key, value := range c.Settings(keys) {
+		id, _ := strconv.ParseUint(strings.TrimPrefix(key, keys), 10, 64)
 		swap := &catalog.Swap{Key: key, Old: value}
 		if e, err := c.Event(event.ID(id)); err != nil {
 			continue // it is looked at again next time

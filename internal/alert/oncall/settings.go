@@ -15,6 +15,9 @@ const (
 	alertsKey    = "alerts"
 	inventoryKey = "inventory"
 	progressKeys = "progress/"
+	networksKey  = "networks"
+	heardKeys    = "heard/"
+	saidKeys     = "said/"
 )
 
 // setting returns a setting's present value, which must not be modified.

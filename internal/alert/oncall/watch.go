@@ -231,8 +231,9 @@ func (l *looking) match(rule alert.Rule) error {
 	if err != nil {
 		return err
 	}
+	whose := l.annotator().territory
 	for _, e := range events {
-		if !l.cfg.Ripe(e, l.now.Std()) {
+		if !l.cfg.Ripe(e, l.now.Std()) || !rule.Concerns(whose.locality(e.GetCause())) {
 			continue
 		}
 		x, err := l.extent(rule, e)

@@ -29,7 +29,7 @@ func Events(w io.Writer, list *api.ListEventsResponse) {
 		if e.GetTally().GetReported() == 0 {
 			proved = "-"
 		}
-		t.row(e.GetId(), status(e), What(e), dash(Hit(e)), When(e.GetBeganAt()), span(end.AsTime().Sub(e.GetBeganAt().AsTime())), proved, dash(Where(e)))
+		t.row(e.GetId(), status(e), What(e), dash(Hit(e)), When(e.GetBeganAt()), span(end.AsTime().Sub(e.GetBeganAt().AsTime())), proved, dash(join(": ", Whose(e.GetLocality()), Where(e))))
 	}
 	t.Flush()
 	lines := slices.Collect(strings.Lines(rows.String()))
@@ -172,6 +172,9 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 		t.row("Round trip", RoundTrip(x))
 	}
 	t.row("Suspects", Suspects(e))
+	for i, m := range e.GetRouterMessages() {
+		t.row(either(i == 0, "Routers said", ""), RouterMessage(m))
+	}
 	t.row("Extent", fmt.Sprintf("%s, %s of them verified", Extent(tally), verified(tally)))
 	if x.GetSampled() > 0 {
 		t.row("New routes", estimate(x.GetMeasured(), x.GetSampled(), x.GetPaths())+" of "+Number(x.GetPaths())+" measured by a trace")

@@ -17,7 +17,7 @@ func Headline(e *api.Event) string { return Happened(e) + "; " + Course(e) }
 
 // Happened is a headline without its end.
 func Happened(e *api.Event) string {
-	text := join(", ", What(e), Where(e))
+	text := join("; ", join(", ", What(e), Where(e)), Whose(e.GetLocality()))
 	if hit := Hit(e); hit != "" {
 		text += "; worst hit: " + hit
 	}

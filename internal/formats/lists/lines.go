@@ -36,7 +36,10 @@ var (
 	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?:\s|$)`)
 )
 
-func readSheet(data []byte) (*sheet, error) {
+func readSheet(data []byte) (*sheet, error) { return readSheetOf(data, isPrefix) }
+
+// readSheetOf reads a table of which every row has a cell that isKey.
+func readSheetOf(data []byte, isKey func(string) bool) (*sheet, error) {
 	var text strings.Builder
 	text.Grow(len(data))
 	if _, err := io.Copy(&text, input.Text(bytes.NewReader(data))); err != nil {
@@ -68,7 +71,7 @@ func readSheet(data []byte) (*sheet, error) {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 	}
-	s.separator = separator(s.lines)
+	s.separator = separator(s.lines, isKey)
 	for i := range s.lines {
 		if s.separator != ';' {
 			s.setAside(i, ";")
@@ -132,8 +135,8 @@ const separators = "\t;,| "
 
 func separates(r rune) bool { return strings.ContainsRune(separators, r) }
 
-// separator returns whatever first sets an address apart from other cells.
-func separator(lines []string) rune {
+// separator returns whatever first sets a key apart from other cells.
+func separator(lines []string, isKey func(string) bool) rune {
 	for _, line := range lines {
 		candidates := separators
 		if strings.HasPrefix(line, ";") {
@@ -143,7 +146,7 @@ func separator(lines []string) rune {
 			if !strings.ContainsRune(line, sep) {
 				continue
 			}
-			if cells := split(line, sep); len(cells) > 1 && slices.ContainsFunc(cells, isPrefix) {
+			if cells := split(line, sep); len(cells) > 1 && slices.ContainsFunc(cells, isKey) {
 				return sep
 			}
 		}

@@ -18,6 +18,8 @@ const (
 	mostBMP = 128 << 10
 	// mostAddPath bounds the peers of one router whose ADD-PATH settings are kept.
 	mostAddPath = 10_000
+	// rollCall is how long a router that has just connected may take to list the peers that were up already.
+	rollCall = 5 * time.Second
 )
 
 // session is one router's BMP connection (RFC 7854).
@@ -26,6 +28,11 @@ type session struct {
 	queue  *queue
 	// addPath holds the peers whose prefixes may come with path ids (RFC 7911).
 	addPath map[peerKey]bool
+	record  *record
+	// name is what the router calls itself, and ownEnds has its address in each BGP session.
+	name    string
+	ownEnds map[peerKey]netip.Addr
+	began   time.Time
 }
 
 // peerKey tells a router's peers apart (RFC 7854, 4.2). A Loc-RIB has no address, and goes by its BGP id (RFC 9069, 6.1.1).
@@ -43,7 +50,7 @@ func keyOf(h bmp.BMPPeerHeader) peerKey {
 }
 
 func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
-	s := session{router, f.queue, map[peerKey]bool{}}
+	s := session{router: router, queue: f.queue, addPath: map[peerKey]bool{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now()}
 	messages := bufio.NewScanner(r)
 	messages.Buffer(nil, mostBMP)
 	messages.Split(splitBMP)
@@ -71,6 +78,9 @@ func splitBMP(data []byte, _ bool) (int, []byte, error) {
 // hear takes one whole message.
 func (s *session) hear(now time.Time, data []byte) outcome {
 	kind := data[bmp.BMP_HEADER_SIZE-1]
+	if kind == bmp.BMP_MSG_INITIATION {
+		s.name = sysName(data[bmp.BMP_HEADER_SIZE:])
+	}
 	if kind != bmp.BMP_MSG_ROUTE_MONITORING && kind != bmp.BMP_MSG_PEER_UP_NOTIFICATION && kind != bmp.BMP_MSG_PEER_DOWN_NOTIFICATION {
 		return ignored
 	}
@@ -81,8 +91,9 @@ func (s *session) hear(now time.Time, data []byte) outcome {
 	body := data[bmp.BMP_HEADER_SIZE+bmp.BMP_PEER_HEADER_SIZE:]
 	switch kind {
 	case bmp.BMP_MSG_PEER_UP_NOTIFICATION:
-		return s.peerUp(now, keyOf(peer), body)
+		return s.peerUp(now, peer, body)
 	case bmp.BMP_MSG_PEER_DOWN_NOTIFICATION: // its routes are not withdrawn one by one
+		s.tell(now, peer, whyDown(body))
 		delete(s.addPath, keyOf(peer))
 		return s.hintAt(now, peer.PeerAddress)
 	}
@@ -115,19 +126,26 @@ func (s *session) update(now time.Time, who speaker, body []byte) outcome {
 }
 
 // peerUp adds to what is known of a peer, since there may be one for each family.
-func (s *session) peerUp(now time.Time, peer peerKey, body cryptobyte.String) outcome {
+func (s *session) peerUp(now time.Time, header bmp.BMPPeerHeader, body cryptobyte.String) outcome {
 	const ports = 4
 	var raw [16]byte
 	if !body.CopyBytes(raw[:]) || !body.Skip(ports) {
 		return malformed
 	}
+	peer, own := keyOf(header), netip.AddrFrom16(raw)
 	if sent, received := offersAddPath(&body), offersAddPath(&body); sent && received && len(s.addPath) < mostAddPath {
 		s.addPath[peer] = true
 	}
 	if peer.address.Is4() {
-		return s.hintAt(now, peer.address, netip.AddrFrom4([4]byte(raw[12:])))
+		own = netip.AddrFrom4([4]byte(raw[12:]))
 	}
-	return s.hintAt(now, peer.address, netip.AddrFrom16(raw))
+	if own.IsGlobalUnicast() && len(s.ownEnds) < mostAddPath {
+		s.ownEnds[peer] = own
+	}
+	if now.Sub(s.began) > rollCall {
+		s.tell(now, header, "is up")
+	}
+	return s.hintAt(now, peer.address, own)
 }
 
 func (s *session) hintAt(now time.Time, ends ...netip.Addr) outcome {

@@ -1,6 +1,6 @@
 // Package feed turns what routers say of themselves, by BMP and syslog, into hints.
 //
-// A hint only says where to look, so nothing here is stored, and anything may be dropped.
+// It also passes on their news of links and sessions, to be shown with events. No answer rests on either, so anything may be dropped.
 package feed
 
 import (
@@ -23,6 +23,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/heard"
 )
 
 const (
@@ -71,6 +72,8 @@ func (in Inlet) admitted(name string) (*bart.Lite, error) {
 // Cluster is what the feeds need of a server.
 type Cluster interface {
 	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
+	// Hear keeps what routers have said.
+	Hear(context.Context, []heard.Message) error
 	// InventorySince returns the inventory's interfaces with its version, or nil if that is still the one given.
 	InventorySince(ctx context.Context, version []byte) (iter.Seq[*api.Interface], []byte, error)
 }
@@ -85,6 +88,7 @@ type Feeds struct {
 	bmp, syslog inlet
 	datagrams   net.PacketConn
 	complaints  rate.Sometimes
+	record      record
 }
 
 // inlet is a feed's listener, which is nil if it is off.
@@ -144,6 +148,7 @@ func (f *Feeds) Run(ctx context.Context) {
 		workers.Go(f.readDatagrams)
 		workers.Go(func() { f.followInventory(ctx) })
 	}
+	workers.Go(func() { every(ctx, recordEvery, func() { f.record.send(ctx, f.cluster) }) })
 	every(ctx, sendEvery, func() { f.send(ctx) })
 	f.Close()
 	workers.Wait()

@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/loopback"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/heard"
 )
 
 func must[T any](v T, err error) T {
@@ -48,6 +49,8 @@ func (c *cluster) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome,
 func (c *cluster) InventorySince(context.Context, []byte) (iter.Seq[*api.Interface], []byte, error) {
 	return slices.Values(interfaces), nil, nil
 }
+
+func (c *cluster) Hear(context.Context, []heard.Message) error { return nil }
 
 func (c *cluster) has(hint string) bool {
 	c.mu.Lock()

@@ -17,8 +17,11 @@ type inventory struct {
 	byAddress map[route.Addr]*router
 }
 
-// router holds interfaces by their number.
-type router struct{ ports map[string][]port }
+// router holds interfaces by their number, and is known by the lowest of their addresses.
+type router struct {
+	ports map[string][]port
+	addr  route.Addr
+}
 
 type port struct {
 	portName
@@ -52,9 +55,12 @@ func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
 			continue
 		}
 		if inv.byName[name] == nil {
-			inv.byName[name] = &router{map[string][]port{}}
+			inv.byName[name] = &router{map[string][]port{}, addr}
 		}
 		r, p := inv.byName[name], port{splitName(strings.ToLower(in.GetName())), addr}
+		if addr.Compare(r.addr) < 0 {
+			r.addr = addr
+		}
 		if inv.byAddress[addr] = r; p.number != "" {
 			r.ports[p.number] = append(r.ports[p.number], p)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/ports"
+	"changewatch.dev/changewatch/internal/store/heard"
 )
 
 // Routers keep to no one layout of syslog header, so a message is searched for names rather than parsed.
@@ -24,8 +25,8 @@ var linkState = regexp.MustCompile(strings.Join([]string{
 	`(lost|gained) carrier`,
 }, "|"))
 
-// hopsIn returns the hops that a message in lower case gives reason to probe.
-func (inv *inventory) hopsIn(sender netip.Addr, message string) (hops []route.Addr, o outcome) {
+// hopsIn returns the hops that a message in lower case gives reason to probe. It notes in said who speaks, and of what.
+func (inv *inventory) hopsIn(sender netip.Addr, message string, said *heard.Message) (hops []route.Addr, o outcome) {
 	news := linkState.FindStringIndex(message)
 	if news == nil {
 		return nil, ignored
@@ -47,6 +48,8 @@ func (inv *inventory) hopsIn(sender netip.Addr, message string) (hops []route.Ad
 			hops = append(hops, addr)
 		}
 	}
+	about := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(own, hops)), route.Addr.Compare))
+	said.From, said.About = r.addr, about[:min(len(about), mostHops)]
 	for _, addr := range own {
 		hops = append(append(hops, addr), ports.FarEnds(addr)...)
 	}

@@ -11,6 +11,9 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/heard"
 )
 
 const mostSyslog = 8 << 10
@@ -62,8 +65,16 @@ func splitSyslog(data []byte, atEOF bool) (advance int, message []byte, err erro
 	return advance, message, nil
 }
 
+// header matches a message's priority, and its time if that is written as RFC 3164 or RFC 5424 has it.
+var header = regexp.MustCompile(`^<\d{1,3}>(\w{3} [ \d]\d \d\d:\d\d:\d\d |1 \S+ )?`)
+
 func (f *Feeds) hearSyslog(now time.Time, sender netip.Addr, message []byte) outcome {
-	hops, o := f.inventory.Load().hopsIn(sender, string(bytes.ToLower(message)))
+	said := heard.Message{At: route.TimeOf(now), Feed: "syslog"}
+	hops, o := f.inventory.Load().hopsIn(sender, string(bytes.ToLower(message)), &said)
+	if o == used {
+		said.Text = heard.Line(header.ReplaceAll(message, nil))
+		f.record.add(said)
+	}
 	who := speaker{router: sender}
 	if o == used && f.queue.floods(now, who) {
 		return flooded

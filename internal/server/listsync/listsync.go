@@ -26,6 +26,7 @@ type Files struct {
 	Destinations string `yaml:"destinations"`
 	Origins      string `yaml:"origins"`
 	Inventory    string `yaml:"inventory"`
+	Networks     string `yaml:"networks"`
 }
 
 // List is one file, as it was read.
@@ -81,6 +82,10 @@ func (f Files) Read() (all []List, err error) {
 	if f.Inventory != "" {
 		req, err := Inventory(f.Inventory)
 		note(f.Inventory, List{Kind: "inventory", Size: len(req.GetInterfaces()), request: req}, err)
+	}
+	if f.Networks != "" {
+		req, err := Networks(f.Networks)
+		note(f.Networks, List{Kind: "networks", Size: len(req.GetNetworks()), request: req}, err)
 	}
 	return all, err
 }

@@ -80,6 +80,8 @@ func (l *List) parts(to Cluster, gone []string) (all []part) {
 		return []part{partOf(to.SetOrigins, req)}
 	case *api.SetInventoryRequest:
 		return []part{partOf(to.SetInventory, req)}
+	case *api.SetNetworksRequest:
+		return []part{partOf(to.SetNetworks, req)}
 	}
 	return all
 }

@@ -5,6 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // Cluster is the part of the API that takes lists.
@@ -13,6 +14,7 @@ type Cluster interface {
 	UpdateExclusions(context.Context, *api.UpdateExclusionsRequest) (*api.Ack, error)
 	SetOrigins(context.Context, *api.SetOriginsRequest) (*api.Ack, error)
 	SetInventory(context.Context, *api.SetInventoryRequest) (*api.Ack, error)
+	SetNetworks(context.Context, *api.SetNetworksRequest) (*api.Ack, error)
 }
 
 // Exclusions reads a file as the request that adds them.
@@ -46,4 +48,13 @@ func Inventory(path string) (*api.SetInventoryRequest, error) {
 		req.Interfaces = append(req.Interfaces, &api.Interface{Address: p.Addr.String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(p.PrefixLength)})
 	}
 	return req, err
+}
+
+// Networks reads a table of own and neighbouring ASes as the request that loads it.
+func Networks(path string) (*api.SetNetworksRequest, error) {
+	networks, err := lists.Networks(path)
+	if err == nil {
+		err = wire.CheckNetworks(networks)
+	}
+	return &api.SetNetworksRequest{Networks: networks}, err
 }

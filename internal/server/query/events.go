@@ -63,6 +63,7 @@ func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
 			})
 		}
 	}
+	surround(out, e.Example)
 	return out
 }
 

@@ -50,7 +50,8 @@ func needOf(request any) need {
 		return need{short, shortUpTo}
 	case *api.MembershipRequest:
 		return need{live, updateBytes}
-	case *api.ListChangesRequest, *api.DescribeEventRequest, *api.ListUnreturnedRequest, *api.ListInventoryRequest:
+	case *api.ListChangesRequest, *api.DescribeEventRequest, *api.ListUnreturnedRequest, *api.ListInventoryRequest,
+		*api.ListNetworksRequest:
 		return need{long, unknownBytes}
 	}
 	return need{}

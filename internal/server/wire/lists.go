@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/target"
 )
 
@@ -85,4 +87,13 @@ func CheckNames(names ...string) error {
 		return fmt.Errorf("a router, interface or site may have a name of %d bytes at most", maxName)
 	}
 	return nil
+}
+
+// ParseASN reads 64500 or AS64500.
+func ParseASN(text string) (route.ASN, error) {
+	n, err := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(text), "AS"), 10, 32)
+	if err != nil || n == 0 {
+		return 0, fmt.Errorf("%.80q is not an AS number", text)
+	}
+	return route.ASN(n), nil
 }

@@ -13,6 +13,7 @@ import {
 } from "../messages";
 import { timeToFind } from "./progress";
 import { Badge, Empty, EventBadges, Maybe, Meter, Stat, StateLabel, Table } from "./ui";
+import { Whose } from "./whose";
 
 export const estimated = (d: Description) => d.sampled < (d.all?.paths ?? 0);
 
@@ -47,7 +48,7 @@ const causeNames: Record<CauseKind, string> = {
 };
 
 /** The cause, or failing that the likeliest suspect. */
-export function Where({ event: { cause, suspects }, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
+export function Where({ event: { cause, suspects, locality }, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
   const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
   const ends = cause ? cause.ends : suspects.slice(0, 1);
   const networks = [...new Set(cause?.asns.length ? cause.asns : ends.map((s) => s.asn))].filter(Boolean).map(asName);
@@ -62,6 +63,7 @@ export function Where({ event: { cause, suspects }, hrefOf }: { event: Event; hr
   if (!ends.length && !networks.length) return <>No suspect yet</>;
   return (
     <span class="suspects">
+      <Whose locality={locality} />{" "}
       {cause && !cause.sure && (
         <Badge tone="plain" title="The evidence leaves other places likely">
           unsure

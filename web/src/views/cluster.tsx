@@ -5,6 +5,7 @@ import { ago, count, millis, number, percent, short, sum, when } from "../format
 import { useLive, type Live } from "../live";
 import type { GetStatusResponse, Server, VantagePoint } from "../messages";
 import { Await } from "../parts/loading";
+import { Networks } from "../parts/networks";
 import { Badge, Card, Empty, Meter, Table } from "../parts/ui";
 import { searchLink } from "../router";
 import { Overview } from "./events";
@@ -43,6 +44,7 @@ export function ClusterView({ status }: { status: Live<GetStatusResponse> }) {
       <Card title="Probers">
         <Await live={probers} show={(list) => <VantagePointTable rows={list.vantagePoints} asOf={list.asOf} />} />
       </Card>
+      <Networks />
     </>
   );
 }

@@ -11,6 +11,7 @@ import { ProgressChart } from "../parts/progress";
 import { Figures, Headline, Impacts, Ledger, ledgerNote, Rounds, sampleNote } from "../parts/summary";
 import { Card, Choice } from "../parts/ui";
 import { Gaps } from "../parts/watched";
+import { RoutersSaid } from "../parts/whose";
 import { showPaths } from "../place";
 import { eventLink, go, searchLink, varied, type Params } from "../router";
 
@@ -88,6 +89,7 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
       )}
       <Figures d={d} hrefOf={inState} />
       <Unwatched event={e} />
+      <RoutersSaid event={e} />
       <div class="columns">
         <Who d={d} params={params} />
         <div>

@@ -3,7 +3,7 @@ import type { CallOptions } from "@connectrpc/connect";
 import { api } from "../api";
 import { iso, millis, number, short, span } from "../format";
 import { clusterNow, useLive } from "../live";
-import { EventStatus, type Event, type GetStatusResponse } from "../messages";
+import { EventStatus, Side, type Event, type GetStatusResponse } from "../messages";
 import { EventTable, Timeline } from "../parts/eventlist";
 import { Await, Failure } from "../parts/loading";
 import { Card, Choice, Empty, Stat } from "../parts/ui";
@@ -12,6 +12,12 @@ import { go, link, varied, type Params } from "../router";
 
 const minute = 60_000;
 const ranges: Record<string, number> = { "5m": 5, "15m": 15, "1h": 60, "6h": 360, "24h": 1440, "7d": 10080, "30d": 43200 };
+const sides = new Map([
+  ["inside", [Side.INSIDE]],
+  ["border", [Side.BORDER]],
+  ["beyond", [Side.BEYOND]],
+  ["unknown", [Side.UNKNOWN]],
+]);
 const pageSize = 200;
 const large = 1000;
 
@@ -25,6 +31,7 @@ function question(params: Params, length: number, until: number | undefined) {
     statuses: params.status === "open" ? [EventStatus.OPEN] : [],
     minPaths: Math.max(0, parseInt(params.min ?? "") || 0),
     noBackground: !params.background,
+    sides: sides.get(params.where ?? ""),
     noWatched: true,
     pageSize,
   };
@@ -95,6 +102,20 @@ export function EventsView({ params, status }: { params: Params; status?: GetSta
               ]}
               pick={set("background")}
             />
+            {(params.where || live.data?.events.some((e) => e.locality)) && (
+              <Choice
+                label="Whose"
+                value={params.where ?? ""}
+                options={[
+                  ["", "Anywhere"],
+                  ["inside", "Ours"],
+                  ["border", "Border"],
+                  ["beyond", "Beyond"],
+                  ["unknown", "Unplaced"],
+                ]}
+                pick={set("where")}
+              />
+            )}
             <Choice
               label="Status"
               value={params.status ?? ""}

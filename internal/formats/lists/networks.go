@@ -1,0 +1,79 @@
+package lists
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// Networks reads a table of asn, relation, name and address. With a header, the columns may be in any order.
+// An AS may have a row for each of its addresses, or several in one cell.
+func Networks(path string) ([]*api.Network, error) { return load(path, parseNetworks) }
+
+var relations = map[string]api.Relation{
+	"own": api.Relation_RELATION_OWN, "customer": api.Relation_RELATION_CUSTOMER, "peer": api.Relation_RELATION_PEER,
+	"transit": api.Relation_RELATION_TRANSIT, "provider": api.Relation_RELATION_TRANSIT, "upstream": api.Relation_RELATION_TRANSIT,
+}
+
+func parseNetworks(data []byte) (networks []*api.Network, err error) {
+	s, err := readSheetOf(data, func(cell string) bool { return relations[strings.ToLower(cell)] != 0 })
+	if err != nil {
+		return nil, err
+	}
+	header, byAS := []string{"asn", "relation", "name", "address"}, map[uint32]*api.Network{}
+	err = s.eachRecord(func(_ int, cells []string) error {
+		if names := columnNames(cells); (row{header: names}).column(originNames...) >= 0 && !slices.ContainsFunc(cells, isASN) {
+			header = names
+			return nil
+		}
+		n, err := row{cells: cells, header: header, separator: s.separator}.network()
+		if err != nil {
+			return err
+		}
+		earlier := byAS[n.Asn]
+		switch {
+		case earlier == nil:
+			byAS[n.Asn], networks = n, append(networks, n)
+		case earlier.Relation != n.Relation:
+			return fmt.Errorf("AS%d is already listed, as %s", n.Asn, api.Name(earlier.Relation))
+		default:
+			earlier.Name, earlier.Addresses = cmp.Or(earlier.Name, n.Name), append(earlier.Addresses, n.Addresses...)
+		}
+		return nil
+	})
+	return whole(networks, err)
+}
+
+func isASN(cell string) bool {
+	_, err := wire.ParseASN(cell)
+	return err == nil
+}
+
+func (r row) network() (*api.Network, error) {
+	as, err := wire.ParseASN(r.cell(r.column(originNames...)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: each row is asn,relation,name,address, and a relation is own, customer, peer or transit", err)
+	}
+	relation, addresses := r.cell(r.column("relation", "relationship", "role", "type")), r.column("address", "addresses", "ip", "ip_address")
+	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column("name", "description"))}
+	if n.Relation == 0 {
+		return nil, fmt.Errorf("the relation %.80q is none of own, customer, peer, transit", relation)
+	}
+	for i, cell := range r.cells {
+		if i != addresses && isPrefix(cell) {
+			return nil, fmt.Errorf(`%s is not in the column "address"`, cell)
+		}
+	}
+	for _, text := range strings.FieldsFunc(r.cell(addresses), separates) {
+		addr, err := wire.ParseAddr(text)
+		if err != nil {
+			return nil, err
+		}
+		n.Addresses = append(n.Addresses, addr.String())
+	}
+	return n, r.aligned()
+}

@@ -1,0 +1,40 @@
+package lists
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+)
+
+func TestNetworksAreReadAsPeopleSaveThem(t *testing.T) {
+	const both = "1 own  []; 2 transit Acme [192.0.2.1 2001:db8::1]; "
+	for text, want := range map[string]string{
+		"1,own\n2,transit,Acme,192.0.2.1 2001:db8::1\n": both,
+		"\ufeffName;Role;AS Number;Address\r\n;Own;AS1;\r\n# two ports\r\nAcme;Upstream;AS2;192.0.2.1\r\n;transit;2;2001:db8::1": both,
+		"1 own\n2 friend\n":         `line 2: the relation "friend"`,
+		"1,own\n1,peer\n":           "line 2: AS1 is already listed",
+		"1,own\n2,peer,192.0.2.1\n": "line 2: 192.0.2.1 is not in the column",
+		"1,own\n2,peer,x,192.0.2\n": "line 2",
+		"1,own\n4294967296,peer\n":  "is not an AS number",
+	} {
+		networks, err := parseNetworks([]byte(text))
+		got := ""
+		for _, n := range networks {
+			got += fmt.Sprintf("%d %s %s %v; ", n.GetAsn(), api.Name(n.GetRelation()), n.GetName(), n.GetAddresses())
+		}
+		if got != want && !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %q, %v; want %q", text, got, err, want)
+		}
+	}
+}
+
+func FuzzNetworks(f *testing.F) {
+	f.Add([]byte("asn,relation,name,address\n1,own\n2,peer,x,192.0.2.1\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if networks, err := parseNetworks(data); err != nil && networks != nil {
+			t.Error("a part of a bad table was taken")
+		}
+	})
+}
