@@ -26,6 +26,14 @@ Two more incidents fail, and are known issues:
 | `site-unrouted` | The paths break off at their first hop. In nine runs of nine an event was "perhaps" four hops further on, at a link that the other sites still crossed. Two of those also had one that was sure of `br1` |
 | `peering-down-beside-work` | Traces cannot tell this peering from the next link, so its cause stays a guess. A window on any hop that the paths left or took then covers it |
 
+At first CI played those two, and demanded the wrong answer. That was a flaky test: a wrong answer on the real clock is no more certain than a right one,
+and one run on a loaded machine had no event to misplace. Each is now shown by a test of one package, with routes like the incident's.
+
+Printing the evidence of `site-unrouted` showed that the right theory led, at 55%. But the first guess is made before any hop has been asked about, and it stayed
+for being a third as likely. A route that breaks off also counts against every later hop. [Clearing those that other paths still cross](incidents-in-ci/behind-a-break.patch)
+put the largest event right in five runs of eight, and was not measured on the simulator. The other cause is in the prober: a silent trace ends after hops that it only carries,
+so three in ten seem to break at `br1`. `locate` is not told which hops were carried.
+
 Not chosen: a judge that allows a few unreachable paths, or a second event. It would pass exactly the answers that are wrong.
 
 ## What makes the lab steady
