@@ -117,6 +117,8 @@ const (
 	ChangewatchListNetworksProcedure = "/changewatch.v1.Changewatch/ListNetworks"
 	// ChangewatchSetNetworksProcedure is the fully-qualified name of the Changewatch's SetNetworks RPC.
 	ChangewatchSetNetworksProcedure = "/changewatch.v1.Changewatch/SetNetworks"
+	// ChangewatchGetImpactProcedure is the fully-qualified name of the Changewatch's GetImpact RPC.
+	ChangewatchGetImpactProcedure = "/changewatch.v1.Changewatch/GetImpact"
 	// ChangewatchAddServerProcedure is the fully-qualified name of the Changewatch's AddServer RPC.
 	ChangewatchAddServerProcedure = "/changewatch.v1.Changewatch/AddServer"
 	// ChangewatchRemoveServerProcedure is the fully-qualified name of the Changewatch's RemoveServer
@@ -169,6 +171,7 @@ type ChangewatchClient interface {
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
 	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
+	GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
@@ -425,6 +428,13 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("SetNetworks")),
 			connect.WithClientOptions(opts...),
 		),
+		getImpact: connect.NewClient[GetImpactRequest, GetImpactResponse](
+			httpClient,
+			baseURL+ChangewatchGetImpactProcedure,
+			connect.WithSchema(changewatchMethods.ByName("GetImpact")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		addServer: connect.NewClient[AddServerRequest, Ack](
 			httpClient,
 			baseURL+ChangewatchAddServerProcedure,
@@ -490,6 +500,7 @@ type changewatchClient struct {
 	setInventory        *connect.Client[SetInventoryRequest, Ack]
 	listNetworks        *connect.Client[ListNetworksRequest, ListNetworksResponse]
 	setNetworks         *connect.Client[SetNetworksRequest, Ack]
+	getImpact           *connect.Client[GetImpactRequest, GetImpactResponse]
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
 	acceptLoss          *connect.Client[AcceptLossRequest, Ack]
@@ -808,6 +819,15 @@ func (c *changewatchClient) SetNetworks(ctx context.Context, req *SetNetworksReq
 	return nil, err
 }
 
+// GetImpact calls changewatch.v1.Changewatch.GetImpact.
+func (c *changewatchClient) GetImpact(ctx context.Context, req *GetImpactRequest) (*GetImpactResponse, error) {
+	response, err := c.getImpact.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AddServer calls changewatch.v1.Changewatch.AddServer.
 func (c *changewatchClient) AddServer(ctx context.Context, req *AddServerRequest) (*Ack, error) {
 	response, err := c.addServer.CallUnary(ctx, connect.NewRequest(req))
@@ -881,6 +901,7 @@ type ChangewatchHandler interface {
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
 	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
+	GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
@@ -1133,6 +1154,13 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("SetNetworks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchGetImpactHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchGetImpactProcedure,
+		svc.GetImpact,
+		connect.WithSchema(changewatchMethods.ByName("GetImpact")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchAddServerHandler := connect.NewUnaryHandlerSimple(
 		ChangewatchAddServerProcedure,
 		svc.AddServer,
@@ -1231,6 +1259,8 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchListNetworksHandler.ServeHTTP(w, r)
 		case ChangewatchSetNetworksProcedure:
 			changewatchSetNetworksHandler.ServeHTTP(w, r)
+		case ChangewatchGetImpactProcedure:
+			changewatchGetImpactHandler.ServeHTTP(w, r)
 		case ChangewatchAddServerProcedure:
 			changewatchAddServerHandler.ServeHTTP(w, r)
 		case ChangewatchRemoveServerProcedure:
@@ -1390,6 +1420,10 @@ func (UnimplementedChangewatchHandler) ListNetworks(context.Context, *ListNetwor
 
 func (UnimplementedChangewatchHandler) SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetNetworks is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.GetImpact is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) AddServer(context.Context, *AddServerRequest) (*Ack, error) {

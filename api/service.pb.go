@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto2\xb0\x1a\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto2\x87\x1b\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -67,7 +67,8 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\rListInventory\x12$.changewatch.v1.ListInventoryRequest\x1a%.changewatch.v1.ListInventoryResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\fSetInventory\x12#.changewatch.v1.SetInventoryRequest\x1a\x13.changewatch.v1.Ack\x12^\n" +
 	"\fListNetworks\x12#.changewatch.v1.ListNetworksRequest\x1a$.changewatch.v1.ListNetworksResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\vSetNetworks\x12\".changewatch.v1.SetNetworksRequest\x1a\x13.changewatch.v1.Ack\x12B\n" +
+	"\vSetNetworks\x12\".changewatch.v1.SetNetworksRequest\x1a\x13.changewatch.v1.Ack\x12U\n" +
+	"\tGetImpact\x12 .changewatch.v1.GetImpactRequest\x1a!.changewatch.v1.GetImpactResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\tAddServer\x12 .changewatch.v1.AddServerRequest\x1a\x13.changewatch.v1.Ack\x12H\n" +
 	"\fRemoveServer\x12#.changewatch.v1.RemoveServerRequest\x1a\x13.changewatch.v1.Ack\x12D\n" +
 	"\n" +
@@ -107,33 +108,35 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*SetInventoryRequest)(nil),        // 29: changewatch.v1.SetInventoryRequest
 	(*ListNetworksRequest)(nil),        // 30: changewatch.v1.ListNetworksRequest
 	(*SetNetworksRequest)(nil),         // 31: changewatch.v1.SetNetworksRequest
-	(*AddServerRequest)(nil),           // 32: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 33: changewatch.v1.RemoveServerRequest
-	(*AcceptLossRequest)(nil),          // 34: changewatch.v1.AcceptLossRequest
-	(*BackupRequest)(nil),              // 35: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 36: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 37: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 38: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 39: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 40: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 41: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 42: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 43: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 44: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 45: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 46: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 47: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 48: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 49: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 50: changewatch.v1.ListVantagePointsResponse
-	(*ListExclusionsResponse)(nil),     // 51: changewatch.v1.ListExclusionsResponse
-	(*Description)(nil),                // 52: changewatch.v1.Description
-	(*Report)(nil),                     // 53: changewatch.v1.Report
-	(*ListAlertsResponse)(nil),         // 54: changewatch.v1.ListAlertsResponse
-	(*ListWindowsResponse)(nil),        // 55: changewatch.v1.ListWindowsResponse
-	(*ListInventoryResponse)(nil),      // 56: changewatch.v1.ListInventoryResponse
-	(*ListNetworksResponse)(nil),       // 57: changewatch.v1.ListNetworksResponse
-	(*BackupChunk)(nil),                // 58: changewatch.v1.BackupChunk
+	(*GetImpactRequest)(nil),           // 32: changewatch.v1.GetImpactRequest
+	(*AddServerRequest)(nil),           // 33: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 34: changewatch.v1.RemoveServerRequest
+	(*AcceptLossRequest)(nil),          // 35: changewatch.v1.AcceptLossRequest
+	(*BackupRequest)(nil),              // 36: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 37: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 38: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 39: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 40: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 41: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 42: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 43: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 44: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 45: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 46: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 47: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 48: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 49: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 50: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 51: changewatch.v1.ListVantagePointsResponse
+	(*ListExclusionsResponse)(nil),     // 52: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 53: changewatch.v1.Description
+	(*Report)(nil),                     // 54: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 55: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 56: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 57: changewatch.v1.ListInventoryResponse
+	(*ListNetworksResponse)(nil),       // 58: changewatch.v1.ListNetworksResponse
+	(*GetImpactResponse)(nil),          // 59: changewatch.v1.GetImpactResponse
+	(*BackupChunk)(nil),                // 60: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -172,52 +175,54 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	29, // 33: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
 	30, // 34: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
 	31, // 35: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
-	32, // 36: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	33, // 37: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	34, // 38: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
-	35, // 39: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	36, // 40: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	37, // 41: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	38, // 42: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	39, // 43: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	40, // 44: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	40, // 45: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	41, // 46: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	42, // 47: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	42, // 48: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	43, // 49: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	44, // 50: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	45, // 51: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	46, // 52: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	47, // 53: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	43, // 54: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	48, // 55: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	49, // 56: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	50, // 57: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	48, // 58: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	48, // 59: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	48, // 60: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	48, // 61: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	51, // 62: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	48, // 63: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	48, // 64: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	52, // 65: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
-	53, // 66: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
-	54, // 67: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
-	55, // 68: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
-	48, // 69: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
-	48, // 70: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
-	40, // 71: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
-	56, // 72: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
-	48, // 73: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
-	57, // 74: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
-	48, // 75: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
-	48, // 76: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	48, // 77: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	48, // 78: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
-	58, // 79: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	40, // [40:80] is the sub-list for method output_type
-	0,  // [0:40] is the sub-list for method input_type
+	32, // 36: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
+	33, // 37: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	34, // 38: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	35, // 39: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
+	36, // 40: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	37, // 41: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	38, // 42: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	39, // 43: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	40, // 44: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	41, // 45: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	41, // 46: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	42, // 47: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	43, // 48: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	43, // 49: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	44, // 50: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	45, // 51: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	46, // 52: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	47, // 53: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	48, // 54: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	44, // 55: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	49, // 56: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	50, // 57: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	51, // 58: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	49, // 59: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	49, // 60: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	49, // 61: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	49, // 62: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	52, // 63: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	49, // 64: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	49, // 65: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	53, // 66: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	54, // 67: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	55, // 68: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	56, // 69: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	49, // 70: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	49, // 71: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	41, // 72: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	57, // 73: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	49, // 74: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	58, // 75: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
+	49, // 76: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
+	59, // 77: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
+	49, // 78: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	49, // 79: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	49, // 80: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
+	60, // 81: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	41, // [41:82] is the sub-list for method output_type
+	0,  // [0:41] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -230,6 +235,7 @@ func file_changewatch_v1_service_proto_init() {
 	}
 	file_changewatch_v1_cluster_proto_init()
 	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_impact_proto_init()
 	file_changewatch_v1_network_proto_init()
 	file_changewatch_v1_oncall_proto_init()
 	file_changewatch_v1_route_proto_init()

@@ -13,6 +13,7 @@ import { AlertsView, WindowView } from "./views/alerts";
 import { ClusterView } from "./views/cluster";
 import { EventView } from "./views/event";
 import { EventsView } from "./views/events";
+import { ImpactView } from "./views/impact";
 import { PathView } from "./views/path";
 import { SearchView } from "./views/search";
 
@@ -24,6 +25,7 @@ function View({ place: { parts, params }, status }: { place: Place; status: Live
   if (view === "search") return <SearchView params={params} />;
   if (view === "alerts") return <AlertsView />;
   if (view === "window" && first) return <WindowView name={first} params={params} />;
+  if (view === "impact") return <ImpactView params={params} />;
   if (view === "cluster") return <ClusterView status={status} />;
   return <Empty>There is no such view.</Empty>;
 }
@@ -31,6 +33,7 @@ function View({ place: { parts, params }, status }: { place: Place; status: Live
 const tabs = [
   { view: "events", label: "Events", key: "e" },
   { view: "alerts", label: "Alerts", key: "a" },
+  { view: "impact", label: "Impact", key: "i" },
   { view: "cluster", label: "Cluster", key: "c" },
 ];
 
@@ -175,7 +178,7 @@ function App() {
       </header>
       <main tabindex={-1}>{locked ? <SignIn /> : <View key={where} place={place} status={status} />}</main>
       <footer>
-        <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>c</kbd> cluster <kbd>j</kbd>
+        <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>i</kbd> impact <kbd>c</kbd> cluster <kbd>j</kbd>
         <kbd>k</kbd> rows <kbd>p</kbd> paths <kbd>t</kbd> light or dark. The address of any view is a link to share.
       </footer>
     </>

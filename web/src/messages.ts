@@ -5,3 +5,4 @@ export * from "../gen/changewatch/v1/oncall_pb";
 export * from "../gen/changewatch/v1/route_pb";
 export * from "../gen/changewatch/v1/watched_pb";
 export * from "../gen/changewatch/v1/network_pb";
+export * from "../gen/changewatch/v1/impact_pb";

@@ -40,6 +40,16 @@ func decodeInventory(data []byte) (inv inventory, err error) {
 
 func (inv inventory) name(addr route.Addr) string { return inv.Ports[addr].String() }
 
+// bothEnds returns an address, and those that may be at the other end of its link if either is listed.
+func (inv inventory) bothEnds(addr route.Addr) []route.Addr {
+	if far, _ := inv.Across(addr); inv.Listed(addr) {
+		return append([]route.Addr{addr}, far...)
+	} else if port, found := inv.Exit(route.Silent, addr); found {
+		return []route.Addr{addr, port}
+	}
+	return []route.Addr{addr}
+}
+
 func (inv inventory) message(addr route.Addr) *api.Interface {
 	p := inv.Ports[addr]
 	return &api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(inv.Bits[addr])}

@@ -112,7 +112,7 @@ func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
 		if err := cmp.Or(s.watcher.Hear(t.Context(), []heard.Message{m, m}), (&clerk{Desk: s.watcher.Desk}).step(t.Context())); err != nil {
 			t.Fatal(err)
 		}
-		s.skip(time.Minute)
+		s.skip(leadIn / 4)
 	}
 	say("long before", 9)
 	s.skip(leadIn)

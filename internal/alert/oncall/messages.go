@@ -24,8 +24,8 @@ import (
 // for some minutes, and the leader files with each event what was said at its place and time.
 const (
 	// leadIn is how long before its first sign a round may have been spoken of.
-	leadIn    = 5 * time.Minute
-	heardLife = 3 * leadIn
+	leadIn    = 2 * time.Minute
+	heardLife = 15 * time.Minute
 	// mostHeard is the bytes that wait to be filed, and mostFiled the messages that one event keeps.
 	mostHeard, mostFiled = 4 << 20, 40
 	// mostShown are those of one round: its first and its last, which tell of the failure and the repair.
@@ -74,13 +74,7 @@ func (t territory) routerOf(hop route.Addr) spot {
 // spokenOf returns both ends of the links that a message names, their routers, and the neighbours on them.
 func (t territory) spokenOf(m heard.Message) (spots []spot) {
 	for _, addr := range m.About {
-		ends := []route.Addr{addr}
-		if far, _ := t.inventory.Across(addr); t.inventory.Listed(addr) {
-			ends = append(ends, far...)
-		} else if port, found := t.inventory.Exit(route.Silent, addr); found {
-			ends = append(ends, port)
-		}
-		for _, end := range ends {
+		for _, end := range t.inventory.bothEnds(addr) {
 			spots = append(spots, spot{port: end}, t.routerOf(end))
 			if as := cmp.Or(m.AS, t.told(end), t.origins.Of(end)); as != 0 && !t.ours(as) && !t.inventory.Listed(end) {
 				spots = append(spots, spot{as: as})
@@ -93,6 +87,11 @@ func (t territory) spokenOf(m heard.Message) (spots []spot) {
 // spotsOf returns the narrowest that is known of where a round was.
 func (t territory) spotsOf(r event.Round) (spots []spot) {
 	c := r.Cause
+	if c.Kind == event.UnknownCause {
+		for _, hop := range r.Suspects {
+			spots = append(spots, spot{port: hop})
+		}
+	}
 	if c.Port().Answers() {
 		spots = append(spots, spot{port: c.Port()})
 	} else if i := slices.IndexFunc(c.Ends, route.Addr.Answers); i >= 0 && len(c.ASes) == 0 {
@@ -102,11 +101,7 @@ func (t territory) spotsOf(r event.Round) (spots []spot) {
 			spots = append(spots, spot{as: as})
 		}
 	}
-	if !c.Sure {
-		for _, hop := range r.Suspects {
-			spots = append(spots, spot{port: hop})
-		}
-	}
+
 	return spots
 }
 
@@ -136,11 +131,12 @@ func (t territory) saidOf(e *event.Event, number int, sources ...hearsay) []hear
 	slices.SortFunc(all, func(a, b heard.Message) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Text, b.Text), a.From.Compare(b.From))
 	})
-	last := map[string]route.Time{}
+	last, lastWords := map[string]route.Time{}, map[string]string{}
 	for _, m := range all {
-		words := m.From.String() + m.Text
-		if m.At > max(r.Began.Add(-leadIn), earlier.Closed) && (r.Closed == 0 || m.At <= r.Closed) && m.At.Sub(last[words]) > echo {
-			distinct, last[words] = append(distinct, m), m.At
+		topic := fmt.Sprint(m.From, m.Feed, m.About)
+		repeats := lastWords[topic] == m.Text || m.At.Sub(last[topic+m.Text]) <= echo
+		if m.At > max(r.Began.Add(-leadIn), earlier.Closed) && (r.Closed == 0 || m.At <= r.Closed) && !repeats {
+			distinct, last[topic+m.Text], lastWords[topic] = append(distinct, m), m.At, m.Text
 		}
 	}
 	if len(distinct) > mostShown {

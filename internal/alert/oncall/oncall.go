@@ -18,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/notify"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -38,6 +39,7 @@ type Host interface {
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
 	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
 
+	Crossing(context.Context, border.Place, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
 	Silent(context.Context) []int
 	Without(shards []int) Host

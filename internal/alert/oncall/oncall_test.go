@@ -98,6 +98,28 @@ func (h *webhook) await(t *testing.T, kind string) []*api.Notice {
 	return notices
 }
 
+func TestImpactKnowsADetourOnceThereHasBeenOne(t *testing.T) {
+	t.Parallel()
+	r := start(t, 1, alert.Config{})
+	impact := func() *api.GetImpactResponse {
+		res, _ := r.Client.GetImpact(t.Context(), &api.GetImpactRequest{Hop: servertest.West})
+		return res
+	}
+	if res := impact(); res.GetPaths() != moved || res.GetUnknown() != moved {
+		t.Fatalf("at first: %v", res)
+	}
+	r.net.WestDown.Store(true)
+	servertest.Await(t, "the event", func() bool {
+		res, _ := r.Client.GetEvent(t.Context(), &api.GetEventRequest{Id: 1})
+		return res.GetEvent().GetTally().GetStates()["changed"] == moved
+	})
+	r.net.WestDown.Store(false)
+	servertest.Await(t, "every path's detour", func() bool { return impact().GetRerouted() == moved })
+	if ways := impact().GetDetours(); len(ways) != 1 || ways[0].GetVia()[0].GetAddress() != servertest.Bypass {
+		t.Errorf("afterwards: %v", ways)
+	}
+}
+
 type rig struct {
 	*servertest.Cluster
 	t   *testing.T

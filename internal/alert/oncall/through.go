@@ -32,16 +32,16 @@ func (r *resolver) through(req *api.ListPathsRequest) {
 	req.Through = strings.Join(wire.Addrs(hops), ",")
 }
 
-// farEnds returns those of a port's addresses. A guess counts if the inventory has it too, or routes reach it from the port's router.
+// farEnds returns those of a port's addresses. A guess counts if the inventory or the networks have it too, or routes reach it from the port's router.
 func (r *resolver) farEnds(req *api.ListPathsRequest, own []route.Addr) (ends []route.Addr, known bool) {
-	inv := r.inventory
+	inv, neighbours := r.inventory, r.desk.annotator().networks.told
 	if slices.ContainsFunc(own, inv.Shared) {
 		return nil, false
 	}
 	for _, addr := range own {
 		far, settled := inv.Across(addr)
 		far = slices.DeleteFunc(far, func(end route.Addr) bool {
-			if settled {
+			if settled || neighbours[end] != 0 {
 				return false
 			}
 			before := r.before(req, end)

@@ -157,6 +157,9 @@ func Rounds(e *api.Event, most int) (lines []string) {
 		} else if r.Paths != nil {
 			line += ", " + Count(r.GetPaths(), "path")
 		}
+		if side := Side(r.GetLocality()); side != Side(e.GetLocality()) {
+			line += ", " + Whose(r.GetLocality())
+		}
 		lines = append(lines, line)
 	}
 	return lines

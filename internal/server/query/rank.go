@@ -47,6 +47,11 @@ func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventRespon
 	if err != nil {
 		return err
 	}
+	rankAll(parts, top, res)
+	return nil
+}
+
+func rankAll(parts []*victims, top int, res *api.GetEventResponse) {
 	ranked := func(of func(*victims) loads[string]) (shares []*api.Share) {
 		sum := loads[string]{}
 		for _, part := range parts {
@@ -69,12 +74,11 @@ func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventRespon
 	res.TopVantagePoints = first(vps)
 	res.TopOrigins = first(ranked(func(v *victims) loads[string] { return v.Origins }))
 	res.TopLabels = first(ranked(func(v *victims) loads[string] { return v.Labels }))
-	return nil
 }
 
 // victimsOp takes time for the event's paths alone, however many destinations the shard has.
 var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, error) {
-	sets, hit := map[route.VP]*roaring.Bitmap{}, roaring.New()
+	sets := map[route.VP]*roaring.Bitmap{}
 	var addrs []route.Addr
 	err := r.step(func(s *shard.State) error {
 		l, err := ledgerOf(s, q.Round, s.Ledger)
@@ -89,6 +93,12 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 	if err != nil {
 		return nil, err
 	}
+	return r.victimsAmong(sets, addrs, q.Filter)
+})
+
+// victimsAmong adds up those of some paths that pass a filter. addrs are the shard's destinations.
+func (r *read) victimsAmong(sets map[route.VP]*roaring.Bitmap, addrs []route.Addr, f filter) (*victims, error) {
+	hit := roaring.New()
 	for _, set := range sets {
 		hit.Or(set)
 	}
@@ -98,7 +108,7 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 			each := make([]load, len(dests))
 			r.store.Catalog(func(c *catalog.State) {
 				for i, d := range dests {
-					if q.Filter.matches(c, addrs[d]) {
+					if f.anyDest() || f.matches(c, addrs[d]) {
 						each[i] = load{Paths: 1, Weight: c.Weights().Of(addrs[d])}
 					}
 				}
@@ -123,7 +133,7 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 		v.Origins[fmt.Sprint("AS", as)] = l
 	}
 	return v, nil
-})
+}
 
 // spread adds up, by destination and by vantage point, the paths to some destinations. each is the load of one path to them.
 func spread(dests []routeset.Dest, each []load, sets map[route.VP]*roaring.Bitmap, byVP loads[string]) []load {

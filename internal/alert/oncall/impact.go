@@ -1,0 +1,111 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// GetImpact says what work on a link, port, router or neighbour would move.
+func (d *Desk) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*api.GetImpactResponse, error) {
+	if min(len(req.GetHop()), 1)+min(len(req.GetLink()), 1)+min(int(req.GetNeighbourAsn()), 1) != 1 || len(req.GetLink())&^2 != 0 {
+		return nil, refuse(connect.CodeInvalidArgument, "name one router or port, the two ends of a link, or a neighbour")
+	}
+	if _, _, err := d.readInventory(ctx); err != nil {
+		return nil, err
+	}
+	notes := d.annotator()
+	place, err := d.placeOfWork(ctx, notes.territory, req)
+	if err != nil {
+		return nil, err
+	}
+	res, err := d.host.Crossing(ctx, place, req)
+	if err != nil {
+		return nil, err
+	}
+	for _, detour := range res.GetDetours() {
+		for _, hop := range detour.GetVia() {
+			hop.Name = notes.name(hop.GetAddress())
+		}
+		if from := detour.GetFrom(); from != nil {
+			from.Name = notes.inventory.Ports[addrOf(from)].RouterOnly().String()
+		}
+	}
+	if res.GetPaths() == 0 {
+		res.Warnings = append(res.Warnings, "No route shows it. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
+	}
+	return res, nil
+}
+
+func (d *Desk) placeOfWork(ctx context.Context, t territory, req *api.GetImpactRequest) (p border.Place, err error) {
+	switch p.Neighbour = route.ASN(req.GetNeighbourAsn()); {
+	case p.Neighbour != 0 && len(t.networks.own) == 0:
+		return p, errNoNetworks
+	case t.ours(p.Neighbour):
+		return p, refuse(connect.CodeInvalidArgument, "AS%d is your own", p.Neighbour)
+	case req.GetHop() != "":
+		p.Hops, err = d.hopsOfWork(ctx, t.inventory, req)
+	case p.Neighbour == 0:
+		p.Hops, err = d.endsOfLink(ctx, t.inventory, req.GetLink())
+	}
+	for _, hop := range p.Hops {
+		as := cmp.Or(t.told(hop), t.origins.Of(hop))
+		if port, found := t.inventory.Exit(route.Silent, hop); found && as != 0 && len(t.networks.own) > 0 && !t.ours(as) {
+			p.Neighbour, p.Router = as, t.inventory.Own(t.inventory.Ports[port].Router)
+		}
+	}
+	if p.Neighbour != 0 {
+		p.Owners = t.owners()
+	}
+	return p, err
+}
+
+// hopsOfWork returns the addresses of a router, or both ends of a port's link.
+func (d *Desk) hopsOfWork(ctx context.Context, inv inventory, req *api.GetImpactRequest) (hops []route.Addr, err error) {
+	if addr, err := wire.ParseAddr(req.GetHop()); err == nil {
+		if inv.Shared(addr) {
+			return nil, refuse(connect.CodeInvalidArgument, "%s is on a shared subnet, and paths that leave by it show a neighbour's address: name that, or the neighbour", addr)
+		}
+		return inv.bothEnds(addr), nil
+	}
+	through := &api.ListPathsRequest{Through: req.GetHop(), Filter: req.GetFilter()}
+	if err := d.resolve(ctx, through); err != nil {
+		return nil, err
+	}
+	for text := range strings.SplitSeq(through.GetThrough(), ",") {
+		hop, err := wire.ParseAddr(text)
+		if err != nil {
+			return nil, refuse(connect.CodeInvalidArgument, "%q is neither an address nor a name in the inventory", req.GetHop())
+		}
+		hops = append(hops, hop)
+	}
+	return hops, nil
+}
+
+func (d *Desk) endsOfLink(ctx context.Context, inv inventory, names []string) ([]route.Addr, error) {
+	ends, err := d.HintedHops(ctx, names)
+	if len(ends) == 1 && !inv.Facing(ends[0][0], ends[0][1]) {
+		return nil, refuse(connect.CodeInvalidArgument, "%q and %q share no subnet. Of two hops in a row on a route, name just the second: it stands for the link into it", names[0], names[1])
+	}
+	return slices.Concat(ends...), err
+}
+
+// owners leaves out the inventory's addresses that are the operator's by their origin, since it is sent to every shard.
+func (t territory) owners() border.Owners {
+	o := border.Owners{Own: t.networks.own, Told: maps.Clone(t.networks.told)}
+	for addr := range t.inventory.Ports {
+		if as := t.told(addr); as != 0 && !t.ours(t.origins.Of(addr)) {
+			o.Told[addr] = as
+		}
+	}
+	return o
+}

@@ -1,0 +1,127 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// A shard reads the past of all its crossing paths if it has at most allRecalled, and otherwise of someRecalled.
+const allRecalled, someRecalled = 512, 64
+
+type impactQuestion struct {
+	Place  border.Place
+	Filter filter
+}
+
+// impactPart is one shard's paths that cross a place.
+type impactPart struct {
+	Victims  *victims
+	Sample   []recalled
+	Unrouted uint64
+}
+
+// Crossing returns the paths that cross a place, with the ways around it that they have been seen to take.
+func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.GetImpactRequest) (*api.GetImpactResponse, error) {
+	top, errTop := pageSize(req.GetTop(), 10, 1000)
+	f, err := parseFilter(req.GetFilter())
+	if err = cmp.Or(errTop, err); err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(place.Hops, route.Addr.Local); i >= 0 {
+		if _, err := parseHops(place.Hops[i].String(), f.VP); err != nil {
+			return nil, err
+		}
+	}
+	a := s.begin(ctx)
+	parts, err := impactOp.askAll(a, s.shardsOf(f.VP), &impactQuestion{place, f})
+	if err != nil {
+		return nil, err
+	}
+	res, ranks := &api.GetImpactResponse{Hops: wire.Addrs(place.Hops)}, &api.GetEventResponse{}
+	var all []*victims
+	var sample []recalled
+	var unrouted uint64
+	for _, part := range parts {
+		all, sample, unrouted = append(all, part.Victims), append(sample, part.Sample...), unrouted+part.Unrouted
+		for _, l := range part.Victims.VPs {
+			res.Paths += l.Paths
+		}
+	}
+	rankAll(all, top, ranks)
+	res.Weight, res.TopLabels, res.TopOrigins, res.TopVantagePoints = ranks.Weight, ranks.TopLabels, ranks.TopOrigins, ranks.TopVantagePoints
+	place.Owners.Origins = a.origins()
+	rounds, open, err := a.roundsAt(&place)
+	if err == nil {
+		err = a.recallRounds(&place, rounds, f.VP, sample)
+	}
+	if err != nil {
+		return nil, err
+	}
+	sumDetours(res, sample, place.Owners.Origins, top)
+	if unrouted > 0 {
+		res.Warnings = append(res.Warnings, fmt.Sprintf("Paths that have no route yet, and are not counted: %d.", unrouted))
+	}
+	if open != 0 {
+		res.Warnings = append(res.Warnings, fmt.Sprintf("Event %d is going on. A path that it has moved counts where it was last traced.", open))
+	}
+	res.AsOf = a.asOf()
+	return res, nil
+}
+
+var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, error) {
+	place, part := q.Place, &impactPart{}
+	place.Owners.Origins = r.origins()
+	dests, errDests := r.matching(q.Filter)
+	lo, hi, errVPs := r.vantagePoints(q.Filter.VP)
+	frontier, err := r.border(&place)
+	err = cmp.Or(errDests, errVPs, err)
+	sets := map[route.VP]*roaring.Bitmap{}
+	var addrs []route.Addr
+	for index := lo; index < hi && err == nil; index++ {
+		err = r.step(func(s *shard.State) error {
+			vp := s.VPs()[index]
+			paths := vp.Routes.Passing(frontier)
+			for _, hop := range place.Hops {
+				paths.Or(vp.Routes.Through(hop))
+			}
+			sets[vp.Name] = dests.narrow(paths)
+			part.Unrouted += dests.narrow(vp.Routes.Unrouted().Clone()).GetCardinality()
+			_, addrs = s.Table().Numbered()
+			return nil
+		})
+	}
+	if err == nil {
+		part.Victims, err = r.victimsAmong(sets, addrs, filter{})
+	}
+	if err == nil {
+		part.Sample, err = r.recall(&place, sets)
+	}
+	return part, err
+})
+
+// border is empty for a place that has no neighbour.
+func (r *read) border(place *border.Place) (b *routeset.Border, err error) {
+	var hops, dests []route.Addr
+	if place.Neighbour != 0 {
+		err = r.hold(func(s *shard.State) error {
+			hops, dests = s.Table().Numbered()
+			return nil
+		})
+	}
+	err = cmp.Or(err, r.work(func() error {
+		b = routeset.NewBorder(place, hops, dests)
+		return nil
+	}))
+	return b, err
+}

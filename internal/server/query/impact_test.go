@@ -1,0 +1,73 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+func TestImpactCountsWhatCrossesAPlaceAndRecallsItsDetours(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		away := func(i int, r route.Route) {
+			for _, r := range []route.Route{r, via(west, i)} {
+				w.pass(time.Minute)
+				w.save(0, probe.Result{Dest: dest(i), Trace: &route.Trace{Route: r, At: w.now}})
+			}
+		}
+		away(2, via(bypass, 2))
+		away(4, via(east, 4))
+		away(4, via(bypass, 4))
+		away(6, route.Route{Hops: []route.Addr{gateway}, Stop: route.Unreachable})
+		res := must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{west}}, &api.GetImpactRequest{Filter: &api.PathFilter{VantagePoint: "vp0"}}))
+		want(t, "paths, rerouted, cut off, unknown", fmt.Sprint(res.Paths, res.Rerouted, res.CutOff, res.Unknown), "200 2 0 198")
+		want(t, "detour", res.Detours[0].Via[0].Address, bypass.String())
+
+		res = must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{edge}}, &api.GetImpactRequest{}))
+		want(t, "all", fmt.Sprint(res.Paths, res.Unknown, len(res.Detours), res.TopLabels[0].Paths), "2000 2000 0 5")
+	})
+}
+
+func TestTheIndexFindsThePathsWhoseRoutesCrossABorder(t *testing.T) {
+	w, random := newWorld(t), rand.New(rand.NewPCG(1, 2))
+	hops := []route.Addr{route.Silent, gateway, west, east, bypass, edge}
+	for i := 0; i < dests; i += 3 {
+		r := route.Route{Stop: []route.Stop{route.Gap, route.Reached, route.Unreachable}[random.IntN(3)]}
+		for _, n := range random.Perm(len(hops))[:2+random.IntN(3)] {
+			r.Hops = append(r.Hops, hops[n])
+		}
+		if r.Hops = route.Trim(r.Hops); r.Stop == route.Reached {
+			r.Hops = append(r.Hops, dest(i))
+		}
+		w.save(0, probe.Result{Dest: dest(i), Trace: &route.Trace{Route: r, At: w.now}})
+	}
+	s := query.New(w.still())
+	paths := listAll(s, &api.ListPathsRequest{Routes: true})
+	for round := range 200 {
+		if round == 100 {
+			w.states[shard.Of("vp0", shards)].VP("vp0").Routes.Refreeze()
+		}
+		place := border.Place{Neighbour: 2, Owners: border.Owners{Own: []route.ASN{1}, Told: map[route.Addr]route.ASN{}, Origins: w.cat.Origins()}}
+		for _, hop := range hops[1:] {
+			place.Owners.Told[hop] = route.ASN(random.IntN(4))
+		}
+		if round%4 == 0 {
+			place.Hops, place.Router = []route.Addr{bypass}, []route.Addr{edge}
+		}
+		var crossing uint32
+		for _, p := range paths {
+			if place.On(must(wire.ParseTrace(p.GetRoute())).Route, addr(p.GetDestination())) >= 0 {
+				crossing++
+			}
+		}
+		want(t, fmt.Sprint(place.Owners.Told), must(s.Crossing(t.Context(), place, &api.GetImpactRequest{})).GetPaths(), crossing)
+	}
+}
