@@ -82,6 +82,12 @@ const (
 	// ChangewatchUpdateDestinationsProcedure is the fully-qualified name of the Changewatch's
 	// UpdateDestinations RPC.
 	ChangewatchUpdateDestinationsProcedure = "/changewatch.v1.Changewatch/UpdateDestinations"
+	// ChangewatchSyncDestinationsProcedure is the fully-qualified name of the Changewatch's
+	// SyncDestinations RPC.
+	ChangewatchSyncDestinationsProcedure = "/changewatch.v1.Changewatch/SyncDestinations"
+	// ChangewatchListDestinationsProcedure is the fully-qualified name of the Changewatch's
+	// ListDestinations RPC.
+	ChangewatchListDestinationsProcedure = "/changewatch.v1.Changewatch/ListDestinations"
 	// ChangewatchListExclusionsProcedure is the fully-qualified name of the Changewatch's
 	// ListExclusions RPC.
 	ChangewatchListExclusionsProcedure = "/changewatch.v1.Changewatch/ListExclusions"
@@ -157,6 +163,8 @@ type ChangewatchClient interface {
 	RemoveVantagePoints(context.Context, *RemoveVantagePointsRequest) (*Ack, error)
 	SetPaused(context.Context, *SetPausedRequest) (*Ack, error)
 	UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error)
+	SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error)
+	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
 	UpdateExclusions(context.Context, *UpdateExclusionsRequest) (*Ack, error)
 	SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error)
@@ -336,6 +344,19 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("UpdateDestinations")),
 			connect.WithClientOptions(opts...),
 		),
+		syncDestinations: connect.NewClient[SyncDestinationsRequest, SyncDestinationsResponse](
+			httpClient,
+			baseURL+ChangewatchSyncDestinationsProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SyncDestinations")),
+			connect.WithClientOptions(opts...),
+		),
+		listDestinations: connect.NewClient[ListDestinationsRequest, ListDestinationsResponse](
+			httpClient,
+			baseURL+ChangewatchListDestinationsProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListDestinations")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listExclusions: connect.NewClient[ListExclusionsRequest, ListExclusionsResponse](
 			httpClient,
 			baseURL+ChangewatchListExclusionsProcedure,
@@ -486,6 +507,8 @@ type changewatchClient struct {
 	removeVantagePoints *connect.Client[RemoveVantagePointsRequest, Ack]
 	setPaused           *connect.Client[SetPausedRequest, Ack]
 	updateDestinations  *connect.Client[UpdateDestinationsRequest, Ack]
+	syncDestinations    *connect.Client[SyncDestinationsRequest, SyncDestinationsResponse]
+	listDestinations    *connect.Client[ListDestinationsRequest, ListDestinationsResponse]
 	listExclusions      *connect.Client[ListExclusionsRequest, ListExclusionsResponse]
 	updateExclusions    *connect.Client[UpdateExclusionsRequest, Ack]
 	setOrigins          *connect.Client[SetOriginsRequest, Ack]
@@ -693,6 +716,24 @@ func (c *changewatchClient) UpdateDestinations(ctx context.Context, req *UpdateD
 	return nil, err
 }
 
+// SyncDestinations calls changewatch.v1.Changewatch.SyncDestinations.
+func (c *changewatchClient) SyncDestinations(ctx context.Context, req *SyncDestinationsRequest) (*SyncDestinationsResponse, error) {
+	response, err := c.syncDestinations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListDestinations calls changewatch.v1.Changewatch.ListDestinations.
+func (c *changewatchClient) ListDestinations(ctx context.Context, req *ListDestinationsRequest) (*ListDestinationsResponse, error) {
+	response, err := c.listDestinations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListExclusions calls changewatch.v1.Changewatch.ListExclusions.
 func (c *changewatchClient) ListExclusions(ctx context.Context, req *ListExclusionsRequest) (*ListExclusionsResponse, error) {
 	response, err := c.listExclusions.CallUnary(ctx, connect.NewRequest(req))
@@ -887,6 +928,8 @@ type ChangewatchHandler interface {
 	RemoveVantagePoints(context.Context, *RemoveVantagePointsRequest) (*Ack, error)
 	SetPaused(context.Context, *SetPausedRequest) (*Ack, error)
 	UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error)
+	SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error)
+	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
 	UpdateExclusions(context.Context, *UpdateExclusionsRequest) (*Ack, error)
 	SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error)
@@ -1062,6 +1105,19 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("UpdateDestinations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchSyncDestinationsHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSyncDestinationsProcedure,
+		svc.SyncDestinations,
+		connect.WithSchema(changewatchMethods.ByName("SyncDestinations")),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchListDestinationsHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListDestinationsProcedure,
+		svc.ListDestinations,
+		connect.WithSchema(changewatchMethods.ByName("ListDestinations")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchListExclusionsHandler := connect.NewUnaryHandlerSimple(
 		ChangewatchListExclusionsProcedure,
 		svc.ListExclusions,
@@ -1231,6 +1287,10 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchSetPausedHandler.ServeHTTP(w, r)
 		case ChangewatchUpdateDestinationsProcedure:
 			changewatchUpdateDestinationsHandler.ServeHTTP(w, r)
+		case ChangewatchSyncDestinationsProcedure:
+			changewatchSyncDestinationsHandler.ServeHTTP(w, r)
+		case ChangewatchListDestinationsProcedure:
+			changewatchListDestinationsHandler.ServeHTTP(w, r)
 		case ChangewatchListExclusionsProcedure:
 			changewatchListExclusionsHandler.ServeHTTP(w, r)
 		case ChangewatchUpdateExclusionsProcedure:
@@ -1364,6 +1424,14 @@ func (UnimplementedChangewatchHandler) SetPaused(context.Context, *SetPausedRequ
 
 func (UnimplementedChangewatchHandler) UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.UpdateDestinations is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SyncDestinations is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListDestinations is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error) {

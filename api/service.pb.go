@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto2\x87\x1b\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto2\xda\x1c\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -51,7 +51,9 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\x10SetVantagePoints\x12'.changewatch.v1.SetVantagePointsRequest\x1a\x13.changewatch.v1.Ack\x12V\n" +
 	"\x13RemoveVantagePoints\x12*.changewatch.v1.RemoveVantagePointsRequest\x1a\x13.changewatch.v1.Ack\x12B\n" +
 	"\tSetPaused\x12 .changewatch.v1.SetPausedRequest\x1a\x13.changewatch.v1.Ack\x12T\n" +
-	"\x12UpdateDestinations\x12).changewatch.v1.UpdateDestinationsRequest\x1a\x13.changewatch.v1.Ack\x12d\n" +
+	"\x12UpdateDestinations\x12).changewatch.v1.UpdateDestinationsRequest\x1a\x13.changewatch.v1.Ack\x12e\n" +
+	"\x10SyncDestinations\x12'.changewatch.v1.SyncDestinationsRequest\x1a(.changewatch.v1.SyncDestinationsResponse\x12j\n" +
+	"\x10ListDestinations\x12'.changewatch.v1.ListDestinationsRequest\x1a(.changewatch.v1.ListDestinationsResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x0eListExclusions\x12%.changewatch.v1.ListExclusionsRequest\x1a&.changewatch.v1.ListExclusionsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x10UpdateExclusions\x12'.changewatch.v1.UpdateExclusionsRequest\x1a\x13.changewatch.v1.Ack\x12D\n" +
 	"\n" +
@@ -95,48 +97,52 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*RemoveVantagePointsRequest)(nil), // 16: changewatch.v1.RemoveVantagePointsRequest
 	(*SetPausedRequest)(nil),           // 17: changewatch.v1.SetPausedRequest
 	(*UpdateDestinationsRequest)(nil),  // 18: changewatch.v1.UpdateDestinationsRequest
-	(*ListExclusionsRequest)(nil),      // 19: changewatch.v1.ListExclusionsRequest
-	(*UpdateExclusionsRequest)(nil),    // 20: changewatch.v1.UpdateExclusionsRequest
-	(*SetOriginsRequest)(nil),          // 21: changewatch.v1.SetOriginsRequest
-	(*DescribeEventRequest)(nil),       // 22: changewatch.v1.DescribeEventRequest
-	(*ListAlertsRequest)(nil),          // 23: changewatch.v1.ListAlertsRequest
-	(*ListWindowsRequest)(nil),         // 24: changewatch.v1.ListWindowsRequest
-	(*SetWindowRequest)(nil),           // 25: changewatch.v1.SetWindowRequest
-	(*EndWindowRequest)(nil),           // 26: changewatch.v1.EndWindowRequest
-	(*ListUnreturnedRequest)(nil),      // 27: changewatch.v1.ListUnreturnedRequest
-	(*ListInventoryRequest)(nil),       // 28: changewatch.v1.ListInventoryRequest
-	(*SetInventoryRequest)(nil),        // 29: changewatch.v1.SetInventoryRequest
-	(*ListNetworksRequest)(nil),        // 30: changewatch.v1.ListNetworksRequest
-	(*SetNetworksRequest)(nil),         // 31: changewatch.v1.SetNetworksRequest
-	(*GetImpactRequest)(nil),           // 32: changewatch.v1.GetImpactRequest
-	(*AddServerRequest)(nil),           // 33: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 34: changewatch.v1.RemoveServerRequest
-	(*AcceptLossRequest)(nil),          // 35: changewatch.v1.AcceptLossRequest
-	(*BackupRequest)(nil),              // 36: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 37: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 38: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 39: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 40: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 41: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 42: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 43: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 44: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 45: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 46: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 47: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 48: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 49: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 50: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 51: changewatch.v1.ListVantagePointsResponse
-	(*ListExclusionsResponse)(nil),     // 52: changewatch.v1.ListExclusionsResponse
-	(*Description)(nil),                // 53: changewatch.v1.Description
-	(*Report)(nil),                     // 54: changewatch.v1.Report
-	(*ListAlertsResponse)(nil),         // 55: changewatch.v1.ListAlertsResponse
-	(*ListWindowsResponse)(nil),        // 56: changewatch.v1.ListWindowsResponse
-	(*ListInventoryResponse)(nil),      // 57: changewatch.v1.ListInventoryResponse
-	(*ListNetworksResponse)(nil),       // 58: changewatch.v1.ListNetworksResponse
-	(*GetImpactResponse)(nil),          // 59: changewatch.v1.GetImpactResponse
-	(*BackupChunk)(nil),                // 60: changewatch.v1.BackupChunk
+	(*SyncDestinationsRequest)(nil),    // 19: changewatch.v1.SyncDestinationsRequest
+	(*ListDestinationsRequest)(nil),    // 20: changewatch.v1.ListDestinationsRequest
+	(*ListExclusionsRequest)(nil),      // 21: changewatch.v1.ListExclusionsRequest
+	(*UpdateExclusionsRequest)(nil),    // 22: changewatch.v1.UpdateExclusionsRequest
+	(*SetOriginsRequest)(nil),          // 23: changewatch.v1.SetOriginsRequest
+	(*DescribeEventRequest)(nil),       // 24: changewatch.v1.DescribeEventRequest
+	(*ListAlertsRequest)(nil),          // 25: changewatch.v1.ListAlertsRequest
+	(*ListWindowsRequest)(nil),         // 26: changewatch.v1.ListWindowsRequest
+	(*SetWindowRequest)(nil),           // 27: changewatch.v1.SetWindowRequest
+	(*EndWindowRequest)(nil),           // 28: changewatch.v1.EndWindowRequest
+	(*ListUnreturnedRequest)(nil),      // 29: changewatch.v1.ListUnreturnedRequest
+	(*ListInventoryRequest)(nil),       // 30: changewatch.v1.ListInventoryRequest
+	(*SetInventoryRequest)(nil),        // 31: changewatch.v1.SetInventoryRequest
+	(*ListNetworksRequest)(nil),        // 32: changewatch.v1.ListNetworksRequest
+	(*SetNetworksRequest)(nil),         // 33: changewatch.v1.SetNetworksRequest
+	(*GetImpactRequest)(nil),           // 34: changewatch.v1.GetImpactRequest
+	(*AddServerRequest)(nil),           // 35: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 36: changewatch.v1.RemoveServerRequest
+	(*AcceptLossRequest)(nil),          // 37: changewatch.v1.AcceptLossRequest
+	(*BackupRequest)(nil),              // 38: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 39: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 40: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 41: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 42: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 43: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 44: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 45: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 46: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 47: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 48: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 49: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 50: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 51: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 52: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 53: changewatch.v1.ListVantagePointsResponse
+	(*SyncDestinationsResponse)(nil),   // 54: changewatch.v1.SyncDestinationsResponse
+	(*ListDestinationsResponse)(nil),   // 55: changewatch.v1.ListDestinationsResponse
+	(*ListExclusionsResponse)(nil),     // 56: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 57: changewatch.v1.Description
+	(*Report)(nil),                     // 58: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 59: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 60: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 61: changewatch.v1.ListInventoryResponse
+	(*ListNetworksResponse)(nil),       // 62: changewatch.v1.ListNetworksResponse
+	(*GetImpactResponse)(nil),          // 63: changewatch.v1.GetImpactResponse
+	(*BackupChunk)(nil),                // 64: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -161,68 +167,72 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	16, // 19: changewatch.v1.Changewatch.RemoveVantagePoints:input_type -> changewatch.v1.RemoveVantagePointsRequest
 	17, // 20: changewatch.v1.Changewatch.SetPaused:input_type -> changewatch.v1.SetPausedRequest
 	18, // 21: changewatch.v1.Changewatch.UpdateDestinations:input_type -> changewatch.v1.UpdateDestinationsRequest
-	19, // 22: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
-	20, // 23: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
-	21, // 24: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
-	22, // 25: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
-	22, // 26: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
-	23, // 27: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
-	24, // 28: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
-	25, // 29: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
-	26, // 30: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
-	27, // 31: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
-	28, // 32: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
-	29, // 33: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
-	30, // 34: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
-	31, // 35: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
-	32, // 36: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
-	33, // 37: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	34, // 38: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	35, // 39: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
-	36, // 40: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	37, // 41: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	38, // 42: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	39, // 43: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	40, // 44: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	41, // 45: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	41, // 46: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	42, // 47: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	43, // 48: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	43, // 49: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	44, // 50: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	45, // 51: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	46, // 52: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	47, // 53: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	48, // 54: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	44, // 55: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	49, // 56: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	50, // 57: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	51, // 58: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	49, // 59: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	49, // 60: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	49, // 61: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	49, // 62: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	52, // 63: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	49, // 64: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	49, // 65: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	53, // 66: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
-	54, // 67: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
-	55, // 68: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
-	56, // 69: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
-	49, // 70: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
-	49, // 71: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
-	41, // 72: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
-	57, // 73: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
-	49, // 74: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
-	58, // 75: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
-	49, // 76: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
-	59, // 77: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
-	49, // 78: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	49, // 79: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	49, // 80: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
-	60, // 81: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	41, // [41:82] is the sub-list for method output_type
-	0,  // [0:41] is the sub-list for method input_type
+	19, // 22: changewatch.v1.Changewatch.SyncDestinations:input_type -> changewatch.v1.SyncDestinationsRequest
+	20, // 23: changewatch.v1.Changewatch.ListDestinations:input_type -> changewatch.v1.ListDestinationsRequest
+	21, // 24: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
+	22, // 25: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
+	23, // 26: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
+	24, // 27: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
+	24, // 28: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
+	25, // 29: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
+	26, // 30: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
+	27, // 31: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
+	28, // 32: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
+	29, // 33: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
+	30, // 34: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
+	31, // 35: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
+	32, // 36: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
+	33, // 37: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
+	34, // 38: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
+	35, // 39: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	36, // 40: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	37, // 41: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
+	38, // 42: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	39, // 43: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	40, // 44: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	41, // 45: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	42, // 46: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	43, // 47: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	43, // 48: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	44, // 49: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	45, // 50: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	45, // 51: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	46, // 52: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	47, // 53: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	48, // 54: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	49, // 55: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	50, // 56: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	46, // 57: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	51, // 58: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	52, // 59: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	53, // 60: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	51, // 61: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	51, // 62: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	51, // 63: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	51, // 64: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	54, // 65: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
+	55, // 66: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
+	56, // 67: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	51, // 68: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	51, // 69: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	57, // 70: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	58, // 71: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	59, // 72: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	60, // 73: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	51, // 74: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	51, // 75: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	43, // 76: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	61, // 77: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	51, // 78: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	62, // 79: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
+	51, // 80: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
+	63, // 81: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
+	51, // 82: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	51, // 83: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	51, // 84: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
+	64, // 85: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	43, // [43:86] is the sub-list for method output_type
+	0,  // [0:43] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -234,6 +244,7 @@ func file_changewatch_v1_service_proto_init() {
 		return
 	}
 	file_changewatch_v1_cluster_proto_init()
+	file_changewatch_v1_destination_proto_init()
 	file_changewatch_v1_event_proto_init()
 	file_changewatch_v1_impact_proto_init()
 	file_changewatch_v1_network_proto_init()

@@ -24,6 +24,13 @@ func (c *Client) Inventory(ctx context.Context, search string) (*api.ListInvento
 	})
 }
 
+// Destinations returns all that pass a filter, which it reads a page at a time.
+func (c *Client) Destinations(ctx context.Context, filter *api.PathFilter) (*api.ListDestinationsResponse, error) {
+	return gather(func(token string) (*api.ListDestinationsResponse, error) {
+		return c.ListDestinations(ctx, &api.ListDestinationsRequest{Filter: filter, PageSize: largestPage, PageToken: token})
+	})
+}
+
 type page interface {
 	proto.Message
 	GetNextPageToken() string

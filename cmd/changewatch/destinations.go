@@ -12,12 +12,23 @@ import (
 )
 
 func init() {
-	command("destinations", "Operate", "Add and remove destinations.", &destinationsCmd{Remove: destinationListCmd{remove: true}})
+	command("destinations", "Operate", "List, add and remove destinations, or take them from BGP.", &destinationsCmd{Remove: destinationListCmd{remove: true}})
 }
 
 type destinationsCmd struct {
-	Add    destinationListCmd `cmd:"" help:"Track the destinations in a file. Their routes are then discovered."`
-	Remove destinationListCmd `cmd:"" help:"Stop tracking the destinations in a file. Their history stays."`
+	List   listDestinationsCmd `cmd:"" default:"withargs" help:"List the destinations."`
+	Sync   syncCmd             `cmd:"" help:"Bring the destinations and origins in line with a BGP table."`
+	Add    destinationListCmd  `cmd:"" help:"Track the destinations in a file. Their routes are then discovered."`
+	Remove destinationListCmd  `cmd:"" help:"Stop tracking the destinations in a file. Their history stays."`
+}
+
+type listDestinationsCmd struct {
+	remote
+	pathFilter
+}
+
+func (c *listDestinationsCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.Destinations, c.message(), show.Destinations)
 }
 
 type destinationListCmd struct {

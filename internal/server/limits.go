@@ -85,6 +85,8 @@ func newLimits() limits {
 	streams := newClass("streams", maxStreams, maxRequest)
 	bulk := newClass("uploads", maxBulk, maxBulkRequest)
 	bulk.arrivals, bulk.decoded = newArrivals(maxBulk*maxRequest), new(newIntake(maxWeight))
+	syncs := newClass("syncs", 1, maxBulkRequest)
+	syncs.arrivals, syncs.decoded = bulk.arrivals, bulk.decoded
 	// Stopping probes must work however busy the server is.
 	brakes := newClass("changes to pauses and exclusions", maxCalls, maxBulkRequest)
 	brakes.arrivals, brakes.decoded = newArrivals(brakesInHand-maxBulkRequest), new(newIntake(brakesWeight))
@@ -98,6 +100,7 @@ func newLimits() limits {
 		api.ChangewatchUpdateDestinationsProcedure: bulk,
 		api.ChangewatchSetInventoryProcedure:       bulk,
 		api.ChangewatchSetNetworksProcedure:        bulk,
+		api.ChangewatchSyncDestinationsProcedure:   syncs,
 		api.ChangewatchSetOriginsProcedure:         bulk,
 		api.ChangewatchUpdateExclusionsProcedure:   brakes,
 		api.ChangewatchSetPausedProcedure:          brakes,

@@ -53,6 +53,7 @@ func (s *Server) peerRoutes() {
 	changeRoster.Handle(s.mux, most, onOffer(s, s.changeRosterHere))
 	takeOffer.Handle(s.mux, most, s.takeOfferHere)
 	awaitEdit.Handle(s.mux, most, s.awaitEditHere)
+	askAnnounced.Handle(s.mux, most, s.announcedHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }
 

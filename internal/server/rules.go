@@ -138,15 +138,23 @@ func (s *Server) UpdateExclusions(ctx context.Context, req *api.UpdateExclusions
 
 // SetOrigins replaces the prefix-to-AS table.
 func (s *Server) SetOrigins(ctx context.Context, req *api.SetOriginsRequest) (*api.Ack, error) {
+	table, err := parseOrigins(req.GetOrigins())
+	if err != nil {
+		return nil, err
+	}
+	return s.commit(ctx, &catalog.Entry{Origins: table})
+}
+
+func parseOrigins(origins []*api.Origin) (*asn.Table, error) {
 	table := &asn.Table{}
-	for i, o := range req.GetOrigins() {
+	for i, o := range origins {
 		prefix, err := wire.ParsePrefix(o.GetPrefix())
 		if err != nil {
 			return nil, invalid("origin %d: %w", i+1, err)
 		}
 		table.Add(prefix, route.ASN(o.GetAsn()))
 	}
-	return s.commit(ctx, &catalog.Entry{Origins: table})
+	return table, nil
 }
 
 // Hint has something probed at once.

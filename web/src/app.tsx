@@ -11,6 +11,7 @@ import { findPlace, showPaths } from "./place";
 import { go, link, usePlace, type Place } from "./router";
 import { AlertsView, WindowView } from "./views/alerts";
 import { ClusterView } from "./views/cluster";
+import { DestinationsView } from "./views/destinations";
 import { EventView } from "./views/event";
 import { EventsView } from "./views/events";
 import { ImpactView } from "./views/impact";
@@ -26,6 +27,7 @@ function View({ place: { parts, params }, status }: { place: Place; status: Live
   if (view === "alerts") return <AlertsView />;
   if (view === "window" && first) return <WindowView name={first} params={params} />;
   if (view === "impact") return <ImpactView params={params} />;
+  if (view === "destinations") return <DestinationsView params={params} />;
   if (view === "cluster") return <ClusterView status={status} />;
   return <Empty>There is no such view.</Empty>;
 }

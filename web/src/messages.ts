@@ -6,3 +6,4 @@ export * from "../gen/changewatch/v1/route_pb";
 export * from "../gen/changewatch/v1/watched_pb";
 export * from "../gen/changewatch/v1/network_pb";
 export * from "../gen/changewatch/v1/impact_pb";
+export * from "../gen/changewatch/v1/destination_pb";

@@ -98,13 +98,9 @@ func Servers(w io.Writer, s *api.GetStatusResponse) {
 func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
 	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "LABELS", "PROBLEM")
 	for _, vp := range list.GetVantagePoints() {
-		var labels []string
-		for _, key := range slices.Sorted(maps.Keys(vp.GetLabels())) {
-			labels = append(labels, key+"="+vp.GetLabels()[key])
-		}
 		state := either(vp.GetOnline(), "online", "offline") + either(vp.GetPaused(), ", paused", "")
 		t.row(vp.GetName(), state, ago(vp.GetHeardAt(), list.GetAsOf()), ago(vp.GetResultAt(), list.GetAsOf()),
-			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), dash(strings.Join(labels, " ")), vp.GetProblem())
+			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), labels(vp.GetLabels()), vp.GetProblem())
 	}
 	t.Flush()
 	footer(w, list.GetAsOf())

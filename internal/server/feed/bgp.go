@@ -8,7 +8,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// A hint needs only prefixes, so every other attribute and capability is stepped over by its length.
+// Only prefixes, next hops and AS paths are needed, so every other attribute and capability is stepped over by its length.
 // A parser for BGP speakers refuses a whole message for any part that it does not understand.
 
 // readBGP takes one message off the front of data, and returns its body if it is of the kind wanted.
@@ -46,10 +46,11 @@ func offersAddPath(data *cryptobyte.String) bool {
 
 // routes is the prefixes of one family that an UPDATE announces or withdraws, as they were sent.
 type routes struct {
-	afi       uint16
-	safi      uint8
-	withdrawn bool
-	data      cryptobyte.String
+	afi             uint16
+	safi            uint8
+	withdrawn       bool
+	data            cryptobyte.String
+	nextHop, asPath cryptobyte.String
 }
 
 // routesIn returns those of an UPDATE, as far as it can be read.
@@ -59,11 +60,10 @@ func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 	if !ok || !body.ReadUint16LengthPrefixed(&withdrawn) || !body.ReadUint16LengthPrefixed(&attributes) {
 		return nil, false
 	}
-	all = []routes{{bgp.AFI_IP, bgp.SAFI_UNICAST, true, withdrawn}, {bgp.AFI_IP, bgp.SAFI_UNICAST, false, body}}
+	all = []routes{{afi: bgp.AFI_IP, safi: bgp.SAFI_UNICAST, withdrawn: true, data: withdrawn}, {afi: bgp.AFI_IP, safi: bgp.SAFI_UNICAST, data: body}}
 	for !attributes.Empty() {
 		var flags, kind uint8
-		var r routes
-		var nextHop cryptobyte.String
+		r := routes{asPath: all[1].asPath}
 		readValue := attributes.ReadUint8LengthPrefixed
 		if attributes.ReadUint8(&flags) && flags&uint8(bgp.BGP_ATTR_FLAG_EXTENDED_LENGTH) != 0 {
 			readValue = attributes.ReadUint16LengthPrefixed
@@ -71,10 +71,18 @@ func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 		if !attributes.ReadUint8(&kind) || !readValue(&r.data) {
 			return all, false
 		}
+		switch bgp.BGPAttrType(kind) {
+		case bgp.BGP_ATTR_TYPE_NEXT_HOP:
+			all[1].nextHop = r.data
+		case bgp.BGP_ATTR_TYPE_AS_PATH:
+			for i := range all {
+				all[i].asPath = r.data
+			}
+		}
 		if r.withdrawn = kind == uint8(bgp.BGP_ATTR_TYPE_MP_UNREACH_NLRI); !r.withdrawn && kind != uint8(bgp.BGP_ATTR_TYPE_MP_REACH_NLRI) {
 			continue
 		}
-		if !r.data.ReadUint16(&r.afi) || !r.data.ReadUint8(&r.safi) || !r.withdrawn && (!r.data.ReadUint8LengthPrefixed(&nextHop) || !r.data.Skip(1)) {
+		if !r.data.ReadUint16(&r.afi) || !r.data.ReadUint8(&r.safi) || !r.withdrawn && (!r.data.ReadUint8LengthPrefixed(&r.nextHop) || !r.data.Skip(1)) {
 			return all, false
 		}
 		if (r.afi == bgp.AFI_IP || r.afi == bgp.AFI_IP6) && (r.safi == bgp.SAFI_UNICAST || r.safi == bgp.SAFI_MPLS_LABEL) {

@@ -30,9 +30,10 @@ type session struct {
 	addPath map[peerKey]bool
 	record  *record
 	// name is what the router calls itself, and ownEnds has its address in each BGP session.
-	name    string
-	ownEnds map[peerKey]netip.Addr
-	began   time.Time
+	name      string
+	ownEnds   map[peerKey]netip.Addr
+	began     time.Time
+	announced *announced
 }
 
 // peerKey tells a router's peers apart (RFC 7854, 4.2). A Loc-RIB has no address, and goes by its BGP id (RFC 9069, 6.1.1).
@@ -50,7 +51,8 @@ func keyOf(h bmp.BMPPeerHeader) peerKey {
 }
 
 func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
-	s := session{router: router, queue: f.queue, addPath: map[peerKey]bool{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now()}
+	s := session{router: router, queue: f.queue, addPath: map[peerKey]bool{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now(), announced: &f.announced}
+	defer f.announced.drop(&s)
 	messages := bufio.NewScanner(r)
 	messages.Buffer(nil, mostBMP)
 	messages.Split(splitBMP)
@@ -90,10 +92,13 @@ func (s *session) hear(now time.Time, data []byte) outcome {
 	}
 	body := data[bmp.BMP_HEADER_SIZE+bmp.BMP_PEER_HEADER_SIZE:]
 	switch kind {
+	case bmp.BMP_MSG_ROUTE_MONITORING:
+		s.announced.update(s, peer, body)
 	case bmp.BMP_MSG_PEER_UP_NOTIFICATION:
 		return s.peerUp(now, peer, body)
 	case bmp.BMP_MSG_PEER_DOWN_NOTIFICATION: // its routes are not withdrawn one by one
 		s.tell(now, peer, whyDown(body))
+		s.announced.dropPeer(s, keyOf(peer))
 		delete(s.addPath, keyOf(peer))
 		return s.hintAt(now, peer.PeerAddress)
 	}

@@ -89,6 +89,7 @@ type Feeds struct {
 	datagrams   net.PacketConn
 	complaints  rate.Sometimes
 	record      record
+	announced   announced
 }
 
 // inlet is a feed's listener, which is nil if it is off.

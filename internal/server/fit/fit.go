@@ -104,6 +104,10 @@ func cut(request, answer any) {
 		if n := fitting(page.GetInterfaces(), room); n < len(page.GetInterfaces()) && request.(*api.ListInventoryRequest).GetPageSize() > 0 {
 			page.Interfaces, page.NextPageToken = page.Interfaces[:n], page.Interfaces[n].GetAddress()
 		}
+	case *api.ListDestinationsResponse:
+		if n := fitting(page.GetDestinations(), room); n < len(page.GetDestinations()) {
+			page.Destinations, page.NextPageToken = page.Destinations[:n], page.Destinations[n].GetAddress()
+		}
 	case *api.GetHistoryResponse:
 		rows := page.GetChanges()
 		slices.Reverse(rows) // it is the newest that are kept

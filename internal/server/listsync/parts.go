@@ -34,6 +34,11 @@ func Guard(ctx context.Context) *catalog.Guard {
 	return t.guard
 }
 
+// Guarded returns a context whose writes have that condition.
+func Guarded(ctx context.Context, guard *catalog.Guard) context.Context {
+	return context.WithValue(ctx, termsKey{}, terms{guard: guard})
+}
+
 // Hurried reports whether a change made under ctx need not wait for the shards, since one is known to be down.
 func Hurried(ctx context.Context) bool {
 	t, _ := ctx.Value(termsKey{}).(terms)

@@ -5,6 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/lists"
+	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -33,11 +34,15 @@ func Origins(path string) (*api.SetOriginsRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	req := &api.SetOriginsRequest{}
+	return &api.SetOriginsRequest{Origins: OriginRows(table)}, nil
+}
+
+// OriginRows returns a table as requests hold it.
+func OriginRows(table *asn.Table) (rows []*api.Origin) {
 	for prefix, origin := range table.All() {
-		req.Origins = append(req.Origins, &api.Origin{Prefix: prefix.String(), Asn: uint32(origin)})
+		rows = append(rows, &api.Origin{Prefix: prefix.String(), Asn: uint32(origin)})
 	}
-	return req, nil
+	return rows
 }
 
 // Inventory reads a table of interfaces as the request that loads it.

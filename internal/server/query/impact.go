@@ -22,6 +22,7 @@ const allRecalled, someRecalled = 512, 64
 type impactQuestion struct {
 	Place  border.Place
 	Filter filter
+	known  profiles
 }
 
 // impactPart is one shard's paths that cross a place.
@@ -44,7 +45,7 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.Get
 		}
 	}
 	a := s.begin(ctx)
-	parts, err := impactOp.askAll(a, s.shardsOf(f.VP), &impactQuestion{place, f})
+	parts, err := impactOp.askAll(a, s.shardsOf(f.VP), &impactQuestion{Place: place, Filter: f})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 		})
 	}
 	if err == nil {
-		part.Victims, err = r.victimsAmong(sets, addrs, filter{})
+		part.Victims, err = r.victimsAmong(sets, addrs, filter{}, &q.known)
 	}
 	if err == nil {
 		part.Sample, err = r.recall(&place, sets)

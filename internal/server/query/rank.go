@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -39,11 +37,12 @@ type victims struct {
 type victimsQuestion struct {
 	Round  round
 	Filter filter
+	known  profiles
 }
 
 // rank fills in who is affected most.
 func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventResponse) error {
-	parts, err := victimsOp.askAll(a, a.shardsOf(f.VP), &victimsQuestion{roundOf(e), f})
+	parts, err := victimsOp.askAll(a, a.shardsOf(f.VP), &victimsQuestion{Round: roundOf(e), Filter: f})
 	if err != nil {
 		return err
 	}
@@ -93,50 +92,41 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 	if err != nil {
 		return nil, err
 	}
-	return r.victimsAmong(sets, addrs, q.Filter)
+	return r.victimsAmong(sets, addrs, q.Filter, &q.known)
 })
 
 // victimsAmong adds up those of some paths that pass a filter. addrs are the shard's destinations.
-func (r *read) victimsAmong(sets map[route.VP]*roaring.Bitmap, addrs []route.Addr, f filter) (*victims, error) {
-	hit := roaring.New()
-	for _, set := range sets {
-		hit.Or(set)
-	}
-	v, origins := &victims{loads[string]{}, loads[string]{}, loads[string]{}}, loads[route.ASN]{}
+func (r *read) victimsAmong(sets map[route.VP]*roaring.Bitmap, addrs []route.Addr, f filter, known *profiles) (*victims, error) {
+	v, byKind := &victims{loads[string]{}, loads[string]{}, loads[string]{}}, loads[*kind]{}
+	hit := roaring.FastOr(slices.Collect(maps.Values(sets))...)
 	for dests := range slices.Chunk(slices.Collect(routeset.Dests(hit)), destsAtOnce) {
-		err := r.work(func() error {
-			each := make([]load, len(dests))
-			r.store.Catalog(func(c *catalog.State) {
-				for i, d := range dests {
-					if f.anyDest() || f.matches(c, addrs[d]) {
-						each[i] = load{Paths: 1, Weight: c.Weights().Of(addrs[d])}
-					}
+		each, err := known.of(r, f, dests, addrs)
+		if err == nil {
+			err = r.work(func() error {
+				for i, sum := range spread(dests, each, sets, v.VPs) {
+					byKind.add(each[i].kind, sum)
 				}
+				return nil
 			})
-			sums := spread(dests, each, sets, v.VPs)
-			r.store.Catalog(func(c *catalog.State) {
-				for i, d := range dests {
-					if sums[i].Paths > 0 {
-						origins.add(c.Origins().Of(addrs[d]), sums[i])
-						v.addLabels(c.Labels(addrs[d]), sums[i])
-					}
-				}
-			})
-			return nil
-		})
+		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	delete(origins, 0)
-	for as, l := range origins {
-		v.Origins[fmt.Sprint("AS", as)] = l
+	delete(byKind, nil)
+	for k, l := range byKind {
+		if k.origin != "" {
+			v.Origins.add(k.origin, l)
+		}
+		for _, label := range k.labels {
+			v.Labels.add(label, l)
+		}
 	}
 	return v, nil
 }
 
-// spread adds up, by destination and by vantage point, the paths to some destinations. each is the load of one path to them.
-func spread(dests []routeset.Dest, each []load, sets map[route.VP]*roaring.Bitmap, byVP loads[string]) []load {
+// spread adds up, by destination and by vantage point, the paths to some destinations.
+func spread(dests []routeset.Dest, each []profile, sets map[route.VP]*roaring.Bitmap, byVP loads[string]) []load {
 	byDest := make([]load, len(dests))
 	for vp, set := range sets {
 		var sum load
@@ -154,12 +144,4 @@ func spread(dests []routeset.Dest, each []load, sets map[route.VP]*roaring.Bitma
 		}
 	}
 	return byDest
-}
-
-func (v *victims) addLabels(labels map[string]string, l load) {
-	for key, value := range labels {
-		if key != catalog.WeightLabel {
-			v.Labels.add(key+"="+value, l)
-		}
-	}
 }

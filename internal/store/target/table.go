@@ -217,7 +217,7 @@ func (t *Table) choose(prefix netip.Prefix, used func(route.Addr) bool, w *Warni
 		case inner.Bits() <= prefix.Bits() && free(ip):
 			return route.AddrOf(ip)
 		case inner.Bits() > prefix.Bits() && ip.BitLen()-inner.Bits() > 1:
-			ip = after(inner) // which begins a subnet, and so is no host
+			ip = After(inner) // which begins a subnet, and so is no host
 		}
 	}
 	for ip := first; prefix.Contains(ip); ip = ip.Next() {
@@ -230,8 +230,8 @@ func (t *Table) choose(prefix netip.Prefix, used func(route.Addr) bool, w *Warni
 	return route.Silent
 }
 
-// after returns the address that follows a prefix's last.
-func after(prefix netip.Prefix) netip.Addr {
+// After returns the address that follows a prefix's last.
+func After(prefix netip.Prefix) netip.Addr {
 	last := prefix.Addr().AsSlice()
 	for bit := prefix.Bits(); bit < 8*len(last); bit++ {
 		last[bit/8] |= 0x80 >> (bit % 8)

@@ -1,0 +1,37 @@
+package lists
+
+import (
+	"cmp"
+	"errors"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// Traffic reads a table of prefixes or addresses, each with an amount.
+func Traffic(path string) ([]*api.Traffic, error) { return load(path, parseTraffic) }
+
+func parseTraffic(data []byte) (all []*api.Traffic, err error) {
+	err = eachRow(data, func(r row) error {
+		prefix, err := parsePrefix(r.cell(r.key))
+		if err != nil {
+			return err
+		}
+		column := r.column("traffic", "weight", "bytes", "octets", "bps", "mbps", "gbps")
+		if column < 0 && len(r.cells) == 2 {
+			column = 1 - r.key
+		}
+		if r.cell(column) == "" {
+			return errors.New(`cannot tell its amount: give each row a number, in a column headed "traffic"`)
+		}
+		text, err := parseWeight(r.cell(column), r.separator)
+		amount, _ := catalog.ParseWeight(text)
+		all = append(all, &api.Traffic{Prefix: asn.Canonical(prefix).String(), Amount: amount})
+		return cmp.Or(err, r.secondAddress(isPrefix), r.aligned())
+	})
+	if err == nil && len(all) == 0 {
+		err = errors.New("the file gives no prefix any traffic")
+	}
+	return whole(all, err)
+}

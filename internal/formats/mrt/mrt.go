@@ -1,0 +1,121 @@
+// Package mrt reads the prefixes and origins of a routing table that was dumped in MRT (RFC 6396, RFC 8050).
+//
+// A dump may hold fifty routes for each of a million prefixes, so all attributes but the AS path are stepped over.
+package mrt
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"changewatch.dev/changewatch/internal/formats/input"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+)
+
+const (
+	headerSize  = 12
+	tableDumpV2 = 13
+	peerIndex   = 1
+	// longest is some thousand routes for one prefix.
+	longest = 16 << 20
+)
+
+// ribs are the subtypes that hold unicast routes.
+var ribs = map[uint16]struct{ addressSize, pathIDSize int }{2: {4, 0}, 4: {16, 0}, 8: {4, 4}, 10: {16, 4}}
+
+// Read returns the table in a file, or in standard input for "-". Of several dumps in one file, the last counts.
+// A route of the router's own AS has the origin zero.
+func Read(path string) (*asn.Table, error) {
+	file, name, err := input.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var table *asn.Table
+	plain, err := input.Decompress(file)
+	if err == nil {
+		table, err = parse(plain)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return table, nil
+}
+
+func parse(r io.Reader) (*asn.Table, error) {
+	var header [headerSize]byte
+	var body []byte
+	for table, at := (&asn.Table{}), 0; ; at += headerSize + len(body) {
+		_, err := io.ReadFull(r, header[:])
+		if errors.Is(err, io.EOF) {
+			return table, nil
+		}
+		kind, subtype, size := binary.BigEndian.Uint16(header[4:]), binary.BigEndian.Uint16(header[6:]), int(binary.BigEndian.Uint32(header[8:]))
+		if kind != tableDumpV2 || size > longest {
+			return nil, fmt.Errorf("byte %d: this is not a table in MRT's TABLE_DUMP_V2. Text and dumps of updates are not read", at)
+		}
+		if body = slices.Grow(body[:0], size)[:size]; err == nil {
+			_, err = io.ReadFull(r, body)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("byte %d: the dump is cut short, or still being written: %w", at, err)
+		}
+		if subtype == peerIndex {
+			table = &asn.Table{}
+		} else if rib, unicast := ribs[subtype]; unicast && !addRoutes(table, body, rib.addressSize, rib.pathIDSize) {
+			return nil, fmt.Errorf("byte %d: the record is damaged", at)
+		}
+	}
+}
+
+// addRoutes gives a prefix the origin that most of its routes have, if there is such a one.
+func addRoutes(table *asn.Table, record cryptobyte.String, addressSize, pathIDSize int) bool {
+	const sequence, peerAndTime = 4, 6
+	var bits uint8
+	var routes uint16
+	var raw [16]byte
+	if !record.Skip(sequence) || !record.ReadUint8(&bits) || int(bits) > 8*addressSize || !record.CopyBytes(raw[:(bits+7)/8]) || !record.ReadUint16(&routes) {
+		return false
+	}
+	var origin route.ASN
+	lead := 0
+	for range routes {
+		var attributes cryptobyte.String
+		if !record.Skip(peerAndTime+pathIDSize) || !record.ReadUint16LengthPrefixed(&attributes) {
+			return false
+		}
+		if as := asn.OriginOf(pathIn(attributes), 4); lead == 0 || as == origin {
+			origin, lead = as, lead+1
+		} else {
+			lead--
+		}
+	}
+	if addr, _ := netip.AddrFromSlice(raw[:addressSize]); routes > 0 {
+		table.Add(netip.PrefixFrom(addr, int(bits)), origin)
+	}
+	return true
+}
+
+// pathIn returns the value of the AS_PATH attribute, or nil.
+func pathIn(attributes cryptobyte.String) []byte {
+	const asPath, extendedLength = 2, 0x10
+	var flags, kind uint8
+	var value cryptobyte.String
+	for ok := true; ok && attributes.ReadUint8(&flags) && attributes.ReadUint8(&kind); {
+		if flags&extendedLength != 0 {
+			ok = attributes.ReadUint16LengthPrefixed(&value)
+		} else {
+			ok = attributes.ReadUint8LengthPrefixed(&value)
+		}
+		if ok && kind == asPath {
+			return value
+		}
+	}
+	return nil
+}

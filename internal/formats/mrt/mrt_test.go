@@ -1,0 +1,48 @@
+package mrt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// record has a route for each origin, by way of AS 9.
+func record(subtype uint16, prefix string, origins ...uint32) []byte {
+	p := netip.MustParsePrefix(prefix)
+	body := append([]byte{0, 0, 0, 0, byte(p.Bits())}, p.Addr().AsSlice()[:(p.Bits()+7)/8]...)
+	body = append(body, 0, byte(len(origins)))
+	for _, origin := range origins {
+		body = append(append(body, make([]byte, 6+ribs[subtype].pathIDSize)...), "\x00\x12\x40\x01\x01\x00\x50\x02\x00\x0a\x02\x02\x00\x00\x00\x09"...)
+		body = binary.BigEndian.AppendUint32(body, origin)
+	}
+	return append([]byte{0, 0, 0, 0, 0, tableDumpV2, 0, byte(subtype), 0, 0, 0, byte(len(body))}, body...)
+}
+
+var dump = slices.Concat(record(2, "198.18.9.0/24", 9), record(peerIndex, "::/0"),
+	record(2, "198.18.0.0/17", 1, 2, 2), record(3, "198.18.3.0/24", 3), record(10, "2001:db8::/32", 4200000000))
+
+func TestTheLastDumpOfAFileIsReadWholeOrNotAtAll(t *testing.T) {
+	table, err := parse(bytes.NewReader(dump))
+	if got := fmt.Sprint(maps.Collect(table.All())); got != "map[198.18.0.0/17:2 2001:db8::/32:4200000000]" {
+		t.Error(got, err)
+	}
+	for data, want := range map[string]string{string(dump[:len(dump)-1]): "cut short", "TABLE_DUMP2|1700000000|B|": "not a table"} {
+		if _, err := parse(strings.NewReader(data)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(dump)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if table, err := parse(bytes.NewReader(data)); (table == nil) == (err == nil) {
+			t.Error(table, err)
+		}
+	})
+}

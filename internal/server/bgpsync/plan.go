@@ -1,0 +1,254 @@
+package bgpsync
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+const customerLabel = "customer"
+
+// plan is what one sync is to change.
+type plan struct {
+	cluster
+	space
+	req *api.SyncDestinationsRequest
+	// former has the entries whose prefixes are in the table, or have only lately left it.
+	former    map[netip.Prefix]entry
+	traffic   map[netip.Prefix]float64
+	customers map[route.ASN]string
+
+	next        record
+	nextOrigins *asn.Table
+	change      api.UpdateDestinationsRequest
+	summary     *api.SyncDestinationsResponse
+}
+
+func newPlan(c cluster, table *asn.Table, req *api.SyncDestinationsRequest) (*plan, error) {
+	p := &plan{cluster: c, req: req, customers: map[route.ASN]string{}}
+	p.summary = &api.SyncDestinationsResponse{AsOf: wire.Stamp(c.now), InTable: uint32(table.Len())}
+	p.next.Cap = cmp.Or(int(req.GetMaxPrefixes()), c.Cap, defaultCap)
+	if p.next.Cap > largestCap || req.GetKeep().AsDuration() < 0 {
+		return nil, refuse(connect.CodeInvalidArgument, "the cap may be %d prefixes at most, and the time to keep them must not be negative", largestCap)
+	}
+	var own []route.ASN
+	for _, n := range c.networks {
+		switch as := route.ASN(n.GetAsn()); n.GetRelation() {
+		case api.Relation_RELATION_OWN:
+			own = append(own, as)
+		case api.Relation_RELATION_CUSTOMER:
+			p.customers[as] = cmp.Or(n.GetName(), fmt.Sprint("AS", as))
+		}
+	}
+	if err := p.takeTable(table, cmp.Or(own...)); err != nil {
+		return nil, err
+	}
+	if err := p.weigh(); err != nil {
+		return nil, err
+	}
+	p.mergeOrigins(own)
+	p.choose()
+	p.tryOthers()
+	p.listChanges()
+	return p, nil
+}
+
+// takeTable refuses one that looks like a router which is still starting, or a dump that was cut short.
+func (p *plan) takeTable(table *asn.Table, own route.ASN) error {
+	for prefix, origin := range table.All() {
+		if prefix.Bits() >= shortest {
+			known, _ := p.origins.Get(prefix)
+			p.routes.Insert(prefix, cmp.Or(origin, own, known))
+			p.next.Sizes[prefix.Addr().BitLen()/128]++
+		}
+	}
+	if p.summary.Unfit = uint32(table.Len() - p.routes.Size()); p.routes.Size() == 0 {
+		return refuse(connect.CodeFailedPrecondition, "the table is empty, so nothing was changed")
+	}
+	for family, name := range []string{"IPv4", "IPv6"} {
+		if was, is := p.Sizes[family], p.next.Sizes[family]; 5*is < 4*was && !p.req.GetAllowShrink() {
+			return refuse(connect.CodeFailedPrecondition, "the table has %d %s prefixes and had %d, so nothing was changed: if that is right, give --allow-shrink", is, name, was)
+		}
+	}
+	keep := defaultKeep
+	if p.req.GetKeep() != nil {
+		keep = p.req.GetKeep().AsDuration()
+	}
+	p.former = make(map[netip.Prefix]entry, len(p.Entries))
+	for _, e := range p.Entries {
+		if _, announced := p.routes.Get(e.Prefix); announced {
+			e.Withdrawn = 0
+		} else if e.Withdrawn = cmp.Or(e.Withdrawn, p.now); p.now.Sub(e.Withdrawn) < keep {
+			p.routes.Insert(e.Prefix, p.origins.Of(e.Target))
+		} else {
+			continue
+		}
+		p.former[e.Prefix] = e
+	}
+	return nil
+}
+
+// weigh gives each row of traffic to the longest prefix that holds it. With none, those within it share it.
+func (p *plan) weigh() error {
+	p.traffic = map[netip.Prefix]float64{}
+	stray := 0
+	for i, row := range p.req.GetTraffic() {
+		prefix, err := wire.ParsePrefix(row.GetPrefix())
+		if err != nil || !(row.GetAmount() >= 0 && row.GetAmount() < math.MaxFloat32) {
+			return refuse(connect.CodeInvalidArgument, "row %d of the traffic needs a prefix, and an amount of zero or more", i+1)
+		}
+		var takers []netip.Prefix
+		if holder, _, held := p.routes.LookupPrefixLPM(prefix); held {
+			takers = append(takers, holder)
+		} else {
+			takers = slices.Collect(maps.Keys(maps.Collect(p.routes.Subnets(prefix))))
+		}
+		for _, taker := range takers {
+			p.traffic[taker] += row.GetAmount() / float64(len(takers))
+		}
+		if len(takers) == 0 {
+			stray++
+		}
+	}
+	if stray > 0 && len(p.traffic) == 0 {
+		return refuse(connect.CodeFailedPrecondition, "none of the traffic is for a prefix of the table, so nothing was changed")
+	} else if stray > 0 {
+		p.summary.Warnings = append(p.summary.Warnings, fmt.Sprintf("Rows of traffic that are for no prefix of the table: %d.", stray))
+	}
+	return nil
+}
+
+// mergeOrigins keeps what the table says nothing of, and the operator's own space, which it may not show.
+func (p *plan) mergeOrigins(own []route.ASN) {
+	p.nextOrigins = &asn.Table{}
+	for prefix, origin := range p.origins.All() {
+		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); !covered || slices.Contains(own, origin) {
+			p.nextOrigins.Add(prefix, origin)
+		} else if holder != prefix {
+			p.summary.OriginsChanged++
+		}
+	}
+	for prefix, origin := range p.routes.All() {
+		p.nextOrigins.Add(prefix, origin)
+		if was, listed := p.origins.Get(prefix); !listed || was != origin {
+			p.summary.OriginsChanged++
+		}
+	}
+}
+
+// candidate is a prefix with what ranks it under the cap.
+type candidate struct {
+	entry
+	// Lower ones come first. nth counts its origin's prefixes.
+	rank   int
+	weight float64
+	nth    int
+}
+
+// choose gives prefixes their targets, up to the cap: customers' first, then by weight, and then as many origins as can be.
+func (p *plan) choose() {
+	byHand := p.survey(p.cluster)
+	all, ofOrigin := make([]candidate, 0, p.routes.Size()), map[route.ASN]int{}
+	for prefix, origin := range p.routes.AllSorted() {
+		e, tracked := p.former[prefix]
+		if !tracked || !p.usable(prefix, e.Target) {
+			e = entry{Prefix: prefix, Target: p.host(prefix, 0), Withdrawn: e.Withdrawn}
+		}
+		switch {
+		case !fit(prefix):
+			p.summary.Unfit++
+		case byHand[prefix]:
+			p.summary.ByHand++
+		case !e.Target.Answers():
+			p.summary.NoAddress++
+		default:
+			ofOrigin[origin]++
+			c := candidate{e, 1 - min(len(p.customers[origin]), 1), p.traffic[prefix], ofOrigin[origin]}
+			if tracked { // a newcomer's routes must be discovered everywhere, so it has to be clearly better
+				c.weight, c.nth = 2*c.weight, c.nth-math.MaxInt32
+			}
+			if tracked && len(p.traffic) == 0 {
+				c.weight, _ = catalog.ParseWeight(p.listed[e.Target].labels[catalog.WeightLabel])
+			}
+			if e.Withdrawn != 0 { // its traffic has stopped with the outage
+				c.weight = math.MaxFloat64
+			}
+			all = append(all, c)
+		}
+	}
+	if len(all) > p.next.Cap {
+		slices.SortFunc(all, func(a, b candidate) int {
+			return cmp.Or(a.rank-b.rank, cmp.Compare(b.weight, a.weight), a.nth-b.nth, a.Target.Compare(b.Target))
+		})
+		all, p.summary.OverCap = all[:p.next.Cap], uint32(len(all)-p.next.Cap)
+	}
+	for _, c := range all {
+		p.next.Entries = append(p.next.Entries, c.entry)
+	}
+	slices.SortFunc(p.next.Entries, func(a, b entry) int { return a.Target.Compare(b.Target) })
+}
+
+// labelsOf keeps the labels that an operator has given a prefix.
+func (p *plan) labelsOf(e entry) map[string]string {
+	labels := map[string]string{}
+	if former := p.former[e.Prefix]; former.Labels != nil {
+		maps.Copy(labels, former.Labels)
+	} else if old := p.listed[former.Target]; old.prefix == e.Prefix {
+		maps.Copy(labels, old.labels)
+	}
+	if origin, _ := p.routes.Get(e.Prefix); p.customers[origin] != "" {
+		labels[customerLabel] = p.customers[origin]
+	}
+	if len(p.traffic) > 0 && e.Withdrawn == 0 {
+		labels[catalog.WeightLabel] = strconv.FormatFloat(p.traffic[e.Prefix], 'f', -1, 32)
+	}
+	return labels
+}
+
+// listChanges compares what the cluster is to have with what it has.
+func (p *plan) listChanges() {
+	const examples = 10
+	s, staying := p.summary, make(map[route.Addr]bool, len(p.next.Entries))
+	for i, e := range p.next.Entries {
+		labels := p.labelsOf(e)
+		switch former, tracked := p.former[e.Prefix]; {
+		case !tracked:
+			s.Added++
+		case former.Target != e.Target:
+			s.Moved, p.next.Entries[i].Labels = s.Moved+1, labels
+		case !maps.Equal(labels, p.listed[e.Target].labels):
+			s.Relabelled++
+		}
+		s.Withdrawn, s.OnTrial = s.Withdrawn+uint32(min(e.Withdrawn, 1)), s.OnTrial+uint32(len(e.rows())-1)
+		for _, row := range e.rows() {
+			addr := route.AddrOf(row.Addr())
+			old, listed := p.listed[addr]
+			if staying[addr] = true; old.prefix != e.Prefix || !maps.Equal(old.labels, labels) {
+				p.change.Add = append(p.change.Add, &api.Destination{Address: row.String(), Labels: labels})
+			}
+			if !listed && len(s.FirstAdded) < examples {
+				s.FirstAdded = append(s.FirstAdded, row.String())
+			}
+			labels = map[string]string{catalog.WeightLabel: "0"} // a trial must not count twice
+		}
+	}
+	for _, addr := range slices.SortedFunc(maps.Keys(p.listed), route.Addr.Compare) {
+		if row := netip.PrefixFrom(addr.IP(), p.listed[addr].prefix.Bits()); !staying[addr] {
+			p.next.Going, p.change.Remove = append(p.next.Going, row), append(p.change.Remove, row.String())
+		}
+	}
+	s.Tracked, s.FirstRemoved = uint32(len(p.next.Entries)), p.change.Remove[:min(len(p.change.Remove), examples)]
+	s.Removed = uint32(len(p.Entries)) + s.Added - s.Tracked
+}

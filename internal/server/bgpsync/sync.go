@@ -1,0 +1,184 @@
+// Package bgpsync keeps the destinations and origins in line with a BGP table.
+//
+// A sync first records what it means the cluster to have, and then sends what that lacks. So one that is cut short is
+// finished by the next, one that is sent twice changes nothing more, and no part of one lands after a later one has begun.
+package bgpsync
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/listsync"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+const (
+	key = "bgp/destinations"
+
+	defaultCap, largestCap = 250_000, 2_000_000
+	defaultKeep            = 24 * time.Hour
+	// readAtOnce is how many destinations are looked up in one hold of the catalog.
+	readAtOnce = 8192
+)
+
+// Host is the server that syncs.
+type Host interface {
+	listsync.Host
+	ListNetworks(context.Context, *api.ListNetworksRequest) (*api.ListNetworksResponse, error)
+	// Replies says what the destinations that have routes do with probes.
+	Replies(context.Context) (map[route.Addr]query.Response, error)
+}
+
+// record is what the catalog remembers of the last sync.
+type record struct {
+	Entries []entry `cbor:"1,keyasint,omitempty"`
+	// Going are destinations that may be still to remove.
+	Going []netip.Prefix `cbor:"2,keyasint,omitempty"`
+	Cap   int            `cbor:"3,keyasint"`
+	// Sizes are the table's prefixes in IPv4 and IPv6.
+	Sizes [2]int `cbor:"4,keyasint"`
+}
+
+// entry is a prefix that syncs track.
+type entry struct {
+	Prefix netip.Prefix `cbor:"1,keyasint"`
+	Target route.Addr   `cbor:"2,keyasint"`
+	// Trial is tracked beside a silent target, and Tried counts such addresses.
+	Trial route.Addr `cbor:"3,keyasint,omitzero"`
+	Tried int        `cbor:"4,keyasint,omitempty"`
+	// Withdrawn is when it was found to have left the table.
+	Withdrawn route.Time `cbor:"5,keyasint,omitempty"`
+	// Labels are on their way to a new target.
+	Labels map[string]string `cbor:"6,keyasint,omitzero"`
+}
+
+// rows returns the entry's destinations as they are listed, the target first.
+func (e entry) rows() []netip.Prefix {
+	rows := []netip.Prefix{netip.PrefixFrom(e.Target.IP(), e.Prefix.Bits())}
+	if e.Trial.Answers() {
+		rows = append(rows, netip.PrefixFrom(e.Trial.IP(), e.Prefix.Bits()))
+	}
+	return rows
+}
+
+// cluster is what a sync starts from.
+type cluster struct {
+	record
+	stored   []byte
+	now      route.Time
+	common   []route.Addr
+	excluded []netip.Prefix
+	origins  *asn.Table
+	// listed are the record's destinations that the cluster has, and that nobody has since added by hand.
+	listed   map[route.Addr]listing
+	replies  map[route.Addr]query.Response
+	networks []*api.Network
+}
+
+type listing struct {
+	prefix netip.Prefix
+	labels map[string]string
+}
+
+func read(ctx context.Context, host Host) (c cluster, err error) {
+	c.now, err = host.ReadCatalog(ctx, func(cat *catalog.State) {
+		c.stored, c.common, c.excluded, c.origins = cat.Setting(key), cat.Common(), cat.Rules().Excluded, cat.Origins()
+	})
+	if err == nil && c.stored != nil {
+		err = codec.Unmarshal(c.stored, &c.record)
+	}
+	if err != nil {
+		return c, err
+	}
+	rows := slices.Clone(c.Going)
+	for _, e := range c.Entries {
+		rows = append(rows, e.rows()...)
+	}
+	c.listed = make(map[route.Addr]listing, len(rows))
+	for some := range slices.Chunk(rows, readAtOnce) {
+		_, err := host.ReadCatalog(ctx, func(cat *catalog.State) {
+			for _, row := range some {
+				addr := route.AddrOf(row.Addr())
+				if owner, _ := cat.Targets().Owner(addr); cat.Targets().OnlyFor(owner, addr) {
+					c.listed[addr] = listing{owner, cat.Labels(addr)}
+				}
+			}
+		})
+		if err != nil {
+			return c, err
+		}
+	}
+	networks, err := host.ListNetworks(ctx, &api.ListNetworksRequest{})
+	if c.networks = networks.GetNetworks(); err == nil {
+		c.replies, err = host.Replies(ctx)
+	}
+	return c, err
+}
+
+// Run syncs to a table, which stands in for the request's own.
+func Run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (*api.SyncDestinationsResponse, error) {
+	c, err := read(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	p, err := newPlan(c, table, req)
+	if err == nil && !req.GetDryRun() {
+		err = p.carryOut(ctx, host)
+	}
+	if errors.Is(err, catalog.ErrOvertaken) {
+		return nil, refuse(connect.CodeUnavailable, "another sync began meanwhile")
+	} else if err != nil {
+		return nil, err
+	}
+	return p.summary, nil
+}
+
+func (p *plan) carryOut(ctx context.Context, host Host) error {
+	if err := p.write(ctx, host); err != nil {
+		return err
+	}
+	ctx = listsync.Guarded(ctx, catalog.GuardOf(key, p.stored))
+	if p.summary.OriginsChanged > 0 {
+		if _, err := host.Commit(ctx, &catalog.Entry{Origins: p.nextOrigins}); err != nil {
+			return err
+		}
+	}
+	ack, err := listsync.SendDestinations(ctx, host, &p.change)
+	if err != nil {
+		return err
+	}
+	p.summary.AsOf, p.summary.Warnings, p.next.Going = cmp.Or(ack.GetAsOf(), p.summary.AsOf), append(p.summary.Warnings, ack.GetWarnings()...), nil
+	for i := range p.next.Entries {
+		p.next.Entries[i].Labels = nil
+	}
+	return p.write(ctx, host)
+}
+
+func (p *plan) write(ctx context.Context, host Host) error {
+	data, _ := codec.Marshal(p.next) // plain data always encodes
+	if bytes.Equal(data, p.stored) {
+		return nil
+	}
+	out, err := host.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: key, Old: p.stored, New: data}})
+	if p.stored = data; err == nil && !out.Swapped {
+		return catalog.ErrOvertaken
+	}
+	return err
+}
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}

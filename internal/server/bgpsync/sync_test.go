@@ -1,0 +1,157 @@
+package bgpsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/listsync"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/target"
+)
+
+// host is a catalog with no shards. Its writes fail once it has made so many, unless that is negative.
+type host struct {
+	Host
+	t       *testing.T
+	cat     *catalog.State
+	now     route.Time
+	writes  int
+	replies map[route.Addr]query.Response
+}
+
+func newHost(t *testing.T) *host {
+	return &host{t: t, cat: catalog.New(), now: 1e12, writes: -1, replies: map[route.Addr]query.Response{}}
+}
+
+func (h *host) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
+	read(h.cat)
+	return h.now, nil
+}
+
+func (h *host) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+	if h.writes == 0 {
+		return nil, errors.New("no quorum")
+	}
+	h.writes, e.Guard = h.writes-1, listsync.Guard(ctx)
+	return new(h.cat.Do(e)), nil
+}
+
+func (h *host) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
+	var l catalog.Listing
+	for _, d := range req.GetAdd() {
+		row, _ := wire.ParseDest(d.GetAddress())
+		row.Labels = d.GetLabels()
+		l.Add = append(l.Add, row)
+	}
+	for _, text := range req.GetRemove() {
+		row, _ := wire.ParseDest(text)
+		l.Remove = append(l.Remove, row)
+	}
+	_, err := h.Commit(ctx, &catalog.Entry{Listing: &l})
+	return &api.Ack{}, err
+}
+
+func (*host) ListNetworks(context.Context, *api.ListNetworksRequest) (*api.ListNetworksResponse, error) {
+	return &api.ListNetworksResponse{Networks: []*api.Network{{Asn: 7, Relation: api.Relation_RELATION_CUSTOMER, Name: "acme"}}}, nil
+}
+
+func (h *host) Replies(context.Context) (map[route.Addr]query.Response, error) { return h.replies, nil }
+
+func addr(tail string) route.Addr { return route.AddrOf(netip.MustParseAddr("198.19." + tail)) }
+
+// try syncs to a table written as "0.0/24=1", for that part of 198.19.0.0/16 and its origin.
+func (h *host) try(routes string, req *api.SyncDestinationsRequest) error {
+	table := &asn.Table{}
+	for word := range strings.FieldsSeq(routes) {
+		table.Add(netip.MustParsePrefix("198.19."+word[:len(word)-2]), route.ASN(word[len(word)-1]-'0'))
+	}
+	_, err := Run(h.t.Context(), h, table, req)
+	return err
+}
+
+func (h *host) sync(routes string, req *api.SyncDestinationsRequest, want string) {
+	h.t.Helper()
+	err := h.try(routes, req)
+	var all []string
+	for _, dest := range h.cat.Common() {
+		all = append(all, dest.String()+fmt.Sprint(h.cat.Labels(dest)))
+	}
+	if got := strings.NewReplacer("198.19.", "", "map[]", "", "map", "").Replace(strings.Join(all, " ")); got != want || err != nil {
+		h.t.Fatalf("got %q, want %q: %v", got, want, err)
+	}
+}
+
+func TestATargetIsOutsideLongerPrefixesAndExclusions(t *testing.T) {
+	h := newHost(t)
+	h.sync("0.0/22=1", &api.SyncDestinationsRequest{DryRun: true}, "")
+	h.sync("0.0/22=1", nil, "0.1")
+	const table = "0.0/22=1 0.0/24=7 1.1/32=1 8.0/24=2 9.0/24=2"
+	h.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{target.BareRow(addr("9.77"))}}})
+	h.sync(table, nil, "0.1[customer:acme] 1.2 8.1 9.77")
+	h.cat.Do(&catalog.Entry{Rules: &catalog.RuleChange{Exclude: []netip.Prefix{netip.MustParsePrefix("198.19.1.0/24"), netip.MustParsePrefix("198.19.8.0/24")}}})
+	h.sync(table, nil, "0.1[customer:acme] 2.1 9.77")
+	h.writes = 0
+	h.sync(table, nil, "0.1[customer:acme] 2.1 9.77")
+}
+
+func TestAnOutageOrAShortTableRemovesNothing(t *testing.T) {
+	h := newHost(t)
+	h.sync("0.0/24=1 1.0/24=2", nil, "0.1 1.1")
+	for _, err := range []error{h.try("0.0/24=1", nil), h.try("", &api.SyncDestinationsRequest{AllowShrink: true})} {
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Error("a short table got", err)
+		}
+	}
+	h.sync("0.0/24=1", &api.SyncDestinationsRequest{AllowShrink: true}, "0.1 1.1")
+	if h.cat.Origins().Of(addr("1.1")) != 2 {
+		t.Error("a withdrawn prefix lost its origin")
+	}
+	h.now = h.now.Add(defaultKeep)
+	h.sync("0.0/24=1", nil, "0.1")
+}
+
+func TestTheCapTakesCustomersThenTrafficThenEachOrigin(t *testing.T) {
+	h := newHost(t)
+	const table = "0.0/24=1 1.0/24=1 2.0/24=2 3.0/24=7"
+	h.sync(table, &api.SyncDestinationsRequest{MaxPrefixes: 3}, "0.1 2.1 3.1[customer:acme]")
+	traffic := []*api.Traffic{{Prefix: "198.19.1.5", Amount: 2}, {Prefix: "198.19.1.0/25", Amount: 3}, {Prefix: "198.19.2.0/23", Amount: 4}}
+	h.sync(table, &api.SyncDestinationsRequest{Traffic: traffic}, "1.1[weight:5] 2.1[weight:2] 3.1[customer:acme weight:2]")
+	h.sync(table, nil, "1.1[weight:5] 2.1[weight:2] 3.1[customer:acme weight:2]")
+}
+
+func TestASilentTargetStaysUntilAnotherAnswers(t *testing.T) {
+	h := newHost(t)
+	const table = "0.0/24=1 1.0/24=1"
+	h.sync(table, nil, "0.1 1.1")
+	h.replies[addr("0.1")], h.replies[addr("1.1")] = query.Ignores, query.OutOfReach
+	h.sync(table, nil, "0.1 0.254[weight:0] 1.1")
+	h.replies[addr("0.254")] = query.Ignores
+	h.sync(table, nil, "0.1 0.2[weight:0] 1.1")
+	h.replies[addr("0.2")] = query.Answers
+	h.sync(table, nil, "0.2 1.1")
+}
+
+func TestASyncThatIsCutShortIsFinishedByTheNext(t *testing.T) {
+	for writes := range 5 {
+		h, req := newHost(t), &api.SyncDestinationsRequest{Keep: durationpb.New(0)}
+		h.sync("0.0/23=1 4.0/24=2", nil, "0.1 4.1")
+		h.cat.Do(&catalog.Entry{Labels: []catalog.Labelled{{Dest: addr("0.1"), Labels: map[string]string{"tier": "gold"}}}})
+		if h.writes = writes; h.try("0.0/23=1 0.0/24=7", req) == nil {
+			t.Fatal("it needed no more writes than", writes)
+		}
+		h.writes = -1
+		h.sync("0.0/23=1 0.0/24=7", req, "0.1[customer:acme] 1.1[tier:gold]")
+	}
+}
