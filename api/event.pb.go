@@ -2002,7 +2002,9 @@ type ListPathsRequest struct {
 	// With event_id: this round of it; the latest if zero.
 	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
 	// With event_id: only the paths that it left refused, looping or dark.
-	Unreachable   bool `protobuf:"varint,20,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable bool `protobuf:"varint,20,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Fill in each path's labels, origin and open events.
+	Labels        bool `protobuf:"varint,40,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2147,13 @@ func (x *ListPathsRequest) GetRound() uint32 {
 func (x *ListPathsRequest) GetUnreachable() bool {
 	if x != nil {
 		return x.Unreachable
+	}
+	return false
+}
+
+func (x *ListPathsRequest) GetLabels() bool {
+	if x != nil {
+		return x.Labels
 	}
 	return false
 }
@@ -2314,7 +2323,11 @@ type Path struct {
 	Imported  bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
 	OwnFlow   bool                   `protobuf:"varint,11,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
 	// In an event, with routes, for a changed path: the probe that showed it to have moved.
-	Proof         *Proof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *Proof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	// If asked for: its destination's labels and origin today and, for a latest route, the open events that report the path.
+	Labels        map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Asn           uint32            `protobuf:"varint,41,opt,name=asn,proto3" json:"asn,omitempty"`
+	EventIds      []uint64          `protobuf:"varint,42,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2442,27 @@ func (x *Path) GetOwnFlow() bool {
 func (x *Path) GetProof() *Proof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *Path) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Path) GetAsn() uint32 {
+	if x != nil {
+		return x.Asn
+	}
+	return 0
+}
+
+func (x *Path) GetEventIds() []uint64 {
+	if x != nil {
+		return x.EventIds
 	}
 	return nil
 }
@@ -3559,7 +3593,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\tChangeKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xa8\x04\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xc0\x04\n" +
 	"\x10ListPathsRequest\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\tR\athrough\x124\n" +
@@ -3578,7 +3612,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x04sets\x18\r \x01(\bR\x04sets\x12\x15\n" +
 	"\x06one_in\x18\x0e \x01(\rR\x05oneIn\x12\x14\n" +
 	"\x05round\x18\x0f \x01(\rR\x05round\x12 \n" +
-	"\vunreachable\x18\x14 \x01(\bR\vunreachable\"P\n" +
+	"\vunreachable\x18\x14 \x01(\bR\vunreachable\x12\x16\n" +
+	"\x06labels\x18( \x01(\bR\x06labels\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\"\x99\x02\n" +
@@ -3589,7 +3624,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\thop_table\x18\x04 \x03(\tR\bhopTable\x12\x19\n" +
 	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\rR\x05round\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x96\x04\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xba\x05\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
@@ -3604,7 +3639,13 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12\x19\n" +
 	"\bown_flow\x18\v \x01(\bR\aownFlow\x12+\n" +
-	"\x05proof\x18\x0f \x01(\v2\x15.changewatch.v1.ProofR\x05proofB\n" +
+	"\x05proof\x18\x0f \x01(\v2\x15.changewatch.v1.ProofR\x05proof\x128\n" +
+	"\x06labels\x18( \x03(\v2 .changewatch.v1.Path.LabelsEntryR\x06labels\x12\x10\n" +
+	"\x03asn\x18) \x01(\rR\x03asn\x12\x1b\n" +
+	"\tevent_ids\x18* \x03(\x04R\beventIds\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
 	"\b_current\"W\n" +
 	"\x05Proof\x12*\n" +
@@ -3725,7 +3766,7 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
@@ -3768,33 +3809,34 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	(*HintRequest)(nil),           // 38: changewatch.v1.HintRequest
 	nil,                           // 39: changewatch.v1.Tally.StatesEntry
 	nil,                           // 40: changewatch.v1.PathFilter.LabelsEntry
-	nil,                           // 41: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
-	(*Locality)(nil),              // 43: changewatch.v1.Locality
-	(*RouterMessage)(nil),         // 44: changewatch.v1.RouterMessage
-	(Side)(0),                     // 45: changewatch.v1.Side
-	(*Watched)(nil),               // 46: changewatch.v1.Watched
-	(*Change)(nil),                // 47: changewatch.v1.Change
-	(*Route)(nil),                 // 48: changewatch.v1.Route
-	(Staleness)(0),                // 49: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 50: changewatch.v1.GetRouteResponse
+	nil,                           // 41: changewatch.v1.Path.LabelsEntry
+	nil,                           // 42: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
+	(*Locality)(nil),              // 44: changewatch.v1.Locality
+	(*RouterMessage)(nil),         // 45: changewatch.v1.RouterMessage
+	(Side)(0),                     // 46: changewatch.v1.Side
+	(*Watched)(nil),               // 47: changewatch.v1.Watched
+	(*Change)(nil),                // 48: changewatch.v1.Change
+	(*Route)(nil),                 // 49: changewatch.v1.Route
+	(Staleness)(0),                // 50: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 51: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	42, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	42, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	42, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	42, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	43, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	43, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	43, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	43, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
 	10, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
 	11, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
 	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
 	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
-	43, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
-	44, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
+	44, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
+	45, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
 	7,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	42, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	42, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
-	43, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
+	43, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	43, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	44, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
 	7,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
 	6,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
 	2,  // 17: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
@@ -3803,70 +3845,71 @@ var file_changewatch_v1_event_proto_depIdxs = []int32{
 	19, // 20: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
 	8,  // 21: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
 	39, // 22: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	42, // 23: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	43, // 23: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
 	12, // 24: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
 	0,  // 25: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	42, // 26: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	42, // 27: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	43, // 26: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	43, // 27: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	14, // 28: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	45, // 29: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
+	46, // 29: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
 	40, // 30: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	42, // 31: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 31: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 32: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
 	16, // 33: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	46, // 34: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	42, // 35: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	47, // 34: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	43, // 35: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
 	14, // 36: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	42, // 37: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 37: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 38: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	47, // 39: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	48, // 39: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
 	19, // 40: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
 	19, // 41: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
 	19, // 42: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
 	9,  // 43: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	46, // 44: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	42, // 45: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	47, // 44: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	43, // 45: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
 	20, // 46: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	42, // 47: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	43, // 47: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
 	1,  // 48: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
 	14, // 49: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
 	22, // 50: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	42, // 51: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 51: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
 	24, // 52: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	46, // 53: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	47, // 53: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
 	1,  // 54: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	48, // 55: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	48, // 56: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	48, // 57: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	49, // 58: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	42, // 59: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	49, // 55: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	49, // 56: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	49, // 57: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	50, // 58: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	43, // 59: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
 	25, // 60: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	42, // 61: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	42, // 62: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	41, // 63: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	30, // 64: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	46, // 65: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 66: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	42, // 67: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 68: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	29, // 69: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	30, // 70: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	31, // 71: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 72: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	42, // 73: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 74: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	42, // 75: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	50, // 76: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	37, // 77: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	36, // 78: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	5,  // 79: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 80: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 81: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	41, // 61: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
+	43, // 62: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	43, // 63: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	42, // 64: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	30, // 65: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	47, // 66: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 67: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	43, // 68: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 69: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	29, // 70: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	30, // 71: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	31, // 72: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 73: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	43, // 74: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 75: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	43, // 76: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	51, // 77: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	37, // 78: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	36, // 79: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	5,  // 80: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 81: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 82: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3885,7 +3928,7 @@ func file_changewatch_v1_event_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -863,12 +863,15 @@ type Change struct {
 	Destination  string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	Route        *Route                 `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	// Unset for a path's first route.
-	Previous      *Route  `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
-	Zones         []*Zone `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
-	Fate          Fate    `protobuf:"varint,6,opt,name=fate,proto3,enum=changewatch.v1.Fate" json:"fate,omitempty"`
-	EventId       uint64  `protobuf:"varint,7,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
-	Imported      bool    `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
-	OwnFlow       bool    `protobuf:"varint,9,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	Previous *Route  `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Zones    []*Zone `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Fate     Fate    `protobuf:"varint,6,opt,name=fate,proto3,enum=changewatch.v1.Fate" json:"fate,omitempty"`
+	EventId  uint64  `protobuf:"varint,7,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	Imported bool    `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
+	OwnFlow  bool    `protobuf:"varint,9,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	// If asked for: its destination's labels and origin today.
+	Labels        map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Asn           uint32            `protobuf:"varint,41,opt,name=asn,proto3" json:"asn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +967,20 @@ func (x *Change) GetOwnFlow() bool {
 		return x.OwnFlow
 	}
 	return false
+}
+
+func (x *Change) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Change) GetAsn() uint32 {
+	if x != nil {
+		return x.Asn
+	}
+	return 0
 }
 
 type GetHistoryRequest struct {
@@ -1279,9 +1296,11 @@ type ListChangesRequest struct {
 	// Every vantage point if empty.
 	VantagePoint string `protobuf:"bytes,3,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
 	// Also list each path's first route, which makes this the whole history.
-	FirstRoutes   bool   `protobuf:"varint,4,opt,name=first_routes,json=firstRoutes,proto3" json:"first_routes,omitempty"`
-	PageSize      uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	FirstRoutes bool   `protobuf:"varint,4,opt,name=first_routes,json=firstRoutes,proto3" json:"first_routes,omitempty"`
+	PageSize    uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken   string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Fill in each change's labels and origin.
+	Labels        bool `protobuf:"varint,40,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1375,13 @@ func (x *ListChangesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListChangesRequest) GetLabels() bool {
+	if x != nil {
+		return x.Labels
+	}
+	return false
 }
 
 type ListChangesResponse struct {
@@ -1722,7 +1748,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12O\n" +
 	"\x16vantage_point_heard_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x13vantagePointHeardAt\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xd7\x02\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xe0\x03\n" +
 	"\x06Change\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12+\n" +
@@ -1732,7 +1758,12 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x04fate\x18\x06 \x01(\x0e2\x14.changewatch.v1.FateR\x04fate\x12\x19\n" +
 	"\bevent_id\x18\a \x01(\x04R\aeventId\x12\x1a\n" +
 	"\bimported\x18\b \x01(\bR\bimported\x12\x19\n" +
-	"\bown_flow\x18\t \x01(\bR\aownFlow\"\xd4\x01\n" +
+	"\bown_flow\x18\t \x01(\bR\aownFlow\x12:\n" +
+	"\x06labels\x18( \x03(\v2\".changewatch.v1.Change.LabelsEntryR\x06labels\x12\x10\n" +
+	"\x03asn\x18) \x01(\rR\x03asn\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +
 	"\x11GetHistoryRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x120\n" +
@@ -1756,7 +1787,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\told_route\x18\x02 \x01(\v2\x15.changewatch.v1.RouteR\boldRoute\x122\n" +
 	"\tnew_route\x18\x03 \x01(\v2\x15.changewatch.v1.RouteR\bnewRoute\x12*\n" +
 	"\x05zones\x18\x04 \x03(\v2\x14.changewatch.v1.ZoneR\x05zones\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xfc\x01\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x94\x02\n" +
 	"\x12ListChangesRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12#\n" +
@@ -1764,7 +1795,8 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\ffirst_routes\x18\x04 \x01(\bR\vfirstRoutes\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\xd3\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x16\n" +
+	"\x06labels\x18( \x01(\bR\x06labels\"\xd3\x01\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x12&\n" +
@@ -1838,7 +1870,7 @@ func file_changewatch_v1_route_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_route_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_changewatch_v1_route_proto_goTypes = []any{
 	(Stop)(0),                     // 0: changewatch.v1.Stop
 	(Evidence)(0),                 // 1: changewatch.v1.Evidence
@@ -1861,55 +1893,57 @@ var file_changewatch_v1_route_proto_goTypes = []any{
 	(*ImportRequest)(nil),         // 18: changewatch.v1.ImportRequest
 	(*ImportResponse)(nil),        // 19: changewatch.v1.ImportResponse
 	(*TraceRequest)(nil),          // 20: changewatch.v1.TraceRequest
-	nil,                           // 21: changewatch.v1.ImportResponse.SkippedEntry
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*Watched)(nil),               // 23: changewatch.v1.Watched
+	nil,                           // 21: changewatch.v1.Change.LabelsEntry
+	nil,                           // 22: changewatch.v1.ImportResponse.SkippedEntry
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*Watched)(nil),               // 24: changewatch.v1.Watched
 }
 var file_changewatch_v1_route_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Route.stop:type_name -> changewatch.v1.Stop
-	22, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
+	23, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
 	6,  // 2: changewatch.v1.Route.details:type_name -> changewatch.v1.Hop
 	5,  // 3: changewatch.v1.Route.choices:type_name -> changewatch.v1.Choice
 	1,  // 4: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
-	22, // 5: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
-	22, // 6: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
+	23, // 5: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
+	23, // 6: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 7: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
-	22, // 8: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
+	23, // 8: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
 	2,  // 9: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
 	4,  // 10: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
-	22, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	23, // 12: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
+	23, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
+	24, // 12: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
 	4,  // 13: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
 	4,  // 14: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
 	7,  // 15: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
 	3,  // 16: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	22, // 17: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	22, // 18: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	22, // 19: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 20: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	22, // 21: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	23, // 22: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
-	22, // 23: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	22, // 24: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	22, // 25: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 26: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
-	4,  // 27: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
-	7,  // 28: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	23, // 29: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
-	22, // 30: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	22, // 31: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	22, // 32: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 33: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	23, // 34: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 35: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	17, // 36: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	22, // 37: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	21, // 38: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	21, // 17: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
+	23, // 18: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	23, // 19: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	23, // 20: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 21: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
+	23, // 22: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	24, // 23: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
+	23, // 24: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	23, // 25: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	23, // 26: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 27: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
+	4,  // 28: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
+	7,  // 29: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
+	24, // 30: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
+	23, // 31: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	23, // 32: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	23, // 33: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 34: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	24, // 35: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 36: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	17, // 37: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	23, // 38: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	22, // 39: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }
@@ -1924,7 +1958,7 @@ func file_changewatch_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_route_proto_rawDesc), len(file_changewatch_v1_route_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

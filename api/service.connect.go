@@ -123,6 +123,8 @@ const (
 	ChangewatchListNetworksProcedure = "/changewatch.v1.Changewatch/ListNetworks"
 	// ChangewatchSetNetworksProcedure is the fully-qualified name of the Changewatch's SetNetworks RPC.
 	ChangewatchSetNetworksProcedure = "/changewatch.v1.Changewatch/SetNetworks"
+	// ChangewatchGetSummaryProcedure is the fully-qualified name of the Changewatch's GetSummary RPC.
+	ChangewatchGetSummaryProcedure = "/changewatch.v1.Changewatch/GetSummary"
 	// ChangewatchGetImpactProcedure is the fully-qualified name of the Changewatch's GetImpact RPC.
 	ChangewatchGetImpactProcedure = "/changewatch.v1.Changewatch/GetImpact"
 	// ChangewatchAddServerProcedure is the fully-qualified name of the Changewatch's AddServer RPC.
@@ -179,6 +181,7 @@ type ChangewatchClient interface {
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
 	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
+	GetSummary(context.Context, *GetSummaryRequest) (*GetSummaryResponse, error)
 	GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
@@ -449,6 +452,13 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("SetNetworks")),
 			connect.WithClientOptions(opts...),
 		),
+		getSummary: connect.NewClient[GetSummaryRequest, GetSummaryResponse](
+			httpClient,
+			baseURL+ChangewatchGetSummaryProcedure,
+			connect.WithSchema(changewatchMethods.ByName("GetSummary")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getImpact: connect.NewClient[GetImpactRequest, GetImpactResponse](
 			httpClient,
 			baseURL+ChangewatchGetImpactProcedure,
@@ -523,6 +533,7 @@ type changewatchClient struct {
 	setInventory        *connect.Client[SetInventoryRequest, Ack]
 	listNetworks        *connect.Client[ListNetworksRequest, ListNetworksResponse]
 	setNetworks         *connect.Client[SetNetworksRequest, Ack]
+	getSummary          *connect.Client[GetSummaryRequest, GetSummaryResponse]
 	getImpact           *connect.Client[GetImpactRequest, GetImpactResponse]
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
@@ -860,6 +871,15 @@ func (c *changewatchClient) SetNetworks(ctx context.Context, req *SetNetworksReq
 	return nil, err
 }
 
+// GetSummary calls changewatch.v1.Changewatch.GetSummary.
+func (c *changewatchClient) GetSummary(ctx context.Context, req *GetSummaryRequest) (*GetSummaryResponse, error) {
+	response, err := c.getSummary.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetImpact calls changewatch.v1.Changewatch.GetImpact.
 func (c *changewatchClient) GetImpact(ctx context.Context, req *GetImpactRequest) (*GetImpactResponse, error) {
 	response, err := c.getImpact.CallUnary(ctx, connect.NewRequest(req))
@@ -944,6 +964,7 @@ type ChangewatchHandler interface {
 	SetInventory(context.Context, *SetInventoryRequest) (*Ack, error)
 	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
 	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
+	GetSummary(context.Context, *GetSummaryRequest) (*GetSummaryResponse, error)
 	GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
@@ -1210,6 +1231,13 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("SetNetworks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchGetSummaryHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchGetSummaryProcedure,
+		svc.GetSummary,
+		connect.WithSchema(changewatchMethods.ByName("GetSummary")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchGetImpactHandler := connect.NewUnaryHandlerSimple(
 		ChangewatchGetImpactProcedure,
 		svc.GetImpact,
@@ -1319,6 +1347,8 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchListNetworksHandler.ServeHTTP(w, r)
 		case ChangewatchSetNetworksProcedure:
 			changewatchSetNetworksHandler.ServeHTTP(w, r)
+		case ChangewatchGetSummaryProcedure:
+			changewatchGetSummaryHandler.ServeHTTP(w, r)
 		case ChangewatchGetImpactProcedure:
 			changewatchGetImpactHandler.ServeHTTP(w, r)
 		case ChangewatchAddServerProcedure:
@@ -1488,6 +1518,10 @@ func (UnimplementedChangewatchHandler) ListNetworks(context.Context, *ListNetwor
 
 func (UnimplementedChangewatchHandler) SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetNetworks is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) GetSummary(context.Context, *GetSummaryRequest) (*GetSummaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.GetSummary is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error) {

@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto2\xda\x1c\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto2\xb4\x1d\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -69,7 +69,9 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\rListInventory\x12$.changewatch.v1.ListInventoryRequest\x1a%.changewatch.v1.ListInventoryResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\fSetInventory\x12#.changewatch.v1.SetInventoryRequest\x1a\x13.changewatch.v1.Ack\x12^\n" +
 	"\fListNetworks\x12#.changewatch.v1.ListNetworksRequest\x1a$.changewatch.v1.ListNetworksResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\vSetNetworks\x12\".changewatch.v1.SetNetworksRequest\x1a\x13.changewatch.v1.Ack\x12U\n" +
+	"\vSetNetworks\x12\".changewatch.v1.SetNetworksRequest\x1a\x13.changewatch.v1.Ack\x12X\n" +
+	"\n" +
+	"GetSummary\x12!.changewatch.v1.GetSummaryRequest\x1a\".changewatch.v1.GetSummaryResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\tGetImpact\x12 .changewatch.v1.GetImpactRequest\x1a!.changewatch.v1.GetImpactResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\tAddServer\x12 .changewatch.v1.AddServerRequest\x1a\x13.changewatch.v1.Ack\x12H\n" +
 	"\fRemoveServer\x12#.changewatch.v1.RemoveServerRequest\x1a\x13.changewatch.v1.Ack\x12D\n" +
@@ -112,37 +114,39 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*SetInventoryRequest)(nil),        // 31: changewatch.v1.SetInventoryRequest
 	(*ListNetworksRequest)(nil),        // 32: changewatch.v1.ListNetworksRequest
 	(*SetNetworksRequest)(nil),         // 33: changewatch.v1.SetNetworksRequest
-	(*GetImpactRequest)(nil),           // 34: changewatch.v1.GetImpactRequest
-	(*AddServerRequest)(nil),           // 35: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 36: changewatch.v1.RemoveServerRequest
-	(*AcceptLossRequest)(nil),          // 37: changewatch.v1.AcceptLossRequest
-	(*BackupRequest)(nil),              // 38: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 39: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 40: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 41: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 42: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 43: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 44: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 45: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 46: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 47: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 48: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 49: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 50: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 51: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 52: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 53: changewatch.v1.ListVantagePointsResponse
-	(*SyncDestinationsResponse)(nil),   // 54: changewatch.v1.SyncDestinationsResponse
-	(*ListDestinationsResponse)(nil),   // 55: changewatch.v1.ListDestinationsResponse
-	(*ListExclusionsResponse)(nil),     // 56: changewatch.v1.ListExclusionsResponse
-	(*Description)(nil),                // 57: changewatch.v1.Description
-	(*Report)(nil),                     // 58: changewatch.v1.Report
-	(*ListAlertsResponse)(nil),         // 59: changewatch.v1.ListAlertsResponse
-	(*ListWindowsResponse)(nil),        // 60: changewatch.v1.ListWindowsResponse
-	(*ListInventoryResponse)(nil),      // 61: changewatch.v1.ListInventoryResponse
-	(*ListNetworksResponse)(nil),       // 62: changewatch.v1.ListNetworksResponse
-	(*GetImpactResponse)(nil),          // 63: changewatch.v1.GetImpactResponse
-	(*BackupChunk)(nil),                // 64: changewatch.v1.BackupChunk
+	(*GetSummaryRequest)(nil),          // 34: changewatch.v1.GetSummaryRequest
+	(*GetImpactRequest)(nil),           // 35: changewatch.v1.GetImpactRequest
+	(*AddServerRequest)(nil),           // 36: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 37: changewatch.v1.RemoveServerRequest
+	(*AcceptLossRequest)(nil),          // 38: changewatch.v1.AcceptLossRequest
+	(*BackupRequest)(nil),              // 39: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 40: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 41: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 42: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 43: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 44: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 45: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 46: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 47: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 48: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 49: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 50: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 51: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 52: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 53: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 54: changewatch.v1.ListVantagePointsResponse
+	(*SyncDestinationsResponse)(nil),   // 55: changewatch.v1.SyncDestinationsResponse
+	(*ListDestinationsResponse)(nil),   // 56: changewatch.v1.ListDestinationsResponse
+	(*ListExclusionsResponse)(nil),     // 57: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 58: changewatch.v1.Description
+	(*Report)(nil),                     // 59: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 60: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 61: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 62: changewatch.v1.ListInventoryResponse
+	(*ListNetworksResponse)(nil),       // 63: changewatch.v1.ListNetworksResponse
+	(*GetSummaryResponse)(nil),         // 64: changewatch.v1.GetSummaryResponse
+	(*GetImpactResponse)(nil),          // 65: changewatch.v1.GetImpactResponse
+	(*BackupChunk)(nil),                // 66: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -183,56 +187,58 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	31, // 35: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
 	32, // 36: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
 	33, // 37: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
-	34, // 38: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
-	35, // 39: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	36, // 40: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	37, // 41: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
-	38, // 42: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	39, // 43: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	40, // 44: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	41, // 45: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	42, // 46: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	43, // 47: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	43, // 48: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	44, // 49: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	45, // 50: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	45, // 51: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	46, // 52: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	47, // 53: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	48, // 54: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	49, // 55: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	50, // 56: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	46, // 57: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	51, // 58: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	52, // 59: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	53, // 60: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	51, // 61: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	51, // 62: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	51, // 63: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	51, // 64: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	54, // 65: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
-	55, // 66: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
-	56, // 67: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	51, // 68: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	51, // 69: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	57, // 70: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
-	58, // 71: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
-	59, // 72: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
-	60, // 73: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
-	51, // 74: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
-	51, // 75: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
-	43, // 76: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
-	61, // 77: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
-	51, // 78: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
-	62, // 79: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
-	51, // 80: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
-	63, // 81: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
-	51, // 82: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	51, // 83: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	51, // 84: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
-	64, // 85: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	43, // [43:86] is the sub-list for method output_type
-	0,  // [0:43] is the sub-list for method input_type
+	34, // 38: changewatch.v1.Changewatch.GetSummary:input_type -> changewatch.v1.GetSummaryRequest
+	35, // 39: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
+	36, // 40: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	37, // 41: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	38, // 42: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
+	39, // 43: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	40, // 44: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	41, // 45: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	42, // 46: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	43, // 47: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	44, // 48: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	44, // 49: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	45, // 50: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	46, // 51: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	46, // 52: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	47, // 53: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	48, // 54: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	49, // 55: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	50, // 56: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	51, // 57: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	47, // 58: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	52, // 59: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	53, // 60: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	54, // 61: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	52, // 62: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	52, // 63: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	52, // 64: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	52, // 65: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	55, // 66: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
+	56, // 67: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
+	57, // 68: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	52, // 69: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	52, // 70: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	58, // 71: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	59, // 72: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	60, // 73: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	61, // 74: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	52, // 75: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	52, // 76: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	44, // 77: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	62, // 78: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	52, // 79: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	63, // 80: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
+	52, // 81: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
+	64, // 82: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
+	65, // 83: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
+	52, // 84: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	52, // 85: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	52, // 86: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
+	66, // 87: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	44, // [44:88] is the sub-list for method output_type
+	0,  // [0:44] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -250,6 +256,7 @@ func file_changewatch_v1_service_proto_init() {
 	file_changewatch_v1_network_proto_init()
 	file_changewatch_v1_oncall_proto_init()
 	file_changewatch_v1_route_proto_init()
+	file_changewatch_v1_summary_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

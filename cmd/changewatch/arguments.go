@@ -31,6 +31,8 @@ func (f pathFilter) message() *api.PathFilter {
 	return &api.PathFilter{VantagePoint: f.VP, Prefix: f.Prefix, Asn: uint32(f.AS), Labels: f.Label}
 }
 
+func (f pathFilter) picksDestinations() bool { return f.Prefix != "" || f.AS != 0 || len(f.Label) > 0 }
+
 // period holds the flags that bound a span of time.
 type period struct {
 	Since moment `help:"From this time: RFC 3339, or a span before now such as 10m." placeholder:"TIME"`
@@ -45,13 +47,19 @@ func (m *moment) UnmarshalText(text []byte) error {
 		m.stamp = timestamppb.New(time.Now().Add(-d.Abs()))
 		return nil
 	}
+	if count, inDays := strings.CutSuffix(string(text), "d"); inDays {
+		if days, err := strconv.ParseUint(count, 10, 16); err == nil {
+			m.stamp = timestamppb.New(time.Now().Add(-24 * time.Hour * time.Duration(days)))
+			return nil
+		}
+	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
 		if t, err := time.Parse(layout, strings.Replace(strings.ToUpper(string(text)), " ", "T", 1)); err == nil {
 			m.stamp = timestamppb.New(t)
 			return nil
 		}
 	}
-	return fmt.Errorf("%q is neither a time such as 2027-01-04T15:04:05Z nor a span before now such as 10m", text)
+	return fmt.Errorf("%q is neither a time such as 2027-01-04T15:04:05Z nor a span before now such as 10m or 7d", text)
 }
 
 // asNumber is written 64500 or AS64500.

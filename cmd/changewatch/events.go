@@ -34,7 +34,7 @@ func (c *eventsCmd) Run(ctx context.Context) error {
 	}
 	req := &api.ListEventsRequest{
 		Statuses: statuses, Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: c.MinPaths, Coverage: true, Effects: true,
-		NoBackground: !c.Background && c.Prefix == "" && c.AS == 0 && len(c.Label) == 0 && c.Neighbour == 0, OrAtAsn: true,
+		NoBackground: !c.Background && !c.picksDestinations() && c.Neighbour == 0, OrAtAsn: true,
 		Sides: sides, NeighbourAsn: uint32(c.Neighbour),
 	}
 	return answer(ctx, &c.remote, c.list, req, func(w io.Writer, list *api.ListEventsResponse) {

@@ -18,13 +18,14 @@ import (
 )
 
 func init() {
-	command("export", "Files", "Write routes, history or an event's paths to a file.", &exportCmd{})
+	command("export", "Files", "Write routes, history, events or an event's paths to a file.", &exportCmd{})
 }
 
 type exportCmd struct {
 	Routes  exportRoutesCmd  `cmd:"" help:"Each path's route, now or at a past time."`
 	History exportHistoryCmd `cmd:"" help:"Every route that each path has had."`
 	Event   exportEventCmd   `cmd:"" help:"An event's paths, with their old and new routes."`
+	Events  exportEventsCmd  `cmd:"" help:"Events, with a row for each round."`
 }
 
 type exportFlags struct {
@@ -61,7 +62,7 @@ func (f exportFlags) eachPath(ctx context.Context, req *api.ListPathsRequest, vi
 	if err := f.warnIfBehind(ctx, os.Stderr, req); err != nil {
 		return err
 	}
-	req.Routes, req.Details = true, true
+	req.Routes, req.Details, req.Labels = true, true, true
 	for page, err := range f.api.Paths(ctx, req) {
 		if err != nil {
 			return err
@@ -76,12 +77,23 @@ func (f exportFlags) eachPath(ctx context.Context, req *api.ListPathsRequest, vi
 	return nil
 }
 
-func writeRecord(rows export.Writer[route.Record], r *api.Record) error {
+// notesOf gathers what a row's routes say of their hops.
+func notesOf(labels map[string]string, origin uint32, events []uint64, routes ...*api.Route) export.Notes {
+	n := export.Notes{Labels: labels, Origin: origin, Events: events, Hops: make(map[string]export.HopNote, len(routes[0].GetDetails()))}
+	for _, r := range routes {
+		for i, d := range r.GetDetails() {
+			n.Hops[r.GetHops()[i]] = export.HopNote{ASN: d.GetAsn(), Name: d.GetName()}
+		}
+	}
+	return n
+}
+
+func writeRecord(rows export.Writer[export.Route], notes export.Notes, r *api.Record) error {
 	record, err := wire.ParseRecord(r)
 	if err != nil {
 		return err
 	}
-	return rows.Write(record)
+	return rows.Write(export.Route{Record: record, Notes: notes})
 }
 
 type exportRoutesCmd struct {
@@ -92,12 +104,12 @@ type exportRoutesCmd struct {
 }
 
 func (c *exportRoutesCmd) Run(ctx context.Context) error {
-	return exportRows(c.exportFlags, export.Traces, func(rows export.Writer[route.Record]) error {
+	return exportRows(c.exportFlags, export.Traces, func(rows export.Writer[export.Route]) error {
 		return c.eachPath(ctx, &api.ListPathsRequest{Through: c.Through, At: c.At.stamp, Filter: c.message()}, func(p *api.Path) error {
 			if p.GetRoute() == nil {
 				return nil
 			}
-			return writeRecord(rows, &api.Record{
+			return writeRecord(rows, notesOf(p.GetLabels(), p.GetAsn(), p.GetEventIds(), p.GetRoute()), &api.Record{
 				VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Route: p.GetRoute(), OwnFlow: p.GetOwnFlow(),
 			})
 		})
@@ -111,8 +123,8 @@ type exportHistoryCmd struct {
 }
 
 func (c *exportHistoryCmd) Run(ctx context.Context) error {
-	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true, PageSize: 5000}
-	return exportRows(c.exportFlags, export.History, func(rows export.Writer[route.Record]) error {
+	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true, Labels: true, PageSize: 5000}
+	return exportRows(c.exportFlags, export.History, func(rows export.Writer[export.Route]) error {
 		for page, err := range c.api.Changes(ctx, req) {
 			if err != nil {
 				return err
@@ -120,7 +132,8 @@ func (c *exportHistoryCmd) Run(ctx context.Context) error {
 			show.Watched(os.Stderr, page.GetWatched())
 			for _, row := range page.GetChanges() {
 				record := &api.Record{VantagePoint: row.GetVantagePoint(), Destination: row.GetDestination(), Route: row.GetRoute(), OwnFlow: row.GetOwnFlow()}
-				if err := writeRecord(rows, record); err != nil {
+				events := []uint64{row.GetEventId()}[:min(row.GetEventId(), 1)]
+				if err := writeRecord(rows, notesOf(row.GetLabels(), row.GetAsn(), events, row.GetRoute()), record); err != nil {
 					return err
 				}
 			}
@@ -159,6 +172,7 @@ func eventRow(id uint64, p *api.Path) (export.Path, error) {
 	before, errOld := wire.ParseTrace(p.GetOldRoute())
 	after, errNew := wire.ParseTrace(p.GetNewRoute())
 	row := export.Path{Event: id, VP: route.VP(p.GetVantagePoint()), Dest: dest, State: api.Name(p.GetState())}
+	row.Notes = notesOf(p.GetLabels(), p.GetAsn(), nil, p.GetOldRoute(), p.GetNewRoute())
 	if p.GetOldRoute() != nil {
 		row.Old = &before
 	}

@@ -7,3 +7,4 @@ export * from "../gen/changewatch/v1/watched_pb";
 export * from "../gen/changewatch/v1/network_pb";
 export * from "../gen/changewatch/v1/impact_pb";
 export * from "../gen/changewatch/v1/destination_pb";
+export * from "../gen/changewatch/v1/summary_pb";

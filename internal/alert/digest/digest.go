@@ -85,10 +85,15 @@ func (s Sample) Describe(res *api.GetEventResponse, dir Directory) *api.Descript
 		AsOf: res.GetAsOf(), Event: e, Sampled: uint32(len(s)), All: all,
 		VantagePoints: s.impacts(res.GetTopVantagePoints(), vantagePointOf),
 		Origins:       s.impacts(res.GetTopOrigins(), dir.originOf),
-		Labels:        s.impacts(res.GetTopLabels(), dir.labelsOf),
+		Labels:        s.ByLabel(res.GetTopLabels(), dir),
 		Routers:       s.graph(res, dir, api.NodeKind_NODE_KIND_HOP),
 		Networks:      s.graph(res, dir, api.NodeKind_NODE_KIND_NETWORK),
 	}
+}
+
+// ByLabel returns what the sample shows of each of some labels' paths.
+func (s Sample) ByLabel(labels []*api.Share, dir Directory) []*api.Impact {
+	return s.impacts(labels, dir.labelsOf)
 }
 
 func asName(as route.ASN) string { return fmt.Sprint("AS", as) }

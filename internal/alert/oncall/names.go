@@ -28,9 +28,7 @@ func (d *Desk) resolve(ctx context.Context, request any) error {
 	case *api.ListPathsRequest:
 		r.through(req)
 		r.filter(req.GetFilter())
-	case *api.ListEventsRequest:
-		r.filter(req.GetFilter())
-	case *api.GetEventRequest:
+	case interface{ GetFilter() *api.PathFilter }:
 		r.filter(req.GetFilter())
 	case *api.GetRouteRequest:
 		r.one(&req.Destination)

@@ -64,6 +64,7 @@ type Desk struct {
 	networks  decoded[networks]
 	alerts    decoded[*alert.State]
 	effects   effects
+	harms     harms
 }
 
 // setup is one configuration, with its secrets read.

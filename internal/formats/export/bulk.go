@@ -17,7 +17,7 @@ type bulkWriter struct {
 	history  bool
 }
 
-func (b *bulkWriter) Write(r route.Record) error {
+func (b *bulkWriter) Write(r Route) error {
 	if b.history && r.Trace.Mixed {
 		return fmt.Errorf("a trace from %s to %s is mixed, and the bulk format would pass it off as the route: export the history as %s", r.VP, r.Dest, JSONLines)
 	}

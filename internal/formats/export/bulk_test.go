@@ -15,7 +15,7 @@ func TestABulkHistoryRefusesAMixedTrace(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := route.Record{VP: "ams", Dest: routetest.Addr("x"), Trace: route.Trace{Route: routetest.Ending("A x", route.Reached), At: 1}}
+	r := export.Route{Record: route.Record{VP: "ams", Dest: routetest.Addr("x"), Trace: route.Trace{Route: routetest.Ending("A x", route.Reached), At: 1}}}
 	if err := rows.Write(r); err != nil {
 		t.Fatal(err)
 	}

@@ -20,6 +20,12 @@ const (
 	Bulk Format = "bulk"
 )
 
+// Route is a trace of a path.
+type Route struct {
+	route.Record
+	Notes
+}
+
 // Path is one path in the account of an event.
 type Path struct {
 	Event uint64
@@ -32,6 +38,7 @@ type Path struct {
 	// Predicted is the route that the path is expected to have taken, if it was not traced.
 	Predicted *route.Route
 	Choices   []Choice
+	Notes
 }
 
 // Choice says that a predicted route crosses one of several equal-cost hops at a TTL. The likeliest is first.
@@ -47,7 +54,7 @@ type Writer[T any] interface {
 }
 
 // Traces returns a writer of routes.
-func Traces(w io.Writer, format Format) (Writer[route.Record], error) {
+func Traces(w io.Writer, format Format) (Writer[Route], error) {
 	if format == Bulk {
 		return &bulkWriter{to: w}, nil
 	}
@@ -55,7 +62,7 @@ func Traces(w io.Writer, format Format) (Writer[route.Record], error) {
 }
 
 // History is Traces for the rows of histories, some of which were never their path's route.
-func History(w io.Writer, format Format) (Writer[route.Record], error) {
+func History(w io.Writer, format Format) (Writer[Route], error) {
 	if format == Bulk {
 		return &bulkWriter{to: w, history: true}, nil
 	}
@@ -68,10 +75,10 @@ func Paths(w io.Writer, format Format) (Writer[Path], error) {
 }
 
 // open takes the two shapes of T: a nested line for JSON, and a flat row for tables.
-func open[T any, R row](w io.Writer, format Format, toLine func(T) line, toRow func(T) R) (Writer[T], error) {
+func open[T, L any, R row](w io.Writer, format Format, toLine func(T) L, toRow func(T) R) (Writer[T], error) {
 	switch format {
 	case JSONLines:
-		return converter[T, line]{newLineWriter(w), toLine}, nil
+		return converter[T, L]{newLineWriter[L](w), toLine}, nil
 	case CSV:
 		rows, err := newCSVWriter[R](w)
 		return converter[T, R]{rows, toRow}, err

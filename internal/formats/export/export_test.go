@@ -57,7 +57,22 @@ func written[T any](t rapid.TB, open func(*bytes.Buffer) (Writer[T], error), row
 }
 
 func traceBytes(t rapid.TB, format Format, rows ...route.Record) []byte {
-	return written(t, func(b *bytes.Buffer) (Writer[route.Record], error) { return Traces(b, format) }, rows...)
+	var noted []Route
+	for _, r := range rows {
+		noted = append(noted, Route{r, notes})
+	}
+	return written(t, func(b *bytes.Buffer) (Writer[Route], error) { return Traces(b, format) }, noted...)
+}
+
+var notes = Notes{Labels: map[string]string{"route": "a b"}, Origin: 4200000000, Events: []uint64{3}, Hops: map[string]HopNote{"192.0.2.9": {7, "core1 et0"}}}
+
+func TestARoundThatGoesOnHasNoEnd(t *testing.T) {
+	open := Round{Event: 3, Began: time.UnixMilli(1700000000123).UTC(), Hit: []string{"customer=acme"}}
+	file := written(t, func(b *bytes.Buffer) (Writer[Round], error) { return Rounds(b, Parquet) }, open)
+	rounds, err := parquet.Read[Round](bytes.NewReader(file), int64(len(file)))
+	if err != nil || !slices.Equal(rounds[0].cells(), open.cells()) || len(open.cells()) != len(parquet.SchemaOf(open).Fields()) {
+		t.Errorf("got %+v, %v", rounds, err)
+	}
 }
 
 func pathBytes(t rapid.TB, format Format, rows ...Path) []byte {
@@ -92,10 +107,10 @@ func TestAPredictionIsNotImported(t *testing.T) {
 
 func TestCSV(t *testing.T) {
 	got := string(traceBytes(t, CSV, route.Record{VP: "a", Dest: dest, Trace: sample})) + string(pathBytes(t, CSV, samplePath))
-	want := `vantage_point,destination,measured_at,stop,code,mixed,own_flow,hops,rtts_ms,carried
-a,192.0.2.9,2023-11-14T22:13:20.123Z,reached,0,false,false,* 192.0.2.9,0 1.5,false true
-event,vantage_point,destination,state,old_measured_at,old_stop,old_hops,new_measured_at,new_stop,new_hops,predicted_stop,predicted_hops,predicted_choices
-3,a,192.0.2.9,inferred_changed,2023-11-14T22:13:20.123Z,reached,* 192.0.2.9,,,,reached,* 192.0.2.9,2=192.0.2.1|192.0.2.2
+	want := `vantage_point,destination,measured_at,stop,code,mixed,own_flow,hops,rtts_ms,carried,asns,names,origin_asn,labels,event_ids
+a,192.0.2.9,2023-11-14T22:13:20.123Z,reached,0,false,false,* 192.0.2.9,0 1.5,false true,0 7,"["""",""core1 et0""]",4200000000,"{""route"":""a b""}",3
+event,vantage_point,destination,state,old_measured_at,old_stop,old_hops,new_measured_at,new_stop,new_hops,predicted_stop,predicted_hops,predicted_choices,old_asns,old_names,new_asns,new_names,predicted_asns,predicted_names,origin_asn,labels
+3,a,192.0.2.9,inferred_changed,2023-11-14T22:13:20.123Z,reached,* 192.0.2.9,,,,reached,* 192.0.2.9,2=192.0.2.1|192.0.2.2,0 0,,,,0 0,,0,
 `
 	if got != want {
 		t.Errorf("got\n%s", got)
@@ -115,7 +130,7 @@ func TestParquet(t *testing.T) {
 	record := route.Record{VP: "=a", Dest: dest, Trace: sample}
 	file := traceBytes(t, Parquet, record, record)
 	traces, err := parquet.Read[traceRow](bytes.NewReader(file), int64(len(file)))
-	if err != nil || len(traces) != 2 || !reflect.DeepEqual(traces[1], rowOfRecord(record)) {
+	if err != nil || len(traces) != 2 || !reflect.DeepEqual(traces[1], rowOfRecord(Route{record, notes})) {
 		t.Errorf("got %+v, %v", traces, err)
 	}
 	file = pathBytes(t, Parquet, samplePath)

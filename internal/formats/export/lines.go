@@ -27,6 +27,7 @@ type line struct {
 	New       *trace   `json:"new,omitempty"`
 	Predicted *trace   `json:"predicted,omitempty"`
 	Choices   []Choice `json:"predicted_choices,omitempty"`
+	Notes
 }
 
 type trace struct {
@@ -45,10 +46,13 @@ type hop struct {
 	Labels  []uint32 `json:"mpls_labels,omitempty"`
 	Carried bool     `json:"carried,omitempty"`
 	Others  []string `json:"others,omitempty"`
+	HopNote
 }
 
-func lineOfRecord(r route.Record) line {
-	return line{Version: version, VP: r.VP, Dest: r.Dest.String(), OwnFlow: r.OwnFlow, Route: traceOf(&r.Trace, r.Dest)}
+func lineOfRecord(r Route) line {
+	l := line{Version: version, VP: r.VP, Dest: r.Dest.String(), OwnFlow: r.OwnFlow, Route: traceOf(&r.Trace, r.Dest), Notes: r.Notes}
+	r.addTo(l.Route)
+	return l
 }
 
 func lineOfPath(p Path) line {
@@ -56,6 +60,8 @@ func lineOfPath(p Path) line {
 	if p.Predicted != nil {
 		l.Predicted, l.Choices = traceOf(&route.Trace{Route: *p.Predicted}, p.Dest), p.Choices
 	}
+	l.Notes = p.Notes
+	p.addTo(l.Old, l.New, l.Predicted)
 	return l
 }
 
@@ -74,7 +80,7 @@ func traceOf(t *route.Trace, dest route.Addr) *trace {
 	}
 	for i, addr := range t.Route.Hops {
 		d := detailAt(t, i)
-		out.Hops[i] = hop{addr.String(), millis(d.RTT), d.Labels, d.Carried, names(d.Others)}
+		out.Hops[i] = hop{addr.String(), millis(d.RTT), d.Labels, d.Carried, names(d.Others), HopNote{}}
 	}
 	return out
 }
@@ -96,15 +102,15 @@ func names(addrs []route.Addr) []string {
 	return out
 }
 
-type lineWriter struct {
+type lineWriter[L any] struct {
 	buffer  *bufio.Writer
 	encoder *json.Encoder
 }
 
-func newLineWriter(w io.Writer) lineWriter {
+func newLineWriter[L any](w io.Writer) lineWriter[L] {
 	buffer := bufio.NewWriter(w)
-	return lineWriter{buffer, json.NewEncoder(buffer)}
+	return lineWriter[L]{buffer, json.NewEncoder(buffer)}
 }
 
-func (w lineWriter) Write(l line) error { return w.encoder.Encode(l) }
-func (w lineWriter) Close() error       { return w.buffer.Flush() }
+func (w lineWriter[L]) Write(l L) error { return w.encoder.Encode(l) }
+func (w lineWriter[L]) Close() error    { return w.buffer.Flush() }

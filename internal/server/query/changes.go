@@ -25,6 +25,7 @@ type changesQuestion struct {
 	VP           route.VP
 	Since, Until route.Time
 	FirstRoutes  bool
+	Labels       bool
 	Page         pageQuestion
 	// Resume is set if the page begins within a path's history.
 	Resume wire.Place
@@ -34,6 +35,7 @@ type changesQuestion struct {
 func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) (*api.ListChangesResponse, error) {
 	q := changesQuestion{
 		VP: route.VP(req.GetVantagePoint()), Since: instant(req.GetSince()), Until: instant(req.GetUntil()), FirstRoutes: req.GetFirstRoutes(),
+		Labels: req.GetLabels(),
 	}
 	q.Resume, _ = wire.ParsePlace(req.GetPageToken())
 	a, res := s.begin(ctx), &api.ListChangesResponse{}
@@ -129,6 +131,9 @@ func (p *changesPage) add(path Path, steps []shard.Step) {
 			p.res.NextPageToken = place.Token()
 		default:
 			change, err := p.change(path, step)
+			if p.q.Labels && err == nil {
+				change.Labels, change.Asn = p.labelsOf(path.Dest)
+			}
 			p.res.Changes, p.failed = append(p.res.Changes, change), cmp.Or(p.failed, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -25,13 +26,14 @@ type pathsQuestion struct {
 	Unreachable, Bare bool
 	Page              pageQuestion
 	// Whole asks for no paths unless the page holds all that the shard has.
-	Whole bool
+	Whole  bool
+	Labels bool
 }
 
 func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
 	c, err := a.parseChoice(req)
 	routes := req.GetRoutes() || req.GetDetails()
-	return pathsQuestion{Choice: c, Routes: routes || needsSifting(req), Details: req.GetDetails(), Unreachable: req.GetUnreachable(), Bare: !routes}, err
+	return pathsQuestion{Choice: c, Routes: routes || needsSifting(req), Details: req.GetDetails(), Unreachable: req.GetUnreachable(), Bare: !routes, Labels: req.GetLabels()}, err
 }
 
 // ListPaths returns a page of paths.
@@ -183,7 +185,9 @@ func (l *lister) listAll(batches []batch) error {
 func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) error {
 	add := func(d routeset.Dest) *api.Path {
 		p := &api.Path{VantagePoint: string(vp.Name), Destination: s.Table().Addr(d).String()}
-		l.page.Paths = append(l.page.Paths, p)
+		if l.page.Paths = append(l.page.Paths, p); l.q.Labels {
+			p.Labels, p.Asn = l.labelsOf(s.Table().Addr(d))
+		}
 		return p
 	}
 	list := l.listLatest
@@ -287,6 +291,9 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 		if routed {
 			l.measured(p, route.Trace{Route: r, At: measured, Details: details[d].Details, Mixed: details[d].Mixed}, vp.Routes.Source(d))
 		}
+		if l.q.Labels {
+			p.EventIds = l.reporting(vp, d)
+		}
 		if p.Route != nil {
 			for _, u := range vp.Routes.Tree().Unheard(r) {
 				markUnknown(p.Route, &api.Choice{Ttl: uint32(u.TTL), OtherRefs: l.refsOf(u.Hops)})
@@ -338,4 +345,20 @@ func (l *lister) route(t route.Trace) *api.Route {
 		r.Details = wire.Details(t, l.asns.Of)
 	}
 	return r
+}
+
+// labelsOf returns a destination's labels, for reading only, and its origin.
+func (s *Service) labelsOf(dest route.Addr) (labels map[string]string, origin uint32) {
+	s.store.Catalog(func(c *catalog.State) { labels, origin = c.Labels(dest), uint32(c.Origins().Of(dest)) })
+	return labels, origin
+}
+
+// reporting returns the open events that report a path as changed.
+func (s *Service) reporting(vp *shard.VantagePoint, d routeset.Dest) (ids []uint64) {
+	for _, id := range vp.Reporting(d) {
+		if e := s.event(id); e != nil && e.Status == event.Open {
+			ids = append(ids, uint64(id))
+		}
+	}
+	return ids
 }

@@ -51,7 +51,7 @@ func needOf(request any) need {
 	case *api.MembershipRequest:
 		return need{live, updateBytes}
 	case *api.ListChangesRequest, *api.DescribeEventRequest, *api.ListUnreturnedRequest, *api.ListInventoryRequest,
-		*api.ListNetworksRequest, *api.GetImpactRequest, *api.ListDestinationsRequest:
+		*api.ListNetworksRequest, *api.GetImpactRequest, *api.ListDestinationsRequest, *api.GetSummaryRequest:
 		return need{long, unknownBytes}
 	}
 	return need{}

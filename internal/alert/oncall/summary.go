@@ -1,0 +1,221 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+const (
+	week, longestSummary = 7 * 24 * time.Hour, 3660 * 24 * time.Hour
+	usualRows, mostRows  = 20, 1000
+	// mostRounds fit twice in the memory of their harms.
+	mostRounds = 25_000
+	// summaryWithin leaves time to send the answer while it is current.
+	summaryWithin = 4 * time.Second
+)
+
+// harmKey names the paths of a round as they were last counted.
+type harmKey struct {
+	event        uint64
+	round, paths uint32
+	question     string
+}
+
+// roundHarm is what a round did in all, and to each label if that was asked.
+type roundHarm struct {
+	all    digest.Harm
+	labels map[string]digest.Harm
+	// expires is zero once its new routes can no longer change.
+	expires time.Time
+}
+
+// harms remembers what rounds did, since reading a week of them takes longer than one answer may.
+type harms struct {
+	mu     sync.Mutex
+	naming naming
+	kept   *lru.Cache[harmKey, roundHarm]
+}
+
+func (h *harms) under(n naming) *lru.Cache[harmKey, roundHarm] {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.kept == nil || h.naming != n {
+		h.naming = n
+		h.kept, _ = lru.New[harmKey, roundHarm](2 * mostRounds) // it fails only if the size is not positive
+	}
+	return h.kept
+}
+
+// pastRound is one that a summary counts.
+type pastRound struct {
+	event *api.Event
+	*api.Round
+	roundHarm
+}
+
+// GetSummary adds up what the events of a span of time did.
+func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api.GetSummaryResponse, error) {
+	deadline := time.Now().Add(summaryWithin)
+	networks, now, err := d.readNetworks(ctx)
+	until := min(cmp.Or(wire.Time(req.GetUntil()), now), now)
+	span := digest.SpanOf(cmp.Or(wire.Time(req.GetSince()), until.Add(-week)), until)
+	switch {
+	case err != nil:
+		return nil, err
+	case span.Since >= until || span.Since < until.Add(-longestSummary):
+		return nil, refuse(connect.CodeInvalidArgument, "the span must begin before now and before its end, and be ten years at most")
+	case req.GetTop() > mostRows:
+		return nil, refuse(connect.CodeInvalidArgument, "at most %d can be listed at once, not %d", mostRows, req.GetTop())
+	case req.GetBy() != 0 && api.Name(req.GetBy()) == "", req.GetLabelKey() != "" && req.GetBy() != api.Grouping_GROUPING_LABEL:
+		return nil, refuse(connect.CodeInvalidArgument, "group by link, neighbour or label, and give a label's key only with the last")
+	case req.GetBy() == api.Grouping_GROUPING_NEIGHBOUR && len(networks.own) == 0:
+		return nil, errNoNetworks
+	}
+	res := &api.GetSummaryResponse{AsOf: wire.Stamp(now), Since: wire.Stamp(span.Since), Until: wire.Stamp(until), Step: durationpb.New(span.Step)}
+	search := &api.ListEventsRequest{Since: res.Since, Until: res.Until, Filter: req.GetFilter(), MinPaths: 1, NoBackground: !req.GetBackground(), PageSize: 1}
+	first, err := d.host.ListEvents(ctx, search)
+	if err != nil {
+		return nil, err
+	}
+	rounds, err := d.roundsOfSpan(ctx, search)
+	if err == nil {
+		err = d.addHarms(ctx, rounds, req, now, deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	res.Watched = first.GetWatched()
+	res.All, res.Rows = tolls(span, rounds, req.GetBy())
+	if top := int(cmp.Or(req.GetTop(), usualRows)); len(res.Rows) > top {
+		res.Rows, res.MoreRows = res.Rows[:top], uint32(len(res.Rows)-top)
+	}
+	return res, nil
+}
+
+func (d *Desk) roundsOfSpan(ctx context.Context, search *api.ListEventsRequest) (rounds []pastRound, err error) {
+	notes := d.annotator()
+	search.NoWatched, search.PageSize = true, 1000
+	for more := true; more; more = search.PageToken != "" {
+		page, err := d.host.ListEvents(ctx, search)
+		if err != nil {
+			return nil, err
+		}
+		notes.annotate(page)
+		for _, e := range page.GetEvents() {
+			for _, r := range e.GetRounds() {
+				if r.GetPaths() > 0 {
+					rounds = append(rounds, pastRound{event: e, Round: r})
+				}
+			}
+		}
+		if search.PageToken = page.GetNextPageToken(); len(rounds) > mostRounds {
+			return nil, refuse(connect.CodeInvalidArgument, "events happened over %d times in that span: shorten it, give a filter, or leave out the background", mostRounds)
+		}
+	}
+	return rounds, nil
+}
+
+// addHarms starts on no further round after the deadline.
+func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSummaryRequest, now route.Time, deadline time.Time) error {
+	asked, err := d.keyOf(ctx, nil, req.GetFilter())
+	if err != nil {
+		return err
+	}
+	kept, question := d.harms.under(asked.naming), fmt.Sprintf("%v %q %s", req.GetBy() == api.Grouping_GROUPING_LABEL, req.GetLabelKey(), asked.filter)
+	var group errgroup.Group
+	group.SetLimit(effectsAtOnce)
+	begun, left := 0, 0
+	for i := range rounds {
+		r := &rounds[i]
+		key := harmKey{r.event.GetId(), r.GetNumber(), r.GetPaths(), question}
+		if h, found := kept.Get(key); found && (h.expires.IsZero() || time.Now().Before(h.expires)) {
+			r.roundHarm = h
+			continue
+		} else if begun++; begun > effectsAtOnce && time.Now().After(deadline) {
+			left++
+			continue
+		}
+		group.Go(func() (err error) {
+			if r.roundHarm, err = d.harmOf(ctx, key, req); r.GetClosedAt() == nil || now.Sub(wire.Time(r.GetClosedAt())) < keepClosedEffect {
+				r.expires = time.Now().Add(2 * keepOpenEffect)
+			}
+			if err == nil {
+				kept.Add(key, r.roundHarm)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || left == 0 {
+		return err
+	}
+	return refuse(connect.CodeResourceExhausted, "%d of %d rounds are still to be read: ask again", left, len(rounds))
+}
+
+func (d *Desk) harmOf(ctx context.Context, key harmKey, req *api.GetSummaryRequest) (h roundHarm, err error) {
+	e := &api.Event{Id: key.event, Round: key.round, Tally: &api.Tally{Reported: key.paths}}
+	sample, _, err := d.sample(ctx, e, req.GetFilter())
+	if h.all = digest.HarmOf(sample.Impact(key.paths)); err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
+		var res *api.GetEventResponse
+		res, err = d.host.GetEvent(ctx, &api.GetEventRequest{Id: key.event, Round: key.round, Filter: req.GetFilter(), Top: math.MaxInt32})
+		h.labels = map[string]digest.Harm{}
+		for _, x := range sample.ByLabel(res.GetTopLabels(), d.directory()) {
+			if name, _, _ := strings.Cut(x.GetName(), "="); req.GetLabelKey() == "" || wire.LabelName(name) == wire.LabelName(req.GetLabelKey()) {
+				h.labels[x.GetName()] = digest.HarmOf(x)
+			}
+		}
+	}
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		err = refuse(connect.CodeUnavailable, "event %d was merged or aged out meanwhile: ask again", key.event)
+	}
+	return h, err
+}
+
+func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []*api.Toll) {
+	var all []digest.Spell
+	groups := map[string][]digest.Spell{}
+	for _, r := range rounds {
+		spell := digest.Spell{Event: r.event.GetId(), From: wire.Time(r.GetBeganAt()), To: wire.Time(r.GetClosedAt()), Harm: r.all}
+		spell.NotUndone = spell.To != 0 && r.GetNumber() == r.event.GetRound() && r.event.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE
+		all = append(all, spell)
+		add := func(name string) { groups[name] = append(groups[name], spell) }
+		switch by {
+		case api.Grouping_GROUPING_LABEL:
+			for name, harm := range r.labels {
+				spell.Harm = harm
+				add(name)
+			}
+		case api.Grouping_GROUPING_NEIGHBOUR:
+			spell.Unsure = !r.GetLocality().GetSure()
+			add(show.Side(r.GetLocality()))
+		default:
+			spell.Unsure = !r.GetCause().GetSure()
+			add(show.Link(r.GetCause()))
+		}
+	}
+	var rows []*api.Toll
+	for name, spells := range groups {
+		rows = append(rows, span.Toll(name, spells))
+	}
+	moved := func(t *api.Toll) float64 { return t.GetReroutedPathMinutes() + t.GetUnknownPathMinutes() }
+	slices.SortFunc(rows, func(a, b *api.Toll) int {
+		return cmp.Or(cmp.Compare(b.GetDarkPathMinutes(), a.GetDarkPathMinutes()), cmp.Compare(moved(b), moved(a)), cmp.Compare(a.GetName(), b.GetName()))
+	})
+	return span.Toll("", all), rows
+}
