@@ -32,6 +32,8 @@ const (
 	Role_ROLE_ADMIN Role = 2
 	// May only enrol probers.
 	Role_ROLE_JOIN Role = 3
+	// May read, and also trace, hint, and plan and end maintenance windows.
+	Role_ROLE_OPERATOR Role = 4
 )
 
 // Enum value maps for Role.
@@ -41,12 +43,14 @@ var (
 		1: "ROLE_READ",
 		2: "ROLE_ADMIN",
 		3: "ROLE_JOIN",
+		4: "ROLE_OPERATOR",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
 		"ROLE_READ":        1,
 		"ROLE_ADMIN":       2,
 		"ROLE_JOIN":        3,
+		"ROLE_OPERATOR":    4,
 	}
 )
 
@@ -543,13 +547,14 @@ const file_changewatch_v1_access_proto_rawDesc = "" +
 	"\x17ListCredentialsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x15.changewatch.v1.TokenR\x06tokens\x123\n" +
-	"\aprobers\x18\x03 \x03(\v2\x19.changewatch.v1.EnrolmentR\aprobers*J\n" +
+	"\aprobers\x18\x03 \x03(\v2\x19.changewatch.v1.EnrolmentR\aprobers*]\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x02\x12\r\n" +
-	"\tROLE_JOIN\x10\x032\xd0\x02\n" +
+	"\tROLE_JOIN\x10\x03\x12\x11\n" +
+	"\rROLE_OPERATOR\x10\x042\xd0\x02\n" +
 	"\x06Access\x12V\n" +
 	"\vCreateToken\x12\".changewatch.v1.CreateTokenRequest\x1a#.changewatch.v1.CreateTokenResponse\x12A\n" +
 	"\vRevokeToken\x12\x1d.changewatch.v1.RevokeRequest\x1a\x13.changewatch.v1.Ack\x12B\n" +

@@ -576,7 +576,7 @@ var File_changewatch_v1_destination_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_destination_proto_rawDesc = "" +
 	"\n" +
-	" changewatch/v1/destination.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9c\x02\n" +
+	" changewatch/v1/destination.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9c\x02\n" +
 	"\x17SyncDestinationsRequest\x12.\n" +
 	"\x06routes\x18\x01 \x03(\v2\x16.changewatch.v1.OriginR\x06routes\x12\x10\n" +
 	"\x03bmp\x18\x02 \x01(\bR\x03bmp\x121\n" +
@@ -682,7 +682,7 @@ func file_changewatch_v1_destination_proto_init() {
 		return
 	}
 	file_changewatch_v1_cluster_proto_init()
-	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_destination_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1388,78 +1388,6 @@ func (x *ListEventsRequest) GetNeighbourAsn() uint32 {
 	return 0
 }
 
-// PathFilter picks paths by their ends. Every field that is set must match.
-type PathFilter struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
-	// A destination, or a range of them in CIDR form.
-	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The destination's origin AS.
-	Asn uint32 `protobuf:"varint,3,opt,name=asn,proto3" json:"asn,omitempty"`
-	// The destination's labels. An empty name stands for any.
-	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PathFilter) Reset() {
-	*x = PathFilter{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PathFilter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PathFilter) ProtoMessage() {}
-
-func (x *PathFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PathFilter.ProtoReflect.Descriptor instead.
-func (*PathFilter) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *PathFilter) GetVantagePoint() string {
-	if x != nil {
-		return x.VantagePoint
-	}
-	return ""
-}
-
-func (x *PathFilter) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *PathFilter) GetAsn() uint32 {
-	if x != nil {
-		return x.Asn
-	}
-	return 0
-}
-
-func (x *PathFilter) GetLabels() map[string]string {
-	if x != nil {
-		return x.Labels
-	}
-	return nil
-}
-
 type ListEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1477,7 +1405,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1417,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[11]
+	mi := &file_changewatch_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1430,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1556,7 +1484,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1496,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[12]
+	mi := &file_changewatch_v1_event_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1509,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Coverage) GetPaths() uint32 {
@@ -1646,7 +1574,7 @@ type GetEventRequest struct {
 
 func (x *GetEventRequest) Reset() {
 	*x = GetEventRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1586,7 @@ func (x *GetEventRequest) String() string {
 func (*GetEventRequest) ProtoMessage() {}
 
 func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[13]
+	mi := &file_changewatch_v1_event_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1599,7 @@ func (x *GetEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventRequest.ProtoReflect.Descriptor instead.
 func (*GetEventRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetEventRequest) GetId() uint64 {
@@ -1742,7 +1670,7 @@ type GetEventResponse struct {
 
 func (x *GetEventResponse) Reset() {
 	*x = GetEventResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1682,7 @@ func (x *GetEventResponse) String() string {
 func (*GetEventResponse) ProtoMessage() {}
 
 func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1695,7 @@ func (x *GetEventResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventResponse.ProtoReflect.Descriptor instead.
 func (*GetEventResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetEventResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1860,7 +1788,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1800,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1813,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Share) GetName() string {
@@ -1921,7 +1849,7 @@ type ChangeKey struct {
 
 func (x *ChangeKey) Reset() {
 	*x = ChangeKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1861,7 @@ func (x *ChangeKey) String() string {
 func (*ChangeKey) ProtoMessage() {}
 
 func (x *ChangeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1874,7 @@ func (x *ChangeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKey.ProtoReflect.Descriptor instead.
 func (*ChangeKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeKey) GetVantagePoint() string {
@@ -2011,7 +1939,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +1951,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +1964,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListPathsRequest) GetEventId() uint64 {
@@ -2168,7 +2096,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2108,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2121,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PathKey) GetVantagePoint() string {
@@ -2229,7 +2157,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2169,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2182,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2334,7 +2262,7 @@ type Path struct {
 
 func (x *Path) Reset() {
 	*x = Path{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2274,7 @@ func (x *Path) String() string {
 func (*Path) ProtoMessage() {}
 
 func (x *Path) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2287,7 @@ func (x *Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Path.ProtoReflect.Descriptor instead.
 func (*Path) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Path) GetVantagePoint() string {
@@ -2480,7 +2408,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2420,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2433,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proof) GetAt() *timestamppb.Timestamp {
@@ -2545,7 +2473,7 @@ type CountPathsResponse struct {
 
 func (x *CountPathsResponse) Reset() {
 	*x = CountPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2485,7 @@ func (x *CountPathsResponse) String() string {
 func (*CountPathsResponse) ProtoMessage() {}
 
 func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2498,7 @@ func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountPathsResponse.ProtoReflect.Descriptor instead.
 func (*CountPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2624,7 +2552,7 @@ type MembershipRequest struct {
 
 func (x *MembershipRequest) Reset() {
 	*x = MembershipRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2564,7 @@ func (x *MembershipRequest) String() string {
 func (*MembershipRequest) ProtoMessage() {}
 
 func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2577,7 @@ func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRequest.ProtoReflect.Descriptor instead.
 func (*MembershipRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembershipRequest) GetEventId() uint64 {
@@ -2697,7 +2625,7 @@ type MembershipUpdate struct {
 
 func (x *MembershipUpdate) Reset() {
 	*x = MembershipUpdate{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2637,7 @@ func (x *MembershipUpdate) String() string {
 func (*MembershipUpdate) ProtoMessage() {}
 
 func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2650,7 @@ func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipUpdate.ProtoReflect.Descriptor instead.
 func (*MembershipUpdate) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipUpdate) GetAsOf() *timestamppb.Timestamp {
@@ -2780,7 +2708,7 @@ type Numbering struct {
 
 func (x *Numbering) Reset() {
 	*x = Numbering{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2720,7 @@ func (x *Numbering) String() string {
 func (*Numbering) ProtoMessage() {}
 
 func (x *Numbering) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2733,7 @@ func (x *Numbering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbering.ProtoReflect.Descriptor instead.
 func (*Numbering) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Numbering) GetShard() uint32 {
@@ -2846,7 +2774,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2786,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2799,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Account) GetEventId() uint64 {
@@ -2928,7 +2856,7 @@ type PathSet struct {
 
 func (x *PathSet) Reset() {
 	*x = PathSet{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +2868,7 @@ func (x *PathSet) String() string {
 func (*PathSet) ProtoMessage() {}
 
 func (x *PathSet) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +2881,7 @@ func (x *PathSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathSet.ProtoReflect.Descriptor instead.
 func (*PathSet) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PathSet) GetState() PathState {
@@ -2984,7 +2912,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +2924,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +2937,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchEventsRequest) GetCursor() string {
@@ -3047,7 +2975,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +2987,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3000,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -3108,7 +3036,7 @@ type ExplainPathRequest struct {
 
 func (x *ExplainPathRequest) Reset() {
 	*x = ExplainPathRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3048,7 @@ func (x *ExplainPathRequest) String() string {
 func (*ExplainPathRequest) ProtoMessage() {}
 
 func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3061,7 @@ func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathRequest.ProtoReflect.Descriptor instead.
 func (*ExplainPathRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExplainPathRequest) GetVantagePoint() string {
@@ -3172,7 +3100,7 @@ type ExplainPathResponse struct {
 
 func (x *ExplainPathResponse) Reset() {
 	*x = ExplainPathResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3112,7 @@ func (x *ExplainPathResponse) String() string {
 func (*ExplainPathResponse) ProtoMessage() {}
 
 func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3125,7 @@ func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathResponse.ProtoReflect.Descriptor instead.
 func (*ExplainPathResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainPathResponse) GetAsOf() *timestamppb.Timestamp {
@@ -3248,7 +3176,7 @@ type EarlierMove struct {
 
 func (x *EarlierMove) Reset() {
 	*x = EarlierMove{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[32]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3188,7 @@ func (x *EarlierMove) String() string {
 func (*EarlierMove) ProtoMessage() {}
 
 func (x *EarlierMove) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[32]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3201,7 @@ func (x *EarlierMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierMove.ProtoReflect.Descriptor instead.
 func (*EarlierMove) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EarlierMove) GetEventId() uint64 {
@@ -3310,7 +3238,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[33]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3250,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[33]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3263,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Standing) GetEventId() uint64 {
@@ -3372,7 +3300,7 @@ type HintRequest struct {
 
 func (x *HintRequest) Reset() {
 	*x = HintRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[34]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3312,7 @@ func (x *HintRequest) String() string {
 func (*HintRequest) ProtoMessage() {}
 
 func (x *HintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[34]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3325,7 @@ func (x *HintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
 func (*HintRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{34}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HintRequest) GetHops() []string {
@@ -3540,16 +3468,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
 	"no_watched\x18\x1e \x01(\bR\tnoWatched\x12*\n" +
 	"\x05sides\x18( \x03(\x0e2\x14.changewatch.v1.SideR\x05sides\x12#\n" +
-	"\rneighbour_asn\x18) \x01(\rR\fneighbourAsn\"\xd6\x01\n" +
-	"\n" +
-	"PathFilter\x12#\n" +
-	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x10\n" +
-	"\x03asn\x18\x03 \x01(\rR\x03asn\x12>\n" +
-	"\x06labels\x18\x04 \x03(\v2&.changewatch.v1.PathFilter.LabelsEntryR\x06labels\x1a9\n" +
-	"\vLabelsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x02\n" +
+	"\rneighbour_asn\x18) \x01(\rR\fneighbourAsn\"\x85\x02\n" +
 	"\x12ListEventsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.changewatch.v1.EventR\x06events\x12&\n" +
@@ -3751,7 +3670,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x10HARM_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHARM_REROUTED\x10\x01\x12\x0f\n" +
 	"\vHARM_SLOWER\x10\x02\x12\x14\n" +
-	"\x10HARM_UNREACHABLE\x10\x03B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
+	"\x10HARM_UNREACHABLE\x10\x03B!Z\x1fchangewatch.dev/changewatch/apiP\x01b\x06proto3"
 
 var (
 	file_changewatch_v1_event_proto_rawDescOnce sync.Once
@@ -3766,7 +3685,7 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
@@ -3782,134 +3701,132 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	(*Tally)(nil),                 // 11: changewatch.v1.Tally
 	(*Audit)(nil),                 // 12: changewatch.v1.Audit
 	(*ListEventsRequest)(nil),     // 13: changewatch.v1.ListEventsRequest
-	(*PathFilter)(nil),            // 14: changewatch.v1.PathFilter
-	(*ListEventsResponse)(nil),    // 15: changewatch.v1.ListEventsResponse
-	(*Coverage)(nil),              // 16: changewatch.v1.Coverage
-	(*GetEventRequest)(nil),       // 17: changewatch.v1.GetEventRequest
-	(*GetEventResponse)(nil),      // 18: changewatch.v1.GetEventResponse
-	(*Share)(nil),                 // 19: changewatch.v1.Share
-	(*ChangeKey)(nil),             // 20: changewatch.v1.ChangeKey
-	(*ListPathsRequest)(nil),      // 21: changewatch.v1.ListPathsRequest
-	(*PathKey)(nil),               // 22: changewatch.v1.PathKey
-	(*ListPathsResponse)(nil),     // 23: changewatch.v1.ListPathsResponse
-	(*Path)(nil),                  // 24: changewatch.v1.Path
-	(*Proof)(nil),                 // 25: changewatch.v1.Proof
-	(*CountPathsResponse)(nil),    // 26: changewatch.v1.CountPathsResponse
-	(*MembershipRequest)(nil),     // 27: changewatch.v1.MembershipRequest
-	(*MembershipUpdate)(nil),      // 28: changewatch.v1.MembershipUpdate
-	(*Numbering)(nil),             // 29: changewatch.v1.Numbering
-	(*Account)(nil),               // 30: changewatch.v1.Account
-	(*PathSet)(nil),               // 31: changewatch.v1.PathSet
-	(*WatchEventsRequest)(nil),    // 32: changewatch.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 33: changewatch.v1.WatchEventsResponse
-	(*ExplainPathRequest)(nil),    // 34: changewatch.v1.ExplainPathRequest
-	(*ExplainPathResponse)(nil),   // 35: changewatch.v1.ExplainPathResponse
-	(*EarlierMove)(nil),           // 36: changewatch.v1.EarlierMove
-	(*Standing)(nil),              // 37: changewatch.v1.Standing
-	(*HintRequest)(nil),           // 38: changewatch.v1.HintRequest
-	nil,                           // 39: changewatch.v1.Tally.StatesEntry
-	nil,                           // 40: changewatch.v1.PathFilter.LabelsEntry
-	nil,                           // 41: changewatch.v1.Path.LabelsEntry
-	nil,                           // 42: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
-	(*Locality)(nil),              // 44: changewatch.v1.Locality
-	(*RouterMessage)(nil),         // 45: changewatch.v1.RouterMessage
-	(Side)(0),                     // 46: changewatch.v1.Side
-	(*Watched)(nil),               // 47: changewatch.v1.Watched
-	(*Change)(nil),                // 48: changewatch.v1.Change
-	(*Route)(nil),                 // 49: changewatch.v1.Route
-	(Staleness)(0),                // 50: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 51: changewatch.v1.GetRouteResponse
+	(*ListEventsResponse)(nil),    // 14: changewatch.v1.ListEventsResponse
+	(*Coverage)(nil),              // 15: changewatch.v1.Coverage
+	(*GetEventRequest)(nil),       // 16: changewatch.v1.GetEventRequest
+	(*GetEventResponse)(nil),      // 17: changewatch.v1.GetEventResponse
+	(*Share)(nil),                 // 18: changewatch.v1.Share
+	(*ChangeKey)(nil),             // 19: changewatch.v1.ChangeKey
+	(*ListPathsRequest)(nil),      // 20: changewatch.v1.ListPathsRequest
+	(*PathKey)(nil),               // 21: changewatch.v1.PathKey
+	(*ListPathsResponse)(nil),     // 22: changewatch.v1.ListPathsResponse
+	(*Path)(nil),                  // 23: changewatch.v1.Path
+	(*Proof)(nil),                 // 24: changewatch.v1.Proof
+	(*CountPathsResponse)(nil),    // 25: changewatch.v1.CountPathsResponse
+	(*MembershipRequest)(nil),     // 26: changewatch.v1.MembershipRequest
+	(*MembershipUpdate)(nil),      // 27: changewatch.v1.MembershipUpdate
+	(*Numbering)(nil),             // 28: changewatch.v1.Numbering
+	(*Account)(nil),               // 29: changewatch.v1.Account
+	(*PathSet)(nil),               // 30: changewatch.v1.PathSet
+	(*WatchEventsRequest)(nil),    // 31: changewatch.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 32: changewatch.v1.WatchEventsResponse
+	(*ExplainPathRequest)(nil),    // 33: changewatch.v1.ExplainPathRequest
+	(*ExplainPathResponse)(nil),   // 34: changewatch.v1.ExplainPathResponse
+	(*EarlierMove)(nil),           // 35: changewatch.v1.EarlierMove
+	(*Standing)(nil),              // 36: changewatch.v1.Standing
+	(*HintRequest)(nil),           // 37: changewatch.v1.HintRequest
+	nil,                           // 38: changewatch.v1.Tally.StatesEntry
+	nil,                           // 39: changewatch.v1.Path.LabelsEntry
+	nil,                           // 40: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
+	(*Locality)(nil),              // 42: changewatch.v1.Locality
+	(*RouterMessage)(nil),         // 43: changewatch.v1.RouterMessage
+	(*PathFilter)(nil),            // 44: changewatch.v1.PathFilter
+	(Side)(0),                     // 45: changewatch.v1.Side
+	(*Watched)(nil),               // 46: changewatch.v1.Watched
+	(*Change)(nil),                // 47: changewatch.v1.Change
+	(*Route)(nil),                 // 48: changewatch.v1.Route
+	(Staleness)(0),                // 49: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 50: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	43, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	43, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	43, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	43, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	41, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	41, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	41, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	41, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
 	10, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
 	11, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
 	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
 	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
-	44, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
-	45, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
+	42, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
+	43, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
 	7,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	43, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	43, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
-	44, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
+	41, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	41, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	42, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
 	7,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
 	6,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
 	2,  // 17: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
 	10, // 18: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
 	3,  // 19: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	19, // 20: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	18, // 20: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
 	8,  // 21: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
-	39, // 22: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	43, // 23: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	38, // 22: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	41, // 23: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
 	12, // 24: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
 	0,  // 25: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	43, // 26: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	43, // 27: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	14, // 28: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	46, // 29: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
-	40, // 30: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	43, // 31: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 32: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	16, // 33: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	47, // 34: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	43, // 35: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	14, // 36: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	43, // 37: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 38: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	48, // 39: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	19, // 40: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	19, // 41: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	19, // 42: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	9,  // 43: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	47, // 44: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	43, // 45: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	20, // 46: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	43, // 47: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 48: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	14, // 49: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	22, // 50: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	43, // 51: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	24, // 52: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	47, // 53: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 54: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	49, // 55: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	49, // 56: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	49, // 57: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	50, // 58: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	43, // 59: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	25, // 60: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	41, // 61: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
-	43, // 62: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	43, // 63: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	42, // 64: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	30, // 65: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	47, // 66: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 67: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	43, // 68: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 69: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	29, // 70: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	30, // 71: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	31, // 72: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 73: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	43, // 74: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 75: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	43, // 76: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	51, // 77: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	37, // 78: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	36, // 79: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	5,  // 80: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 81: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 82: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	41, // 26: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	41, // 27: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	44, // 28: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	45, // 29: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
+	41, // 30: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 31: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	15, // 32: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	46, // 33: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	41, // 34: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	44, // 35: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	41, // 36: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 37: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	47, // 38: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	18, // 39: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	18, // 40: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	18, // 41: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	9,  // 42: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	46, // 43: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	41, // 44: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	19, // 45: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	41, // 46: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 47: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	44, // 48: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	21, // 49: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	41, // 50: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	23, // 51: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	46, // 52: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 53: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	48, // 54: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	48, // 55: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	48, // 56: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	49, // 57: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	41, // 58: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	24, // 59: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	39, // 60: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
+	41, // 61: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	41, // 62: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	40, // 63: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	29, // 64: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	46, // 65: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 66: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	41, // 67: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 68: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	28, // 69: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	29, // 70: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	30, // 71: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 72: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	41, // 73: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 74: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	41, // 75: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	50, // 76: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	36, // 77: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	35, // 78: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	5,  // 79: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 80: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 81: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3921,14 +3838,14 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
-	file_changewatch_v1_event_proto_msgTypes[20].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

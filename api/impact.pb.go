@@ -351,7 +351,7 @@ var File_changewatch_v1_impact_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_impact_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchangewatch/v1/impact.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa3\x01\n" +
+	"\x1bchangewatch/v1/impact.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa3\x01\n" +
 	"\x10GetImpactRequest\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\tR\x03hop\x12\x12\n" +
 	"\x04link\x18\x02 \x03(\tR\x04link\x12#\n" +
@@ -429,6 +429,7 @@ func file_changewatch_v1_impact_proto_init() {
 		return
 	}
 	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_route_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -736,6 +736,8 @@ type GetRouteResponse struct {
 	EventIds            []uint64               `protobuf:"varint,9,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Imported            bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
 	VantagePointHeardAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=vantage_point_heard_at,json=vantagePointHeardAt,proto3" json:"vantage_point_heard_at,omitempty"`
+	// From Trace: the path is not tracked, so this route is not stored.
+	OneOff bool `protobuf:"varint,40,opt,name=one_off,json=oneOff,proto3" json:"one_off,omitempty"`
 	// For a past time: from when the route was measured until that time.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -847,6 +849,13 @@ func (x *GetRouteResponse) GetVantagePointHeardAt() *timestamppb.Timestamp {
 		return x.VantagePointHeardAt
 	}
 	return nil
+}
+
+func (x *GetRouteResponse) GetOneOff() bool {
+	if x != nil {
+		return x.OneOff
+	}
+	return false
 }
 
 func (x *GetRouteResponse) GetWatched() *Watched {
@@ -1288,6 +1297,87 @@ func (x *DiffRoutesResponse) GetWatched() *Watched {
 	return nil
 }
 
+// PathFilter picks paths by their ends. Every field that is set must match.
+type PathFilter struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
+	// A destination, or a range of them in CIDR form.
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The destination's origin AS.
+	Asn uint32 `protobuf:"varint,3,opt,name=asn,proto3" json:"asn,omitempty"`
+	// The destination's labels. An empty name stands for any.
+	Labels map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The same for the vantage point's.
+	VantagePointLabels map[string]string `protobuf:"bytes,40,rep,name=vantage_point_labels,json=vantagePointLabels,proto3" json:"vantage_point_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PathFilter) Reset() {
+	*x = PathFilter{}
+	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathFilter) ProtoMessage() {}
+
+func (x *PathFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathFilter.ProtoReflect.Descriptor instead.
+func (*PathFilter) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PathFilter) GetVantagePoint() string {
+	if x != nil {
+		return x.VantagePoint
+	}
+	return ""
+}
+
+func (x *PathFilter) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *PathFilter) GetAsn() uint32 {
+	if x != nil {
+		return x.Asn
+	}
+	return 0
+}
+
+func (x *PathFilter) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *PathFilter) GetVantagePointLabels() map[string]string {
+	if x != nil {
+		return x.VantagePointLabels
+	}
+	return nil
+}
+
 type ListChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Routes measured in [since, until). Either may be unset.
@@ -1300,14 +1390,15 @@ type ListChangesRequest struct {
 	PageSize    uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken   string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Fill in each change's labels and origin.
-	Labels        bool `protobuf:"varint,40,opt,name=labels,proto3" json:"labels,omitempty"`
+	Labels        bool        `protobuf:"varint,40,opt,name=labels,proto3" json:"labels,omitempty"`
+	Filter        *PathFilter `protobuf:"bytes,41,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	mi := &file_changewatch_v1_route_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1410,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	mi := &file_changewatch_v1_route_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1423,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListChangesRequest) GetSince() *timestamppb.Timestamp {
@@ -1384,6 +1475,13 @@ func (x *ListChangesRequest) GetLabels() bool {
 	return false
 }
 
+func (x *ListChangesRequest) GetFilter() *PathFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 type ListChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1399,7 +1497,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[12]
+	mi := &file_changewatch_v1_route_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1509,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[12]
+	mi := &file_changewatch_v1_route_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1522,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListChangesResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1469,7 +1567,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[13]
+	mi := &file_changewatch_v1_route_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1579,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[13]
+	mi := &file_changewatch_v1_route_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1592,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetVantagePoint() string {
@@ -1537,7 +1635,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[14]
+	mi := &file_changewatch_v1_route_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1647,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[14]
+	mi := &file_changewatch_v1_route_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1660,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportRequest) GetRecords() []*Record {
@@ -1591,7 +1689,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[15]
+	mi := &file_changewatch_v1_route_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1701,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[15]
+	mi := &file_changewatch_v1_route_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1714,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1650,7 +1748,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[16]
+	mi := &file_changewatch_v1_route_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1760,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[16]
+	mi := &file_changewatch_v1_route_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1773,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TraceRequest) GetVantagePoint() string {
@@ -1733,7 +1831,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x0fGetRouteRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xb7\x04\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xd0\x04\n" +
 	"\x10GetRouteResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12#\n" +
 	"\rvantage_point\x18\x02 \x01(\tR\fvantagePoint\x12 \n" +
@@ -1747,7 +1845,8 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\tevent_ids\x18\t \x03(\x04R\beventIds\x12\x1a\n" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12O\n" +
-	"\x16vantage_point_heard_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x13vantagePointHeardAt\x121\n" +
+	"\x16vantage_point_heard_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x13vantagePointHeardAt\x12\x17\n" +
+	"\aone_off\x18( \x01(\bR\x06oneOff\x121\n" +
 	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xe0\x03\n" +
 	"\x06Change\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
@@ -1787,7 +1886,20 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\told_route\x18\x02 \x01(\v2\x15.changewatch.v1.RouteR\boldRoute\x122\n" +
 	"\tnew_route\x18\x03 \x01(\v2\x15.changewatch.v1.RouteR\bnewRoute\x12*\n" +
 	"\x05zones\x18\x04 \x03(\v2\x14.changewatch.v1.ZoneR\x05zones\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x94\x02\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x83\x03\n" +
+	"\n" +
+	"PathFilter\x12#\n" +
+	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x10\n" +
+	"\x03asn\x18\x03 \x01(\rR\x03asn\x12>\n" +
+	"\x06labels\x18\x04 \x03(\v2&.changewatch.v1.PathFilter.LabelsEntryR\x06labels\x12d\n" +
+	"\x14vantage_point_labels\x18( \x03(\v22.changewatch.v1.PathFilter.VantagePointLabelsEntryR\x12vantagePointLabels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +
+	"\x17VantagePointLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\x02\n" +
 	"\x12ListChangesRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12#\n" +
@@ -1796,7 +1908,8 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x16\n" +
-	"\x06labels\x18( \x01(\bR\x06labels\"\xd3\x01\n" +
+	"\x06labels\x18( \x01(\bR\x06labels\x122\n" +
+	"\x06filter\x18) \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\"\xd3\x01\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x12&\n" +
@@ -1870,7 +1983,7 @@ func file_changewatch_v1_route_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_route_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_changewatch_v1_route_proto_goTypes = []any{
 	(Stop)(0),                     // 0: changewatch.v1.Stop
 	(Evidence)(0),                 // 1: changewatch.v1.Evidence
@@ -1887,63 +2000,69 @@ var file_changewatch_v1_route_proto_goTypes = []any{
 	(*GetHistoryResponse)(nil),    // 12: changewatch.v1.GetHistoryResponse
 	(*DiffRoutesRequest)(nil),     // 13: changewatch.v1.DiffRoutesRequest
 	(*DiffRoutesResponse)(nil),    // 14: changewatch.v1.DiffRoutesResponse
-	(*ListChangesRequest)(nil),    // 15: changewatch.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 16: changewatch.v1.ListChangesResponse
-	(*Record)(nil),                // 17: changewatch.v1.Record
-	(*ImportRequest)(nil),         // 18: changewatch.v1.ImportRequest
-	(*ImportResponse)(nil),        // 19: changewatch.v1.ImportResponse
-	(*TraceRequest)(nil),          // 20: changewatch.v1.TraceRequest
-	nil,                           // 21: changewatch.v1.Change.LabelsEntry
-	nil,                           // 22: changewatch.v1.ImportResponse.SkippedEntry
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
-	(*Watched)(nil),               // 24: changewatch.v1.Watched
+	(*PathFilter)(nil),            // 15: changewatch.v1.PathFilter
+	(*ListChangesRequest)(nil),    // 16: changewatch.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 17: changewatch.v1.ListChangesResponse
+	(*Record)(nil),                // 18: changewatch.v1.Record
+	(*ImportRequest)(nil),         // 19: changewatch.v1.ImportRequest
+	(*ImportResponse)(nil),        // 20: changewatch.v1.ImportResponse
+	(*TraceRequest)(nil),          // 21: changewatch.v1.TraceRequest
+	nil,                           // 22: changewatch.v1.Change.LabelsEntry
+	nil,                           // 23: changewatch.v1.PathFilter.LabelsEntry
+	nil,                           // 24: changewatch.v1.PathFilter.VantagePointLabelsEntry
+	nil,                           // 25: changewatch.v1.ImportResponse.SkippedEntry
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Watched)(nil),               // 27: changewatch.v1.Watched
 }
 var file_changewatch_v1_route_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Route.stop:type_name -> changewatch.v1.Stop
-	23, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
+	26, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
 	6,  // 2: changewatch.v1.Route.details:type_name -> changewatch.v1.Hop
 	5,  // 3: changewatch.v1.Route.choices:type_name -> changewatch.v1.Choice
 	1,  // 4: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
-	23, // 5: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
-	23, // 6: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
+	26, // 5: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
+	26, // 6: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 7: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
-	23, // 8: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
+	26, // 8: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
 	2,  // 9: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
 	4,  // 10: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
-	23, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	24, // 12: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
+	26, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
+	27, // 12: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
 	4,  // 13: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
 	4,  // 14: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
 	7,  // 15: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
 	3,  // 16: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	21, // 17: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
-	23, // 18: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	23, // 19: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	23, // 20: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	22, // 17: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
+	26, // 18: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 19: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	26, // 20: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
 	10, // 21: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	23, // 22: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	24, // 23: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
-	23, // 24: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	23, // 25: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	23, // 26: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	26, // 22: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	27, // 23: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
+	26, // 24: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	26, // 25: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	26, // 26: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 27: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
 	4,  // 28: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
 	7,  // 29: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	24, // 30: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
-	23, // 31: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	23, // 32: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	23, // 33: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 34: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	24, // 35: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 36: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	17, // 37: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	23, // 38: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	22, // 39: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 30: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
+	23, // 31: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	24, // 32: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
+	26, // 33: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 34: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	15, // 35: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
+	26, // 36: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 37: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	27, // 38: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 39: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	18, // 40: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	26, // 41: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 42: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }
@@ -1958,7 +2077,7 @@ func file_changewatch_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_route_proto_rawDesc), len(file_changewatch_v1_route_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

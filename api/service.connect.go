@@ -156,7 +156,7 @@ type ChangewatchClient interface {
 	DiffRoutes(context.Context, *DiffRoutesRequest) (*DiffRoutesResponse, error)
 	ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error)
 	ExplainPath(context.Context, *ExplainPathRequest) (*ExplainPathResponse, error)
-	// Trace measures a tracked path now, within the budget, and waits for the result.
+	// Trace measures the route to any address now, within the budget, and waits for the result.
 	Trace(context.Context, *TraceRequest) (*GetRouteResponse, error)
 	Hint(context.Context, *HintRequest) (*Ack, error)
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
@@ -939,7 +939,7 @@ type ChangewatchHandler interface {
 	DiffRoutes(context.Context, *DiffRoutesRequest) (*DiffRoutesResponse, error)
 	ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error)
 	ExplainPath(context.Context, *ExplainPathRequest) (*ExplainPathResponse, error)
-	// Trace measures a tracked path now, within the budget, and waits for the result.
+	// Trace measures the route to any address now, within the budget, and waits for the result.
 	Trace(context.Context, *TraceRequest) (*GetRouteResponse, error)
 	Hint(context.Context, *HintRequest) (*Ack, error)
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)

@@ -439,7 +439,7 @@ var File_changewatch_v1_summary_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_summary_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/summary.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa4\x02\n" +
+	"\x1cchangewatch/v1/summary.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa4\x02\n" +
 	"\x11GetSummaryRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12(\n" +
@@ -532,7 +532,7 @@ func file_changewatch_v1_summary_proto_init() {
 	if File_changewatch_v1_summary_proto != nil {
 		return
 	}
-	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

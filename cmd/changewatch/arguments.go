@@ -21,14 +21,15 @@ type onePath struct {
 
 // pathFilter holds the flags that pick paths by their ends.
 type pathFilter struct {
-	VP     string            `name:"vp" help:"Only paths from this vantage point."`
-	Prefix string            `help:"Only paths to this address or prefix."`
-	AS     asNumber          `name:"as" help:"Only paths to this origin AS."`
-	Label  map[string]string `help:"Only paths to destinations with this label." placeholder:"KEY=VALUE" mapsep:"none"`
+	VP      string            `name:"vp" help:"Only paths from this vantage point."`
+	VPLabel map[string]string `name:"vp-label" help:"Only paths from vantage points with this label." placeholder:"KEY=VALUE" mapsep:"none"`
+	Prefix  string            `help:"Only paths to this address or prefix."`
+	AS      asNumber          `name:"as" help:"Only paths to this origin AS."`
+	Label   map[string]string `help:"Only paths to destinations with this label." placeholder:"KEY=VALUE" mapsep:"none"`
 }
 
 func (f pathFilter) message() *api.PathFilter {
-	return &api.PathFilter{VantagePoint: f.VP, Prefix: f.Prefix, Asn: uint32(f.AS), Labels: f.Label}
+	return &api.PathFilter{VantagePoint: f.VP, Prefix: f.Prefix, Asn: uint32(f.AS), Labels: f.Label, VantagePointLabels: f.VPLabel}
 }
 
 func (f pathFilter) picksDestinations() bool { return f.Prefix != "" || f.AS != 0 || len(f.Label) > 0 }

@@ -16,12 +16,12 @@ func init() {
 type changesCmd struct {
 	remote
 	period
-	VP string `name:"vp" help:"Only paths from this vantage point."`
+	pathFilter
 }
 
 func (c *changesCmd) Run(ctx context.Context) error {
 	out := bufio.NewWriter(os.Stdout)
-	for page, err := range c.api.Changes(ctx, &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP}) {
+	for page, err := range c.api.Changes(ctx, &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message()}) {
 		if err != nil {
 			return err
 		}

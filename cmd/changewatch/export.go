@@ -119,11 +119,11 @@ func (c *exportRoutesCmd) Run(ctx context.Context) error {
 type exportHistoryCmd struct {
 	exportFlags
 	period
-	VP string `name:"vp" help:"Only paths from this vantage point."`
+	pathFilter
 }
 
 func (c *exportHistoryCmd) Run(ctx context.Context) error {
-	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, VantagePoint: c.VP, FirstRoutes: true, Labels: true, PageSize: 5000}
+	req := &api.ListChangesRequest{Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), FirstRoutes: true, Labels: true, PageSize: 5000}
 	return exportRows(c.exportFlags, export.History, func(rows export.Writer[export.Route]) error {
 		for page, err := range c.api.Changes(ctx, req) {
 			if err != nil {

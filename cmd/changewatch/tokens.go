@@ -33,7 +33,7 @@ func (c *listTokensCmd) Run(ctx context.Context) error {
 type createTokenCmd struct {
 	remote
 	Name     string        `arg:"" help:"Who or what it is for."`
-	Role     string        `default:"read" enum:"read,admin,join" help:"read, admin, or join to enrol probers."`
+	Role     string        `default:"read" enum:"read,operator,admin,join" help:"read; operator, to also trace, hint and plan maintenance; admin; or join, to enrol probers."`
 	Lifetime time.Duration `help:"How long it lasts, such as 720h. By default an hour for a join token, and for ever for others."`
 	VP       []string      `name:"vp" help:"Let a join token enrol only these vantage points, and replace their probers."`
 	Output   string        `short:"o" default:"-" placeholder:"FILE" help:"Write it to a file that only you can read."`

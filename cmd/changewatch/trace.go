@@ -2,12 +2,16 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
 )
 
-func init() { command("trace", "Operate", "Measure a path now, within the budget.", &traceCmd{}) }
+func init() {
+	command("trace", "Operate", "Measure the route to any address now, within the budget.", &traceCmd{})
+}
 
 type traceCmd struct {
 	remote
@@ -15,5 +19,9 @@ type traceCmd struct {
 }
 
 func (c *traceCmd) Run(ctx context.Context) error {
-	return answer(ctx, &c.remote, c.api.Trace, &api.TraceRequest{VantagePoint: c.VP, Destination: c.Dest}, show.Trace)
+	return answer(ctx, &c.remote, c.api.Trace, &api.TraceRequest{VantagePoint: c.VP, Destination: c.Dest}, func(w io.Writer, res *api.GetRouteResponse) {
+		if show.Trace(w, res); res.GetOneOff() {
+			fmt.Fprintln(w, "This path is not tracked, so its route was not stored.")
+		}
+	})
 }

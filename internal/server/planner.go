@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,9 +43,14 @@ func (s *Server) askPlannerHere(ctx context.Context, q *plannerQuestion) (*[]str
 type traceQuestion struct {
 	Path  query.Path    `cbor:"1,keyasint"`
 	Since probe.OrderID `cbor:"2,keyasint,omitempty"`
+	// Caller is set for a one-off trace.
+	Caller string `cbor:"40,keyasint,omitempty"`
 }
 
 func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Progress, error) {
+	if q.Caller != "" {
+		return s.traceOnceHere(q)
+	}
 	var progress lead.Progress
 	return &progress, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
 		progress = ld.Trace(s.replicas.Now(), vp, d, q.Since)
@@ -74,7 +80,9 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 	progress := &lead.Progress{}
 	for start := time.Now(); time.Since(start) < traceWait; {
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodeNotFound && !strings.Contains(req.GetDestination(), "/") {
+			return s.traceOnce(ctx, path)
+		} else if err != nil {
 			return nil, err
 		}
 		switch {
@@ -88,7 +96,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		if err := untraceable(path, rules, res); err != nil {
 			return nil, err
 		}
-		m, q := &s.replicas.shards[s.shardOf(path.VP)].member, &traceQuestion{path, progress.Since}
+		m, q := &s.replicas.shards[s.shardOf(path.VP)].member, &traceQuestion{Path: path, Since: progress.Since}
 		if progress, err = callLeader(ctx, s, m, askTrace, s.askTraceHere, q); err != nil {
 			return nil, err
 		}
@@ -96,8 +104,10 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 			time.Sleep(tracePoll)
 		}
 	}
-	return nil, connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("no trace came back within %v: perhaps no hop answers", traceWait))
+	return nil, errNoTrace
 }
+
+var errNoTrace = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("no trace came back within %v: perhaps no hop answers", traceWait))
 
 func untraceable(path query.Path, rules *catalog.Rules, now *api.GetRouteResponse) error {
 	switch {

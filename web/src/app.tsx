@@ -18,6 +18,7 @@ import { ImpactView } from "./views/impact";
 import { PathView } from "./views/path";
 import { SearchView } from "./views/search";
 import { SummaryView } from "./views/summary";
+import { TraceView } from "./views/trace";
 
 function View({ place: { parts, params }, status }: { place: Place; status: Live<GetStatusResponse> }) {
   const [view = "events", first, second] = parts;
@@ -30,6 +31,7 @@ function View({ place: { parts, params }, status }: { place: Place; status: Live
   if (view === "impact") return <ImpactView params={params} />;
   if (view === "destinations") return <DestinationsView params={params} />;
   if (view === "report") return <SummaryView params={params} />;
+  if (view === "trace") return <TraceView params={params} />;
   if (view === "cluster") return <ClusterView status={status} />;
   return <Empty>There is no such view.</Empty>;
 }
@@ -39,6 +41,7 @@ const tabs = [
   { view: "alerts", label: "Alerts", key: "a" },
   { view: "impact", label: "Impact", key: "i" },
   { view: "report", label: "Report", key: "r" },
+  { view: "trace", label: "Trace", key: "o" },
   { view: "cluster", label: "Cluster", key: "c" },
 ];
 
@@ -183,7 +186,8 @@ function App() {
       </header>
       <main tabindex={-1}>{locked ? <SignIn /> : <View key={where} place={place} status={status} />}</main>
       <footer>
-        <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>i</kbd> impact <kbd>r</kbd> report <kbd>c</kbd> cluster <kbd>j</kbd>
+        <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>i</kbd> impact <kbd>r</kbd> report <kbd>o</kbd> trace{" "}
+        <kbd>c</kbd> cluster <kbd>j</kbd>
         <kbd>k</kbd> rows <kbd>p</kbd> paths <kbd>t</kbd> light or dark. The address of any view is a link to share.
       </footer>
     </>

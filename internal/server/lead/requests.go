@@ -24,6 +24,10 @@ type Progress struct {
 	// Ended is the time of such an order's result, once there is one. Unsent says that its probes could not be sent.
 	Ended  route.Time `cbor:"2,keyasint,omitempty"`
 	Unsent bool       `cbor:"3,keyasint,omitempty"`
+	// OneOff is the result of a one-off trace, in place of the rest.
+	OneOff *probe.Result `cbor:"40,keyasint,omitempty"`
+	// Busy says that there is no room for one.
+	Busy bool `cbor:"41,keyasint,omitempty"`
 }
 
 type requestedPath struct {
@@ -54,7 +58,7 @@ func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 	}
 	r := l.planning.requests.of(now, requestedPath{vp.Name, l.state.Table().Addr(d)})
 	if r.latest.Since >= since {
-		return Progress{since, r.latest.Ended, r.latest.Unsent}
+		return Progress{Since: since, Ended: r.latest.Ended, Unsent: r.latest.Unsent}
 	}
 	// An order dies if it waits too long at the prober.
 	if now.Sub(r.asked) > probe.OrderLife {
@@ -99,7 +103,7 @@ func (rs *requests) observe(findings []shard.Finding) {
 		}
 		if r := rs.byPath[requestedPath{f.VP.Name, f.Result.Dest}]; r != nil {
 			if at := slices.Index(r.orders, f.Result.Order); at >= 0 {
-				r.asked, r.orders, r.latest = 0, r.orders[at+1:], Progress{f.Result.Order, f.Result.At, f.Result.Unsent}
+				r.asked, r.orders, r.latest = 0, r.orders[at+1:], Progress{Since: f.Result.Order, Ended: f.Result.At, Unsent: f.Result.Unsent}
 			}
 		}
 	}

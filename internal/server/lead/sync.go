@@ -31,6 +31,9 @@ type Prober struct {
 	inHand  []route.Addr
 	orders  []probe.Order
 	ordered lease.Mono
+
+	oneOffs        oneOffs
+	oneOffsOrdered probe.OrderID
 }
 
 // ordersKeep is how long orders wait for their prober to call.
@@ -110,7 +113,7 @@ func (l *Leader) Deliver(r *Round, replies []probe.SyncReply) {
 	for _, i := range r.takers {
 		p := l.tray.probers[r.calls[i].VP]
 		// An exclusion may have come since they were made.
-		replies[i].Orders, p.orders = slices.DeleteFunc(p.orders, func(o probe.Order) bool { return l.tray.news.rules.Excludes(o.Dest) }), nil
+		replies[i].Orders, p.orders = slices.DeleteFunc(append(p.orders, replies[i].Orders...), func(o probe.Order) bool { return l.tray.news.rules.Excludes(o.Dest) }), nil
 	}
 }
 
@@ -185,7 +188,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	}
 	p := l.tray.probers[call.VP]
 	r.List, r.Unplanned = l.state.Edited()+1, !p.adopted || p.want != nil && now.Mono-p.ordered > probe.UnplannedAfter/2
-	if call.Call < p.call {
+	if p.oneOffs.observe(call.Batches); call.Call < p.call {
 		return r, false
 	}
 	p.Limit, p.Sent, p.Problem = call.Limit, call.Sent, cmp.Or(call.Problem, call.Warning)
@@ -203,6 +206,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 		return r, false
 	}
 	l.ask(now, p, want{vp, policy.Allowance(call.Limit), call.Backlog})
+	r.Orders = l.orderOneOff(now.Time, p, policy.Allowance(call.Limit))
 	return r, true
 }
 

@@ -71,6 +71,26 @@ var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 	})
 })
 
+// LastHeard returns when a vantage point's prober last was, or zero.
+func (s *Service) LastHeard(ctx context.Context, vp route.VP) (route.Time, error) {
+	heard, err := heardOp.ask(s.begin(ctx), s.ShardOf(vp), &vp)
+	if err != nil {
+		return 0, err
+	}
+	return *heard, nil
+}
+
+var heardOp = newOp("heard", func(r *read, name *route.VP) (*route.Time, error) {
+	heard := new(route.Time)
+	return heard, r.hold(func(s *shard.State) error {
+		if s.VP(*name) == nil {
+			return unknownVP(*name)
+		}
+		*heard = s.VP(*name).Heard
+		return nil
+	})
+})
+
 // barredFromDiscovery returns the excluded destinations to which some vantage point has no route.
 // It looks each up once for the whole shard, which is being held.
 func barredFromDiscovery(s *shard.State, rules *catalog.Rules) *roaring.Bitmap {

@@ -22,7 +22,7 @@ const (
 
 // changesQuestion asks one shard for a page of changes.
 type changesQuestion struct {
-	VP           route.VP
+	Filter       filter
 	Since, Until route.Time
 	FirstRoutes  bool
 	Labels       bool
@@ -33,20 +33,25 @@ type changesQuestion struct {
 
 // ListChanges returns a page of the changes in a span of time.
 func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) (*api.ListChangesResponse, error) {
+	f, err := parseFilter(req.GetFilter())
+	vp := cmp.Or(route.VP(req.GetVantagePoint()), f.VP)
+	if f.VP = cmp.Or(f.VP, vp); err != nil || f.VP != vp {
+		return nil, cmp.Or(err, invalid("the request and its filter name different vantage points"))
+	}
 	q := changesQuestion{
-		VP: route.VP(req.GetVantagePoint()), Since: instant(req.GetSince()), Until: instant(req.GetUntil()), FirstRoutes: req.GetFirstRoutes(),
+		Filter: f, Since: instant(req.GetSince()), Until: instant(req.GetUntil()), FirstRoutes: req.GetFirstRoutes(),
 		Labels: req.GetLabels(),
 	}
 	q.Resume, _ = wire.ParsePlace(req.GetPageToken())
 	a, res := s.begin(ctx), &api.ListChangesResponse{}
-	next, err := a.turnPage(req, s.shardsOf(q.VP), func(page pageQuestion) (int, string, error) {
+	next, err := a.turnPage(req, s.shardsOf(f.VP), func(page pageQuestion) (int, string, error) {
 		q.Page = page
 		part, err := changesOp.ask(a, page.From.Shard, &q)
 		res.Changes = append(res.Changes, part.GetChanges()...)
 		return len(part.GetChanges()), part.GetNextPageToken(), err
 	})
 	if err == nil && req.GetPageToken() == "" {
-		res.Watched, err = a.watched(filter{VP: q.VP}, q.Since, q.Until)
+		res.Watched, err = a.watched(f, q.Since, q.Until)
 	}
 	if err != nil {
 		return nil, err
@@ -56,8 +61,12 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 }
 
 var changesOp = newOp("changes", func(r *read, q *changesQuestion) (*api.ListChangesResponse, error) {
-	p := &changesPage{read: r, q: q, atOnce: 1}
-	next, err := r.walk(q.VP, q.Page, p.candidates, p.list)
+	dests, err := r.matching(q.Filter)
+	if err != nil {
+		return nil, err
+	}
+	p := &changesPage{read: r, q: q, dests: dests, from: r.sources(q.Filter), atOnce: 1}
+	next, err := r.walk(q.Filter.VP, q.Page, p.candidates, p.list)
 	if p.res.NextPageToken == "" {
 		p.res.NextPageToken = next
 	}
@@ -70,6 +79,8 @@ type changesPage struct {
 	q      *changesQuestion
 	res    api.ListChangesResponse
 	atOnce int
+	dests  destSet
+	from   func(route.VP) bool
 	// steps counts those that were read, listed or not.
 	steps  int
 	failed error
@@ -83,7 +94,9 @@ func (p *changesPage) candidates(vp int, _ routeset.Dest, _ int) (dests *roaring
 		return roaring.New(), 0, nil
 	}
 	err = p.step(func(s *shard.State) error {
-		dests = s.TracedSince(s.VPs()[vp], p.q.Since)
+		if dests = roaring.New(); p.from(s.VPs()[vp].Name) {
+			dests = p.dests.narrow(s.TracedSince(s.VPs()[vp], p.q.Since))
+		}
 		return nil
 	})
 	return dests, 0, err

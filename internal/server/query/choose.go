@@ -122,6 +122,7 @@ type chooser struct {
 	*read
 	*choice
 	dests destSet
+	from  func(route.VP) bool
 	// patient is set for work that should give way to all else.
 	patient bool
 	// closed is the event's ledger once it can no longer change. It may have taken long to read.
@@ -132,7 +133,7 @@ type chooser struct {
 
 func (r *read) chooser(c *choice) (*chooser, error) {
 	dests, err := r.matching(c.Filter)
-	return &chooser{read: r, choice: c, dests: dests, zones: map[int]*ledger.Account{}}, err
+	return &chooser{read: r, choice: c, dests: dests, from: r.sources(c.Filter), zones: map[int]*ledger.Account{}}, err
 }
 
 func (c *chooser) ledger(s *shard.State) (*shard.EventLedger, error) {
@@ -198,7 +199,7 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 	var past rewind
 	err = c.step(func(s *shard.State) error {
 		vp := s.VPs()[index]
-		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() {
+		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() || !c.from(vp.Name) {
 			paths = roaring.New()
 			return nil
 		}

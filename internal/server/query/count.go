@@ -64,7 +64,9 @@ func (q *countQuestion) answer(r *read) (*api.CountPathsResponse, error) {
 		// The index counts without visiting the paths.
 		return res, r.hold(func(s *shard.State) error {
 			for _, vp := range s.VPs()[lo:hi] {
-				res.Paths += uint32(vp.Routes.Count(c.Through[0]))
+				if c.from(vp.Name) {
+					res.Paths += uint32(vp.Routes.Count(c.Through[0]))
+				}
 			}
 			return nil
 		})

@@ -69,9 +69,12 @@ func (q *destinationsQuestion) answer(r *read) (*[]trackedDest, error) {
 		return nil, err
 	}
 	var addrs []route.Addr
-	tracked := roaring.New()
+	tracked, from := roaring.New(), r.sources(q.Filter)
+	vps := func(s *shard.State) []*shard.VantagePoint {
+		return slices.DeleteFunc(slices.Clone(s.VPs()[lo:hi]), func(vp *shard.VantagePoint) bool { return !from(vp.Name) })
+	}
 	err = r.step(func(s *shard.State) error {
-		for _, vp := range s.VPs()[lo:hi] {
+		for _, vp := range vps(s) {
 			tracked.Or(vp.Routes.Tracked())
 		}
 		_, addrs = s.Table().Numbered()
@@ -84,8 +87,8 @@ func (q *destinationsQuestion) answer(r *read) (*[]trackedDest, error) {
 	rows := make([]trackedDest, min(len(dests), q.Size))
 	for first := 0; first < len(rows) && err == nil; first += pathsAtOnce {
 		err = r.step(func(s *shard.State) error {
-			for i := first; i < min(first+pathsAtOnce, len(rows)); i++ {
-				rows[i] = trackedBy(s.VPs()[lo:hi], dests[i], addrs[dests[i]])
+			for i, asked := first, vps(s); i < min(first+pathsAtOnce, len(rows)); i++ {
+				rows[i] = trackedBy(asked, dests[i], addrs[dests[i]])
 			}
 			return nil
 		})
@@ -176,7 +179,7 @@ func (s *Service) common(q *destinationsQuestion) (found []route.Addr) {
 	s.store.Catalog(func(c *catalog.State) { all = c.Common() })
 	first, _ := slices.BinarySearchFunc(all, q.From, route.Addr.Compare)
 	for some := range slices.Chunk(all[first:], destsAtOnce) {
-		if q.Filter.VP != "" || len(found) >= q.Size {
+		if q.Filter.VP != "" || len(q.Filter.VPLabels) > 0 || len(found) >= q.Size {
 			break
 		}
 		s.store.Catalog(func(c *catalog.State) {

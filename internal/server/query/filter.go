@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -21,10 +22,12 @@ type filter struct {
 	Prefix netip.Prefix
 	AS     route.ASN
 	Labels map[string]string
+	// VPLabels are those that the vantage point must have.
+	VPLabels map[string]string
 }
 
 func parseFilter(f *api.PathFilter) (filter, error) {
-	out := filter{VP: route.VP(f.GetVantagePoint()), AS: route.ASN(f.GetAsn()), Labels: f.GetLabels()}
+	out := filter{VP: route.VP(f.GetVantagePoint()), AS: route.ASN(f.GetAsn()), Labels: f.GetLabels(), VPLabels: f.GetVantagePointLabels()}
 	if f.GetPrefix() != "" {
 		var err error
 		if out.Prefix, err = wire.ParsePrefix(f.GetPrefix()); err != nil {
@@ -36,7 +39,18 @@ func parseFilter(f *api.PathFilter) (filter, error) {
 
 func (f filter) anyDest() bool { return !f.Prefix.IsValid() && f.AS == 0 && len(f.Labels) == 0 }
 
-func (f filter) empty() bool { return f.VP == "" && f.anyDest() }
+func (f filter) empty() bool { return f.VP == "" && len(f.VPLabels) == 0 && f.anyDest() }
+
+// sources returns what tells whether a vantage point passes a filter.
+func (s *Service) sources(f filter) func(route.VP) bool {
+	var settings map[route.VP]catalog.VantagePoint
+	if len(f.VPLabels) > 0 {
+		s.store.Catalog(func(c *catalog.State) { settings = c.Rules().VPs })
+	}
+	return func(vp route.VP) bool {
+		return cmp.Or(f.VP, vp) == vp && wire.HasLabels(settings[vp].Labels, f.VPLabels)
+	}
+}
 
 func (f filter) matches(c *catalog.State, dest route.Addr) bool {
 	if f.Prefix.IsValid() && !f.Prefix.Contains(dest.IP()) || f.AS != 0 && c.Origins().Of(dest) != f.AS {

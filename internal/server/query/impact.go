@@ -87,11 +87,14 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 	lo, hi, errVPs := r.vantagePoints(q.Filter.VP)
 	frontier, err := r.border(&place)
 	err = cmp.Or(errDests, errVPs, err)
-	sets := map[route.VP]*roaring.Bitmap{}
+	sets, from := map[route.VP]*roaring.Bitmap{}, r.sources(q.Filter)
 	var addrs []route.Addr
 	for index := lo; index < hi && err == nil; index++ {
 		err = r.step(func(s *shard.State) error {
 			vp := s.VPs()[index]
+			if !from(vp.Name) {
+				return nil
+			}
 			paths := vp.Routes.Passing(frontier)
 			for _, hop := range place.Hops {
 				paths.Or(vp.Routes.Through(hop))

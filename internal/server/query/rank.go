@@ -77,12 +77,12 @@ func rankAll(parts []*victims, top int, res *api.GetEventResponse) {
 
 // victimsOp takes time for the event's paths alone, however many destinations the shard has.
 var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, error) {
-	sets := map[route.VP]*roaring.Bitmap{}
+	sets, from := map[route.VP]*roaring.Bitmap{}, r.sources(q.Filter)
 	var addrs []route.Addr
 	err := r.step(func(s *shard.State) error {
 		l, err := ledgerOf(s, q.Round, s.Ledger)
 		for vp, account := range l.Accounts() {
-			if account.Counts().Reported() > 0 && (q.Filter.VP == "" || vp.Name == q.Filter.VP) {
+			if account.Counts().Reported() > 0 && from(vp.Name) {
 				sets[vp.Name] = account.In(ledger.Changed, ledger.InferredChanged)
 			}
 		}

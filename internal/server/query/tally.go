@@ -158,7 +158,7 @@ var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
 	for i := 0; i < len(tallies) && err == nil; {
 		err = hold(func(s *shard.State) (err error) {
 			if !q.Filter.empty() {
-				tallies[i], err = filteredTally(s, q.Rounds[i], q.Filter.VP, dests)
+				tallies[i], err = filteredTally(s, q.Rounds[i], r.sources(q.Filter), dests)
 				err = cmp.Or(err, q.Rounds[i].keptBy(s))
 				i++
 				return err
@@ -203,12 +203,12 @@ func progress(s *shard.State, of round, l *shard.EventLedger) tally {
 }
 
 // filteredTally has no estimate or audit of missing paths, since nobody knows where those lead.
-func filteredTally(s *shard.State, of round, only route.VP, dests destSet) (t tally, err error) {
+func filteredTally(s *shard.State, of round, from func(route.VP) bool, dests destSet) (t tally, err error) {
 	l, err := ledgerOf(s, of, s.Ledger)
 	t = progress(s, of, l)
 	t.Audit = ledger.Audit{Shards: 1, Blind: 1}
 	for vp, account := range l.Accounts() {
-		if only != "" && vp.Name != only {
+		if !from(vp.Name) {
 			continue
 		}
 		counts := account.Counts()

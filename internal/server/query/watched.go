@@ -69,12 +69,13 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 		return nil, err
 	}
 	var res []watchedVP
+	from := r.sources(q.Filter)
 	lo, hi, err := r.vantagePoints(q.Filter.VP)
 	for index := lo; index < hi && err == nil; index++ {
 		err = r.hold(func(s *shard.State) error {
 			vp := s.VPs()[index]
 			record := s.Watched(vp, max(r.store.Judged(r.index), q.Until))
-			if paths := dests.narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() {
+			if paths := dests.narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
 				res = append(res, watchedVP{vp.Name, paths.GetCardinality(), record.Losses(q.Since, q.Until, paths, s.Excluded())})
 			}
 			return nil

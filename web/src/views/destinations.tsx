@@ -8,8 +8,6 @@ import { Await } from "../parts/loading";
 import { Badge, Card, Empty, Table } from "../parts/ui";
 import { searchLink, varied, type Params } from "../router";
 
-
-
 function Answers({ d }: { d: TrackedDestination }) {
   if (d.excluded || d.answers === undefined) return <Badge tone="plain">{d.excluded ? "excluded" : "no route yet"}</Badge>;
   return <Badge tone={d.answers ? "good" : "warn"}>{d.answers ? "answers" : "does not answer"}</Badge>;
@@ -25,10 +23,12 @@ export function DestinationsView({ params }: { params: Params }) {
       <Card
         title="By address"
         tools={<Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />}
-        note={<>
-          {live.data?.nextPageToken && <a href={varied({ page: live.data.nextPageToken })}>Next page.</a>}{" "}
-          To take them from BGP: <code>changewatch destinations sync --bmp</code>
-        </>}
+        note={
+          <>
+            {live.data?.nextPageToken && <a href={varied({ page: live.data.nextPageToken })}>Next page.</a>} To take them from
+            BGP: <code>changewatch destinations sync --bmp</code>
+          </>
+        }
       >
         <Await
           live={live}
@@ -43,7 +43,15 @@ export function DestinationsView({ params }: { params: Params }) {
                   { head: "Origin", cell: (d) => asName(d.asn) || "–" },
                   { head: "State", cell: (d) => <Answers d={d} />, plain: true },
                   { head: "Vantage points", cell: (d) => number(d.vantagePoints), class: "num" },
-                  { head: "Labels", cell: (d) => Object.entries(d.labels).map((pair) => pair.join("=")).sort().join(" "), class: "fill wrap faint" },
+                  {
+                    head: "Labels",
+                    cell: (d) =>
+                      Object.entries(d.labels)
+                        .map((pair) => pair.join("="))
+                        .sort()
+                        .join(" "),
+                    class: "fill wrap faint",
+                  },
                 ]}
               />
             ) : (

@@ -12,8 +12,17 @@ import { Badge, Card, Choice, Empty, Sized, Table } from "../parts/ui";
 import { Gaps } from "../parts/watched";
 import { eventLink, go, varied, type Params } from "../router";
 
-const groupings = new Map([["link", Grouping.LINK], ["neighbour", Grouping.NEIGHBOUR], ["label", Grouping.LABEL]]);
-const hours = new Map([["1h", 1], ["24h", 24], ["7d", 168], ["30d", 720]]);
+const groupings = new Map([
+  ["link", Grouping.LINK],
+  ["neighbour", Grouping.NEIGHBOUR],
+  ["label", Grouping.LABEL],
+]);
+const hours = new Map([
+  ["1h", 1],
+  ["24h", 24],
+  ["7d", 168],
+  ["30d", 720],
+]);
 const options = (all: Map<string, unknown>) => [...all.keys()].map((key): [string, string] => [key, key]);
 
 export function SummaryView({ params }: { params: Params }) {
@@ -21,7 +30,16 @@ export function SummaryView({ params }: { params: Params }) {
   const filter = filterOf(only);
   const background = !!(filter.prefix || filter.asn || filter.labels);
   const live = useLive(JSON.stringify([by, range, only]), 5000, (call) =>
-    api.getSummary({ since: timestampFromMs(clusterNow() - (hours.get(range) ?? 168) * 3_600_000), by: groupings.get(by), filter, background, top: 50 }, call),
+    api.getSummary(
+      {
+        since: timestampFromMs(clusterNow() - (hours.get(range) ?? 168) * 3_600_000),
+        by: groupings.get(by),
+        filter,
+        background,
+        top: 50,
+      },
+      call,
+    ),
   );
   const set = (name: string) => (value: string) => go(varied({ [name]: value, row: "" }));
   const picked = live.data?.rows.find((row) => row.name === params.row);
@@ -31,11 +49,13 @@ export function SummaryView({ params }: { params: Params }) {
       <Card
         title={picked?.name ?? "All events"}
         note={live.data?.step && `Path-minutes in each ${span(durationMs(live.data.step))}: red is dark, and blue rerouted.`}
-        tools={<>
-          {picked && <a href={varied({ row: "" })}>All events</a>}
-          <Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />
-          <Choice label="Span" value={range} options={options(hours)} pick={set("range")} />
-        </>}
+        tools={
+          <>
+            {picked && <a href={varied({ row: "" })}>All events</a>}
+            <Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />
+            <Choice label="Span" value={range} options={options(hours)} pick={set("range")} />
+          </>
+        }
       >
         <Await live={live} show={(r) => <Plot r={r} toll={picked ?? r.all!} />} />
         <Gaps watched={live.data?.watched} open={live.data?.all?.events === 0} />
@@ -48,8 +68,11 @@ export function SummaryView({ params }: { params: Params }) {
             "A minute counts if at least one path was dark, or rerouted.",
             !background && "Background changes are left out.",
             live.data.moreRows && `Rows left out: ${number(live.data.moreRows)}.`,
-            live.data.all?.notUndone && `${count(live.data.all.notUndone, "event")} ended without being undone, and counted only until then.`,
-          ].filter(Boolean).join(" ")}
+            live.data.all?.notUndone &&
+              `${count(live.data.all.notUndone, "event")} ended without being undone, and counted only until then.`,
+          ]
+            .filter(Boolean)
+            .join(" ")}
         >
           {live.data.rows.length ? <Ranking rows={live.data.rows} /> : <Empty>Nothing to rank.</Empty>}
         </Card>
@@ -65,7 +88,16 @@ function Ranking({ rows }: { rows: Toll[] }) {
       rows={rows}
       keyOf={(t) => t.name}
       columns={[
-        { head: "Name", cell: (t) => <><a href={varied({ row: t.name })}>{t.name}</a> {t.unsure > 0 && <Badge tone="plain">unsure</Badge>}</>, class: "fill wrap name", plain: true },
+        {
+          head: "Name",
+          cell: (t) => (
+            <>
+              <a href={varied({ row: t.name })}>{t.name}</a> {t.unsure > 0 && <Badge tone="plain">unsure</Badge>}
+            </>
+          ),
+          class: "fill wrap name",
+          plain: true,
+        },
         { head: "Events", cell: (t) => number(t.events), class: "num" },
         { head: "Flaps", cell: (t) => number(t.flaps), class: "num" },
         { head: "Min dark", cell: (t) => t.darkMinutes.toFixed(1), class: "num" },
@@ -88,7 +120,9 @@ function Plot({ r, toll }: { r: GetSummaryResponse; toll: Toll }) {
     const height = (n: number) => n && Math.max(2, bottom - y(n));
     return (
       <svg width={width} height={220} role="img" aria-label="Path-minutes dark and rerouted, over time">
-        {[0, most / 2, most].map((n) => <Rule y={y(n)} left={left} right={right} label={short(n)} />)}
+        {[0, most / 2, most].map((n) => (
+          <Rule y={y(n)} left={left} right={right} label={short(n)} />
+        ))}
         <TimeAxis from={from} to={to} x={x} bottom={bottom} />
         {toll.darkSeries.map((dark, i) => {
           const [start, rerouted] = [from + i * step, toll.reroutedSeries[i]!];

@@ -86,6 +86,7 @@ const (
 	needProber
 	needJoin
 	needAdmin
+	needOperator
 	needRead
 	// needSight is needRead for what must work without a quorum, and so goes by what this server last knew.
 	needSight
@@ -107,6 +108,9 @@ var needs = func() map[string]need {
 		all["/"+api.ChangewatchName+"/"+string(method.Name())] = need
 	}
 	all[api.ChangewatchGetStatusProcedure], all[MetricsPath] = needSight, needSight
+	for _, path := range []string{api.ChangewatchTraceProcedure, api.ChangewatchHintProcedure, api.ChangewatchSetWindowProcedure, api.ChangewatchEndWindowProcedure} {
+		all[path] = needOperator
+	}
 	return all
 }()
 
@@ -158,7 +162,7 @@ func (g *Gate) Wrap(next http.Handler) http.Handler {
 			defer stop()
 			ctx = wanted.While(ctx, func(ctx context.Context) error { return g.still(ctx, true) })
 		}
-		if need == needAdmin {
+		if need == needAdmin || need == needOperator {
 			g.log.InfoContext(logs.Keep(r.Context()), "admin call", "call", r.URL.Path, "token", who.token.Name, "from", r.RemoteAddr)
 		}
 		next.ServeHTTP(w, r.WithContext(ctx))

@@ -119,16 +119,20 @@ func TestEachCallerGetsOnlyItsOwnPaths(t *testing.T) {
 		{"stranger", "", plain},
 		{"foreigner", auth.NewKey().FirstToken(), plain},
 		{"reader", c.token("reader", api.Role_ROLE_READ), plain},
+		{"operator", c.token("operator", api.Role_ROLE_OPERATOR), plain},
 		{"admin", c.key.FirstToken(), plain},
 		{"joiner", join, plain},
 		{"prober", "", must(c.enrol("ams", "", join)).Net},
 		{"server", "", link.New(c.key.PeerTLS(), nil)},
 	}
-	const everyone = "stranger foreigner reader admin joiner prober server"
+	const everyone = "stranger foreigner reader operator admin joiner prober server"
 	allowed := map[string]string{
-		"/": everyone, "/assets/app.js": everyone, "/healthz": everyone, "/readyz": everyone, "/metrics": "reader admin",
-		api.ChangewatchGetStatusProcedure: "reader admin", api.ChangewatchGetRouteProcedure: "reader admin", api.ChangewatchWatchEventsProcedure: "reader admin",
-		api.ChangewatchTraceProcedure: "admin", api.ChangewatchBackupProcedure: "admin", api.ChangewatchSetPausedProcedure: "admin",
+		"/": everyone, "/assets/app.js": everyone, "/healthz": everyone, "/readyz": everyone, "/metrics": "reader operator admin",
+		api.ChangewatchGetStatusProcedure: "reader operator admin", api.ChangewatchGetRouteProcedure: "reader operator admin", api.ChangewatchWatchEventsProcedure: "reader operator admin",
+		api.ChangewatchTraceProcedure: "operator admin", api.ChangewatchHintProcedure: "operator admin",
+		api.ChangewatchSetWindowProcedure: "operator admin", api.ChangewatchEndWindowProcedure: "operator admin",
+		api.ChangewatchSetNetworksProcedure: "admin", api.ChangewatchSyncDestinationsProcedure: "admin", api.ChangewatchUpdateExclusionsProcedure: "admin",
+		api.ChangewatchBackupProcedure: "admin", api.ChangewatchSetPausedProcedure: "admin",
 		api.AccessCreateTokenProcedure: "admin", api.AccessListCredentialsProcedure: "admin", "/debug/pprof/heap": "admin",
 		string(enrol.Join): "joiner", string(enrol.Renew): "prober", string(link.Sync): "prober",
 		"/peer/v3/CommitCatalog": "server", "/replica/v3/packets": "server", "/replica/v3/backup/0": "server", "/unlisted": "server",

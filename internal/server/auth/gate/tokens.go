@@ -42,6 +42,10 @@ func (g *Gate) admitToken(r *http.Request, need need) (auth.Claims, error) {
 		return c, denied("a prober enrols with a join token, and %q is not one", c.Name)
 	case need != needJoin && c.Role == api.Role_ROLE_JOIN:
 		return c, denied("the token %q is only for enrolling probers", c.Name)
+	case need == needOperator && c.Role != api.Role_ROLE_OPERATOR && c.Role != api.Role_ROLE_ADMIN:
+		return c, denied("the token %q is read-only, and this call needs an operator or admin token", c.Name)
+	case need == needAdmin && c.Role == api.Role_ROLE_OPERATOR:
+		return c, denied("the token %q is an operator's, and this call needs an admin token", c.Name)
 	case need == needAdmin && c.Role != api.Role_ROLE_ADMIN:
 		return c, denied("the token %q is read-only, and this call needs an admin token", c.Name)
 	case c.Name == auth.KeyHolder:
@@ -155,8 +159,8 @@ func checkRequest(req *api.CreateTokenRequest) (vps []route.VP, life time.Durati
 	switch {
 	case !tokenName.MatchString(req.GetName()) || req.GetName() == auth.KeyHolder:
 		return nil, 0, invalid("a token's name is 1 to 64 letters, digits and any of _@.+-, other than %s", auth.KeyHolder)
-	case req.GetRole() < api.Role_ROLE_READ || req.GetRole() > api.Role_ROLE_JOIN:
-		return nil, 0, invalid("a token's role is read, admin or join")
+	case api.Name(req.GetRole()) == "":
+		return nil, 0, invalid("a token's role is read, operator, admin or join")
 	case life < 0 || join && life > MaxJoinLife:
 		return nil, 0, invalid("a token's lifetime must be positive, and a join token's at most %v", MaxJoinLife)
 	case !join && len(req.GetVantagePoints()) > 0:

@@ -1,0 +1,76 @@
+// A trace to any address, tracked or not. A link fills the form in, and only the button sends probes.
+import { ConnectError } from "@connectrpc/connect";
+import { useState } from "preact/hooks";
+import { api } from "../api";
+import { asName, ending, when } from "../format";
+import { useLive, type Live } from "../live";
+import type { GetRouteResponse } from "../messages";
+import { Await } from "../parts/loading";
+import { Card, Table } from "../parts/ui";
+import { pathLink, type Params } from "../router";
+
+export function TraceView({ params }: { params: Params }) {
+  const probers = useLive("vantage points", 4000, (call) => api.listVantagePoints({}, call));
+  const [answer, setAnswer] = useState<Live<GetRouteResponse>>();
+  const trace = (event: SubmitEvent) => {
+    event.preventDefault();
+    const form = new FormData(event.currentTarget as HTMLFormElement);
+    setAnswer({});
+    api.trace({ vantagePoint: String(form.get("from") ?? ""), destination: String(form.get("to")).trim() }).then(
+      (data) => setAnswer({ data }),
+      (thrown: unknown) => setAnswer({ error: ConnectError.from(thrown) }),
+    );
+  };
+  const form = (
+    <form class="tools" onSubmit={trace}>
+      <select name="from" aria-label="Vantage point">
+        {probers.data?.vantagePoints.map((vp) => (
+          <option key={vp.name} value={vp.name} disabled={!vp.online}>
+            {vp.name}
+          </option>
+        ))}
+      </select>
+      <input name="to" aria-label="Address" placeholder="Address" defaultValue={params.to} autocomplete="off" required />
+      <button disabled={answer && !answer.data && !answer.error}>Trace</button>
+    </form>
+  );
+  return (
+    <>
+      <h1>Trace</h1>
+      <Card
+        title="To any address that is not excluded"
+        tools={form}
+        note="It needs an operator or admin token, and keeps within the budget."
+      >
+        {answer && <Await live={answer} show={(res) => <Traced res={res} />} />}
+      </Card>
+    </>
+  );
+}
+
+function Traced({ res }: { res: GetRouteResponse }) {
+  const r = res.route!;
+  return (
+    <>
+      <Table
+        rows={r.hops.map((address, i) => ({ address, ttl: i + 1, ...r.details[i] }))}
+        keyOf={(hop) => hop.ttl}
+        columns={[
+          { head: "TTL", cell: (hop) => hop.ttl, class: "num" },
+          { head: "Hop", cell: (hop) => <code>{hop.address}</code>, plain: true },
+          { head: "AS", cell: (hop) => asName(hop.asn), plain: true },
+          { head: "ms", cell: (hop) => (hop.rttMs ? hop.rttMs.toFixed(1) : "–"), class: "num" },
+          { head: "Name", cell: (hop) => hop.name, class: "fill wrap", plain: true },
+        ]}
+      />
+      <p class="note">
+        At {when(r.measuredAt)} UTC the route {ending(r)}.{" "}
+        {res.oneOff ? (
+          "This path is not tracked, so it was not stored."
+        ) : (
+          <a href={pathLink(res.vantagePoint, res.destination)}>Its history</a>
+        )}
+      </p>
+    </>
+  );
+}
