@@ -91,7 +91,9 @@ type CreateTokenRequest struct {
 	VantagePoints []string `protobuf:"bytes,4,rep,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	// Any random text. A request that repeats it gets the same token. Without it, a repeat makes no second token,
 	// and gets ALREADY_EXISTS.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// For a join token that names one vantage point, and stays with its prober: it need not expire, and enrols only while no prober is at work there.
+	Standing      bool `protobuf:"varint,40,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *CreateTokenRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *CreateTokenRequest) GetStanding() bool {
+	if x != nil {
+		return x.Standing
+	}
+	return false
 }
 
 type CreateTokenResponse struct {
@@ -513,14 +522,15 @@ var File_changewatch_v1_access_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchangewatch/v1/access.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x01\n" +
+	"\x1bchangewatch/v1/access.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xeb\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x14.changewatch.v1.RoleR\x04role\x125\n" +
 	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12%\n" +
 	"\x0evantage_points\x18\x04 \x03(\tR\rvantagePoints\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"Z\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bstanding\x18( \x01(\bR\bstanding\"Z\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12+\n" +
 	"\x05token\x18\x02 \x01(\v2\x15.changewatch.v1.TokenR\x05token\"\x9d\x02\n" +

@@ -521,8 +521,11 @@ type VantagePoint struct {
 	Problem string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Splits probes by why they were sent, such as "watch" or "triage".
 	ProbesByPurpose map[string]uint64 `protobuf:"bytes,13,rep,name=probes_by_purpose,json=probesByPurpose,proto3" json:"probes_by_purpose,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its prober's release, and the addresses that it probes from. They are empty if it has not called its shard's present leader, or is too old to say.
+	Version       string   `protobuf:"bytes,50,opt,name=version,proto3" json:"version,omitempty"`
+	Sources       []string `protobuf:"bytes,51,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VantagePoint) Reset() {
@@ -646,8 +649,24 @@ func (x *VantagePoint) GetProbesByPurpose() map[string]uint64 {
 	return nil
 }
 
+func (x *VantagePoint) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *VantagePoint) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 type ListVantagePointsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those that have these labels.
+	Labels        map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +699,13 @@ func (x *ListVantagePointsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListVantagePointsRequest.ProtoReflect.Descriptor instead.
 func (*ListVantagePointsRequest) Descriptor() ([]byte, []int) {
 	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListVantagePointsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type ListVantagePointsResponse struct {
@@ -846,10 +872,12 @@ func (x *RemoveVantagePointsRequest) GetNames() []string {
 type SetPausedRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Paused bool                   `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
-	// If empty, the whole cluster.
+	// If both are empty, the whole cluster.
 	VantagePoints []string `protobuf:"bytes,2,rep,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also those that have these labels now. It is an error if none has.
+	VantagePointLabels map[string]string `protobuf:"bytes,40,rep,name=vantage_point_labels,json=vantagePointLabels,proto3" json:"vantage_point_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SetPausedRequest) Reset() {
@@ -892,6 +920,13 @@ func (x *SetPausedRequest) GetPaused() bool {
 func (x *SetPausedRequest) GetVantagePoints() []string {
 	if x != nil {
 		return x.VantagePoints
+	}
+	return nil
+}
+
+func (x *SetPausedRequest) GetVantagePointLabels() map[string]string {
+	if x != nil {
+		return x.VantagePointLabels
 	}
 	return nil
 }
@@ -1538,7 +1573,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x05paths\x18\x06 \x01(\x04R\x05paths\x12\x12\n" +
 	"\x04work\x18\a \x01(\x04R\x04work\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12D\n" +
-	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xff\x04\n" +
+	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xb3\x05\n" +
 	"\fVantagePoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1553,14 +1588,20 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	" \x01(\rR\runroutedPaths\x12\x16\n" +
 	"\x06probes\x18\v \x01(\x04R\x06probes\x12\x18\n" +
 	"\aproblem\x18\f \x01(\tR\aproblem\x12]\n" +
-	"\x11probes_by_purpose\x18\r \x03(\v21.changewatch.v1.VantagePoint.ProbesByPurposeEntryR\x0fprobesByPurpose\x1a9\n" +
+	"\x11probes_by_purpose\x18\r \x03(\v21.changewatch.v1.VantagePoint.ProbesByPurposeEntryR\x0fprobesByPurpose\x12\x18\n" +
+	"\aversion\x182 \x01(\tR\aversion\x12\x18\n" +
+	"\asources\x183 \x03(\tR\asources\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
 	"\x14ProbesByPurposeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1a\n" +
-	"\x18ListVantagePointsRequest\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x18ListVantagePointsRequest\x12L\n" +
+	"\x06labels\x18( \x03(\v24.changewatch.v1.ListVantagePointsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x01\n" +
 	"\x19ListVantagePointsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12C\n" +
 	"\x0evantage_points\x18\x02 \x03(\v2\x1c.changewatch.v1.VantagePointR\rvantagePoints\"\xdf\x01\n" +
@@ -1573,10 +1614,14 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
 	"\a_budget\"2\n" +
 	"\x1aRemoveVantagePointsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"Q\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x84\x02\n" +
 	"\x10SetPausedRequest\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12%\n" +
-	"\x0evantage_points\x18\x02 \x03(\tR\rvantagePoints\"\xa3\x01\n" +
+	"\x0evantage_points\x18\x02 \x03(\tR\rvantagePoints\x12j\n" +
+	"\x14vantage_point_labels\x18( \x03(\v28.changewatch.v1.SetPausedRequest.VantagePointLabelsEntryR\x12vantagePointLabels\x1aE\n" +
+	"\x17VantagePointLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x01\n" +
 	"\vDestination\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.changewatch.v1.Destination.LabelsEntryR\x06labels\x1a9\n" +
@@ -1625,7 +1670,7 @@ func file_changewatch_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_cluster_proto_rawDescData
 }
 
-var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*Ack)(nil),                        // 0: changewatch.v1.Ack
 	(*GetStatusRequest)(nil),           // 1: changewatch.v1.GetStatusRequest
@@ -1652,33 +1697,37 @@ var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*BackupChunk)(nil),                // 22: changewatch.v1.BackupChunk
 	nil,                                // 23: changewatch.v1.VantagePoint.LabelsEntry
 	nil,                                // 24: changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	nil,                                // 25: changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	nil,                                // 26: changewatch.v1.Destination.LabelsEntry
-	(*timestamppb.Timestamp)(nil),      // 27: google.protobuf.Timestamp
+	nil,                                // 25: changewatch.v1.ListVantagePointsRequest.LabelsEntry
+	nil,                                // 26: changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	nil,                                // 27: changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
+	nil,                                // 28: changewatch.v1.Destination.LabelsEntry
+	(*timestamppb.Timestamp)(nil),      // 29: google.protobuf.Timestamp
 }
 var file_changewatch_v1_cluster_proto_depIdxs = []int32{
-	27, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
-	27, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
+	29, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
+	29, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
-	27, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
-	27, // 5: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
+	29, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
+	29, // 5: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
 	23, // 6: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	27, // 7: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	27, // 8: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	29, // 7: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	29, // 8: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
 	24, // 9: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	27, // 10: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 11: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	25, // 12: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	26, // 13: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 14: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	27, // 15: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 16: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	25, // 10: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
+	29, // 11: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 12: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	26, // 13: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	27, // 14: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
+	28, // 15: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 16: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	29, // 17: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 18: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }
@@ -1693,7 +1742,7 @@ func file_changewatch_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_cluster_proto_rawDesc), len(file_changewatch_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -33,6 +36,26 @@ func (f pathFilter) message() *api.PathFilter {
 }
 
 func (f pathFilter) picksDestinations() bool { return f.Prefix != "" || f.AS != 0 || len(f.Label) > 0 }
+
+// vpSelector holds the flag that names vantage points by their labels.
+type vpSelector struct {
+	VPLabel map[string]string `name:"vp-label" help:"The vantage points that have this label now." placeholder:"KEY=VALUE" mapsep:"none"`
+}
+
+// and returns some names with those of the selected vantage points. To select none is an error, since no names may stand for all.
+func (s vpSelector) and(ctx context.Context, r *remote, names []string) ([]string, error) {
+	if len(s.VPLabel) == 0 {
+		return names, nil
+	}
+	list, err := r.api.ListVantagePoints(ctx, &api.ListVantagePointsRequest{Labels: s.VPLabel})
+	if len(list.GetVantagePoints()) == 0 {
+		return nil, cmp.Or(err, errors.New("no vantage point has those labels"))
+	}
+	for _, vp := range list.GetVantagePoints() {
+		names = append(names, vp.GetName())
+	}
+	return names, nil
+}
 
 // period holds the flags that bound a span of time.
 type period struct {

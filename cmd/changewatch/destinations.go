@@ -33,13 +33,17 @@ func (c *listDestinationsCmd) Run(ctx context.Context) error {
 
 type destinationListCmd struct {
 	remote
-	File   string   `arg:"" help:"Addresses or prefixes, one a line or as CSV with labels; - for standard input."`
-	VP     []string `name:"vp" help:"Only at these vantage points. By default at all, and at those that come later."`
+	File string   `arg:"" help:"Addresses or prefixes, one a line or as CSV with labels; - for standard input."`
+	VP   []string `name:"vp" help:"Only at these vantage points. By default at all, and at those that come later."`
+	vpSelector
 	remove bool
 }
 
 func (c *destinationListCmd) Run(ctx context.Context) error {
 	req, repeats, err := listsync.Destinations(c.File)
+	if err == nil {
+		c.VP, err = c.and(ctx, &c.remote, c.VP)
+	}
 	if err != nil {
 		return err
 	}

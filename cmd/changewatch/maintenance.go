@@ -40,9 +40,13 @@ type addWindowCmd struct {
 	AS               []asNumber    `name:"as" help:"ASes that the work is in."`
 	VP               []string      `name:"vp" help:"Vantage points that the work is at."`
 	AllowUnreachable bool          `help:"The work will cut paths off, and that should wake no one either."`
+	vpSelector
 }
 
-func (c *addWindowCmd) Run(ctx context.Context) error {
+func (c *addWindowCmd) Run(ctx context.Context) (err error) {
+	if c.VP, err = c.and(ctx, &c.remote, c.VP); err != nil {
+		return err
+	}
 	req := &api.SetWindowRequest{Window: &api.Window{Name: c.Name, Start: c.Start.stamp, End: c.End.stamp, Hops: c.Hop, VantagePoints: c.VP, AllowUnreachable: c.AllowUnreachable}}
 	if c.End.stamp == nil {
 		req.Length = durationpb.New(c.For)

@@ -13,7 +13,8 @@ func init() {
 
 type pauseCmd struct {
 	remote
-	VPs    []string `arg:"" optional:"" name:"vp" sep:"none" help:"Vantage points."`
+	VPs []string `arg:"" optional:"" name:"vp" sep:"none" help:"Vantage points."`
+	vpSelector
 	paused bool
 }
 
@@ -22,5 +23,5 @@ func (c *pauseCmd) Run(ctx context.Context) error {
 	if c.paused {
 		text = say("Paused.")
 	}
-	return answer(ctx, &c.remote, c.api.SetPaused, &api.SetPausedRequest{Paused: c.paused, VantagePoints: c.VPs}, text)
+	return answer(ctx, &c.remote, c.api.SetPaused, &api.SetPausedRequest{Paused: c.paused, VantagePoints: c.VPs, VantagePointLabels: c.VPLabel}, text)
 }

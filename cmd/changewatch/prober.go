@@ -15,8 +15,10 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober"
 	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/prober/spool"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/auth/enrol"
 	"changewatch.dev/changewatch/internal/server/config"
 	"changewatch.dev/changewatch/internal/server/link"
@@ -106,7 +108,11 @@ func (c *proberCmd) Run(ctx context.Context) error {
 		return err
 	}
 	go identity.Keep(ctx)
-	o.Sync = link.NewProber(c.Servers, identity.Net).Sync
+	leader, about := link.NewProber(c.Servers, identity.Net), probe.About{Release: server.Version(), V4: o.Source.V4, V6: o.Source.V6}
+	o.Sync = func(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
+		req.About = about
+		return leader.Sync(ctx, req)
+	}
 	return prober.Run(ctx, o)
 }
 

@@ -36,6 +36,7 @@ type createTokenCmd struct {
 	Role     string        `default:"read" enum:"read,operator,admin,join" help:"read; operator, to also trace, hint and plan maintenance; admin; or join, to enrol probers."`
 	Lifetime time.Duration `help:"How long it lasts, such as 720h. By default an hour for a join token, and for ever for others."`
 	VP       []string      `name:"vp" help:"Let a join token enrol only these vantage points, and replace their probers."`
+	Standing bool          `help:"Make a join token for one --vp that does not expire, so that its prober can come back after losing its directory."`
 	Output   string        `short:"o" default:"-" placeholder:"FILE" help:"Write it to a file that only you can read."`
 }
 
@@ -44,7 +45,7 @@ func (c *createTokenCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	req := &api.CreateTokenRequest{Name: c.Name, Role: roles[0], Lifetime: durationpb.New(c.Lifetime), VantagePoints: c.VP, RequestId: rand.Text()}
+	req := &api.CreateTokenRequest{Name: c.Name, Role: roles[0], Lifetime: durationpb.New(c.Lifetime), VantagePoints: c.VP, Standing: c.Standing, RequestId: rand.Text()}
 	// The file is opened first, so that no token is made that cannot be kept.
 	return writeFile(c.Output, func(w io.Writer) error {
 		res, err := c.api.CreateToken(ctx, req)

@@ -17,10 +17,13 @@ type vantagePointsCmd struct {
 	Remove removeVPsCmd `cmd:"" help:"Stop probing from vantage points. Their history stays."`
 }
 
-type listVPsCmd struct{ remote }
+type listVPsCmd struct {
+	remote
+	vpSelector
+}
 
 func (c *listVPsCmd) Run(ctx context.Context) error {
-	return answer(ctx, &c.remote, c.api.ListVantagePoints, &api.ListVantagePointsRequest{}, show.VantagePoints)
+	return answer(ctx, &c.remote, c.api.ListVantagePoints, &api.ListVantagePointsRequest{Labels: c.VPLabel}, show.VantagePoints)
 }
 
 type setVPsCmd struct {
@@ -28,17 +31,25 @@ type setVPsCmd struct {
 	Names  []string          `arg:"" optional:"" name:"vp" sep:"none" help:"Vantage points. With none, --budget sets the default."`
 	Budget *uint32           `help:"Probes a second; 0 returns to the default."`
 	Label  map[string]string `help:"A label to set. An empty value removes it." placeholder:"KEY=VALUE" mapsep:"none" removes:""`
+	vpSelector
 }
 
-func (c *setVPsCmd) Run(ctx context.Context) error {
+func (c *setVPsCmd) Run(ctx context.Context) (err error) {
+	if c.Names, err = c.and(ctx, &c.remote, c.Names); err != nil {
+		return err
+	}
 	return answer(ctx, &c.remote, c.api.SetVantagePoints, &api.SetVantagePointsRequest{Names: c.Names, Budget: c.Budget, Labels: c.Label}, say("Saved."))
 }
 
 type removeVPsCmd struct {
 	remote
-	Names []string `arg:"" name:"vp" sep:"none" help:"Vantage points."`
+	Names []string `arg:"" optional:"" name:"vp" sep:"none" help:"Vantage points."`
+	vpSelector
 }
 
-func (c *removeVPsCmd) Run(ctx context.Context) error {
+func (c *removeVPsCmd) Run(ctx context.Context) (err error) {
+	if c.Names, err = c.and(ctx, &c.remote, c.Names); err != nil {
+		return err
+	}
 	return answer(ctx, &c.remote, c.api.RemoveVantagePoints, &api.RemoveVantagePointsRequest{Names: c.Names}, say("Removed."))
 }

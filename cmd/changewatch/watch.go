@@ -20,15 +20,16 @@ type watchCmd struct {
 	remote
 	MinPaths   uint32 `help:"Only events that moved at least this many paths."`
 	Background bool   `help:"Also follow everyday changes at the edge."`
+	Cursor     string `help:"Go on from this cursor. With --json each line has the one that follows it."`
 }
 
 func (c *watchCmd) Run(ctx context.Context) error {
-	for cursor, shown := "", map[uint64]string{}; ; {
-		for update, err := range c.api.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor, Effects: true, NoBackground: !c.Background}) {
+	for shown := map[uint64]string{}; ; {
+		for update, err := range c.api.Watch(ctx, &api.WatchEventsRequest{Cursor: c.Cursor, Effects: true, NoBackground: !c.Background}) {
 			if ctx.Err() != nil {
 				return nil
 			}
-			if err != nil && (cursor == "" || refusedForGood(err)) {
+			if err != nil && (c.Cursor == "" || refusedForGood(err)) {
 				return err
 			}
 			if err != nil {
@@ -39,7 +40,7 @@ func (c *watchCmd) Run(ctx context.Context) error {
 			if err := c.print(os.Stdout, update, shown); err != nil {
 				return err
 			}
-			cursor = update.GetCursor()
+			c.Cursor = update.GetCursor()
 		}
 	}
 }
@@ -53,14 +54,17 @@ func refusedForGood(err error) bool {
 // print passes over an event whose line would tell nothing new. shown holds the gist of each one's last line.
 // A closed event may come again with its final counts.
 func (c *watchCmd) print(w io.Writer, update *api.WatchEventsResponse, shown map[uint64]string) error {
-	for _, e := range update.GetEvents() {
-		last, gist := shown[e.GetId()], show.Gist(e)
-		if e.GetTally().GetReported() < c.MinPaths && last == "" {
-			continue
+	events := slices.DeleteFunc(slices.Clone(update.GetEvents()), func(e *api.Event) bool {
+		return e.GetTally().GetReported() < c.MinPaths && shown[e.GetId()] == ""
+	})
+	for i, e := range events {
+		last, gist, cursor := shown[e.GetId()], show.Gist(e), c.Cursor
+		if i == len(events)-1 { // or a reader that stops before it would lose the rest
+			cursor = update.GetCursor()
 		}
 		shown[e.GetId()] = gist
 		if c.JSON {
-			if err := show.Line(w, update.GetAsOf(), e); err != nil {
+			if err := show.LineWithCursor(w, update.GetAsOf(), cursor, e); err != nil {
 				return err
 			}
 		} else if gist != last && (e.GetTally().GetReported() > 0 || e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN) {

@@ -45,10 +45,11 @@ type Config struct {
 type Rule struct {
 	Name string `yaml:"name"`
 
-	VantagePoint string            `yaml:"vantage_point"`
-	Prefix       string            `yaml:"prefix"`
-	AS           uint32            `yaml:"as"`
-	Labels       map[string]string `yaml:"labels"`
+	VantagePoint       string            `yaml:"vantage_point"`
+	VantagePointLabels map[string]string `yaml:"vantage_point_labels"`
+	Prefix             string            `yaml:"prefix"`
+	AS                 uint32            `yaml:"as"`
+	Labels             map[string]string `yaml:"labels"`
 
 	// Where holds sides of the operator's border, and Neighbours AS numbers and relations.
 	Where      []string `yaml:"where"`
@@ -76,6 +77,8 @@ type Receiver struct {
 	// SecretFile holds the key that signs a webhook, and TokenFile a bearer token.
 	SecretFile string `yaml:"secret_file"`
 	TokenFile  string `yaml:"token_file"`
+	// TemplateFile makes a webhook's body out of a notice.
+	TemplateFile string `yaml:"template_file"`
 }
 
 func (c Config) wait() time.Duration { return *cmp.Or(c.Wait, new(DefaultWait)) }
@@ -110,7 +113,7 @@ func (c Config) Link(view string) string {
 
 // Filter returns the paths that the rule counts.
 func (r Rule) Filter() *api.PathFilter {
-	return &api.PathFilter{VantagePoint: r.VantagePoint, Prefix: r.Prefix, Asn: r.AS, Labels: r.Labels}
+	return &api.PathFilter{VantagePoint: r.VantagePoint, Prefix: r.Prefix, Asn: r.AS, Labels: r.Labels, VantagePointLabels: r.VantagePointLabels}
 }
 
 // Concerns reports whether an event is where the rule looks. One that cannot be placed may be, and must not go untold.
@@ -206,8 +209,8 @@ func (r Receiver) check() error {
 		return errors.New("set either webhook or alertmanager")
 	case !isURL(r.Webhook + r.Alertmanager):
 		return errors.New("its address must begin with http:// or https://")
-	case (r.Webhook == "") != (r.SecretFile == ""):
-		return errors.New("a webhook needs a secret_file to be signed with, and an alertmanager takes none")
+	case (r.Webhook == "") != (r.SecretFile+r.TemplateFile == ""):
+		return errors.New("a webhook needs a secret_file to be signed with, or a template_file, and an alertmanager takes none")
 	}
 	return nil
 }

@@ -3,8 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -87,11 +90,35 @@ func (s *Server) knownVantagePoints(ctx context.Context, names []string) ([]rout
 	return vps, nil
 }
 
+// labelled returns the vantage points that have some labels, and never none. It needs no shard.
+func (s *Server) labelled(ctx context.Context, labels map[string]string) (vps []route.VP, err error) {
+	rules, _, err := s.rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for name, vp := range rules.VPs {
+		if !vp.Removed && wire.HasLabels(vp.Labels, labels) {
+			vps = append(vps, name)
+		}
+	}
+	if len(vps) == 0 || slices.Contains(slices.Collect(maps.Values(labels)), "") {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no vantage point has those labels"))
+	}
+	return vps, nil
+}
+
 // SetPaused stops or restarts probing.
 func (s *Server) SetPaused(ctx context.Context, req *api.SetPausedRequest) (*api.Ack, error) {
 	vps, err := s.knownVantagePoints(ctx, req.GetVantagePoints())
 	if err != nil {
 		return nil, err
+	}
+	if labels := req.GetVantagePointLabels(); len(labels) > 0 {
+		labelled, err := s.labelled(ctx, labels)
+		if err != nil {
+			return nil, err
+		}
+		vps = append(vps, labelled...)
 	}
 	if len(vps) > 0 && !req.GetPaused() {
 		rules, _, err := s.rules(ctx)

@@ -22,6 +22,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/auth/gate"
+	"changewatch.dev/changewatch/internal/server/eventlines"
 	"changewatch.dev/changewatch/internal/server/feed"
 	"changewatch.dev/changewatch/internal/server/fit"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -196,7 +197,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
 	web := &http.Server{
-		Handler: droppingStalled(wanted.Handler(handler)), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: droppingStalled(wanted.Handler(eventlines.Wrap(handler))), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

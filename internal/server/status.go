@@ -14,6 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -231,13 +232,14 @@ func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 }
 
 // ListVantagePoints returns every vantage point.
-func (s *Server) ListVantagePoints(ctx context.Context, _ *api.ListVantagePointsRequest) (*api.ListVantagePointsResponse, error) {
+func (s *Server) ListVantagePoints(ctx context.Context, req *api.ListVantagePointsRequest) (*api.ListVantagePointsResponse, error) {
 	v := s.survey(ctx, quorumWait)
 	if v.refusal != nil {
 		return nil, v.refusal
 	}
 	s.askServers(ctx, v)
-	return &api.ListVantagePointsResponse{AsOf: wire.Stamp(v.asOf), VantagePoints: s.vantagePoints(v)}, nil
+	vps := slices.DeleteFunc(s.vantagePoints(v), func(vp *api.VantagePoint) bool { return !wire.HasLabels(vp.GetLabels(), req.GetLabels()) })
+	return &api.ListVantagePointsResponse{AsOf: wire.Stamp(v.asOf), VantagePoints: vps}, nil
 }
 
 func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
@@ -260,6 +262,7 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 			}
 			vps = append(vps, &api.VantagePoint{
 				Name: string(vp.Name), Shard: uint32(index), Budget: uint32(budget), Paused: policy.Paused, Labels: settings.Labels,
+				Version: fmt.Sprintf("%.80s", prober.About.Release), Sources: sourcesOf(prober.About),
 				Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), ResultAt: wire.Stamp(vp.LastResult),
 				Paths: uint32(vp.Paths), UnroutedPaths: uint32(vp.Unrouted - vp.Barred), Problem: v.problem(vp, prober),
 				Probes: prober.Sent.Total(), ProbesByPurpose: prober.Sent.ByName(),
@@ -288,4 +291,8 @@ func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 		return "it is heard, but delivers no results"
 	}
 	return ""
+}
+
+func sourcesOf(p probe.About) []string {
+	return wire.Addrs(slices.DeleteFunc([]route.Addr{p.V4, p.V6}, func(a route.Addr) bool { return !a.Answers() }))
 }

@@ -23,6 +23,8 @@ export const vantageText = (name: string) =>
 
 /** Reads what a person typed as an AS, an address or prefix, a label, or else a vantage point. */
 export function filterOf(text: string): Filter {
+  const [, sourceKey, sourceValue] = /^from:([^=]+)=(.+)$/s.exec(text) ?? [];
+  if (sourceKey && sourceValue) return { vantagePointLabels: { [sourceKey]: sourceValue } };
   if (text.startsWith(vantageMark) && text !== vantageMark) return { vantagePoint: text.slice(vantageMark.length) };
   const asn = Number(/^(?:as ?)?(\d+)$/i.exec(text)?.[1]);
   if (asn > 0 && asn < 2 ** 32) return { asn };

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"text/template"
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
@@ -45,8 +46,9 @@ func freshConnections() *http.Transport {
 // Receiver is a configured receiver with its secrets.
 type Receiver struct {
 	alert.Receiver
-	key   []byte
-	token string
+	key      []byte
+	token    string
+	template *template.Template
 }
 
 // Load checks a configuration, and reads the secrets of its receivers.
@@ -65,6 +67,11 @@ func Load(cfg alert.Config) ([]*Receiver, error) {
 }
 
 func (r *Receiver) load() (err error) {
+	if r.TemplateFile != "" {
+		if r.template, err = loadTemplate(r.TemplateFile); err != nil {
+			return err
+		}
+	}
 	if r.TokenFile != "" {
 		if r.token, err = readSecret(r.TokenFile); err != nil {
 			return err

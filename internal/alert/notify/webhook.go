@@ -19,14 +19,17 @@ import (
 // now must be the wall clock, against which receivers refuse replays.
 func (r *Receiver) Send(ctx context.Context, now time.Time, id string, notice proto.Message) error {
 	body, err := wire.CompactJSON(wire.JSON, notice) // a notice that another build sends again must be the same
-	if err != nil {
+	if err == nil && r.template != nil {
+		body, err = render(r.template, body)
+	}
+	if err != nil || len(body) == 0 {
 		return err
 	}
-	return r.post(ctx, r.Webhook, http.Header{
-		"Webhook-Id":        {id},
-		"Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)},
-		"Webhook-Signature": {sign(r.key, id, now, body)},
-	}, body)
+	header := http.Header{"Webhook-Id": {id}, "Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)}}
+	if r.key != nil {
+		header.Set("Webhook-Signature", sign(r.key, id, now, body))
+	}
+	return r.post(ctx, r.Webhook, header, body)
 }
 
 func sign(key []byte, id string, at time.Time, body []byte) string {

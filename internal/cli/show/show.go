@@ -37,13 +37,22 @@ func JSON(w io.Writer, m proto.Message) error {
 
 // Line writes one item of a long list as a line of JSON, with its page's as_of and without its empty fields.
 func Line(w io.Writer, asOf *timestamppb.Timestamp, item proto.Message) error {
+	return lineAfter(w, fmt.Sprintf(`"as_of":%q`, When(asOf)), item)
+}
+
+// LineWithCursor is Line for an item of a stream.
+func LineWithCursor(w io.Writer, asOf *timestamppb.Timestamp, cursor string, item proto.Message) error {
+	return lineAfter(w, fmt.Sprintf(`"as_of":%q,"cursor":%q`, When(asOf), cursor), item)
+}
+
+func lineAfter(w io.Writer, fields string, item proto.Message) error {
 	terse := wire.JSON
 	terse.EmitDefaultValues = false
 	data, err := wire.CompactJSON(terse, item)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(w, "{\"as_of\":%q,%s\n", When(asOf), data[1:])
+	_, err = fmt.Fprintf(w, "{%s,%s\n", fields, data[1:])
 	return err
 }
 

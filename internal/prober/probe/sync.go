@@ -93,6 +93,14 @@ type SyncRequest struct {
 	// Remembers says that the prober has exclusions to tell of, and Remembered answers SyncReply.WantRemembered.
 	Remembers  bool        `cbor:"40,keyasint,omitempty"`
 	Remembered *Remembered `cbor:"41,keyasint,omitempty"`
+	About      About       `cbor:"42,keyasint,omitzero"`
+}
+
+// About is what a prober says of itself, for operators to read.
+type About struct {
+	Release string     `cbor:"1,keyasint,omitempty"`
+	V4      route.Addr `cbor:"2,keyasint"`
+	V6      route.Addr `cbor:"3,keyasint"`
 }
 
 // Measuring reports whether the prober would notice a change. If not, its call is no sign that its routes are current.

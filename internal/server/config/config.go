@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 
@@ -77,7 +78,7 @@ func (f *File) parse(data []byte, server, prober Flags) error {
 	f.Lists, f.Alerts = doc.Lists, doc.Alerts
 	f.resolve(&f.Lists.Exclusions, &f.Lists.Destinations, &f.Lists.Origins, &f.Lists.Inventory, &f.Lists.Networks)
 	for i := range f.Alerts.Receivers {
-		f.resolve(&f.Alerts.Receivers[i].SecretFile, &f.Alerts.Receivers[i].TokenFile)
+		f.resolve(&f.Alerts.Receivers[i].SecretFile, &f.Alerts.Receivers[i].TokenFile, &f.Alerts.Receivers[i].TemplateFile)
 	}
 	var errServer, errProber error
 	f.Server, errServer = f.section("server", &doc.Server, server)
@@ -95,7 +96,7 @@ func plainNumbers(node *yaml.Node) error {
 		if node.Kind == yaml.MappingNode && i%2 == 1 {
 			key = node.Content[i-1].Value
 		}
-		if key == "labels" || key == "alert_labels" || key == "name" || key == "vantage_point" || key == "min_percent" {
+		if strings.HasSuffix(key, "labels") || key == "name" || key == "vantage_point" || key == "min_percent" {
 			continue
 		}
 		if key != "" && child.Style == 0 && misread.MatchString(child.Value) {

@@ -13,10 +13,11 @@ import (
 
 // Prober is what a leader knows of the process that holds a vantage point's lease.
 type Prober struct {
-	// Limit, which is the budget that its own configuration allows or zero, Sent and Problem are as it last reported them.
+	// Limit, which is the budget that its own configuration allows or zero, Sent, Problem and About are as it last reported them.
 	Limit   int
 	Sent    probe.Spending
 	Problem string
+	About   probe.About
 	// Rival is when another process last asked for the lease and was refused.
 	Rival route.Time
 	// Excused is the last time at which no result could be expected: it was new, paused or without paths.
@@ -48,7 +49,7 @@ func (l *Leader) Probers() map[route.VP]Prober {
 	defer l.tray.Unlock()
 	all := map[route.VP]Prober{}
 	for vp, p := range l.tray.probers {
-		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, Rival: p.Rival, Excused: p.Excused}
+		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, About: p.About, Rival: p.Rival, Excused: p.Excused}
 	}
 	return all
 }
@@ -191,7 +192,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if p.oneOffs.observe(call.Batches); call.Call < p.call {
 		return r, false
 	}
-	p.Limit, p.Sent, p.Problem = call.Limit, call.Sent, cmp.Or(call.Problem, call.Warning)
+	p.Limit, p.Sent, p.About, p.Problem = call.Limit, call.Sent, call.About, cmp.Or(call.Problem, call.Warning)
 	if policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
 		p.Excused = now.Time
 	}

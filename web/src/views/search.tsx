@@ -33,7 +33,7 @@ export function SearchView({ params }: { params: Params }) {
       ) : filter.asn || isAddress(q) ? (
         <EndOrOnTheWay q={q} filter={filter} params={params} />
       ) : (
-        <Matching q={q} filter={filter} params={params} way="to" />
+        <Matching q={q} filter={filter} params={params} way={filter.vantagePointLabels ? "from" : "to"} />
       )}
     </>
   );

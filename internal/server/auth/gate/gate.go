@@ -35,6 +35,8 @@ const ProfilesPath = "/debug/pprof/"
 type Host interface {
 	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
 	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)
+	// LastHeard returns when a vantage point's prober last was.
+	LastHeard(context.Context, route.VP) (route.Time, error)
 	// Commit may fail although the entry was applied.
 	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -145,10 +146,13 @@ func TestEachCallerGetsOnlyItsOwnPaths(t *testing.T) {
 				header.Set("Authorization", "Bearer "+who.token)
 			}
 			code := status(who.net, http.MethodPut, who.net.URL(c.Addresses[0], path), header)
-			if in := code != http.StatusUnauthorized && code != http.StatusForbidden; in != strings.Contains(names, who.name) {
+			if in := code != http.StatusUnauthorized && code != http.StatusForbidden; in != slices.Contains(strings.Fields(names), who.name) {
 				t.Errorf("%s asked for %s, and got %d", who.name, path, code)
 			}
 		}
+	}
+	if code := status(plain, http.MethodGet, plain.URL(c.Addresses[0], "/events"), http.Header{}); code != http.StatusUnauthorized {
+		t.Errorf("a stranger asked for the events' lines, and got %d", code)
 	}
 	c.refused(only(c.as("", 0).GetStatus(t.Context(), &api.GetStatusRequest{})), connect.CodeUnauthenticated, "needs TLS and credentials")
 	for _, other := range []link.Method[int, int]{"/peer/v1/Read", "/peer/v2/Read", "/peer/v4/Read"} {
@@ -249,6 +253,27 @@ func TestAProberEnrolsRenewsAndIsRevoked(t *testing.T) {
 	c.Addresses = c.Addresses[1:]
 	restart(c.token("late", api.Role_ROLE_JOIN, "ams"))
 	c.refused(c.sync(ams.Net, "ams"), connect.CodeUnauthenticated, "revoked or replaced")
+}
+
+func TestAStandingTokenBringsItsOwnProberBackAndDisplacesNone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a name to fall vacant")
+	}
+	c := start(t, 1)
+	req := &api.CreateTokenRequest{Name: "ams", Role: api.Role_ROLE_JOIN, Standing: true}
+	c.refused(only(c.Client.CreateToken(t.Context(), req)), connect.CodeInvalidArgument, "exactly one")
+	req.VantagePoints = []string{"ams"}
+	token := must(c.Client.CreateToken(t.Context(), req))
+	c.refused(only(c.enrol("fra", "", token.GetSecret())), connect.CodePermissionDenied, "does not name")
+
+	began := time.Now()
+	first, second := must(c.enrol("ams", "", token.GetSecret())), must(c.enrol("ams", "", token.GetSecret()))
+	if err := c.sync(second.Net, "ams"); err != nil || time.Since(began) < 10*time.Second || token.GetToken().GetExpiresAt() != nil {
+		t.Errorf("after %v, with %v: %v", time.Since(began), token.GetToken(), err)
+	}
+	c.refused(c.sync(first.Net, "ams"), connect.CodeUnauthenticated, "revoked or replaced")
+	must(c.enrol("ams", "", c.token("successor", api.Role_ROLE_JOIN, "ams")))
+	c.refused(only(c.enrol("ams", "", token.GetSecret())), connect.CodePermissionDenied, "given to another prober")
 }
 
 func TestANewKeyKeepsTheDataAndEndsAllCredentials(t *testing.T) {

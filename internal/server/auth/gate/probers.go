@@ -5,9 +5,12 @@ import (
 	"crypto/ecdsa"
 	"crypto/sha256"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -80,6 +83,12 @@ func (g *Gate) join(ctx context.Context, req *enrol.Request) (*enrol.Reply, erro
 			return denied("%q was enrolled before: to replace its prober, make a join token with --vp", req.VP)
 		case p.Revoked >= token.Created:
 			return denied("%q was revoked after the token %q was made: make a new one", req.VP, name)
+		case token.Standing && p.Token != name && p.Enrolled > token.Created:
+			return denied("%q was given to another prober after the token %q was made", req.VP, name)
+		case token.Standing && !p.revoked():
+			if err := g.vacant(ctx, req.VP, p.Enrolled); err != nil {
+				return err
+			}
 		}
 		// Revoked stays, so that the tokens from before it remain of no use.
 		p.Key, p.Token, p.Enrolled, p.Lineage = key, name, now, g.lineage()
@@ -91,6 +100,21 @@ func (g *Gate) join(ctx context.Context, req *enrol.Request) (*enrol.Reply, erro
 	g.log.Info("enrolled a prober", "vp", req.VP, "token", name)
 	chain, err := g.key.ProberChain(req.VP, public, g.local.Now().Std())
 	return &enrol.Reply{Chain: chain}, err
+}
+
+// vacantAfter outlasts a lease and an election.
+const vacantAfter = 15 * time.Second
+
+// vacant keeps a copy of a standing token from displacing a prober that is at work. One that has restarted just asks again.
+func (g *Gate) vacant(ctx context.Context, vp route.VP, enrolled route.Time) error {
+	heard, err := g.host.LastHeard(ctx, vp)
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	if g.local.Now().Sub(max(heard, enrolled)) < vacantAfter {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%q has had a prober within the last %v", vp, vacantAfter))
+	}
+	return nil
 }
 
 func (g *Gate) renew(ctx context.Context, _ *struct{}) (*enrol.Reply, error) {

@@ -39,6 +39,8 @@ type tokenRecord struct {
 	VPs     []route.VP  `cbor:"4,keyasint,omitempty"`
 	// Request is the id of the request that made it.
 	Request string `cbor:"5,keyasint,omitempty"`
+	// Standing is as in the request.
+	Standing bool `cbor:"40,keyasint,omitempty"`
 }
 
 // proberRecord has no Key once it is revoked.

@@ -142,7 +142,7 @@ func (g *Gate) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*a
 		if life > 0 {
 			c.Expires = now.Add(life)
 		}
-		*t = tokenRecord{Claims: c, Created: now, VPs: vps, Request: request}
+		*t = tokenRecord{Claims: c, Created: now, VPs: vps, Request: request, Standing: req.GetStanding()}
 		return nil
 	})
 	if err != nil {
@@ -153,7 +153,7 @@ func (g *Gate) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*a
 
 func checkRequest(req *api.CreateTokenRequest) (vps []route.VP, life time.Duration, err error) {
 	join := req.GetRole() == api.Role_ROLE_JOIN
-	if life = req.GetLifetime().AsDuration(); join {
+	if life = req.GetLifetime().AsDuration(); join && !req.GetStanding() {
 		life = cmp.Or(life, JoinLife)
 	}
 	switch {
@@ -161,7 +161,9 @@ func checkRequest(req *api.CreateTokenRequest) (vps []route.VP, life time.Durati
 		return nil, 0, invalid("a token's name is 1 to 64 letters, digits and any of _@.+-, other than %s", auth.KeyHolder)
 	case api.Name(req.GetRole()) == "":
 		return nil, 0, invalid("a token's role is read, operator, admin or join")
-	case life < 0 || join && life > MaxJoinLife:
+	case req.GetStanding() && (!join || len(req.GetVantagePoints()) != 1):
+		return nil, 0, invalid("a standing token is a join token that names exactly one vantage point")
+	case life < 0 || join && !req.GetStanding() && life > MaxJoinLife:
 		return nil, 0, invalid("a token's lifetime must be positive, and a join token's at most %v", MaxJoinLife)
 	case !join && len(req.GetVantagePoints()) > 0:
 		return nil, 0, invalid("only a join token names vantage points")

@@ -29,6 +29,8 @@ type tracer struct {
 func (s *tracer) Now() route.Time         { return 1_800_000_000_000 }
 func (s *tracer) Lineage() (uint64, bool) { return 0, true }
 
+func (s *tracer) LastHeard(context.Context, route.VP) (route.Time, error) { return 0, nil }
+
 func (s *tracer) Catalog(read func(*catalog.State)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,29 @@
+# `go generate` adds the calls and messages of the .proto files to this, and writes openapi.yaml.
+openapi: 3.1.0
+info:
+  title: Changewatch
+  version: v1
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - token: []
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+paths:
+  /events:
+    get:
+      operationId: Changewatch_Events
+      summary: WatchEvents as JSON lines
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: effects, in: query, schema: {type: boolean}}
+        - {name: no_background, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: Each line is a changewatch.v1.WatchEventsResponse. The last may hold only an error.
+          content:
+            application/x-ndjson:
+              schema: {type: string}

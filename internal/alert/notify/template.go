@@ -1,0 +1,70 @@
+package notify
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"text/template"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+func asJSON(v any) (string, error) {
+	text, err := json.Marshal(v)
+	return string(text), err
+}
+
+// replace takes its text last, as a pipeline gives it.
+func replace(old, by, text string) string { return strings.ReplaceAll(text, old, by) }
+
+// loadTemplate tries a template on every kind of notice, so that a mistake shows before it costs a page.
+func loadTemplate(path string) (*template.Template, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	t, err := template.New(path).Option("missingkey=error").Funcs(template.FuncMap{"json": asJSON, "replace": replace}).Parse(strings.TrimPrefix(string(text), "\ufeff"))
+	for kind := api.NoticeKind(1); err == nil && api.Name(kind) != ""; kind++ {
+		const awkward = "\"a\"\\\n"
+		n := &api.Notice{Kind: kind, At: timestamppb.Now(), Summary: awkward}
+		switch kind {
+		case api.NoticeKind_NOTICE_KIND_WINDOW_ENDED, api.NoticeKind_NOTICE_KIND_PATHS_BACK:
+			n.Window = &api.Window{Name: awkward, Start: n.At, End: n.At, Aftermath: &api.Aftermath{At: n.At}}
+		case api.NoticeKind_NOTICE_KIND_MISSED:
+			n.Missed = &api.Missed{First: n.At, Last: n.At}
+		default:
+			d := &api.Description{AsOf: n.At, All: &api.Impact{}, Event: &api.Event{FirstSeen: n.At, BeganAt: n.At, OpenedAt: n.At, Tally: &api.Tally{}, Effect: &api.Effect{}}}
+			n.Alert = &api.Alert{Rules: []string{awkward}, OpenedAt: n.At, Summary: awkward, Details: awkward, Description: d}
+			if kind == api.NoticeKind_NOTICE_KIND_CLOSED {
+				n.Alert.ClosedAt = n.At
+			}
+		}
+		sample, _ := wire.JSON.Marshal(n) // valid text always encodes
+		if _, err = render(t, sample); err != nil {
+			err = fmt.Errorf("for a notice of the kind %s: %w", api.Name(kind), err)
+		}
+	}
+	return t, err
+}
+
+// render makes a body out of a notice's JSON. An empty one says that the receiver has no use for the notice.
+func render(t *template.Template, notice []byte) ([]byte, error) {
+	fields := map[string]any{"alert": nil, "window": nil, "missed": nil}
+	decoder := json.NewDecoder(bytes.NewReader(notice))
+	decoder.UseNumber()
+	var out bytes.Buffer
+	if err := cmp.Or(decoder.Decode(&fields), t.Execute(&out, fields)); err != nil {
+		return nil, err
+	}
+	body := bytes.TrimSpace(out.Bytes())
+	if len(body) > 0 && !json.Valid(body) {
+		return nil, fmt.Errorf("%s does not make JSON: pass each text through json, as in {{json .summary}}", t.Name())
+	}
+	return body, nil
+}
