@@ -107,7 +107,7 @@ func TestTheTemplatesMakeWhatSlackAndPagerDutyTake(t *testing.T) {
 			t.Errorf("%s: got %q, want %q: %v", c.file, got, c.want, err)
 		}
 	}
-	for _, wrong := range []string{`{"text": "{{.summary}}"}`, `{{json .sumary}}`, `{{json .alert.id}}`, `{{`} {
+	for _, wrong := range []string{`{"text": "{{.summary}}"}`, `{{json .title}}`, `{{json .alert.id}}`, `{{`} {
 		file := filepath.Join(t.TempDir(), "wrong")
 		if err := os.WriteFile(file, []byte(wrong), 0o600); err != nil {
 			t.Fatal(err)
