@@ -27,8 +27,8 @@ Faults that independent models saw while testing format 3, and that have neither
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
+  At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
 - The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
 **From the eleventh independent check**
 - While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load. The cause was not traced.
-- A filtered page of `ListPaths` can have neither destination while one call swaps two. The filter is matched before the tracked paths are read. Format 2 does the same.

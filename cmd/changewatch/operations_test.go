@@ -40,6 +40,13 @@ func newSite(t *testing.T) *site {
 		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7400", i+1), s.servers[i])
 	}
 	s.local = strings.NewReplacer(pairs...)
+	t.Cleanup(func() {
+		for machine := range s.running {
+			if log := s.read(machine + "/log"); t.Failed() {
+				t.Logf("the log of %s ends:\n%s", machine, log[max(0, len(log)-6000):])
+			}
+		}
+	})
 
 	s.run("own", s.shell[0])
 	for i, address := range s.servers {

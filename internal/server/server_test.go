@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -255,17 +256,26 @@ func TestAFloodIsRefusedAndSparesTheRest(t *testing.T) {
 	c.Probe("ams")
 	ctx, cancel := context.WithCancel(t.Context())
 	var refusal error
-	for open := 0; refusal == nil; open++ {
-		if open > 128 {
-			t.Fatal("there is no limit on streams")
-		}
+	defer cancel()
+	// A server that stalls ends its streams, so only those count that are still open.
+	var open atomic.Int32
+	for refusal == nil {
 		stream := must(c.Client.WatchEvents(ctx, &api.WatchEventsRequest{}))
-		defer stream.Close()
 		if !stream.Receive() {
 			refusal = stream.Err()
+			continue
 		}
+		open.Add(1)
+		go func() {
+			for stream.Receive() {
+			}
+			if strings.Contains(fmt.Sprint(stream.Err()), "ended its oldest") {
+				return // a young stream must not give way
+			}
+			open.Add(-1)
+		}()
+		servertest.Await(t, "a limit of 128 streams", func() bool { return open.Load() <= 128 })
 	}
-	defer cancel()
 	refusedWith(t, refusal, connect.CodeResourceExhausted, "128 streams")
 	must(c.Client.Trace(t.Context(), &api.TraceRequest{VantagePoint: "ams", Destination: servertest.Dest(0)}))
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type stage struct {
 	earlierPaths []*api.Path
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
 	silent []int
+	// committing puts entries in an order, as a log does.
+	committing sync.Mutex
 }
 
 var vantagePoints = []route.VP{"ams", "fra"}
@@ -139,6 +142,8 @@ func (s *scene) ReadCatalog(_ context.Context, read func(*catalog.State)) (route
 }
 
 func (s *scene) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
+	s.committing.Lock()
+	defer s.committing.Unlock()
 	return new(s.catalog.Do(e)), nil
 }
 
