@@ -28,6 +28,7 @@ Two more incidents fail, and are known issues:
 
 At first CI played those two, and demanded the wrong answer. That was a flaky test: a wrong answer on the real clock is no more certain than a right one,
 and one run on a loaded machine had no event to misplace. Each is now shown by a test of one package, with routes like the incident's.
+Those tests are narrower, so neither issue is fixed until its incident passes too.
 
 Printing the evidence of `site-unrouted` showed that the right theory led, at 55%. But the first guess is made before any hop has been asked about, and it stayed
 for being a third as likely. A route that breaks off also counts against every later hop. [Clearing those that other paths still cross](incidents-in-ci/behind-a-break.patch)

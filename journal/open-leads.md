@@ -28,6 +28,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
+  Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
 - The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
 **From the eleventh independent check**

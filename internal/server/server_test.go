@@ -259,7 +259,10 @@ func TestAFloodIsRefusedAndSparesTheRest(t *testing.T) {
 	defer cancel()
 	// A server that stalls ends its streams, so only those count that are still open.
 	var open atomic.Int32
-	for refusal == nil {
+	for began := 0; refusal == nil; began++ {
+		if began > 3*128 {
+			t.Fatal("the server keeps ending its streams")
+		}
 		stream := must(c.Client.WatchEvents(ctx, &api.WatchEventsRequest{}))
 		if !stream.Receive() {
 			refusal = stream.Err()
@@ -269,10 +272,9 @@ func TestAFloodIsRefusedAndSparesTheRest(t *testing.T) {
 		go func() {
 			for stream.Receive() {
 			}
-			if strings.Contains(fmt.Sprint(stream.Err()), "ended its oldest") {
-				return // a young stream must not give way
+			if err := stream.Err(); connect.CodeOf(err) == connect.CodeUnavailable && !strings.Contains(err.Error(), "ended its oldest") {
+				open.Add(-1)
 			}
-			open.Add(-1)
 		}()
 		servertest.Await(t, "a limit of 128 streams", func() bool { return open.Load() <= 128 })
 	}
