@@ -1,13 +1,15 @@
 // Package bgpsync keeps the destinations and origins in line with a BGP table.
 //
 // A sync first records what it means the cluster to have, and then sends what that lacks. So one that is cut short is
-// finished by the next, one that is sent twice changes nothing more, and no part of one lands after a later one has begun.
+// finished by the next, one that is sent twice changes nothing more, and no part of one lands after a later one has begun,
+// or after anyone else has changed the destinations or origins.
 package bgpsync
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -130,27 +132,48 @@ func read(ctx context.Context, host Host) (c cluster, err error) {
 
 // Run syncs to a table, which stands in for the request's own.
 func Run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (*api.SyncDestinationsResponse, error) {
-	c, err := read(ctx, host)
-	if err != nil {
-		return nil, err
-	}
-	p, err := newPlan(c, table, req)
-	if err == nil && !req.GetDryRun() {
-		err = p.carryOut(ctx, host)
-	}
+	p, err := run(ctx, host, table, req)
 	if errors.Is(err, catalog.ErrOvertaken) {
-		return nil, refuse(connect.CodeUnavailable, "another sync began meanwhile")
+		return nil, refuse(connect.CodeUnavailable, "another sync began meanwhile, or the destinations or origins were changed: sync again")
 	} else if err != nil {
 		return nil, err
 	}
 	return p.summary, nil
 }
 
+func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (p *plan, err error) {
+	if !req.GetDryRun() {
+		if ctx, err = takeTurn(ctx, host); err != nil {
+			return nil, err
+		}
+	}
+	c, err := read(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	if p, err = newPlan(c, table, req); err != nil || req.GetDryRun() {
+		return p, err
+	}
+	return p, p.carryOut(ctx, host)
+}
+
+// takeTurn returns a context whose writes land only while what is read from now on still holds.
+func takeTurn(ctx context.Context, host Host) (context.Context, error) {
+	turn := &catalog.Swap{Key: catalog.TurnKey, New: []byte(rand.Text())}
+	if _, err := host.ReadCatalog(ctx, func(cat *catalog.State) { turn.Old = cat.Setting(turn.Key) }); err != nil {
+		return nil, err
+	}
+	out, err := host.Commit(ctx, &catalog.Entry{Swap: turn})
+	if err == nil && !out.Swapped {
+		err = catalog.ErrOvertaken
+	}
+	return listsync.Guarded(ctx, catalog.GuardOf(turn.Key, turn.New)), err
+}
+
 func (p *plan) carryOut(ctx context.Context, host Host) error {
 	if err := p.write(ctx, host); err != nil {
 		return err
 	}
-	ctx = listsync.Guarded(ctx, catalog.GuardOf(key, p.stored))
 	if p.summary.OriginsChanged > 0 {
 		if _, err := host.Commit(ctx, &catalog.Entry{Origins: p.nextOrigins}); err != nil {
 			return err

@@ -29,10 +29,12 @@ type host struct {
 	now     route.Time
 	writes  int
 	replies map[route.Addr]query.Response
+	// before runs ahead of each write.
+	before func()
 }
 
 func newHost(t *testing.T) *host {
-	return &host{t: t, cat: catalog.New(), now: 1e12, writes: -1, replies: map[route.Addr]query.Response{}}
+	return &host{t: t, cat: catalog.New(), now: 1e12, writes: -1, before: func() {}, replies: map[route.Addr]query.Response{}}
 }
 
 func (h *host) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
@@ -41,11 +43,15 @@ func (h *host) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.
 }
 
 func (h *host) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
-	if h.writes == 0 {
+	if h.before(); h.writes == 0 {
 		return nil, errors.New("no quorum")
 	}
 	h.writes, e.Guard = h.writes-1, listsync.Guard(ctx)
-	return new(h.cat.Do(e)), nil
+	out := h.cat.Do(e)
+	if out.Overtaken {
+		return nil, catalog.ErrOvertaken
+	}
+	return &out, nil
 }
 
 func (h *host) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
@@ -102,7 +108,7 @@ func TestATargetIsOutsideLongerPrefixesAndExclusions(t *testing.T) {
 	h.sync(table, nil, "0.1[customer:acme] 1.2 8.1 9.77")
 	h.cat.Do(&catalog.Entry{Rules: &catalog.RuleChange{Exclude: []netip.Prefix{netip.MustParsePrefix("198.19.1.0/24"), netip.MustParsePrefix("198.19.8.0/24")}}})
 	h.sync(table, nil, "0.1[customer:acme] 2.1 9.77")
-	h.writes = 0
+	h.writes = 1 // for its turn
 	h.sync(table, nil, "0.1[customer:acme] 2.1 9.77")
 }
 
@@ -144,7 +150,7 @@ func TestASilentTargetStaysUntilAnotherAnswers(t *testing.T) {
 }
 
 func TestASyncThatIsCutShortIsFinishedByTheNext(t *testing.T) {
-	for writes := range 5 {
+	for writes := range 6 {
 		h, req := newHost(t), &api.SyncDestinationsRequest{Keep: durationpb.New(0)}
 		h.sync("0.0/23=1 4.0/24=2", nil, "0.1 4.1")
 		h.cat.Do(&catalog.Entry{Labels: []catalog.Labelled{{Dest: addr("0.1"), Labels: map[string]string{"tier": "gold"}}}})
@@ -153,5 +159,48 @@ func TestASyncThatIsCutShortIsFinishedByTheNext(t *testing.T) {
 		}
 		h.writes = -1
 		h.sync("0.0/23=1 0.0/24=7", req, "0.1[customer:acme] 1.1[tier:gold]")
+	}
+}
+
+func TestASyncUndoesNothingThatWasWrittenMeanwhile(t *testing.T) {
+	weighing := func(amount float64) *api.SyncDestinationsRequest {
+		return &api.SyncDestinationsRequest{Traffic: []*api.Traffic{{Prefix: "198.19.0.0/24", Amount: amount}}}
+	}
+	for name, write := range map[string]func(*host) (kept func() bool){
+		"origins": func(h *host) func() bool {
+			table := &asn.Table{}
+			table.Add(netip.MustParsePrefix("198.19.9.0/24"), 9)
+			h.cat.Do(&catalog.Entry{Origins: table})
+			return func() bool { return h.cat.Origins().Of(addr("9.1")) == 9 }
+		},
+		"a label": func(h *host) func() bool {
+			add := []*api.Destination{{Address: "198.19.0.1/24", Labels: map[string]string{"tier": "gold"}}}
+			_, err := h.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: add})
+			return func() bool { return err == nil && h.cat.Labels(addr("0.1"))["tier"] == "gold" }
+		},
+		"a sync": func(h *host) func() bool {
+			h.sync("0.0/24=3", weighing(1), "0.1[weight:1]")
+			return func() bool { return h.cat.Origins().Of(addr("0.1")) == 3 && h.cat.Labels(addr("0.1"))["weight"] == "1" }
+		},
+	} {
+		for nth := 1; ; nth++ {
+			h, made := newHost(t), 0
+			var kept func() bool
+			h.sync("0.0/24=1", weighing(1), "0.1[weight:1]")
+			h.before = func() {
+				if made++; made == nth {
+					kept = write(h)
+				}
+			}
+			err := h.try("0.0/24=2", weighing(2))
+			if kept == nil {
+				break
+			}
+			// One that has yet to write anything may count as the later sync.
+			later := name == "a sync" && nth == 1 && err == nil
+			if !kept() && !later || err != nil && connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Errorf("%s before write %d: kept is %v, and the sync got %v", name, nth, kept(), err)
+			}
+		}
 	}
 }

@@ -151,6 +151,7 @@ func (s *State) do(e *Entry) Outcome {
 	if !s.holds(e.Guard) {
 		return Outcome{Overtaken: true}
 	}
+	s.endTurn(e)
 	var out Outcome
 	switch {
 	case e.Listing != nil:

@@ -23,3 +23,13 @@ func GuardOf(key string, value []byte) *Guard { return &Guard{Key: key, Sum: sha
 func (s *State) holds(g *Guard) bool {
 	return g == nil || g.Sum == sha256.Sum256(s.settings[g.Key]) && (g.Step == nil || slices.Equal(s.settings[g.Step.Key], g.Step.Old))
 }
+
+// TurnKey names the setting of a writer that works out destinations and origins from those it has read. It sets a value of its own
+// before it reads, and guards its writes by that. Anyone else's change of them clears the setting, and so is not written over.
+const TurnKey = "turn/destinations"
+
+func (s *State) endTurn(e *Entry) {
+	if (e.Listing != nil || e.Origins != nil) && (e.Guard == nil || e.Guard.Key != TurnKey) {
+		delete(s.settings, TurnKey)
+	}
+}
