@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,8 @@ type Gate struct {
 	tokenKeys, proberKeys string
 	// confirmed is when the local catalog was last known to be up to date.
 	confirmed atomic.Pointer[time.Time]
+	// silences holds a silence for each vantage point whose standing token has found one.
+	silences sync.Map
 }
 
 // New returns a Gate. The key may be nil.

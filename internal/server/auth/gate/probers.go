@@ -102,8 +102,11 @@ func (g *Gate) join(ctx context.Context, req *enrol.Request) (*enrol.Reply, erro
 	return &enrol.Reply{Chain: chain}, err
 }
 
-// vacantAfter outlasts a lease and an election.
-const vacantAfter = 15 * time.Second
+// vacantAfter outlasts a lease and an election. At most silentAfter of it counts from before this server saw the silence,
+// since the servers may have been unable to hear.
+const vacantAfter, silentAfter = 15 * time.Second, 5 * time.Second
+
+type silence struct{ began, seen route.Time }
 
 // vacant keeps a copy of a standing token from displacing a prober that is at work. One that has restarted just asks again.
 func (g *Gate) vacant(ctx context.Context, vp route.VP, enrolled route.Time) error {
@@ -111,10 +114,16 @@ func (g *Gate) vacant(ctx context.Context, vp route.VP, enrolled route.Time) err
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return err
 	}
-	if g.local.Now().Sub(max(heard, enrolled)) < vacantAfter {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%q has had a prober within the last %v", vp, vacantAfter))
+	now, began := g.local.Now(), max(heard, enrolled)
+	known, _ := g.silences.Load(vp)
+	if s, seen := known.(silence); seen && s.began == began {
+		if now.Sub(s.seen) >= vacantAfter-silentAfter {
+			return nil
+		}
+	} else if now.Sub(began) >= silentAfter {
+		g.silences.Store(vp, silence{began, now})
 	}
-	return nil
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%q may have had a prober within the last %v", vp, vacantAfter))
 }
 
 func (g *Gate) renew(ctx context.Context, _ *struct{}) (*enrol.Reply, error) {
