@@ -73,6 +73,9 @@ func (s *oneOffs) observe(batches []probe.Batch) {
 				o.result = new(b.Results[i])
 			}
 		}
+		if o.result != nil && o.result.Trace != nil && o.result.Trace.Mixed { // it is no route, so another is due
+			o.order, o.ordered, o.result = 0, 0, nil
+		}
 	}
 }
 
