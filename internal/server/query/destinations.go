@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -130,7 +131,21 @@ func (s *Service) Replies(ctx context.Context) (map[route.Addr]Response, error) 
 var repliesOp = newOp("replies", func(r *read, q *destinationsQuestion) (*[]trackedDest, error) { return q.answer(r) })
 
 // ListDestinations returns a page of those that any vantage point tracks, or that a new one would.
-func (s *Service) ListDestinations(ctx context.Context, req *api.ListDestinationsRequest) (*api.ListDestinationsResponse, error) {
+func (s *Service) ListDestinations(ctx context.Context, req *api.ListDestinationsRequest) (res *api.ListDestinationsResponse, err error) {
+	const attempts = 3
+	for range attempts {
+		if res, err = s.readDestinations(ctx, req); err != nil {
+			return nil, err
+		}
+		// The labels are read after the shards have chosen by them.
+		if !slices.ContainsFunc(res.Destinations, func(d *api.TrackedDestination) bool { return !wire.HasLabels(d.Labels, req.GetFilter().GetLabels()) }) {
+			return res, nil
+		}
+	}
+	return nil, errEdited
+}
+
+func (s *Service) readDestinations(ctx context.Context, req *api.ListDestinationsRequest) (*api.ListDestinationsResponse, error) {
 	size, errSize := pageSize(req.GetPageSize(), usualPage, largestPage)
 	f, errFilter := parseFilter(req.GetFilter())
 	a, q := s.begin(ctx), &destinationsQuestion{Filter: f, Size: size + 1}

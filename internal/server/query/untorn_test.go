@@ -47,3 +47,32 @@ func TestNoPageOrCountIsTornByAnEdit(t *testing.T) {
 		}
 	}
 }
+
+// relabelling is a store in which something happens just before the catalog is read.
+type relabelling struct {
+	query.Still
+	meddle func()
+}
+
+func (r relabelling) Catalog(read func(*catalog.State)) {
+	r.meddle()
+	r.Still.Catalog(read)
+}
+
+func TestAListedDestinationHasTheLabelThatWasAskedFor(t *testing.T) {
+	gold := map[string]string{"tier": "gold"}
+	for nth, reads := 1, 1; nth <= reads; nth++ {
+		w := newWorld(t)
+		w.cat.Do(&catalog.Entry{Labels: []catalog.Labelled{{Dest: dest(1), Labels: gold}}})
+		reads = 0
+		s := query.New(relabelling{w.still(), func() {
+			if reads++; reads == nth {
+				w.cat.Do(&catalog.Entry{Labels: []catalog.Labelled{{Dest: dest(1)}}})
+			}
+		}})
+		req := &api.ListDestinationsRequest{Filter: &api.PathFilter{VantagePoint: "vp0", Labels: gold}}
+		for _, d := range must(s.ListDestinations(t.Context(), req)).GetDestinations() {
+			want(t, "tier", d.GetLabels()["tier"], "gold")
+		}
+	}
+}
