@@ -4,7 +4,7 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner, the ledgers, the catalog and the replicas
 were rewritten, another separate model added six checks, ran it again and reviewed the changed tests. That one also made six of the fixes, so those had no outside check of their own.
 A third, which made no fix, repeated all that in [the eighth check](#the-eighth-check), and a fourth in [the ninth](#the-ninth-check).
-[The tenth](#the-tenth-check) and [the eleventh](#the-eleventh-check) are of format 3, and used another harness.
+[The tenth](#the-tenth-check), [the eleventh](#the-eleventh-check) and [the twelfth](#the-twelfth-check) are of format 3, and used another harness.
 
 **At `b595929`, four runs, of 3 and of 5 servers, found no breach in 54 checks.** In the two of upkeep, three checks had no case.
 Two upgrades from 0.1.0 changed nothing that the audit compares, but for adding the field `rounds`. Later runs, at `ddcd2f6` and `536944f`, found the same.
@@ -47,6 +47,36 @@ and another fails, and at last some of a border's paths move, under about 450 ca
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The twelfth check
+
+A model that wrote none of the product checked the operator's features at `1c895c0`, with the tenth check's harness.
+**A sync lost acknowledged edits, and a one-off trace called a mixed route current.** The checker made the five fixes below, so they had no outside review.
+
+| New promise | Tried | Result |
+|---|---|---|
+| [A sync](../docs/destinations.md#guards) keeps other origins, and labels added by hand | An edit during a sync of 30,000 prefixes, with no fault | **5 of 8 origins and 4 of 8 labels were acknowledged and lost.** Fixed: 0 of 16 |
+| Of two syncs the later wins | The same | **6 of 8 left one's origins with other weights.** Fixed: 0 of 8 |
+| The next sync finishes one that was cut short | 57 reads, through faults | Held |
+| A [one-off trace](../docs/cli.md#one-path) is true, and obeys the budget, exclusions and pauses | 115 answers and 52,306 probes, through faults | Held |
+| A trace under which routers switched is not current | 18 one-offs | **All were marked mixed, and current.** Now it is made again: 0 of 18 |
+| A copy of a [standing token](../docs/security.md#probers) displaces no prober at work | Copies waited beside a working, a paused, an idle and an excluded one | **After all servers were down for 18 s, all four were displaced.** Fixed: none |
+| It brings back a wiped prober, and no revoked one or other name | One each; also a frozen, a cut-off and a blind one | Held. Those three and the wiped one were replaced in 16 to 18 s, and no second held two probers' packets |
+| An operator may only read, trace, hint and plan maintenance | Every call at every server, 144 | Held |
+| No edit tears a page or count | 398 by label, while 3,000 labels were swapped | Held, but **2 of 93 pages of destinations showed the newer labels**, which did not match. Now such a page is read again |
+| `GET /events` goes on at any server | 543 lines; one reader stayed away for up to 45 s | No event went back, and each reader ended on every event's last state |
+| Networks, `impact` and `report` are fresh, and the same at each server | 100 answers | Held |
+
+A sync's guard was its own record, which neither an edit nor a sync of the same prefixes changed. It now takes a turn in the catalog before it reads, and any other change of the destinations or origins ends that turn.
+So a sync with nothing to do makes one small write, and two tests that count writes allow one more. Webhook templates were not tried, and the 21 new checks have no plants.
+
+Every recorded run is listed. Each had three servers, on four cores that up to four other clusters shared.
+
+| Build | Load, seed | Calls | Faults of servers, probers | Breaches |
+|---|---|---|---|---|
+| `1c895c0` | the old, 301 | 14,329 | 8, 8 | Of 57 checks, three. **Three streams paused for 2 s, and three probes left up to 1.1 s after an exclusion**, at the moment when three other clusters started. **A server that had just started, and was not ready, gave a status dated 8 s before** |
+| | the new, 302 | 1,863 | 8, 6 | Of 21, **the pages of destinations** |
+| with the first four fixes | the new, 302 | 1,679 | 9, 6 | none, though that race was still there |
 
 ## The eleventh check
 
