@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 // brokenBuilds each undo one safeguard. The compiler is shown the altered file; no product source knows of them.
@@ -171,8 +172,13 @@ func TestEachScoreCatchesItsPlantedBreach(t *testing.T) {
 	}
 }
 
+// testWith runs in virtual time, so seeds and steps bound it, and the machine's speed decides nothing.
 func testWith(t *testing.T, overlay, pattern string, flags ...string) []byte {
-	args := append([]string{"test", "-vet=off", "-timeout=4m", "-overlay", overlay, ".", "-run", pattern}, flags...)
+	var timeout time.Duration
+	if deadline, ok := t.Deadline(); ok {
+		timeout = time.Until(deadline) * 9 / 10 // a hang then shows its own stacks
+	}
+	args := append([]string{"test", "-vet=off", "-timeout=" + timeout.String(), "-overlay", overlay, ".", "-run", pattern}, flags...)
 	output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // it is meant to fail
 	return output
 }
