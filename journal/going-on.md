@@ -27,7 +27,7 @@ The patch goes when the branch is merged.
 
 It merges when all tests pass, it gives no more wrong answers than the planner, it reaches no less at any of the three sizes, and it plans a core link at full size within four cores.
 
-## Where it stands
+## After the first tuning
 
 The same comparison at `a27a024` of the branch, on the 47 of 50 seeds whose runs ended in time: 320 occurrences. **The work since the choice gained no reach on unseen seeds,** though tuning seeds had shown about 75%.
 
@@ -47,6 +47,37 @@ So the queue finds more, and precision and lapses give it back. On tuning seeds 
 - A doubtful undo closes as no longer observable, and no score counts a wrong one. That can flatter `false_undone`.
 - The audit vouches for fewer candidates than the planner's does, and the listing's memory has no bound.
 - A settled event that ends makes no new event, and a route predicted through two switches can be wrong.
+
+## Where it stands
+
+This time one loop ran the branch on 20 to 40 tuning seeds, and losses were counted by kind before anything was changed. That gain held on unseen seeds.
+The branch has also gained BMP as evidence, discovery at a few probes a path, and a cap on every probe. The patch has their entries.
+
+Both builds ran in turn on a quiet machine of 32 cores. Runs that the model did not end in time are left out of both sides, which favours its cheaper ones.
+
+| | The planner | The model |
+|---|---|---|
+| 30 vantage points, `de0bbef`, 46 reporting seeds: reached, of 312 | 60.3% | 68.9%; the difference lies between +2.6 and +15.0 points |
+| ... in its three batches | 69, 54, 65 | 82, 66, 67 |
+| 33 of those seeds, 218 occurrences: reached; with the truth frozen | 134; 128 | 149; 135 |
+| ... mean `verified_120`; undone within 20 s; placed; misplaced | 0.56; 134; 150; 10 | 0.59; 163; 164; 12 |
+| ... `false_verified`; `false_events`; `false_undone`; `wrong_current` | 0; 2; 0; 0 | 135; 4; 2; 39, and one wrongly closed as unobservable |
+| ... CPU seconds a run | 59 | 174 |
+| 60 vantage points, `c7cd347`, the 7 of 24 tuning seeds that ended in 8 minutes: reached, of 54; false events | 35; 0 | 41; 3 |
+| ... CPU seconds a run, over all 24 | 490 | over 1,500 |
+
+Of the 50 reporting seeds one ran out of time. A bug in our script lost three more, and the other scores of 13.
+
+**It still does not merge.** It gives more wrong answers, some stories fail, and a prefix shift at full size takes `eval` over 30 CPU seconds for each second. Three servers could not keep up with that.
+The profile is flat. Hundreds of switches that no event explains are on, and each gets a listing, votes and a hunt.
+
+| What could come next | For | Against |
+|---|---|---|
+| Keep background switches out of the listing and the search | It aims at the cost and at the false events together | Small true events start as such switches |
+| Merge at this cost | Some nine points of reach | Users would need several times the cores, and get more wrong answers |
+| Carry discovery and the cap over to the old planner | They hardly depend on the model | Reach stays near 60% |
+
+We twice gave six or seven authors one machine and one planner. Landings kept breaking stories until tuning stopped, and a round of runs took 20 minutes.
 
 ## A wrong guess
 
