@@ -1,4 +1,4 @@
-"""Plays a fault and its repair, and judges Changewatch's answers by traceroute. docs/incidents.md lists the checks."""
+"""Plays a fault and its repair, and judges Changewatch's answers by traceroute. README.md lists the checks."""
 import re
 import time
 from typing import Callable, Iterable

@@ -1,4 +1,4 @@
-"""A transit provider made of FRR routers, and what traceroute shows of it. docs/incidents.md draws it.
+"""A transit provider made of FRR routers, and what traceroute shows of it. README.md draws it.
 
 Paths prefer p1 and peer. Router A's interface towards B is "to-B".
 """

@@ -7,7 +7,7 @@ During discovery, one had 2% of its paths and said "0 not found yet".
 
 ## The design
 
-[The planner's page](../docs/planner.md#the-audit) describes it. The choices:
+[The planner's page](../internal/plan/README.md#the-audit) describes it. The choices:
 
 - **A stretch of a random order, and no draws with replacement.** Candidates keep growing, and a stretch gives a later one the same chance. It ends in a census, with an exact answer.
 - **A martingale bound,** linear in the misses: `(3.7 + 2.0 k) / t`, where a path is drawn with chance `1 − exp(−t)`. It may be read at any time, and shards need only add counts and take the least `t`. A bound for one reading would start at 3.0.

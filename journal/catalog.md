@@ -50,7 +50,7 @@ count to take to its row. What still grows with the cluster is the catalog leade
 
 ## Rows
 
-At `78dd322`, 30 days took 2.9 GiB and a checkpoint held the lock for 21 s. [The manual](../docs/catalog.md#old-events) has today's figures.
+At `78dd322`, 30 days took 2.9 GiB and a checkpoint held the lock for 21 s. [The manual](earlier-figures.md#the-catalog-over-a-month) has today's figures.
 
 - Applying an entry may not read rows, and rows scan only upwards. A summary of each 1,024 ids, kept in memory, serves pruning, searches by time and
   old cursors. Pruning by a range of ids alone would lose a link that has flapped for a month.

@@ -1,6 +1,6 @@
 # Facts: doubts, moves and frozen rounds
 
-[What a shard stores](../docs/storage.md) has the rules. This page says why they are so.
+[What a shard stores](../internal/store/README.md) has the rules. This page says why they are so.
 
 ## The problem
 

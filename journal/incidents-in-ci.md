@@ -1,6 +1,6 @@
 # Real routers in CI
 
-The first trial on FRR routers found ten wrong answers that the simulator cannot show. [The incidents](../docs/incidents.md) keep such a network in CI.
+The first trial on FRR routers found ten wrong answers that the simulator cannot show. [The incidents](../incidents/README.md) keep such a network in CI.
 The difficulty was to make a test of real processes and the real clock that never fails by chance.
 
 ## Which incidents

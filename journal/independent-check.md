@@ -31,7 +31,7 @@ The documents promise more, which this does not check:
 | [Planner](../docs/planner.md) | A router gets no more aimed probes than its cap. An event closes as `undone` when its paths return, and only then. Every path is checked within `recheck_bound_s`. |
 | [Alerts](../docs/alerts.md) | Alertmanager is told, even after being away. A maintenance window raises no alert for a reroute. |
 | [Security](../docs/security.md) | Beyond loopback all is TLS. Roles hold, revoked credentials stop working, and no log or backup holds a secret. |
-| [Storage](../docs/storage.md), [files](../docs/files.md) | A broken route, or a detour that is traced after its undo, stays in doubt for a time. History is kept for 30 days. An export imported again loses nothing. |
+| [Storage](../internal/store/README.md), [files](../docs/files.md) | A broken route, or a detour that is traced after its undo, stays in doubt for a time. History is kept for 30 days. An export imported again loses nothing. |
 | [API](../docs/api.md) | The limits on calls hold, and the Go client waits its turn at one. A membership update without `more` leaves a copy whole; 4h compares only the last. |
 | [Web page](../docs/web.md) | A view turns grey after 10 s without an answer. |
 | [Benchmarks](../docs/benchmarks.md) | How soon and how fully events are found. |
@@ -140,7 +140,7 @@ killed, paused, cut off, wiped, rolled back, slowed, removed and added, and prob
 
 | New promise | Check |
 |---|---|
-| [Answers say what was not watched](../docs/api.md#how-much-was-watched) | G1: no 9.5 s without a probe on the wire is called watched. G2: an acknowledged pause or exclusion is a gap. G3: a gap's reason is true. G4: all servers give the same answer, before and after all are killed |
+| [Answers say what was not watched](../docs/events.md#how-much-was-watched) | G1: no 9.5 s without a probe on the wire is called watched. G2: an acknowledged pause or exclusion is a gap. G3: a gap's reason is true. G4: all servers give the same answer, before and after all are killed |
 | A path that is not watched is not current | G5: from the acknowledgement of its pause or exclusion |
 | `status` gives the voters that shards have | V1: each once, with a problem if they are too few. It holds `status` only to itself |
 
@@ -420,11 +420,11 @@ Only 7c had changed. Every run is listed, and each caught all 47 planted breache
 
 - **A trace that is on its way when an event is undone can leave the detour current** (5h; promise 5). Both traces confirmed the detour, 0.04 and 0.5 s before the event closed,
   and were acknowledged 0.4 and 0.2 s after it. They seem to clear the doubt that the closing raised. One path was still current 46 s later.
-  No probe had contradicted either route, and the audit does not know the true ones. [Storage](../docs/storage.md#when-a-route-is-current) says that such a route is not current.
+  No probe had contradicted either route, and the audit does not know the true ones. [Storage](../internal/store/README.md#when-a-route-is-current) says that such a route is not current.
 - **A `changed` path of an open event lost that state in a restart** (7c), with probing paused. It stayed listed. Its new state is not on record, and the cause is not known.
 - **A few paths still wait for `budget` at the end** (4i): 1 to 11 in an event. Two from the fifth check were looked at. Probes had contradicted their routes,
   and neither was traced in the last 110 s. So they seem to wait for a trace. That is not proved.
-- **A closed event's old route can still turn into a prediction.** No run showed it this time. It is among the [limits of storage](../docs/storage.md#limits).
+- **A closed event's old route can still turn into a prediction.** No run showed it this time. It is among the [limits of storage](../docs/known-issues.md).
 - **`6963188` can serve a wrong old route in a rare case.** It takes any return that follows a return for a move. If a path goes away, back, away and back,
   and the last three are ruled returns, the real return counts as a move too. If a hop of the detour is also a lead, the old and new routes are then served swapped.
   A unit test showed that, and the code before gave the right old route. No run showed it.

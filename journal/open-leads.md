@@ -2,7 +2,7 @@
 
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
-**Events, on FRR routers** ([incidents](../docs/incidents.md) plays the abrupt failures, but CI does not)
+**Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", from a trace made during convergence.
 - Cuts behind rationed refusals sometimes split, stay open after the repair, or name a healthy router as sure. Their counts of unreachable paths run low: 368 where all 589 were.
 - A null route of 32 prefixes can make no event within a minute.

@@ -1,6 +1,6 @@
 # A second look: when a traced route may be called current
 
-[What a shard stores](../docs/storage.md#when-a-route-is-current) has the rules, and [facts](facts.md) the model under them.
+[What a shard stores](../internal/store/README.md#when-a-route-is-current) has the rules, and [facts](facts.md) the model under them.
 This page says why one trace is no longer enough, and what else was wrong at `f3b9296`.
 
 ## The problem

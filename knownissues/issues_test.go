@@ -4,7 +4,7 @@ package knownissues
 
 const flap = "journal/second-look/flap.yaml"
 
-// issues has a row for each known issue of the README, by the name that it has there.
+// issues has a row for each known issue of the manual, by the name that it has there.
 var issues = map[string]show{
 	"founder-alone-again":             founderAloneAgain,
 	"sure-but-wrong":                  goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
