@@ -139,8 +139,10 @@ type GetStatusResponse struct {
 	RecheckBoundS float64 `protobuf:"fixed64,17,opt,name=recheck_bound_s,json=recheckBoundS,proto3" json:"recheck_bound_s,omitempty"`
 	// Those of open_events that are everyday change at the edge.
 	OpenBackgroundEvents uint32 `protobuf:"varint,25,opt,name=open_background_events,json=openBackgroundEvents,proto3" json:"open_background_events,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The version of the rules that the servers follow. It rises once every server's release has a later one.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -299,6 +301,13 @@ func (x *GetStatusResponse) GetOpenBackgroundEvents() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -309,9 +318,11 @@ type Server struct {
 	// It has caught up with every group that it holds.
 	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// When its process began, by its own clock.
-	StartedAt     *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartedAt *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// The latest cluster version that its release can follow.
+	LatestClusterVersion uint32 `protobuf:"varint,60,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -384,6 +395,13 @@ func (x *Server) GetStartedAt() *timestamppb.Timestamp {
 		return x.StartedAt
 	}
 	return nil
+}
+
+func (x *Server) GetLatestClusterVersion() uint32 {
+	if x != nil {
+		return x.LatestClusterVersion
+	}
+	return 0
 }
 
 type Shard struct {
@@ -1534,7 +1552,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x03Ack\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x12\n" +
-	"\x10GetStatusRequest\"\x9a\x05\n" +
+	"\x10GetStatusRequest\"\xc3\x05\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x18\n" +
@@ -1555,7 +1573,8 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x0eunrouted_paths\x18\x0f \x01(\x04R\runroutedPaths\x12(\n" +
 	"\x10discovery_left_s\x18\x10 \x01(\x01R\x0ediscoveryLeftS\x12&\n" +
 	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\x124\n" +
-	"\x16open_background_events\x18\x19 \x01(\rR\x14openBackgroundEvents\"\xcc\x01\n" +
+	"\x16open_background_events\x18\x19 \x01(\rR\x14openBackgroundEvents\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\x82\x02\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1c\n" +
@@ -1563,7 +1582,8 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x129\n" +
 	"\n" +
-	"started_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\x9a\x02\n" +
+	"started_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x124\n" +
+	"\x16latest_cluster_version\x18< \x01(\rR\x14latestClusterVersion\"\x9a\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +

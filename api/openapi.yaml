@@ -1314,6 +1314,10 @@ components:
           type: integer
           title: open_background_events
           description: Those of open_events that are everyday change at the edge.
+        cluster_version:
+          type: integer
+          title: cluster_version
+          description: The version of the rules that the servers follow. It rises once every server's release has a later one.
       title: GetStatusResponse
       additionalProperties: false
       description: A server answers this even without a quorum; problems then says so, and the counts leave out what it cannot read.
@@ -2817,6 +2821,10 @@ components:
           title: started_at
           description: When its process began, by its own clock.
           $ref: '#/components/schemas/google.protobuf.Timestamp'
+        latest_cluster_version:
+          type: integer
+          title: latest_cluster_version
+          description: The latest cluster version that its release can follow.
       title: Server
       additionalProperties: false
     changewatch.v1.SetInventoryRequest:

@@ -26,7 +26,7 @@ type clusterFlags struct {
 	Listen     string   `help:"The one address for clients, probers and other servers." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
 	Advertise  string   `help:"Where the others reach this server, if not at --listen. It names the server for life." placeholder:"HOST:PORT"`
 	Peers      []string `help:"Every server of a new cluster, this one included; to join a running one, this one and any of its servers." placeholder:"HOST:PORT"`
-	Replicas   int      `help:"How many servers hold each shard of a new cluster. By default, all."`
+	Replicas   int      `help:"How many servers hold each shard of a new cluster. By default all, or as in the backup."`
 	ClusterKey string   `help:"The key that 'changewatch init' made. It turns on TLS and credentials, and is needed beyond loopback." placeholder:"FILE"`
 }
 

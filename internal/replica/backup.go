@@ -25,6 +25,9 @@ type backupHeader struct {
 	Lineage uint64 `cbor:"5,keyasint,omitempty"`
 	// Losses are those that were accepted, since the data still lacks what they cost.
 	Losses []roster.Loss `cbor:"6,keyasint,omitempty"`
+	// Version and Replicas are as in the roster.
+	Version  int `cbor:"7,keyasint,omitempty"`
+	Replicas int `cbor:"8,keyasint,omitempty"`
 }
 
 const (
@@ -55,11 +58,12 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer releaseAll(stills)
-	losses := n.Status().Losses
+	status := n.Status()
 	if n.life.Err() != nil {
 		return ErrStopped // the status of a stopped server has no losses
 	}
-	return writeBackup(w, n.cfg.Shards, lineage, losses, func(id GroupID, out io.Writer) error {
+	header := backupHeader{Shards: len(stills) - 1, Lineage: lineage, Losses: status.Losses, Version: n.Version(), Replicas: status.Replicas}
+	return writeBackup(w, header, func(id GroupID, out io.Writer) error {
 		defer stills[id].release()
 		return stills[id].write(out)
 	})
@@ -125,16 +129,16 @@ func (g *Group) stillAnywhere(ctx context.Context) (*still, error) {
 	}
 }
 
-func writeBackup(w io.Writer, shards int, lineage uint64, losses []roster.Loss, writeGroup func(GroupID, io.Writer) error) error {
+func writeBackup(w io.Writer, header backupHeader, writeGroup func(GroupID, io.Writer) error) error {
 	out, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	header := backupHeader{backupMagic, store.Format, shards, lineage, losses}
+	header.Magic, header.Format = backupMagic, store.Format
 	if err := store.WriteFrame(out, store.Encode(header)); err != nil {
 		return err
 	}
-	for _, id := range backupOrder(shards) {
+	for _, id := range backupOrder(header.Shards) {
 		if err := writeGroup(id, out); err != nil {
 			return fmt.Errorf("backing up %v: %w", id, err)
 		}

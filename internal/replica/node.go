@@ -41,6 +41,10 @@ type (
 // Catalog is the group that every server holds.
 const Catalog = roster.Catalog
 
+// LatestVersion is the latest cluster version that this build can follow. A release raises it if it logs, stores or asks of its peers
+// anything that the one before would misread, and does so only once Node.Version has reached it.
+const LatestVersion = 1
+
 // MaxShards bounds Config.Shards.
 const MaxShards = 1024
 
@@ -102,9 +106,10 @@ type Config struct {
 	Examiner Examiner
 
 	// The rest have defaults.
-	Log    *slog.Logger
-	Limits core.Limits
-	FS     vfs.FS
+	LatestVersion int
+	Log           *slog.Logger
+	Limits        core.Limits
+	FS            vfs.FS
 }
 
 // Clock is a server's part in agreeing on the time.
@@ -123,6 +128,7 @@ func checkShards(shards int) error {
 
 func (c Config) withDefaults() Config {
 	c.Log, c.Limits = cmp.Or(c.Log, slog.Default()), cmp.Or(c.Limits, core.DefaultLimits)
+	c.LatestVersion = cmp.Or(c.LatestVersion, LatestVersion)
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
@@ -141,6 +147,7 @@ type Node struct {
 	genesis     atomic.Pointer[roster.Genesis]
 	note        atomic.Pointer[core.Note]
 	received    atomic.Uint64
+	version     atomic.Int64
 	started     time.Time
 	sends       chan struct{} // a token for each snapshot being sent
 	heavy       chan struct{} // and one for each heavy task that is running
@@ -198,7 +205,7 @@ func Open(cfg Config) (*Node, error) {
 	if err := n.openCore(); err != nil {
 		return nil, errors.Join(cmp.Or(n.Err(), fmt.Errorf("%s: %w", cfg.Dir, err)), n.disk.Close())
 	}
-	n.genesis.Store(n.core.Genesis())
+	n.publish(n.core)
 	for id := range cfg.Shards + 1 {
 		n.groups = append(n.groups, newGroup(n, GroupID(id)))
 	}
@@ -215,7 +222,7 @@ func (n *Node) openCore() (err error) {
 	c := n.cfg
 	n.core, err = core.Open(core.Config{
 		Name: c.Name, Peers: c.Peers, Shards: c.Shards, Replicas: c.Replicas, Seed: rand.Uint64(), Limits: c.Limits, Log: c.Log,
-		Note: readNote(c), NoteFile: c.NoteFile, JoinOnly: c.JoinOnly,
+		Note: readNote(c), NoteFile: c.NoteFile, JoinOnly: c.JoinOnly, LatestVersion: c.LatestVersion,
 	}, n.disk)
 	return err
 }
@@ -302,7 +309,7 @@ func (n *Node) flush(c *core.Node) {
 		n.gatherer.Stop()
 	}
 	work := n.flushPaced(c)
-	n.genesis.Store(c.Genesis())
+	n.publish(c)
 	if len(work.Writes) > 0 { // the note is kept only before a write
 		n.renewNote(c)
 	}
@@ -322,6 +329,12 @@ func (n *Node) flush(c *core.Node) {
 	for _, p := range work.Snapshots {
 		n.workers.Go(func() { n.sendSnapshot(p) })
 	}
+}
+
+// publish copies what callers may read without the core.
+func (n *Node) publish(c *core.Node) {
+	n.genesis.Store(c.Genesis())
+	n.version.Store(int64(c.Version()))
 }
 
 // flushPaced lets a large catalog's leader confirm reads only so often.
@@ -363,6 +376,9 @@ func (n *Node) Status() Status {
 	n.inspect(func(c *core.Node) { s = c.Status() })
 	return s
 }
+
+// Version returns the cluster version whose rules may be used. It only rises.
+func (n *Node) Version() int { return int(n.version.Load()) }
 
 // Lineage returns a number that each restore changes, if this server knows its cluster yet.
 func (n *Node) Lineage() (lineage uint64, known bool) {

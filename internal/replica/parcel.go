@@ -60,7 +60,7 @@ func (n *Node) readParcel(r io.Reader) (*parcel, error) {
 
 func packMessages(p *core.Packet) ([]byte, error) {
 	w := append(make(blob.Writer, 0, 128+p.EntryBytes()), onlyMessages)
-	for _, number := range [...]uint64{p.Cluster, p.From, p.To} {
+	for _, number := range [...]uint64{p.Cluster, p.From, p.To, uint64(p.Version)} {
 		w.Uint(number)
 	}
 	for _, m := range p.Messages {
@@ -77,7 +77,7 @@ func packMessages(p *core.Packet) ([]byte, error) {
 
 func unpackMessages(frame []byte) (*core.Packet, error) {
 	in := blob.NewReader(frame[1:])
-	p := &core.Packet{Cluster: in.Uint(), From: in.Uint(), To: in.Uint()}
+	p := &core.Packet{Cluster: in.Uint(), From: in.Uint(), To: in.Uint(), Version: int(in.Uint())}
 	for in.More() {
 		m := core.Message{Group: roster.Group(in.Below(MaxShards + 1)), Members: in.Uint()}
 		in.Fail(m.Raft.UnmarshalBinary(in.Bytes()))

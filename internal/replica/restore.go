@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/disk"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
@@ -19,7 +20,7 @@ import (
 
 // Restore fills cfg.Dir, which must not exist or be empty, from a backup. That founds a new cluster of cfg.Peers.
 // Each restore makes another cluster, so the other servers must start empty.
-// Shards may be zero; the cluster has as many as the backup.
+// Shards and Replicas may be zero; the cluster has as many as the backup.
 func Restore(cfg Config, backup io.Reader) error {
 	in, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1))
 	if err != nil {
@@ -38,13 +39,17 @@ func Restore(cfg Config, backup io.Reader) error {
 		return err
 	}
 	cfg = cfg.withDefaults()
+	if err := core.CheckVersion("the backup", header.Version, cfg.LatestVersion); err != nil {
+		return err
+	}
 	if _, ok := cfg.Peers[cfg.Name]; !ok {
 		return fmt.Errorf("the list of servers lacks this one, %q", cfg.Name)
 	}
-	founders, err := roster.New(cfg.Peers, cfg.Shards, cfg.Replicas)
+	founders, err := roster.New(cfg.Peers, cfg.Shards, cmp.Or(cfg.Replicas, header.Replicas))
 	if err != nil {
 		return err
 	}
+	founders = founders.WithVersion(header.Version)
 	for _, loss := range header.Losses {
 		founders = founders.WithLoss(loss.Inherited())
 	}
@@ -111,5 +116,5 @@ func restoreGroups(d store.Disk, from io.Reader, name string, genesis *roster.Ge
 			return fmt.Errorf("restoring %v: %w", id, err)
 		}
 	}
-	return mark(store.Server{Name: name, Genesis: genesis})
+	return mark(store.Server{Name: name, Genesis: genesis, Version: genesis.Roster.Version})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/store"
 	"changewatch.dev/changewatch/internal/store/kv"
 )
@@ -46,7 +47,11 @@ func Salvage(cfg Config, w io.Writer, others ...string) error {
 		if err != nil {
 			return err
 		}
-		if err := writeBackup(w, shards, lineage, s.losses(), s.write); err != nil || s.savedShard {
+		header := s.header(shards, lineage)
+		if err := core.CheckVersion("the data", header.Version, s.cfg.LatestVersion); err != nil {
+			return err
+		}
+		if err := writeBackup(w, header, s.write); err != nil || s.savedShard {
 			return err
 		}
 		return ErrOnlyCatalog

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/replica/disk"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
@@ -100,8 +99,9 @@ func (s *salvage) identifyByCheckpoint(unnamed error) (shards int, lineage uint6
 	return 0, 0, unnamed
 }
 
-// losses returns the accepted ones, by the newest roster that can be read.
-func (s *salvage) losses() (losses []roster.Loss) {
+// header describes the cluster by the newest roster that can be read.
+func (s *salvage) header(shards int, lineage uint64) backupHeader {
+	h := backupHeader{Shards: shards, Lineage: lineage}
 	var newest uint64
 	for _, from := range s.used {
 		catalog, _ := store.ReadReplica(from.view, Catalog) // a record that cannot be read shows nothing
@@ -110,8 +110,12 @@ func (s *salvage) losses() (losses []roster.Loss) {
 			known = from.server.Genesis.Members(Catalog)
 		}
 		if known != nil && known.Index > newest {
-			newest, losses = known.Index, known.Roster.Losses
+			newest, h.Losses, h.Replicas = known.Index, known.Roster.Losses, known.Roster.Replicas
+			h.Version = max(h.Version, known.Roster.Version)
+		}
+		if from.server != nil {
+			h.Version = max(h.Version, from.server.Version)
 		}
 	}
-	return losses
+	return h
 }

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// Protocol is the version of all that servers say to each other. Those of two versions exchange nothing.
+	// Protocol is the version of all that servers say to each other. Those of two versions exchange nothing,
+	// so a change that can wait for a later LatestVersion leaves this alone.
 	Protocol = "3"
 	// Path is where the Handler must be mounted.
 	Path = "/replica/v" + Protocol + "/"

@@ -69,6 +69,8 @@ type Config struct {
 	WallClock func() time.Time
 	Log       *slog.Logger
 
+	// LatestVersion is zero but in tests, where it stands for another release's replica.LatestVersion.
+	LatestVersion int
 	// fs is nil but in tests.
 	fs vfs.FS
 	// These are made from KeyFile. listenTLS secures the listener, and peerTLS the calls to other servers.

@@ -123,7 +123,7 @@ func (c Config) replicaConfig() replica.Config {
 	return replica.Config{
 		Dir: c.Dir, Name: c.Advertise, Peers: urls, Locate: locate, Shards: c.Shards, Replicas: c.Replicas,
 		JoinOnly:  c.key != nil && !c.key.IsNew(c.WallClock()) && !c.Found,
-		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log, FS: c.fs,
+		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log, FS: c.fs, LatestVersion: c.LatestVersion,
 	}
 }
 

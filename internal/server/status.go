@@ -38,16 +38,17 @@ type leadership struct {
 	Ready   bool                     `cbor:"2,keyasint,omitempty"`
 	Work    map[int]uint64           `cbor:"3,keyasint,omitempty"`
 	Probers map[route.VP]lead.Prober `cbor:"4,keyasint,omitempty"`
-	// Unlisted and Removed are as in replica.Status.
-	Unlisted bool       `cbor:"14,keyasint,omitempty"`
-	Removed  []string   `cbor:"16,keyasint,omitempty"`
-	Started  route.Time `cbor:"15,keyasint,omitempty"`
+	// LatestVersion, Unlisted and Removed are as in replica.Status.
+	LatestVersion int        `cbor:"17,keyasint"`
+	Unlisted      bool       `cbor:"14,keyasint,omitempty"`
+	Removed       []string   `cbor:"16,keyasint,omitempty"`
+	Started       route.Time `cbor:"15,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	node := s.Node().Status()
 	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
-	res.Started = s.started
+	res.LatestVersion, res.Started = node.LatestVersion, s.started
 	for _, l := range s.leaders {
 		if ld := l.current.Load(); ld != nil {
 			res.Work[l.shard.index] = ld.Work()
@@ -143,7 +144,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	s.askServers(ctx, v)
 	res := &api.GetStatusResponse{
 		AsOf: wire.Stamp(v.asOf), Server: s.cfg.Advertise, Version: Version(), Ready: v.node.Ready && v.refusal == nil,
-		Strategy: lead.NameOf(s.cfg.Strategy), Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused,
+		Strategy: lead.NameOf(s.cfg.Strategy), Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused, ClusterVersion: uint32(v.node.Version),
 	}
 	if v.node.Advice != "" {
 		res.Problems = append(res.Problems, v.node.Advice)
@@ -171,7 +172,7 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 		out := &api.Server{Address: server.Name, Leaving: server.Leaving}
 		if answer := v.servers[server.Name]; answer != nil {
 			out.Reachable, out.Version, out.CaughtUp = true, answer.Version, answer.Ready
-			out.StartedAt = wire.Stamp(answer.Started)
+			out.StartedAt, out.LatestClusterVersion = wire.Stamp(answer.Started), uint32(answer.LatestVersion)
 			if answer.Unlisted && !server.Leaving {
 				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has too few of the members in its peers. Add the rest and restart it, "+
 					"or with a lost or old disk it may take itself for the whole cluster.", server.Name))

@@ -23,6 +23,7 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 		totals(t, s)
 	}
 	t.row("Shards", voters(s))
+	t.row("Cluster version", clusterVersion(s))
 	for _, shard := range s.GetShards() {
 		if at := shard.GetLossAcceptedAt(); at != nil {
 			t.row("Accepted loss", fmt.Sprintf("shard %d, %s; answers about earlier times may lack its paths", shard.GetIndex(), ago(at, s.GetAsOf())))
@@ -34,6 +35,21 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 	t.Flush()
 	fmt.Fprintln(w)
 	Servers(w, s)
+}
+
+// clusterVersion also says whom an upgrade waits for.
+func clusterVersion(s *api.GetStatusResponse) string {
+	now, next := s.GetClusterVersion(), s.GetClusterVersion()
+	var awaited []string
+	for _, server := range s.GetServers() {
+		if next = max(next, server.GetLatestClusterVersion()); server.GetLatestClusterVersion() <= now || !server.GetCaughtUp() {
+			awaited = append(awaited, server.GetAddress())
+		}
+	}
+	if next == now || awaited == nil {
+		return fmt.Sprint(now)
+	}
+	return fmt.Sprintf("%d; %d begins once the new release is up on %s too", now, next, strings.Join(awaited, ", "))
 }
 
 // voters says how many servers vote in the shards now, which may not be how many should.

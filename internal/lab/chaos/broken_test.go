@@ -29,6 +29,16 @@ var brokenBuilds = []struct {
 		Restarts, string(Agreement),
 	},
 	{
+		"learning of a cluster version only from the catalog", "replica/core/packet.go",
+		"!n.learnVersion(packet.Version)", "false",
+		Upgrades, "with a build of version",
+	},
+	{
+		"raising the cluster version without every server", "replica/core/version.go",
+		"n.peer(id).report.LatestVersion", "version",
+		Upgrades, "has never had its release",
+	},
+	{
 		"reading without a quorum", "replica/core/read.go",
 		"return r.wanted, nil", "n.work.Reads = append(n.work.Reads, Readable{id, r.wanted}); return r.wanted, nil",
 		Plain, string(Ordered),

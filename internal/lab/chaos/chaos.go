@@ -38,6 +38,8 @@ const (
 	Busy Workload = "busy"
 	// Restarts is Plain on servers that stop cleanly, often while another is away.
 	Restarts Workload = "restarts"
+	// Upgrades is Plain on servers that are given new releases, and sometimes old ones again.
+	Upgrades Workload = "upgrades"
 )
 
 // Promise is something that a run checks.
@@ -111,6 +113,8 @@ type sim struct {
 	net              network
 	logs             []*agreedLog
 	storm            storm
+	// newest is the cluster version of the latest release, and version the latest that has been logged.
+	newest, version int
 	// suspended holds the planners that are in the middle of a call.
 	suspended map[*office]func()
 }
@@ -131,6 +135,8 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 		s.churn()
 	case Restarts:
 		s.cycle()
+	case Upgrades:
+		s.rollOut()
 	case Busy:
 		s.overwork()
 	case Losses:
@@ -153,7 +159,7 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 func newSim(w Workload, seed uint64, shards int, story io.Writer) *sim {
 	s := &sim{
 		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: shards, suspended: map[*office]func(){},
-		result: Result{Broken: map[Promise]string{}, Counts: map[string]int{}},
+		result: Result{Broken: map[Promise]string{}, Counts: map[string]int{}}, newest: roster.FirstVersion,
 	}
 	s.net = network{sim: s, latency: pick(s, 200*time.Microsecond, 2*time.Millisecond, 40*time.Millisecond)}
 	// Limits change no answer, and small ones make for many checkpoints and snapshots.
@@ -206,7 +212,7 @@ func (s *sim) unready() string {
 		if server.life == nil || max(server.life.pausedUntil, server.life.slowUntil) > s.now {
 			return server.name + " is still under a fault"
 		}
-		if status := server.life.node.Status(); !status.Ready || status.Moving > 0 {
+		if status := server.life.node.Status(); !status.Ready || status.Moving > 0 || status.Version < s.newest {
 			return fmt.Sprintf("%+v", status)
 		}
 	}

@@ -54,6 +54,9 @@ func (s *sim) calm() {
 	s.storm.dead = true
 	s.net.cuts, s.net.loss, s.net.repeats, s.net.stragglers, s.net.censor = nil, 0, 0, 0, nil
 	for _, server := range s.servers {
+		if server.installed < s.newest {
+			s.install(server, s.newest)
+		}
 		server.recoverSpeed()
 		server.start()
 	}

@@ -34,6 +34,8 @@ type ackedNumber struct {
 // counter counts its entries, and keeps each as a row.
 type counter struct {
 	count int
+	// rules is the cluster version that the last entry needs.
+	rules int
 	last  uint64
 	rows  kv.Reader
 }
@@ -50,7 +52,7 @@ func (c *counter) Load(rows kv.Reader) error {
 
 func (c *counter) Apply(entry []byte, rows kv.Writer) (any, error) {
 	c.count++
-	c.last = binary.BigEndian.Uint64(entry)
+	c.last, c.rules = binary.BigEndian.Uint64(entry), roster.FirstVersion+len(entry[8:])
 	rows.Set(placeKey(c.count), entry)
 	return *c, nil
 }
@@ -64,9 +66,14 @@ func (c *counter) Checkpoint() func(kv.Writer) error {
 }
 
 func (*plain) machine(roster.Group) kv.Machine { return &counter{} }
-func (*plain) applied(*replica, any, bool)     {}
 func (p *plain) lead(r *replica, _ uint64)     { p.excuse(r) }
 func (p *plain) strike()                       { p.kill() }
+
+func (p *plain) applied(r *replica, outcome any, _ bool) {
+	if c, _ := outcome.(counter); c.rules > r.installed {
+		p.breach(Agreement, "%s applied an entry of version %d with a build of version %d", r.name, c.rules, r.installed)
+	}
+}
 
 func (p *plain) begin() {
 	p.groups = make([]plainGroup, p.shards+1)
@@ -84,7 +91,9 @@ func (p *plain) write(id roster.Group) {
 	for _, r := range p.leaders(id) {
 		p.last++
 		number := p.last
-		r.propose(r.term, binary.BigEndian.AppendUint64(nil, number), func(outcome any, known bool) {
+		// Each cluster version has entries a byte longer than the one before.
+		entry := append(binary.BigEndian.AppendUint64(nil, number), make([]byte, r.node.Version()-roster.FirstVersion)...)
+		r.propose(r.term, entry, func(outcome any, known bool) {
 			if c, _ := outcome.(counter); known {
 				if c.last != number {
 					p.breach(Saved, "the writer of %d was given the outcome of %d", number, c.last)

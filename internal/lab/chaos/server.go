@@ -36,6 +36,8 @@ type server struct {
 	removed   bool
 	buried    bool // it never starts again
 	clockStep time.Duration
+	// installed is the latest cluster version of its build.
+	installed, newestInstalled int
 	// slow is what package reach would make of its distance, or of its drag, which is added to each sync.
 	slow bool
 	drag time.Duration
@@ -64,7 +66,7 @@ type life struct {
 }
 
 func (s *sim) addServer() *server {
-	added := &server{host: host{name: fmt.Sprint("s", len(s.servers))}, sim: s, disk: newDisk()}
+	added := &server{host: host{name: fmt.Sprint("s", len(s.servers))}, sim: s, disk: newDisk(), installed: s.newest, newestInstalled: s.newest}
 	added.recoverSpeed()
 	s.servers = append(s.servers, added)
 	return added
@@ -104,8 +106,12 @@ func (s *server) start() {
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.shards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
-		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0,
+		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0, LatestVersion: s.installed,
 	}, s.disk)
+	if err != nil && saved.Version > s.installed {
+		s.refuse(err)
+		return
+	}
 	check(err)
 	for id := range roster.Group(sim.shards + 1) {
 		l.replicas = append(l.replicas, newReplica(l, id))
@@ -165,6 +171,11 @@ func (l *life) flushSoon() {
 
 func (l *life) flush() {
 	l.flushing = false
+	if err := l.node.TooOld(); err != nil {
+		l.refuse(err)
+		return
+	}
+	l.checkVersion()
 	work := l.node.Flush()
 	for _, p := range work.Packets {
 		to := l.sim.serverOf(p.To)

@@ -74,6 +74,9 @@ func (g *group) know(m *roster.Members) {
 		return
 	}
 	g.record.Known, g.knownSince = m, g.node.now
+	if m.Roster != nil {
+		g.node.learnVersion(m.Roster.Version)
+	}
 	g.node.save() // whoever hears of m from this disk must also hear of the runs that came before it
 	id, record := g.id, g.record
 	g.write(func(w kv.Writer) { record.Write(w, id) }, nil)

@@ -39,6 +39,8 @@ type Config struct {
 	Shards int
 	// Replicas is used only when the cluster is founded.
 	Replicas int
+	// LatestVersion is the latest cluster version that this build can follow.
+	LatestVersion int
 	// JoinOnly keeps an empty server from founding a cluster.
 	JoinOnly bool
 	// Note is the last that an earlier run kept, and NoteFile tells an operator where.
@@ -80,9 +82,10 @@ type Node struct {
 	hold         *hold           // in place of genesis, while the disk may not be used
 	incarnations incarnations
 	alone        store.Alone
+	version      int
 	seal         *store.Seal // that the disk had at the start
 	unwholeAt    int         // the last tick in which some group was not whole
-	unsaved      bool        // genesis, incarnations or alone changed since they were last written
+	unsaved      bool        // genesis, incarnations, alone or version changed since they were last written
 	groups       []*group
 	peers        []*peer
 
@@ -112,6 +115,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, id: roster.IDOf(cfg.Name), disk: disk, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), founders: founders, cold: make([]bool, cfg.Shards+1)}
+	n.version = roster.FirstVersion
 	n.meet(founders)
 	saved, err := store.ReadServer(disk)
 	if err != nil {
@@ -123,6 +127,9 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		}
 		if saved.Alone.Forked {
 			return nil, errForked
+		}
+		if n.version = max(n.version, saved.Version); n.TooOld() != nil {
+			return nil, n.TooOld()
 		}
 		n.incarnations, n.alone, n.seal = saved.Incarnations, saved.Alone, saved.Seal
 		if saved.Genesis != nil {
@@ -189,6 +196,7 @@ func (n *Node) Tick() {
 	n.gossip()
 	n.ask()
 	n.forgetLeavers()
+	n.raiseVersion()
 }
 
 // Propose adds an entry to a group's log, if this server still leads it in that term.

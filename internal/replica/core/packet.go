@@ -24,6 +24,8 @@ type Packet struct {
 	Report *Report `cbor:"7,keyasint,omitempty"`
 	// Catalog comes with Ask. Like a Report, it names the members to a receiver that has forgotten them.
 	Catalog *roster.Members `cbor:"8,keyasint,omitempty"`
+	// Version is the latest cluster version that the sender knows of.
+	Version int `cbor:"9,keyasint"`
 	// Lane is 0 for small and urgent packets, and 1 + the group for log entries.
 	// Packets of one lane should stay in order, and should not wait for those of another.
 	Lane int `cbor:"-"`
@@ -136,7 +138,7 @@ func (n *Node) Cluster() uint64 {
 }
 
 func (n *Node) packet(to roster.ID, p Packet) *Packet {
-	p.Cluster, p.From, p.To, p.Incarnations = n.Cluster(), n.id, to, n.incarnations
+	p.Cluster, p.From, p.To, p.Incarnations, p.Version = n.Cluster(), n.id, to, n.incarnations, n.version
 	return &p
 }
 
@@ -206,6 +208,9 @@ func (n *Node) admit(packet *Packet) *peer {
 	}
 	if from.misfit = ""; n.hold != nil {
 		n.weigh(packet)
+		return nil
+	}
+	if n.genesis != nil && !n.learnVersion(packet.Version) {
 		return nil
 	}
 	n.learn(packet.Incarnations)

@@ -24,6 +24,8 @@ type Report struct {
 	RunBefore uint64 `cbor:"6,keyasint,omitempty"`
 	// WriteTicks is how long the server takes to store something, such as a vote.
 	WriteTicks int `cbor:"7,keyasint,omitempty"`
+	// LatestVersion is as in Config.
+	LatestVersion int `cbor:"8,keyasint"`
 }
 
 // GroupReport is a server's account of one group.
@@ -53,7 +55,7 @@ type Proposed struct {
 
 func (n *Node) report() *Report {
 	n.drain()
-	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks()}
+	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks(), LatestVersion: n.cfg.LatestVersion}
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
@@ -104,7 +106,7 @@ func (r *Report) of(g roster.Group) *GroupReport {
 func (n *Node) hear(from *peer, packet *Packet) {
 	r := packet.Report
 	if n.genesis == nil && r.Genesis != nil {
-		if !n.mayJoin(packet) {
+		if !n.mayJoin(packet) || !n.learnVersion(packet.Version) {
 			return
 		}
 		must(n.begin(r.Genesis))

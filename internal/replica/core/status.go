@@ -24,6 +24,8 @@ type Status struct {
 	Removed []string
 	// Replicas is how many servers should hold each shard. Zero means all.
 	Replicas int
+	// Version is the cluster version, and LatestVersion is as in Config.
+	Version, LatestVersion int
 	// Losses are those that were accepted.
 	Losses []roster.Loss
 	// Moving is how many groups are not yet where the roster wants them.
@@ -71,6 +73,7 @@ type GroupStatus struct {
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
 	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Losses: n.Roster().Losses, Unlisted: n.unlisted(), Removed: n.removedPeers()}
+	s.Version, s.LatestVersion = n.version, n.cfg.LatestVersion
 	var missing []roster.ID
 	if n.genesis == nil {
 		missing, s.Groups = n.unanswered(), WaitingGroups(n.cfg.Shards)

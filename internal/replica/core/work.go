@@ -65,6 +65,7 @@ func (n *Node) writeTicks() int {
 
 // Flush returns the work that earlier calls gave rise to. The less often it is called, the larger the batches.
 func (n *Node) Flush() Work {
+	must(n.TooOld())
 	slices.Sort(n.work.Stirred)
 	for i := 0; i < len(n.work.Stirred); i++ { // the catalog may stir others
 		g := n.groups[n.work.Stirred[i]]
@@ -99,7 +100,7 @@ func (n *Node) save() {
 }
 
 func (n *Node) record() store.Server {
-	return store.Server{Name: n.cfg.Name, Genesis: n.Genesis(), Incarnations: n.incarnations, Alone: n.alone}
+	return store.Server{Name: n.cfg.Name, Genesis: n.Genesis(), Incarnations: n.incarnations, Alone: n.alone, Version: n.version}
 }
 
 // Readable says that a group's machine now reflects all that was committed before

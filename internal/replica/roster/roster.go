@@ -57,7 +57,12 @@ type Roster struct {
 	Left []string `cbor:"5,keyasint,omitempty"`
 	// Losses has the last that was accepted of each shard.
 	Losses []Loss `cbor:"6,keyasint,omitempty"`
+	// Version is the cluster version. It only rises, and zero stands for FirstVersion.
+	Version int `cbor:"7,keyasint,omitempty"`
 }
+
+// FirstVersion is the cluster version that every cluster begins with.
+const FirstVersion = 1
 
 const leftKept = 64
 
@@ -108,6 +113,13 @@ func (r *Roster) WithLoneRuns(runs []uint64) *Roster {
 	return next
 }
 
+// WithVersion returns r with that Version.
+func (r *Roster) WithVersion(version int) *Roster {
+	next := r.clone()
+	next.Version = version
+	return next
+}
+
 // Has reports whether a server is a member, leaving or not.
 func (r *Roster) Has(id ID) bool {
 	return slices.ContainsFunc(r.Servers, func(s Server) bool { return IDOf(s.Name) == id })
@@ -145,7 +157,9 @@ func (r *Roster) index(name string) int {
 }
 
 func (r *Roster) clone() *Roster {
-	return &Roster{Servers: slices.Clone(r.Servers), Replicas: r.Replicas, Places: r.Places, LoneRuns: r.LoneRuns, Left: r.Left, Losses: r.Losses}
+	next := *r
+	next.Servers = slices.Clone(r.Servers)
+	return &next
 }
 
 func (r *Roster) placed() (*Roster, error) {

@@ -92,6 +92,8 @@ type Server struct {
 	Alone     Alone `cbor:"6,keyasint"`
 	// Seal is set from a clean stop until the next start.
 	Seal *Seal `cbor:"7,keyasint,omitempty"`
+	// Version is the latest cluster version by whose rules anything on the disk may have been written.
+	Version int `cbor:"8,keyasint,omitempty"`
 }
 
 // Seal says that a disk has all that one run of its server promised.

@@ -1,0 +1,66 @@
+package chaos
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// rollOut founds a cluster that is given one release after another, while some servers are put back on the one before.
+func (s *sim) rollOut() {
+	s.replicas = pick(s, 0, 3)
+	s.found(pick(s, 3, 3, 5, 6))
+	s.rage()
+	s.storm.faults = append(s.storm.faults, s.upgrade, s.upgrade, s.rollBack, s.rollBack)
+	s.after(&s.storm.process, s.upTo(stormLasts/4), s.upgrade)
+}
+
+// upgrade restarts each server in turn on a new release. Sometimes one goes back just as the cluster takes up its version.
+func (s *sim) upgrade() {
+	s.count("releases")
+	s.newest++
+	var at time.Duration
+	for _, server := range s.servers {
+		at += s.upTo(2 * time.Second)
+		s.after(&s.storm.process, at, func() { s.install(server, s.newest) })
+	}
+	if s.chance(0.7) {
+		s.after(&s.storm.process, at+s.upTo(2*time.Second), s.rollBack)
+	}
+}
+
+func (s *sim) rollBack() {
+	server := s.victim()
+	s.install(server, max(server.installed-1, roster.FirstVersion))
+	s.after(&s.storm.process, s.awhile(), func() { s.install(server, s.newest) })
+}
+
+func (s *sim) install(server *server, version int) {
+	s.say("%s is given the release of version %d", server.name, version)
+	s.restartLater(server, s.upTo(time.Second))
+	server.installed, server.newestInstalled = version, max(server.newestInstalled, version)
+}
+
+// refuse does what a server that is too old tells the operator to.
+func (s *server) refuse(cause error) {
+	s.sim.count("old builds refused")
+	s.sim.say("%s exits: %v", s.name, cause)
+	s.crash()
+	s.installed, s.newestInstalled = s.sim.newest, s.sim.newest
+	s.sim.after(nil, s.sim.upTo(time.Second), s.start)
+}
+
+// checkVersion checks that no version begins before each member has had its release.
+func (l *life) checkVersion() {
+	r := l.node.Roster()
+	if r.Version <= l.sim.version {
+		return
+	}
+	l.sim.count("cluster versions")
+	l.sim.version = r.Version
+	for _, member := range r.Servers {
+		if l.sim.serverOf(roster.IDOf(member.Name)).newestInstalled < r.Version {
+			l.sim.breach(Agreement, "version %d began, and %s has never had its release", r.Version, member.Name)
+		}
+	}
+}

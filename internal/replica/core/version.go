@@ -1,0 +1,57 @@
+package core
+
+import (
+	"fmt"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+)
+
+// Builds of different releases share a cluster by following the rules of one cluster version. The catalog's leader logs a later one
+// once every server's build has it. Every packet carries the latest that its sender knows of, and that is stored before anything
+// else in the packet. So a build that is too old meets the version, on its disk or on the wire, before any entry that needs it.
+
+// CheckVersion refuses what a cluster stored at a version that is later than a build's latest.
+func CheckVersion(what string, version, latest int) error {
+	if version > latest {
+		return fmt.Errorf("%s is at cluster version %d, and this release follows versions up to %d: use the release that the cluster was upgraded to, or a later one", what, version, latest)
+	}
+	return nil
+}
+
+// Version returns the latest cluster version that is known to have been logged. Its rules may be used from now on.
+func (n *Node) Version() int { return n.version }
+
+// TooOld says why this build cannot go on, or returns nil. Flush then fails, so nothing is done in ignorance.
+func (n *Node) TooOld() error {
+	return CheckVersion("this server's cluster", n.version, n.cfg.LatestVersion)
+}
+
+// learnVersion reports whether this build can follow it.
+func (n *Node) learnVersion(version int) bool {
+	if version > n.version {
+		n.version, n.unsaved = version, true
+		n.save()
+		n.cfg.Log.Info("the cluster has a new version", "cluster_version", version)
+	}
+	return n.version <= n.cfg.LatestVersion
+}
+
+// raiseVersion waits for every server, even one that is down or leaving, to be at work on a later build.
+func (n *Node) raiseVersion() {
+	version := n.cfg.LatestVersion
+	if version <= n.version {
+		return
+	}
+	for _, s := range n.Roster().Servers {
+		if id := roster.IDOf(s.Name); id != n.id {
+			if r := n.groupReport(id, roster.Catalog); r == nil || !r.Whole || n.peer(id).report.Busy {
+				return
+			}
+			version = min(version, n.peer(id).report.LatestVersion)
+		}
+	}
+	if version > n.version {
+		// Only the catalog's leader succeeds, and it tries again at each tick.
+		_, _ = n.ChangeRoster(func(r *roster.Roster) (*roster.Roster, error) { return r.WithVersion(version), nil })
+	}
+}
