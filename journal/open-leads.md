@@ -20,14 +20,14 @@ Faults that independent models saw while testing format 3, and that have neither
 - Syslog gives hints for logged commands such as `show isis adjacency`, and for names such as `UPLINK-DOWNSTREAM`.
 
 **Recovery**
-- After a restore, a late prober brings back an exclusion that had been lifted. `status` says so.
-- `restore` ignores the backup's number of replicas, and the servers' own flag, unless it is given `--replicas`.
+- After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
 - If all of a shard's copies go back by under about 1.5 s, or all of the catalog's do, the loss may go unnoticed.
 
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
+  Its port cannot have been given to another test or an outgoing connection: `loopback.Claim` holds it, below the kernel's range. A reading of the links and the handshake found no state that would last.
   Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
 - The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
