@@ -1,5 +1,7 @@
 # Discovering routes from nothing
 
+*Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).*
+
 ## The problem
 
 With no import, a vantage point must trace 250,000 destinations. Plain traces cost 19.2 probes a path on the simulated

@@ -1,5 +1,7 @@
 # Facts: doubts, moves and frozen rounds
 
+*Partly replaced by [a second look](second-look.md).*
+
 [What a shard stores](../internal/store/README.md) has the rules. This page says why they are so.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Choosing samples, and what to infer from them
 
+*Replaced by [beliefs and causes](beliefs-and-causes.md).*
+
 ## The problem
 
 At full size the busiest vantage point of a core link holds 50,000 to 200,000 affected paths, and has 2,400 probes to spend

@@ -1,5 +1,7 @@
 # The ledger
 
+*Partly replaced by [facts](facts.md).*
+
 ## The problem
 
 Every path that crosses a change zone must end up verified, or deferred with a reason. A background change near the edge

@@ -1,5 +1,7 @@
 # Proving that a hop has lost its paths
 
+*Partly replaced by [beliefs and causes](beliefs-and-causes.md).*
+
 ## The problem
 
 The plainest event of all, one link failing under two million paths, was missed almost whole in one of the shared mixes.

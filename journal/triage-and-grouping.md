@@ -1,5 +1,7 @@
 # Telling an event from everything that looks like one
 
+*Replaced by [beliefs and causes](beliefs-and-causes.md) and [keys](keys.md).*
+
 ## The problem
 
 With default noise, most of the changes that the watch finds are stale imports, balancers or rationed routers.

@@ -1,0 +1,114 @@
+# The journal
+
+Each entry is one design decision: the problem, what was tried with its numbers, and why one way was chosen. The code of what lost is in the folder of the same name.
+Figures here are of the build that the entry names. [The manual](../README.md#the-manual) has the current ones. [bugs/](bugs) has a note on each bug that was reported.
+
+## Finding events
+
+- [Whether the model takes over](going-on.md)
+- [Switches: where a path is, without events](switches.md)
+- [A share for every kind of work](shares.md)
+- [The audit](audit.md)
+- [Locating an event](locating.md)
+- [Predicting a moved path's new route](predicted-routes.md)
+- [Hints from the routers](router-feeds.md)
+- [The planner is not replicated](planner-shape.md)
+
+## How the planner came to be
+
+- [The baseline](baseline.md)
+- [Choosing samples, and what to infer from them](inference.md). Replaced by [beliefs and causes](beliefs-and-causes.md).
+- [Telling an event from everything that looks like one](triage-and-grouping.md). Replaced by [beliefs and causes](beliefs-and-causes.md) and [keys](keys.md).
+- [Proving that a hop has lost its paths](roll-call.md). Partly replaced by [beliefs and causes](beliefs-and-causes.md).
+- [The first planner's runs](first-planner-runs.md)
+- [Beliefs and causes: the second planner](beliefs-and-causes.md)
+- [Keys: what makes changes one event, and what makes them none](keys.md)
+- [Gates: 1,700 lines that gained nothing on fresh seeds](gates.md)
+- [False events, and probes that routers drop](noise.md)
+- [What real routers taught the planner](real-routers.md)
+- [Discovering routes from nothing](discovery.md). Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).
+- [Figures of earlier builds](earlier-figures.md)
+- [Everything that 0.2.0 fixed](fixed-in-format-2.md)
+
+## Probing
+
+- [How a trace decides what to send](tracing.md)
+- [Where a route ends, and when silence is the prober's own](route-ends.md)
+- [Silence that a rate limit caused](rationed-silence.md)
+- [One prober at a time, and one clock](lease-and-clock.md)
+- [A prober that has no planner](watching-on.md)
+- [Not looking is never an all-clear](not-looking.md)
+- [A target for each prefix](targets.md)
+
+## What is stored
+
+- [The route store and the history](route-store.md)
+- [Shard by vantage point, or by hop](hot-shard.md)
+- [The ledger](ledger.md). Partly replaced by [facts](facts.md).
+- [Facts: doubts, moves and frozen rounds](facts.md). Partly replaced by [a second look](second-look.md).
+- [A second look: when a traced route may be called current](second-look.md)
+- [A path's past does not hang on its present route](a-paths-past.md)
+- [The catalog decides nothing, forgets into rows, and says how old it is](catalog.md)
+- [One order for destinations and vantage points](one-order-of-edits.md)
+
+## Replication and recovery
+
+- [Seventeen Raft groups in one server](replication.md)
+- [Coming back with an old or empty disk](recovery.md)
+- [When empty servers may found a cluster](founding.md)
+- [A shard that loses all its copies](lost-shards.md)
+- [Damage, wrong directories and upgrades](damage.md)
+- [Salvage from several damaged directories](salvage.md)
+- [What a restored cluster must not repeat or forget](after-a-restore.md)
+- [Changing members beside a slow server](slow-members.md)
+- [Faults that Raft does not notice](gray-failures.md)
+- [A failover that stalled for 200 seconds](failover-stall.md)
+- [A machine that stands still](standing-still.md)
+- [A write takes its place before it is confirmed](write-order.md)
+- [Settings that every server has, and the cluster has one of](servers-wishes.md)
+- [Securing a cluster with one key](security.md)
+- [Changing a cluster while it runs](changing-while-running.md)
+
+## Load and scale
+
+- [Probing through overload](overload.md)
+- [Keeping acknowledgements quick](floods.md)
+- [No sender holds up another](stalled-uploads.md)
+- [Answering about 3 million paths without holding up the probes](api.md)
+- [Pages that fit](pages.md)
+- [Long holds of a shard, and the rest of a server's cost](long-holds.md)
+- [What a server spends at full size](server-cost.md)
+- [What a server spends as it ages](steady-cost.md)
+- [Why a busy server is slow, and the first whole 70 minutes](busy-servers.md)
+- [Full size on separate machines](scaling.md)
+- [Sizing runs up to release 0.1.0](sizing-runs.md)
+
+## What operators are told
+
+- [What an event did](impact.md)
+- [Drawing an event of millions of paths](event-sample.md)
+- [When a round trip may be compared](round-trips.md)
+- [One opening and one closing](alert-state.md)
+- [What a receiver is owed after days away](missed-notices.md)
+- [A provider's questions: is it ours, what will this work move, how was the week](providers-questions.md)
+- [Read it rightly, or refuse it](lists.md)
+- [What counts as an event in RIPE Atlas data](atlas-events.md)
+
+## The lab and the tests
+
+- [Routing 100 million paths under overlapping events](simulator-routing.md)
+- [Making the simulated Internet hard in the right ways](simulator-calibration.md)
+- [Shared rate limits without a race](simulator-steps.md)
+- [Origins that split, and routers that go by source](split-origins.md)
+- [The scorer records now and judges at the end](scorer.md)
+- [Scoring wrong answers against the truth](wrong-answers.md)
+- [Seeing a gain: a truth that follows, and pairs of runs](seeing-a-gain.md)
+- [The rivals, and why `zones` misses](rivals.md)
+- [Where `eval` spends its time](eval-speed.md)
+- [Checking half a million reads for order](read-order.md)
+- [The seeded cluster simulation](cluster-simulation.md)
+- [Real routers in CI](incidents-in-ci.md)
+- [An independent check of the promises](independent-check.md)
+- [What the flaky tests were](flaky-tests.md)
+- [A CI of ten minutes](quick-ci.md)
+- [Open leads](open-leads.md)
