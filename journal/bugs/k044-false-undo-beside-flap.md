@@ -39,7 +39,7 @@ In 18 closings that it counted, each sampled path's true route was compared with
 | On their route from before both events | 4 |
 | On neither | 2 |
 
-So most are rounds whose paths did return, and that are credited to the other failure, or a detour's failure that [ends when its paths go home](../../docs/planner.md#events) while its cause lasts.
+So most are rounds whose paths did return, and that are credited to the other failure, or a detour's failure that [ends when its paths go home](../../docs/events.md#grouping) while its cause lasts.
 The last two, seed 77 of the black hole and seed 1041 of the flap at the time, were not explained. The scorer was left as it is.
 
 **Attempts that failed.** See [gates](../gates.md#false-undos).
