@@ -26,6 +26,8 @@ type gaps struct {
 	cutShort []*shard.Change
 	// tracing counts those that are being traced again.
 	tracing int
+	// dismissed holds the changes that earlier leaders found no event for. It is nil until it is needed.
+	dismissed []*shard.Change
 }
 
 // noteResult notices that probing has stopped and started again.
@@ -87,16 +89,34 @@ func (p *Planner) reconsider(v *vantage, since, until route.Time) {
 // The path is stored outside the site, and would pass for one that stayed.
 func (q *inquiry) reconsiderFor(v *vantage) {
 	p, until := q.e.p, q.Seen.Add(-earlySign)
-	if !q.Cell.Wide() || !q.Dark || !q.Cell.Past && p.heard(q.Cell.Hop) > until {
+	if !q.Cell.Wide() || !q.Cell.Past && p.heard(q.Cell.Hop) > until {
 		return
 	}
-	for _, c := range p.state.LastMoves(v.VantagePoint, until.Add(-pursuit), until) {
+	since := until.Add(-pursuit)
+	earlier := p.dismissed(v, since)
+	if q.Dark {
+		earlier = append(p.state.LastMoves(v.VantagePoint, since, until), earlier...)
+	}
+	for _, c := range earlier {
+		if c.Key.At <= since || (c.New.Stop == route.Dark) != q.Dark || !c.Old.Crosses(q.Cell.Hop) {
+			continue
+		}
 		z := route.Diff(c.Old, c.New)
 		i := slices.IndexFunc(z, q.Cell.Has)
-		if c.New.Stop == route.Dark && i >= 0 && len(z[i].Left()) > 0 && p.heard(z[i].Left()[0]) <= c.Key.At {
+		if i >= 0 && len(z[i].Left()) > 0 && p.heard(z[i].Left()[0]) <= c.Key.At {
 			v.gaps.add(c)
 		}
 	}
+}
+
+// dismissed returns nothing once this leader has seen every change since a time for itself.
+func (p *Planner) dismissed(v *vantage, since route.Time) []*shard.Change {
+	if since >= p.start {
+		v.gaps.dismissed = nil
+	} else if v.gaps.dismissed == nil {
+		v.gaps.dismissed = append([]*shard.Change{}, p.state.Unexplained(v.VantagePoint, p.start.Add(-2*pursuit), p.start)...)
+	}
+	return v.gaps.dismissed
 }
 
 func (g *gaps) add(c *shard.Change) {

@@ -31,3 +31,24 @@ func TestAFailureWhileThePoolIsAwayIsAnEventOnItsReturn(t *testing.T) {
 		w.wantEvents(1)
 	})
 }
+
+// The first leader after the outage rules that the changes do not spread, and is gone before it can make up for that.
+func TestPathsThatWereRuledOnBetweenAnOutageAndAnElectionAreInTheEvent(t *testing.T) {
+	for _, outage := range []time.Duration{11 * second, 13 * second, 15 * second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			play(t, small, func(w *world) {
+				w.warmedUp()
+				w.failWest()
+				failed := w.now
+				w.await(30*second, "the first change", func() bool { return w.changesSince(failed) >= 1 })
+				w.outage(outage)
+				w.cutOffPool(true)
+				w.run(3500 * time.Millisecond)
+				w.elect()
+				w.cutOffPool(false)
+				w.awaitVerified(time.Minute, w.awaitEvent(30*second, 1), west)
+				w.wantEvents(1)
+			})
+		})
+	}
+}
