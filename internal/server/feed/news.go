@@ -19,16 +19,19 @@ const headerWords, mostHops = 24, 64
 var linkState = regexp.MustCompile(strings.Join([]string{
 	// The event's name, which is nearly always a thing and what became of it.
 	`updown|link-\d-changed|adjacency|rpd_isis_adj|bfd\S*(down|_up|state_?change|stachg)|backwardtrans|bgp\w*established|lacpd_timeout`,
-	`(link|if_|intf|port_|nbr|neighbou?r|peer|adj)[_-]?(up\b|down|state(\b|_?ch)|chg|change)`,
+	`(link|if_|intf|port_|nbr|neighbou?r|peer|adj)[_-]?(up\b|down([^a-z]|$|trap|notif|event)|state(\b|_?ch)|chg|change)`,
 	// Or a sentence that says as much.
 	`[\s"':](link|interface|port|carrier|neighbou?r|nbr|peer|session to):?\s(.*\W)?(down|up|established)\b`,
 	`(lost|gained) carrier`,
 }, "|"))
 
+// typed matches what comes before a logged command, which may name anything and is no news.
+var typed = regexp.MustCompile(`(command|cmd)\s?[:='"]|[\s"':=#](show|display)\s`)
+
 // hopsIn returns the hops that a message in lower case gives reason to probe. It notes in said who speaks, and of what.
 func (inv *inventory) hopsIn(sender netip.Addr, message string, said *heard.Message) (hops []route.Addr, o outcome) {
 	news := linkState.FindStringIndex(message)
-	if news == nil {
+	if news == nil || typed.MatchString(message[:news[0]+1]) {
 		return nil, ignored
 	}
 	// A relay keeps the router's name in the message, and a router that speaks for itself may leave it out.

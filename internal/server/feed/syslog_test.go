@@ -63,6 +63,11 @@ var vendors = [][2]string{
 	{"systemd-networkd[1]: uplink: Lost carrier", byUplink},
 	{"sshd[1]: Accepted publickey for admin from 203.0.113.2 port 4000 ssh2", "ignored"},
 	{"mgd[1]: UI_CMDLINE_READ_LINE: command 'show interface uplink'", "ignored"},
+	{"mgd[1]: UI_CMDLINE_READ_LINE: User 'noc', command 'show isis adjacency 203.0.113.2 '", "ignored"},
+	{"Aaa: %ACCOUNTING-6-CMD: noc vty6 stop service=shell cmd=clear isis adjacency uplink <cr>", "ignored"},
+	{"sudo: noc : TTY=pts/0 ; COMMAND=/sbin/ip link set uplink down", "ignored"},
+	{"lldpd[1]: uplink is described as UPLINK-DOWNSTREAM", "ignored"},
+	{"snmpd[1]: linkDown: uplink", byUplink},
 	{"%PARSER-5-CFGLOG_LOGGEDCMD: logged command:neighbor 203.0.113.2 shutdown", "ignored"},
 }
 
