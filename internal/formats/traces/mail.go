@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"mime/quotedprintable"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,14 +46,39 @@ func scanLines(data []byte, atEOF bool) (int, []byte, error) {
 	return bufio.ScanLines(data, atEOF)
 }
 
+// Quoted-printable mail (RFC 2045) breaks a long line anywhere, even within an address, and escapes some characters.
+var escaped = regexp.MustCompile(`=3D|=C2=A0|^([^=]|=20)*=20$`)
+
+// brokenSoftly tells such a break from the end of a ruler, or of base64.
+func brokenSoftly(line string) bool {
+	rest, marked := strings.CutSuffix(line, "=")
+	return marked && !strings.HasSuffix(rest, "=") && strings.ContainsAny(rest, " =")
+}
+
+// decoded returns the scanned line as it was before such encoding, and how many bytes it took.
+func (m *mailLines) decoded() (text string, size int) {
+	text, size = m.Text(), len(m.Bytes())+1
+	for wraps := 0; wraps < mostWraps && brokenSoftly(text) && m.Scan(); wraps++ {
+		text, size, m.read = text[:len(text)-1]+m.Text(), size+len(m.Bytes())+1, m.read+1
+	}
+	if strings.Contains(text, "=") && escaped.MatchString(text) {
+		if plain, err := io.ReadAll(quotedprintable.NewReader(strings.NewReader(text))); err == nil {
+			text = string(plain)
+		}
+	}
+	return text, size
+}
+
 // all yields each line without its quote marks. A row is joined to the lines that go on with it.
 func (m *mailLines) all(yield func(mailLine) bool) {
 	var held *mailLine
 	for m.Scan() {
 		m.read++
-		raw := strings.ReplaceAll(unseen.ReplaceAllString(m.Text(), ""), "\u00a0", " ")
+		number := m.read
+		raw, size := m.decoded()
+		raw = strings.ReplaceAll(unseen.ReplaceAllString(raw, ""), "\u00a0", " ")
 		text := strings.TrimLeft(raw, "> \t")
-		line := mailLine{strings.TrimSpace(text), m.read, strings.Count(raw[:len(raw)-len(text)], ">"), len(m.Bytes()) + 1}
+		line := mailLine{strings.TrimSpace(text), number, strings.Count(raw[:len(raw)-len(text)], ">"), size}
 		if held != nil {
 			if line.quotes <= held.quotes && line.number-held.number <= mostWraps && continues(held.text, line.text) {
 				held.text, held.size = held.text+" "+line.text, held.size+line.size

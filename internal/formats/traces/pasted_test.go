@@ -1,6 +1,7 @@
 package traces
 
 import (
+	"mime/quotedprintable"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -47,6 +48,22 @@ func TestNotesInARowHideNoHop(t *testing.T) {
 	for _, notes := range []string{"[*] '-4'", "(AS 65001)"} {
 		if got := readOne(t, pastedStart+" 2  r (203.0.113.9) "+notes+"  1.1 ms\n").Trace.Route; got.Stop != route.Reached {
 			t.Errorf("with %s the route is %v", notes, got)
+		}
+	}
+}
+
+func TestQuotedPrintableMailGivesTheSameRouteWhereverItBreaksALine(t *testing.T) {
+	for length := 1; length < 80; length++ {
+		for _, space := range []string{" ", "\u00a0"} {
+			text := pastedStart + strings.ReplaceAll(" 2  "+strings.Repeat("r", length)+".example.net (203.0.113.9) <MPLS:L=2001,E=0,S=1,T=1>  2.0 ms \n", " ", space)
+			var mail strings.Builder
+			w := quotedprintable.NewWriter(&mail)
+			if _, err := w.Write([]byte(text)); err != nil || w.Close() != nil {
+				t.Fatal(err)
+			}
+			if got := readOne(t, mail.String()).Trace.Route; !got.Equal(readOne(t, text).Trace.Route) {
+				t.Errorf("%q gives %v", mail.String(), got)
+			}
 		}
 	}
 }
