@@ -48,8 +48,10 @@ func (p *recalled) take(place *border.Place, old, next route.Route) bool {
 	if at < 0 || i < 0 || place.On(next, p.Dest) >= 0 {
 		return false
 	}
-	via := slices.DeleteFunc(zones[i].Joined(), func(hop route.Addr) bool { return hop == p.Dest || next.Stop.Broken() })
-	p.From, p.Via, p.CutOff = zones[i].Branch, via[:min(len(via), detourHops)], next.Stop.Broken()
+	// A path that never arrived may go round the place, and break where it did before.
+	cut := next.Stop.Broken() && (!old.Stop.Broken() || len(zones[i].Joined()) == 0)
+	via := slices.DeleteFunc(zones[i].Joined(), func(hop route.Addr) bool { return hop == p.Dest || cut })
+	p.From, p.Via, p.CutOff = zones[i].Branch, via[:min(len(via), detourHops)], cut
 	return true
 }
 
