@@ -16,8 +16,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Lists, files and feeds**
 - A prefix that is removed with `--vp` keeps its target reserved. A `/32` can take such a prefix's target, which then cannot be removed by prefix.
-- An address that quoted-printable mail has split is stored as `*`.
-- Syslog gives hints for logged commands such as `show isis adjacency`, and for names such as `UPLINK-DOWNSTREAM`.
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
@@ -38,4 +36,3 @@ Faults that independent models saw while testing format 3, and that have neither
 - Any edit of the destinations or origins makes a running sync fail, even of addresses that it does not touch. Edits that come more often than a sync takes would starve it.
 - After all servers restart, one that is not ready can date its status by its log: once, 8 s before the call.
 - `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
-- On FRR, after a link was drained, `impact` called 2 of its 442 paths cut off, where the event called all rerouted. They led to an unused address that a sync had picked in the provider's own prefix.
