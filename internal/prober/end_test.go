@@ -91,3 +91,24 @@ func TestARefusalOfOnlyTheFarthestPacketEndsTheRoute(t *testing.T) {
 		t.Errorf("%v was found as %v", truth, got)
 	}
 }
+
+// firstSilence traces, with UDP, a host that has just begun to ignore all datagrams.
+func firstSilence(t *testing.T, answersPings bool) route.Route {
+	truth, w := path("A B C Z"), warmWorld(t)
+	w.core.cfg.Source, w.busy = packet.Source{V4: addr("vp"), Flow: packet.DefaultFlow(packet.UDP)}, true
+	w.answer = func(p packet.Probe) packet.Reply {
+		if int(p.TTL) >= len(truth.Hops) && (!p.Ping || !answersPings) {
+			return packet.Reply{}
+		}
+		return along(truth)(p)
+	}
+	return w.measure(trace(truth)).Route
+}
+
+func TestAHostThatIgnoresUDPIsDarkOnlyIfItIgnoresPingsToo(t *testing.T) {
+	for answers, want := range map[bool]route.Stop{true: route.Gap, false: route.Dark} {
+		if got := firstSilence(t, answers); !got.Equal(stopped("A B C", want)) {
+			t.Errorf("it answers pings: %t, and the route is %v", answers, got)
+		}
+	}
+}

@@ -104,6 +104,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
 		c.sight.side(o.Dest).passage.expect(now, o.Dest, j.tracer.known)
 		j.tracer.destRations = c.hosts.ration(j.tracer.known)
+		j.tracer.mayPing = c.cfg.Source.Flow.Protocol == packet.UDP
 		if o.Purpose == probe.Discover {
 			c.atlas.used = now
 		} else if o.Purpose != probe.Request {
@@ -124,15 +125,16 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.lastSent, j.at = now, c.holder.Now(now)
 	j.first = cmp.Or(j.first, j.at)
 	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, found: j.found, nth: j.sent}
+	ping := false
 	switch {
 	case j.reflow != nil:
 		j.reflow.launch(&f)
 	case j.tracer != nil:
-		j.tracer.launch(&f)
+		ping = j.tracer.launch(&f)
 	default:
 		f.slot, j.awaiting = min(j.order.TTLs[j.sent-1], route.MaxHops), true
 	}
-	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant}
+	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping}
 }
 
 func (c *Core) stir(j *job) {

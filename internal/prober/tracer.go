@@ -76,6 +76,8 @@ type tracer struct {
 	gapLimit int
 	// destRations says that the silence of the destination shows nothing.
 	destRations bool
+	// mayPing says that the destination answers with errors, which hosts ration as they do not echo replies.
+	mayPing bool
 	// start is the TTL that a local trace or a discovery begins at. A whole one may carry the first skip hops.
 	start, skip int
 	// charted counts the atlas's paths when a discovery began.
@@ -108,6 +110,8 @@ type tracer struct {
 	carryRest bool
 	// witness is the first TTL whose silence would make the route dark, once it has missed a reply.
 	witness int
+	// pings says that only the destination's silence would, so that it is also asked by echo request.
+	pings bool
 }
 
 func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
@@ -122,8 +126,8 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	}
 }
 
-// launch fills in f for the first packet wanted.
-func (t *tracer) launch(f *flight) {
+// launch fills in f for the first packet wanted, and reports whether that is an echo request in place of a datagram.
+func (t *tracer) launch(f *flight) (ping bool) {
 	f.slot = t.wanted[0]
 	t.wanted = slices.Delete(t.wanted, 0, 1)
 	h := &t.hops[f.slot]
@@ -134,6 +138,7 @@ func (t *tracer) launch(f *flight) {
 	if f.slot != farSlot {
 		t.top = max(t.top, int(f.slot))
 	}
+	return t.pings && f.slot == farSlot && h.sent > fullTries && h.sent <= 2*fullTries
 }
 
 func (t *tracer) heard(f *flight, r packet.Reply, rtt time.Duration) {
@@ -213,7 +218,7 @@ func (t *tracer) waitedOut(now lease.Mono, f *flight, usual time.Duration) bool 
 
 // survey finds the end of the route so far, and places each reply on the known route.
 func (t *tracer) survey() {
-	t.last, t.ended, t.stop, t.carryRest, t.witness = 0, false, route.Gap, false, 0
+	t.last, t.ended, t.stop, t.carryRest, t.witness, t.pings = 0, false, route.Gap, false, 0, false
 	pos, shift := 0, 0
 	for ttl := 1; ttl <= t.top && !t.ended; ttl++ {
 		h := &t.hops[ttl]

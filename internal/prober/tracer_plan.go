@@ -322,6 +322,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 		return reach
 	}
 	if destAnswers {
+		t.pings = t.mayPing && (len(witnesses) == 0 || lead == t.last+ahead)
 		witnesses = append(witnesses, farSlot)
 	}
 	if t.hops[farSlot].answered() {
@@ -331,7 +332,11 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 		return reach
 	}
 	for _, slot := range witnesses {
-		t.press(slot, (darkProbes+len(witnesses)-1)/len(witnesses))
+		tries := (darkProbes + len(witnesses) - 1) / len(witnesses)
+		if slot == farSlot && t.pings {
+			tries += fullTries
+		}
+		t.press(slot, tries)
 		t.stop = route.Dark
 	}
 	if len(witnesses) > 0 {

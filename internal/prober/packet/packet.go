@@ -25,6 +25,8 @@ type Probe struct {
 	ID   ID
 	// Variant is added to the source port, to find where other flows go. It is zero on the path's own.
 	Variant uint8
+	// Ping sends an echo request in place of a UDP datagram. Only the destination's reply to it is read.
+	Ping bool
 }
 
 // Kind is what a reply says.
@@ -103,6 +105,14 @@ func DefaultFlow(p Protocol) Flow {
 
 // Default reports whether f is the default flow of its protocol.
 func (f Flow) Default() bool { return f == DefaultFlow(f.Protocol) }
+
+// pings returns the flow of f's echo requests. Those of UDP have an identifier that no ICMP prober on the host takes for its own.
+func (f Flow) pings() Flow {
+	if f.Protocol != UDP {
+		return f
+	}
+	return Flow{Protocol: ICMP, SourcePort: f.DestPort, Label: f.Label}
+}
 
 // Source is the sending end of a vantage point's paths.
 type Source struct {

@@ -174,6 +174,17 @@ func TestRepliesThroughNAT(t *testing.T) {
 	})
 }
 
+func TestAUDPProberAloneReadsTheReplyToItsPing(t *testing.T) {
+	p := Probe{Dest: addr("198.51.100.7"), TTL: 64, ID: 9, Ping: true}
+	request := source(UDP).Append(nil, p)
+	reply := AppendReply(nil, request, Reply{From: p.Dest, Kind: Arrived})
+	expect(t, source(UDP).Flow, reply, Reply{ID: p.ID, Dest: p.Dest, From: p.Dest, Kind: Arrived})
+	sent, _ := ParseProbe(request)
+	if _, taken := DefaultFlow(ICMP).Parse(reply); taken || sent.Flow.Protocol != ICMP {
+		t.Errorf("it is sent as %v, and an ICMP prober takes the reply: %t", sent.Flow.Protocol, taken)
+	}
+}
+
 func TestAnotherProgramsPingIsIgnored(t *testing.T) {
 	echo := []byte{8, 0, 0, 0, 0, 99, 0, 5, 1, 2, 3, 4}
 	ping := header{src: addr("192.0.2.1"), dst: addr("198.51.100.7"), proto: protoICMP4, id: 77}.wrap(nil, echo)

@@ -8,6 +8,9 @@ import (
 
 // Append appends p as a whole IP packet. The source must have an address For it.
 func (s Source) Append(b []byte, p Probe) []byte {
+	if p.Ping {
+		s.Flow = s.Flow.pings()
+	}
 	h := header{src: s.For(p.Dest), dst: p.Dest, ttl: p.TTL, id: uint16(p.ID), label: s.Flow.Label}
 	var space [tcpSize]byte
 	port := s.Flow.SourcePort + uint16(p.Variant)

@@ -20,7 +20,7 @@ func (f Flow) Parse(b []byte) (Reply, bool) {
 		if len(segment) >= digestAt+digestSize && be.Uint16(segment[digestAt:]) != digestOf(h.src) {
 			arrived.Dest, arrived.digest = route.Silent, be.Uint16(segment[digestAt:])
 		}
-		return arrived, f.Protocol == ICMP && be.Uint16(segment[4:]) == f.SourcePort
+		return arrived, f.pings().Protocol == ICMP && be.Uint16(segment[4:]) == f.pings().SourcePort
 	case segment[0] == fam.expired && segment[1] == 0, segment[0] == fam.unreachable:
 		return f.parseError(h, segment)
 	}
