@@ -197,6 +197,8 @@ type Place struct {
 	Addr  route.Addr
 	AS    uint32
 	Names []string
+	// Detour says that the paths have come to it, and that the event's cause is elsewhere.
+	Detour bool
 }
 
 // NeedsShifts reports whether the hops that an event's paths left or took could bring it into a further window.
@@ -224,7 +226,12 @@ func (w *Window) covers(sight *Sight) bool {
 
 // names is false for a private address, which is another router at each vantage point.
 // It is the window's own only in an event at the window's vantage points alone, and that is covered anyway.
+//
+// Any fault may send paths to a port that is being worked on. That is the work's own doing only if it had moved them off for good.
 func (w *Window) names(p Place) bool {
+	if p.Detour && !w.Settled {
+		return false
+	}
 	return slices.Contains(w.Plan.Is.GetAsns(), p.AS) || !p.Addr.Local() && slices.ContainsFunc(w.Plan.Is.GetHops(), func(hop string) bool {
 		prefix, err := wire.ParsePrefix(hop)
 		return err == nil && prefix.Contains(p.Addr.IP()) || slices.ContainsFunc(p.Names, func(name string) bool { return strings.EqualFold(name, hop) })

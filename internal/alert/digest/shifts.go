@@ -6,10 +6,13 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Shifts returns, for each path whose new route is known, the hops that it took and, if asked, those that it left.
+// Shift is the hops that one path left, and those that it took.
+type Shift struct{ Left, Taken []route.Addr }
+
+// Shifts returns that of each path whose new route is known.
 // Where a route breaks off, only the first hop that it lacks is among them. The rest merely lie behind that one,
 // and are returned apart unless another path left or took them.
-func (s Sample) Shifts(left bool) (all [][]route.Addr, behind map[route.Addr]bool) {
+func (s Sample) Shifts() (all []Shift, behind map[route.Addr]bool) {
 	behind = map[route.Addr]bool{}
 	first := func(lacking []route.Addr) []route.Addr {
 		for _, hop := range lacking {
@@ -21,7 +24,7 @@ func (s Sample) Shifts(left bool) (all [][]route.Addr, behind map[route.Addr]boo
 		if !m.known {
 			continue
 		}
-		var hops []route.Addr
+		var shift Shift
 		for _, z := range m.zones {
 			if !z.Join.Answers() && m.new.Route.Stop.Broken() {
 				z.Old = first(z.Old)
@@ -29,15 +32,15 @@ func (s Sample) Shifts(left bool) (all [][]route.Addr, behind map[route.Addr]boo
 			if !z.Join.Answers() && m.old.Route.Stop.Broken() {
 				z.New = first(z.New)
 			}
-			if !left {
-				z.Old = nil
-			}
-			hops = slices.Concat(hops, z.Old, z.New)
+			shift.Left, shift.Taken = append(shift.Left, z.Old...), append(shift.Taken, z.Joined()...)
 		}
-		all = append(all, slices.DeleteFunc(hops, func(hop route.Addr) bool { return !hop.Answers() }))
+		shift.Left = slices.DeleteFunc(shift.Left, func(hop route.Addr) bool { return !hop.Answers() })
+		all = append(all, shift)
 	}
-	for _, hop := range slices.Concat(all...) {
-		delete(behind, hop)
+	for _, shift := range all {
+		for _, hop := range slices.Concat(shift.Left, shift.Taken) {
+			delete(behind, hop)
+		}
 	}
 	return all, behind
 }

@@ -9,15 +9,15 @@ import (
 	"changewatch.dev/changewatch/api"
 )
 
-// These are the routes and the cause of the incident peering-down-beside-work.
+// The peering and the link after it carry the same paths, so the work on the second may well be the cause.
 func TestAWindowOnAHealthyPortDoesNotCoverAGuess(t *testing.T) {
 	s := newBorder(t)
-	if err := s.plan(&api.Window{Hops: []string{"br:transit"}}); err != nil {
+	if err := s.plan(&api.Window{Hops: []string{"192.0.2.14"}}); err != nil {
 		t.Fatal(err)
 	}
 	s.blame("6", "10")
 	s.event.Cause.Sure = false
 	if s.run(20 * time.Second); s.state().Covering(s.event) != "" {
-		t.Error("the peering is down, and a window on the transit port covers it")
+		t.Error("the peering is down, and a window on the next link covers it")
 	}
 }

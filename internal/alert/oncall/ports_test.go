@@ -98,3 +98,28 @@ func TestACauseNamesNoHealthyPort(t *testing.T) {
 		}
 	}
 }
+
+// These are the routes and the cause of the incident peering-down-beside-work.
+func TestAWindowOnTheDetourCoversOnlyTheWayBackFromItsOwnWork(t *testing.T) {
+	for _, hop := range []string{"br:transit", "192.0.2.18", "192.0.2.30"} {
+		for _, c := range []struct{ sure, back bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+			s := newBorder(t)
+			if err := s.plan(&api.Window{Hops: []string{hop}}); err != nil {
+				t.Fatal(err)
+			}
+			if c.back {
+				s.move("ams", 20, s.way(2, 6, 18, 30, 99), s.way(2, 6, 10, 14, 99))
+				s.run(20 * time.Second)
+				s.end(settled)
+				s.run(time.Second)
+				s.event, s.paths = nil, nil
+			}
+			s.blame("6", "10")
+			s.event.Id, s.event.Cause.Sure = 2, c.sure
+			s.event.Suspects = append(s.event.Suspects, &api.Suspect{Address: "192.0.2.18"})
+			if s.run(20 * time.Second); (s.state().Covering(s.event) != "") != c.back {
+				t.Errorf("wrong with work on %s: %+v", hop, c)
+			}
+		}
+	}
+}

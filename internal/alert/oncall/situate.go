@@ -1,6 +1,8 @@
 package oncall
 
 import (
+	"slices"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
@@ -28,14 +30,19 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 	ends := e.GetCause().GetEnds()
 	onLink := len(ends) > 0 && e.GetCause().GetKind() != api.CauseKind_CAUSE_KIND_ROUTER
 	pinned := onLink && e.GetCause().GetSure() && !ends[len(ends)-1].GetRouterOnly()
+	taken := map[route.Addr]bool{}
 	bothEnds := func(hop route.Addr) []alert.Place {
 		if onLink && (len(ends) == 2 || ends[0].GetRouterOnly()) && inv.OneRouter(addrOf(ends[0]), hop) {
 			return nil
 		}
-		if exit, ok := inv.Exit(route.Silent, hop); ok && !pinned {
-			return []alert.Place{placeAt(exit), placeAt(hop)}
+		places := []alert.Place{placeAt(hop)}
+		if exit, ok := inv.Exit(route.Silent, hop); ok && (!pinned || taken[hop]) {
+			places = append(places, placeAt(exit))
 		}
-		return []alert.Place{placeAt(hop)}
+		for i := range places {
+			places[i].Detour = taken[hop] && e.GetCause().GetKind() != api.CauseKind_CAUSE_KIND_UNSPECIFIED
+		}
+		return places
 	}
 	if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
 		if s.VantagePoints, err = l.vantagePoints(e); err != nil {
@@ -49,16 +56,28 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 			return sample, err
 		})
 	}
-	shifts, behind := sample.Shifts(!pinned)
+	shifts, behind := sample.Shifts()
+	for _, shift := range shifts {
+		for _, hop := range shift.Taken {
+			taken[hop] = true
+		}
+	}
+	for _, shift := range shifts {
+		for _, hop := range shift.Left {
+			delete(taken, hop)
+		}
+	}
 	for _, suspect := range e.GetSuspects() {
 		if hop := addrOf(suspect); !behind[hop] {
 			s.Places = append(s.Places, bothEnds(hop)...)
 		}
 	}
-	for _, hops := range shifts {
+	for _, shift := range shifts {
 		var places []alert.Place
-		for _, hop := range hops {
-			places = append(places, bothEnds(hop)...)
+		for _, hop := range slices.Concat(shift.Left, shift.Taken) {
+			if !pinned || taken[hop] {
+				places = append(places, bothEnds(hop)...)
+			}
 		}
 		s.Shifts = append(s.Shifts, places)
 	}
