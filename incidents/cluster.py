@@ -1,6 +1,7 @@
 """One Changewatch server and a prober at each vantage point, set up and asked through the command line."""
 import json
 import os
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -22,14 +23,25 @@ server:
   syslog_listen: {SERVER}:{network.SYSLOG_PORT}
   syslog_sources: [10.99.0.0/24]
 """
+_servers: list[subprocess.Popen[bytes]] = []
+
+
+def _run_server() -> None:
+    _servers.append(spawn("server", "changewatch", "server", "--config", "server.yaml"))
+    need(until(lambda: run("changewatch", "status").returncode == 0), "the server did not start")
+
+
+def crash_server() -> None:
+    with _servers.pop() as server:
+        server.kill()
+    _run_server()
 
 
 def start_server() -> None:
     sh("changewatch", "init", "secrets")
     Path("server.yaml").write_text(CONFIG)
-    spawn("server", "changewatch", "server", "--config", "server.yaml")
     os.environ.update(CHANGEWATCH_SERVERS=f"{SERVER}:7400", CHANGEWATCH_TOKEN_FILE="secrets/admin.token")
-    need(until(lambda: run("changewatch", "status").returncode == 0), "the server did not start")
+    _run_server()
     ports = [f"{address},{a},to-{b}" for (a, b), address in ADDRESS.items() if a in network.OURS]
     sh("changewatch", "inventory", "load", "-", stdin="\n".join(["address,router,interface", *ports]))
     origins = ["198.18.0.0/18 64500", "198.18.64.0/20 64510", "198.18.80.0/20 64520", "198.18.96.0/20 64530",
@@ -37,13 +49,13 @@ def start_server() -> None:
     sh("changewatch", "origins", "-", stdin="\n".join(origins))
 
 
-def start_probers() -> None:
+def start_probers(protocol: str) -> None:
     """Returns when they have discovered every route."""
     sh("changewatch", "destinations", "add", "-", stdin="\n".join(f"198.19.{n}.0/24" for n in network.NETS))
     sh("changewatch", "tokens", "create", "probers", "--role", "join", "-o", "join.token")
     for vp in network.VPS:
         spawn(vp, "ip", "netns", "exec", vp, "changewatch", "prober", "--name", vp, "--data", vp, "--raw",
-              "--join-token-file", "join.token")
+              "--join-token-file", "join.token", "--protocol", protocol)
     need(until(lambda: current_routes() == network.usual(), every=2), "the discovered routes are not traceroute's")
     sh("changewatch", "vantage-points", "set", "--budget", str(BUDGET))  # discovery had the default, to save time
     note("every route is current, and agrees with traceroute")

@@ -15,7 +15,8 @@ class Fault(ABC):
     near: set[str] = field(default_factory=set)  # may have these too, and no others,
     origin: int = 0  # or it may be "the routes to this AS"
     cuts_off: bool = False  # the paths have no other way
-    window: str = ""  # a healthy port that is under maintenance meanwhile
+    window: str = ""  # a port that is under maintenance meanwhile
+    protocol: str = "icmp"  # of the probes
 
     @abstractmethod
     def begin(self) -> None: ...
@@ -26,6 +27,9 @@ class Fault(ABC):
     def ports(self) -> set[tuple[str, str]]:
         """Both ends of each link."""
         return {ends for n in self.towards for ends in ((self.router, n), (n, self.router))}
+
+    def is_planned(self) -> bool:
+        return tuple(self.window.split(":to-")) in self.ports()
 
     def may_be_at_router(self, router: str) -> bool:
         return {(router, n) for n in network.neighbours(router) if n in network.ROUTERS} <= self.ports()
@@ -65,17 +69,37 @@ class Filter(Fault):
         return router == self.router
 
 
-class Unroute(Fault):
-    """The router refuses all but the customer's networks, and rations those refusals."""
+@dataclass
+class Static(Fault):
+    """The router gets more specific routes to some networks. Linux rations the refusals of an unreachable one."""
+    route: str = "unreachable {}"  # as `ip route` takes it
+    nets: range = network.ANNOUNCES["far"]
 
     def begin(self) -> None:
-        network.ip(self.router, *(f"route add unreachable 198.19.{n}.0/24" for n in network.ANNOUNCES["far"]))
+        self._edit("add")
 
     def mend(self) -> None:
-        network.ip(self.router, "route flush type unreachable")
+        self._edit("del")
 
     def moves(self) -> set[Key]:
-        return {k for k in super().moves() if network.owner(k[1]) != "cust"}
+        targets = set(map(network.target, self.nets))
+        return {k for k in super().moves() if k[1] in targets}
+
+    def may_be_at_router(self, router: str) -> bool:
+        return router == self.router
+
+    def _edit(self, verb: str) -> None:
+        network.ip(self.router, *(f"route {verb} " + self.route.format(f"198.19.{n}.0/25") for n in self.nets))
+
+
+class Ration(Fault):
+    """A host begins to ration its errors, as Linux does by default. That moves no path."""
+
+    def begin(self) -> None:
+        network.on(self.router, "sysctl", "-qw", "net.ipv4.icmp_ratelimit=1000", "net.ipv4.icmp_ratemask=6168")
+
+    def mend(self) -> None:
+        network.on(self.router, "sysctl", "-qw", "net.ipv4.icmp_ratelimit=0", "net.ipv4.icmp_ratemask=0")
 
 
 class Drain(Fault):

@@ -11,6 +11,7 @@ from network import Key, Routes, arriving
 from sandbox import need, note, until
 
 # Seconds from when traceroute shows a change.
+CRASH = 5
 ROUTES_DUE = 35
 EVENT_DUE = 60
 
@@ -31,19 +32,20 @@ def sleep_until(moment: float) -> None:
 
 
 class Judge:
-    def __init__(self, fault: Fault) -> None:
-        self.fault = fault
+    def __init__(self, fault: Fault, crash: bool) -> None:
+        self.fault, self.crash = fault, crash
         self.wrong: list[str] = []
         self.said: dict[Round, set[Key]] = {}  # the paths that each of the fault's rounds rightly had
         self.placed: set[Round] = set()
 
-    def play(self) -> list[str]:
+    def play(self, times: int) -> list[str]:
         """Returns the wrong answers."""
         time.sleep(15)  # a quiet spell, which also keeps first routes apart from the fault
         self._expect(not cluster.rounds(), "quiet: there is an event before any fault")
         away = self.fault.moves()
-        self._step("fault", self.fault.begin, away, away if self.fault.cuts_off else set(), self._judge_event)
-        self._step("repair", self.fault.mend, set(), set(), self._judge_closing)
+        for _ in range(times):
+            self._step("fault", self.fault.begin, away, away if self.fault.cuts_off else set(), self._judge_event)
+            self._step("repair", self.fault.mend, set(), set(), self._judge_closing)
         self._judge_history()
         self._expect(until(lambda: not cluster.events("--status", "open"), 25), "closes: an event is open though all is mended")
         return self.wrong
@@ -59,6 +61,9 @@ class Judge:
         need(until(lambda: settled(network.SAMPLE)), "the routers did not settle")
         start = time.monotonic()
         note(f"traceroute shows the {name}")
+        if self.crash:
+            sleep_until(start + CRASH)
+            cluster.crash_server()
         sleep_until(start + ROUTES_DUE)
         served = cluster.current_routes()
         judge_event(start + EVENT_DUE)
@@ -73,8 +78,8 @@ class Judge:
     def _judge_event(self, due: float) -> None:
         sleep_until(due)
         real = self.fault.moves()
-        paths = {r: found for r in cluster.rounds() if (found := cluster.reported(r))}
-        if not self._expect(bool(paths), f"event: none, though {len(real)} paths moved"):
+        paths = {r: found for r in cluster.rounds() - set(self.said) if (found := cluster.reported(r))}
+        if not self._expect(bool(paths) == bool(real), f"event: {len(paths)} rounds, and {len(real)} paths moved") or not real:
             return
         found = {k for keys in paths.values() for k in keys}
         tally = f"{len(found & real)} of {len(real)} paths and {len(found - real)} others, in {len(paths)} rounds"
@@ -91,7 +96,8 @@ class Judge:
                 self._expect(r in self.placed, f"place: {event['headline']}")
             if r == largest:
                 self._expect("closed_at" not in event, "closes: the event closed before the repair")
-                self._expect(not event.get("maintenance"), f"window: one on {self.fault.window} covers the event")
+                covered = bool(event.get("maintenance"))
+                self._expect(covered == self.fault.is_planned(), f"window: covered by work on {self.fault.window}: {covered}")
                 self._expect(self._has_harm(event["effect"]), f"harm: {event['headline']}")
 
     def _judge_closing(self, due: float) -> None:

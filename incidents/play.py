@@ -7,7 +7,7 @@ from pathlib import Path
 import cluster
 import network
 import sandbox
-from faults import Depreference, Down, Drain, Fault, Filter, Overload, Unroute
+from faults import Depreference, Down, Drain, Fault, Filter, Overload, Ration, Static
 from judge import Judge
 
 INCIDENTS = {
@@ -22,19 +22,29 @@ INCIDENTS = {
     "customer-down": Down("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True),
     "site-down": Down("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, cuts_off=True),
     "site-filtered": Filter("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, cuts_off=True),
-    "site-unrouted": Unroute("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True),
+    "site-unrouted": Static("pe1", ["p1", "p2"], at={"pe1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True),
     "upstreams-down": Down("br1", ["peer", "tr"], at={"br1", "peer"}, origin=network.ASN["far"], cuts_off=True),
+    "peering-down-in-work": Down("br1", ["peer"], at={"br1", "peer"}, window="br1:to-peer"),
+    "uplink-down-beside-work": Down("pe2", ["p1"], at={"pe2", "p1"}, window="br1:to-p2"),
+    "null-route": Static("br1", ["peer"], at={"br1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True,
+                         route="blackhole {}", nets=range(32)),
+    "loop": Static("br1", ["peer"], at={"br1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True,
+                   route="{} via " + network.ADDRESS["p1", "br1"], nets=range(32)),
+    "prefixes-shifted": Static("br1", ["peer", "tr"], at={"br1", "peer", "tr"}, origin=network.ASN["far"],
+                               route="{} via " + network.ADDRESS["tr", "br1"], nets=range(0, 200, 3)),
+    "host-rations": Ration("dst", [], at=set(), protocol="udp"),
+    "customer-filtered-udp": Filter("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True, protocol="udp"),
 }
 
 
-def play(fault: Fault) -> int:
+def play(fault: Fault, times: int, crash: bool) -> int:
     network.cable()
     cluster.start_server()
     network.start()
-    cluster.start_probers()
+    cluster.start_probers(fault.protocol)
     if fault.window:
         cluster.add_window(fault.window)
-    wrong = Judge(fault).play()
+    wrong = Judge(fault, crash).play(times)
     if wrong:
         print(cluster.text("events", "--background"), cluster.text("status"), *wrong, sep="\n")
     return 1 if wrong else 0
@@ -44,10 +54,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a build of changewatch")
     parser.add_argument("incident", choices=INCIDENTS)
+    parser.add_argument("--times", type=int, default=1, help="how often the fault comes and goes")
+    parser.add_argument("--crash", action="store_true", help="kill and restart the server after each fault and each repair")
     args = parser.parse_args()
     sandbox.enter(args.program)
     try:
-        return play(INCIDENTS[args.incident])
+        return play(INCIDENTS[args.incident], args.times, args.crash)
     except Exception:
         for log in Path().glob("*.log"):
             print(log, *log.read_text().splitlines()[-10:], sep="\n  ", flush=True)

@@ -47,9 +47,9 @@ def sh(*args: str, stdin: str = "") -> str:
     return done.stdout
 
 
-def spawn(log: str, *args: str) -> None:
+def spawn(log: str, *args: str) -> subprocess.Popen[bytes]:
     with open(f"{log}.log", "ab") as out:
-        subprocess.Popen(args, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+        return subprocess.Popen(args, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
 
 
 def enter(binary: str) -> None:
