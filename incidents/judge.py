@@ -69,7 +69,10 @@ class Judge:
         judge_event(start + EVENT_DUE)
         # Any sooner, this would compete with Changewatch for the cores and for routers' rationed refusals.
         real = until(lambda: settled(network.NETS))
-        need(real, "traceroute shows another change than the one that was made")
+        if not real:
+            routes = network.traceroute()
+            odd = moved(routes) ^ away | arriving(routes) ^ (arriving(network.usual()) - cut_off)
+            need(real, f"traceroute shows another change than the one that was made: {[(k, routes[k]) for k in odd][:5]}")
         dead = sorted(k for k, hops in served.items() if contradicts(real[k], hops, k[1]))
         note(f"{len(moved(real))} paths are away, {len(arriving(real))} arrive, and {len(served)} routes were current")
         if not self._expect(not dead, f"current: {len(dead)} dead routes, {ROUTES_DUE} s after the {name}"):

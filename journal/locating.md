@@ -81,5 +81,8 @@ than the old rule, so their reach is the same. A fault that empties the very sam
 A path that leaves by a port shows the far end's address. Guessing that from the numbering is unsafe: `.1` faces `.0` in a /31 and `.2` in a /30,
 and the other is another link's. So the inventory keeps prefix lengths, `--through` checks a guess against routes, and it refuses where it would have said zero.
 
-A window still covers an event whose cause is a guess, if three in four of its paths left or took the window's hop. That loses a page when a healthy port's
+A window still covers an event whose cause is a guess, if three in four of its paths left the window's hop. That loses a page when a healthy port's
 paths are moved by another fault. Trusting the guess would page for planned work whenever the guess is wrong. Neither rate was measured.
+
+At first a hop that the paths *took* counted too, for the sake of the way back. On FRR a window on the transit port then hid the failure of the peering, just as it sent all traffic to the port that was about to be worked on.
+Now that counts only once one of the window's own events has settled, since only then is the way back an event. The price is a page for work that only brings a link into use, unless the cause names that link.

@@ -26,6 +26,15 @@ Two independent attempts to break this found two more of the kind.
   the destinations that answer and then ignore a second probe, and takes no such host's silence for a black hole. Counting every miss was rejected, since a hole that heals under a trace would look the same.
   In one run afterwards no path was unreachable, but **an event of 10 "rerouted" paths remained**, which I did not trace. Most of those routes end in `gap`, which claims nothing.
 
+That learning came too late for a host that begins to ration while it is watched: the incident `host-rations` still gave a false event. One trace cannot tell a spent ration from a black hole by UDP alone.
+
+| Option | Outcome |
+|---|---|
+| Never take a destination's silence to UDP for a hole | Not built. A filter on a customer's port would go unseen, and its dead routes would stay current |
+| Three echo requests, where only the destination is silent | Kept. Linux does not ration echo replies. `host-rations` then had no event, and `customer-filtered-udp` still had its 60 paths, in one run each |
+
+A host that drops pings too is left to the learning. No ping is sent where a router is silent as well, since it is another flow and might go round the hole.
+
 ## Inside a route
 
 **Holding the route back** until every hop has answered was rejected by arithmetic, and not built. In one provider's network nearly every path crosses a rationed core router,
