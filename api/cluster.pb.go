@@ -1463,6 +1463,52 @@ func (x *AcceptLossRequest) GetShards() []uint32 {
 	return nil
 }
 
+// Adds shards until there are so many. New vantage points go to those that have fewest, and the others stay where they are.
+// It is refused while a server is down, and if there are more already.
+type SetShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetShardsRequest) Reset() {
+	*x = SetShardsRequest{}
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetShardsRequest) ProtoMessage() {}
+
+func (x *SetShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetShardsRequest.ProtoReflect.Descriptor instead.
+func (*SetShardsRequest) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetShardsRequest) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1471,7 +1517,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1529,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[21]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1542,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 // The chunks' data, one after another, is the backup file.
@@ -1509,7 +1555,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[22]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1567,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_cluster_proto_msgTypes[22]
+	mi := &file_changewatch_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1580,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1673,7 +1719,9 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x13RemoveServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"+\n" +
 	"\x11AcceptLossRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x0f\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"*\n" +
+	"\x10SetShardsRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04dataB!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
@@ -1690,7 +1738,7 @@ func file_changewatch_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_cluster_proto_rawDescData
 }
 
-var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_changewatch_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*Ack)(nil),                        // 0: changewatch.v1.Ack
 	(*GetStatusRequest)(nil),           // 1: changewatch.v1.GetStatusRequest
@@ -1713,35 +1761,36 @@ var file_changewatch_v1_cluster_proto_goTypes = []any{
 	(*AddServerRequest)(nil),           // 18: changewatch.v1.AddServerRequest
 	(*RemoveServerRequest)(nil),        // 19: changewatch.v1.RemoveServerRequest
 	(*AcceptLossRequest)(nil),          // 20: changewatch.v1.AcceptLossRequest
-	(*BackupRequest)(nil),              // 21: changewatch.v1.BackupRequest
-	(*BackupChunk)(nil),                // 22: changewatch.v1.BackupChunk
-	nil,                                // 23: changewatch.v1.VantagePoint.LabelsEntry
-	nil,                                // 24: changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	nil,                                // 25: changewatch.v1.ListVantagePointsRequest.LabelsEntry
-	nil,                                // 26: changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	nil,                                // 27: changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
-	nil,                                // 28: changewatch.v1.Destination.LabelsEntry
-	(*timestamppb.Timestamp)(nil),      // 29: google.protobuf.Timestamp
+	(*SetShardsRequest)(nil),           // 21: changewatch.v1.SetShardsRequest
+	(*BackupRequest)(nil),              // 22: changewatch.v1.BackupRequest
+	(*BackupChunk)(nil),                // 23: changewatch.v1.BackupChunk
+	nil,                                // 24: changewatch.v1.VantagePoint.LabelsEntry
+	nil,                                // 25: changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	nil,                                // 26: changewatch.v1.ListVantagePointsRequest.LabelsEntry
+	nil,                                // 27: changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	nil,                                // 28: changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
+	nil,                                // 29: changewatch.v1.Destination.LabelsEntry
+	(*timestamppb.Timestamp)(nil),      // 30: google.protobuf.Timestamp
 }
 var file_changewatch_v1_cluster_proto_depIdxs = []int32{
-	29, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
-	29, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
+	30, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
+	30, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
-	29, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
-	29, // 5: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
-	23, // 6: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	29, // 7: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	29, // 8: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	24, // 9: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	25, // 10: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
-	29, // 11: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	30, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
+	30, // 5: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
+	24, // 6: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
+	30, // 7: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	30, // 8: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	25, // 9: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	26, // 10: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
+	30, // 11: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
 	5,  // 12: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	26, // 13: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	27, // 14: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
-	28, // 15: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	27, // 13: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	28, // 14: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
+	29, // 15: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
 	11, // 16: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	29, // 17: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	30, // 17: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
 	17, // 18: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
@@ -1762,7 +1811,7 @@ func file_changewatch_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_cluster_proto_rawDesc), len(file_changewatch_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2892,6 +2892,17 @@ components:
           title: value
       title: VantagePointLabelsEntry
       additionalProperties: false
+    changewatch.v1.SetShardsRequest:
+      type: object
+      properties:
+        shards:
+          type: integer
+          title: shards
+      title: SetShardsRequest
+      additionalProperties: false
+      description: |-
+        Adds shards until there are so many. New vantage points go to those that have fewest, and the others stay where they are.
+         It is refused while a server is down, and if there are more already.
     changewatch.v1.SetVantagePointsRequest:
       type: object
       properties:
@@ -3978,12 +3989,12 @@ paths:
             application/x-ndjson:
               schema:
                 type: string
-  /changewatch.v1.Changewatch/ListChanges:
+  /changewatch.v1.Access/CreateToken:
     post:
       tags:
-        - Changewatch
-      summary: ListChanges
-      operationId: Changewatch_ListChanges
+        - Access
+      summary: CreateToken
+      operationId: Access_CreateToken
       parameters:
         - name: Connect-Protocol-Version
           in: header
@@ -3998,7 +4009,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: '#/components/schemas/changewatch.v1.ListChangesRequest'
+              $ref: '#/components/schemas/changewatch.v1.CreateTokenRequest'
         required: true
       responses:
         default:
@@ -4012,13 +4023,13 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/changewatch.v1.ListChangesResponse'
-  /changewatch.v1.Changewatch/ExplainPath:
+                $ref: '#/components/schemas/changewatch.v1.CreateTokenResponse'
+  /changewatch.v1.Access/ListCredentials:
     post:
       tags:
-        - Changewatch
-      summary: ExplainPath
-      operationId: Changewatch_ExplainPath
+        - Access
+      summary: ListCredentials
+      operationId: Access_ListCredentials
       parameters:
         - name: Connect-Protocol-Version
           in: header
@@ -4033,7 +4044,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: '#/components/schemas/changewatch.v1.ExplainPathRequest'
+              $ref: '#/components/schemas/changewatch.v1.ListCredentialsRequest'
         required: true
       responses:
         default:
@@ -4047,7 +4058,43 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/changewatch.v1.ExplainPathResponse'
+                $ref: '#/components/schemas/changewatch.v1.ListCredentialsResponse'
+  /changewatch.v1.Access/RevokeProber:
+    post:
+      tags:
+        - Access
+      summary: RevokeProber
+      description: RevokeProber shuts a vantage point's prober out, until it enrols with a join token that is made later and names it.
+      operationId: Access_RevokeProber
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.RevokeRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.Ack'
   /changewatch.v1.Access/RevokeToken:
     post:
       tags:
@@ -4259,12 +4306,12 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.DiffRoutesResponse'
-  /changewatch.v1.Changewatch/ListDestinations:
+  /changewatch.v1.Changewatch/EndWindow:
     post:
       tags:
         - Changewatch
-      summary: ListDestinations
-      operationId: Changewatch_ListDestinations
+      summary: EndWindow
+      operationId: Changewatch_EndWindow
       parameters:
         - name: Connect-Protocol-Version
           in: header
@@ -4279,7 +4326,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: '#/components/schemas/changewatch.v1.ListDestinationsRequest'
+              $ref: '#/components/schemas/changewatch.v1.EndWindowRequest'
         required: true
       responses:
         default:
@@ -4293,13 +4340,13 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/changewatch.v1.ListDestinationsResponse'
-  /changewatch.v1.Access/CreateToken:
+                $ref: '#/components/schemas/changewatch.v1.Ack'
+  /changewatch.v1.Changewatch/ExplainPath:
     post:
       tags:
-        - Access
-      summary: CreateToken
-      operationId: Access_CreateToken
+        - Changewatch
+      summary: ExplainPath
+      operationId: Changewatch_ExplainPath
       parameters:
         - name: Connect-Protocol-Version
           in: header
@@ -4314,7 +4361,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: '#/components/schemas/changewatch.v1.CreateTokenRequest'
+              $ref: '#/components/schemas/changewatch.v1.ExplainPathRequest'
         required: true
       responses:
         default:
@@ -4328,7 +4375,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/changewatch.v1.CreateTokenResponse'
+                $ref: '#/components/schemas/changewatch.v1.ExplainPathResponse'
   /changewatch.v1.Changewatch/FollowMembership: {}
   /changewatch.v1.Changewatch/GetEvent:
     post:
@@ -4681,42 +4728,6 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.ImportResponse'
-  /changewatch.v1.Access/RevokeProber:
-    post:
-      tags:
-        - Access
-      summary: RevokeProber
-      description: RevokeProber shuts a vantage point's prober out, until it enrols with a join token that is made later and names it.
-      operationId: Access_RevokeProber
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/changewatch.v1.RevokeRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/changewatch.v1.Ack'
   /changewatch.v1.Changewatch/ListAlerts:
     post:
       tags:
@@ -4752,12 +4763,12 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.ListAlertsResponse'
-  /changewatch.v1.Changewatch/EndWindow:
+  /changewatch.v1.Changewatch/ListChanges:
     post:
       tags:
         - Changewatch
-      summary: EndWindow
-      operationId: Changewatch_EndWindow
+      summary: ListChanges
+      operationId: Changewatch_ListChanges
       parameters:
         - name: Connect-Protocol-Version
           in: header
@@ -4772,7 +4783,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: '#/components/schemas/changewatch.v1.EndWindowRequest'
+              $ref: '#/components/schemas/changewatch.v1.ListChangesRequest'
         required: true
       responses:
         default:
@@ -4786,7 +4797,42 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/changewatch.v1.Ack'
+                $ref: '#/components/schemas/changewatch.v1.ListChangesResponse'
+  /changewatch.v1.Changewatch/ListDestinations:
+    post:
+      tags:
+        - Changewatch
+      summary: ListDestinations
+      operationId: Changewatch_ListDestinations
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.ListDestinationsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.ListDestinationsResponse'
   /changewatch.v1.Changewatch/ListEvents:
     post:
       tags:
@@ -5278,6 +5324,41 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.Ack'
+  /changewatch.v1.Changewatch/SetShards:
+    post:
+      tags:
+        - Changewatch
+      summary: SetShards
+      operationId: Changewatch_SetShards
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.SetShardsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.Ack'
   /changewatch.v1.Changewatch/SetVantagePoints:
     post:
       tags:
@@ -5491,41 +5572,6 @@ paths:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.Ack'
   /changewatch.v1.Changewatch/WatchEvents: {}
-  /changewatch.v1.Access/ListCredentials:
-    post:
-      tags:
-        - Access
-      summary: ListCredentials
-      operationId: Access_ListCredentials
-      parameters:
-        - name: Connect-Protocol-Version
-          in: header
-          required: true
-          schema:
-            $ref: '#/components/schemas/connect-protocol-version'
-        - name: Connect-Timeout-Ms
-          in: header
-          schema:
-            $ref: '#/components/schemas/connect-timeout-header'
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: '#/components/schemas/changewatch.v1.ListCredentialsRequest'
-        required: true
-      responses:
-        default:
-          description: Error
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/connect.error'
-        "200":
-          description: Success
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/changewatch.v1.ListCredentialsResponse'
 tags:
   - name: Access
     description: Access says who may call a cluster that has a key. Every call needs an admin token, and may safely be sent again.

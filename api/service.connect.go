@@ -134,6 +134,8 @@ const (
 	ChangewatchRemoveServerProcedure = "/changewatch.v1.Changewatch/RemoveServer"
 	// ChangewatchAcceptLossProcedure is the fully-qualified name of the Changewatch's AcceptLoss RPC.
 	ChangewatchAcceptLossProcedure = "/changewatch.v1.Changewatch/AcceptLoss"
+	// ChangewatchSetShardsProcedure is the fully-qualified name of the Changewatch's SetShards RPC.
+	ChangewatchSetShardsProcedure = "/changewatch.v1.Changewatch/SetShards"
 	// ChangewatchBackupProcedure is the fully-qualified name of the Changewatch's Backup RPC.
 	ChangewatchBackupProcedure = "/changewatch.v1.Changewatch/Backup"
 )
@@ -186,6 +188,7 @@ type ChangewatchClient interface {
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
+	SetShards(context.Context, *SetShardsRequest) (*Ack, error)
 	Backup(context.Context, *BackupRequest) (*connect.ServerStreamForClient[BackupChunk], error)
 }
 
@@ -484,6 +487,12 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(changewatchMethods.ByName("AcceptLoss")),
 			connect.WithClientOptions(opts...),
 		),
+		setShards: connect.NewClient[SetShardsRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchSetShardsProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SetShards")),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[BackupRequest, BackupChunk](
 			httpClient,
 			baseURL+ChangewatchBackupProcedure,
@@ -538,6 +547,7 @@ type changewatchClient struct {
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
 	acceptLoss          *connect.Client[AcceptLossRequest, Ack]
+	setShards           *connect.Client[SetShardsRequest, Ack]
 	backup              *connect.Client[BackupRequest, BackupChunk]
 }
 
@@ -916,6 +926,15 @@ func (c *changewatchClient) AcceptLoss(ctx context.Context, req *AcceptLossReque
 	return nil, err
 }
 
+// SetShards calls changewatch.v1.Changewatch.SetShards.
+func (c *changewatchClient) SetShards(ctx context.Context, req *SetShardsRequest) (*Ack, error) {
+	response, err := c.setShards.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Backup calls changewatch.v1.Changewatch.Backup.
 func (c *changewatchClient) Backup(ctx context.Context, req *BackupRequest) (*connect.ServerStreamForClient[BackupChunk], error) {
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
@@ -969,6 +988,7 @@ type ChangewatchHandler interface {
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error)
+	SetShards(context.Context, *SetShardsRequest) (*Ack, error)
 	Backup(context.Context, *BackupRequest, *connect.ServerStream[BackupChunk]) error
 }
 
@@ -1263,6 +1283,12 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithSchema(changewatchMethods.ByName("AcceptLoss")),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchSetShardsHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSetShardsProcedure,
+		svc.SetShards,
+		connect.WithSchema(changewatchMethods.ByName("SetShards")),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchBackupHandler := connect.NewServerStreamHandlerSimple(
 		ChangewatchBackupProcedure,
 		svc.Backup,
@@ -1357,6 +1383,8 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchRemoveServerHandler.ServeHTTP(w, r)
 		case ChangewatchAcceptLossProcedure:
 			changewatchAcceptLossHandler.ServeHTTP(w, r)
+		case ChangewatchSetShardsProcedure:
+			changewatchSetShardsHandler.ServeHTTP(w, r)
 		case ChangewatchBackupProcedure:
 			changewatchBackupHandler.ServeHTTP(w, r)
 		default:
@@ -1538,6 +1566,10 @@ func (UnimplementedChangewatchHandler) RemoveServer(context.Context, *RemoveServ
 
 func (UnimplementedChangewatchHandler) AcceptLoss(context.Context, *AcceptLossRequest) (*Ack, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.AcceptLoss is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SetShards(context.Context, *SetShardsRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetShards is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) Backup(context.Context, *BackupRequest, *connect.ServerStream[BackupChunk]) error {

@@ -42,7 +42,7 @@ func (f clusterFlags) config() server.Config {
 type serverCmd struct {
 	clusterFlags
 	faultFlags
-	Shards     int          `help:"How many shards the cluster has. It is fixed for life." default:"16"`
+	Shards     int          `help:"How many shards a new cluster has. 'changewatch servers shards' adds more." default:"16"`
 	Strategy   strategyFlag `help:"How probes are planned: changewatch, zones, dtrack or sweep." default:"changewatch"`
 	Budget     int          `help:"Probes a second for vantage points that have no budget set. By default, 300."`
 	HopCap     int          `help:"The most probes a second aimed at one router by all vantage points together. By default, 500."`

@@ -14,6 +14,7 @@ type serversCmd struct {
 	Add    addServerCmd    `cmd:"" help:"Add a server. Shards and leaders move to it by themselves."`
 	Remove removeServerCmd `cmd:"" help:"Remove a server, running or dead."`
 
+	Shards     setShardsCmd  `cmd:"" help:"Add shards, for the vantage points that are still to come. It cannot be undone."`
 	AcceptLoss acceptLossCmd `cmd:"" help:"Let shards that have lost their copies go on without that data. It cannot be undone."`
 }
 
@@ -44,6 +45,16 @@ type removeServerCmd struct {
 func (c *removeServerCmd) Run(ctx context.Context) error {
 	return answer(ctx, &c.remote, c.api.RemoveServer, &api.RemoveServerRequest{Address: c.Address},
 		say("Removing %s. Keep it running until it has left the list.", c.Address))
+}
+
+type setShardsCmd struct {
+	remote
+	Total uint32 `arg:"" help:"How many the cluster is to have in all."`
+}
+
+func (c *setShardsCmd) Run(ctx context.Context) error {
+	return answer(ctx, &c.remote, c.api.SetShards, &api.SetShardsRequest{Shards: c.Total},
+		say("The cluster has %s. New vantage points go to those that have fewest.", show.Count(c.Total, "shard")))
 }
 
 type acceptLossCmd struct {

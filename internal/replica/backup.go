@@ -25,9 +25,10 @@ type backupHeader struct {
 	Lineage uint64 `cbor:"5,keyasint,omitempty"`
 	// Losses are those that were accepted, since the data still lacks what they cost.
 	Losses []roster.Loss `cbor:"6,keyasint,omitempty"`
-	// Version and Replicas are as in the roster.
-	Version  int `cbor:"7,keyasint,omitempty"`
-	Replicas int `cbor:"8,keyasint,omitempty"`
+	// Version, Replicas and FirstShards are as in the roster.
+	Version     int `cbor:"7,keyasint,omitempty"`
+	Replicas    int `cbor:"8,keyasint,omitempty"`
+	FirstShards int `cbor:"9,keyasint,omitempty"`
 }
 
 const (
@@ -62,7 +63,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if n.life.Err() != nil {
 		return ErrStopped // the status of a stopped server has no losses
 	}
-	header := backupHeader{Shards: len(stills) - 1, Lineage: lineage, Losses: status.Losses, Version: n.Version(), Replicas: status.Replicas}
+	header := backupHeader{Shards: len(stills) - 1, Lineage: lineage, Losses: status.Losses, Version: n.Version(), Replicas: status.Replicas, FirstShards: n.FirstShards()}
 	return writeBackup(w, header, func(id GroupID, out io.Writer) error {
 		defer stills[id].release()
 		return stills[id].write(out)
@@ -83,12 +84,12 @@ func releaseAll(stills []*still) {
 	}
 }
 
-// stillsOfOneMoment begins again if some group kept it waiting, as in an election. Each attempt may take longer than the last.
+// stillsOfOneMoment begins again if some group kept it waiting, as in an election, or if shards were added. Each attempt may take longer than the last.
 func (n *Node) stillsOfOneMoment(ctx context.Context) ([]*still, error) {
 	for limit := time.Second; limit <= BackupSkew; limit += time.Second {
 		began := time.Now()
 		stills, err := n.stills(ctx)
-		if err == nil && time.Since(began) < limit {
+		if err == nil && time.Since(began) < limit && len(stills) == n.Shards()+1 {
 			return stills, nil
 		}
 		if releaseAll(stills); err != nil {
@@ -100,15 +101,15 @@ func (n *Node) stillsOfOneMoment(ctx context.Context) ([]*still, error) {
 
 // stills takes the catalog last, so that it knows every event and edit that a shard refers to.
 func (n *Node) stills(ctx context.Context) ([]*still, error) {
-	stills := make([]*still, len(n.groups))
+	stills := make([]*still, n.Shards()+1)
 	take := func(id GroupID) (err error) {
-		if stills[id], err = n.groups[id].stillAnywhere(ctx); err != nil {
+		if stills[id], err = n.Group(id).stillAnywhere(ctx); err != nil {
 			return fmt.Errorf("backing up %v: %w", id, err)
 		}
 		return nil
 	}
 	var shards errgroup.Group
-	for i := range n.cfg.Shards {
+	for i := range len(stills) - 1 {
 		shards.Go(func() error { return take(Shard(i)) })
 	}
 	if err := shards.Wait(); err != nil {
@@ -186,11 +187,11 @@ func (g *Group) stillAtLeader(ctx context.Context) (*still, error) {
 
 func (n *Node) serveBackup(w http.ResponseWriter, r *http.Request) {
 	id, err := strconv.Atoi(r.PathValue("group"))
-	if err != nil || id < 0 || id >= len(n.groups) {
+	if err != nil || id < 0 || id > n.Shards() {
 		http.NotFound(w, r)
 		return
 	}
-	if err := n.groups[id].sendBackup(w, r); err != nil {
+	if err := n.groups.At(id).sendBackup(w, r); err != nil {
 		if r.Context().Err() == nil {
 			n.cfg.Log.Warn("could not send a backup", "group", GroupID(id), "error", err)
 		}

@@ -20,6 +20,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/growing"
 	"changewatch.dev/changewatch/internal/replica/reach"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
@@ -45,7 +46,7 @@ const Catalog = roster.Catalog
 // anything that the one before would misread, and does so only once Node.Version has reached it.
 const LatestVersion = 1
 
-// MaxShards bounds Config.Shards.
+// MaxShards bounds the shards of a cluster.
 const MaxShards = 1024
 
 // Shard returns the group of shard i.
@@ -81,7 +82,7 @@ type Config struct {
 	Peers map[string]string
 	// Locate, if set, gives any known server's base URL. One that the cluster has stored may be from before it had TLS.
 	Locate func(name string) string
-	// Shards is fixed for the life of a cluster.
+	// Shards is how many the cluster has when it is founded.
 	Shards int
 	// Replicas is how many servers hold each shard when the cluster is founded. Zero means all.
 	Replicas int
@@ -90,7 +91,7 @@ type Config struct {
 	// Client reaches the other servers. Its Transport must be an *http.Transport that speaks HTTP/2
 	// with the settings of HTTP2. The node uses copies of that.
 	Client *http.Client
-	// Machine is called by Open once for each group. The Observer may be nil.
+	// Machine is called once for each group, in order: by Open, or when the group is first heard of. It must not call the node. The Observer may be nil.
 	Machine func(*Group) (kv.Machine, Observer)
 	// Clock, if set, hears of the other servers' wall clocks before anything that they say can let this one take part.
 	Clock Clock
@@ -119,7 +120,8 @@ type Clock interface {
 	Hear(from roster.ID, wall route.Time, servers int)
 }
 
-func checkShards(shards int) error {
+// CheckShards refuses a number of shards that no cluster can have.
+func CheckShards(shards int) error {
 	if shards < 1 || shards > MaxShards {
 		return fmt.Errorf("a cluster must have 1 to %d shards, not %d", MaxShards, shards)
 	}
@@ -139,7 +141,8 @@ func (c Config) withDefaults() Config {
 type Node struct {
 	cfg         Config
 	disk        *disk.Disk
-	groups      []*Group
+	groups      growing.List[*Group]
+	roster      atomic.Pointer[roster.Roster]
 	writes      queue[*core.Write]
 	transports  [traffics]*http.Transport
 	relays      [traffics]*http.Transport // for what goes through a third server, which must not hold up that one's own
@@ -174,7 +177,7 @@ type Node struct {
 
 // Open starts a server's groups. It returns before they have leaders or have loaded their data.
 func Open(cfg Config) (*Node, error) {
-	err := checkShards(cfg.Shards)
+	err := CheckShards(cfg.Shards)
 	if err != nil {
 		return nil, err
 	}
@@ -206,12 +209,6 @@ func Open(cfg Config) (*Node, error) {
 		return nil, errors.Join(cmp.Or(n.Err(), fmt.Errorf("%s: %w", cfg.Dir, err)), n.disk.Close())
 	}
 	n.publish(n.core)
-	for id := range cfg.Shards + 1 {
-		n.groups = append(n.groups, newGroup(n, GroupID(id)))
-	}
-	for _, g := range n.groups {
-		n.workers.Go(g.runTasks)
-	}
 	n.workers.Go(n.runWrites)
 	n.workers.Go(n.run)
 	return n, nil
@@ -301,7 +298,7 @@ func (n *Node) run() {
 
 // flush passes new reads to the core, and hands out its work. It never blocks.
 func (n *Node) flush(c *core.Node) {
-	for _, g := range n.groups {
+	for _, g := range n.groups.All() {
 		g.admit(c)
 	}
 	if n.gathering {
@@ -314,25 +311,31 @@ func (n *Node) flush(c *core.Node) {
 		n.renewNote(c)
 	}
 	for _, id := range work.Stirred {
-		n.groups[id].renewView(c)
+		n.Group(id).renewView(c)
 	}
 	for _, p := range work.Packets {
 		n.dispatch(c, p)
 	}
 	n.writes.push(work.Writes...)
 	for _, t := range work.Tasks {
-		n.groups[t.Group].tasks.push(t)
+		n.Group(t.Group).tasks.push(t)
 	}
 	for _, r := range work.Reads {
-		n.groups[r.Group].release(c, r.Ticket)
+		n.Group(r.Group).release(c, r.Ticket)
 	}
 	for _, p := range work.Snapshots {
 		n.workers.Go(func() { n.sendSnapshot(p) })
 	}
 }
 
-// publish copies what callers may read without the core.
+// publish starts the groups that are new, and copies what callers may read without the core.
 func (n *Node) publish(c *core.Node) {
+	for id := len(n.groups.All()); id <= c.Roster().Shards(); id++ {
+		g := newGroup(n, GroupID(id))
+		n.groups.Add(g)
+		n.workers.Go(g.runTasks)
+	}
+	n.roster.Store(c.Roster())
 	n.genesis.Store(c.Genesis())
 	n.version.Store(int64(c.Version()))
 }
@@ -368,12 +371,22 @@ func (n *Node) runWrites() {
 }
 
 // Group returns the catalog or a shard.
-func (n *Node) Group(id GroupID) *Group { return n.groups[id] }
+func (n *Node) Group(id GroupID) *Group { return n.groups.At(int(id)) }
+
+// Shards returns how many the cluster is known to have. That is Config.Shards until it is found, and only rises from then on.
+// It covers all that the catalog here has applied.
+func (n *Node) Shards() int { return n.roster.Load().Shards() }
+
+// FirstShards returns how many it had before it first grew.
+func (n *Node) FirstShards() int { return n.roster.Load().FirstShards() }
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
-	s := Status{Name: n.cfg.Name, Advice: "This server is stopping.", Groups: core.WaitingGroups(n.cfg.Shards)}
-	n.inspect(func(c *core.Node) { s = c.Status() })
+	s := Status{Name: n.cfg.Name, Advice: "This server is stopping.", Groups: core.WaitingGroups(n.Shards())}
+	n.inspect(func(c *core.Node) {
+		n.publish(c) // so that every group in it can be used
+		s = c.Status()
+	})
 	return s
 }
 

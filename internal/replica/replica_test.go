@@ -281,14 +281,22 @@ func damage(c *cluster, name, suffix string) {
 func TestAnotherServersDataIsRefused(t *testing.T) {
 	c := started(t, 1, "a")
 	c.must(c.stop("a"))
-	for want, change := range map[string]func(*replica.Config){
-		`belongs to server "a"`: func(cfg *replica.Config) { cfg.Name, cfg.Peers["b"] = "b", cfg.Peers["a"] },
-		"has 1 shards":          func(cfg *replica.Config) { cfg.Shards = 2 },
-	} {
-		cfg := c.config("a")
-		change(&cfg)
-		if _, err := replica.Open(cfg); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %s", err, want)
+	cfg := c.config("a")
+	cfg.Name, cfg.Peers["b"] = "b", cfg.Peers["a"]
+	if _, err := replica.Open(cfg); err == nil || !strings.Contains(err.Error(), `belongs to server "a"`) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheSettingOfShardsDoesNotChangeACluster(t *testing.T) {
+	c := started(t, 2, "a")
+	c.write(3)
+	for _, c.shards = range []int{1, 3} {
+		c.must(c.stop("a"))
+		c.start("a")
+		c.settle()
+		if c.check(); c.servers()["a"].Shards() != 2 {
+			t.Errorf("started with %d, it has %d", c.shards, c.servers()["a"].Shards())
 		}
 	}
 }

@@ -35,7 +35,7 @@ func Restore(cfg Config, backup io.Reader) error {
 	if cfg.Shards = cmp.Or(cfg.Shards, header.Shards); cfg.Shards != header.Shards {
 		return fmt.Errorf("the backup has %d shards, not %d", header.Shards, cfg.Shards)
 	}
-	if err := checkShards(cfg.Shards); err != nil {
+	if err := CheckShards(cfg.Shards); err != nil {
 		return err
 	}
 	cfg = cfg.withDefaults()
@@ -49,7 +49,7 @@ func Restore(cfg Config, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
-	founders = founders.WithVersion(header.Version)
+	founders.Version, founders.GrownFrom = header.Version, header.FirstShards
 	for _, loss := range header.Losses {
 		founders = founders.WithLoss(loss.Inherited())
 	}

@@ -19,8 +19,10 @@ var ErrOnlyCatalog = errors.New("no shard could be read, so the backup has no ro
 type Examiner interface {
 	// Examine is shown copies of a group until one is taken. If it returns an error, that copy is not.
 	Examine(id GroupID, c Copy) error
-	// StandIn returns the only entry of a catalog that takes the place of a lost one.
+	// StandIn returns the first entry of a catalog that takes the place of a lost one.
 	StandIn() []byte
+	// Amend returns any entries that make the catalog, or its stand-in, agree with the shards. The counts are as in a Node.
+	Amend(shards, firstShards int) [][]byte
 }
 
 // Copy is one directory's copy of a group.
@@ -43,15 +45,15 @@ func Salvage(cfg Config, w io.Writer, others ...string) error {
 		if err := s.open(append([]string{cfg.Dir}, others...), fail); err != nil {
 			return err
 		}
-		shards, lineage, err := s.identify()
+		known, lineage, err := s.identify()
 		if err != nil {
 			return err
 		}
-		header := s.header(shards, lineage)
-		if err := core.CheckVersion("the data", header.Version, s.cfg.LatestVersion); err != nil {
+		s.header = s.describe(known, lineage)
+		if err := core.CheckVersion("the data", s.header.Version, s.cfg.LatestVersion); err != nil {
 			return err
 		}
-		if err := writeBackup(w, header, s.write); err != nil || s.savedShard {
+		if err := writeBackup(w, s.header, s.write); err != nil || s.savedShard {
 			return err
 		}
 		return ErrOnlyCatalog
@@ -63,15 +65,20 @@ type salvage struct {
 	// used are those of the survivors that are known to be of the cluster.
 	survivors, used []*survivor
 	savedShard      bool
+	header          backupHeader
 }
 
 func (s *salvage) write(id GroupID, out io.Writer) error {
 	best, err := s.choose(id)
+	var amends [][]byte
+	if id == Catalog && s.cfg.Examiner != nil {
+		amends = s.cfg.Examiner.Amend(s.header.Shards, s.header.FirstShards)
+	}
 	switch {
 	case best != nil:
 		s.savedShard = s.savedShard || id != Catalog
 		s.report(id, best, err)
-		return best.Backup(out)
+		return best.Backup(out, amends...)
 	case id != Catalog:
 		s.cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", cmp.Or(err, store.ErrNoCopy))
 		return store.BackupAfresh(out, id)
@@ -80,7 +87,7 @@ func (s *salvage) write(id GroupID, out io.Writer) error {
 	}
 	s.cfg.Log.Warn("the backup lacks the catalog, with all events, exclusions, budgets, labels, tokens and the list for new vantage points; another survivor may have it. "+
 		"The restored cluster is paused: set exclusions and budgets again before you resume", "cause", cmp.Or(err, store.ErrNoCopy))
-	return store.BackupAfresh(out, id, s.cfg.Examiner.StandIn())
+	return store.BackupAfresh(out, id, append([][]byte{s.cfg.Examiner.StandIn()}, amends...)...)
 }
 
 // choose returns the usable copy with the latest log, or nil, and what is wrong with those that may have been later.

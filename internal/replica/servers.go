@@ -32,6 +32,14 @@ func (n *Node) SetReplicas(ctx context.Context, replicas int) error {
 	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r.WithReplicas(replicas) })
 }
 
+// SetShards adds shards until there are so many.
+func (n *Node) SetShards(ctx context.Context, shards int) error {
+	if err := CheckShards(shards); err != nil {
+		return err
+	}
+	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return n.core.SetShards(r, shards) })
+}
+
 // AcceptLoss lets shards that have lost saved data go on, from the best copy that is left or else empty.
 func (n *Node) AcceptLoss(ctx context.Context, shards []GroupID, at route.Time) error {
 	return n.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return n.core.AcceptLoss(r, shards, at) })

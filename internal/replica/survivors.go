@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
 
@@ -56,14 +57,14 @@ func (s *salvage) close() {
 }
 
 // identify describes the cluster, and makes sure that the survivors are all of that one.
-func (s *salvage) identify() (shards int, lineage uint64, err error) {
+func (s *salvage) identify() (known *roster.Roster, lineage uint64, err error) {
 	var unnamed error
 	for _, from := range s.survivors {
 		switch from.server, err = store.ReadServer(from.view); {
 		case err != nil && disk.IsDamage(err):
 			unnamed = errors.Join(unnamed, fmt.Errorf("%s no longer says which cluster it is of: %w", from.dir, err))
 		case err != nil:
-			return 0, 0, fmt.Errorf("%s: %w", from.dir, err)
+			return nil, 0, fmt.Errorf("%s: %w", from.dir, err)
 		case from.server == nil || from.server.Genesis == nil:
 			from.server, unnamed = nil, errors.Join(unnamed, fmt.Errorf("by what can be read of %s, its server never joined a cluster", from.dir))
 		}
@@ -78,30 +79,30 @@ func (s *salvage) identify() (shards int, lineage uint64, err error) {
 	first := named[0]
 	for _, other := range named[1:] {
 		if other.server.Genesis.Cluster != first.server.Genesis.Cluster {
-			return 0, 0, fmt.Errorf("%s and %s are of different clusters, and cannot be joined; a restore makes a new cluster too", first.dir, other.dir)
+			return nil, 0, fmt.Errorf("%s and %s are of different clusters, and cannot be joined; a restore makes a new cluster too", first.dir, other.dir)
 		}
 		if first.server.Alone.Forked || other.server.Alone.Forked {
-			return 0, 0, fmt.Errorf("the server of %s or %s ran apart from its cluster, so they cannot be joined: salvage each by itself", first.dir, other.dir)
+			return nil, 0, fmt.Errorf("the server of %s or %s ran apart from its cluster, so they cannot be joined: salvage each by itself", first.dir, other.dir)
 		}
 	}
-	return len(first.server.Genesis.Roster.Places) - 1, first.server.Genesis.Lineage, nil
+	return first.server.Genesis.Roster, first.server.Genesis.Lineage, nil
 }
 
 // identifyByCheckpoint uses one directory only, since nothing shows that another is of the same cluster.
-func (s *salvage) identifyByCheckpoint(unnamed error) (shards int, lineage uint64, err error) {
+func (s *salvage) identifyByCheckpoint(unnamed error) (known *roster.Roster, lineage uint64, err error) {
 	for _, from := range s.survivors {
 		if found := store.FindRoster(from.view, MaxShards+1); found != nil {
 			s.cfg.Log.Warn("the record of the cluster is lost, so only one directory is used, and a restore may be unable to keep credentials", "dir", from.dir, "cause", unnamed)
 			s.used = []*survivor{from}
-			return len(found.Places) - 1, 0, nil
+			return found, 0, nil
 		}
 	}
-	return 0, 0, unnamed
+	return nil, 0, unnamed
 }
 
-// header describes the cluster by the newest roster that can be read.
-func (s *salvage) header(shards int, lineage uint64) backupHeader {
-	h := backupHeader{Shards: shards, Lineage: lineage}
+// describe goes by the newest roster that can be read.
+func (s *salvage) describe(some *roster.Roster, lineage uint64) backupHeader {
+	h := backupHeader{Shards: some.Shards(), FirstShards: some.FirstShards(), Lineage: lineage}
 	var newest uint64
 	for _, from := range s.used {
 		catalog, _ := store.ReadReplica(from.view, Catalog) // a record that cannot be read shows nothing
@@ -111,7 +112,13 @@ func (s *salvage) header(shards int, lineage uint64) backupHeader {
 		}
 		if known != nil && known.Index > newest {
 			newest, h.Losses, h.Replicas = known.Index, known.Roster.Losses, known.Roster.Replicas
-			h.Version = max(h.Version, known.Roster.Version)
+			h.Version, h.Shards = max(h.Version, known.Roster.Version), max(h.Shards, known.Roster.Shards())
+		}
+		// Shards may have been added by a roster that can no longer be read.
+		for i := h.Shards; i < MaxShards; i++ {
+			if _, err := store.ReadRemains(from.view, Shard(i)); err == nil {
+				h.Shards = i + 1
+			}
 		}
 		if from.server != nil {
 			h.Version = max(h.Version, from.server.Version)

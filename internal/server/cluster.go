@@ -22,6 +22,8 @@ type rosterChange struct {
 	Remove  bool   `cbor:"2,keyasint,omitempty"`
 	// Lost, in place of those, are shards whose loss is accepted.
 	Lost []replica.GroupID `cbor:"3,keyasint,omitempty"`
+	// Shards, in place of those, is how many there are to be.
+	Shards int `cbor:"4,keyasint,omitempty"`
 }
 
 // AddServer adds a server to the cluster.
@@ -37,12 +39,20 @@ func (s *Server) RemoveServer(ctx context.Context, req *api.RemoveServerRequest)
 	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress(), Remove: true})
 }
 
+// SetShards adds shards until there are so many.
+func (s *Server) SetShards(ctx context.Context, req *api.SetShardsRequest) (*api.Ack, error) {
+	if err := replica.CheckShards(int(req.GetShards())); err != nil {
+		return nil, invalid("%w", err)
+	}
+	return s.changeRoster(ctx, &rosterChange{Shards: int(req.GetShards())})
+}
+
 // AcceptLoss lets shards go on without the data that they have lost.
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.Ack, error) {
 	var change rosterChange
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(req.GetShards()))) {
-		if int(index) >= s.cfg.Shards {
-			return nil, invalid("there is no shard %d: they are numbered 0 to %d", index, s.cfg.Shards-1)
+		if int(index) >= s.replicas.Shards() {
+			return nil, invalid("there is no shard %d: they are numbered 0 to %d", index, s.replicas.Shards()-1)
 		}
 		change.Lost = append(change.Lost, replica.Shard(int(index)))
 	}
@@ -72,6 +82,8 @@ func (s *Server) changeRosterHere(ctx context.Context, change *rosterChange) (*r
 	switch {
 	case change.Lost != nil:
 		err = s.Node().AcceptLoss(ctx, change.Lost, s.replicas.Now())
+	case change.Shards != 0:
+		err = s.Node().SetShards(ctx, change.Shards)
 	case change.Remove:
 		err = s.Node().RemoveServer(ctx, change.Address)
 	default:

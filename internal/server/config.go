@@ -36,7 +36,7 @@ type Config struct {
 	Advertise string
 	// Peers are the servers that found the cluster, or some of the one that it joins, and this one. Empty means it alone.
 	Peers []string
-	// Shards is fixed when the cluster is founded. Replicas is how many servers hold each, or zero for all.
+	// Shards is how many a new cluster has. Replicas is how many servers hold each, or zero for all.
 	Shards, Replicas int
 	// Found lets empty servers found a cluster with a key that is no longer new.
 	Found bool

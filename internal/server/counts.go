@@ -15,13 +15,14 @@ const pushCounts link.Method[[]*lead.Push, []bool] = PeerPath + "PushCounts"
 
 // keepCounting sends the catalog's leader the counts of all the shards that this server leads, in one call.
 func (s *Server) keepCounting(ctx context.Context) {
-	counters := make([]query.Counter, len(s.leaders))
+	var counters []query.Counter
 	for ticks := time.Tick(lead.PushEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
+		counters = append(counters, make([]query.Counter, len(s.replicas.shards.All())-len(counters))...)
 		pushes := s.nextPushes(counters)
 		if len(pushes) == 0 {
 			continue
@@ -37,7 +38,7 @@ func (s *Server) keepCounting(ctx context.Context) {
 }
 
 func (s *Server) nextPushes(counters []query.Counter) (pushes []*lead.Push) {
-	for i, sh := range s.replicas.shards {
+	for i, sh := range s.replicas.shards.All()[:len(counters)] {
 		t, c := sh.term.Load(), &counters[i]
 		if !t.live() {
 			continue

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,6 +36,10 @@ func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, er
 	if size > mostUndone && e.Listing != nil {
 		return nil, unavailable("too many changes of destinations are waiting for some shard: see `changewatch status`")
 	}
+	shards, err := s.place(ctx, concerned(e)...)
+	if err != nil {
+		return nil, err
+	}
 	out, err := s.Commit(ctx, e)
 	if err != nil {
 		return nil, err
@@ -43,7 +48,7 @@ func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, er
 		s.cfg.Log.Warn("changed destinations", "warning", warning)
 	}
 	if !listsync.Hurried(ctx) {
-		if err := s.awaitEdit(ctx, out.Edit, concerned(e)); err != nil {
+		if err := cmp.Or(s.awaitShards(ctx, out.Span), s.awaitEdit(ctx, out.Edit, slices.Collect(maps.Values(shards)))); err != nil {
 			return nil, unavailable("%w, and a shard will take it up once it can: %w", listsync.ErrSaved, err)
 		}
 	}
@@ -70,12 +75,11 @@ type awaitedEdit struct {
 	Number uint64 `cbor:"2,keyasint"`
 }
 
-// awaitEdit waits until an edit is done in the shards of some vantage points, or with none in all.
-func (s *Server) awaitEdit(ctx context.Context, number uint64, vps []route.VP) error {
-	shards := slices.Collect(maps.Keys(s.byShard(vps)))
+// awaitEdit waits until an edit is done in some shards, or with none in all.
+func (s *Server) awaitEdit(ctx context.Context, number uint64, shards []int) error {
 	var group errgroup.Group
-	for index, sh := range s.replicas.shards {
-		if len(vps) > 0 && !slices.Contains(shards, index) {
+	for index, sh := range s.replicas.shards.All()[:s.replicas.Shards()] {
+		if len(shards) > 0 && !slices.Contains(shards, index) {
 			continue
 		}
 		group.Go(func() error {
@@ -90,13 +94,13 @@ func (s *Server) awaitEdit(ctx context.Context, number uint64, vps []route.VP) e
 }
 
 func (s *Server) awaitEditHere(ctx context.Context, req *awaitedEdit) (*route.Time, error) {
-	if req.Shard < 0 || req.Shard >= len(s.leaders) {
+	if req.Shard < 0 || req.Shard >= len(s.leaders.All()) {
 		return nil, refused("this server has no shard %d", req.Shard)
 	}
 	if _, err := s.replicas.FreshCatalog(ctx); err != nil {
 		return nil, err
 	}
-	err := s.leaders[req.Shard].awaitEdit(ctx, req.Number)
+	err := s.leaders.At(req.Shard).awaitEdit(ctx, req.Number)
 	return new(s.replicas.Now()), err
 }
 

@@ -51,7 +51,7 @@ func (s *Server) keepHouse(ctx context.Context) {
 // and never past the deletion of a ledger, which the Adder hears of.
 func (s *Server) prune(ctx context.Context) {
 	var days []route.Time
-	for index := range s.leaders {
+	for index := range s.leaders.All() {
 		_ = s.replicas.Shard(index, func(state *shard.State) error {
 			days = append(days, state.Days()...)
 			return nil

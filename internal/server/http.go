@@ -32,7 +32,7 @@ func (s *Server) namingHolders() connect.UnaryInterceptorFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 			res, err := next(ctx, req)
 			if vp := link.VantagePointOf(req.Any()); vp != "" && err == nil {
-				if holders := s.replicas.shards[s.shardOf(route.VP(vp))].group.Holders(); holders != "" {
+				if holders := s.replicas.shards.At(s.ShardOf(route.VP(vp))).group.Holders(); holders != "" {
 					res.Header().Set(link.HoldersHeader, holders)
 				}
 			}

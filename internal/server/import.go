@@ -28,7 +28,7 @@ const (
 
 // Import stores routes that were measured elsewhere.
 func (s *Server) Import(ctx context.Context, req *api.ImportRequest) (*api.ImportResponse, error) {
-	entries, err := s.importEntries(req)
+	entries, err := s.importEntries(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -61,18 +61,18 @@ func (s *Server) Import(ctx context.Context, req *api.ImportRequest) (*api.Impor
 }
 
 // importEntries checks the whole request, so that none of a bad one is stored.
-func (s *Server) importEntries(req *api.ImportRequest) (map[int][]shard.Entry, error) {
-	records := map[int][]route.Record{}
+func (s *Server) importEntries(ctx context.Context, req *api.ImportRequest) (map[int][]shard.Entry, error) {
+	var parsed []route.Record
+	var vps []route.VP
 	for i, r := range req.GetRecords() {
 		record, err := wire.ParseRecord(r)
 		if err != nil {
 			return nil, invalid("record %d: %w", i+1, err)
 		}
-		index := s.shardOf(record.VP)
-		records[index] = append(records[index], record)
+		parsed, vps = append(parsed, record), append(vps, record.VP)
 	}
-	entries := map[int][]shard.Entry{}
-	if pack := req.GetBulk(); len(pack) > 0 {
+	pack := req.GetBulk()
+	if len(pack) > 0 {
 		vp, err := routepack.VPOf(pack)
 		if err == nil {
 			_, err = wire.ParseVP(string(vp))
@@ -80,7 +80,18 @@ func (s *Server) importEntries(req *api.ImportRequest) (map[int][]shard.Entry, e
 		if err != nil {
 			return nil, invalid("bulk: %w", err)
 		}
-		entries[s.shardOf(vp)] = []shard.Entry{{Pack: pack}}
+		vps = append(vps, vp)
+	}
+	shards, err := s.place(ctx, slices.Compact(slices.Sorted(slices.Values(vps)))...)
+	if err != nil {
+		return nil, err
+	}
+	entries, records := map[int][]shard.Entry{}, map[int][]route.Record{}
+	if len(pack) > 0 {
+		entries[shards[vps[len(vps)-1]]] = []shard.Entry{{Pack: pack}}
+	}
+	for _, record := range parsed {
+		records[shards[record.VP]] = append(records[shards[record.VP]], record)
 	}
 	for index, all := range records {
 		for some := range slices.Chunk(all, recordsAtOnce) {
@@ -106,8 +117,6 @@ func latestIn(entries map[int][]shard.Entry) (latest route.Time) {
 	}
 	return latest
 }
-
-func (s *Server) shardOf(vp route.VP) int { return shard.Of(vp, len(s.leaders)) }
 
 // commitImport commits each shard's entries in order, the shards side by side. Where it would hold up probing,
 // it waits for its turn, and goes in small steps.
@@ -158,14 +167,6 @@ func slicePacks(entries []shard.Entry) (sliced []shard.Entry) {
 		}
 	}
 	return sliced
-}
-
-func (s *Server) byShard(vps []route.VP) map[int][]route.VP {
-	out := map[int][]route.VP{}
-	for _, vp := range vps {
-		out[s.shardOf(vp)] = append(out[s.shardOf(vp)], vp)
-	}
-	return out
 }
 
 func parseEach[T any](texts []string, parse func(string) (T, error)) (out []T, err error) {

@@ -29,7 +29,7 @@ func TestAnImportComesAfterARemovalThatIsStillOnItsWay(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = s.Run(t.Context()) })
 	s.replicas.clock.HearCaller(s.replicas.clock.Wall())
-	for s.Ready(t.Context()) != nil || !s.leaders[0].shard.term.Load().live() || !s.replicas.catalog.term.Load().live() {
+	for s.Ready(t.Context()) != nil || !s.leaders.At(0).shard.term.Load().live() || !s.replicas.catalog.term.Load().live() {
 		time.Sleep(leaderPoll)
 	}
 	_, leave, err := s.catalogWrites.enter(t.Context(), &s.replicas.catalog.member)

@@ -57,7 +57,11 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	if _, err := wire.ParseVP(string(req.VP)); err != nil {
 		return nil, invalid("%w", err)
 	}
-	l := s.leaders[s.shardOf(req.VP)]
+	shards, err := s.place(ctx, req.VP)
+	if err != nil {
+		return nil, err
+	}
+	l := s.leaders.At(shards[req.VP])
 	term := l.shard.term.Load()
 	if !term.live() {
 		return nil, l.shard.notLeader()
@@ -96,7 +100,7 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 
 // leaderOf tells a prober which server leads its shard, or "" if none is known to.
 func (s *Server) leaderOf(_ context.Context, vp *route.VP) (*string, error) {
-	name, _ := s.replicas.shards[s.shardOf(*vp)].group.Leader()
+	name, _ := s.replicas.shards.At(s.ShardOf(*vp)).group.Leader()
 	return &name, nil
 }
 
@@ -184,9 +188,9 @@ func (o *office) takeOver() error {
 	}
 	if err := o.during(func() {
 		o.lead = lead.Unplanned(lead.Config{
-			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: len(r.shards), Pause: o.pause},
+			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: r.Shards(), Pause: o.pause},
 			Term: probe.Term(t.number), Restore: r.restore(), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
-			Cleared: o.writes.clearance(),
+			Cleared: o.writes.clearance(), FirstShards: r.FirstShards(),
 		}, o.shard.state, r.now())
 	}); err != nil {
 		return err

@@ -20,7 +20,7 @@ func (s *Server) traceOnce(ctx context.Context, path query.Path) (*api.GetRouteR
 	if !path.Dest.IP().IsGlobalUnicast() {
 		return nil, invalid("%s is not an address that routers forward to", path.Dest)
 	}
-	m, q := &s.replicas.shards[s.shardOf(path.VP)].member, &traceQuestion{Path: path, Caller: rand.Text()}
+	m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Caller: rand.Text()}
 	for start := time.Now(); time.Since(start) < traceWait; time.Sleep(tracePoll) {
 		res, err := s.mayTrace(ctx, path)
 		if err != nil {
@@ -62,7 +62,7 @@ func (s *Server) mayTrace(ctx context.Context, path query.Path) (*api.GetRouteRe
 }
 
 func (s *Server) traceOnceHere(q *traceQuestion) (*lead.Progress, error) {
-	l := s.leaders[s.shardOf(q.Path.VP)]
+	l := s.leaders.At(s.ShardOf(q.Path.VP))
 	ld := l.current.Load()
 	if ld == nil {
 		return nil, l.shard.notLeader()

@@ -51,6 +51,7 @@ func (s *Server) peerRoutes() {
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
 	askTrace.Handle(s.mux, most, s.askTraceHere)
 	changeRoster.Handle(s.mux, most, onOffer(s, s.changeRosterHere))
+	placeVPs.Handle(s.mux, most, s.placeHere)
 	takeOffer.Handle(s.mux, most, s.takeOfferHere)
 	awaitEdit.Handle(s.mux, most, s.awaitEditHere)
 	askAnnounced.Handle(s.mux, most, s.announcedHere)
@@ -229,7 +230,7 @@ type imported struct {
 }
 
 func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*imported, error) {
-	out, err := writeAtLeader(ctx, s, &s.replicas.shards[index].member, commitShard, s.commitShardHere, &shardEntry{index, e})
+	out, err := writeAtLeader(ctx, s, &s.replicas.shards.At(index).member, commitShard, s.commitShardHere, &shardEntry{index, e})
 	if err == nil {
 		s.replicas.witness(out.At)
 	}
@@ -237,10 +238,10 @@ func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*
 }
 
 func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*imported, error) {
-	if req.Shard < 0 || req.Shard >= len(s.leaders) {
+	if req.Shard < 0 || req.Shard >= len(s.leaders.All()) {
 		return nil, refused("this server has no shard %d", req.Shard)
 	}
-	l := s.leaders[req.Shard]
+	l := s.leaders.At(req.Shard)
 	// A removal that came first must not land on top of this. Later edits wait for the line, so this wait must come before it.
 	var edited uint64
 	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edited = c.LastEdit() }); err != nil {

@@ -29,7 +29,7 @@ type plannerQuestion struct {
 }
 
 func (s *Server) askPlanner(ctx context.Context, q *plannerQuestion) (*[]string, error) {
-	return callLeader(ctx, s, &s.replicas.shards[s.shardOf(q.Path.VP)].member, askPlanner, s.askPlannerHere, q)
+	return callLeader(ctx, s, &s.replicas.shards.At(s.ShardOf(q.Path.VP)).member, askPlanner, s.askPlannerHere, q)
 }
 
 func (s *Server) askPlannerHere(ctx context.Context, q *plannerQuestion) (*[]string, error) {
@@ -59,7 +59,7 @@ func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Prog
 
 // atPlanner runs f in the planner's loop, if the shard knows the path.
 func (s *Server) atPlanner(ctx context.Context, path query.Path, f func(*lead.Leader, *shard.VantagePoint, routeset.Dest)) error {
-	l := s.leaders[s.shardOf(path.VP)]
+	l := s.leaders.At(s.ShardOf(path.VP))
 	return l.do(ctx, func(ld *lead.Leader) {
 		if d, known := l.shard.state.Table().DestOf(path.Dest); known && l.shard.state.VP(path.VP) != nil {
 			f(ld, l.shard.state.VP(path.VP), d)
@@ -96,7 +96,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		if err := untraceable(path, rules, res); err != nil {
 			return nil, err
 		}
-		m, q := &s.replicas.shards[s.shardOf(path.VP)].member, &traceQuestion{Path: path, Since: progress.Since}
+		m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Since: progress.Since}
 		if progress, err = callLeader(ctx, s, m, askTrace, s.askTraceHere, q); err != nil {
 			return nil, err
 		}

@@ -35,7 +35,7 @@ func (s *Server) keepPool(ctx context.Context) {
 	}
 }
 
-// runPool returns when the term ends, an entry fails, or events were closed behind the pool's back.
+// runPool returns when the term ends, an entry fails, shards are added, or events were closed behind the pool's back.
 func (s *Server) runPool(t *term) error {
 	r := s.replicas
 	log := func(e *catalog.Entry) error {
@@ -51,10 +51,11 @@ func (s *Server) runPool(t *term) error {
 		return err
 	}
 	var p *lead.Pool
-	r.Catalog(func(c *catalog.State) { p = lead.NewPool(s.cfg.Strategy, r.Shards(), c, r.Now()) })
+	shards := r.Shards()
+	r.Catalog(func(c *catalog.State) { p = lead.NewPool(s.cfg.Strategy, shards, c, r.Now()) })
 	s.pool.Store(p)
 	defer s.pool.Store(nil)
-	adder := lead.NewAdder(r.Shards())
+	adder := lead.NewAdder(shards)
 	s.adder.Store(adder)
 	defer s.adder.Store(nil)
 	for ticks := time.Tick(lead.DecideEvery); ; {
@@ -62,6 +63,9 @@ func (s *Server) runPool(t *term) error {
 		case <-t.ctx.Done():
 			return t.ctx.Err()
 		case <-ticks:
+		}
+		if r.Shards() != shards {
+			return nil
 		}
 		if p.Broken() {
 			return errPanicked

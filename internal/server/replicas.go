@@ -16,6 +16,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/replica/growing"
 	"changewatch.dev/changewatch/internal/replica/horizon"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/clock"
@@ -39,7 +40,10 @@ type replicas struct {
 	started time.Time
 	clock   *clock.Clock
 	catalog *catalogReplica
-	shards  []*shardReplica
+	// shards may have more than the cluster, if this server's settings do. Those stay idle.
+	shards growing.List[*shardReplica]
+	// opened is told of each before anything can use it.
+	opened func(*shardReplica)
 	// probedAt is a recent route.Time at which some shard here heard from a prober.
 	probedAt atomic.Int64
 
@@ -87,8 +91,8 @@ type term struct {
 
 func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 
-func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration)) (*replicas, error) {
-	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), shards: make([]*shardReplica, cfg.Shards)}
+func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration), opened func(*shardReplica)) (*replicas, error) {
+	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), opened: opened}
 	r.clock = clock.New(r.mono, cfg.WallClock, cfg.Log)
 	r.clock.DoubtLone()
 	rc := cfg.replicaConfig()
@@ -145,7 +149,8 @@ func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
 	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New(), horizon: horizon.Horizon{Span: shard.UnheardAfter}}
 	s.state.Unwatched = true
 	s.join(r, g, func() { r.witness(s.state.Now()) })
-	r.shards[s.index] = s
+	r.shards.Add(s)
+	r.opened(s)
 	return s.state, s
 }
 
@@ -156,7 +161,7 @@ func (r *replicas) close() error {
 	r.catalogRows.shut()
 	err := r.node.Close()
 	r.catalog.Lead(0)
-	for _, s := range r.shards {
+	for _, s := range r.shards.All() {
 		s.member.Lead(0)
 	}
 	r.streams.CloseIdleConnections()
@@ -256,7 +261,9 @@ func (r *replicas) probing() bool {
 
 func (r *replicas) Lineage() (uint64, bool) { return r.node.Lineage() }
 
-func (r *replicas) Shards() int { return len(r.shards) }
+func (r *replicas) Shards() int { return r.node.Shards() }
+
+func (r *replicas) FirstShards() int { return r.node.FirstShards() }
 
 func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) {
 	asked := r.mono()
@@ -270,7 +277,7 @@ func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) {
 func (r *replicas) CatalogAge() time.Duration { return r.mono() - r.catalog.horizon.Moment() }
 
 func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error) {
-	s, asked := r.shards[index], r.mono()
+	s, asked := r.shards.At(index), r.mono()
 	if r.Remote(index) != "" {
 		return 0, query.ErrElsewhere
 	}
@@ -284,7 +291,7 @@ func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error
 
 func (r *replicas) Judged(index int) route.Time {
 	now := r.now()
-	return r.shards[index].horizon.Now(now.Mono, now.Time)
+	return r.shards.At(index).horizon.Now(now.Mono, now.Time)
 }
 
 // watchHorizon reads a group even while nobody asks about it, so that its first answer after a lull can be current.
@@ -309,7 +316,7 @@ func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
 	if r.closed {
 		return errStopping
 	}
-	s := r.shards[index]
+	s := r.shards.At(index)
 	s.read(func() {
 		if err = query.ErrElsewhere; s.state.Version() >= max(s.reached, 1) || s.reached == 0 && s.group.Hosted() {
 			err = read(s.state)
@@ -319,17 +326,17 @@ func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
 }
 
 func (r *replicas) Remote(index int) string {
-	if r.shards[index].group.Serves() {
+	if r.shards.At(index).group.Serves() {
 		return ""
 	}
-	name, _ := r.shards[index].group.Leader()
+	name, _ := r.shards.At(index).group.Leader()
 	return name
 }
 
 // byCall puts together the shards that are not here and have the same leader, so that they can share a call. The others stand alone.
-func (r *replicas) byCall() (sets [][]int) {
+func (r *replicas) byCall(shards int) (sets [][]int) {
 	led := map[string][]int{}
-	for i, s := range r.shards {
+	for i, s := range r.shards.All()[:shards] {
 		if leader, known := s.group.Leader(); known && !s.group.Hosted() {
 			led[leader] = append(led[leader], i)
 		} else {
@@ -339,13 +346,13 @@ func (r *replicas) byCall() (sets [][]int) {
 	return slices.AppendSeq(sets, maps.Values(led))
 }
 
-func (r *replicas) Helpers(index int) []string { return r.shards[index].group.Able() }
+func (r *replicas) Helpers(index int) []string { return r.shards.At(index).group.Able() }
 
 func (r *replicas) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
 	if call.To != "" {
 		return forwardRead.Call(ctx, r.peers, call.To, call)
 	}
-	return atLeader(ctx, &r.shards[call.Parts[0].Shard].member, func(ctx context.Context, leader string) (*query.Reply, error) {
+	return atLeader(ctx, &r.shards.At(call.Parts[0].Shard).member, func(ctx context.Context, leader string) (*query.Reply, error) {
 		return forwardRead.Call(ctx, r.peers, leader, call)
 	})
 }

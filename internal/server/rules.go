@@ -72,12 +72,19 @@ func (s *Server) RemoveVantagePoints(ctx context.Context, req *api.RemoveVantage
 // If a shard cannot be asked just now, its names pass: stopping must not wait for it.
 func (s *Server) knownVantagePoints(ctx context.Context, names []string) ([]route.VP, error) {
 	vps, err := parseEach(names, wire.ParseVP)
-	if err != nil {
+	if err != nil || len(vps) == 0 {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
 	defer cancel()
-	for index, names := range s.byShard(vps) {
+	byShard := map[int][]route.VP{}
+	if _, err := s.replicas.FreshCatalog(ctx); err == nil {
+		for _, vp := range vps {
+			index := s.ShardOf(vp)
+			byShard[index] = append(byShard[index], vp)
+		}
+	}
+	for index, names := range byShard {
 		census, err := s.Census(ctx, index)
 		var rules *catalog.Rules // which the census has brought up to date
 		s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })

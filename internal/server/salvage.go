@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"strconv"
 	"time"
 
@@ -27,6 +28,8 @@ type examiner struct {
 	shards     []examined
 	now        route.Time
 	retainDays int
+	// found is where the vantage points are, and logged where the catalog has them.
+	found, logged catalog.Placement
 }
 
 type examined struct {
@@ -51,6 +54,9 @@ func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 		return err
 	}
 	x.shards = append(x.shards, examined{id, s.Edited(), s.Now()})
+	for _, vp := range s.VPs() {
+		x.found.Put(vp.Name, int(id-replica.Shard(0)))
+	}
 	x.now, x.retainDays = max(x.now, s.Now()), max(x.retainDays, s.RetainDays())
 	return nil
 }
@@ -60,6 +66,7 @@ func (x *examiner) examineCatalog(from replica.Copy) error {
 	if err := cmp.Or(from.Check(), from.Replay(c)); err != nil {
 		return err
 	}
+	x.logged = c.Placement()
 	for _, s := range x.shards {
 		if s.edited < c.ForgottenEdits() {
 			x.log.Warn("a shard is too far behind to catch up with changes of destinations and vantage points; make those since then again, or try another survivor",
@@ -67,6 +74,28 @@ func (x *examiner) examineCatalog(from replica.Copy) error {
 		}
 	}
 	return nil
+}
+
+// Amend puts right a catalog that is lost, or is older or newer than the shards, about where the vantage points are.
+func (x *examiner) Amend(shards, firstShards int) [][]byte {
+	var right catalog.Placement
+	for vp, index := range x.logged.Shards {
+		if index < shards {
+			right.Put(vp, index)
+		} else {
+			x.log.Warn("the backup lacks a vantage point, whose shard was added after these directories were last written; another survivor may have it", "vp", vp)
+		}
+	}
+	for vp, index := range x.found.Shards {
+		if right.Of(vp, firstShards) != index {
+			right.Put(vp, index)
+		}
+	}
+	if maps.Equal(right.Shards, x.logged.Shards) {
+		return nil
+	}
+	entry, _ := codec.Marshal(&catalog.Entry{Placement: &right}) // plain data always encodes
+	return [][]byte{entry}
 }
 
 // StandIn probes nothing, since the exclusions are lost, and deletes no history that the shards would have kept.

@@ -19,6 +19,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/replica/growing"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/auth/gate"
@@ -44,7 +45,9 @@ type Server struct {
 	mux      *http.ServeMux
 	peers    *link.Net
 	replicas *replicas
-	leaders  []*leader
+	leaders  growing.List[*leader]
+	// unstarted holds those whose work has yet to begin.
+	unstarted chan *leader
 	// offers holds the writes that are being passed on to a leader, by id.
 	offers sync.Map
 	// debriefing is used only in a restored cluster.
@@ -73,7 +76,8 @@ func Open(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits(), door: admit.New(cfg.Shards)}
+	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits(), door: admit.New(0)}
+	s.unstarted = make(chan *leader, replica.MaxShards)
 	s.started = route.TimeOf(time.Now())
 	s.planners = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+7)/8)
 	s.deciders = make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4)
@@ -90,16 +94,37 @@ func Open(cfg Config) (*Server, error) {
 		return nil, errors.Join(err, s.listener.Close())
 	}
 	s.metrics = metrics.New(s, append(s.feeds.Collectors(), metrics.CoreWait(s.door.Wait))...)
-	if s.replicas, err = openReplicas(cfg, s.peers, s.metrics.Locked); err != nil {
+	if s.replicas, err = openReplicas(cfg, s.peers, s.metrics.Locked, s.addShard); err != nil {
 		s.feeds.Close()
 		return nil, errors.Join(err, s.listener.Close())
 	}
 	s.Service = query.New(s.replicas)
-	for _, sh := range s.replicas.shards {
-		s.leaders = append(s.leaders, newLeader(s, sh))
-	}
 	s.routes()
 	return s, nil
+}
+
+func (s *Server) addShard(sh *shardReplica) {
+	l := newLeader(s, sh)
+	s.door.AddShard()
+	s.leaders.Add(l)
+	s.unstarted <- l
+}
+
+// runShards does the work of every shard, from when it is added until ctx ends.
+func (s *Server) runShards(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case l := <-s.unstarted:
+			workers.Go(s.replicas.onceTimed(ctx, l.run))
+			workers.Go(func() {
+				watchHorizon(ctx, func(ctx context.Context) (route.Time, error) { return s.replicas.FreshShard(ctx, l.shard.index) })
+			})
+		}
+	}
 }
 
 // Handle serves more on the server's port. Call it before Run.
@@ -150,12 +175,7 @@ func (s *Server) Run(ctx context.Context) error {
 	// The work outlives ctx, so that probers are served until their shards have new leaders.
 	work, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	for _, l := range s.leaders {
-		workers.Go(s.replicas.onceTimed(work, l.run))
-		workers.Go(func() {
-			watchHorizon(work, func(ctx context.Context) (route.Time, error) { return s.replicas.FreshShard(ctx, l.shard.index) })
-		})
-	}
+	workers.Go(func() { s.runShards(work) })
 	workers.Go(func() { watchHorizon(work, s.replicas.FreshCatalog) })
 	workers.Go(s.replicas.onceTimed(work, s.keepPool))
 	workers.Go(func() { s.keepCounting(work) })

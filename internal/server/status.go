@@ -49,7 +49,7 @@ func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, er
 	node := s.Node().Status()
 	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
 	res.LatestVersion, res.Started = node.LatestVersion, s.started
-	for _, l := range s.leaders {
+	for _, l := range s.leaders.All() {
 		if ld := l.current.Load(); ld != nil {
 			res.Work[l.shard.index] = ld.Work()
 			maps.Copy(res.Probers, ld.Probers())
@@ -74,16 +74,17 @@ type survey struct {
 func (s *Server) survey(ctx context.Context, wait time.Duration) *survey {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	v := &survey{node: s.Node().Status(), censuses: make([]*query.Census, len(s.leaders)), servers: map[string]*leadership{}}
+	v := &survey{node: s.Node().Status(), servers: map[string]*leadership{}}
+	v.censuses = make([]*query.Census, len(v.node.Groups)-1)
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		v.asOf, err = s.replicas.FreshCatalog(ctx)
 		return err
 	})
-	for _, shards := range s.replicas.byCall() {
+	for _, shards := range s.replicas.byCall(len(v.censuses)) {
 		group.Go(func() error {
 			// Reads of a copy that lags go to its leader, but this server is not ready until its own would do.
-			if sh := s.replicas.shards[shards[0]]; sh.group.Hosted() && !sh.group.Serves() {
+			if sh := s.replicas.shards.At(shards[0]); sh.group.Hosted() && !sh.group.Serves() {
 				if _, err := sh.fresh(ctx); err != nil {
 					return err
 				}
@@ -95,7 +96,9 @@ func (s *Server) survey(ctx context.Context, wait time.Duration) *survey {
 			return err
 		})
 	}
-	v.refusal = group.Wait()
+	if v.refusal = group.Wait(); len(v.censuses) != s.replicas.Shards() {
+		return s.survey(ctx, wait)
+	}
 	s.replicas.Catalog(func(c *catalog.State) { v.rules = c.Rules() })
 	v.asOf = cmp.Or(v.asOf, s.replicas.Now())
 	for _, c := range v.censuses {

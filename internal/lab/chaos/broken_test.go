@@ -39,6 +39,11 @@ var brokenBuilds = []struct {
 		Upgrades, "has never had its release",
 	},
 	{
+		"taking an added shard for new on an old disk", "replica/core/growth.go",
+		"r.GrowthOf(g.id).Runs[n.id] == n.incarnations.of(n.id)", "true",
+		Growth, "broken",
+	},
+	{
 		"reading without a quorum", "replica/core/read.go",
 		"return r.wanted, nil", "n.work.Reads = append(n.work.Reads, Readable{id, r.wanted}); return r.wanted, nil",
 		Plain, string(Ordered),

@@ -40,6 +40,9 @@ const (
 	Restarts Workload = "restarts"
 	// Upgrades is Plain on servers that are given new releases, and sometimes old ones again.
 	Upgrades Workload = "upgrades"
+	// Growth is Plain, and ProductGrowth is Product, on a cluster that is given more shards.
+	Growth        Workload = "growth"
+	ProductGrowth Workload = "newcomers"
 )
 
 // Promise is something that a run checks.
@@ -105,14 +108,15 @@ type sim struct {
 	result   Result
 	workload workload
 
-	shards, replicas int
-	keyAges          bool // the key is new only until the catalog's first election
-	beacons          bool // servers send them, and so give each other grace
-	limits           core.Limits
-	servers          []*server
-	net              network
-	logs             []*agreedLog
-	storm            storm
+	// shards counts those that are still to be added to the firstShards.
+	shards, firstShards, replicas int
+	keyAges                       bool // the key is new only until the catalog's first election
+	beacons                       bool // servers send them, and so give each other grace
+	limits                        core.Limits
+	servers                       []*server
+	net                           network
+	logs                          []*agreedLog
+	storm                         storm
 	// newest is the cluster version of the latest release, and version the latest that has been logged.
 	newest, version int
 	// suspended holds the planners that are in the middle of a call.
@@ -121,7 +125,11 @@ type sim struct {
 
 // Run plays one seed, and tells what happens to story unless that is nil.
 func Run(w Workload, seed uint64, story io.Writer) (result Result) {
-	s := newSim(w, seed, 2, story)
+	shards := 2
+	if w == Growth || w == ProductGrowth {
+		shards = grownShards
+	}
+	s := newSim(w, seed, shards, story)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.breach(Recovers, "a process crashed: %v\n%s", cause, debug.Stack())
@@ -137,6 +145,8 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 		s.cycle()
 	case Upgrades:
 		s.rollOut()
+	case Growth, ProductGrowth:
+		s.expand()
 	case Busy:
 		s.overwork()
 	case Losses:
@@ -158,7 +168,7 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 
 func newSim(w Workload, seed uint64, shards int, story io.Writer) *sim {
 	s := &sim{
-		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: shards, suspended: map[*office]func(){},
+		rand: rand.New(rand.NewPCG(seed, 0)), story: story, digest: fnv.New64a(), shards: shards, firstShards: shards, suspended: map[*office]func(){},
 		result: Result{Broken: map[Promise]string{}, Counts: map[string]int{}}, newest: roster.FirstVersion,
 	}
 	s.net = network{sim: s, latency: pick(s, 200*time.Microsecond, 2*time.Millisecond, 40*time.Millisecond)}
@@ -170,7 +180,7 @@ func newSim(w Workload, seed uint64, shards int, story io.Writer) *sim {
 	for range s.shards + 1 {
 		s.logs = append(s.logs, &agreedLog{leaders: map[uint64]*life{}})
 	}
-	if w == Product {
+	if w == Product || w == ProductGrowth {
 		s.workload = &product{sim: s}
 	} else {
 		s.workload = &plain{sim: s}
@@ -212,7 +222,7 @@ func (s *sim) unready() string {
 		if server.life == nil || max(server.life.pausedUntil, server.life.slowUntil) > s.now {
 			return server.name + " is still under a fault"
 		}
-		if status := server.life.node.Status(); !status.Ready || status.Moving > 0 || status.Version < s.newest {
+		if status := server.life.node.Status(); !status.Ready || status.Moving > 0 || status.Version < s.newest || len(status.Groups) <= s.shards {
 			return fmt.Sprintf("%+v", status)
 		}
 	}

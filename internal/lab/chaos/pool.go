@@ -14,7 +14,8 @@ import (
 // hub is the soft state at the catalog's leader.
 type hub struct {
 	*lead.Pool
-	adder *lead.Adder
+	adder  *lead.Adder
+	shards int
 }
 
 // startPool makes a pool at the catalog's leader, once an entry of its own shows that no earlier pool's is still to come.
@@ -22,7 +23,8 @@ func (p *product) startPool(r *replica, term uint64) {
 	delete(p.pools, r)
 	p.logForPool(r, term, &catalog.Entry{Now: r.clocks().Time}, func() {
 		p.count("pools")
-		p.pools[r] = &hub{lead.NewPool(nil, p.shards, r.catalog(), r.clocks().Time), lead.NewAdder(p.shards)}
+		shards := r.node.Roster().Shards()
+		p.pools[r] = &hub{lead.NewPool(nil, shards, r.catalog(), r.clocks().Time), lead.NewAdder(shards), shards}
 		p.decideLater(r, term)
 	})
 }
@@ -30,6 +32,10 @@ func (p *product) startPool(r *replica, term uint64) {
 func (p *product) decideLater(r *replica, term uint64) {
 	p.after(&r.process, lead.DecideEvery, func() {
 		if r.term != term {
+			return
+		}
+		if p.pools[r].shards != r.node.Roster().Shards() {
+			p.startPool(r, term)
 			return
 		}
 		p.pools[r].Brief(r.catalog())

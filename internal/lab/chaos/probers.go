@@ -19,7 +19,7 @@ const (
 type vantagePoint struct {
 	name     route.VP
 	number   int
-	group    roster.Group
+	group    roster.Group // the catalog until it has a shard
 	stations []*station
 	record
 }

@@ -81,11 +81,13 @@ func (p *product) start() {
 	p.offices, p.pools = map[*replica]*office{}, map[*replica]*hub{}
 	for number := 0; len(p.vps) < vantagePoints; number++ {
 		name := route.VP(fmt.Sprint("vp", number))
-		if index := shard.Of(name, p.shards); index == len(p.vps)%p.shards {
+		if index := shard.Of(name, p.firstShards); index == len(p.vps)%p.firstShards {
 			vp := &vantagePoint{name: name, number: len(p.vps), group: roster.Group(index + 1)}
 			vp.late = map[probe.BatchID][]probe.Result{}
-			p.vps = append(p.vps, vp)
-			p.load(vp)
+			if p.vps = append(p.vps, vp); p.shards > p.firstShards && vp.number >= p.firstShards {
+				vp.group = roster.Catalog
+			}
+			p.place(vp)
 		}
 	}
 	p.truth = newTruth()
@@ -185,8 +187,8 @@ func (p *product) lead(r *replica, term uint64) {
 func (p *product) takeOver(o *office) {
 	var err error
 	o.leader, err = lead.New(lead.Config{
-		Plan: plan.Config{Seed: p.rand.Uint64(), Shard: int(o.id) - 1, Shards: p.shards, Pause: o.pause},
-		Term: probe.Term(o.term), Budget: budget, CatalogCurrent: o.catalogRead.Moment,
+		Plan: plan.Config{Seed: p.rand.Uint64(), Shard: int(o.id) - 1, Shards: o.node.Roster().Shards(), Pause: o.pause},
+		Term: probe.Term(o.term), Budget: budget, CatalogCurrent: o.catalogRead.Moment, FirstShards: p.firstShards,
 	}, o.shard(), o.catalog(), o.clocks())
 	check(err)
 	p.pushLater(o, &query.Counter{Shard: int(o.id) - 1, Term: o.term})

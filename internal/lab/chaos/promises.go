@@ -142,7 +142,7 @@ func (p *product) query() {
 		return
 	}
 	began, before := p.now, *path
-	r.read(func() {
+	p.readShardOf(vp, r, func() {
 		if p.now-began > staleAfter { // a client throws such a reply away
 			return
 		}

@@ -22,6 +22,8 @@ func (h held) Judged(index int) route.Time {
 	return h.life.replicas[index+1].horizon.Now(h.life.mono(), h.Now())
 }
 
+func (h held) FirstShards() int { return h.life.sim.firstShards }
+
 func (h held) CatalogAge() time.Duration { return h.life.mono() - h.life.catalogRead.Moment() }
 
 // service returns the product's own code for answering clients.

@@ -105,7 +105,7 @@ func (s *server) start() {
 	l := &life{server: s, born: sim.now, reach: reach.New(roster.IDOf(s.name))}
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
-		Name: s.name, Peers: peers, Shards: sim.shards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
+		Name: s.name, Peers: peers, Shards: sim.firstShards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
 		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0, LatestVersion: s.installed,
 	}, s.disk)
 	if err != nil && saved.Version > s.installed {

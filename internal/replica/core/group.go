@@ -92,7 +92,13 @@ func openGroup(n *Node, id roster.Group) (*group, error) {
 	return g, g.startRaft()
 }
 
+// added reports whether the cluster was founded without the group.
+func (g *group) added() bool { return int(g.id) >= len(g.node.genesis.Roster.Places) }
+
 func (g *group) origin() *store.Checkpoint {
+	if g.added() {
+		return &store.Checkpoint{At: store.Origin, Members: g.node.Roster().GrowthOf(g.id).Members(g.id)}
+	}
 	return &store.Checkpoint{At: store.Origin, Members: g.node.genesis.Members(g.id)}
 }
 

@@ -23,9 +23,6 @@ type hold struct {
 
 // resume opens the groups of a disk that has some, now or when its hold ends.
 func (n *Node) resume(saved *store.Server) error {
-	if err := n.checkShards(saved.Genesis); err != nil {
-		return err
-	}
 	if stillborn, err := n.stillborn(saved.Genesis); stillborn || err != nil {
 		return err
 	}
@@ -36,6 +33,9 @@ func (n *Node) resume(saved *store.Server) error {
 	}
 	if catalog.Known != nil {
 		h.catalog = catalog.Known
+	}
+	if shards := h.catalog.Roster.Shards(); n.cfg.Shards != shards && n.cfg.Shards != h.catalog.Roster.FirstShards() {
+		n.cfg.Log.Warn("the setting of shards counts only for a new cluster: `changewatch servers shards` adds some to this one", "setting", n.cfg.Shards, "shards", shards)
 	}
 	others := func(r *roster.Roster) []roster.ID { return without(r.Staying(), n.id) }
 	for _, id := range others(n.founders) {

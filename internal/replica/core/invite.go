@@ -15,6 +15,9 @@ func (n *Node) SetWarm(id roster.Group, warm bool) { n.cold[id] = !warm }
 
 // Next reports whether this server is the one to lead a group when its present leader goes or gives way.
 func (n *Node) Next(id roster.Group) bool {
+	if !n.has(id) {
+		return false
+	}
 	leader := n.Leader(id)
 	next, _ := first(n.Roster().Places[id], func(server roster.ID) bool {
 		return server != leader && (server == n.id || n.up(n.peer(server)))

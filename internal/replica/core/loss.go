@@ -120,7 +120,7 @@ func (g *group) outvoted(voters []roster.ID) bool {
 
 // Lost says what a shard has lost and what an operator can do, or returns "".
 func (n *Node) Lost(id roster.Group) string {
-	if n.genesis == nil {
+	if !n.has(id) {
 		return ""
 	}
 	return n.lossAdvice(n.groups[id : id+1])

@@ -82,6 +82,7 @@ func (g *group) know(m *roster.Members) {
 	g.write(func(w kv.Writer) { record.Write(w, id) }, nil)
 	if m.Roster != nil {
 		g.node.meet(m.Roster)
+		g.node.grow(m.Roster)
 		g.node.heedLosses(m.Roster)
 		if g.node.unlisted() {
 			g.node.cfg.Log.Warn("this server's peers name too few of the members: add the rest, or with a lost or old disk it may take itself for the whole cluster")
@@ -232,7 +233,8 @@ func (g *group) placedHere() bool {
 	if catalog.record.DroppedAt > catalog.members.Index { // its roster had removed this server
 		return false
 	}
-	return slices.Contains(catalog.members.Roster.Places[g.id], g.node.id)
+	places := catalog.members.Roster.Places
+	return int(g.id) >= len(places) || slices.Contains(places[g.id], g.node.id)
 }
 
 // idle reports whether no work on the group's copy is under way.

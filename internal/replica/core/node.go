@@ -35,10 +35,8 @@ type Config struct {
 	Name string
 	// Peers gives the address of each server by name, this one included. They found the cluster if there is none.
 	Peers map[string]string
-	// Shards is fixed for the life of a cluster.
-	Shards int
-	// Replicas is used only when the cluster is founded.
-	Replicas int
+	// Shards and Replicas are used only when the cluster is founded.
+	Shards, Replicas int
 	// LatestVersion is the latest cluster version that this build can follow.
 	LatestVersion int
 	// JoinOnly keeps an empty server from founding a cluster.
@@ -95,7 +93,7 @@ type Node struct {
 	declined bool // to found a cluster
 	trusted  bool // during a hold
 	grace    int
-	cold     []bool        // by group
+	cold     map[roster.Group]bool
 	invited  *roster.Group // the one that it last asked to lead
 	writing  []int         // when each unfinished write was issued
 	wrote    int           // how many ticks the last finished one took
@@ -114,7 +112,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, id: roster.IDOf(cfg.Name), disk: disk, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), founders: founders, cold: make([]bool, cfg.Shards+1)}
+	n := &Node{cfg: cfg, id: roster.IDOf(cfg.Name), disk: disk, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), founders: founders, cold: map[roster.Group]bool{}}
 	n.version = roster.FirstVersion
 	n.meet(founders)
 	saved, err := store.ReadServer(disk)
@@ -148,26 +146,12 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 
 // begin opens the groups, once the cluster is known.
 func (n *Node) begin(genesis *roster.Genesis) error {
-	if err := n.checkShards(genesis); err != nil {
-		return err
-	}
 	n.genesis, n.unsaved = genesis, true
 	n.save()
-	for id := range genesis.Roster.Places {
-		g, err := openGroup(n, roster.Group(id))
-		if err != nil {
-			return err
-		}
-		n.groups = append(n.groups, g)
+	if err := n.openGroups(); err != nil {
+		return err
 	}
 	n.meet(n.Roster())
-	return nil
-}
-
-func (n *Node) checkShards(genesis *roster.Genesis) error {
-	if shards := len(genesis.Roster.Places) - 1; shards != n.cfg.Shards {
-		return fmt.Errorf("the cluster has %d shards, but this server was started with %d", shards, n.cfg.Shards)
-	}
 	return nil
 }
 
@@ -214,7 +198,7 @@ func (n *Node) Propose(id roster.Group, term uint64, entry []byte, tag any) erro
 
 // Term returns the term in which this server takes proposals for a group, or zero.
 func (n *Node) Term(id roster.Group) uint64 {
-	if n.genesis == nil || n.groups[id].handover != nil {
+	if !n.has(id) || n.groups[id].handover != nil {
 		return 0
 	}
 	return n.groups[id].leading
@@ -222,7 +206,7 @@ func (n *Node) Term(id roster.Group) uint64 {
 
 // Hosts reports whether this server holds a copy of a group, however stale.
 func (n *Node) Hosts(id roster.Group) bool {
-	return n.genesis != nil && n.groups[id].record.Known.Has(n.id)
+	return n.has(id) && n.groups[id].record.Known.Has(n.id)
 }
 
 // Stop makes the server hand over the groups that it leads, and stand for no more.

@@ -226,7 +226,7 @@ func (g *group) survey() survey {
 	if s.unvouched {
 		g.surveyBeyond(&s)
 	}
-	if restored := (store.Position{Term: store.Origin.Term + 1}); g.node.genesis.Restored && s.floor.Before(restored) {
+	if restored := (store.Position{Term: store.Origin.Term + 1}); g.node.genesis.Restored && !g.added() && s.floor.Before(restored) {
 		s.floor = restored
 	}
 	return s

@@ -112,7 +112,8 @@ func (n *Node) hear(from *peer, packet *Packet) {
 		must(n.begin(r.Genesis))
 	}
 	from.report, from.heard = r, n.now
-	for _, g := range n.groups {
+	for i := 0; i < len(n.groups); i++ { // the catalog may add others
+		g := n.groups[i]
 		if theirs := r.of(g.id); theirs != nil && theirs.Known != nil {
 			g.know(theirs.Known)
 			g.noteCommitted(theirs.Required)
@@ -126,7 +127,7 @@ func (n *Node) hear(from *peer, packet *Packet) {
 
 // Leader returns the server that seems to lead a group, or zero.
 func (n *Node) Leader(id roster.Group) roster.ID {
-	if n.genesis == nil {
+	if !n.has(id) {
 		return 0
 	}
 	if g := n.groups[id]; g.recovered && g.members.Has(n.id) && g.record.Known.Has(n.id) {

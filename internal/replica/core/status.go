@@ -76,7 +76,7 @@ func (n *Node) Status() Status {
 	s.Version, s.LatestVersion = n.version, n.cfg.LatestVersion
 	var missing []roster.ID
 	if n.genesis == nil {
-		missing, s.Groups = n.unanswered(), WaitingGroups(n.cfg.Shards)
+		missing, s.Groups = n.unanswered(), WaitingGroups(n.Roster().Shards())
 	}
 	if n.hold != nil {
 		missing = slices.Concat(n.hold.strangers, n.hold.outdated)

@@ -59,6 +59,9 @@ type Roster struct {
 	Losses []Loss `cbor:"6,keyasint,omitempty"`
 	// Version is the cluster version. It only rises, and zero stands for FirstVersion.
 	Version int `cbor:"7,keyasint,omitempty"`
+	// Growths are in order. GrownFrom is how many shards there were before the first, in this cluster or one that it was restored from.
+	Growths   []Growth `cbor:"8,keyasint,omitempty"`
+	GrownFrom int      `cbor:"9,keyasint,omitempty"`
 }
 
 // FirstVersion is the cluster version that every cluster begins with.

@@ -30,8 +30,8 @@ type backupHeader struct {
 }
 
 // Backup writes the group's exact state after entry applied: its rows, and the entries since their checkpoint.
-// No later entry may have been applied to the view.
-func (r Rows) Backup(w io.Writer, view View, applied Position) error {
+// No later entry may have been applied to the view. Any more entries follow those.
+func (r Rows) Backup(w io.Writer, view View, applied Position, more ...[]byte) error {
 	next, err := r.firstUnsaved(view)
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func (r Rows) Backup(w io.Writer, view View, applied Position) error {
 	if next <= applied.Index {
 		return fmt.Errorf("%v was being replaced by a snapshot: try again", r.Group)
 	}
-	return WriteFrame(w, nil)
+	return writeLast(w, more)
 }
 
 // firstUnsaved returns the index of the first entry that the rows' checkpoint lacks.
@@ -83,12 +83,17 @@ func lastEntry(view View, g roster.Group, from Position) (last Position, err err
 
 // BackupAfresh writes a group that has no rows, and only the entries given.
 func BackupAfresh(w io.Writer, g roster.Group, entries ...[]byte) error {
-	for _, frame := range slices.Concat([][]byte{Encode(backupHeader{g, Origin.Term}), nil}, entries, [][]byte{nil}) {
+	return writeLast(w, slices.Concat([][]byte{Encode(backupHeader{g, Origin.Term}), nil}, entries))
+}
+
+// writeLast writes frames, and the empty one that ends a group.
+func writeLast(w io.Writer, frames [][]byte) error {
+	for _, frame := range frames {
 		if err := WriteFrame(w, frame); err != nil {
 			return err
 		}
 	}
-	return nil
+	return WriteFrame(w, nil)
 }
 
 // ForMachine reports whether e is for the group's machine, and not for Raft itself.

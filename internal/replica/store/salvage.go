@@ -50,7 +50,9 @@ func ReadRemains(view View, g roster.Group) (*Remains, error) {
 }
 
 // Backup is Rows.Backup. After an error, part may have been written.
-func (r *Remains) Backup(w io.Writer) error { return r.rows.Backup(w, r.view, r.Last) }
+func (r *Remains) Backup(w io.Writer, more ...[]byte) error {
+	return r.rows.Backup(w, r.view, r.Last, more...)
+}
 
 // Replay brings a machine to the state that Backup writes, and changes no row.
 func (r *Remains) Replay(m kv.Machine) error {

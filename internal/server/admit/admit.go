@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"changewatch.dev/changewatch/internal/replica/growing"
 )
 
 const (
@@ -31,24 +33,26 @@ const (
 
 // Door is one server's. It holds nothing back for want of cores until Run is called.
 type Door struct {
-	shards int
-	wait   atomic.Int64
+	wait atomic.Int64
 	// hindered counts down the adjustments that are left of hinderedFor.
 	hindered             atomic.Int64
 	short, long, imports *lane
 	// importing has a seat for each shard.
-	importing []chan struct{}
+	importing growing.List[chan struct{}]
 }
 
 // New returns the Door of a server in a cluster of so many shards.
 func New(shards int) *Door {
-	d := &Door{shards: shards, short: newLane(2, widest, readQueueFor), long: newLane(1, widest, readQueueFor)}
+	d := &Door{short: newLane(2, widest, readQueueFor), long: newLane(1, widest, readQueueFor)}
 	d.imports = newLane(1, float64(max(1, runtime.GOMAXPROCS(0)*3/4)), importQueueFor)
 	for range shards {
-		d.importing = append(d.importing, make(chan struct{}, 1))
+		d.AddShard()
 	}
 	return d
 }
+
+// AddShard allows for one more. Calls must not overlap.
+func (d *Door) AddShard() { d.importing.Add(make(chan struct{}, 1)) }
 
 // Wait returns how long work that is ready to run has lately waited for a core, in Go's queues and the system's.
 // It grows with load, and not with distance or a slow disk.

@@ -44,7 +44,7 @@ func (i *Import) Step(ctx context.Context, shard int, commit func() (time.Durati
 		return err
 	}
 	select {
-	case i.door.importing[shard] <- struct{}{}:
+	case i.door.importing.At(shard) <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -54,7 +54,7 @@ func (i *Import) Step(ctx context.Context, shard int, commit func() (time.Durati
 	if err == nil {
 		i.rest(ctx, took)
 	}
-	if <-i.door.importing[shard]; err == nil && max(wait, i.door.Wait()) > bulkTolerance {
+	if <-i.door.importing.At(shard); err == nil && max(wait, i.door.Wait()) > bulkTolerance {
 		i.rest(ctx, (busyRest-1)*took)
 	}
 	return err

@@ -26,9 +26,9 @@ func (d *Door) laneOf(method string) (l *lane, shards int) {
 		return d.short, 1
 	// These tell an operator what is wrong with the cluster, and what has newly gone wrong in the network.
 	case api.ChangewatchGetStatusProcedure, api.ChangewatchListAlertsProcedure, api.ChangewatchGetMembershipProcedure:
-		return d.short, d.shards
+		return d.short, len(d.importing.All())
 	}
-	return d.long, d.shards
+	return d.long, len(d.importing.All())
 }
 
 // WrapUnary implements connect.Interceptor. It admits the reads of the public API.

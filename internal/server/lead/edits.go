@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -34,6 +35,9 @@ func (l *Leader) follow(e *shard.Entry) {
 	}
 	lacking := catalog.EditsAfter(news.edits, l.state.Edited())
 	if len(lacking) == 0 {
+		if l.state.Edited() < news.forgotten { // it will never have those, and readers must not wait for them
+			e.Edits = []*edit.Edit{{Number: news.forgotten}}
+		}
 		return
 	}
 	room, cleared := editedAtOnce, lacking[len(lacking)-1].Number
@@ -54,7 +58,9 @@ func (l *Leader) follow(e *shard.Entry) {
 // partOf returns what concerns this shard of an edit.
 func (l *Leader) partOf(e *edit.Edit) *edit.Edit {
 	ours := func(names []route.VP) []route.VP {
-		return slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool { return shard.Of(name, l.cfg.Plan.Shards) != l.cfg.Plan.Shard })
+		return slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool {
+			return l.tray.news.placement.Of(name, cmp.Or(l.cfg.FirstShards, l.cfg.Plan.Shards)) != l.cfg.Plan.Shard
+		})
 	}
 	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed)}
 	if len(e.VPs) == 0 || len(part.VPs) > 0 {

@@ -54,6 +54,15 @@ func (f *follower) catchUp() {
 	}
 }
 
+func TestANewShardDoesNotOweTheEditsThatAreForgotten(t *testing.T) {
+	f := &follower{State: shard.New(), t: t, rows: shard.NewMemRows(), catalog: catalog.New()}
+	number := f.catalog.Do(&catalog.Entry{Edit: &edit.Edit{AddVPs: []route.VP{"vp"}}}).Edit
+	f.catalog.Do(&catalog.Entry{ForgetEdits: number})
+	if f.round(); f.Edited() != number || len(f.VPs()) > 0 {
+		t.Errorf("it has come to edit %d of %d, and has %d vantage points", f.Edited(), number, len(f.VPs()))
+	}
+}
+
 // tracked is what should come of edits that are done at once, and in order.
 type tracked struct {
 	common  map[route.Addr]bool

@@ -54,6 +54,8 @@ type Now struct {
 type Config struct {
 	// Plan's FirstOrder is filled in for each planner.
 	Plan plan.Config
+	// FirstShards is how many the cluster had before it first grew. Zero means Plan.Shards.
+	FirstShards int
 	// Strategy is nil but in the lab.
 	Strategy Strategy
 	// Term must differ for each Leader of a shard, and rise.

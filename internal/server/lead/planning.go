@@ -77,6 +77,9 @@ func (l *Leader) learn(now route.Time) {
 	first := !p.learnt && n.briefed // even with no events, it then recalls what the shard has of old ones
 	p.learnt, p.version = true, n.version
 	p.Describe(n.origins, n.weights)
+	if own, ok := p.Planner.(ownPlanner); ok {
+		own.ShareWith(n.placement.Span)
+	}
 	if n.rules.ExcludedVersion > p.excluded {
 		p.excluded = n.rules.ExcludedVersion
 		p.Exclude(now, n.rules.Excludes)

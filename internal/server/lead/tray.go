@@ -32,12 +32,15 @@ type tray struct {
 
 // news is what Brief took from the catalog.
 type news struct {
-	rules   *catalog.Rules
-	origins *asn.Table
-	weights *catalog.Weights
-	hints   []catalog.Hint
-	edits   []*edit.Edit
-	common  []route.Addr
+	rules     *catalog.Rules
+	origins   *asn.Table
+	weights   *catalog.Weights
+	hints     []catalog.Hint
+	edits     []*edit.Edit
+	common    []route.Addr
+	placement catalog.Placement
+	// forgotten is the number of the last edit before those.
+	forgotten uint64
 	// events holds those that the planner has not had.
 	events []*event.Event
 	// briefed says that with those it has had all.
@@ -71,6 +74,7 @@ func (l *Leader) Brief(cat *catalog.State) {
 	}
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
 	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
+	t.news.placement, t.news.forgotten = cat.Placement(), cat.ForgottenEdits()
 	if book := cat.Events(); book.Version() > t.news.version {
 		t.news.events = append(t.news.events, book.Since(t.news.version)...)
 		t.news.version = book.Version()

@@ -73,7 +73,8 @@ var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 
 // LastHeard returns when a vantage point's prober last was, or zero.
 func (s *Service) LastHeard(ctx context.Context, vp route.VP) (route.Time, error) {
-	heard, err := heardOp.ask(s.begin(ctx), s.ShardOf(vp), &vp)
+	a := s.begin(ctx)
+	heard, err := heardOp.ask(a, a.shardOf(vp), &vp)
 	if err != nil {
 		return 0, err
 	}

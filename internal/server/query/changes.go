@@ -44,7 +44,7 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 	}
 	q.Resume, _ = wire.ParsePlace(req.GetPageToken())
 	a, res := s.begin(ctx), &api.ListChangesResponse{}
-	next, err := a.turnPage(req, s.shardsOf(f.VP), func(page pageQuestion) (int, string, error) {
+	next, err := a.turnPage(req, a.shardsOf(f.VP), func(page pageQuestion) (int, string, error) {
 		q.Page = page
 		part, err := changesOp.ask(a, page.From.Shard, &q)
 		res.Changes = append(res.Changes, part.GetChanges()...)

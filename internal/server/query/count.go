@@ -28,7 +28,7 @@ func (s *Service) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 	if req.GetSets() && c.Filter.VP == "" {
 		return nil, invalid("sets are for one vantage point at a time: name it in the filter")
 	}
-	parts, err := countOp.askAll(a, s.shardsOf(c.Filter.VP), &countQuestion{c, req.GetSets()})
+	parts, err := countOp.askAll(a, a.shardsOf(c.Filter.VP), &countQuestion{c, req.GetSets()})
 	if err != nil {
 		return nil, err
 	}

@@ -115,7 +115,8 @@ func trackedBy(vps []*shard.VantagePoint, d routeset.Dest, addr route.Addr) trac
 
 // Replies returns the Response of every destination that a vantage point tracks.
 func (s *Service) Replies(ctx context.Context) (map[route.Addr]Response, error) {
-	parts, err := repliesOp.askAll(s.begin(ctx), s.shardsOf(""), &destinationsQuestion{Size: math.MaxInt})
+	a := s.begin(ctx)
+	parts, err := repliesOp.askAll(a, a.shardsOf(""), &destinationsQuestion{Size: math.MaxInt})
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +155,7 @@ func (s *Service) readDestinations(ctx context.Context, req *api.ListDestination
 	} else if err := cmp.Or(errSize, errFilter); err != nil {
 		return nil, err
 	}
-	parts, err := destinationsOp.askAll(a, s.shardsOf(f.VP), q)
+	parts, err := destinationsOp.askAll(a, a.shardsOf(f.VP), q)
 	if err != nil {
 		return nil, err
 	}

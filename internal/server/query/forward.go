@@ -60,6 +60,9 @@ func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
 
 // forward asks shards at another server. Those that the first one's server lacks go in a further call.
 func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index int) *Req) ([]*Res, error) {
+	if a.unlocated != nil {
+		return nil, a.unlocated
+	}
 	call, place := &Call{Op: o.name, To: to}, map[int]int{}
 	for i, index := range shards {
 		body, err := encode(req(index))

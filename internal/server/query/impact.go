@@ -45,7 +45,7 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.Get
 		}
 	}
 	a := s.begin(ctx)
-	parts, err := impactOp.askAll(a, s.shardsOf(f.VP), &impactQuestion{Place: place, Filter: f})
+	parts, err := impactOp.askAll(a, a.shardsOf(f.VP), &impactQuestion{Place: place, Filter: f})
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ type midway struct {
 // news returns the events that a reader has not heard the latest of, and where that leaves it.
 // A new reader gets those that are open, or the one that it asked for.
 func (a *answer) news(text string, id event.ID) (from cursor, events []*event.Event, to bookMark, err error) {
-	from = cursor{Event: id, Shards: make([]shardMark, a.store.Shards())}
+	from = cursor{Event: id}
 	if err := parseToken(text, &from); err != nil {
 		return from, nil, to, err
 	}
@@ -88,8 +88,12 @@ func (a *answer) news(text string, id event.ID) (from cursor, events []*event.Ev
 	} else {
 		err = failed
 	}
-	if err == nil && (from.Event != id || len(from.Shards) != a.store.Shards() || from.Book.Version > to.Version) {
+	if err == nil && (from.Event != id || len(from.Shards) > a.countShards() || text != "" && len(from.Shards) < a.store.FirstShards() || from.Book.Version > to.Version) {
 		err = errToken
+	}
+	// A reader has had nothing of the shards that were added since, and is owed all that they have had meanwhile.
+	for len(from.Shards) < a.countShards() {
+		from.Shards = append(from.Shards, shardMark{Book: from.Book})
 	}
 	events = slices.DeleteFunc(events, func(e *event.Event) bool { return !shown(e) || text == "" && id == 0 && e.Status != event.Open })
 	return from, events, to, err
@@ -146,7 +150,7 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 			merged = append(merged, e.ID)
 		}
 	}
-	parts, err := membersOp.askEach(a, s.shardsOf(""), func(index int) *membersQuestion {
+	parts, err := membersOp.askEach(a, a.shardsOf(""), func(index int) *membersQuestion {
 		return &membersQuestion{
 			Event: id, States: states, From: from.Shards[index], Midway: midways[index], Room: s.updateBytes / len(from.Shards),
 			Numbered: req.GetNoNumberings(), Book: book, Merged: merged,
@@ -275,7 +279,7 @@ func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int
 		return nil, nil, err
 	}
 	for _, e := range events {
-		if !shown(e) || e.ID < from.Event || q.Event == 0 && q.From.Version == 0 && e.Status != event.Open && e.Closed < from.Then.Book.Now {
+		if !shown(e) || e.ID < from.Event || q.Event == 0 && q.From.Version == 0 && e.Status != event.Open && e.Closed < cmp.Or(q.From.Book.Now, from.Then.Book.Now) {
 			continue
 		}
 		since := q.From.Version

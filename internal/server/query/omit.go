@@ -5,9 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // silentAfter outlasts an election.
@@ -17,8 +14,8 @@ const silentAfter = 5 * time.Second
 func (s *Service) Silent(ctx context.Context) []int {
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
-	a, shards := s.begin(ctx), s.shardsOf("")
-	answered := make([]bool, s.store.Shards())
+	a := s.begin(ctx)
+	shards, answered := a.shardsOf(""), make([]bool, a.countShards())
 	var asking sync.WaitGroup
 	for _, index := range shards {
 		asking.Go(func() {
@@ -37,6 +34,3 @@ func (s *Service) Omitting(shards []int) *Service {
 	part.omitted = shards
 	return &part
 }
-
-// ShardOf returns the shard that has a vantage point's paths.
-func (s *Service) ShardOf(vp route.VP) int { return shard.Of(vp, s.store.Shards()) }

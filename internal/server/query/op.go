@@ -97,6 +97,10 @@ type answer struct {
 	oldest route.Time
 	// countedAt is a time at which the totals of the events that it has read were up to date.
 	countedAt route.Time
+	// counted is how many shards it takes the cluster to have, once it has needed them all.
+	counted int
+	// unlocated is why the shard of its vantage point is only a guess. No shard is then asked, since it might deny what another has.
+	unlocated error
 	// warming waits for the shards that warm has started to bring up to date.
 	warming map[int]func() (route.Time, error)
 	// confirming waits until the catalog has been brought up to date for this answer. It is nil until that has begun.
@@ -122,6 +126,9 @@ func (a *answer) warm(shards []int) {
 
 // read gives access to a shard once it and the catalog are up to date. Any op may look things up in the catalog.
 func (a *answer) read(index int) (*read, error) {
+	if a.unlocated != nil {
+		return nil, a.unlocated
+	}
 	confirmed := a.confirmCatalog()
 	asOf, err := a.freshShard(index)
 	if err == nil {
@@ -152,6 +159,7 @@ func (a *answer) freshCatalog() error {
 		return errNoCatalog
 	} else if err == nil {
 		a.drawsOn(asOf)
+		return a.checkCount()
 	}
 	return err
 }
@@ -196,18 +204,6 @@ func (a *answer) catalog(read func(*catalog.State)) error {
 		})
 	}
 	return err
-}
-
-// shardsOf returns the shard of a vantage point, or every shard if none is named.
-func (s *Service) shardsOf(vp route.VP) []int {
-	shards := []int{s.ShardOf(vp)}
-	if vp == "" {
-		shards = make([]int, s.store.Shards())
-		for i := range shards {
-			shards[i] = i
-		}
-	}
-	return slices.DeleteFunc(shards, func(index int) bool { return slices.Contains(s.omitted, index) })
 }
 
 // read is an op's access to a shard and the catalog, which have been brought up to date.

@@ -90,7 +90,7 @@ func (a *answer) positionOf(token string, firstShard int) (position, error) {
 		err := parseToken(token, &from)
 		return from, err
 	}
-	found, err := positionOp.ask(a, shard.Of(place.VP, a.store.Shards()), &pathQuestion{Path: Path{place.VP, place.Dest}})
+	found, err := positionOp.ask(a, a.shardOf(place.VP), &pathQuestion{Path: Path{place.VP, place.Dest}})
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return from, errToken
 	} else if err != nil {

@@ -47,7 +47,7 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 // readPaths reads as many paths as a page holds, and returns those that pass the sifting.
 func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	a, res := s.begin(ctx), &api.ListPathsResponse{}
-	shards := s.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
+	shards := a.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
 	if len(shards) == 0 { // all are omitted
 		return res, nil
 	}

@@ -24,7 +24,9 @@ var ErrElsewhere = connect.NewError(connect.CodeUnavailable, errors.New("this se
 
 // Store is where the state is. A shard may be held while the catalog is taken, but not the other way round.
 type Store interface {
+	// Shards covers all that the catalog has placed a vantage point in. FirstShards is how many there were before the cluster grew.
 	Shards() int
+	FirstShards() int
 	// Now reads the cluster clock.
 	Now() route.Time
 	// Judged is the time against which to judge how lately a shard that is being held has heard of something.
@@ -73,6 +75,9 @@ type Still struct {
 
 // Shards implements Store.
 func (s Still) Shards() int { return len(s.States) }
+
+// FirstShards implements Store.
+func (s Still) FirstShards() int { return len(s.States) }
 
 // Now implements Store.
 func (s Still) Now() route.Time { return s.Clock() }

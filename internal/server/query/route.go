@@ -57,7 +57,7 @@ func askPath[Res any](a *answer, o op[pathQuestion, Res], req pathRequest, q pat
 	if q.Path, err = a.FindPath(a.ctx, req.GetVantagePoint(), req.GetDestination()); err != nil {
 		return nil, err
 	}
-	return o.ask(a, shard.Of(q.VP, a.store.Shards()), &q)
+	return o.ask(a, a.shardOf(q.VP), &q)
 }
 
 // heldPath is a path of a shard that is being held still.

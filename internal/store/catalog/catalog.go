@@ -49,6 +49,9 @@ type Entry struct {
 	// Leap is how far, if the time cannot say: because the IDs are ahead of it, or it is ahead of the leader's wall clock.
 	Leap       event.ID `cbor:"41,keyasint,omitempty"`
 	ClockAhead bool     `cbor:"42,keyasint,omitempty"`
+	// Placing adds to the placement. Placement replaces it, which only a salvage does.
+	Placing   *Placing   `cbor:"80,keyasint,omitempty"`
+	Placement *Placement `cbor:"81,keyasint,omitzero"`
 	// Guard must hold, or the entry does nothing.
 	Guard *Guard `cbor:"30,keyasint,omitempty"`
 }
@@ -68,6 +71,8 @@ type Outcome struct {
 	Overtaken bool `cbor:"30,keyasint,omitempty"`
 	// Edit is the number that the entry's Edit got.
 	Edit uint64 `cbor:"31,keyasint,omitempty"`
+	// Span is that of the placement: no later shard had a vantage point.
+	Span int `cbor:"60,keyasint,omitempty"`
 	// Warnings are those of its Listing.
 	Warnings []string `cbor:"33,keyasint,omitempty"`
 }
@@ -95,6 +100,7 @@ type State struct {
 	weights           *Weights
 	targets           *target.Table
 	edits             edits
+	placement         Placement
 	hints             []Hint
 	hinted            uint64
 	settings          map[string][]byte
@@ -152,7 +158,11 @@ func (s *State) do(e *Entry) Outcome {
 		return Outcome{Overtaken: true}
 	}
 	s.endTurn(e)
-	var out Outcome
+	set(&s.placement, e.Placement)
+	if e.Placing != nil {
+		s.place(e.Placing)
+	}
+	out := Outcome{Span: s.placement.Span}
 	switch {
 	case e.Listing != nil:
 		out.Edit, out.Warnings = s.takeListing(e.Listing)

@@ -37,6 +37,7 @@ type checkpoint struct {
 	Retired   map[route.Addr]route.Time        `cbor:"16,keyasint,omitempty"`
 	Edits     edits                            `cbor:"30,keyasint"`
 	Targets   map[route.Addr]target.Claim      `cbor:"33,keyasint,omitempty"`
+	Placement Placement                        `cbor:"80,keyasint,omitzero"`
 	Restore   uint64                           `cbor:"40,keyasint,omitempty"`
 	Inherited event.ID                         `cbor:"41,keyasint,omitempty"`
 }
@@ -53,7 +54,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		Version: s.events.Version(), LastID: s.events.LastID(), Events: s.events.All(),
 		Labels: maps.Clone(s.labels), Hints: s.hints, Hinted: s.hinted, Settings: maps.Clone(s.settings),
 		Archive: s.archive, Newest: s.newest, CountedAt: s.countedAt, Retired: maps.Clone(s.retired), Edits: s.edits,
-		Targets: s.targets.Claims(),
+		Targets: s.targets.Claims(), Placement: s.placement,
 		Restore: s.restore, Inherited: s.inherited,
 	}
 	c.Archive.Shelves = slices.Clone(c.Archive.Shelves)
@@ -100,7 +101,7 @@ func (s *State) decode(data []byte) error {
 	s.events = event.NewBook(c.Version, c.LastID, c.Events)
 	s.archive, s.newest, s.countedAt = c.Archive, c.Newest, c.CountedAt
 	s.edits, s.restore, s.inherited = c.Edits, c.Restore, c.Inherited
-	s.targets = target.NewTable(c.Targets)
+	s.targets, s.placement = target.NewTable(c.Targets), c.Placement
 	if err := s.adoptOldCommon(); err != nil {
 		return err
 	}

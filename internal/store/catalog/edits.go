@@ -36,7 +36,7 @@ func (s *State) LastEdit() uint64 {
 	return s.edits.Last
 }
 
-// ForgottenEdits returns the number of the latest edit that is forgotten, or zero. Only a salvaged shard can lack it.
+// ForgottenEdits returns the number of the latest edit that is forgotten, or zero. Only a shard that is new, emptied or salvaged can lack it.
 func (s *State) ForgottenEdits() uint64 { return s.edits.Forgotten }
 
 // Edits returns those that are not forgotten, in order. The slice may be kept.
