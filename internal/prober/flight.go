@@ -119,7 +119,11 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		}
 	case r.From.Answers() && !c.forks.either(at, r.From):
 		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
-		c.finish(j, f.result(r))
+		result := f.result(r)
+		if o := &j.order; o.Purpose == probe.Watch && o.TTLs[2] != 0 && j.unsent == 0 && j.replies == 1 {
+			result.Timing = probe.Timing{Micros: uint32(rtt.Microseconds()), First: o.TTLs[0], Rationed: c.cfg.Source.Flow.Protocol == packet.UDP}
+		}
+		c.finish(j, result)
 		return true
 	case f.nth == j.sent:
 		j.awaiting = false // this hop tells a Check nothing

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/quality"
+	"changewatch.dev/changewatch/internal/quality/meter"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -18,6 +20,7 @@ type cluster struct {
 	pool    *lead.Pool
 	decided route.Time
 	members []*member
+	quality quality.State
 }
 
 // member is one shard and its leader.
@@ -25,6 +28,7 @@ type member struct {
 	state  *shard.State
 	rows   *shard.MemRows
 	leader *lead.Leader
+	meter  *meter.Meter
 	vps    []*vantagePoint
 	// took is the wall time of each of its last steps.
 	took [cycle]time.Duration
@@ -68,6 +72,7 @@ func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
 		return nil
 	}
 	out := m.state.Do(round.Entry, m.rows)
+	m.meter.Hear(round.Entry.Saves)
 	if m.listener != nil {
 		m.listener.Stored(out.Findings)
 	}

@@ -29,6 +29,7 @@ type internet struct {
 	// calm is the world without events.
 	calm     *world
 	timeline timeline
+	degraded map[linkID]*Degradation
 }
 
 func generate(n *Network) (*internet, error) {
@@ -56,7 +57,7 @@ func generate(n *Network) (*internet, error) {
 	}
 	// During an event, a background change may move other paths than it would in calm.
 	cores.Each(len(n.background), func(i int) { g.touched(&n.background[i]) })
-	return g, nil
+	return g, g.chooseDegradations(n)
 }
 
 func graphFor(seed uint64, spec scenario.Network) (*asGraph, error) {

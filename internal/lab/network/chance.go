@@ -24,6 +24,8 @@ const (
 	saltSwitch
 	saltGroups
 	saltPolicy
+	_
+	saltDegradation
 )
 
 // mix is the finaliser of SplitMix64.

@@ -31,6 +31,8 @@ type Network struct {
 	Prefixes []Prefix
 	// Occurrences is in the order of the scenario's events, with repeats side by side.
 	Occurrences []*Occurrence
+	// Degradations is in the order of the scenario's.
+	Degradations []*Degradation
 	// Warnings says where an event could not be what the scenario asked for.
 	Warnings []string
 

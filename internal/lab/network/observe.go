@@ -129,9 +129,12 @@ func (g *internet) answer(vp int, p *Probe, nonce uint64) (Reply, routerID) {
 	out := newTrail()
 	defer out.release()
 	t.walk(max(int(p.TTL), 1), out)
+	added, lost := g.suffered(out, p.At, nonce)
 	// A refusal has code 0, "no route", in both families.
-	last, reply := out.all[out.count-1], Reply{RTT: roundTrip(out.delay, nonce)}
+	last, reply := out.all[out.count-1], Reply{RTT: roundTrip(out.delay, nonce) + added}
 	switch {
+	case lost:
+		return Reply{Outcome: Lost}, noRouter
 	case out.ending == dropped, out.ending == arrived && d.silent:
 		return Reply{Outcome: Unanswered}, noRouter
 	case out.ending == arrived:

@@ -97,11 +97,12 @@ type parser struct {
 
 func (p *parser) top() keys {
 	return keys{
-		"name":     text(&p.Name),
-		"seed":     scalar(&p.Seed, ParseSeed),
-		"duration": span(&p.Duration, time.Millisecond),
-		"budget":   whole(&p.Budget, 1, 1_000_000),
-		"network":  p.network,
+		"name":         text(&p.Name),
+		"seed":         scalar(&p.Seed, ParseSeed),
+		"duration":     span(&p.Duration, time.Millisecond),
+		"budget":       whole(&p.Budget, 1, 1_000_000),
+		"network":      p.network,
+		"degradations": list(p.degradation),
 		"start": keys{
 			"routes": oneOf(&p.Start.Routes, RoutesKnown, RoutesNone),
 			"stale":  share(&p.Start.Stale),

@@ -23,6 +23,8 @@ type Scenario struct {
 	Cluster Cluster
 	Faults  []Fault
 	Queries Queries
+
+	Degradations []Degradation
 }
 
 // Placement says where the vantage points are.

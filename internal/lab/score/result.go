@@ -33,6 +33,11 @@ type Result struct {
 	NotCurrent        int `json:"not_current"`
 	NotCurrentButTrue int `json:"not_current_but_true"`
 
+	Degradations []DegradationScore `json:"degradations,omitempty"`
+	// DegradationsFound is the share of them that were in time. FalseDegradations counts the links that were wrongly blamed.
+	DegradationsFound *float64 `json:"degradations_found,omitempty"`
+	FalseDegradations *int     `json:"false_degradations"`
+
 	MaxProbesPerSecond int `json:"max_probes_per_second"`
 	Probes             int `json:"probes"`
 	ICMPDropped        int `json:"icmp_dropped"`

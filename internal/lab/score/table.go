@@ -25,6 +25,7 @@ func (r *Result) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintln(t)
 	}
+	writeDegradations(t, r.Degradations)
 	writeFields(t, "", reflect.ValueOf(*r))
 	return t.Flush()
 }

@@ -1,0 +1,100 @@
+package quality
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Pages is into how many parts a sheet is stored, so that the history of one link need not read all the others'.
+const Pages = 64
+
+// Figures are one minute of a link, or of a label. They are stored. Times are in milliseconds.
+type Figures struct {
+	_     struct{} `cbor:",toarray"`
+	Link  Link
+	Near  route.Addr
+	Label string
+	// Verdicts say whether Added and Loss mean anything, and Sure that no other link explains a symptom nearly as well.
+	Verdicts [Symptoms]Verdict
+	Sure     bool
+	// RTT is the mean round trip to the far end, or zero.
+	RTT, Added, Loss float32
+	Probes, VPs      uint32
+}
+
+// Worst returns the graver verdict.
+func (f *Figures) Worst() Verdict { return max(f.Verdicts[Delay], f.Verdicts[Loss]) }
+
+// Page returns the part of a sheet that has its link or label.
+func (f *Figures) Page() int {
+	return int(crc32.ChecksumIEEE(slices.Concat(f.Link.Hop[:], []byte(f.Label))) % Pages)
+}
+
+// Sheet is the figures of one minute.
+type Sheet struct {
+	Minute Minute `cbor:"1,keyasint"`
+	// Lacks counts the shards whose probes are missing, for all of the minute or for part.
+	Lacks  uint32    `cbor:"2,keyasint,omitempty"`
+	Links  []Figures `cbor:"3,keyasint,omitempty"`
+	Labels []Figures `cbor:"4,keyasint,omitempty"`
+}
+
+// Split returns its pages.
+func (s *Sheet) Split() []Sheet {
+	pages := slices.Repeat([]Sheet{{Minute: s.Minute, Lacks: s.Lacks}}, Pages)
+	for _, f := range s.Links {
+		p := &pages[f.Page()]
+		p.Links = append(p.Links, f)
+	}
+	for _, f := range s.Labels {
+		p := &pages[f.Page()]
+		p.Labels = append(p.Labels, f)
+	}
+	return pages
+}
+
+// figures sums up some probes. Those to the end give the round trip, and no more: a router may answer late, or not at all.
+func (e *evidence) figures(all, end *Tally) Figures {
+	const fewestReplies = 3
+	delay, loss := all.Counts[Delay], all.Counts[Loss]
+	f := Figures{Verdicts: [Symptoms]Verdict{e.verdict(Delay, delay), e.verdict(Loss, loss)}, Probes: all.Replies + loss.Bad}
+	if end.Replies >= fewestReplies {
+		f.RTT = end.RTT / float32(end.Replies)
+	}
+	// The mean of the majority adds up over shards, as a median would not, and no stray reply moves it.
+	switch f.Verdicts[Delay] {
+	case Raised:
+		f.Added = all.AddedSlow / float32(delay.Bad)
+	case Usual:
+		f.Added = max(all.AddedRest/float32(delay.Of-delay.Bad), 0)
+	}
+	if f.Verdicts[Loss] != TooLittle {
+		f.Loss = float32(trueLoss(loss))
+	}
+	return f
+}
+
+// trueLoss allows for the checks that lost all three probes, which are left out since a black hole does the same.
+// At a loss of p, the odds that one of the rest lost its first are p + p².
+func trueLoss(c Count) float64 {
+	odds := float64(c.Bad) / float64(max(c.Of-c.Bad, 1))
+	return min((math.Sqrt(1+4*odds)-1)/2, 1)
+}
+
+func (e *evidence) linkFigures(incumbent func(Link) bool) []Figures {
+	rows := make([]Figures, len(e.links))
+	for i := range e.links {
+		c := &e.links[i]
+		rows[i] = e.figures(&c.Beyond, &c.At)
+		rows[i].Link, rows[i].Near, rows[i].VPs = c.Link, c.Near, c.VPs
+	}
+	for s := range Symptoms {
+		for i, sure := range e.blame(s, incumbent) {
+			rows[i].Verdicts[s], rows[i].Sure = Here, rows[i].Sure || sure
+		}
+	}
+	return rows
+}
