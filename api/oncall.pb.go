@@ -146,6 +146,9 @@ const (
 	NoticeKind_NOTICE_KIND_PATHS_BACK NoticeKind = 5
 	// It stands for the oldest of very many notices that have waited for days.
 	NoticeKind_NOTICE_KIND_MISSED NoticeKind = 6
+	// A rule on delay or loss matches a link, or a further one does.
+	NoticeKind_NOTICE_KIND_DEGRADED          NoticeKind = 7
+	NoticeKind_NOTICE_KIND_DEGRADATION_ENDED NoticeKind = 8
 )
 
 // Enum value maps for NoticeKind.
@@ -158,15 +161,19 @@ var (
 		4: "NOTICE_KIND_WINDOW_ENDED",
 		5: "NOTICE_KIND_PATHS_BACK",
 		6: "NOTICE_KIND_MISSED",
+		7: "NOTICE_KIND_DEGRADED",
+		8: "NOTICE_KIND_DEGRADATION_ENDED",
 	}
 	NoticeKind_value = map[string]int32{
-		"NOTICE_KIND_UNSPECIFIED":  0,
-		"NOTICE_KIND_OPENED":       1,
-		"NOTICE_KIND_UPDATED":      2,
-		"NOTICE_KIND_CLOSED":       3,
-		"NOTICE_KIND_WINDOW_ENDED": 4,
-		"NOTICE_KIND_PATHS_BACK":   5,
-		"NOTICE_KIND_MISSED":       6,
+		"NOTICE_KIND_UNSPECIFIED":       0,
+		"NOTICE_KIND_OPENED":            1,
+		"NOTICE_KIND_UPDATED":           2,
+		"NOTICE_KIND_CLOSED":            3,
+		"NOTICE_KIND_WINDOW_ENDED":      4,
+		"NOTICE_KIND_PATHS_BACK":        5,
+		"NOTICE_KIND_MISSED":            6,
+		"NOTICE_KIND_DEGRADED":          7,
+		"NOTICE_KIND_DEGRADATION_ENDED": 8,
 	}
 )
 
@@ -988,9 +995,10 @@ type Notice struct {
 	// Where to dig in.
 	Url string `protobuf:"bytes,5,opt,name=url,proto3" json:"url,omitempty"`
 	// One of these is set.
-	Alert         *Alert  `protobuf:"bytes,6,opt,name=alert,proto3" json:"alert,omitempty"`
-	Window        *Window `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
-	Missed        *Missed `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Alert         *Alert       `protobuf:"bytes,6,opt,name=alert,proto3" json:"alert,omitempty"`
+	Window        *Window      `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
+	Missed        *Missed      `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Degradation   *Degradation `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1089,13 @@ func (x *Notice) GetMissed() *Missed {
 	return nil
 }
 
+func (x *Notice) GetDegradation() *Degradation {
+	if x != nil {
+		return x.Degradation
+	}
+	return nil
+}
+
 // Missed sums up notices that will not be sent one by one.
 type Missed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1090,7 +1105,9 @@ type Missed struct {
 	// Every alert that they were about, in order. All had closed.
 	AlertIds []uint64 `protobuf:"varint,4,rep,packed,name=alert_ids,json=alertIds,proto3" json:"alert_ids,omitempty"`
 	// Every maintenance window that they were about.
-	Windows       []string `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
+	Windows []string `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
+	// The hop of every degraded link that they were about.
+	DegradedHops  []string `protobuf:"bytes,6,rep,name=degraded_hops,json=degradedHops,proto3" json:"degraded_hops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1177,13 @@ func (x *Missed) GetWindows() []string {
 	return nil
 }
 
+func (x *Missed) GetDegradedHops() []string {
+	if x != nil {
+		return x.DegradedHops
+	}
+	return nil
+}
+
 type ListAlertsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1207,7 +1231,9 @@ type ListAlertsResponse struct {
 	// What was given up after three days. It is listed until a week after the last.
 	GivenUp []*Backlog `protobuf:"bytes,5,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// Set if alerts may be missing: events since then have not been judged on all their paths, as while a shard is down.
-	PartialSince  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=partial_since,json=partialSince,proto3" json:"partial_since,omitempty"`
+	PartialSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=partial_since,json=partialSince,proto3" json:"partial_since,omitempty"`
+	// The alerts about delay and loss that fire or closed in the last hour, newest first.
+	Degraded      []*Degradation `protobuf:"bytes,7,rep,name=degraded,proto3" json:"degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1306,13 @@ func (x *ListAlertsResponse) GetGivenUp() []*Backlog {
 func (x *ListAlertsResponse) GetPartialSince() *timestamppb.Timestamp {
 	if x != nil {
 		return x.PartialSince
+	}
+	return nil
+}
+
+func (x *ListAlertsResponse) GetDegraded() []*Degradation {
+	if x != nil {
+		return x.Degraded
 	}
 	return nil
 }
@@ -2076,7 +2109,7 @@ var File_changewatch_v1_oncall_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
+	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
 	"\x14DescribeEventRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\"\xf3\x04\n" +
@@ -2142,7 +2175,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\voccurrences\x18\x05 \x01(\rR\voccurrences\x12\x18\n" +
 	"\asummary\x18\x06 \x01(\tR\asummary\x12\x18\n" +
 	"\adetails\x18\a \x01(\tR\adetails\x12=\n" +
-	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\xad\x02\n" +
+	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\xec\x02\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.changewatch.v1.NoticeKindR\x04kind\x12*\n" +
@@ -2151,21 +2184,24 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12+\n" +
 	"\x05alert\x18\x06 \x01(\v2\x15.changewatch.v1.AlertR\x05alert\x12.\n" +
 	"\x06window\x18\a \x01(\v2\x16.changewatch.v1.WindowR\x06window\x12.\n" +
-	"\x06missed\x18\b \x01(\v2\x16.changewatch.v1.MissedR\x06missed\"\xbb\x01\n" +
+	"\x06missed\x18\b \x01(\v2\x16.changewatch.v1.MissedR\x06missed\x12=\n" +
+	"\vdegradation\x18\t \x01(\v2\x1b.changewatch.v1.DegradationR\vdegradation\"\xe0\x01\n" +
 	"\x06Missed\x12\x18\n" +
 	"\anotices\x18\x01 \x01(\rR\anotices\x120\n" +
 	"\x05first\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05first\x12.\n" +
 	"\x04last\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04last\x12\x1b\n" +
 	"\talert_ids\x18\x04 \x03(\x04R\balertIds\x12\x18\n" +
-	"\awindows\x18\x05 \x03(\tR\awindows\"\x13\n" +
-	"\x11ListAlertsRequest\"\xd1\x02\n" +
+	"\awindows\x18\x05 \x03(\tR\awindows\x12#\n" +
+	"\rdegraded_hops\x18\x06 \x03(\tR\fdegradedHops\"\x13\n" +
+	"\x11ListAlertsRequest\"\x8a\x03\n" +
 	"\x12ListAlertsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06alerts\x18\x02 \x03(\v2\x15.changewatch.v1.AlertR\x06alerts\x123\n" +
 	"\bbacklogs\x18\x03 \x03(\v2\x17.changewatch.v1.BacklogR\bbacklogs\x121\n" +
 	"\bnot_back\x18\x04 \x03(\v2\x16.changewatch.v1.WindowR\anotBack\x122\n" +
 	"\bgiven_up\x18\x05 \x03(\v2\x17.changewatch.v1.BacklogR\agivenUp\x12?\n" +
-	"\rpartial_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fpartialSince\"s\n" +
+	"\rpartial_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fpartialSince\x127\n" +
+	"\bdegraded\x18\a \x03(\v2\x1b.changewatch.v1.DegradationR\bdegraded\"s\n" +
 	"\aBacklog\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x18\n" +
 	"\anotices\x18\x02 \x01(\rR\anotices\x122\n" +
@@ -2236,7 +2272,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x15LINK_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLINK_KIND_KEPT\x10\x01\x12\x12\n" +
 	"\x0eLINK_KIND_LEFT\x10\x02\x12\x14\n" +
-	"\x10LINK_KIND_JOINED\x10\x03*\xc4\x01\n" +
+	"\x10LINK_KIND_JOINED\x10\x03*\x81\x02\n" +
 	"\n" +
 	"NoticeKind\x12\x1b\n" +
 	"\x17NOTICE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -2245,7 +2281,9 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x12NOTICE_KIND_CLOSED\x10\x03\x12\x1c\n" +
 	"\x18NOTICE_KIND_WINDOW_ENDED\x10\x04\x12\x1a\n" +
 	"\x16NOTICE_KIND_PATHS_BACK\x10\x05\x12\x16\n" +
-	"\x12NOTICE_KIND_MISSED\x10\x06B!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
+	"\x12NOTICE_KIND_MISSED\x10\x06\x12\x18\n" +
+	"\x14NOTICE_KIND_DEGRADED\x10\a\x12!\n" +
+	"\x1dNOTICE_KIND_DEGRADATION_ENDED\x10\bB!Z\x1fchangewatch.dev/changewatch/apib\x06proto3"
 
 var (
 	file_changewatch_v1_oncall_proto_rawDescOnce sync.Once
@@ -2295,9 +2333,10 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*Change)(nil),                // 30: changewatch.v1.Change
 	(*Recovery)(nil),              // 31: changewatch.v1.Recovery
 	(*Slowdown)(nil),              // 32: changewatch.v1.Slowdown
-	(*PathKey)(nil),               // 33: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
-	(*PathFilter)(nil),            // 35: changewatch.v1.PathFilter
+	(*Degradation)(nil),           // 33: changewatch.v1.Degradation
+	(*PathKey)(nil),               // 34: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*PathFilter)(nil),            // 36: changewatch.v1.PathFilter
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	28, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
@@ -2326,33 +2365,35 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	11, // 23: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
 	17, // 24: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
 	13, // 25: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
-	28, // 26: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
-	28, // 27: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
-	28, // 28: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 29: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	16, // 30: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	17, // 31: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
-	16, // 32: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
-	28, // 33: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
-	28, // 34: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	28, // 35: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	28, // 36: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	18, // 37: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	28, // 38: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	33, // 39: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	17, // 40: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	34, // 41: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	28, // 42: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 43: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	35, // 44: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
-	25, // 45: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	28, // 46: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 47: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	33, // 26: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
+	28, // 27: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
+	28, // 28: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
+	28, // 29: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 30: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	16, // 31: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	17, // 32: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
+	16, // 33: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
+	28, // 34: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
+	33, // 35: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
+	28, // 36: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	28, // 37: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	28, // 38: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	18, // 39: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	28, // 40: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	34, // 41: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	17, // 42: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	35, // 43: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	28, // 44: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 45: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	36, // 46: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
+	25, // 47: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	28, // 48: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 49: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }
@@ -2361,6 +2402,7 @@ func file_changewatch_v1_oncall_proto_init() {
 		return
 	}
 	file_changewatch_v1_event_proto_init()
+	file_changewatch_v1_quality_proto_init()
 	file_changewatch_v1_route_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -444,6 +444,45 @@ components:
           $ref: '#/components/schemas/changewatch.v1.Token'
       title: CreateTokenResponse
       additionalProperties: false
+    changewatch.v1.Degradation:
+      type: object
+      properties:
+        id:
+          type: string
+          title: id
+        summary:
+          type: string
+          title: summary
+        latest:
+          title: latest
+          description: The latest minute in which anything arose there.
+          $ref: '#/components/schemas/changewatch.v1.Quality'
+        began_at:
+          title: began_at
+          description: Both are whole minutes. The end is unset while it goes on, or nothing shows that it has ended.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        ended_at:
+          title: ended_at
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        settled:
+          type: boolean
+          title: settled
+          description: It ended because it was six hours old, and the link may not have recovered.
+        rules:
+          type: array
+          items:
+            type: string
+          title: rules
+          description: 'Only an alert has the rest: the rules that have matched, when the first did, and the paths through latest.hop.'
+        alerted_at:
+          title: alerted_at
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        paths:
+          type: integer
+          title: paths
+      title: Degradation
+      additionalProperties: false
+      description: Degradation is a time in which a link adds delay or loses packets.
     changewatch.v1.DescribeEventRequest:
       type: object
       properties:
@@ -1162,6 +1201,73 @@ components:
       title: GetImpactResponse
       additionalProperties: false
       description: The paths that cross a place now, by their latest measured routes.
+    changewatch.v1.GetQualityRequest:
+      type: object
+      properties:
+        hop:
+          type: string
+          title: hop
+          description: The history of one link, by the address or name of a port at either end; or of all the links of a router.
+        label:
+          type: string
+          title: label
+          description: The history of one label, such as "customer=acme".
+        by_label:
+          type: boolean
+          title: by_label
+          description: Rank labels, and not links.
+        since:
+          title: since
+          description: A history begins an hour before its end if this is unset, and spans a day at most.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        until:
+          title: until
+          description: The last minute is the latest to have ended by then. Now if unset.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        top:
+          type: integer
+          title: top
+          description: How many are ranked; 20 by default and 1,000 at most.
+      title: GetQualityRequest
+      additionalProperties: false
+      description: With neither hop nor label, it ranks the links or labels of one minute.
+    changewatch.v1.GetQualityResponse:
+      type: object
+      properties:
+        as_of:
+          title: as_of
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        since:
+          title: since
+          description: The start of the first minute, and the end of the last.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        until:
+          title: until
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        rows:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.Quality'
+          title: rows
+          description: A ranking has the worst first, and then the busiest. A history has the oldest first.
+        more_rows:
+          type: integer
+          title: more_rows
+        empty_minutes:
+          type: integer
+          title: empty_minutes
+          description: The minutes that have no row, and those whose rows lack the probes of some shard, as after a failover.
+        partial_minutes:
+          type: integer
+          title: partial_minutes
+        degradations:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.Degradation'
+          title: degradations
+          description: Those that go on now, or ended in the last hour, newest first. A history has only its own links'.
+      title: GetQualityResponse
+      additionalProperties: false
     changewatch.v1.GetRouteRequest:
       type: object
       properties:
@@ -1629,6 +1735,16 @@ components:
           description: That of its subnet, if known. It says which address is at the other end of the link.
       title: Interface
       additionalProperties: false
+    changewatch.v1.Level:
+      type: string
+      title: Level
+      enum:
+        - LEVEL_UNSPECIFIED
+        - LEVEL_TOO_LITTLE
+        - LEVEL_USUAL
+        - LEVEL_RAISED
+        - LEVEL_ARISES_HERE
+      description: Level is what a minute's probes say of delay, or of loss.
     changewatch.v1.LinkKind:
       type: string
       title: LinkKind
@@ -1674,6 +1790,12 @@ components:
           title: partial_since
           description: 'Set if alerts may be missing: events since then have not been judged on all their paths, as while a shard is down.'
           $ref: '#/components/schemas/google.protobuf.Timestamp'
+        degraded:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.Degradation'
+          title: degraded
+          description: The alerts about delay and loss that fire or closed in the last hour, newest first.
       title: ListAlertsResponse
       additionalProperties: false
     changewatch.v1.ListChangesRequest:
@@ -2272,6 +2394,12 @@ components:
             type: string
           title: windows
           description: Every maintenance window that they were about.
+        degraded_hops:
+          type: array
+          items:
+            type: string
+          title: degraded_hops
+          description: The hop of every degraded link that they were about.
       title: Missed
       additionalProperties: false
       description: Missed sums up notices that will not be sent one by one.
@@ -2336,6 +2464,9 @@ components:
         missed:
           title: missed
           $ref: '#/components/schemas/changewatch.v1.Missed'
+        degradation:
+          title: degradation
+          $ref: '#/components/schemas/changewatch.v1.Degradation'
       title: Notice
       additionalProperties: false
       description: Notice is the body of a webhook.
@@ -2350,6 +2481,8 @@ components:
         - NOTICE_KIND_WINDOW_ENDED
         - NOTICE_KIND_PATHS_BACK
         - NOTICE_KIND_MISSED
+        - NOTICE_KIND_DEGRADED
+        - NOTICE_KIND_DEGRADATION_ENDED
     changewatch.v1.Numbering:
       type: object
       properties:
@@ -2591,6 +2724,72 @@ components:
       title: Proof
       additionalProperties: false
       description: Proof is a probe on one path that showed it to have left its old route.
+    changewatch.v1.Quality:
+      type: object
+      properties:
+        minute:
+          title: minute
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        name:
+          type: string
+          title: name
+          description: The link in words, or the label.
+        hop:
+          type: string
+          title: hop
+          description: 'What to ask for the link''s history by: its far end, or its near one if that never answers.'
+        link:
+          title: link
+          description: It is sure if something arises here, and no other link explains that nearly as well.
+          $ref: '#/components/schemas/changewatch.v1.Cause'
+        locality:
+          title: locality
+          $ref: '#/components/schemas/changewatch.v1.Locality'
+        vantage_point:
+          type: string
+          title: vantage_point
+          description: Set if the hop is a private address.
+        rtt_ms:
+          type:
+            - number
+            - "null"
+          title: rtt_ms
+          format: float
+          description: The mean round trip to the link's far end, or to those last hops, from whichever vantage points asked.
+        delay:
+          title: delay
+          $ref: '#/components/schemas/changewatch.v1.Level'
+        added_ms:
+          type:
+            - number
+            - "null"
+          title: added_ms
+          format: float
+          description: How much longer than usual round trips took, each compared with the same vantage point's on the same route.
+        loss:
+          title: loss
+          $ref: '#/components/schemas/changewatch.v1.Level'
+        loss_percent:
+          type:
+            - number
+            - "null"
+          title: loss_percent
+          format: float
+          description: Over the whole way there and back.
+        probes:
+          type: integer
+          title: probes
+        vantage_points:
+          type: integer
+          title: vantage_points
+          description: Zero for a label.
+        partial:
+          type: boolean
+          title: partial
+          description: Some shard's probes are missing, for all of the minute or for part.
+      title: Quality
+      additionalProperties: false
+      description: Quality is one minute of a link, by the probes that crossed it for later hops; or of a label, by those for its routes' last hops.
     changewatch.v1.Record:
       type: object
       properties:
@@ -4518,6 +4717,41 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.MembershipUpdate'
+  /changewatch.v1.Changewatch/GetQuality:
+    post:
+      tags:
+        - Changewatch
+      summary: GetQuality
+      operationId: Changewatch_GetQuality
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.GetQualityRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.GetQualityResponse'
   /changewatch.v1.Changewatch/GetReport:
     post:
       tags:

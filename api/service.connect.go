@@ -125,6 +125,8 @@ const (
 	ChangewatchSetNetworksProcedure = "/changewatch.v1.Changewatch/SetNetworks"
 	// ChangewatchGetSummaryProcedure is the fully-qualified name of the Changewatch's GetSummary RPC.
 	ChangewatchGetSummaryProcedure = "/changewatch.v1.Changewatch/GetSummary"
+	// ChangewatchGetQualityProcedure is the fully-qualified name of the Changewatch's GetQuality RPC.
+	ChangewatchGetQualityProcedure = "/changewatch.v1.Changewatch/GetQuality"
 	// ChangewatchGetImpactProcedure is the fully-qualified name of the Changewatch's GetImpact RPC.
 	ChangewatchGetImpactProcedure = "/changewatch.v1.Changewatch/GetImpact"
 	// ChangewatchAddServerProcedure is the fully-qualified name of the Changewatch's AddServer RPC.
@@ -184,6 +186,7 @@ type ChangewatchClient interface {
 	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
 	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
 	GetSummary(context.Context, *GetSummaryRequest) (*GetSummaryResponse, error)
+	GetQuality(context.Context, *GetQualityRequest) (*GetQualityResponse, error)
 	GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
@@ -462,6 +465,13 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getQuality: connect.NewClient[GetQualityRequest, GetQualityResponse](
+			httpClient,
+			baseURL+ChangewatchGetQualityProcedure,
+			connect.WithSchema(changewatchMethods.ByName("GetQuality")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getImpact: connect.NewClient[GetImpactRequest, GetImpactResponse](
 			httpClient,
 			baseURL+ChangewatchGetImpactProcedure,
@@ -543,6 +553,7 @@ type changewatchClient struct {
 	listNetworks        *connect.Client[ListNetworksRequest, ListNetworksResponse]
 	setNetworks         *connect.Client[SetNetworksRequest, Ack]
 	getSummary          *connect.Client[GetSummaryRequest, GetSummaryResponse]
+	getQuality          *connect.Client[GetQualityRequest, GetQualityResponse]
 	getImpact           *connect.Client[GetImpactRequest, GetImpactResponse]
 	addServer           *connect.Client[AddServerRequest, Ack]
 	removeServer        *connect.Client[RemoveServerRequest, Ack]
@@ -890,6 +901,15 @@ func (c *changewatchClient) GetSummary(ctx context.Context, req *GetSummaryReque
 	return nil, err
 }
 
+// GetQuality calls changewatch.v1.Changewatch.GetQuality.
+func (c *changewatchClient) GetQuality(ctx context.Context, req *GetQualityRequest) (*GetQualityResponse, error) {
+	response, err := c.getQuality.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetImpact calls changewatch.v1.Changewatch.GetImpact.
 func (c *changewatchClient) GetImpact(ctx context.Context, req *GetImpactRequest) (*GetImpactResponse, error) {
 	response, err := c.getImpact.CallUnary(ctx, connect.NewRequest(req))
@@ -984,6 +1004,7 @@ type ChangewatchHandler interface {
 	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
 	SetNetworks(context.Context, *SetNetworksRequest) (*Ack, error)
 	GetSummary(context.Context, *GetSummaryRequest) (*GetSummaryResponse, error)
+	GetQuality(context.Context, *GetQualityRequest) (*GetQualityResponse, error)
 	GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error)
 	AddServer(context.Context, *AddServerRequest) (*Ack, error)
 	RemoveServer(context.Context, *RemoveServerRequest) (*Ack, error)
@@ -1258,6 +1279,13 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	changewatchGetQualityHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchGetQualityProcedure,
+		svc.GetQuality,
+		connect.WithSchema(changewatchMethods.ByName("GetQuality")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	changewatchGetImpactHandler := connect.NewUnaryHandlerSimple(
 		ChangewatchGetImpactProcedure,
 		svc.GetImpact,
@@ -1375,6 +1403,8 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchSetNetworksHandler.ServeHTTP(w, r)
 		case ChangewatchGetSummaryProcedure:
 			changewatchGetSummaryHandler.ServeHTTP(w, r)
+		case ChangewatchGetQualityProcedure:
+			changewatchGetQualityHandler.ServeHTTP(w, r)
 		case ChangewatchGetImpactProcedure:
 			changewatchGetImpactHandler.ServeHTTP(w, r)
 		case ChangewatchAddServerProcedure:
@@ -1550,6 +1580,10 @@ func (UnimplementedChangewatchHandler) SetNetworks(context.Context, *SetNetworks
 
 func (UnimplementedChangewatchHandler) GetSummary(context.Context, *GetSummaryRequest) (*GetSummaryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.GetSummary is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) GetQuality(context.Context, *GetQualityRequest) (*GetQualityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.GetQuality is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) GetImpact(context.Context, *GetImpactRequest) (*GetImpactResponse, error) {

@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto2\xf8\x1d\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto2\xd2\x1e\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -71,7 +71,9 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\fListNetworks\x12#.changewatch.v1.ListNetworksRequest\x1a$.changewatch.v1.ListNetworksResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\vSetNetworks\x12\".changewatch.v1.SetNetworksRequest\x1a\x13.changewatch.v1.Ack\x12X\n" +
 	"\n" +
-	"GetSummary\x12!.changewatch.v1.GetSummaryRequest\x1a\".changewatch.v1.GetSummaryResponse\"\x03\x90\x02\x01\x12U\n" +
+	"GetSummary\x12!.changewatch.v1.GetSummaryRequest\x1a\".changewatch.v1.GetSummaryResponse\"\x03\x90\x02\x01\x12X\n" +
+	"\n" +
+	"GetQuality\x12!.changewatch.v1.GetQualityRequest\x1a\".changewatch.v1.GetQualityResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\tGetImpact\x12 .changewatch.v1.GetImpactRequest\x1a!.changewatch.v1.GetImpactResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\tAddServer\x12 .changewatch.v1.AddServerRequest\x1a\x13.changewatch.v1.Ack\x12H\n" +
 	"\fRemoveServer\x12#.changewatch.v1.RemoveServerRequest\x1a\x13.changewatch.v1.Ack\x12D\n" +
@@ -116,39 +118,41 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*ListNetworksRequest)(nil),        // 32: changewatch.v1.ListNetworksRequest
 	(*SetNetworksRequest)(nil),         // 33: changewatch.v1.SetNetworksRequest
 	(*GetSummaryRequest)(nil),          // 34: changewatch.v1.GetSummaryRequest
-	(*GetImpactRequest)(nil),           // 35: changewatch.v1.GetImpactRequest
-	(*AddServerRequest)(nil),           // 36: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 37: changewatch.v1.RemoveServerRequest
-	(*AcceptLossRequest)(nil),          // 38: changewatch.v1.AcceptLossRequest
-	(*SetShardsRequest)(nil),           // 39: changewatch.v1.SetShardsRequest
-	(*BackupRequest)(nil),              // 40: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 41: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 42: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 43: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 44: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 45: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 46: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 47: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 48: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 49: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 50: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 51: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 52: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 53: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 54: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 55: changewatch.v1.ListVantagePointsResponse
-	(*SyncDestinationsResponse)(nil),   // 56: changewatch.v1.SyncDestinationsResponse
-	(*ListDestinationsResponse)(nil),   // 57: changewatch.v1.ListDestinationsResponse
-	(*ListExclusionsResponse)(nil),     // 58: changewatch.v1.ListExclusionsResponse
-	(*Description)(nil),                // 59: changewatch.v1.Description
-	(*Report)(nil),                     // 60: changewatch.v1.Report
-	(*ListAlertsResponse)(nil),         // 61: changewatch.v1.ListAlertsResponse
-	(*ListWindowsResponse)(nil),        // 62: changewatch.v1.ListWindowsResponse
-	(*ListInventoryResponse)(nil),      // 63: changewatch.v1.ListInventoryResponse
-	(*ListNetworksResponse)(nil),       // 64: changewatch.v1.ListNetworksResponse
-	(*GetSummaryResponse)(nil),         // 65: changewatch.v1.GetSummaryResponse
-	(*GetImpactResponse)(nil),          // 66: changewatch.v1.GetImpactResponse
-	(*BackupChunk)(nil),                // 67: changewatch.v1.BackupChunk
+	(*GetQualityRequest)(nil),          // 35: changewatch.v1.GetQualityRequest
+	(*GetImpactRequest)(nil),           // 36: changewatch.v1.GetImpactRequest
+	(*AddServerRequest)(nil),           // 37: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 38: changewatch.v1.RemoveServerRequest
+	(*AcceptLossRequest)(nil),          // 39: changewatch.v1.AcceptLossRequest
+	(*SetShardsRequest)(nil),           // 40: changewatch.v1.SetShardsRequest
+	(*BackupRequest)(nil),              // 41: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 42: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 43: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 44: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 45: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 46: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 47: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 48: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 49: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 50: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 51: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 52: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 53: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 54: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 55: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 56: changewatch.v1.ListVantagePointsResponse
+	(*SyncDestinationsResponse)(nil),   // 57: changewatch.v1.SyncDestinationsResponse
+	(*ListDestinationsResponse)(nil),   // 58: changewatch.v1.ListDestinationsResponse
+	(*ListExclusionsResponse)(nil),     // 59: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 60: changewatch.v1.Description
+	(*Report)(nil),                     // 61: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 62: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 63: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 64: changewatch.v1.ListInventoryResponse
+	(*ListNetworksResponse)(nil),       // 65: changewatch.v1.ListNetworksResponse
+	(*GetSummaryResponse)(nil),         // 66: changewatch.v1.GetSummaryResponse
+	(*GetQualityResponse)(nil),         // 67: changewatch.v1.GetQualityResponse
+	(*GetImpactResponse)(nil),          // 68: changewatch.v1.GetImpactResponse
+	(*BackupChunk)(nil),                // 69: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -190,59 +194,61 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	32, // 36: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
 	33, // 37: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
 	34, // 38: changewatch.v1.Changewatch.GetSummary:input_type -> changewatch.v1.GetSummaryRequest
-	35, // 39: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
-	36, // 40: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	37, // 41: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	38, // 42: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
-	39, // 43: changewatch.v1.Changewatch.SetShards:input_type -> changewatch.v1.SetShardsRequest
-	40, // 44: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	41, // 45: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	42, // 46: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	43, // 47: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	44, // 48: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	45, // 49: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	45, // 50: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	46, // 51: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	47, // 52: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	47, // 53: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	48, // 54: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	49, // 55: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	50, // 56: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	51, // 57: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	52, // 58: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	48, // 59: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	53, // 60: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	54, // 61: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	55, // 62: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	53, // 63: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	53, // 64: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	53, // 65: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	53, // 66: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	56, // 67: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
-	57, // 68: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
-	58, // 69: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	53, // 70: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	53, // 71: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	59, // 72: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
-	60, // 73: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
-	61, // 74: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
-	62, // 75: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
-	53, // 76: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
-	53, // 77: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
-	45, // 78: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
-	63, // 79: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
-	53, // 80: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
-	64, // 81: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
-	53, // 82: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
-	65, // 83: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
-	66, // 84: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
-	53, // 85: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	53, // 86: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	53, // 87: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
-	53, // 88: changewatch.v1.Changewatch.SetShards:output_type -> changewatch.v1.Ack
-	67, // 89: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	45, // [45:90] is the sub-list for method output_type
-	0,  // [0:45] is the sub-list for method input_type
+	35, // 39: changewatch.v1.Changewatch.GetQuality:input_type -> changewatch.v1.GetQualityRequest
+	36, // 40: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
+	37, // 41: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	38, // 42: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	39, // 43: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
+	40, // 44: changewatch.v1.Changewatch.SetShards:input_type -> changewatch.v1.SetShardsRequest
+	41, // 45: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	42, // 46: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	43, // 47: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	44, // 48: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	45, // 49: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	46, // 50: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	46, // 51: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	47, // 52: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	48, // 53: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	48, // 54: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	49, // 55: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	50, // 56: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	51, // 57: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	52, // 58: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	53, // 59: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	49, // 60: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	54, // 61: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	55, // 62: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	56, // 63: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	54, // 64: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	54, // 65: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	54, // 66: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	54, // 67: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	57, // 68: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
+	58, // 69: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
+	59, // 70: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	54, // 71: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	54, // 72: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	60, // 73: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	61, // 74: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	62, // 75: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	63, // 76: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	54, // 77: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	54, // 78: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	46, // 79: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	64, // 80: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	54, // 81: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	65, // 82: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
+	54, // 83: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
+	66, // 84: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
+	67, // 85: changewatch.v1.Changewatch.GetQuality:output_type -> changewatch.v1.GetQualityResponse
+	68, // 86: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
+	54, // 87: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	54, // 88: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	54, // 89: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
+	54, // 90: changewatch.v1.Changewatch.SetShards:output_type -> changewatch.v1.Ack
+	69, // 91: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	46, // [46:92] is the sub-list for method output_type
+	0,  // [0:46] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -259,6 +265,7 @@ func file_changewatch_v1_service_proto_init() {
 	file_changewatch_v1_impact_proto_init()
 	file_changewatch_v1_network_proto_init()
 	file_changewatch_v1_oncall_proto_init()
+	file_changewatch_v1_quality_proto_init()
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_summary_proto_init()
 	type x struct{}

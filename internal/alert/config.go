@@ -27,6 +27,8 @@ const (
 var DefaultRules = []Rule{
 	{Name: "rerouted", MinPaths: 1000, MinPercent: 0.05},
 	{Name: "unreachable", MinUnreachable: 100, MinPercent: 0.01, Severity: "critical"},
+	{Name: "slow", MinDelay: 15 * time.Millisecond, MinPaths: 100, MinPercent: 0.005},
+	{Name: "lossy", MinLoss: 5, MinPaths: 100, MinPercent: 0.005},
 }
 
 // Config says which events are worth an alert, and who is told. Give every server the same.
@@ -61,6 +63,9 @@ type Rule struct {
 	MinUnreachable uint32  `yaml:"min_unreachable"`
 	// MinWeight is a sum over the paths, each with its destination's weight. With MinUnreachable, only those count.
 	MinWeight float64 `yaml:"min_weight"`
+	// With MinDelay or MinLoss, which is a percentage, it matches degraded links and no event. The paths are those that cross one.
+	MinDelay time.Duration `yaml:"min_delay"`
+	MinLoss  float64       `yaml:"min_loss"`
 
 	// Severity and AlertLabels are labels for Alertmanager.
 	Severity    string            `yaml:"severity"`
@@ -85,12 +90,18 @@ func (c Config) wait() time.Duration { return *cmp.Or(c.Wait, new(DefaultWait)) 
 
 func (c Config) hold() time.Duration { return *cmp.Or(c.Hold, new(DefaultHold)) }
 
-// InForce returns the rules, or the default ones.
-func (c Config) InForce() []Rule {
-	if len(c.Rules) == 0 {
-		return DefaultRules
+// InForce returns the rules on events.
+func (c Config) InForce() []Rule { return c.rules(false) }
+
+// DegradationRules returns the rules on delay and loss.
+func (c Config) DegradationRules() []Rule { return c.rules(true) }
+
+func (c Config) rules(onDegradations bool) []Rule {
+	all := c.Rules
+	if len(all) == 0 {
+		all = DefaultRules
 	}
-	return c.Rules
+	return slices.DeleteFunc(slices.Clone(all), func(r Rule) bool { return r.onDegradations() != onDegradations })
 }
 
 // Ripe reports whether an event has been measured for long enough to be judged.
@@ -222,8 +233,14 @@ func (r Rule) check(receivers map[string]bool) error {
 	if !(r.MinWeight >= 0) || math.IsInf(r.MinWeight, 0) {
 		return errors.New("min_weight must be a number of zero or more")
 	}
-	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 && r.MinWeight == 0 {
-		return errors.New("set min_paths, min_percent, min_weight or min_unreachable")
+	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 && r.MinWeight == 0 && !r.onDegradations() {
+		return errors.New("set min_paths, min_percent, min_weight or min_unreachable; or min_delay or min_loss")
+	}
+	if r.MinDelay < 0 || !(r.MinLoss >= 0 && r.MinLoss <= 100) {
+		return errors.New("min_delay must be a time such as 20ms, and min_loss a percentage from 0 to 100")
+	}
+	if r.onDegradations() && (r.MinUnreachable > 0 || r.MinWeight > 0 || r.AlertLabels["hop"]+r.AlertLabels["degradation"] != "") {
+		return errors.New("a rule with min_delay or min_loss takes no min_unreachable or min_weight, and no alert label hop or degradation")
 	}
 	for _, side := range r.Where {
 		if !slices.Contains([]string{"inside", "border", "beyond"}, side) {

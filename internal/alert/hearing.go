@@ -74,6 +74,13 @@ func (s *State) Posted(receiver string, earlier *State, at route.Time) {
 			}
 		}
 	}
+	for _, old := range earlier.Degraded {
+		for _, a := range s.Degraded {
+			if was, is := old.Message.Is, a.Message.Is; is.GetId() == was.GetId() && len(is.GetRules()) == len(was.GetRules()) {
+				a.Hearing.accept(receiver, a.Opened(), old.Closed, at)
+			}
+		}
+	}
 	for _, old := range earlier.Windows {
 		if w := s.Window(old.Plan.Is.GetName()); w != nil && old.Hearing.Owed(receiver) {
 			w.Hearing.accept(receiver, w.Raised, old.cleared(), at)

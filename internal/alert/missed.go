@@ -31,14 +31,20 @@ func (s *State) fold(cfg Config, now route.Time, receiver string, n *api.Notice)
 	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool { return l.Notice.Is == old })
 	m, at := cmp.Or(old.GetMissed(), &api.Missed{First: n.GetAt()}), wire.Time(n.GetAt())
 	m.Notices, m.First, m.Last = m.Notices+1, wire.Stamp(min(wire.Time(m.First), at)), wire.Stamp(max(wire.Time(m.Last), at))
-	if n.GetWindow() != nil {
+	switch {
+	case n.GetWindow() != nil:
 		m.Windows = including(m.Windows, n.GetWindow().GetName())
-	} else {
+	case n.GetDegradation() != nil:
+		m.DegradedHops = including(m.DegradedHops, n.GetDegradation().GetLatest().GetHop())
+	default:
 		m.AlertIds = including(m.AlertIds, n.GetAlert().GetId())
 	}
 	sum := &api.Notice{Kind: api.NoticeKind_NOTICE_KIND_MISSED, At: wire.Stamp(now), Url: cfg.Link("events"), Missed: m}
 	sum.Summary = fmt.Sprintf("%s could not be delivered, from %s to %s, about %s and %s",
 		show.Count(m.Notices, "notice"), show.When(m.First), show.When(m.Last), show.Count(len(m.AlertIds), "closed alert"), show.Count(len(m.Windows), "window"))
+	if n := len(m.DegradedHops); n > 0 {
+		sum.Summary += ", and " + show.Count(n, "degraded link")
+	}
 	s.post(sum, fmt.Sprintf("receiver-%08x", crc32.ChecksumIEEE([]byte(receiver))), []string{receiver})
 }
 
@@ -52,6 +58,11 @@ func including[T cmp.Ordered](sorted []T, value T) []T {
 // mustArrive reports whether a notice is of an alert that still fires, or that the receiver was or will be told has opened.
 // There are few of those, and each is more than history.
 func (s *State) mustArrive(receiver string, n *api.Notice) bool {
+	if d := n.GetDegradation(); d != nil {
+		folded := slices.Contains(s.Missed(receiver).GetMissed().GetDegradedHops(), d.GetLatest().GetHop())
+		fires := func(a *Degraded) bool { return a.Message.Is.GetId() == d.GetId() && a.Closed == 0 }
+		return d.GetEndedAt() != nil && !folded || slices.ContainsFunc(s.Degraded, fires)
+	}
 	id := n.GetAlert().GetId()
 	_, folded := slices.BinarySearch(s.Missed(receiver).GetMissed().GetAlertIds(), id)
 	follows := n.GetKind() == api.NoticeKind_NOTICE_KIND_UPDATED || n.GetKind() == api.NoticeKind_NOTICE_KIND_CLOSED
@@ -66,6 +77,9 @@ func MissedText(m *api.Missed) string {
 	}
 	for _, name := range m.GetWindows() {
 		lines = append(lines, "Window: "+show.Text(name))
+	}
+	for _, hop := range m.GetDegradedHops() {
+		lines = append(lines, "Degraded link: "+hop)
 	}
 	return strings.Join(lines, "\n")
 }

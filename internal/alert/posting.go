@@ -14,25 +14,31 @@ type Posting struct {
 	To     []string          `cbor:"2,keyasint,omitempty"`
 }
 
-// notePostings fixes the labels of the rules that have newly matched, and adds the Alertmanagers that a rule now tells.
 func (a *Alert) notePostings(cfg Config) {
-	for _, rule := range cfg.InForce() {
-		if !slices.Contains(a.Rules, rule.Name) {
+	a.Postings = cfg.postings(a.Postings, cfg.InForce(), a.Rules, map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)})
+}
+
+// postings fixes the labels of the rules that have newly matched, and adds the Alertmanagers that a rule now tells.
+func (c Config) postings(postings map[string]Posting, rules []Rule, matched []string, identity map[string]string) map[string]Posting {
+	for _, rule := range rules {
+		if !slices.Contains(matched, rule.Name) {
 			continue
 		}
-		p, known := a.Postings[rule.Name]
+		p, known := postings[rule.Name]
 		if !known {
-			p.Labels = map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID), "rule": rule.Name, "severity": cmp.Or(rule.Severity, "warning")}
+			p.Labels = map[string]string{"rule": rule.Name, "severity": cmp.Or(rule.Severity, "warning")}
+			maps.Copy(p.Labels, identity)
 			maps.Copy(p.Labels, rule.AlertLabels)
 		}
-		for _, name := range cfg.alertmanagers() {
+		for _, name := range c.alertmanagers() {
 			if rule.Tells(name) && !slices.Contains(p.To, name) {
 				p.To = append(p.To, name)
 			}
 		}
-		if a.Postings == nil {
-			a.Postings = map[string]Posting{}
+		if postings == nil {
+			postings = map[string]Posting{}
 		}
-		a.Postings[rule.Name] = p
+		postings[rule.Name] = p
 	}
+	return postings
 }

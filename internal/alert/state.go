@@ -39,6 +39,9 @@ type State struct {
 	Losses map[string]Loss `cbor:"7,keyasint,omitempty"`
 	// Cancelled names the latest windows that were ended before they began, so that doing so can be repeated.
 	Cancelled []string `cbor:"12,keyasint,omitempty"`
+	// Degraded is oldest first, and has taken in the minute from DegradedAsOf.
+	Degraded     []*Degraded `cbor:"20,keyasint,omitempty"`
+	DegradedAsOf route.Time  `cbor:"21,keyasint,omitempty"`
 }
 
 // Letter is a notice and the webhooks that have yet to accept it.
@@ -126,6 +129,9 @@ func (s *State) List(now route.Time) *api.ListAlertsResponse {
 	for _, a := range slices.Backward(s.Alerts) {
 		res.Alerts = append(res.Alerts, a.Message())
 	}
+	for _, a := range slices.Backward(s.Degraded) {
+		res.Degraded = append(res.Degraded, a.Message.Is)
+	}
 	for _, w := range s.Windows {
 		if _, ends := w.Alarm(); now < ends {
 			res.NotBack = append(res.NotBack, w.Plan.Is)
@@ -162,6 +168,9 @@ func (s *State) backlogs() (all []*api.Backlog) {
 	}
 	for _, a := range s.Alerts {
 		unheard(a.Hearing, a.Opened)
+	}
+	for _, a := range s.Degraded {
+		unheard(a.Hearing, a.Opened())
 	}
 	for _, w := range s.Windows {
 		unheard(w.Hearing, w.Raised)

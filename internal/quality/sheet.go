@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"strings"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -28,9 +29,9 @@ type Figures struct {
 // Worst returns the graver verdict.
 func (f *Figures) Worst() Verdict { return max(f.Verdicts[Delay], f.Verdicts[Loss]) }
 
-// Page returns the part of a sheet that has its link or label.
-func (f *Figures) Page() int {
-	return int(crc32.ChecksumIEEE(slices.Concat(f.Link.Hop[:], []byte(f.Label))) % Pages)
+// PageOf returns the part of a sheet that has the links of a hop, or a label in any case.
+func PageOf(hop route.Addr, label string) int {
+	return int(crc32.ChecksumIEEE(append(hop[:], strings.ToLower(label)...)) % Pages)
 }
 
 // Sheet is the figures of one minute.
@@ -46,11 +47,11 @@ type Sheet struct {
 func (s *Sheet) Split() []Sheet {
 	pages := slices.Repeat([]Sheet{{Minute: s.Minute, Lacks: s.Lacks}}, Pages)
 	for _, f := range s.Links {
-		p := &pages[f.Page()]
+		p := &pages[PageOf(f.Link.Hop, "")]
 		p.Links = append(p.Links, f)
 	}
 	for _, f := range s.Labels {
-		p := &pages[f.Page()]
+		p := &pages[PageOf(route.Silent, f.Label)]
 		p.Labels = append(p.Labels, f)
 	}
 	return pages

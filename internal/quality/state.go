@@ -21,6 +21,8 @@ type Degradation struct {
 	Figures Figures `cbor:"1,keyasint"`
 	Began   Minute  `cbor:"2,keyasint"`
 	Seen    Minute  `cbor:"3,keyasint"`
+	// Partial says that Seen lacked some probes.
+	Partial bool `cbor:"7,keyasint,omitempty"`
 	// Ended is the minute that ended it, or zero. Settled says that this was for its age, and not because the link recovered.
 	Ended   Minute `cbor:"4,keyasint,omitempty"`
 	Settled bool   `cbor:"5,keyasint,omitempty"`
@@ -95,7 +97,7 @@ func (s *State) follow(sheet *Sheet, open map[Link]*Degradation) {
 			switch {
 			case d == nil:
 			case verdict == Here:
-				d.Figures, d.Seen, d.Owed[symptom] = f, m, calmMinutes
+				d.Figures, d.Seen, d.Partial, d.Owed[symptom] = f, m, sheet.Lacks > 0, calmMinutes
 			case d.Owed[symptom] == 0:
 			case verdict == Raised:
 				d.Owed[symptom] = calmMinutes

@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/quality/meter"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -33,7 +34,8 @@ type leader struct {
 	shard  *shardReplica
 	calls  chan *syncCall
 	tasks  chan task
-	// current is the latest term's.
+	// current and office are the latest term's.
+	office  atomic.Pointer[office]
 	current atomic.Pointer[lead.Leader]
 	// hurry asks for a round, because someone waits for an edit.
 	hurry signal
@@ -134,8 +136,9 @@ func (l *leader) run(ctx context.Context) {
 // office is one term's work: rounds that save results, and beside them the planner.
 type office struct {
 	*leader
-	term *term
-	lead *lead.Leader
+	term  *term
+	lead  *lead.Leader
+	meter *meter.Meter
 	// stored wakes the planner. It signals planned when it has made orders, and decided when it may have decisions.
 	stored, planned, decided signal
 	// deciding is set while the planner is too busy to make orders.
@@ -165,6 +168,9 @@ func (l *leader) serve(t *term) (err error) {
 	}
 	l.current.Store(o.lead)
 	defer l.current.Store(nil)
+	o.meter = meter.New(l.server.replicas.Now())
+	l.office.Store(o)
+	defer l.office.Store(nil)
 	planner.Go(o.keepPlanning)
 	for last := time.Now(); err == nil; {
 		calls := o.gather(last)
@@ -250,6 +256,7 @@ func (o *office) round(calls []*syncCall) error {
 	for i, reply := range replies {
 		calls[i].reply <- reply
 	}
+	o.meter.Hear(round.Entry.Saves)
 	return nil
 }
 

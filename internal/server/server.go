@@ -60,12 +60,14 @@ type Server struct {
 	// planners bounds those that run at once to three eighths of the cores. They all get the same news together, and
 	// Go looks for what has come from the network only on an idle core. deciders keeps some of those cores for making orders.
 	planners, deciders chan struct{}
-	limits             limits
-	door               *admit.Door
-	gate               *gate.Gate
-	feeds              *feed.Feeds
-	metrics            *metrics.Metrics
-	started            route.Time
+	// metering keeps the shards' meters, which are all read at once, to one core.
+	metering sync.Mutex
+	limits   limits
+	door     *admit.Door
+	gate     *gate.Gate
+	feeds    *feed.Feeds
+	metrics  *metrics.Metrics
+	started  route.Time
 }
 
 var _ api.ChangewatchHandler = (*Server)(nil)
@@ -182,6 +184,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(s.replicas.onceTimed(work, s.keepHouse))
 	workers.Go(func() { s.replicas.keepTime(work) })
 	workers.Go(s.replicas.onceTimed(work, s.Attend))
+	workers.Go(s.replicas.onceTimed(work, func(ctx context.Context) { s.Gauge(ctx, s) }))
 	workers.Go(func() { s.feeds.Run(work) })
 	workers.Go(func() { s.door.Run(work) })
 

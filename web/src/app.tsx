@@ -16,6 +16,7 @@ import { EventView } from "./views/event";
 import { EventsView } from "./views/events";
 import { ImpactView } from "./views/impact";
 import { PathView } from "./views/path";
+import { QualityView } from "./views/quality";
 import { SearchView } from "./views/search";
 import { SummaryView } from "./views/summary";
 import { TraceView } from "./views/trace";
@@ -31,6 +32,7 @@ function View({ place: { parts, params }, status }: { place: Place; status: Live
   if (view === "impact") return <ImpactView params={params} />;
   if (view === "destinations") return <DestinationsView params={params} />;
   if (view === "report") return <SummaryView params={params} />;
+  if (view === "quality") return <QualityView params={params} />;
   if (view === "trace") return <TraceView params={params} />;
   if (view === "cluster") return <ClusterView status={status} />;
   return <Empty>There is no such view.</Empty>;
@@ -39,6 +41,7 @@ function View({ place: { parts, params }, status }: { place: Place; status: Live
 const tabs = [
   { view: "events", label: "Events", key: "e" },
   { view: "alerts", label: "Alerts", key: "a" },
+  { view: "quality", label: "Quality", key: "q" },
   { view: "impact", label: "Impact", key: "i" },
   { view: "report", label: "Report", key: "r" },
   { view: "trace", label: "Trace", key: "o" },
@@ -186,8 +189,8 @@ function App() {
       </header>
       <main tabindex={-1}>{locked ? <SignIn /> : <View key={where} place={place} status={status} />}</main>
       <footer>
-        <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>i</kbd> impact <kbd>r</kbd> report <kbd>o</kbd> trace{" "}
-        <kbd>c</kbd> cluster <kbd>j</kbd>
+        <kbd>/</kbd> search <kbd>e</kbd> events <kbd>a</kbd> alerts <kbd>q</kbd> quality <kbd>i</kbd> impact <kbd>r</kbd> report{" "}
+        <kbd>o</kbd> trace <kbd>c</kbd> cluster <kbd>j</kbd>
         <kbd>k</kbd> rows <kbd>p</kbd> paths <kbd>t</kbd> light or dark. The address of any view is a link to share.
       </footer>
     </>

@@ -8,3 +8,4 @@ export * from "../gen/changewatch/v1/network_pb";
 export * from "../gen/changewatch/v1/impact_pb";
 export * from "../gen/changewatch/v1/destination_pb";
 export * from "../gen/changewatch/v1/summary_pb";
+export * from "../gen/changewatch/v1/quality_pb";

@@ -33,7 +33,7 @@ type Posted struct {
 	GeneratorURL string            `json:"generatorURL,omitempty"`
 }
 
-// Alerts returns what an Alertmanager should hold: an alert for each rule that has matched an event,
+// Alerts returns what an Alertmanager should hold: an alert for each rule that has matched an event or a degraded link,
 // one for each window that has lately left paths behind, and one for all that it has missed. Those that go on firing have no end.
 func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out []Posted) {
 	for _, a := range s.Alerts {
@@ -62,6 +62,13 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 			out = append(slices.DeleteFunc(out, func(earlier Posted) bool { return maps.Equal(earlier.Labels, p.Labels) }), p)
 		}
 	}
+	for _, a := range s.Degraded {
+		for _, rule := range a.Message.Is.GetRules() {
+			if slices.Contains(a.Postings[rule].To, r.Name) {
+				out = append(out, r.degraded(cfg, a, rule, now))
+			}
+		}
+	}
 	for _, w := range s.Windows {
 		starts, ends := w.Alarm()
 		if ends = w.Hearing.End(r.Name, ends, now); starts != 0 && now.Sub(ends) < validFor {
@@ -80,6 +87,20 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 		})
 	}
 	return out
+}
+
+func (r *Receiver) degraded(cfg alert.Config, a *alert.Degraded, rule string, now route.Time) Posted {
+	d := a.Message.Is
+	p := Posted{
+		Labels:      maps.Clone(a.Postings[rule].Labels),
+		Annotations: map[string]string{"summary": d.GetSummary(), "description": "It carries " + show.Count(d.GetPaths(), "path") + "."},
+		StartsAt:    a.Opened().Std(), GeneratorURL: a.Link(cfg),
+	}
+	maps.DeleteFunc(p.Labels, func(_, value string) bool { return value == "" })
+	if a.Closed != 0 {
+		p.EndsAt = a.Hearing.End(r.Name, a.Closed, now).Std()
+	}
+	return p
 }
 
 // Post hands alerts to an Alertmanager. It moves their times from the cluster's clock, which reads now, to the wall clock.

@@ -24,7 +24,7 @@ const (
 // It is for a server whose state may be old, so it starts no alert and revives none that the others have resolved.
 func (r *Receiver) Prolong(ctx context.Context, wall time.Time, alerts []Posted) error {
 	var held []Posted
-	err := r.call(ctx, http.MethodGet, r.alertsAddress()+"?filter="+url.QueryEscape(`alertname="RoutingEvent"`), http.Header{}, nil, func(body io.Reader) error {
+	err := r.call(ctx, http.MethodGet, r.alertsAddress()+"?filter="+url.QueryEscape(`alertname=~"RoutingEvent|LinkDegraded"`), http.Header{}, nil, func(body io.Reader) error {
 		return json.NewDecoder(io.LimitReader(body, longestList)).Decode(&held)
 	})
 	if err != nil {

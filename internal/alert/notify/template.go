@@ -36,6 +36,12 @@ func loadTemplate(path string) (*template.Template, error) {
 		switch kind {
 		case api.NoticeKind_NOTICE_KIND_WINDOW_ENDED, api.NoticeKind_NOTICE_KIND_PATHS_BACK:
 			n.Window = &api.Window{Name: awkward, Start: n.At, End: n.At, Aftermath: &api.Aftermath{At: n.At}}
+		case api.NoticeKind_NOTICE_KIND_DEGRADED, api.NoticeKind_NOTICE_KIND_DEGRADATION_ENDED:
+			latest := &api.Quality{Minute: n.At, Name: awkward, Link: &api.Cause{}}
+			n.Degradation = &api.Degradation{Summary: awkward, Latest: latest, BeganAt: n.At, Rules: []string{awkward}, AlertedAt: n.At}
+			if kind == api.NoticeKind_NOTICE_KIND_DEGRADATION_ENDED {
+				n.Degradation.EndedAt = n.At
+			}
 		case api.NoticeKind_NOTICE_KIND_MISSED:
 			n.Missed = &api.Missed{First: n.At, Last: n.At}
 		default:
@@ -55,7 +61,7 @@ func loadTemplate(path string) (*template.Template, error) {
 
 // render makes a body out of a notice's JSON. An empty one says that the receiver has no use for the notice.
 func render(t *template.Template, notice []byte) ([]byte, error) {
-	fields := map[string]any{"alert": nil, "window": nil, "missed": nil}
+	fields := map[string]any{"alert": nil, "window": nil, "missed": nil, "degradation": nil}
 	decoder := json.NewDecoder(bytes.NewReader(notice))
 	decoder.UseNumber()
 	var out bytes.Buffer

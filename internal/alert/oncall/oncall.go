@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/notify"
+	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -63,6 +64,7 @@ type Desk struct {
 	inventory decoded[inventory]
 	networks  decoded[networks]
 	alerts    decoded[*alert.State]
+	quality   decoded[quality.State]
 	effects   effects
 	harms     harms
 }
@@ -99,6 +101,7 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() { d.repeat(ctx, "recording the progress of events", (&recorder{Desk: d}).step) })
 	jobs.Go(func() { d.repeat(ctx, "counting the paths that maintenance left behind", (&reckoner{Desk: d}).step) })
 	jobs.Go(func() { d.repeat(ctx, "filing what routers have said", (&clerk{Desk: d}).step) })
+	jobs.Go(func() { d.repeat(ctx, "judging delay and loss for alerts", (&crier{Desk: d}).step) })
 	for ctx.Err() == nil {
 		d.deliver(ctx, d.setup.Load())
 	}

@@ -16,6 +16,7 @@ const (
 	inventoryKey = "inventory"
 	progressKeys = "progress/"
 	networksKey  = "networks"
+	qualityKey   = "quality"
 	heardKeys    = "heard/"
 	saidKeys     = "said/"
 )

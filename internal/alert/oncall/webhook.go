@@ -46,7 +46,7 @@ func (d *Desk) newWebhookCourier(to *notify.Receiver) *webhookCourier {
 }
 
 func subjectOf(n *api.Notice) string {
-	return fmt.Sprint(n.GetAlert().GetId(), " ", n.GetWindow().GetName())
+	return fmt.Sprint(n.GetAlert().GetId(), " ", n.GetDegradation().GetLatest().GetHop(), " ", n.GetWindow().GetName())
 }
 
 // step starts on the subjects that are due, those that have not failed first.

@@ -20,6 +20,7 @@ type Server interface {
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	ListVantagePoints(context.Context, *api.ListVantagePointsRequest) (*api.ListVantagePointsResponse, error)
 	ListAlerts(context.Context, *api.ListAlertsRequest) (*api.ListAlertsResponse, error)
+	GetQuality(context.Context, *api.GetQualityRequest) (*api.GetQualityResponse, error)
 	Node() *replica.Node
 }
 
@@ -48,6 +49,7 @@ func (c cluster) Collect(out chan<- prometheus.Metric) {
 	if list, err := c.ListAlerts(ctx, &api.ListAlertsRequest{}); err == nil {
 		s.alerts(list)
 	}
+	c.quality(ctx, s)
 }
 
 type sink chan<- prometheus.Metric

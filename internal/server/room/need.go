@@ -46,7 +46,7 @@ func needOf(request any) need {
 		return need{short, shortUpTo}
 	case *api.GetHistoryRequest: // most are a few rows, whatever their limit
 		return need{short, shortUpTo / 8}
-	case *api.ListEventsRequest, *api.ListVantagePointsRequest, *api.ListAlertsRequest, *api.ListExclusionsRequest:
+	case *api.ListEventsRequest, *api.ListVantagePointsRequest, *api.ListAlertsRequest, *api.GetQualityRequest, *api.ListExclusionsRequest:
 		return need{short, shortUpTo}
 	case *api.MembershipRequest:
 		return need{live, updateBytes}

@@ -34,6 +34,8 @@ type Entry struct {
 	Labels []Labelled   `cbor:"5,keyasint,omitempty"`
 	Hints  []event.Hint `cbor:"6,keyasint,omitempty"`
 	Swap   *Swap        `cbor:"7,keyasint,omitempty"`
+	// Sheet is stored if the Swap holds.
+	Sheet *Sheet `cbor:"60,keyasint,omitempty"`
 	// Prune forgets the events that closed before this time, and the labels of the destinations removed before it.
 	Prune route.Time `cbor:"8,keyasint,omitempty"`
 	// Totals are those that have changed. With them, every event's reflects all that the shards had committed at CountedAt.
@@ -140,6 +142,9 @@ func (s *State) Apply(entry []byte, rows kv.Writer) (any, error) {
 	}
 	tick := func() time.Duration { return s.now.Sub(0) / sweepEvery }
 	before, out := tick(), s.Do(&e.Entry)
+	if e.Sheet != nil && out.Swapped {
+		e.Sheet.write(rows)
+	}
 	if tick() == before {
 		return out, nil
 	}

@@ -7,6 +7,7 @@ import { Await } from "../parts/loading";
 import { Moves, PagedPaths } from "../parts/paths";
 import { Badge, Card, Empty, Table } from "../parts/ui";
 import { eventLink, link, type Params } from "../router";
+import { Degraded } from "./quality";
 
 export function AlertsView() {
   const alerts = useLive("alerts", 2000, (call) => api.listAlerts({}, call));
@@ -33,9 +34,10 @@ export function AlertsView() {
         <Await
           live={alerts}
           show={(list) =>
-            list.alerts.length + list.notBack.length ? (
+            list.alerts.length + list.notBack.length + list.degraded.length ? (
               [
                 ...list.notBack.map((w) => <NotBack key={w.name} w={w} />),
+                ...list.degraded.map((d) => <Degraded key={d.id} d={d} />),
                 ...list.alerts.map((a) => <OneAlert key={`${a.id} ${a.openedAt?.seconds}`} a={a} />),
               ]
             ) : (

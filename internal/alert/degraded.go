@@ -1,0 +1,111 @@
+package alert
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// Degraded is the alert about one degradation of a link.
+type Degraded struct {
+	Message Stored[*api.Degradation] `cbor:"1,keyasint"`
+	// Closed, To, Hearing and Postings are as in Alert.
+	Closed   route.Time         `cbor:"2,keyasint,omitempty"`
+	To       []string           `cbor:"3,keyasint,omitempty"`
+	Hearing  Hearing            `cbor:"4,keyasint,omitempty"`
+	Postings map[string]Posting `cbor:"5,keyasint,omitempty"`
+}
+
+// Opened returns when a rule first matched.
+func (a *Degraded) Opened() route.Time { return wire.Time(a.Message.Is.GetAlertedAt()) }
+
+// Link returns the address of the link's history on the web page, or "".
+func (a *Degraded) Link(cfg Config) string {
+	return cfg.Link("quality?of=" + url.QueryEscape(a.Message.Is.GetLatest().GetHop()))
+}
+
+// DegradationSight is a degradation with the rules that it matches now, and the ends of its link.
+type DegradationSight struct {
+	*api.Degradation
+	Places []Place
+}
+
+func (r Rule) onDegradations() bool { return r.MinDelay != 0 || r.MinLoss != 0 }
+
+// Minds reports whether what arises at a link passes the rule's thresholds of delay and loss, and is where the rule looks.
+func (r Rule) Minds(q *api.Quality) bool {
+	const here = api.Level_LEVEL_ARISES_HERE
+	return (r.MinDelay == 0 || q.GetDelay() == here && q.GetAddedMs() >= float32(r.MinDelay)/float32(time.Millisecond)) &&
+		(r.MinLoss == 0 || q.GetLoss() == here && q.GetLossPercent() >= float32(r.MinLoss)) &&
+		(r.VantagePoint == "" || r.VantagePoint == cmp.Or(q.GetVantagePoint(), r.VantagePoint)) && r.Concerns(q.GetLocality())
+}
+
+// FollowDegradations takes in all that go on or have lately ended, as of a minute.
+func (s *State) FollowDegradations(cfg Config, now, minute route.Time, sights []DegradationSight) {
+	if minute < s.DegradedAsOf || len(sights)+len(s.Degraded) == 0 { // another server has seen more, or there is nothing to store
+		return
+	}
+	s.DegradedAsOf = minute
+	unseen := map[string]*Degraded{}
+	for _, a := range s.Degraded {
+		unseen[a.Message.Is.GetId()] = a
+	}
+	for _, sight := range sights {
+		a := unseen[sight.GetId()]
+		delete(unseen, sight.GetId())
+		planned := func(w *Window) bool { return w.spans(now) && slices.ContainsFunc(sight.Places, w.names) }
+		// One that waits only to be found calm is no news, as it would be when a window ends.
+		if a == nil && len(sight.GetRules()) > 0 && wire.Time(sight.GetLatest().GetMinute()) == minute && !slices.ContainsFunc(s.Windows, planned) {
+			a = &Degraded{Message: Stored[*api.Degradation]{&api.Degradation{AlertedAt: wire.Stamp(now)}}}
+			s.Degraded = append(s.Degraded, a)
+		}
+		if a != nil && a.Closed == 0 {
+			s.followDegradation(cfg, now, a, sight.Degradation)
+		}
+	}
+	s.Degraded = slices.DeleteFunc(s.Degraded, func(a *Degraded) bool {
+		if d := a.Message.Is; a.Closed == 0 && unseen[d.GetId()] != nil { // it ended, and was forgotten, while no server led
+			d.EndedAt, d.Summary = wire.Stamp(now), "Ended: "+d.GetSummary()
+			s.followDegradation(cfg, now, a, d)
+		}
+		old := a.Closed != 0 && now.Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() || s.triedEnough(a.Closed))
+		if old {
+			s.letGo(cfg, now, a.Hearing, &api.Notice{At: wire.Stamp(a.Opened()), Degradation: a.Message.Is})
+		}
+		return old
+	})
+}
+
+func (s *State) followDegradation(cfg Config, now route.Time, a *Degraded, seen *api.Degradation) {
+	d, was := proto.CloneOf(seen), a.Message.Is
+	d.Rules, d.AlertedAt, d.Paths, a.Message.Is = was.GetRules(), was.GetAlertedAt(), cmp.Or(d.GetPaths(), was.GetPaths()), d
+	var news []string
+	for _, rule := range cfg.DegradationRules() {
+		if !slices.Contains(seen.GetRules(), rule.Name) || slices.Contains(d.Rules, rule.Name) {
+			continue
+		}
+		d.Rules = append(d.Rules, rule.Name)
+		for _, r := range cfg.Receivers {
+			switch {
+			case !rule.Tells(r.Name):
+			case r.Webhook != "":
+				a.To, news = including(a.To, r.Name), including(news, r.Name)
+			default:
+				a.Hearing.owe(r.Name)
+			}
+		}
+	}
+	a.Postings = cfg.postings(a.Postings, cfg.DegradationRules(), d.Rules, map[string]string{"alertname": "LinkDegraded", "hop": d.GetLatest().GetHop(), "degradation": d.GetId()})
+	kind := api.NoticeKind_NOTICE_KIND_DEGRADED
+	if d.GetEndedAt() != nil {
+		a.Closed, kind, news = now, api.NoticeKind_NOTICE_KIND_DEGRADATION_ENDED, a.To
+	}
+	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: d.GetSummary(), Url: a.Link(cfg), Degradation: proto.CloneOf(d)}, "link-"+d.GetId(), news)
+}

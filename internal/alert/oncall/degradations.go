@@ -1,0 +1,142 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/quality"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+// linksKept and labelsKept bound what is stored of a minute.
+const linksKept, labelsKept = 2000, 1000
+
+// Meters reaches those of the shards' leaders.
+type Meters interface {
+	// ReadMeters returns a report for each shard, or nil for one that gave none in time.
+	ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report
+}
+
+// Gauge stores each minute's delay and loss whenever this server leads the catalog, until ctx ends.
+func (d *Desk) Gauge(ctx context.Context, meters Meters) {
+	d.repeat(ctx, "adding up delay and loss", func(ctx context.Context) error { return d.gauge(ctx, meters) })
+}
+
+func decodeQuality(data []byte) (s quality.State, err error) {
+	if len(data) > 0 {
+		err = codec.Unmarshal(data, &s)
+	}
+	return s, err
+}
+
+func (d *Desk) gauge(ctx context.Context, meters Meters) error {
+	old, now, err := d.setting(ctx, qualityKey)
+	if err != nil {
+		return err
+	}
+	minute := quality.Due(now)
+	if shared, err := d.quality.of(old, decodeQuality); err != nil || minute <= shared.Through {
+		return err
+	}
+	state, _ := decodeQuality(old) // as it has just done
+	sheet := state.Advance(minute, meters.ReadMeters(ctx, func(shard int) *quality.Question { return state.Ask(shard, minute) }))
+	d.annotator().trim(sheet, state.Degradations)
+	e := &catalog.Entry{Swap: &catalog.Swap{Key: qualityKey, Old: old}, Sheet: &catalog.Sheet{Minute: uint32(minute)}}
+	e.Swap.New, _ = codec.Marshal(state) // plain data always encodes
+	for _, page := range sheet.Split() {
+		data, _ := codec.Marshal(page)
+		e.Sheet.Pages = append(e.Sheet.Pages, data)
+	}
+	_, err = d.host.Commit(ctx, e)
+	return err
+}
+
+// trim keeps the links that are or lately were degraded, then the operator's own, and then the busiest.
+func (t territory) trim(sheet *quality.Sheet, degradations []*quality.Degradation) {
+	degraded := map[quality.Link]bool{}
+	for _, d := range degradations {
+		degraded[d.Figures.Link] = true
+	}
+	var first, own, rest []quality.Figures
+	for _, f := range sheet.Links {
+		switch {
+		case degraded[f.Link]:
+			first = append(first, f)
+		case t.ours(t.ownerOf(f.Link.Hop, f.Link.Hop).as) || t.ours(t.ownerOf(f.Near, f.Link.Hop).as):
+			own = append(own, f)
+		case len(rest) < linksKept:
+			rest = append(rest, f)
+		}
+	}
+	sheet.Links = slices.Concat(first, own, rest)[:min(len(sheet.Links), linksKept)]
+	slices.SortStableFunc(sheet.Labels, func(a, b quality.Figures) int { return cmp.Compare(b.Worst(), a.Worst()) })
+	sheet.Labels = sheet.Labels[:min(len(sheet.Labels), labelsKept)]
+}
+
+// crier shows the state of alerts each minute's degradations.
+type crier struct {
+	*Desk
+	through quality.Minute
+}
+
+func (c *crier) step(ctx context.Context) error {
+	state, _, err := c.readQuality(ctx)
+	if err != nil || state.Through == c.through {
+		return err
+	}
+	cfg, notes, host := c.setup.Load().Config, c.annotator(), c.host
+	if silent := host.Silent(ctx); len(silent) > 0 {
+		host = host.Without(silent)
+	}
+	var sights []alert.DegradationSight
+	for _, d := range state.Degradations {
+		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
+		for _, end := range sight.GetLatest().GetLink().GetEnds() {
+			sight.Places = append(sight.Places, alert.Place{Addr: addrOf(end), AS: end.GetAsn(), Names: notes.inventory.Ports[addrOf(end)].Names()})
+		}
+		if err := matchDegradation(ctx, host, cfg.DegradationRules(), sight.Degradation); err != nil {
+			return err
+		}
+		sights = append(sights, sight)
+	}
+	_, err = c.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+		s.FollowDegradations(cfg, now, state.Through.Start(), sights)
+		return nil
+	})
+	if err == nil {
+		c.through = state.Through
+	}
+	return err
+}
+
+// matchDegradation fills in the rules that match one that goes on, and its paths.
+func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api.Degradation) (failure error) {
+	q := d.GetLatest()
+	count := func(through string, filter *api.PathFilter) uint32 {
+		res, err := host.CountPaths(ctx, &api.ListPathsRequest{Through: through, Filter: filter})
+		if connect.CodeOf(err) != connect.CodeNotFound { // a rule may name a vantage point that has not come yet, or has gone
+			failure = cmp.Or(failure, err)
+		}
+		return res.GetPaths()
+	}
+	for _, rule := range rules {
+		if d.GetEndedAt() != nil || !rule.Minds(q) {
+			continue
+		}
+		filter, tracked := rule.Filter(), count("", rule.Filter())
+		if filter.VantagePoint = cmp.Or(filter.VantagePoint, q.GetVantagePoint()); count(q.GetHop(), filter) >= rule.Least(tracked) {
+			d.Rules = append(d.Rules, rule.Name)
+		}
+	}
+	if len(d.Rules) > 0 {
+		d.Paths = count(q.GetHop(), &api.PathFilter{VantagePoint: q.GetVantagePoint()})
+	}
+	return failure
+}

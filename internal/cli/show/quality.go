@@ -1,0 +1,81 @@
+package show
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+)
+
+// Crossed names a link in the direction in which probes cross it.
+func Crossed(q *api.Quality) string {
+	ends := [2]string{"*", "*"}
+	for _, end := range q.GetLink().GetEnds() {
+		if end.GetAddress() == q.GetHop() && !end.GetRouterOnly() {
+			ends[1] = address(end)
+		} else {
+			ends[0] = address(end)
+		}
+	}
+	return join(" from ", ends[0]+" > "+ends[1], q.GetVantagePoint())
+}
+
+// Degradation says in a line what a link does or did.
+func Degradation(d *api.Degradation) string {
+	q := d.GetLatest()
+	var harms []string
+	if q.GetDelay() == api.Level_LEVEL_ARISES_HERE {
+		harms = append(harms, fmt.Sprintf("%.0f ms of added delay", q.GetAddedMs()))
+	}
+	if q.GetLoss() == api.Level_LEVEL_ARISES_HERE {
+		harms = append(harms, fmt.Sprintf("%.0f%% loss", q.GetLossPercent()))
+	}
+	text := join(", ", strings.Join(harms, " and ")+either(q.GetLink().GetSure(), " on ", " on or near ")+q.GetName(), Whose(q.GetLocality()))
+	switch {
+	case d.GetSettled():
+		return "No longer followed after six hours, and may not be mended: " + text
+	case d.GetEndedAt() != nil:
+		return "Recovered from " + text
+	}
+	return text
+}
+
+// Quality writes a ranking or a history of delay and loss.
+func Quality(w io.Writer, r *api.GetQualityResponse) {
+	for _, d := range r.GetDegradations() {
+		fmt.Fprintf(w, "%s\n  Began in the minute from %s, and was last seen in that from %s.\n\n", Text(d.GetSummary()), minute(d.GetBeganAt().AsTime()), minute(d.GetLatest().GetMinute().AsTime()))
+	}
+	if len(r.GetRows()) == 0 {
+		fmt.Fprintf(w, "No figures from %s to %s.\n", minute(r.GetSince().AsTime()), minute(r.GetUntil().AsTime()))
+		footer(w, r.GetAsOf())
+		return
+	}
+	t := newTable(w, "MINUTE", "", "ROUND TRIP", "ADDED", "LOSS", "PROBES")
+	for _, q := range r.GetRows() {
+		t.row(minute(q.GetMinute().AsTime())+either(q.GetPartial(), " (part)", ""), q.GetName(), figure("%.1f ms", q.RttMs, 0),
+			figure("%.1f ms", q.AddedMs, q.GetDelay()), figure("%.1f%%", q.LossPercent, q.GetLoss()), Number(q.GetProbes()))
+	}
+	t.Flush()
+	fmt.Fprintln(w, "\n\"Here\" marks the link at which it arises, and \"raised\" one whose probes met it somewhere. A dash is too little evidence.")
+	if n := r.GetMoreRows(); n > 0 {
+		fmt.Fprintf(w, "Rows left out: %s. Use --top.\n", Number(n))
+	}
+	if r.GetPartialMinutes() > 0 {
+		fmt.Fprintln(w, "A minute marked (part) lacks some probes, since a shard changed its leader or did not answer.")
+	}
+	if n := r.GetEmptyMinutes(); n > 0 {
+		fmt.Fprintf(w, "Minutes with no figures, from %s on: %s.\n", minute(r.GetSince().AsTime()), Number(n))
+	}
+	footer(w, r.GetAsOf())
+}
+
+func minute(t time.Time) string { return t.Format("2006-01-02T15:04") }
+
+func figure(format string, value *float32, level api.Level) string {
+	if value == nil {
+		return "-"
+	}
+	return fmt.Sprintf(format, *value) + map[api.Level]string{api.Level_LEVEL_RAISED: " raised", api.Level_LEVEL_ARISES_HERE: " here"}[level]
+}

@@ -1,0 +1,52 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"changewatch.dev/changewatch/internal/quality"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+const readMeter link.Method[quality.Question, quality.Report] = PeerPath + "ReadMeter"
+
+// meterWait is how long a minute's figures wait for a shard.
+const meterWait = 20 * time.Second
+
+// ReadMeters implements oncall.Meters.
+func (s *Server) ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report {
+	ctx, cancel := context.WithTimeout(ctx, meterWait)
+	defer cancel()
+	reports := make([]*quality.Report, len(s.leaders))
+	var calls sync.WaitGroup
+	for i, l := range s.leaders {
+		calls.Go(func() {
+			if r, err := callLeader(ctx, s, &l.shard.member, readMeter, s.readMeterHere, ask(i)); err == nil {
+				reports[i] = r
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+func (s *Server) readMeterHere(_ context.Context, q *quality.Question) (r *quality.Report, err error) {
+	if q.Shard < 0 || q.Shard >= len(s.leaders) {
+		return nil, refused("this server has no shard %d", q.Shard)
+	}
+	s.metering.Lock()
+	defer s.metering.Unlock()
+	l := s.leaders[q.Shard]
+	o := l.office.Load()
+	if o != nil {
+		err = s.contain("meter", func() {
+			r = o.meter.Report(q, func(read func(*shard.State)) { _ = o.during(func() { read(o.shard.state) }) }, s.replicas.Catalog)
+		})
+	}
+	if o == nil || !o.term.live() { // which is why a read would have failed
+		return nil, l.shard.notLeader()
+	}
+	return r, err
+}
