@@ -2,22 +2,7 @@ package quality
 
 import (
 	"cmp"
-	"math"
 	"slices"
-)
-
-// Verdict is what a minute's probes say of one symptom. The values are stored.
-type Verdict uint8
-
-const (
-	// TooLittle means that they are too few, or that they disagree.
-	TooLittle Verdict = iota
-	// Usual means that there are enough to show the symptom, and they do not.
-	Usual
-	// Raised means that they show it, but not that it arises here.
-	Raised
-	// Here means that it arises at this link.
-	Here
 )
 
 const (
@@ -25,125 +10,56 @@ const (
 	proof = 18
 	// incumbency keeps the blame from wandering between two links that explain the probes about as well.
 	incumbency = 8
-	// usuallySlow is a generous share of the replies that queues and busy routers make slow.
-	usuallySlow = 0.1
-	// The loss of the probes that did not cross a link is taken to lie between these. The link's must exceed it by addedLoss.
-	leastLoss, mostLoss, addedLoss = 0.005, 0.05, 0.04
 	// fewestWitnesses is at how many hops or vantage points a symptom must show.
 	fewestWitnesses = 4
+	// mostLeads bounds what a minute hands to the next, for each symptom.
+	mostLeads = 1000
 )
 
-// fewest probes give a figure.
-var fewest = [Symptoms]uint32{Delay: 8, Loss: 100}
-
-// evidence is the shards' reports, added up.
-type evidence struct {
-	all       Tally
-	links     []Crossing
-	index     map[Link]uint32
-	witnesses []Witness
-	labels    map[string]*Tally
+// Lead is the evidence against a link, from minutes in a row, while that falls short of proof.
+type Lead struct {
+	_       struct{} `cbor:",toarray"`
+	Link    Link
+	Support float32
 }
 
-func gather(reports []*Report) *evidence {
-	e := &evidence{index: map[Link]uint32{}, labels: map[string]*Tally{}}
-	for _, r := range reports {
-		if r != nil {
-			e.add(r)
-		}
-	}
-	return e
+// suspect is a link whose symptom is borne out by later hops.
+type suspect struct {
+	link uint32
+	// score says how well it explains the probes, and lead is the part of that from earlier minutes.
+	score, lead float64
+	incumbent   bool
+	witnesses   []int
 }
 
-func (e *evidence) add(r *Report) {
-	e.all.Add(&r.All)
-	numbers := make([]uint32, len(r.Links))
-	for i := range r.Links {
-		c := &r.Links[i]
-		n, known := e.index[c.Link]
-		if known {
-			e.links[n].add(c)
-		} else {
-			n = uint32(len(e.links))
-			e.index[c.Link], e.links = n, append(e.links, *c)
-		}
-		numbers[i] = n
+func (x *suspect) rank() float64 {
+	if x.incumbent {
+		return x.score + incumbency
 	}
-	for _, w := range r.Witnesses {
-		w.Links = slices.Clone(w.Links)
-		for i, own := range w.Links {
-			w.Links[i] = numbers[own]
-		}
-		e.witnesses = append(e.witnesses, w)
-	}
-	for name, t := range r.Labels {
-		if e.labels[name] == nil {
-			e.labels[name] = &Tally{}
-		}
-		e.labels[name].Add(t)
-	}
+	return x.score
 }
 
-// background returns the share of some probes that would have a symptom if nothing were wrong.
-func (e *evidence) background(s Symptom, c Count) float64 {
-	if s == Delay {
-		return usuallySlow
-	}
-	const prior = 100 // probes at mostLoss, for when hardly any took another way
-	all := e.all.Counts[Loss]
-	return min(max((float64(all.Bad-c.Bad)+prior*mostLoss)/(float64(all.Of-c.Of)+prior), leastLoss), mostLoss)
-}
-
-// support is the log of how much likelier a count is at one rate than at another.
-func support(c Count, rate, other float64) float64 {
-	rate = min(rate, 0.99)
-	return float64(c.Bad)*math.Log(rate/other) + float64(c.Of-c.Bad)*math.Log((1-rate)/(1-other))
-}
-
-// verdict judges some probes, without asking where a symptom arises.
-func (e *evidence) verdict(s Symptom, c Count) Verdict {
-	const sign = 6
-	usual := e.background(s, c)
-	low, high := 0.25, 0.5
-	if s == Loss {
-		low, high = usual+addedLoss*3/4, usual+addedLoss
-	}
-	switch {
-	case c.Share() >= high && support(c, c.Share(), usual) >= sign && c.Of >= fewest[Delay]:
-		return Raised
-	case c.Share() <= low && c.Of >= fewest[s]:
-		return Usual
-	}
-	return TooLittle
-}
-
-// borneOut reports whether a link's symptom is more than its router's way of answering, or a route that has changed.
-func (e *evidence) borneOut(s Symptom, c *Crossing) bool {
-	return e.verdict(s, c.all(s)) == Raised && e.verdict(s, c.Beyond.Counts[s]) == Raised && 5*c.Strayed < c.At.Replies+c.Beyond.Replies
-}
-
-// blame returns the links at which a symptom arises, each with whether no other explains it nearly as well.
-//
-// A link before the culprit is crossed by sound probes too, and one after it by only some of the others, so the culprit
-// has the most support. It accounts for all the probes that crossed it, and the next must stand on those that are left.
-func (e *evidence) blame(s Symptom, incumbent func(Link) bool) map[uint32]bool {
-	type suspect struct {
-		link      uint32
-		score     float64
-		witnesses []int
-	}
-	suspects, byLink := []*suspect{}, make([]*suspect, len(e.links))
+// suspects returns those of a symptom, the likeliest first, and the same by link.
+// A link before the culprit is crossed by sound probes too, and one after it by only some of the others, so the culprit has the best score.
+func (e *evidence) suspects(s Symptom, open map[Link]*Degradation, leads []Lead) (ranked, byLink []*suspect) {
+	byLink = make([]*suspect, len(e.links))
 	for i := range e.links {
 		c := &e.links[i]
-		if !e.borneOut(s, c) {
+		if e.verdict(s, c.Beyond.Counts[s]) != Raised {
 			continue
 		}
-		all, usual := c.all(s), e.background(s, c.all(s))
-		x := &suspect{link: uint32(i), score: support(all, all.Share(), usual)}
+		rate, usual := c.Beyond.Counts[s].Share(), e.background(s, c.all(s))
+		x := &suspect{link: uint32(i), score: support(c.all(s), rate, usual), incumbent: open[c.Link] != nil && open[c.Link].Owed[s] > 0}
 		if s == Loss { // a ration can only add to the loss, so replies from a pressed hop still clear it
-			x.score += min(support(c.Pressed, all.Share(), usual), 0)
+			x.score += min(support(c.Pressed, rate, usual), 0)
 		}
-		suspects, byLink[i] = append(suspects, x), x
+		ranked, byLink[i] = append(ranked, x), x
+	}
+	for _, l := range leads {
+		if i, seen := e.index[l.Link]; seen && byLink[i] != nil {
+			byLink[i].lead = float64(l.Support)
+			byLink[i].score += float64(l.Support)
+		}
 	}
 	for i, w := range e.witnesses {
 		for _, link := range w.Links {
@@ -152,39 +68,69 @@ func (e *evidence) blame(s Symptom, incumbent func(Link) bool) map[uint32]bool {
 			}
 		}
 	}
-	rank := func(x *suspect) float64 {
-		if incumbent(e.links[x.link].Link) {
-			return x.score + incumbency
-		}
-		return x.score
-	}
-	slices.SortStableFunc(suspects, func(a, b *suspect) int {
-		return cmp.Or(cmp.Compare(rank(b), rank(a)), cmp.Compare(e.links[a.link].Depth, e.links[b.link].Depth))
+	slices.SortStableFunc(ranked, func(a, b *suspect) int {
+		return cmp.Or(cmp.Compare(b.rank(), a.rank()), cmp.Compare(e.links[a.link].Depth, e.links[b.link].Depth))
 	})
-	culprits, explained := map[uint32]bool{}, make([]bool, len(e.witnesses))
-	for _, x := range suspects {
-		var bad, left, places uint64
-		for _, i := range x.witnesses {
-			n := uint64(e.witnesses[i].Bad[s])
-			if bad += n; !explained[i] {
-				left, places = left+n, places+1
-			}
-		}
-		own := e.links[x.link].all(s)
-		usual := e.background(s, own)
-		own.Bad = uint32(uint64(own.Bad) * left / max(bad, 1)) // the witnesses may be a sample
-		if places < fewestWitnesses || e.verdict(s, own) != Raised || support(own, own.Share(), usual) < proof {
+	return ranked, byLink
+}
+
+// ownDoing reports whether the router at a link's far end has a symptom much more than the hops after it do.
+func (e *evidence) ownDoing(s Symptom, c *Crossing) bool {
+	const likely = 3
+	own, later := c.At.Counts[s], max(c.Beyond.Counts[s].Share(), e.background(s, c.all(s)))
+	if s == Loss {
+		own = own.Plus(c.Pressed)
+	}
+	return c.Beyond.Counts[s].Of >= fewest[Delay] && own.Share() > max(2*later, 0.25) && support(own, own.Share(), later) >= likely
+}
+
+// unexplained returns a suspect's later probes less the symptoms that are accounted for, and at how many places the rest showed.
+func (e *evidence) unexplained(s Symptom, x *suspect, explained []bool) (later Count, places int) {
+	var bad, left uint64
+	for _, i := range x.witnesses {
+		w := &e.witnesses[i]
+		last := w.Links[len(w.Links)-1]
+		if w.AtLast && last == x.link {
 			continue
 		}
-		culprits[x.link] = true
+		if bad += uint64(w.Bad[s]); !explained[i] && (!w.AtLast || !e.ownDoing(s, &e.links[last])) {
+			left, places = left+uint64(w.Bad[s]), places+1
+		}
+	}
+	later = e.links[x.link].Beyond.Counts[s]
+	later.Bad = uint32(uint64(later.Bad) * left / max(bad, 1)) // the witnesses may be a sample
+	return later, places
+}
+
+// blame returns the links at which a symptom arises, each with whether no other explains it nearly as well, and the next minute's leads.
+// A culprit accounts for all the probes that crossed it, and the next suspect must stand on those that are left.
+func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) (culprits map[uint32]bool, leads []Lead) {
+	ranked, byLink := e.suspects(s, open, earlier)
+	culprits, explained := map[uint32]bool{}, make([]bool, len(e.witnesses))
+	for _, x := range ranked {
+		c := &e.links[x.link]
+		later, places := e.unexplained(s, x, explained)
+		if places < fewestWitnesses || e.verdict(s, later) != Raised {
+			continue
+		}
+		if sum := x.lead + support(later, later.Share(), e.background(s, c.all(s))); sum < proof && !x.incumbent {
+			if len(leads) < mostLeads {
+				leads = append(leads, Lead{Link: c.Link, Support: float32(sum)})
+			}
+			continue
+		}
+		sure := true
 		for _, i := range x.witnesses {
 			for _, link := range e.witnesses[i].Links {
 				if rival := byLink[link]; !explained[i] && rival != nil && rival != x && rival.score > x.score-incumbency {
-					culprits[x.link] = false
+					sure = false
 				}
 			}
 			explained[i] = true
 		}
+		if !c.left() { // or it is their detour that is slower
+			culprits[x.link] = sure
+		}
 	}
-	return culprits
+	return culprits, leads
 }

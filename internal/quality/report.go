@@ -103,13 +103,20 @@ type Crossing struct {
 	// Pressed is the loss at a far end that was asked so often that it may have run out of replies. No tally has it.
 	Pressed Count
 	// Strayed counts the probes that were answered by another hop than the stored route's. No tally has them either.
-	Strayed uint32
+	// Replaced counts those of them that were aimed at its far end.
+	Strayed, Replaced uint32
 }
 
 func (c *Crossing) add(o *Crossing) {
 	c.At.Add(&o.At)
 	c.Beyond.Add(&o.Beyond)
-	c.Near, c.VPs, c.Pressed, c.Strayed = cmp.Or(c.Near, o.Near), c.VPs+o.VPs, c.Pressed.Plus(o.Pressed), c.Strayed+o.Strayed
+	c.Near, c.VPs, c.Pressed = cmp.Or(c.Near, o.Near), c.VPs+o.VPs, c.Pressed.Plus(o.Pressed)
+	c.Strayed, c.Replaced = c.Strayed+o.Strayed, c.Replaced+o.Replaced
+}
+
+// left reports whether the probes that should have crossed it seem to have gone another way.
+func (c *Crossing) left() bool {
+	return 5*c.Strayed > c.At.Replies+c.Beyond.Replies || c.Replaced > 1 && 3*c.Replaced > c.At.Replies
 }
 
 func (c *Crossing) all(s Symptom) Count { return c.At.Counts[s].Plus(c.Beyond.Counts[s]) }
@@ -120,6 +127,8 @@ type Witness struct {
 	// Links are indexes into Report.Links.
 	Links []uint32
 	Bad   [Symptoms]uint32
+	// AtLast says that the hop is the far end of the last of them.
+	AtLast bool
 }
 
 // Anchor is one usual round trip of a vantage point, in the meter's own packing.

@@ -85,7 +85,8 @@ func trueLoss(c Count) float64 {
 	return min((math.Sqrt(1+4*odds)-1)/2, 1)
 }
 
-func (e *evidence) linkFigures(incumbent func(Link) bool) []Figures {
+// linkFigures also replaces the leads.
+func (e *evidence) linkFigures(open map[Link]*Degradation, leads *[Symptoms][]Lead) []Figures {
 	rows := make([]Figures, len(e.links))
 	for i := range e.links {
 		c := &e.links[i]
@@ -93,7 +94,9 @@ func (e *evidence) linkFigures(incumbent func(Link) bool) []Figures {
 		rows[i].Link, rows[i].Near, rows[i].VPs = c.Link, c.Near, c.VPs
 	}
 	for s := range Symptoms {
-		for i, sure := range e.blame(s, incumbent) {
+		var culprits map[uint32]bool
+		culprits, leads[s] = e.blame(s, open, leads[s])
+		for i, sure := range culprits {
 			rows[i].Verdicts[s], rows[i].Sure = Here, rows[i].Sure || sure
 		}
 	}

@@ -32,8 +32,9 @@ type Degradation struct {
 
 // State is all that is carried from one minute to the next.
 type State struct {
-	Through      Minute         `cbor:"1,keyasint,omitempty"`
-	Degradations []*Degradation `cbor:"2,keyasint,omitempty"`
+	Through      Minute           `cbor:"1,keyasint,omitempty"`
+	Degradations []*Degradation   `cbor:"2,keyasint,omitempty"`
+	Leads        [Symptoms][]Lead `cbor:"4,keyasint"`
 	// Anchors are by shard.
 	Anchors map[int]map[route.VP][]Anchor `cbor:"3,keyasint,omitempty"`
 }
@@ -69,7 +70,7 @@ func (s *State) Advance(m Minute, reports []*Report) *Sheet {
 			open[d.Figures.Link] = d
 		}
 	}
-	sheet.Links = e.linkFigures(func(l Link) bool { return open[l] != nil })
+	sheet.Links = e.linkFigures(open, &s.Leads)
 	for _, name := range slices.Sorted(maps.Keys(e.labels)) {
 		f := e.figures(e.labels[name], e.labels[name])
 		f.Label = name

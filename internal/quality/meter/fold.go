@@ -17,6 +17,8 @@ const (
 	seldom = 3
 	// atOnce is how many samples are looked up while the shard or the catalog is held still.
 	atOnce = 1024
+	// warmAtOnce is how many routes are fetched from memory side by side.
+	warmAtOnce = 32
 	// anchorsKept is how many of a vantage point's busiest ways are handed on, and as many of its slow ones.
 	anchorsKept = 32
 )
@@ -43,10 +45,11 @@ type reply struct {
 
 // fold adds up one shard's minute.
 type fold struct {
-	minute quality.Minute
-	slowed map[quality.Link]bool
-	all    quality.Tally
-	links  []link
+	minute   quality.Minute
+	slowed   map[quality.Link]bool
+	mayLearn bool
+	all      quality.Tally
+	links    []link
 	// numbers finds a link by twice its hop's id, plus one if it is Onward. It holds the index plus one.
 	numbers   []uint32
 	witnesses []quality.Witness
@@ -81,15 +84,15 @@ func newFold(q *quality.Question) *fold {
 	return f
 }
 
-// add takes in one vantage point's samples, and returns its anchors.
-func (f *fold) add(name route.VP, samples []sample, usual *usualTrips, read func(func(*shard.State))) []quality.Anchor {
+// add takes in one vantage point's samples.
+func (f *fold) add(name route.VP, samples []sample, usual *usualTrips, read func(func(*shard.State))) {
 	f.vp, f.ways, f.arena = f.vp+1, f.ways[:0], f.arena[:0]
 	clear(f.byHash)
 	for part := range slices.Chunk(samples, atOnce) {
 		read(func(s *shard.State) {
 			if vp := s.VP(name); vp != nil {
-				for i := range part {
-					f.place(s.Table(), vp, &part[i])
+				for some := range slices.Chunk(part, warmAtOnce) {
+					f.placeAll(s.Table(), vp, some)
 				}
 			}
 		})
@@ -101,22 +104,34 @@ func (f *fold) add(name route.VP, samples []sample, usual *usualTrips, read func
 		f.spread(&f.ways[i], usual)
 	}
 	f.callWitnesses()
-	return f.anchors(usual)
 }
 
-// place files a sample under its way. That of a path which has moved is not known, so it is left out.
-func (f *fold) place(table *routeset.Table, vp *shard.VantagePoint, s *sample) {
-	d, known := table.DestOf(s.dest)
-	if !known {
-		return
+func (f *fold) placeAll(table *routeset.Table, vp *shard.VantagePoint, samples []sample) {
+	dests, wants, known := make([]route.Addr, 0, warmAtOnce), make([]routeset.Want, 0, warmAtOnce), make([]*sample, 0, warmAtOnce)
+	for i := range samples {
+		dests = append(dests, samples[i].dest)
 	}
+	table.WarmDests(dests)
+	for i, dest := range dests {
+		if d, ok := table.DestOf(dest); ok {
+			wants, known = append(wants, routeset.Want{Set: vp.Routes, Dest: d}), append(known, &samples[i])
+		}
+	}
+	routeset.Warm(wants)
+	for i, s := range known {
+		f.place(table, vp, wants[i].Dest, s)
+	}
+}
+
+// place files a sample under its way. That is not known if the route has been traced since, or is in doubt.
+func (f *fold) place(table *routeset.Table, vp *shard.VantagePoint, d routeset.Dest, s *sample) {
 	var buf [route.MaxHops]routeset.HopID
 	hops, ending := vp.Routes.HopIDs(d, buf[:0])
 	arrives := int(s.first) > len(hops)
 	if ending.Stop().Broken() || arrives && !ending.AtDest() || !arrives && hops[s.first-1] == 0 {
 		return
 	}
-	if measured, _ := vp.Routes.Times(d); measured >= f.minute.Start() || len(vp.Ledgers()) > 0 && len(vp.Reporting(d)) > 0 {
+	if measured, _ := vp.Routes.Times(d); measured > f.minute.Start()+route.Time(s.millis) {
 		return
 	}
 	links, hash := f.cross(table, vp.Name, hops[:min(int(s.first), len(hops))])
@@ -128,6 +143,12 @@ func (f *fold) place(table *routeset.Table, vp *shard.VantagePoint, s *sample) {
 		for _, n := range links {
 			f.links[n].Strayed++
 		}
+		if !arrives {
+			f.links[links[len(links)-1]].Replaced++
+		}
+		return
+	}
+	if vp.Question(d).TTLs != 0 {
 		return
 	}
 	if arrives {
@@ -249,7 +270,8 @@ func tallyOf(rtt tenths, usual *usualTrip) (t quality.Tally) {
 // spread adds a way's probes to the links that they crossed, and learns its round trip unless one of those is slow.
 func (f *fold) spread(w *way, usual *usualTrips) {
 	f.all.Add(&w.tally)
-	sound := true
+	// In a new leader's first moments, too few of the anchors may have been asked to show that.
+	sound := f.mayLearn
 	for i, n := range w.links {
 		l := &f.links[n]
 		if sound = sound && !l.slowed && l.slowAt != f.vp; w.arrives || i < len(w.links)-1 {
@@ -264,7 +286,8 @@ func (f *fold) spread(w *way, usual *usualTrips) {
 }
 
 // anchors returns the usual round trips of the ways that were asked most, and of the slow ones that were.
-func (f *fold) anchors(usual *usualTrips) (anchors []quality.Anchor) {
+// Earlier ones fill the room that is left, since a minute may have had few probes.
+func (f *fold) anchors(usual *usualTrips, earlier []quality.Anchor) (anchors []quality.Anchor) {
 	var compared []*way
 	for i := range f.ways {
 		if w := &f.ways[i]; len(w.replies) > 1 || w.slow() {
@@ -275,6 +298,12 @@ func (f *fold) anchors(usual *usualTrips) (anchors []quality.Anchor) {
 	for _, w := range compared {
 		if trip := usual.find(w.hash, f.minute); trip != nil && (len(anchors) < anchorsKept || w.slow() && len(anchors) < 2*anchorsKept) {
 			anchors = append(anchors, trip.anchor(w.hash))
+		}
+	}
+	for _, a := range earlier {
+		way := wayOf(a)
+		if trip := usual.find(way, f.minute); trip != nil && len(anchors) < 2*anchorsKept && !slices.Contains(anchors, trip.anchor(way)) {
+			anchors = append(anchors, trip.anchor(way))
 		}
 	}
 	return anchors

@@ -19,6 +19,8 @@ const mostSamples = 1 << 15
 type sample struct {
 	dest, hop route.Addr
 	rtt       tenths
+	// millis is how far into the minute it was sent.
+	millis uint16
 	// first is the TTL that was asked first, and ttl the one that hop answered.
 	first, ttl uint8
 	lost       bool
@@ -83,7 +85,7 @@ func (t *tray) add(r *probe.Result) {
 	}
 	if len(held.samples) < mostSamples {
 		rtt := tenths(min(max(time.Duration(r.Timing.Micros)*time.Microsecond+tenth/2, tenth)/tenth, 1<<15))
-		held.samples = append(held.samples, sample{r.Dest, r.Hop, rtt, r.Timing.First, r.TTL, r.Unanswered > 0, r.Timing.Rationed})
+		held.samples = append(held.samples, sample{r.Dest, r.Hop, rtt, uint16(r.At - minute.Start()), r.Timing.First, r.TTL, r.Unanswered > 0, r.Timing.Rationed})
 	}
 }
 
@@ -118,7 +120,7 @@ func (m *Meter) Report(q *quality.Question, readShard func(func(*shard.State)), 
 		}
 	})
 	f, samples, usual := newFold(q), m.take(q.Minute), map[route.VP]*usualTrips{}
-	anchors := map[route.VP][]quality.Anchor{}
+	anchors, whole := map[route.VP][]quality.Anchor{}, m.since <= q.Minute.Start()
 	for _, vp := range names {
 		if usual[vp], anchors[vp] = m.usual[vp], q.Anchors[vp]; len(samples[vp]) == 0 {
 			continue
@@ -126,10 +128,12 @@ func (m *Meter) Report(q *quality.Question, readShard func(func(*shard.State)), 
 		if usual[vp] == nil {
 			usual[vp] = newUsualTrips(q.Minute, q.Anchors[vp])
 		}
-		anchors[vp] = f.add(vp, samples[vp], usual[vp], readShard)
+		f.mayLearn = whole || len(q.Anchors[vp]) == 0
+		f.add(vp, samples[vp], usual[vp], readShard)
+		anchors[vp] = f.anchors(usual[vp], q.Anchors[vp])
 	}
 	r := f.report(readCatalog)
-	r.Whole, r.Anchors = m.since <= q.Minute.Start(), anchors
+	r.Whole, r.Anchors = whole, anchors
 	m.usual, m.reported, m.report = usual, q.Minute, r
 	return r
 }

@@ -21,7 +21,7 @@ func (f *fold) callWitnesses() {
 	for i := range f.ways {
 		w := &f.ways[i]
 		if slow, lost := w.tally.Counts[quality.Delay].Bad, w.tally.Counts[quality.Loss].Bad; slow+lost > 0 {
-			all = append(all, quality.Witness{Links: w.links, Bad: [quality.Symptoms]uint32{slow, lost}})
+			all = append(all, quality.Witness{Links: w.links, Bad: [quality.Symptoms]uint32{slow, lost}, AtLast: !w.arrives})
 		}
 	}
 	kept := min(len(all), mostWitnesses)
@@ -44,6 +44,7 @@ func (f *fold) report(readCatalog func(func(*catalog.State))) *quality.Report {
 		}
 	}
 	for i, w := range r.Witnesses {
+		r.Witnesses[i].AtLast = w.AtLast && numbers[w.Links[len(w.Links)-1]] > 0
 		kept := w.Links[:0]
 		for _, n := range w.Links {
 			if numbers[n] > 0 {

@@ -33,7 +33,7 @@ type usualTrips [1 << tripBits]usualTrip
 func newUsualTrips(now quality.Minute, anchors []quality.Anchor) *usualTrips {
 	u := new(usualTrips)
 	for _, a := range anchors {
-		way := uint32(a >> 32)
+		way := wayOf(a)
 		*u.place(way) = usualTrip{tag: uint16(way), rtt: tenths(a >> 16), asked: uint16(now), confirmed: uint16(a)}
 	}
 	return u
@@ -67,6 +67,8 @@ func (t *usualTrip) follow(now quality.Minute, median tenths, replies int) {
 		t.rtt, t.confirmed = median, t.asked
 	}
 }
+
+func wayOf(a quality.Anchor) uint32 { return uint32(a >> 32) }
 
 func (t *usualTrip) anchor(way uint32) quality.Anchor {
 	return quality.Anchor(way)<<32 | quality.Anchor(t.rtt)<<16 | quality.Anchor(t.confirmed)

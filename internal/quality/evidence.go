@@ -1,0 +1,111 @@
+package quality
+
+import (
+	"math"
+	"slices"
+)
+
+// Verdict is what a minute's probes say of one symptom. The values are stored.
+type Verdict uint8
+
+const (
+	// TooLittle means that they are too few, or that they disagree.
+	TooLittle Verdict = iota
+	// Usual means that there are enough to show the symptom, and they do not.
+	Usual
+	// Raised means that they show it, but not that it arises here.
+	Raised
+	// Here means that it arises at this link.
+	Here
+)
+
+const (
+	// usuallySlow is a generous share of the replies that queues and busy routers make slow.
+	usuallySlow = 0.1
+	// The loss of the probes that did not cross a link is taken to lie between these. The link's must exceed it by addedLoss.
+	leastLoss, mostLoss, addedLoss = 0.005, 0.05, 0.04
+)
+
+// fewest probes give a figure.
+var fewest = [Symptoms]uint32{Delay: 8, Loss: 100}
+
+// evidence is the shards' reports, added up.
+type evidence struct {
+	all       Tally
+	links     []Crossing
+	index     map[Link]uint32
+	witnesses []Witness
+	labels    map[string]*Tally
+}
+
+func gather(reports []*Report) *evidence {
+	e := &evidence{index: map[Link]uint32{}, labels: map[string]*Tally{}}
+	for _, r := range reports {
+		if r != nil {
+			e.add(r)
+		}
+	}
+	return e
+}
+
+func (e *evidence) add(r *Report) {
+	e.all.Add(&r.All)
+	numbers := make([]uint32, len(r.Links))
+	for i := range r.Links {
+		c := &r.Links[i]
+		n, known := e.index[c.Link]
+		if known {
+			e.links[n].add(c)
+		} else {
+			n = uint32(len(e.links))
+			e.index[c.Link], e.links = n, append(e.links, *c)
+		}
+		numbers[i] = n
+	}
+	for _, w := range r.Witnesses {
+		w.Links = slices.Clone(w.Links)
+		for i, own := range w.Links {
+			w.Links[i] = numbers[own]
+		}
+		e.witnesses = append(e.witnesses, w)
+	}
+	for name, t := range r.Labels {
+		if e.labels[name] == nil {
+			e.labels[name] = &Tally{}
+		}
+		e.labels[name].Add(t)
+	}
+}
+
+// background returns the share of some probes that would have a symptom if nothing were wrong.
+func (e *evidence) background(s Symptom, c Count) float64 {
+	if s == Delay {
+		return usuallySlow
+	}
+	const prior = 100 // probes at mostLoss, for when hardly any took another way
+	all := e.all.Counts[Loss]
+	return min(max((float64(all.Bad-c.Bad)+prior*mostLoss)/(float64(all.Of-c.Of)+prior), leastLoss), mostLoss)
+}
+
+// support is the log of how much likelier a count is at one rate than at another.
+func support(c Count, rate, other float64) float64 {
+	rate = min(rate, 0.99)
+	return float64(c.Bad)*math.Log(rate/other) + float64(c.Of-c.Bad)*math.Log((1-rate)/(1-other))
+}
+
+// verdict judges some probes, without asking where a symptom arises.
+func (e *evidence) verdict(s Symptom, c Count) Verdict {
+	const sign = 6
+	usual := e.background(s, c)
+	low, high := 0.25, 0.5
+	if s == Loss {
+		low, high = usual+addedLoss*3/4, usual+addedLoss
+	}
+	switch {
+	case c.Share() >= high && support(c, c.Share(), usual) >= sign && c.Of >= fewest[Delay]:
+		return Raised
+	case c.Share() <= low && c.Of >= fewest[s]:
+		return Usual
+	}
+	return TooLittle
+}

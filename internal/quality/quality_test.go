@@ -1,0 +1,115 @@
+package quality_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/quality"
+)
+
+type (
+	delays = map[byte]time.Duration
+	shares = map[byte]float64
+)
+
+const ms = time.Millisecond
+
+func TestASlowAndLossyLinkIsBlamedAloneUntilItRecovers(t *testing.T) {
+	for _, letter := range []byte("amnpqs") {
+		t.Run(string(letter), func(t *testing.T) {
+			w := newWorld(t)
+			w.delay, w.loss = delays{letter: 118 * ms}, shares{letter: 0.17}
+			w.run(1).expect(string(letter))
+			f := w.link(letter)
+			w.near("the added delay", f.Added, 118, 2)
+			w.near("the loss", f.Loss, 0.18, 0.03)
+			if f.Verdicts != [...]quality.Verdict{quality.Here, quality.Here} || !f.Sure {
+				t.Errorf("its figures are %+v", f)
+			}
+			w.delay, w.loss = nil, nil
+			w.run(1).expect(string(letter))
+			w.run(1).expect("")
+		})
+	}
+}
+
+func TestTwoLinksAreToldApartAndEachLabelHasItsOwnFigures(t *testing.T) {
+	w := newWorld(t)
+	w.loss, w.checks = shares{'p': 0.6, 'u': 0.12}, 15_000
+	w.run(1).expect("pu")
+	if len(w.sheet.Labels) != len(ways) {
+		t.Fatalf("the labels are %+v", w.sheet.Labels)
+	}
+	for _, f := range w.sheet.Labels {
+		way := strings.TrimPrefix(f.Label, "way=")
+		w.near("the loss of "+way, f.Loss, map[string]float32{"mnpq": 0.6, "mnpr": 0.6, "mst": 0.01, "msu": 0.13}[way], 0.05)
+		w.near("the round trip of "+way, f.RTT, float32(2*len(way)+6), 0.5)
+	}
+	w.near("the probes of a batch that came twice", float32(w.link('a').Probes), 11_000, 2000)
+}
+
+func TestLossThatNoMinuteProvesAddsUp(t *testing.T) {
+	w := newWorld(t)
+	w.loss, w.checks = shares{'s': 0.1}, 150
+	w.run(1).expect("")
+	w.run(4).expect("s")
+}
+
+func TestHowRoutersAnswerIsNoDegradation(t *testing.T) {
+	w := newWorld(t)
+	w.late, w.rationed = delays{'n': 80 * ms, 'q': 80 * ms}, shares{'m': 0.9, 'n': 0.5, 'p': 0.5, 'q': 0.5, 'r': 0.5}
+	w.run(3).expect("")
+	w.near("the loss past a router that rations", w.link('n').Loss, 0.01, 0.01)
+}
+
+func TestARouteThatHasChangedUnseenIsNoDegradation(t *testing.T) {
+	w := newWorld(t)
+	w.detour, w.delay = map[byte]byte{'n': 'x'}, delays{'n': 40 * ms}
+	w.run(2).expect("")
+}
+
+func TestABlackHoleIsNoDegradation(t *testing.T) {
+	w := newWorld(t)
+	w.loss = shares{'p': 1}
+	w.run(2).expect("")
+}
+
+func TestNoFailoverMakesASlowLinkUsual(t *testing.T) {
+	w := newWorld(t)
+	w.delay = delays{'n': 20 * ms}
+	// The first new leader lasts for only a few probes, and neither has seen the link as it was.
+	for _, w.checks = range []int{3, 3000} {
+		if w.failOver(); w.run(1).sheet.Lacks != 1 {
+			t.Error("a minute with a failover is given as whole")
+		}
+	}
+	w.run(4).expect("n")
+	w.near("the added delay", w.link('n').Added, 20, 2)
+	w.delay = nil
+	for range 3 {
+		w.failOver()
+		w.run(1).expect("n")
+	}
+	w.run(2).expect("")
+}
+
+func TestTooFewProbesGiveNoFigureAndClearNothing(t *testing.T) {
+	w := newWorld(t)
+	w.loss = shares{'m': 0.2}
+	w.run(1).expect("m")
+	w.checks = 20
+	if w.run(5).expect("m"); w.link('m').Verdicts[quality.Loss] == quality.Usual {
+		t.Errorf("its figures are %+v", w.link('m'))
+	}
+}
+
+func TestALastingDelayIsGivenUpAndThenUsual(t *testing.T) {
+	w := newWorld(t)
+	w.delay, w.checks = delays{'n': 30 * ms}, 200
+	w.run(int(quality.SettleAfter)).expect("n")
+	w.run(3).expect("")
+	if all := w.state.Degradations; len(all) != 1 || !all[0].Settled || w.link('n').Verdicts[quality.Delay] != quality.Usual {
+		t.Errorf("it ended as %+v, and the link is %+v", all[0], w.link('n'))
+	}
+}
