@@ -18,7 +18,7 @@ const module = "changewatch.dev/changewatch/"
 // deciders take inputs and a time, and return decisions. That is what lets the lab run the very code that servers do.
 var deciders = []string{
 	"plan", "plan/atlas", "plan/belief", "plan/cause", "plan/model", "plan/locate", "plan/pace", "plan/pool", "plan/routes", "plan/search", "plan/watch",
-	"prober/lease", "prober/probe", "route", "route/detour", "server/lead",
+	"prober/lease", "prober/probe", "quality", "quality/meter", "route", "route/detour", "server/lead",
 	"store/catalog", "store/event", "store/ledger", "store/routeset", "store/shard",
 }
 

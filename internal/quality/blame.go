@@ -2,6 +2,7 @@ package quality
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -27,13 +28,16 @@ type Lead struct {
 type suspect struct {
 	link uint32
 	// score says how well it explains the probes, and lead is the part of that from earlier minutes.
-	score, lead float64
-	incumbent   bool
-	witnesses   []int
+	score, lead        float64
+	incumbent, cleared bool
+	witnesses          []int
 }
 
 func (x *suspect) rank() float64 {
-	if x.incumbent {
+	switch {
+	case x.cleared: // it gets only what no other link explains, such as a fault on the way back
+		return x.score - math.MaxUint32
+	case x.incumbent:
 		return x.score + incumbency
 	}
 	return x.score
@@ -49,7 +53,7 @@ func (e *evidence) suspects(s Symptom, open map[Link]*Degradation, leads []Lead)
 			continue
 		}
 		rate, usual := c.Beyond.Counts[s].Share(), e.background(s, c.all(s))
-		x := &suspect{link: uint32(i), score: support(c.all(s), rate, usual), incumbent: open[c.Link] != nil && open[c.Link].Owed[s] > 0}
+		x := &suspect{link: uint32(i), score: support(c.all(s), rate, usual), cleared: e.cleared(s, c), incumbent: open[c.Link] != nil && open[c.Link].Owed[s] > 0}
 		if s == Loss { // a ration can only add to the loss, so replies from a pressed hop still clear it
 			x.score += min(support(c.Pressed, rate, usual), 0)
 		}
@@ -77,10 +81,7 @@ func (e *evidence) suspects(s Symptom, open map[Link]*Degradation, leads []Lead)
 // ownDoing reports whether the router at a link's far end has a symptom much more than the hops after it do.
 func (e *evidence) ownDoing(s Symptom, c *Crossing) bool {
 	const likely = 3
-	own, later := c.At.Counts[s], max(c.Beyond.Counts[s].Share(), e.background(s, c.all(s)))
-	if s == Loss {
-		own = own.Plus(c.Pressed)
-	}
+	own, later := c.own(s), max(c.Beyond.Counts[s].Share(), e.background(s, c.all(s)))
 	return c.Beyond.Counts[s].Of >= fewest[Delay] && own.Share() > max(2*later, 0.25) && support(own, own.Share(), later) >= likely
 }
 
@@ -119,10 +120,10 @@ func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) 
 			}
 			continue
 		}
-		sure := true
+		sure := !x.cleared
 		for _, i := range x.witnesses {
 			for _, link := range e.witnesses[i].Links {
-				if rival := byLink[link]; !explained[i] && rival != nil && rival != x && rival.score > x.score-incumbency {
+				if rival := byLink[link]; !explained[i] && rival != nil && rival != x && !rival.cleared && rival.score > x.score-incumbency {
 					sure = false
 				}
 			}

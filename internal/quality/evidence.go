@@ -95,8 +95,16 @@ func support(c Count, rate, other float64) float64 {
 
 // verdict judges some probes, without asking where a symptom arises.
 func (e *evidence) verdict(s Symptom, c Count) Verdict {
+	return verdictAgainst(s, c, e.background(s, c))
+}
+
+// cleared reports whether a link's far end shows that a symptom arises later, if at all.
+func (e *evidence) cleared(s Symptom, c *Crossing) bool {
+	return verdictAgainst(s, c.own(s), min(e.background(s, c.all(s)), c.Beyond.Counts[s].Share()/4)) == Usual
+}
+
+func verdictAgainst(s Symptom, c Count, usual float64) Verdict {
 	const sign = 6
-	usual := e.background(s, c)
 	low, high := 0.25, 0.5
 	if s == Loss {
 		low, high = usual+addedLoss*3/4, usual+addedLoss

@@ -27,6 +27,9 @@ func TestASlowAndLossyLinkIsBlamedAloneUntilItRecovers(t *testing.T) {
 			if f.Verdicts != [...]quality.Verdict{quality.Here, quality.Here} || !f.Sure {
 				t.Errorf("its figures are %+v", f)
 			}
+			if before := w.link('b'); before.Worst() != quality.Usual || before.Added > 2 || before.Loss > 0.03 {
+				t.Errorf("a link that is not behind it has %+v", before)
+			}
 			w.delay, w.loss = nil, nil
 			w.run(1).expect(string(letter))
 			w.run(1).expect("")
@@ -46,7 +49,11 @@ func TestTwoLinksAreToldApartAndEachLabelHasItsOwnFigures(t *testing.T) {
 		w.near("the loss of "+way, f.Loss, map[string]float32{"mnpq": 0.6, "mnpr": 0.6, "mst": 0.01, "msu": 0.13}[way], 0.05)
 		w.near("the round trip of "+way, f.RTT, float32(2*len(way)+6), 0.5)
 	}
-	w.near("the probes of a batch that came twice", float32(w.link('a').Probes), 11_000, 2000)
+}
+
+func TestABatchThatComesTwiceCountsOnce(t *testing.T) {
+	w := newWorld(t)
+	w.near("the number of probes", float32(w.link('a').Probes), float32(w.checks), 50)
 }
 
 func TestLossThatNoMinuteProvesAddsUp(t *testing.T) {
@@ -67,6 +74,17 @@ func TestARouteThatHasChangedUnseenIsNoDegradation(t *testing.T) {
 	w := newWorld(t)
 	w.detour, w.delay = map[byte]byte{'n': 'x'}, delays{'n': 40 * ms}
 	w.run(2).expect("")
+}
+
+func TestASlowLastLinkIsNotBlamedOnTheOneBefore(t *testing.T) {
+	w := newWorld(t)
+	w.delay = delays{'.': 40 * ms}
+	w.run(1).expect("qrtu")
+	for _, d := range w.state.Degradations {
+		if !d.Figures.Link.Onward {
+			t.Errorf("the link into %v is blamed", d.Figures.Link.Hop)
+		}
+	}
 }
 
 func TestABlackHoleIsNoDegradation(t *testing.T) {

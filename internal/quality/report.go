@@ -35,7 +35,7 @@ func (m Minute) Start() route.Time { return route.Time(m) * 60_000 }
 type Link struct {
 	_   struct{} `cbor:",toarray"`
 	Hop route.Addr
-	// Onward says that the far end never answers, and that Hop is the near one.
+	// Onward says that the far end never answers or is a destination, and that Hop is the near one.
 	Onward bool
 	// VP is set if Hop is a private address.
 	VP route.VP
@@ -117,6 +117,14 @@ func (c *Crossing) add(o *Crossing) {
 // left reports whether the probes that should have crossed it seem to have gone another way.
 func (c *Crossing) left() bool {
 	return 5*c.Strayed > c.At.Replies+c.Beyond.Replies || c.Replaced > 1 && 3*c.Replaced > c.At.Replies
+}
+
+// own counts every probe of the far end. Its router can only add to a symptom, so they may clear a link, but not blame it.
+func (c *Crossing) own(s Symptom) Count {
+	if s == Loss {
+		return c.At.Counts[s].Plus(c.Pressed)
+	}
+	return c.At.Counts[s]
 }
 
 func (c *Crossing) all(s Symptom) Count { return c.At.Counts[s].Plus(c.Beyond.Counts[s]) }

@@ -57,25 +57,30 @@ func (s *Sheet) Split() []Sheet {
 	return pages
 }
 
-// figures sums up some probes. Those to the end give the round trip, and no more: a router may answer late, or not at all.
-func (e *evidence) figures(all, end *Tally) Figures {
+// figures sums up some probes. Those to the end give the round trip.
+func (e *evidence) figures(t, end *Tally) Figures {
 	const fewestReplies = 3
-	delay, loss := all.Counts[Delay], all.Counts[Loss]
-	f := Figures{Verdicts: [Symptoms]Verdict{e.verdict(Delay, delay), e.verdict(Loss, loss)}, Probes: all.Replies + loss.Bad}
+	f := Figures{Probes: t.Replies + t.Counts[Loss].Bad}
 	if end.Replies >= fewestReplies {
 		f.RTT = end.RTT / float32(end.Replies)
 	}
-	// The mean of the majority adds up over shards, as a median would not, and no stray reply moves it.
-	switch f.Verdicts[Delay] {
-	case Raised:
-		f.Added = all.AddedSlow / float32(delay.Bad)
-	case Usual:
-		f.Added = max(all.AddedRest/float32(delay.Of-delay.Bad), 0)
-	}
-	if f.Verdicts[Loss] != TooLittle {
-		f.Loss = float32(trueLoss(loss))
+	for s := range Symptoms {
+		f.set(s, e.verdict(s, t.Counts[s]), t.Counts[s], t)
 	}
 	return f
+}
+
+// set gives as the delay the mean of the majority. That adds up over shards, as a median would not, and no stray reply moves it.
+func (f *Figures) set(s Symptom, v Verdict, c Count, t *Tally) {
+	switch f.Verdicts[s] = v; {
+	case v == TooLittle:
+	case s == Loss:
+		f.Loss = float32(trueLoss(c))
+	case v == Raised:
+		f.Added = t.AddedSlow / float32(c.Bad)
+	default:
+		f.Added = max(t.AddedRest/float32(c.Of-c.Bad), 0)
+	}
 }
 
 // trueLoss allows for the checks that lost all three probes, which are left out since a black hole does the same.
@@ -92,12 +97,18 @@ func (e *evidence) linkFigures(open map[Link]*Degradation, leads *[Symptoms][]Le
 		c := &e.links[i]
 		rows[i] = e.figures(&c.Beyond, &c.At)
 		rows[i].Link, rows[i].Near, rows[i].VPs = c.Link, c.Near, c.VPs
+		rows[i].Probes += c.own(Loss).Of
 	}
 	for s := range Symptoms {
 		var culprits map[uint32]bool
 		culprits, leads[s] = e.blame(s, open, leads[s])
 		for i, sure := range culprits {
 			rows[i].Verdicts[s], rows[i].Sure = Here, rows[i].Sure || sure
+		}
+		for i := range e.links {
+			if c, f := &e.links[i], &rows[i]; f.Verdicts[s] != Here && open[c.Link] == nil && e.cleared(s, c) {
+				f.set(s, Usual, c.own(s), &c.At)
+			}
 		}
 	}
 	return rows

@@ -130,7 +130,7 @@ func (w *world) run(minutes int) *world {
 }
 
 func (w *world) link(letter byte) quality.Figures {
-	return w.sheet.Links[slices.IndexFunc(w.sheet.Links, func(f quality.Figures) bool { return f.Link.Hop == routetest.Hop(letter) })]
+	return w.sheet.Links[slices.IndexFunc(w.sheet.Links, func(f quality.Figures) bool { return f.Link == quality.Link{Hop: routetest.Hop(letter)} })]
 }
 
 // expect checks which links have a degradation that goes on.

@@ -134,7 +134,8 @@ func (f *fold) place(table *routeset.Table, vp *shard.VantagePoint, d routeset.D
 	if measured, _ := vp.Routes.Times(d); measured > f.minute.Start()+route.Time(s.millis) {
 		return
 	}
-	links, hash := f.cross(table, vp.Name, hops[:min(int(s.first), len(hops))])
+	// The links from a router to its destinations count as one, like those to hops that never answer.
+	links, hash := f.cross(table, vp.Name, append(hops, 0)[:min(int(s.first), len(hops)+1)])
 	expected := s.dest
 	if s.ttl > 0 && int(s.ttl) <= len(hops) {
 		expected = table.Hop(hops[s.ttl-1])

@@ -133,7 +133,7 @@ func (m *Meter) Report(q *quality.Question, readShard func(func(*shard.State)), 
 		anchors[vp] = f.anchors(usual[vp], q.Anchors[vp])
 	}
 	r := f.report(readCatalog)
-	r.Whole, r.Anchors = whole, anchors
+	r.Whole, r.Anchors = whole || len(names) == 0, anchors
 	m.usual, m.reported, m.report = usual, q.Minute, r
 	return r
 }

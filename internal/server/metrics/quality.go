@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"math"
 
 	"changewatch.dev/changewatch/api"
 )
@@ -31,15 +32,18 @@ func (c cluster) quality(ctx context.Context, s sink) {
 	}
 }
 
+// scaled divides a figure of one decimal, without the digits that widening it would add.
+func scaled(figure float32, by float64) float64 { return math.Round(10*float64(figure)) / (10 * by) }
+
 // quality leaves out the figures for which there was too little evidence.
 func (s sink) quality(kind string, q *api.Quality, labels ...string) {
 	if q.RttMs != nil {
-		s.gauge(kind+"_rtt_seconds", "The last minute's mean round trip.", float64(q.GetRttMs())/1000, labels...)
+		s.gauge(kind+"_rtt_seconds", "The last minute's mean round trip.", scaled(q.GetRttMs(), 1000), labels...)
 	}
 	if q.AddedMs != nil {
-		s.gauge(kind+"_added_delay_seconds", "How much longer than usual the last minute's round trips took.", float64(q.GetAddedMs())/1000, labels...)
+		s.gauge(kind+"_added_delay_seconds", "How much longer than usual the last minute's round trips took.", scaled(q.GetAddedMs(), 1000), labels...)
 	}
 	if q.LossPercent != nil {
-		s.gauge(kind+"_loss_ratio", "The share of the last minute's probes that were lost.", float64(q.GetLossPercent())/100, labels...)
+		s.gauge(kind+"_loss_ratio", "The share of the last minute's probes that were lost.", scaled(q.GetLossPercent(), 100), labels...)
 	}
 }
