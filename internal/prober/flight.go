@@ -121,7 +121,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
 		result := f.result(r)
 		if o := &j.order; o.Purpose == probe.Watch && o.TTLs[2] != 0 && j.unsent == 0 && j.replies == 1 {
-			result.Timing = probe.Timing{Micros: uint32(rtt.Microseconds()), First: o.TTLs[0], Rationed: c.cfg.Source.Flow.Protocol == packet.UDP}
+			result.Timing = probe.NewTiming(rtt, o.TTLs[0], c.cfg.Source.Flow.Protocol == packet.UDP)
 		}
 		c.finish(j, result)
 		return true

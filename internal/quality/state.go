@@ -23,11 +23,22 @@ type Degradation struct {
 	Seen    Minute  `cbor:"3,keyasint"`
 	// Partial says that Seen lacked some probes.
 	Partial bool `cbor:"7,keyasint,omitempty"`
+	// Peak has the most delay and the most loss that have arisen there in any minute.
+	Peak Figures `cbor:"8,keyasint"`
 	// Ended is the minute that ended it, or zero. Settled says that this was for its age, and not because the link recovered.
 	Ended   Minute `cbor:"4,keyasint,omitempty"`
 	Settled bool   `cbor:"5,keyasint,omitempty"`
 	// Owed holds, for each symptom that it has had, how many minutes must yet be usual.
 	Owed [Symptoms]uint8 `cbor:"6,keyasint"`
+}
+
+func (d *Degradation) raisePeak(s Symptom) {
+	f, p := &d.Figures, &d.Peak
+	if p.Link, p.Near, p.Sure, p.Verdicts[s] = f.Link, f.Near, p.Sure || f.Sure, Here; s == Delay {
+		p.Added = max(p.Added, f.Added)
+	} else {
+		p.Loss = max(p.Loss, f.Loss)
+	}
 }
 
 // State is all that is carried from one minute to the next.
@@ -99,6 +110,7 @@ func (s *State) follow(sheet *Sheet, open map[Link]*Degradation) {
 			case d == nil:
 			case verdict == Here:
 				d.Figures, d.Seen, d.Partial, d.Owed[symptom] = f, m, sheet.Lacks > 0, calmMinutes
+				d.raisePeak(Symptom(symptom))
 			case d.Owed[symptom] == 0:
 			case verdict == Raised:
 				d.Owed[symptom] = calmMinutes

@@ -92,7 +92,7 @@ func (w *world) check(vp route.VP) probe.Result {
 			result.Unanswered++
 			continue
 		}
-		result.Hop, result.Timing = r.At(ttl), probe.Timing{Micros: uint32(rtt.Microseconds()), First: uint8(first)}
+		result.Hop, result.Timing = r.At(ttl), probe.NewTiming(rtt, uint8(first), false)
 		if other := w.detour[end]; other != 0 {
 			result.Hop = routetest.Hop(other)
 		}

@@ -48,6 +48,7 @@ func (s *Server) peerRoutes() {
 	commitShard.Handle(s.mux, most, onOffer(s, s.commitShardHere))
 	exchangeReport.Handle(s.mux, most, s.exchangeHere)
 	pushCounts.Handle(s.mux, most, s.pushCountsHere)
+	readMeter.Handle(s.mux, most, s.readMeterHere)
 	askPlanner.Handle(s.mux, most, s.askPlannerHere)
 	askTrace.Handle(s.mux, most, s.askTraceHere)
 	changeRoster.Handle(s.mux, most, onOffer(s, s.changeRosterHere))

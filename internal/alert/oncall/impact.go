@@ -40,10 +40,31 @@ func (d *Desk) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*api.G
 			from.Name = notes.inventory.Ports[addrOf(from)].RouterOnly().String()
 		}
 	}
+	res.Detours = byRouter(res.GetDetours())
 	if res.GetPaths() == 0 {
 		res.Warnings = append(res.Warnings, "No route shows it. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
 	}
 	return res, nil
+}
+
+// byRouter joins the detours that differ only in the port by which their paths came to the last router that they kept.
+func byRouter(detours []*api.Detour) (joined []*api.Detour) {
+	for _, d := range detours {
+		i := slices.IndexFunc(joined, func(o *api.Detour) bool {
+			return d.GetFrom().GetName() != "" && d.GetFrom().GetName() == o.GetFrom().GetName() && d.GetCutOff() == o.GetCutOff() &&
+				slices.EqualFunc(d.GetVia(), o.GetVia(), func(a, b *api.Suspect) bool { return a.GetAddress() == b.GetAddress() })
+		})
+		if i < 0 {
+			joined = append(joined, d)
+			continue
+		}
+		o := joined[i]
+		if o.Paths, o.Measured = o.Paths+d.Paths, o.Measured+d.Measured; wire.Time(d.SeenAt) > wire.Time(o.SeenAt) {
+			o.SeenAt, o.EventId = d.SeenAt, d.EventId
+		}
+	}
+	slices.SortStableFunc(joined, func(a, b *api.Detour) int { return cmp.Compare(b.Paths, a.Paths) })
+	return joined
 }
 
 func (d *Desk) placeOfWork(ctx context.Context, t territory, req *api.GetImpactRequest) (p border.Place, err error) {

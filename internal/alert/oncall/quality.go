@@ -206,9 +206,8 @@ func (a annotator) degradation(d *quality.Degradation) *api.Degradation {
 		Id:     fmt.Sprintf("%d-%08x", d.Began, crc32.ChecksumIEEE(fmt.Append(nil, d.Figures.Link.Hop, d.Figures.Link.Onward, d.Figures.Link.VP))),
 		Latest: a.quality(sheetRow{d.Figures, d.Seen, d.Partial}), BeganAt: wire.Stamp(d.Began.Start()), Settled: d.Settled,
 	}
-	if d.Ended != 0 {
-		m.EndedAt = wire.Stamp((d.Ended + 1).Start())
+	if m.Summary = show.Arising(m.Latest); d.Ended != 0 {
+		m.EndedAt, m.Summary = wire.Stamp((d.Ended + 1).Start()), show.Arose(a.quality(sheetRow{Figures: d.Peak}), d.Settled)
 	}
-	m.Summary = show.Degradation(m)
 	return m
 }

@@ -22,9 +22,8 @@ func Crossed(q *api.Quality) string {
 	return join(" from ", ends[0]+" > "+ends[1], q.GetVantagePoint())
 }
 
-// Degradation says in a line what a link does or did.
-func Degradation(d *api.Degradation) string {
-	q := d.GetLatest()
+// Arising says in a line what arises at a link.
+func Arising(q *api.Quality) string {
 	var harms []string
 	if q.GetDelay() == api.Level_LEVEL_ARISES_HERE {
 		harms = append(harms, fmt.Sprintf("%.0f ms of added delay", q.GetAddedMs()))
@@ -32,14 +31,12 @@ func Degradation(d *api.Degradation) string {
 	if q.GetLoss() == api.Level_LEVEL_ARISES_HERE {
 		harms = append(harms, fmt.Sprintf("%.0f%% loss", q.GetLossPercent()))
 	}
-	text := join(", ", strings.Join(harms, " and ")+either(q.GetLink().GetSure(), " on ", " on or near ")+q.GetName(), Whose(q.GetLocality()))
-	switch {
-	case d.GetSettled():
-		return "No longer followed after six hours, and may not be mended: " + text
-	case d.GetEndedAt() != nil:
-		return "Recovered from " + text
-	}
-	return text
+	return join(", ", strings.Join(harms, " and ")+either(q.GetLink().GetSure(), " on ", " on or near ")+q.GetName(), Whose(q.GetLocality()))
+}
+
+// Arose says in a line how a degradation has ended.
+func Arose(peak *api.Quality, settled bool) string {
+	return either(settled, "No longer followed after six hours, and may not be mended: up to ", "Recovered from up to ") + Arising(peak)
 }
 
 // Quality writes a ranking or a history of delay and loss.

@@ -63,7 +63,7 @@ func (m *member) timedChecks(vp *shard.VantagePoint, n int, at route.Time) shard
 		d := routeset.Dest(m.random.IntN(m.Table().Dests()))
 		r, _ := vp.Routes.Route(d, nil)
 		if ttl := len(r.Hops) - m.random.IntN(len(r.Hops)/2+1); r.At(ttl).Answers() {
-			timing := probe.Timing{Micros: uint32(3000 * (float64(ttl) + m.random.ExpFloat64())), First: uint8(ttl)}
+			timing := probe.NewTiming(time.Duration(3e6*(float64(ttl)+m.random.ExpFloat64())), uint8(ttl), false)
 			save.Batch.Results = append(save.Batch.Results, probe.Result{Dest: m.Table().Addr(d), At: at, TTL: uint8(ttl), Hop: r.At(ttl), Timing: timing})
 		}
 	}

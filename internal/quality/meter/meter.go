@@ -3,7 +3,6 @@ package meter
 
 import (
 	"sync"
-	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/quality"
@@ -75,7 +74,7 @@ func (m *Meter) Hear(saves shard.Saves) {
 }
 
 func (t *tray) add(r *probe.Result) {
-	if r.Timing.First == 0 {
+	if r.Timing.First() == 0 {
 		return
 	}
 	minute := quality.MinuteOf(r.At)
@@ -84,8 +83,8 @@ func (t *tray) add(r *probe.Result) {
 		held.Minute, held.samples = minute, make([]sample, 0, len(t.minutes[1-minute%2].samples)*9/8)
 	}
 	if len(held.samples) < mostSamples {
-		rtt := tenths(min(max(time.Duration(r.Timing.Micros)*time.Microsecond+tenth/2, tenth)/tenth, 1<<15))
-		held.samples = append(held.samples, sample{r.Dest, r.Hop, rtt, uint16(r.At - minute.Start()), r.Timing.First, r.TTL, r.Unanswered > 0, r.Timing.Rationed})
+		rtt := tenths(min(max(r.Timing.RTT()+tenth/2, tenth)/tenth, 1<<15))
+		held.samples = append(held.samples, sample{r.Dest, r.Hop, rtt, uint16(r.At - minute.Start()), r.Timing.First(), r.TTL, r.Unanswered > 0, r.Timing.Rationed()})
 	}
 }
 

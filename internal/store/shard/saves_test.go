@@ -18,6 +18,11 @@ func TestSavesComeBackWholeFromBothFormsIntoUsedRoom(t *testing.T) {
 	for range 20 {
 		drawn, _ := quick.Value(reflect.TypeFor[[]shard.Save](), rng)
 		saves := drawn.Interface().([]shard.Save)
+		for _, save := range saves {
+			for i := range save.Batch.Results {
+				save.Batch.Results[i].Timing = 0 // which only the leader hears
+			}
+		}
 		plain, _ := codec.Marshal(saves)
 		packed, _ := codec.Marshal(shard.Saves(saves))
 		for _, form := range [][]byte{packed, plain, packed} {

@@ -53,6 +53,7 @@ export function SummaryView({ params }: { params: Params }) {
           <>
             {picked && <a href={varied({ row: "" })}>All events</a>}
             <Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />
+            <Choice label="Group by" value={by} options={options(groupings)} pick={set("by")} />
             <Choice label="Span" value={range} options={options(hours)} pick={set("range")} />
           </>
         }
@@ -63,7 +64,6 @@ export function SummaryView({ params }: { params: Params }) {
       {live.data && (
         <Card
           title="Worst first"
-          tools={<Choice label="Group by" value={by} options={options(groupings)} pick={set("by")} />}
           note={[
             "A minute counts if at least one path was dark, or rerouted.",
             !background && "Background changes are left out.",
@@ -103,8 +103,8 @@ function Ranking({ rows }: { rows: Toll[] }) {
         { head: "Min dark", cell: (t) => t.darkMinutes.toFixed(1), class: "num" },
         { head: "Min rerouted", cell: (t) => t.reroutedMinutes.toFixed(1), class: "num" },
         { head: "Path-min dark", cell: (t) => whole(t.darkPathMinutes), class: "num" },
-        { head: "Rerouted", cell: (t) => whole(t.reroutedPathMinutes), class: "num" },
-        { head: "Unknown", cell: (t) => whole(t.unknownPathMinutes), class: "num" },
+        { head: "Path-min rerouted", cell: (t) => whole(t.reroutedPathMinutes), class: "num" },
+        { head: "Path-min unknown", cell: (t) => whole(t.unknownPathMinutes), class: "num" },
         { head: "Largest", cell: (t) => <a href={eventLink(t.largestEventId)}>Event {String(t.largestEventId)}</a> },
       ]}
     />
