@@ -19,12 +19,14 @@ const meterWait = 20 * time.Second
 func (s *Server) ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report {
 	ctx, cancel := context.WithTimeout(ctx, meterWait)
 	defer cancel()
-	reports := make([]*quality.Report, len(s.leaders))
+	reports := make([]*quality.Report, s.replicas.Shards())
 	var calls sync.WaitGroup
-	for i, l := range s.leaders {
+	for i, l := range s.leaders.All()[:len(reports)] {
 		calls.Go(func() {
 			if r, err := callLeader(ctx, s, &l.shard.member, readMeter, s.readMeterHere, ask(i)); err == nil {
 				reports[i] = r
+			} else {
+				s.cfg.Log.Debug("a minute's delay and loss will lack a shard", "shard", i, "cause", err)
 			}
 		})
 	}
@@ -33,12 +35,12 @@ func (s *Server) ReadMeters(ctx context.Context, ask func(shard int) *quality.Qu
 }
 
 func (s *Server) readMeterHere(_ context.Context, q *quality.Question) (r *quality.Report, err error) {
-	if q.Shard < 0 || q.Shard >= len(s.leaders) {
+	if q.Shard < 0 || q.Shard >= len(s.leaders.All()) {
 		return nil, refused("this server has no shard %d", q.Shard)
 	}
 	s.metering.Lock()
 	defer s.metering.Unlock()
-	l := s.leaders[q.Shard]
+	l := s.leaders.At(q.Shard)
 	o := l.office.Load()
 	if o != nil {
 		err = s.contain("meter", func() {

@@ -110,7 +110,7 @@ func TestADegradationAlertsOnceAndEndsOnlyOnWholeMinutes(t *testing.T) {
 	g.minutes(4).expect("degraded degradation_ended")
 	fires(false)
 
-	g.shows(&api.GetQualityRequest{Hop: "192.0.2.7"}, "Recovered from 118 ms", "125.0 ms 118.0 ms here - 100", "(part) * > 192.0.2.7 7.0 ms 0.0 ms", "on: 49.")
+	g.shows(&api.GetQualityRequest{Hop: "192.0.2.7"}, "Recovered from up to 118 ms", "125.0 ms 118.0 ms here - 100", "(part) * > 192.0.2.7 7.0 ms 0.0 ms", "on: 49.")
 	g.shows(&api.GetQualityRequest{Label: "Customer=acme"}, "customer=Acme 125.0 ms 118.0 ms raised")
 	g.shows(&api.GetQualityRequest{Until: wire.Stamp(g.now.Add(-8 * time.Minute))}, "118.0 ms here")
 	g.now = g.now.Add(2 * time.Minute)
