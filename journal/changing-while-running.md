@@ -7,7 +7,7 @@
 | Option | Verdict |
 |---|---|
 | An entry in each group's log that switches its rules | Not built. Leaders decide and machines only store, so what needs gating is what a leader may *write*. Calls between servers would be left out too |
-| A version in the catalog alone | Unsafe. A shard's entry can reach an old build before the catalog's does. It is kept as a broken build, which the simulation catches |
+| A version in the catalog alone | Unsafe. A shard's entry can reach an old build before the catalog's does. As a broken build, no seed in 1,000 caught it, since reports nearly always bring the roster first. A script does |
 | An operator's command to finalise | Not built. It keeps the way back open for longer, but a forgotten step leaves a cluster on old rules for good. Holding back the last server does the same |
 | **Logged in the roster, carried by every packet, stored before the rest of that packet** | Chosen. It costs a byte a packet |
 

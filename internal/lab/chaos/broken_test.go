@@ -29,11 +29,6 @@ var brokenBuilds = []struct {
 		Restarts, string(Agreement),
 	},
 	{
-		"learning of a cluster version only from the catalog", "replica/core/packet.go",
-		"!n.learnVersion(packet.Version)", "false",
-		Upgrades, "with a build of version",
-	},
-	{
 		"raising the cluster version without every server", "replica/core/version.go",
 		"n.peer(id).report.LatestVersion", "version",
 		Upgrades, "has never had its release",
@@ -136,6 +131,7 @@ func TestBrokenBuildsFailTheScripts(t *testing.T) {
 		"TestAShardLeaderThatLosesTheCatalogYields":                  {"replica/core/leader.go", "g.lacksCatalog(outOfTouchTicks)", "false"},
 		"TestWithoutTheCatalogNothingIsProbedOrCurrentUntilItIsBack": {"server/lead/sync.go", " || l.adrift(now) {", " {"},
 		"TestAnEventIsNotCompleteWhileAShardIsBehind":                {"server/query/tally.go", "if t.Behind > 0 {", "if false {"},
+		"TestAnOldBuildAppliesNoEntryOfAVersionThatItHasNotHeardOf":  {"replica/core/packet.go", "!n.learnVersion(packet.Version)", "false"},
 		// Once it has been up for a while, a server hears of a restart only from the one that restarted.
 		"TestAForgottenAcknowledgementIsNotCounted": {
 			"replica/core/packet.go", "n.learn(packet.Incarnations)",
