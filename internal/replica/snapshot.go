@@ -11,20 +11,23 @@ import (
 )
 
 const (
-	// snapshotsAtOnce bounds the snapshots that one server sends, to leave its disk and links for live work.
+	// snapshotsAtOnce bounds the shards' snapshots that one server sends, to leave its disk and links for live work.
 	snapshotsAtOnce = 2
 	snapshotRetry   = 200 * time.Millisecond
 )
 
 func (n *Node) sendSnapshot(packet *core.Packet) {
+	group, turn := packet.Messages[0].Group, n.sends
+	if group == Catalog { // which is small, and lets an emptied server answer from the others' shards
+		turn = make(chan struct{}, 1)
+	}
 	select {
-	case n.sends <- struct{}{}:
+	case turn <- struct{}{}:
 	case <-n.life.Done():
 		return
 	}
 	var to string
 	n.inspect(func(c *core.Node) { to = c.Name(packet.To) })
-	group := packet.Messages[0].Group
 	err := n.post(to, snapshotPath, func(w *bufio.Writer) error {
 		view := n.disk.View()
 		defer view.Close()
@@ -33,7 +36,7 @@ func (n *Node) sendSnapshot(packet *core.Packet) {
 		}
 		return store.SendSnapshot(w, view, group)
 	})
-	<-n.sends
+	<-turn
 	if err != nil && n.life.Err() == nil {
 		n.cfg.Log.Warn("could not send a snapshot", "group", group, "server", to, "error", err)
 		time.Sleep(snapshotRetry)
