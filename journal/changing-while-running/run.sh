@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# run.sh SEED none|upgrade|grow BUILD [NEXT_BUILD]
-# Has bench score three servers, which are upgraded in turn or given twice the shards just as a link fails.
-# NEXT_BUILD is the same source with replica.LatestVersion raised.
+# run.sh SEED none|upgrade|grow|refill BUILD [OTHER]
+# Has bench score three servers, which just as a link fails are upgraded in turn, or given twice the shards, or one of which is emptied.
+# OTHER is, for an upgrade, the same source with replica.LatestVersion raised; for a refill, the program in this directory.
 set -euo pipefail
 seed=$1 change=$2 old=$3 new=${4:-}
 dir=$(mktemp -d) port=$((20000 + RANDOM % 10000))
@@ -15,6 +15,14 @@ start() {
 status() { "$old" status --servers "$peers" 2>/dev/null || true; }
 await_up() { until [ "$(status | grep -cE ':[0-9]+ +up ')" = 3 ]; do sleep 0.3; done; }
 
+if [ "$change" = refill ]; then # a restored cluster has no log from its beginning, so servers are filled by snapshots
+  "$old" server --data "$dir/seed" --listen "${peers%%,*}" --shards 4 2>/dev/null &
+  pids[0]=$!
+  until "$old" backup "$dir/backup" --servers "${peers%%,*}" 2>/dev/null >&2; do sleep 1; done
+  kill "${pids[0]}" && wait "${pids[0]}"
+  "$old" restore "$dir/backup" --data "$dir/0" --listen "${peers%%,*}" --peers "$peers" >/dev/null
+  "$new" "$dir/0" 400
+fi
 for i in 0 1 2; do start $i "$old"; done
 await_up
 sed "s/SEED/$seed/" "$(dirname "$0")/event.yaml" >"$dir/event.yaml"
@@ -32,6 +40,14 @@ upgrade)
     status | grep 'Cluster version' >&2
   done ;;
 grow) "$old" servers shards 8 --servers "$peers" >&2 ;;
+refill)
+  kill -9 "${pids[0]}" && { wait "${pids[0]}" || rm -r "$dir/0"; }
+  start 0 "$old"
+  SECONDS=0
+  until "$old" exclusions --servers "${peers%%,*}" 2>/dev/null; do sleep 0.3; done
+  echo "it answers after $SECONDS s" >&2
+  await_up
+  echo "it is a full copy after $SECONDS s" >&2 ;;
 esac
 wait "${pids[3]}"
 status | grep -E 'Cluster version|Shards' >&2
