@@ -112,6 +112,14 @@ func TestNoFailoverMakesASlowLinkUsual(t *testing.T) {
 	w.run(2).expect("")
 }
 
+func TestLossElsewhereClearsNothing(t *testing.T) {
+	w := newWorld(t)
+	w.loss, w.checks = shares{'s': 0.06}, 15_000
+	w.run(1).expect("s")
+	w.loss['p'] = 0.4
+	w.run(3).expect("ps")
+}
+
 func TestTooFewProbesGiveNoFigureAndClearNothing(t *testing.T) {
 	w := newWorld(t)
 	w.loss = shares{'m': 0.2}

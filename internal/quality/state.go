@@ -112,7 +112,8 @@ func (s *State) follow(sheet *Sheet, open map[Link]*Degradation) {
 				d.Figures, d.Seen, d.Partial, d.Owed[symptom] = f, m, sheet.Lacks > 0, calmMinutes
 				d.raisePeak(Symptom(symptom))
 			case d.Owed[symptom] == 0:
-			case verdict == Raised:
+			// Loss elsewhere can make the link's own look usual.
+			case verdict == Raised, Symptom(symptom) == Loss && f.Loss > d.Peak.Loss*2/3:
 				d.Owed[symptom] = calmMinutes
 			case verdict == Usual && sheet.Lacks == 0:
 				d.Owed[symptom]--

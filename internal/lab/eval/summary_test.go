@@ -30,11 +30,11 @@ func (e ended) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.
 	return e.run.clusterTime(), nil
 }
 
-// BenchmarkSummary times the report on ten minutes in which 30 links flap, and then the same report again.
+// BenchmarkSummary times the report on 25 minutes in which two links flap, and then the same report again.
 func BenchmarkSummary(b *testing.B) {
-	text := "duration: 660s\nnetwork: {routers: 20000, vantage_points: 8, destinations: 20000}\nevents:\n"
-	for i := range 30 {
-		text += fmt.Sprintf("- {at: %ds, size: %d, undo_after: 40s, repeat: 6, every: 90s}\n", 10+3*i, 1000+100*i)
+	text := "duration: 1500s\nbudget: 60\nnetwork: {routers: 5000, vantage_points: 8, destinations: 5000}\nevents:\n"
+	for i := range 2 {
+		text += fmt.Sprintf("- {at: %ds, size: %d, undo_after: 25s, repeat: 24, every: 60s}\n", 10+30*i, 2000+2000*i)
 	}
 	r := played(b, text)
 	desk := oncall.New(ended{Service: r.cluster.api(r.clusterTime), run: r}, func(read func(*catalog.State)) { read(r.cluster.catalog) }, slog.Default())
