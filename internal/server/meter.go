@@ -12,8 +12,8 @@ import (
 
 const readMeter link.Method[quality.Question, quality.Report] = PeerPath + "ReadMeter"
 
-// meterWait is how long a minute's figures wait for a shard.
-const meterWait = 20 * time.Second
+// meterWait is how long a minute's figures wait for a shard. One server that leads the full size takes 20 s over its reports.
+const meterWait = 45 * time.Second
 
 // ReadMeters implements oncall.Meters.
 func (s *Server) ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report {

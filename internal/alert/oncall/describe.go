@@ -80,13 +80,14 @@ func (d *Desk) directory() (dir digest.Directory) {
 
 // sample reads about sampleSize of an event's reported paths. The event's tally must count those that pass the filter.
 func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter) (digest.Sample, []*api.Path, error) {
-	return d.sampleOf(ctx, e, filter, sampleSize)
+	return d.sampleOf(ctx, e, filter, sampleSize, true)
 }
 
-func (d *Desk) sampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32) (digest.Sample, []*api.Path, error) {
+// sampleOf reads round trips only if it is timed, since they are in the paths' histories.
+func (d *Desk) sampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (digest.Sample, []*api.Path, error) {
 	var paths []*api.Path
 	err := d.eachPath(ctx, &api.ListPathsRequest{
-		EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: filter, Details: true,
+		EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: filter, Routes: true, Details: timed,
 		OneIn: (e.GetTally().GetReported() + size/2) / size,
 	}, func(p *api.Path) { paths = append(paths, p) })
 	if err != nil {

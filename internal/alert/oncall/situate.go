@@ -52,7 +52,7 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 	var sample digest.Sample
 	if e.GetTally().GetReported() > 0 && l.state.NeedsShifts(s) {
 		sample, err = remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() (digest.Sample, error) {
-			sample, _, err := l.sampleOf(l.ctx, e, nil, shiftsRead)
+			sample, _, err := l.sampleOf(l.ctx, e, nil, shiftsRead, true)
 			return sample, err
 		})
 	}

@@ -170,7 +170,7 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 
 func (d *Desk) harmOf(ctx context.Context, key harmKey, req *api.GetSummaryRequest) (h roundHarm, err error) {
 	e := &api.Event{Id: key.event, Round: key.round, Tally: &api.Tally{Reported: key.paths}}
-	sample, _, err := d.sample(ctx, e, req.GetFilter())
+	sample, _, err := d.sampleOf(ctx, e, req.GetFilter(), sampleSize, false)
 	if h.all = digest.HarmOf(sample.Impact(key.paths)); err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
 		var res *api.GetEventResponse
 		res, err = d.host.GetEvent(ctx, &api.GetEventRequest{Id: key.event, Round: key.round, Filter: req.GetFilter(), Top: math.MaxInt32})
