@@ -91,6 +91,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One opening and one closing](alert-state.md)
 - [What a receiver is owed after days away](missed-notices.md)
 - [A provider's questions: is it ours, what will this work move, how was the week](providers-questions.md)
+- [Delay and loss, from probes already sent](delay-and-loss.md)
 - [Read it rightly, or refuse it](lists.md)
 - [What counts as an event in RIPE Atlas data](atlas-events.md)
 

@@ -39,6 +39,10 @@ Replacing a silent address loses its routes at every vantage point for an addres
 A made-up table of a million prefixes, capped at 250,000, for 400 vantage points with no routes, on one server: 14.6 s, and 14.8 s for a second sync that changed nothing.
 Listing all 250,000 took 9.7 s. The server peaked at 1.3 GiB.
 
-## Not done
+## The report's speed
 
-Delay and loss by link, from the probes already sent. The report has been tried only on a handful of rounds.
+`BenchmarkSummary` in `internal/lab/eval` has 49 rounds of 2,000 to 4,000 paths. On two shared cores the first report took 5.1 s, and the next 2 ms.
+It read every sampled path's history for round trips that it never shows. Without them it takes 2.5 s, with the same totals; in that run the old way, by label, took 8.5 s.
+So a week of 1,000 such rounds should take about a minute. That was not run, nor was any of it on a real disk. The client asks again for three minutes.
+
+In a browser, `impact` listed one detour once for each port by which paths had come to the same router. A report by neighbour that was refused hid the choice of grouping.
