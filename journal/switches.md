@@ -6,7 +6,7 @@ The planner stores where a path is as which event moved it, in sixteen places. 7
 186 lines, with whole links and no events, halved the wrong routes where link failures overlap. It lost on single events of other kinds,
 43% wrong against 27%, and misplaced 0.06% of untouched paths.
 
-So we built [the model](../internal/plan/model/README.md) beside the planner, listening only, and fixed four conditions beforehand for going on with it.
+So we built the model beside the planner, listening only, and fixed four conditions beforehand for going on with it.
 
 ## The verdict: two conditions met, one nearly, one missed
 

@@ -17,7 +17,7 @@ const module = "changewatch.dev/changewatch/"
 
 // deciders take inputs and a time, and return decisions. That is what lets the lab run the very code that servers do.
 var deciders = []string{
-	"plan", "plan/atlas", "plan/belief", "plan/cause", "plan/model", "plan/locate", "plan/pace", "plan/pool", "plan/routes", "plan/search", "plan/watch",
+	"plan", "plan/atlas", "plan/belief", "plan/cause", "plan/locate", "plan/pace", "plan/pool", "plan/routes", "plan/search", "plan/watch",
 	"prober/lease", "prober/probe", "quality", "quality/meter", "route", "route/detour", "server/lead",
 	"store/catalog", "store/event", "store/ledger", "store/routeset", "store/shard",
 }
@@ -71,26 +71,6 @@ func TestProductNeverImportsTheLab(t *testing.T) {
 				t.Errorf("%s imports %s, so the product could see the simulator's truth", pkg, name)
 			}
 		}
-	}
-}
-
-// Where a path is must not depend on how switches are grouped into events.
-func TestTheModelImportsNoEvent(t *testing.T) {
-	s := readSource(t)
-	packages := []string{"internal/plan/model"}
-	for i := 0; i < len(packages); i++ {
-		for _, name := range s.imports(packages[i]) {
-			own, ok := strings.CutPrefix(name, module)
-			if own == "internal/store/event" || own == "internal/store/ledger" || own == "internal/plan/cause" {
-				t.Errorf("%s imports %s, so the model could know of events", packages[i], name)
-			}
-			if ok && !slices.Contains(packages, own) {
-				packages = append(packages, own)
-			}
-		}
-	}
-	if !slices.Contains(packages, "internal/route") {
-		t.Fatal("the model's source was not found")
 	}
 }
 

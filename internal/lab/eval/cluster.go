@@ -35,9 +35,6 @@ type member struct {
 	// The shard leaves a report for the pool to take, and the pool leaves its news.
 	report *lead.Report
 	news   *lead.News
-
-	term     probe.Term
-	listener Listener
 }
 
 // api returns the code that answers a cluster's clients. It may be asked only between steps.
@@ -71,12 +68,8 @@ func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
 	if round.Entry == nil {
 		return nil
 	}
-	out := m.state.Do(round.Entry, m.rows)
 	m.meter.Hear(round.Entry.Saves)
-	if m.listener != nil {
-		m.listener.Stored(out.Findings)
-	}
-	replies := m.leader.Finish(committed, round, out)
+	replies := m.leader.Finish(committed, round, m.state.Do(round.Entry, m.rows))
 	for i, v := range callers {
 		v.reply = &replies[i]
 	}

@@ -25,23 +25,11 @@ type Book struct {
 	size           int
 	// retracts says that some detour takes another back.
 	retracts bool
-	// finished says that no more are expected, so that the model may as well have the newest too.
-	finished bool
 	// Readers share the model, and the first that needs it builds it.
 	building sync.Mutex
 	built    atomic.Pointer[model]
 	// asked is set if the model has been needed since the last Shed.
 	asked atomic.Bool
-}
-
-// BookOf returns a book that predicts from all of some detours, as far as they fit.
-func BookOf(detours []Detour) *Book {
-	b := &Book{finished: true}
-	for _, d := range detours[:min(len(detours), most)] {
-		d.pack(&b.recent)
-		b.size++
-	}
-	return b
 }
 
 // Add records a detour, unless the book is full.
@@ -131,9 +119,6 @@ func (b *Book) model() *model {
 	}
 	slack := max(bits.Len(uint(b.size))-4, 0)
 	n := b.size >> slack << slack
-	if b.finished {
-		n = b.size
-	}
 	if !b.asked.Load() { // a write would take the line from every other reader's cache
 		b.asked.Store(true)
 	}
