@@ -24,6 +24,7 @@ var issues = map[string]show{
 	"imported-on-detour":              goTest("internal/plan", "TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair"),
 	"discovered-on-detour":            goTest("internal/plan", "TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged"),
 	"upgrade-detour-as-old-route":     goTest("internal/store/shard", "TestADetourThatFormat1SawUndoneIsNoOldRoute"),
+	"slow-across-failover":            goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"faster-called-slower":            goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":        goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":            goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),

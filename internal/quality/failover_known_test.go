@@ -1,0 +1,20 @@
+//go:build knownissues
+
+package quality_test
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/internal/quality"
+)
+
+func TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual(t *testing.T) {
+	w := newWorld(t)
+	for vp, anchors := range w.state.Anchors[0] {
+		w.state.Anchors[0][vp] = anchors[:2] // at full size they cover only the first hops
+	}
+	w.delay = delays{'q': 50 * ms}
+	if w.failOver(); w.run(3).link('q').Verdicts[quality.Delay] == quality.Usual {
+		t.Errorf("its figures are %+v", w.link('q'))
+	}
+}
