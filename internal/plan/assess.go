@@ -126,7 +126,9 @@ func (t *part) assess(room int) (best []candidate) {
 			// They are reported only once some of their own kind have been seen to move.
 			e.Chance = min(e.Chance, max(n.Rate(0.5, 0.4), min(float64(n.Moved)/16, 1)))
 		}
-		if q.unproven() {
+		if q.Scattered {
+			e.Chance = 0.5
+		} else if q.unproven() {
 			e.Chance = min(e.Chance, 0.5)
 		}
 		if g.inherited || g.doubted {

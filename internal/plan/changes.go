@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -366,6 +367,7 @@ func (p *Planner) runTriage(now route.Time) {
 			v.loose = slices.DeleteFunc(v.loose, spent)
 		}
 		p.sightCrowds(now)
+		p.sightCuts(now)
 	}
 }
 
@@ -384,6 +386,34 @@ func (p *Planner) sightCrowds(now route.Time) {
 		if counts[left[0]]++; counts[left[0]] == crowd {
 			s := p.sighting(c, c.zones[0])
 			s.Again = true
+			p.mail.next.Sightings = append(p.mail.next.Sightings, s)
+		}
+	}
+}
+
+// sightCuts tells the pool how many loose changes have cut one origin's paths off at one hop, if they lead to several destinations.
+// A null route of some prefixes may be too small a share of any cell for a roll call, and the hop goes on answering the others.
+func (p *Planner) sightCuts(now route.Time) {
+	const several = 3
+	cuts := map[cause.Cell][]*change{}
+	var cells []cause.Cell
+	for _, c := range p.triage.news {
+		if !c.confirmed || c.stale || c.claimed || len(c.zones) == 0 || !p.spell(c).Breaks() || now.Sub(c.key.At) < offerAfter || c.amidUndo(now) || !c.stands() {
+			continue
+		}
+		cell := cause.Cell{Hop: p.spell(c).Departure(), Origin: p.atlas.Class(c.dest).Origin}
+		if cuts[cell] = append(cuts[cell], c); len(cuts[cell]) == 1 {
+			cells = append(cells, cell)
+		}
+	}
+	for _, cell := range cells {
+		all, dests := cuts[cell], map[routeset.Dest]bool{}
+		for _, c := range all {
+			dests[c.dest] = true
+		}
+		if last := all[len(all)-1]; len(dests) >= several {
+			s := p.sighting(last, last.zones[0])
+			s.Again, s.CutOff, s.Since = true, len(all), all[0].key.At
 			p.mail.next.Sightings = append(p.mail.next.Sightings, s)
 		}
 	}

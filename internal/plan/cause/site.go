@@ -84,6 +84,8 @@ type Site struct {
 	Unheard bool `cbor:"10,keyasint,omitempty"`
 	// Implied says that no roll call was needed, since the event's keys led to it.
 	Implied bool `cbor:"12,keyasint,omitempty"`
+	// Scattered says that few of its paths have moved, and that nothing tells them from the rest. Each waits for its own probe.
+	Scattered bool `cbor:"13,keyasint,omitempty"`
 	// Keys are the marks that best explain its changes. They are replaced, never modified.
 	Keys []Key `cbor:"11,keyasint,omitempty"`
 }

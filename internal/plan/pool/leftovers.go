@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
-// The paths that an undo leaves cut off may be too small a share of any cell for a roll call to show.
+// The paths that an undo leaves cut off, or a null route of some prefixes, may be too small a share of any cell for a roll call to show.
 // But the shards have traced each of them, and can count them.
 
 func (p *Pool) noteCutOff(shard int, s *Sighting) {
@@ -16,7 +17,28 @@ func (p *Pool) noteCutOff(shard int, s *Sighting) {
 			f.cutOff = map[int]int{}
 		}
 		f.cutOff[shard] = s.CutOff
+	} else if s.LeftBy == 0 && s.CutOff > 0 {
+		counts, origin := p.swapOf(p.shards[shard].at, &s.Change).cutOff, p.originOf(&s.Change)
+		if counts[origin] == nil {
+			counts[origin] = make([]int, len(p.shards))
+		}
+		counts[origin][shard] = s.CutOff
 	}
+}
+
+// nulled returns the cell of an origin that has enough such paths for an event, if no cell of more than one destination was found.
+func (p *Pool) nulled(now route.Time, c *rollCall, best estimate, found bool) (estimate, bool) {
+	if c.sighting.CutOff == 0 || c.sighting.LeftBy != 0 {
+		return best, false
+	}
+	cutOff := sum(p.swapOf(now, &c.Change).cutOff[p.originOf(&c.Change)])
+	i := slices.IndexFunc(c.Cells, func(cell cause.Cell) bool { return !cell.Wide() && !cell.Dest.Answers() })
+	if cutOff < slight || i < 0 || found && !best.Dest.Answers() {
+		return best, false
+	}
+	own := c.estimate(i)
+	own.moved, own.paths = float64(cutOff), own.paths+float64(cutOff)
+	return own, true
 }
 
 // scattered returns the whole of the hop at which such paths break off, if they are enough for an event and the best cell has few of them.

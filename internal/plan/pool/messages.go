@@ -121,7 +121,8 @@ type Sighting struct {
 	// Since is how far back a site must be dated, to take in like changes that have waited for an undo to end.
 	Since route.Time `cbor:"10,keyasint,omitempty"`
 	// LeftBy is the undone event, if any, that the path has not come back from. The change is then as old as that.
-	// CutOff counts the shard's paths that are known to be so, and to lead nowhere.
+	// CutOff counts the shard's paths that are known to be so, and to lead nowhere. With no such event, it counts
+	// those of the change's origin that have been cut off at the same hop.
 	LeftBy event.ID `cbor:"11,keyasint,omitempty"`
 	CutOff int      `cbor:"12,keyasint,omitempty"`
 	// Steady is since when the path had the old route.

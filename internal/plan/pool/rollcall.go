@@ -332,8 +332,11 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 	if whole := c.estimate(0); c.sighting.Rehashed && len(novel) == 0 && (whole.count.Stayed > 0 || whole.count.Moved < plain/4) {
 		return
 	}
+	own, nulled := p.nulled(now, c, best, found)
 	if rest, ok := p.scattered(c, best, found); ok {
 		best, found = rest, true
+	} else if nulled {
+		best, found = own, true
 	}
 	// The panel may have seen an undo begin while the call was out.
 	if found && (p.covered(&change) || !c.sighting.Imported && p.echoes(now, &c.sighting)) {
@@ -342,6 +345,7 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 	if found {
 		site := cause.NewSite(best.Cell, cmp.Or(c.sighting.Since, change.At))
 		site.Paths, site.Moved, site.First, site.Dark = int(best.paths)+1, int(best.moved)+1, best.count, change.Dark()
+		site.Scattered = nulled
 		// The shards sample unevenly, so where some stayed the count is brought to the weighted rate.
 		if n := min(best.count.Total(), rollsWorth); best.count.Stayed > 0 {
 			site.First.Moved = min(int32(float64(n)*best.moved/best.paths+0.5), int32(n-1))

@@ -19,6 +19,8 @@ type swapRecord struct {
 	first, called route.Time
 	calls         int
 	asked, moved  []atlas.Origin
+	// cutOff counts, by origin and shard, the traced paths that lead nowhere since.
+	cutOff map[atlas.Origin][]int
 }
 
 const swapLife, lastingSwap = time.Minute, 5 * time.Second
@@ -29,7 +31,7 @@ func (p *Pool) swapOf(now route.Time, c *cause.Change) *swapRecord {
 		key.from = c.Zone.Branch // a router drops packets whichever link they would have taken
 	}
 	if p.swaps[key] == nil {
-		p.swaps[key] = &swapRecord{first: now, called: now}
+		p.swaps[key] = &swapRecord{first: now, called: now, cutOff: map[atlas.Origin][]int{}}
 	}
 	return p.swaps[key]
 }
