@@ -27,7 +27,7 @@ func way(text string) route.Route {
 		} else if word == "*" {
 			r.Hops = append(r.Hops, route.Silent)
 		} else {
-			r.Stop = map[string]route.Stop{"dark": route.Dark, "refused": route.Unreachable}[word]
+			r.Stop = map[string]route.Stop{"dark": route.Dark, "refused": route.Unreachable, "loop": route.Loop}[word]
 		}
 	}
 	return r
@@ -89,7 +89,10 @@ func TestEachKindOfHappeningIsNamedOrLeftOpen(t *testing.T) {
 		"a router with several links": {"router 22", []string{
 			"20 21 22 24 28 91 > 20 21 26 27 29 28 91", "20 21 22 25 92 > 20 21 26 27 92", "10 11 23 24 28 91 > 10 11 12 26 27 29 28 91", "10 11 12 26 27 29 93",
 		}},
-		"a router that drops packets":     {"router 22", []string{"20 21 22 23 24 91 > 20 21 22 dark", "20 21 22 25 26 81 > 20 21 22 dark", "20 21 22 23 24 92", "20 21 22 25 26 82"}},
+		"a router that drops packets":               {"router 22", []string{"20 21 22 23 24 91 > 20 21 22 dark", "20 21 22 25 26 81 > 20 21 22 dark", "20 21 22 23 24 92", "20 21 22 25 26 82"}},
+		"a null route, there or at the next router": {"perhaps router 22", []string{"20 21 22 31 32 91 > 20 21 22 dark", "20 21 22 31 32 92 > 20 21 22 dark", "20 21 22 31 32 93"}},
+		"a loop":                          {"perhaps link 22 ", []string{"20 21 22 31 32 91 > 20 21 22 23 22 23 loop", "20 21 22 31 32 81 > 20 21 22 23 22 23 loop", "20 21 22 31 32 93"}},
+		"some of an origin's prefixes":    {"perhaps origin", []string{"20 21 22 31 32 91 > 20 21 22 41 42 91", "20 21 22 31 32 92 > 20 21 22 41 42 92", "20 21 22 31 32 93"}},
 		"a drop before a silent router":   {"perhaps", []string{"20 21 22 * 24 91 > 20 21 22 dark", "20 21 22 * 26 81 > 20 21 22 dark", "20 21 22 * 24 92"}},
 		"a router that never answers":     {"perhaps", []string{"20 21 * 23 24 91 > 20 21 26 27 28 24 91", "20 21 * 25 29 92 > 20 21 26 27 22 29 92"}},
 		"a new link that shortens routes": {"link 21 28", []string{"20 21 22 23 24 91 > 20 21 28 24 91", "20 21 25 26 24 92 > 20 21 28 24 92", "20 21 22 23 93", "20 21 25 26 94"}},
@@ -111,6 +114,27 @@ func TestARouterThatRationsItsRefusalsIsNotLost(t *testing.T) {
 	found, _ := locate.Locate(evidence(lines...), locate.Finding{})
 	if ends := found.Cause.Ends; len(ends) == 0 || ends[0] != routetest.Numbered(22) {
 		t.Errorf("got %q", spell(found))
+	}
+}
+
+// These are the routes of the incident site-unrouted. The first router refuses them, but seldom says so.
+// Some traces end after hops that they only carry, since the customer's paths still cross those.
+// The first guess is made before anything is known of the hops, and a guess tends to stay.
+func TestABreakIsNotPlacedFurtherOnWhereOthersStillCross(t *testing.T) {
+	for _, third := range []string{"dark", "20 21 22 dark"} {
+		lines := []string{"20 21 22 31 32 90 > 20 refused", "20 21 22 41", "29 28 22 31 32"}
+		for i, now := range slices.Repeat([]string{"dark", "dark", third}, 3) {
+			lines = append(lines, fmt.Sprint("20 21 22 31 32 ", 91+i, " > ", now))
+		}
+		e := evidence(lines...)
+		unasked := e
+		unasked.Hops = nil
+		first, _ := locate.Locate(unasked, locate.Finding{})
+		for _, was := range []locate.Finding{{}, first} {
+			if found, _ := locate.Locate(e, was); !slices.Contains(found.Cause.Ends, routetest.Numbered(20)) {
+				t.Errorf("the paths break at router 20, and %q became %q", spell(was), spell(found))
+			}
+		}
 	}
 }
 

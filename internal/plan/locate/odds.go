@@ -18,7 +18,8 @@ const (
 	isUnseenLost
 	isUnseenGained
 	isUnseenHole
-	isRefusal // a router has lost routes that others still have
+	isRefusal   // a router has lost routes that others still have
+	isNullRoute // a router answers other paths, and not these
 	isElsewhere
 	inTunnel
 
@@ -91,6 +92,7 @@ var worth = signs{
 	isUnseenGained:     -3.6,
 	isUnseenHole:       4.4,
 	isRefusal:          -1.2,
+	isNullRoute:        3.0,
 	isElsewhere:        -4.5,
 	inTunnel:           -2.7,
 	misses:             -3.5,

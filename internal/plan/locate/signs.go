@@ -84,6 +84,8 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 	switch {
 	case at.deed == refused:
 		add(inside, isRefusal)
+	case at.deed == discarded:
+		add(inside, isNullRoute)
 	case at.shape == link:
 		inner, outer := s.linkSigns(at, &v)
 		v[leavesAS], v[gainedShortcut] = crosses, max(-v[gainedLonger], 0)

@@ -31,6 +31,7 @@ const (
 	joined
 	vanished
 	refused
+	discarded
 )
 
 // place names a spot.
@@ -65,6 +66,8 @@ type survey struct {
 	// weights are the moves', and add up to one. cut is that of the paths that no longer get through.
 	weights []float64
 	cut     float64
+	// oneBreak says that most routes break off at one router.
+	oneBreak bool
 	// paths is about how many have moved, and longer from -1 to 1 by how many of them now take more hops or fewer.
 	paths, longer float64
 }
@@ -85,17 +88,36 @@ func newSurvey(e *Evidence) *survey {
 		m := &e.Moves[i]
 		z := m.Zone
 		s.weights[i] /= all
-		s.walk(i, left, m.Old, z.OldAt, len(z.Old))
 		if !m.cut() {
-			s.walk(i, joined, m.New, z.NewAt, len(z.New))
 			s.longer += s.weights[i] * float64(cmp.Compare(len(z.New), len(z.Old)))
 		} else if s.cut += s.weights[i]; m.vanishes() {
 			s.vanish(i, ends)
 		} else if m.New.Stop == route.Unreachable {
 			s.refuse(i, slices.Index(m.Old.Hops, m.New.At(len(m.New.Hops)))+1)
+		} else if m.New.Stop == route.Loop {
+			s.refuse(i, z.OldAt)
+		}
+	}
+	s.oneBreak = slices.ContainsFunc(s.spots, func(at *spot) bool { return at.weight > 0.5 })
+	for i, m := range e.Moves {
+		s.walk(i, left, m.Old, m.Zone.OldAt, len(m.Zone.Old))
+		if !m.cut() {
+			s.walk(i, joined, m.New, m.Zone.NewAt, len(m.Zone.New))
 		}
 	}
 	return s
+}
+
+// cleared reports whether a TTL of a move's old route merely lies behind its break. A route that is withdrawn there would break at many routers.
+// If most break at one, no link further on is at fault while others still cross it. One that traces do not show goes by the link before it.
+func (s *survey) cleared(m *Move, ttl int) bool {
+	if !s.oneBreak || !m.cut() || ttl <= m.Zone.OldAt+1 {
+		return false
+	}
+	for ttl > m.Zone.OldAt+2 && (!m.Old.At(ttl).Answers() || m.Old.At(ttl) == m.Dest) {
+		ttl--
+	}
+	return s.inUse(m.Old.At(ttl))
 }
 
 // vanish notes where a move's packets are lost, given the routers at which routes end. A router rations its replies,
@@ -117,6 +139,9 @@ func (s *survey) vanish(move int, ends map[route.Addr]route.Stop) {
 		s.note(move, place{shape: router, deed: vanished, hop: last}, old, ttl)
 		if !old.At(ttl + 1).Answers() {
 			s.note(move, place{shape: after, deed: vanished, hop: last}, old, ttl+1)
+		} else if s.inUse(old.At(ttl + 1)) {
+			// A router that discards by a null route does not answer those probes itself.
+			s.note(move, place{shape: router, deed: discarded, hop: s.routers.of(old.At(ttl + 1))[0]}, old, ttl+1)
 		}
 	}
 }
@@ -153,6 +178,9 @@ func (s *survey) walk(move int, d deed, way route.Route, skip, hops int) {
 	// A destination answers from its own address, which says nothing of the link into it.
 	shows := func(ttl int) bool { return way.At(ttl).Answers() && way.At(ttl) != m.Dest }
 	for ttl := skip + 1; ttl <= skip+hops; ttl++ {
+		if s.cleared(m, ttl) {
+			continue
+		}
 		first, last := ttl == skip+1, ttl == skip+hops
 		note := func(shape shape, hop route.Addr) {
 			at, w := s.note(move, place{shape: shape, deed: d, hop: hop}, way, ttl)
@@ -183,7 +211,7 @@ func (s *survey) walk(move int, d deed, way route.Route, skip, hops int) {
 	}
 	kept := s.crossings(otherWay, m.Dest)
 	for _, c := range crossings {
-		if c.far <= skip || c.near > skip+hops+1 {
+		if c.far <= skip || c.near > skip+hops+1 || s.cleared(m, c.far) {
 			continue
 		}
 		if !slices.ContainsFunc(kept, func(k crossing) bool { return k.border == c.border }) {

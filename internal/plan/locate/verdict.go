@@ -94,7 +94,11 @@ func (v verdict) guess(was event.Cause) event.Cause {
 		}
 	}
 	origin := v.ASOf(v.Moves[0].Dest)
-	switch idle := !v.inUse(c.Port()); {
+	idle := !v.inUse(c.Port())
+	if len(c.Ends) == 2 && !c.Port().Answers() && v.cut < 0.5 { // a link that traces do not show goes by the one before it
+		idle = !v.inUse(c.Ends[0])
+	}
+	switch {
 	case origin != 0 && !idle && !slices.ContainsFunc(v.Moves, func(m Move) bool { return v.ASOf(m.Dest) != origin }):
 		c.Kind, c.ASes = event.OriginCause, []route.ASN{origin}
 	case v.Hashed && !idle:
