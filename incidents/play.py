@@ -26,7 +26,8 @@ INCIDENTS = {
     "upstreams-down": Down("br1", ["peer", "tr"], at={"br1", "peer"}, origin=network.ASN["far"], cuts_off=True),
     "peering-down-in-work": Down("br1", ["peer"], at={"br1", "peer"}, window="br1:to-peer"),
     "uplink-down-beside-work": Down("pe2", ["p1"], at={"pe2", "p1"}, window="br1:to-p2"),
-    "null-route": Static("br1", ["peer"], at={"br1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True,
+    # Linux does not answer what it discards, so traces cannot tell this from a drop at p1.
+    "null-route": Static("br1", ["peer"], at={"br1", "p1"}, origin=network.ASN["far"], cuts_off=True,
                          route="blackhole {}", nets=range(32)),
     "loop": Static("br1", ["peer"], at={"br1"}, near={"p1"}, origin=network.ASN["far"], cuts_off=True,
                    route="{} via " + network.ADDRESS["p1", "br1"], nets=range(32)),

@@ -132,6 +132,10 @@ func (p *Planner) rule(now route.Time, c *change, j job) {
 	v := c.v
 	c.hinted = c.hinted || j.hinted
 	stored := c.old
+	if sameCut(c.old, c.new) {
+		p.ruleSameCut(c)
+		return
+	}
 	c.plain = len(v.detours[c.dest]) == 0
 	by := p.returned(now, c)
 	if by != nil && len(c.zones) == 0 {
@@ -470,7 +474,10 @@ func (p *Planner) heldSince(c *change, z route.Zone) route.Time {
 }
 
 // stands reports whether the path is still stored where the change took it.
-func (c *change) stands() bool { return len(route.Diff(c.new, c.v.stored(c.dest))) == 0 }
+func (c *change) stands() bool {
+	stored := c.v.stored(c.dest)
+	return len(route.Diff(c.new, stored)) == 0 || sameCut(c.new, stored)
+}
 
 // predecessor returns the event, if any, whose undo a change may be part of. Routers that converge back move the same
 // origins again, by way of routes that nobody has seen.

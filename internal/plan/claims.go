@@ -41,7 +41,7 @@ func (e *dossier) mayHaveLeft(hop route.Addr) bool { return e.left[hop] > 0 || e
 // cutBefore reports whether a change only shows that an earlier event has cut its path short,
 // or that the router which refuses this one's paths has run out of replies.
 func (e *dossier) cutBefore(c *change) bool {
-	if c.new.Stop == route.Dark && e.cuts() && !e.Dark {
+	if c.new.Stop == route.Dark && e.cuts() && !e.Dark && !slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Dark && q.Cell.Left(c.old, c.new) }) {
 		return true
 	}
 	return c.new.Stop.Broken() && slices.ContainsFunc(c.v.accounts, func(o *account) bool {

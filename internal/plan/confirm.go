@@ -35,7 +35,7 @@ func (p *Planner) confirm(now route.Time, c *change, sight func()) {
 
 func (p *Planner) confirmSilence(c *change, ttl int, sight func()) {
 	c.v.urgent = append(c.v.urgent, checkTask(c.dest, ttls{uint8(len(c.old.Hops)), uint8(ttl)}, probe.Triage, func(now route.Time, f *shard.Finding) {
-		if f != nil && !f.Result.Hop.Answers() {
+		if f != nil && (!f.Result.Hop.Answers() || f.Result.Manner == probe.Refused) {
 			sight()
 		} else {
 			c.stale = true

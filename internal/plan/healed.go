@@ -25,6 +25,27 @@ func (e *dossier) onlyCuts() bool {
 	return true
 }
 
+// sameCut reports whether two routes differ only in that one lacks the other's refusal. Routers ration those, so which has it is chance.
+func sameCut(a, b route.Route) bool {
+	if a.Stop != route.Dark {
+		a, b = b, a
+	}
+	if a.Stop != route.Dark || b.Stop != route.Unreachable || len(b.Hops) == 0 {
+		return false
+	}
+	before := route.Route{Hops: route.Trim(b.Hops[:len(b.Hops)-1]), Stop: route.Dark}
+	return len(route.Diff(a, before)) == 0
+}
+
+// ruleSameCut gives such a change to the event that has cut the path off, if any has. It is no news either way.
+func (p *Planner) ruleSameCut(c *change) {
+	if stack := c.v.detours[c.dest]; len(stack) > 0 && !stack[len(stack)-1].by.over {
+		p.fate(c, shard.InEvent, stack[len(stack)-1].by.ID)
+	} else {
+		p.fate(c, shard.NotSpreading, 0)
+	}
+}
+
 // bypassedBy reports whether a change takes a path round the event's cut, and through its sites as before.
 func (e *dossier) bypassedBy(c *change) bool {
 	return !c.new.Stop.Broken() && e.onlyCuts() &&

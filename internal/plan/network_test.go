@@ -55,6 +55,7 @@ func fork(p path) string {
 //	"drop"  a black hole
 //	"deny"  the router before has no route, and says so at any TTL that reaches it
 //	"lost"  the same, but it stays silent, even at its own TTL
+//	"deny1" the same as "deny", but it says so once a second to each vantage point, as Linux does
 //	"loop"  back to the router before last
 type network struct {
 	layout  func(path) string
@@ -161,7 +162,7 @@ func (n *network) reach(p path, ttl int) route.Addr {
 		switch word {
 		case "drop":
 			return route.Silent
-		case "deny":
+		case "deny", "deny1":
 			return n.hop(words[i-1])
 		case "loop":
 			return n.hop(words[i-2+(ttl-1-i)%2])
@@ -183,6 +184,13 @@ func (n *network) answer(now time.Duration, on path, p packet.Probe, hop route.A
 		reply.Kind = packet.Arrived
 	} else if i := slices.Index(n.words(on), "deny"); i > 0 && int(p.TTL) >= i {
 		reply.Kind = packet.Unreachable
+	} else if i := slices.Index(n.words(on), "deny1"); i > 0 && int(p.TTL) >= i {
+		ration := n.hop("refusals to " + string(on.vp))
+		if n.quotas[ration] == nil {
+			n.quotas[ration] = &quota{perSecond: 1}
+		}
+		reply.Kind = packet.Unreachable
+		return reply, n.quotas[ration].allows(now)
 	}
 	return reply, true
 }

@@ -345,7 +345,7 @@ func (p *Pool) conclude(now route.Time, c *rollCall, best estimate, found bool) 
 	if found {
 		site := cause.NewSite(best.Cell, cmp.Or(c.sighting.Since, change.At))
 		site.Paths, site.Moved, site.First, site.Dark = int(best.paths)+1, int(best.moved)+1, best.count, change.Dark()
-		site.Scattered = nulled
+		site.Scattered = nulled || change.Breaks() && !best.Wide() && !best.Dest.Answers() && best.count.Stayed > best.count.Moved
 		// The shards sample unevenly, so where some stayed the count is brought to the weighted rate.
 		if n := min(best.count.Total(), rollsWorth); best.count.Stayed > 0 {
 			site.First.Moved = min(int32(float64(n)*best.moved/best.paths+0.5), int32(n-1))
