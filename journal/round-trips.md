@@ -42,3 +42,7 @@ If all of a detour's delay is in its last link, and the router there answers fro
 If the link that was *left* had slowed before the event, "before" is too low. That is no rare case: on the FRR routers a peering went from 7 to 80 ms and was shut 45 s later.
 Its paths took 40 ms by the transit, and were called slower. The headline now says "slower than N minutes earlier", which is true, but only times from checks would show that they became faster.
 No rule in `digest` can mend that: its two traces are those of a move to a slow transit, which must be told. It is the known issue `faster-called-slower`.
+
+Checks have since come to keep their times, by link and minute. So a path loses its "before" if a link that it left was found slow in the event's minute or the one before.
+No figure is then given: the link's mean delay is no round trip of that path. The 45 s of the case above are mostly too short for a minute's verdict, so the issue is narrowed and not closed.
+Giving no figure at all for traces over 30 s apart would close it, and was not chosen: nearly no event would then have one, not even a move to a transit that is six times slower.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 // What is said anywhere of an event's round trips is worked out here. journal/round-trips.md has the reasons for the limits.
@@ -71,6 +72,33 @@ func (m move) caused(t timing) bool {
 	meeting, _ := m.at(last.OldAt+len(last.Old)-1, last.NewAt+len(last.New)-1)
 	slack := max(t.margin(), math.Abs(t.change())/5)
 	return math.Abs(parting.change()) < slack && math.Abs(t.change()-meeting.change()) < slack
+}
+
+// LeftBySlower returns some of the hops that paths have left for a way that seems slower.
+func (s Sample) LeftBySlower() (hops []route.Addr) {
+	const most = 64
+	for _, m := range s {
+		if t, ok := m.timing(); !ok || !t.slower() {
+			continue
+		}
+		for _, z := range m.zones {
+			for _, hop := range z.Left() {
+				if len(hops) < most && !slices.Contains(hops, hop) {
+					hops = append(hops, hop)
+				}
+			}
+		}
+	}
+	return hops
+}
+
+// Outdate drops the old times of the paths that were traced across a hop before its link was found slow, at some time.
+func (s Sample) Outdate(hop route.Addr, at route.Time) {
+	for i := range s {
+		if old := &s[i].old; old.At < at && old.Route.Crosses(hop) {
+			old.Details = nil
+		}
+	}
 }
 
 // addDelays fills in the round trips of the paths that still arrive, for which the sample stands, if enough of it tells.

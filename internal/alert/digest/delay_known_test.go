@@ -11,7 +11,7 @@ import (
 )
 
 // Between the two traces, a queue before 2.1 took the round trip to 80 ms, so the move has halved it.
-// Checks met that queue, but their times are not kept. A fix must hand them to the digest, here too.
+// Checks met that queue, but for too little of any minute to show it. A fix must hand their times to the digest, here too.
 func TestPathsThatLeaveACongestedLinkAreNotCalledSlower(t *testing.T) {
 	d := describe(t, 600, retraced(30, 2*time.Minute, "1.1=1 2.1=6 9.1=7", "1.1=1 3.1=39 9.1=40")...)
 	if effect := Effect(0, d.GetAll(), d.GetSampled()); effect.GetHarm() == api.Harm_HARM_SLOWER {

@@ -6,7 +6,9 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/report"
+	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -94,5 +96,23 @@ func (d *Desk) sampleOf(ctx context.Context, e *api.Event, filter *api.PathFilte
 		return nil, nil, err
 	}
 	sample, err := digest.Read(paths)
+	if err == nil {
+		err = d.outdate(sample, wire.Time(e.GetBeganAt()))
+	}
 	return sample, paths, err
+}
+
+// outdate keeps paths from being called slower than a link that had itself slowed just before they left it.
+func (d *Desk) outdate(sample digest.Sample, began route.Time) error {
+	x := excerpt{first: quality.MinuteOf(began) - 1, last: quality.MinuteOf(began), hops: sample.LeftBySlower()}
+	if len(x.hops) == 0 {
+		return nil
+	}
+	rows, err := d.readSheets(x)
+	for _, r := range rows {
+		if r.Verdicts[quality.Delay] >= quality.Raised {
+			sample.Outdate(r.Link.Hop, r.minute.Start())
+		}
+	}
+	return err
 }
