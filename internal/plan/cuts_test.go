@@ -12,23 +12,22 @@ import (
 
 func customer(p path) bool { return p.dest >= 200 }
 
-// playProvider is play on a network like that of the incidents on real routers: one origin behind a peer, and a customer.
-func playProvider(t *testing.T, story func(*world)) {
-	layout := func(p path) string {
-		if customer(p) {
-			return fmt.Sprintf("v-%s a1 a2", p.vp)
-		}
-		return fmt.Sprintf("v-%s a1 a2 w1 x1", p.vp)
+// provider is like the network of the incidents on real routers: one origin behind a peer, and a customer.
+var provider = setup{dests: 220, shards: 3, discovered: true, noOrigins: true, layout: func(p path) string {
+	if customer(p) {
+		return fmt.Sprintf("v-%s a1 a2", p.vp)
 	}
-	play(t, setup{layout: layout, dests: 220, shards: 3, discovered: true, noOrigins: true}, func(w *world) {
-		origins := originTable(0)
-		origins.Add(netip.MustParsePrefix("241.0.0.0/8"), 70000)
-		origins.Add(netip.MustParsePrefix("241.0.20.0/23"), 70001)
-		w.tell(catalog.Entry{Origins: origins})
-		w.awaitTrueRoutes(time.Minute)
-		w.run(15 * second)
-		story(w)
-	})
+	return fmt.Sprintf("v-%s a1 a2 w1 x1", p.vp)
+}}
+
+func (w *world) discoverProvider() *world {
+	origins := originTable(0)
+	origins.Add(netip.MustParsePrefix("241.0.0.0/8"), 70000)
+	origins.Add(netip.MustParsePrefix("241.0.20.0/23"), 70001)
+	w.tell(catalog.Entry{Origins: origins})
+	w.awaitTrueRoutes(time.Minute)
+	w.run(15 * second)
+	return w
 }
 
 // cutAndMend wants one event, with the paths that are cut off behind a hop.
@@ -50,7 +49,9 @@ func TestAFewOfAnOriginsPrefixesThatAreCutOffAreAnEvent(t *testing.T) {
 	for _, how := range []string{"lost", "drop", "deny", "loop"} {
 		for _, oneIn := range []int{6, 30} {
 			t.Run(fmt.Sprint(how, " one in ", oneIn), func(t *testing.T) {
-				playProvider(t, func(w *world) { w.cutAndMend(func(p path) bool { return !customer(p) && p.dest%oneIn == 0 }, "w1", how) })
+				play(t, provider, func(w *world) {
+					w.discoverProvider().cutAndMend(func(p path) bool { return !customer(p) && p.dest%oneIn == 0 }, "w1", how)
+				})
 			})
 		}
 	}
@@ -67,7 +68,7 @@ func TestACutBehindRationedRefusalsIsOneEventThatEnds(t *testing.T) {
 		"prefixes": {"w1", func(p path) bool { return p.dest < 32 }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playProvider(t, func(w *world) { w.cutAndMend(c.hit, c.hop, "deny1") })
+			play(t, provider, func(w *world) { w.discoverProvider().cutAndMend(c.hit, c.hop, "deny1") })
 		})
 	}
 }
