@@ -93,6 +93,7 @@ func TestEachKindOfHappeningIsNamedOrLeftOpen(t *testing.T) {
 		"a null route, there or at the next router": {"perhaps router 22", []string{"20 21 22 31 32 91 > 20 21 22 dark", "20 21 22 31 32 92 > 20 21 22 dark", "20 21 22 31 32 93"}},
 		"a loop":                          {"perhaps link 22 ", []string{"20 21 22 31 32 91 > 20 21 22 23 22 23 loop", "20 21 22 31 32 81 > 20 21 22 23 22 23 loop", "20 21 22 31 32 93"}},
 		"some of an origin's prefixes":    {"perhaps origin", []string{"20 21 22 31 32 91 > 20 21 22 41 42 91", "20 21 22 31 32 92 > 20 21 22 41 42 92", "20 21 22 31 32 93"}},
+		"a link that may end a tunnel":    {"link 0 32", []string{"20 21 31 32 41 91 > 20 21 31 33 41 91", "20 21 31 32 41 81 > 20 21 31 33 41 81", "20 21 31 33 51"}},
 		"a drop before a silent router":   {"perhaps", []string{"20 21 22 * 24 91 > 20 21 22 dark", "20 21 22 * 26 81 > 20 21 22 dark", "20 21 22 * 24 92"}},
 		"a router that never answers":     {"perhaps", []string{"20 21 * 23 24 91 > 20 21 26 27 28 24 91", "20 21 * 25 29 92 > 20 21 26 27 22 29 92"}},
 		"a new link that shortens routes": {"link 21 28", []string{"20 21 22 23 24 91 > 20 21 28 24 91", "20 21 25 26 24 92 > 20 21 28 24 92", "20 21 22 23 93", "20 21 25 26 94"}},
@@ -158,6 +159,16 @@ func TestNothingIsSureUntilItsHopsHaveBeenAskedAbout(t *testing.T) {
 	e.Hops = nil // as for a new leader
 	if third, _ := locate.Locate(e, second); first.Cause.Sure || spell(second) != "link 22 23" || spell(third) != spell(second) {
 		t.Errorf("got %q, %q and %q", spell(first), spell(second), spell(third))
+	}
+}
+
+func TestNothingIsSureInItsFirstSeconds(t *testing.T) {
+	e := evidence("20 21 22 23 24 91 > 20 21 22 dark", "20 21 22 25 26 81 > 20 21 22 dark", "20 21 22 23 24 92", "20 21 22 25 26 82")
+	for age, sure := range map[time.Duration]bool{12 * time.Second: false, 20 * time.Second: true} {
+		e.Began = dawn.Add(90*time.Second - age)
+		if found, _ := locate.Locate(e, locate.Finding{}); found.Cause.Sure != sure {
+			t.Errorf("after %v it is %q", age, spell(found))
+		}
 	}
 }
 

@@ -76,6 +76,9 @@ func (r routers) of(hop route.Addr) []route.Addr {
 
 func (r routers) same(a, b route.Addr) bool { return r.of(a)[0] == r.of(b)[0] }
 
+// tunnelDepth is the most hops that an AS shows if it hides its inner ones: its two edges, and a neighbour that it has numbered.
+const tunnelDepth = 3
+
 // depths returns the most hops that any route shows in each AS. One that hides its inner hops in tunnels shows few.
 func depths(moves []Move, asOf func(route.Addr) route.ASN) map[route.ASN]int {
 	most := map[route.ASN]int{}

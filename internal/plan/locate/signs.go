@@ -61,9 +61,9 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 		t.signs[is], all = 1, append(all, t)
 	}
 	tunnel := func(end route.Addr) {
-		if depth := s.depths[s.ASOf(end)]; end.Answers() && depth <= 3 {
+		if depth := s.depths[s.ASOf(end)]; end.Answers() && depth <= tunnelDepth {
 			t := *all[0]
-			t.tunnel, t.signs[inTunnel], t.signs[deepTunnel], t.signs[unseenRest] = true, 1, one(depth == 3), 1-most
+			t.tunnel, t.signs[inTunnel], t.signs[deepTunnel], t.signs[unseenRest] = true, 1, one(depth == tunnelDepth), 1-most
 			all = append(all, &t)
 		}
 	}

@@ -3,6 +3,7 @@ package locate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/route"
@@ -11,6 +12,9 @@ import (
 
 // A name becomes sure at one chance, and stays so down to a lower one.
 const sureFrom, sureUntil = 0.8, 0.6
+
+// sureAfter is how long it takes to find more than the first part of an event.
+const sureAfter = 16 * time.Second
 
 // mostMoves is the share that a sure name must explain. With less, it may be only one part of what has happened.
 const mostMoves = 0.75
@@ -27,7 +31,7 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		sure = was
 	}
 	for _, t := range v.theories {
-		if t.chance < v.theories[0].chance/3 || !v.informed(t) {
+		if t.chance < v.theories[0].chance/3 || !v.informed(t) || v.settled.Sub(v.Began) < sureAfter/2 {
 			break
 		}
 		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t {
@@ -117,6 +121,10 @@ func (v verdict) namesOf(t *theory) (names []event.Cause) {
 	switch t.shape {
 	case router:
 		return []event.Cause{{Kind: event.RouterCause, Ends: []route.Addr{own}}}
+	case link:
+		if v.mayBeTunnel(t, near, own) {
+			ends[0] = route.Silent
+		}
 	case before:
 		ends[0] = route.Silent
 	case after:
@@ -137,6 +145,17 @@ func (v verdict) namesOf(t *theory) (names []event.Cause) {
 	return append(names, event.Cause{Kind: event.BorderCause, ASes: t.on[:]})
 }
 
+// mayBeTunnel reports whether a link leads on from where its paths enter an AS that shows few hops.
+// The AS may then hide others between the two, and the first is not at the link's near end.
+func (v verdict) mayBeTunnel(t *theory, near, own route.Addr) bool {
+	as, way := v.ASOf(own), v.Moves[t.moves[0]].Old
+	if t.deed == joined {
+		way = v.Moves[t.moves[0]].New
+	}
+	outside := way.At(slices.Index(way.Hops, own) - 1)
+	return v.depths[as] <= tunnelDepth && v.ASOf(near) == as && outside.Answers() && v.ASOf(outside) != as
+}
+
 // address returns the hop that best stands for a theory: its own, or failing that one next to it.
 func (v verdict) address(t *theory) route.Addr {
 	own, _ := t.own.winner()
@@ -154,7 +173,7 @@ func (v verdict) address(t *theory) route.Addr {
 // chance adds up the theories under which all that a cause says is true.
 func (v verdict) chance(c event.Cause) (sum float64) {
 	for _, t := range v.theories {
-		holds := (t.seen() || len(c.Ends) == 0) && (c.Kind != event.BorderCause || v.onBorder(t, c.ASes))
+		holds := (t.seen() || len(c.Ends) == 0) && (c.Kind != event.BorderCause || slices.Equal(c.ASes, t.on[:]))
 		switch {
 		case c.Port().Answers():
 			holds = holds && t.shape == link && t.hop == c.Port() && (!c.Ends[0].Answers() || v.touches(t, c.Ends[0]))
@@ -164,16 +183,6 @@ func (v verdict) chance(c event.Cause) (sum float64) {
 		sum += t.chance * one(holds)
 	}
 	return sum
-}
-
-// onBorder reports whether a theory is of a border, a link of it, or a router that has taken it down.
-func (v verdict) onBorder(t *theory, ases []route.ASN) bool {
-	if t.shape != router || len(ases) != 2 {
-		return slices.Equal(ases, t.on[:])
-	}
-	b := atlas.Border(ases)
-	lost := v.byPlace[place{shape: border, deed: t.deed, border: b}]
-	return lost != nil && min(t.borders[b], v.shared(t.spot, lost)) > 0.9*t.weight
 }
 
 // touches reports whether a hop's router is a theory's, or at an end of its link.
