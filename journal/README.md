@@ -109,6 +109,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Checking half a million reads for order](read-order.md)
 - [The seeded cluster simulation](cluster-simulation.md)
 - [Real routers in CI](incidents-in-ci.md)
+- [Cuts that a roll call does not see](small-cuts.md)
 - [An independent check of the promises](independent-check.md)
 - [What the flaky tests were](flaky-tests.md)
 - [A CI of ten minutes](quick-ci.md)

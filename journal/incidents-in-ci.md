@@ -19,7 +19,7 @@ The others stay in `play.py`, under the same judge. The cost is that CI sees a l
 Those counts were too low because a trace that fell silent counted as arriving. Since it counts as unknown, four runs of four have passed `harm`.
 One of them still had two events, and another left one open after the repair.
 
-Two more incidents fail, and are known issues:
+Two more incidents failed, and were known issues:
 
 | Incident | What goes wrong |
 |---|---|
@@ -34,6 +34,12 @@ Printing the evidence of `site-unrouted` showed that the right theory led, at 55
 for being a third as likely. A route that breaks off also counts against every later hop. [Clearing those that other paths still cross](incidents-in-ci/behind-a-break.patch)
 put the largest event right in five runs of eight, and was not measured on the simulator. The other cause is in the prober: a silent trace ends after hops that it only carries,
 so three in ten seem to break at `br1`. `locate` is not told which hops were carried.
+
+Both incidents pass now. That patch was taken up, but only where most routes break at one router: clearing links behind every break cost 5 of 11 placed prefix shifts in simulation,
+since a withdrawn route breaks at many routers while its border stays in use. [Locating](locating.md#ports) has the window's rule.
+
+Three later incidents found more of the kind. A loop at `br1` and a shift of some prefixes were both placed at the far end of the network, and a null route at `br1` surely at `p1`.
+The loop and the null route also made [no event at all](small-cuts.md). Linux answers nothing that it discards, so the judge of `null-route` takes either router as a guess, and only `br1` as sure.
 
 Not chosen: a judge that allows a few unreachable paths, or a second event. It would pass exactly the answers that are wrong.
 

@@ -3,9 +3,7 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
-- About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", from a trace made during convergence.
-- Cuts behind rationed refusals sometimes split, stay open after the repair, or name a healthy router as sure. Their counts of unreachable paths run low: 368 where all 589 were.
-- A null route of 32 prefixes can make no event within a minute.
+- About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
 - A gateway that answers nothing at all, or the host's own link being down, is a problem in `status`, but no event or alert.
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
 
@@ -13,9 +11,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.
 - A partial return can make two or three events where one would do, or a second round though nothing failed.
 - Several stories of `internal/plan` pass only on the suite's two seeds. One fails on 12 of 40, and another on 5 of 120. Any change to the planner's random stream can bring that out.
-
-**Lists, files and feeds**
-- A prefix that is removed with `--vp` keeps its target reserved. A `/32` can take such a prefix's target, which then cannot be removed by prefix.
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
