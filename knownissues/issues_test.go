@@ -31,7 +31,7 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":        goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":            goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"slow-disks-elect-again":          goTest("internal/lab/chaos", "TestAWinnerAmongSlowDisksLastsOrHandsOverOnce"),
-	"over-hop-cap":                    goTest("internal/plan", "TestTracesOfUnknownRoutesKeepToTheHopCap"),
+	"over-hop-cap":                    goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"alertmanager-resolves-in-outage": goTest("internal/alert/notify", "TestAFiringAlertOutlastsTheClustersOutage"),
 	"addresses-never-freed":           goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

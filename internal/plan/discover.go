@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"net/netip"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -55,19 +56,32 @@ func (p *Planner) discoveries(now route.Time, v *vantage) func() (task, bool) {
 		v.barren.And(untried)
 		untried = roaring.AndNot(untried, &v.barren)
 	}
-	again := v.forBarren.limit(now, rediscoverShare, v.budget, func() (task, bool) { return p.discoverOne(v, &v.barren) })
+	again := v.forBarren.limit(now, rediscoverShare, v.budget, func() (task, bool) { return p.discoverOne(now, v, &v.barren) })
 	return func() (task, bool) {
-		if t, ok := p.discoverOne(v, untried); ok {
+		if t, ok := p.discoverOne(now, v, untried); ok {
 			return t, true
 		}
 		return again()
 	}
 }
 
-func (p *Planner) discoverOne(v *vantage, among *roaring.Bitmap) (task, bool) {
+// anywhere stands for all the routers of a vantage point that has discovered none.
+var anywhere = route.AddrOf(netip.IPv6Loopback())
+
+// discoverOne takes a new path to cross the same routers as the last, or for a first one as the shard's last.
+func (p *Planner) discoverOne(now route.Time, v *vantage, among *roaring.Bitmap) (task, bool) {
+	likely := v.latest.Hops
+	if len(likely) == 0 {
+		likely = append([]route.Addr{anywhere}, p.latest.Hops...)
+	}
 	for i := 0; i < refusals && !among.IsEmpty(); i++ {
 		if d := p.some(among); p.mayProbe(v, d) {
-			return traceTask(d, 0, probe.Discover), true
+			if among != &v.barren {
+				p.watchCap.discovering = now // even if it must wait, or the watch would keep the room that it waits for
+			}
+			t := traceTask(d, 0, probe.Discover)
+			t.booking = booking{likely, probesPerHop}
+			return t, !p.capped(now, likely...)
 		}
 	}
 	return task{}, false
@@ -76,6 +90,9 @@ func (p *Planner) discoverOne(v *vantage, among *roaring.Bitmap) (task, bool) {
 // noteDiscovery takes in a trace, and reports whether its path has a route now.
 func (p *Planner) noteDiscovery(v *vantage, f *shard.Finding) (routed bool) {
 	routed = !v.Routes.Unrouted().Contains(uint32(f.Dest))
+	if routed && f.Verdict == shard.Unknown {
+		v.latest, p.latest = f.Result.Trace.Route, f.Result.Trace.Route
+	}
 	if !routed && f.Verdict == shard.NoReply {
 		v.barren.Add(uint32(f.Dest))
 	}

@@ -59,7 +59,10 @@ type Planner struct {
 	forks    atlas.Forks
 	ways     ways
 	pacer    pace.Pacer
+	cap      pace.Cap
 	watchCap watchCap
+	// latest is the route that any of the vantage points last discovered.
+	latest   route.Route
 	hearings hearings
 	// shuffled is the order in which audits draw destinations.
 	shuffled search.Order
@@ -96,6 +99,7 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
 		triage: triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
 		ways:   ways{hopTimes{}, hopTimes{}, hopTimes{}},
+		cap:    pace.Cap{Limit: float64(cfg.HopCap), Share: 1 / float64(cfg.Shards)},
 		mail:   mail{tallied: map[event.ID]bool{}},
 	}
 	p.atlas = atlas.Blank(p.table, p.asOf)
@@ -122,6 +126,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 		f := &findings[i]
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
+		p.settleCap(now, j.booking, f)
 		if !f.Result.Unsent {
 			if f.Result.At.Sub(v.gaps.measured) > offlineAfter {
 				v.returned = now

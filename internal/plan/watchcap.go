@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"time"
+
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -8,14 +10,14 @@ import (
 // watchCap holds the watch to what the other work leaves of each router's cap.
 type watchCap struct {
 	pacer pace.Pacer
-	// share is the shard's part of the cluster's budget, or zero until the pool has said.
-	share float64
+	// discovering is when some path last waited for its first trace.
+	discovering route.Time
 }
 
 // noteBudgets takes in the shard's budget, and that of all shards.
-func (c *watchCap) noteBudgets(own, all int) {
+func (p *Planner) noteBudgets(own, all int) {
 	if own > 0 && all >= own {
-		c.share = float64(own) / float64(all)
+		p.cap.Share = float64(own) / float64(all)
 	}
 }
 
@@ -25,15 +27,11 @@ func (p *Planner) bookWatch(now route.Time, hop route.Addr) bool {
 	if !c.pacer.Free(now, id, pace.Urgent) {
 		return false
 	}
-	share := c.share
-	if share == 0 {
-		share = 1 / float64(p.cfg.Shards)
-	}
-	// An event's work may take three quarters. Without one there are only triage and the chores.
+	// Events and discovery may take three quarters. Without them there are only triage and the chores.
 	part := 0.75
-	if len(p.dossiers) > 0 {
+	if len(p.dossiers) > 0 || now.Sub(c.discovering) < time.Second {
 		part = 0.25
 	}
-	c.pacer.Book(now, id, 1, part*share*float64(p.cfg.HopCap))
+	c.pacer.Book(now, id, 1, part*p.cap.Share*p.cap.Limit)
 	return true
 }

@@ -206,7 +206,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 func (c *Core) finishTrace(j *job, trace *route.Trace) {
 	c.sight.side(j.order.Dest).passage.carry(trace, j.tracer.known, j.began)
 	trace.At, *j.found = j.at, trace.Route
-	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed(), Began: j.first})
+	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed(), Once: j.tracer.once(), Began: j.first})
 }
 
 func (c *Core) finish(j *job, r probe.Result) {

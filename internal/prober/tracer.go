@@ -336,6 +336,16 @@ func (t *tracer) missed() (ttls probe.TTLSet) {
 	return ttls
 }
 
+// once returns the TTLs, up to the last reply, that had a single packet.
+func (t *tracer) once() (ttls probe.TTLSet) {
+	for ttl := 1; ttl <= t.last; ttl++ {
+		if t.hops[ttl].sent == 1 {
+			ttls.Add(ttl)
+		}
+	}
+	return ttls
+}
+
 // silentAt is the time from which on the prober must have heard a reply, on any path, for the trace's silences to count.
 func (t *tracer) silentAt() lease.Mono {
 	if t.witness > 0 {

@@ -4,6 +4,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -31,6 +32,8 @@ type Report struct {
 	// Unanswerable are the events whose paths are returning elsewhere, and in this shard are all removed or at offline vantage points.
 	Unanswerable []event.ID `cbor:"13,keyasint,omitempty"`
 	Replies      []Reply    `cbor:"18,keyasint,omitempty"`
+	// Loads are what the shard sends to its busiest routers.
+	Loads []pace.Load `cbor:"19,keyasint,omitempty"`
 }
 
 // Cursor is a place in one pool's run of bulletins.
@@ -51,6 +54,8 @@ type News struct {
 	Budget int `cbor:"12,keyasint,omitempty"`
 	// Questions are those that this shard has not replied to.
 	Questions []*Question `cbor:"18,keyasint,omitempty"`
+	// Loads are what the other shards send to each of the report's routers.
+	Loads []float32 `cbor:"19,keyasint,omitempty"`
 }
 
 // Bulletin is what one shard has learnt that the others can use.

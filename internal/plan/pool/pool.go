@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -27,6 +28,7 @@ type Pool struct {
 	shards []caller
 	board  board
 	forks  atlas.Forks
+	loads  pace.Loads
 	// tidied and decided are when tidy and Decide last ran.
 	tidied, decided route.Time
 
@@ -77,7 +79,7 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 		*last = caller{r.Planner, r.Number, now, r.Vantages, r.Paths, r.Budget, r.Stalled, r.Unanswerable}
 		p.absorb(now, r)
 	}
-	news := &News{Cursor: Cursor{Pool: p.began}, Budget: p.whole().budget}
+	news := &News{Cursor: Cursor{Pool: p.began}, Budget: p.whole().budget, Loads: p.loads.Exchange(now, r.Shard, r.Loads)}
 	if r.Heard.Pool == p.began {
 		news.Cursor = r.Heard
 	}

@@ -80,6 +80,7 @@ const (
 	isAdmitted
 	hasManner
 	isUnsent
+	hasOnce
 )
 
 func bitIf(set bool, bit uint64) uint64 {
@@ -93,7 +94,7 @@ func writeResult(w *blob.Writer, r, last *probe.Result) {
 	w.Int(int64(r.Order - last.Order))
 	w.Uint(bitIf(r.Unanswered != 0, hasUnanswered) | bitIf(r.Missed != 0, hasMissed) | bitIf(r.Trace != nil, hasTrace) |
 		bitIf(r.Began != 0, hasBegan) | bitIf(r.Manner == probe.Admitted, isAdmitted) | bitIf(r.Manner > probe.Admitted, hasManner) |
-		bitIf(r.Unsent, isUnsent))
+		bitIf(r.Unsent, isUnsent) | bitIf(r.Once != 0, hasOnce))
 	w.Addr(r.Dest)
 	w.Int(int64(r.At - last.At))
 	w.Uint(uint64(r.TTL))
@@ -113,11 +114,14 @@ func writeResult(w *blob.Writer, r, last *probe.Result) {
 	if r.Manner > probe.Admitted {
 		w.Uint(uint64(r.Manner))
 	}
+	if r.Once != 0 {
+		w.Uint(uint64(r.Once))
+	}
 }
 
 func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 	r.Order = last.Order + probe.OrderID(in.Int())
-	flags := in.Below(2 * isUnsent)
+	flags := in.Below(2 * hasOnce)
 	r.Dest, r.At, r.TTL, r.Hop = in.Addr(), last.At+route.Time(in.Int()), uint8(in.Uint()), in.Addr()
 	if flags&hasUnanswered != 0 {
 		r.Unanswered = uint8(in.Uint())
@@ -135,6 +139,9 @@ func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 		r.Manner = probe.Manner(in.Uint())
 	} else if flags&isAdmitted != 0 {
 		r.Manner = probe.Admitted
+	}
+	if flags&hasOnce != 0 {
+		r.Once = probe.TTLSet(in.Uint())
 	}
 	r.Unsent = flags&isUnsent != 0
 	return r

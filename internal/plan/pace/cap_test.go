@@ -1,0 +1,59 @@
+package pace_test
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
+)
+
+// crowd has some of 16 shards send one router all that they may, and returns how many it got in each second.
+// Each knows the router by an address of its own, and they share another.
+func crowd(busy func(second int) int) (got [12]int) {
+	var loads pace.Loads
+	caps := make([]pace.Cap, 16)
+	for i := range caps {
+		caps[i] = pace.Cap{Limit: 500, Share: 1.0 / 16}
+	}
+	for ms := range 1000 * len(got) {
+		now := dawn.Add(time.Duration(ms) * time.Millisecond)
+		for i := range caps {
+			c, router := &caps[i], route.Addr{1, byte(i)}
+			for ; ms%100 == 0 && i < busy(ms/1000) && c.Free(now, router, pace.Urgent); got[ms/1000]++ {
+				c.Book(now, router, routetest.Addr("A"), 1)
+			}
+			if ms%200 == 0 {
+				own := c.Report(now)
+				c.Divide(own, loads.Exchange(now, i, own))
+			}
+		}
+	}
+	return got
+}
+
+func TestShardsDivideTheCapByWhatTheyNeed(t *testing.T) {
+	for name, busy := range map[string]func(int) int{
+		"one": func(int) int { return 1 }, "three": func(int) int { return 3 }, "all": func(int) int { return 16 },
+		"one and then four": func(second int) int { return 1 + 3*min(second/7, 1) },
+	} {
+		got := crowd(busy)
+		for _, n := range got {
+			if last := got[len(got)-1]; n > 1000 || last < 400 || last > 520 {
+				t.Fatalf("with %s at work, a router under a cap of 500 got %v", name, got)
+			}
+		}
+	}
+}
+
+func TestARouterRestsAfterProbesThatNobodyForesaw(t *testing.T) {
+	c, a := pace.Cap{Limit: 100, Share: 1}, routetest.Addr("A")
+	c.Book(dawn, a, a, 200)
+	if c.Free(dawn.Add(time.Second), a, pace.Urgent) || !c.Free(dawn.Add(2*time.Second), a, pace.Idle) {
+		t.Error("200 probes at 100 a second do not take two seconds")
+	}
+	if c.Book(dawn, a, a, -200); !c.Free(dawn, a, pace.Idle) {
+		t.Error("probes that went elsewhere still count")
+	}
+}

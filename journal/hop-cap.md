@@ -1,0 +1,44 @@
+# Holding discovery to the cap
+
+## The problem
+
+Each kind of work books its own probes at the routers that it expects. A new path has no route, so its trace was booked nowhere. With 200 vantage points discovering,
+one router got 2,216 probes a second under a cap of 500. A large event's first seconds give 3,000.
+
+## What was built
+
+One ledger in each shard counts every reply by router. A new path is booked on the last route found, and its result moves the booking to those who answered. Discovery waits for room.
+
+An even share of 500 is 31 probes a second for a shard, and one vantage point needs more than that at a router beside it. So shards report their busy routers twice a second,
+and each takes a part in proportion to what it sends. A part grows by at most a half at a time, since all may want more at once.
+
+The ledger was first built for [the planner that did not ship](going-on.md). There, each hop was booked for two probes and most had one, so traces got half of the cap: 1,200 paths took 56 s.
+Having the result say which TTLs had a single probe, with the watch giving way, made that 48 s. Keeping 0.2 s of unspent allowance made it 36 s.
+
+## Who waits
+
+One run each of `eval`: 200 vantage points of one provider, 5,000 destinations, 20,000 routers, seed 5, the first 40 s of full traces.
+
+| Waits for the ledger | Busiest router, probes a second | Paths known | Of those, right |
+|---|---|---|---|
+| Nobody | 2,216 | 5.4% | 82% |
+| Discovery | 1,995 | 3.9% | 88% |
+| **Discovery, and meanwhile the urgent checks** | **1,105** | **3.9%** | **87%** |
+| All but the watch, always | 1,011 | 4.0% | 87% |
+
+We had expected the second row to do. But new routes show balancers, and each is tested by bursts of urgent checks. We take the rest to be routers whose addresses are not yet
+known to be one's: with 64 vantage points the busiest got 696, on two addresses that had about 330 each.
+
+## Not chosen: holding events to it
+
+[The patch](hop-cap/every-probe.patch), against f332d5ed, books every order where it is likeliest to land, and has all but the watch wait.
+
+| | Without | With |
+|---|---|---|
+| 12 drawn runs of 30 vantage points: reached of 84; mean `verified_120`; false events | 51; 0.58; 1 | 50; 0.55; 2 |
+| 64 vantage points, a cap of 250, a link of 100,000 paths: busiest router | 680 | 455 |
+| 200 vantage points, a link of 150,000 paths: busiest router | 3,011 | 3,009 |
+| The same: verified at the undo | 0.52 | 0.31 |
+
+The peak comes in an event's first three seconds, from orders that were given before it or before any reply. The ledger took only a third off the excess of the first 27 s, and verifying paid for that.
+With a cap of 20 or 30, roll calls also ran out of time, until urgent checks could borrow 28 probes.
