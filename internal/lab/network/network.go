@@ -40,6 +40,7 @@ type Network struct {
 	destIndex map[route.Addr]int
 	vpIndex   map[route.Addr]int
 	stale     func() Paths
+	limited   func() []bool
 	revisions func() [][]Revision
 	// background is in time order.
 	background []touch
@@ -202,6 +203,7 @@ func Build(s scenario.Scenario) (*Network, error) {
 		return nil, err
 	}
 	n.stale, n.revisions = sync.OnceValue(n.fabric.stale), sync.OnceValue(n.reviseAll)
+	n.limited = sync.OnceValue(n.fabric.limited)
 	for i, d := range n.Dests {
 		n.destIndex[d] = i
 	}

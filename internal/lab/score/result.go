@@ -114,14 +114,15 @@ type EventScore struct {
 	Routes      *float64 `json:"routes_s"`
 	Undo        *float64 `json:"undo_s"`
 
-	Recall120    float64            `json:"recall_120"`
-	Precision120 *float64           `json:"precision_120"`
-	Verified120  float64            `json:"verified_120"`
-	Claimed120   float64            `json:"claimed_120"`
-	Largest120   *float64           `json:"largest_120"`
-	Routes120    float64            `json:"routes_120"`
-	RouteSets120 float64            `json:"route_sets_120"`
-	Deferred120  map[string]float64 `json:"deferred_120"`
+	Recall120      float64            `json:"recall_120"`
+	Precision120   *float64           `json:"precision_120"`
+	Verified120    float64            `json:"verified_120"`
+	VerifyBound120 float64            `json:"verify_bound_120"`
+	Claimed120     float64            `json:"claimed_120"`
+	Largest120     *float64           `json:"largest_120"`
+	Routes120      float64            `json:"routes_120"`
+	RouteSets120   float64            `json:"route_sets_120"`
+	Deferred120    map[string]float64 `json:"deferred_120"`
 	// RoutesSample is how many paths Routes and Routes120 rest on.
 	RoutesSample int `json:"routes_sample"`
 

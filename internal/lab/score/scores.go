@@ -77,7 +77,7 @@ func (s *Scorer) scoreOf(o *occurrence, sent []int) EventScore {
 			return atLeast(99, c.owed-c.found, c.owed)
 		})
 	}
-	e.Largest120, e.Hashed = s.largestShare(o), s.hashedShare(o)
+	e.Largest120, e.Hashed, e.VerifyBound120 = s.largestShare(o), s.hashedShare(o), s.verifyBound(o)
 	s.scoreRoutes(o, &e)
 	s.scoreCheckpoint(o, &e)
 	s.scoreGrouping(o, &e)

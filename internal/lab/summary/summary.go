@@ -95,6 +95,12 @@ var measures = []measure{
 	{"median route_sets_120", median, func(e occurrence) float64 { return e.RouteSets120 }, nil},
 	{"median routes_120", median, func(e occurrence) float64 { return e.Routes120 }, nil},
 	{
+		"mean verified_120 / verify_bound_120", share,
+		func(e occurrence) float64 { return min(e.Verified120/e.VerifyBound120, 1) },
+		func(e occurrence) bool { return e.VerifyBound120 > 0 },
+	},
+	shareOf("verified_120 >= 0.99, floor_s <= 60", func(e occurrence) bool { return e.Verified120 >= 0.99 }, func(e occurrence) bool { return e.Floor <= 60 }),
+	{
 		"median verified_s / (1.5 floor_s + 15), floor_s <= 60", median,
 		func(e occurrence) float64 { return orEndless(e.Verified) / (1.5*e.Floor + 15) },
 		func(e occurrence) bool { return e.Floor <= 60 },
