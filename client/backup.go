@@ -80,6 +80,5 @@ func (c *Client) copyBackup(ctx context.Context, w io.Writer) (written, broke bo
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		err = errStalled
 	}
-	// A server of 0.1.0 that loses a shard part way says so under no particular code.
-	return written, err != nil && (passing(err) || connect.CodeOf(err) == connect.CodeUnknown), err
+	return written, err != nil && passing(err), err
 }

@@ -17,9 +17,9 @@ type marks struct{ replicas *replicas }
 // markSign is in no token.
 const markSign = "~"
 
-func (m marks) own() (mark string, restored bool) {
-	id, restored := m.replicas.node.Cluster()
-	return strconv.FormatUint(id, 36), restored
+func (m marks) own() string {
+	id, _ := m.replicas.node.Cluster()
+	return strconv.FormatUint(id, 36)
 }
 
 // tokenOf finds a message's cursor or page token, if it has one that is set.
@@ -37,29 +37,24 @@ func tokenOf(message any) (token string, set func(string)) {
 
 func (m marks) add(answer any) {
 	if token, set := tokenOf(answer); token != "" {
-		mark, _ := m.own()
-		set(token + markSign + mark)
+		set(token + markSign + m.own())
 	}
 }
 
-// take checks and removes a request's mark. Tokens of release 0.1.0 have none, and hold until a restore.
+// take checks and removes a request's mark.
 func (m marks) take(ctx context.Context, request any) error {
 	marked, set := tokenOf(request)
 	if marked == "" {
 		return nil
 	}
-	token, mark, has := strings.Cut(marked, markSign)
-	fits := func() bool {
-		own, restored := m.own()
-		return has && mark == own || !has && !restored
-	}
-	if !has || !fits() {
+	token, mark, _ := strings.Cut(marked, markSign)
+	if mark != m.own() {
 		// This server may not have found its cluster yet, or be left over from another.
 		if _, err := m.replicas.FreshCatalog(ctx); err != nil {
 			return err
 		}
 	}
-	if !fits() {
+	if mark != m.own() {
 		return invalid("the page token or cursor is from another cluster, or from before this one was restored: start again without it")
 	}
 	set(token)

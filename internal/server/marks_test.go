@@ -44,9 +44,9 @@ func TestCursorsAndPageTokensEndAtARestore(t *testing.T) {
 
 	for name, call := range calls {
 		token := must(call(old, ""))
-		unmarked, _, _ := strings.Cut(token, "~") // as release 0.1.0 gave them
+		must(call(old, token))
+		unmarked, _, _ := strings.Cut(token, "~")
 		for _, token := range []string{token, unmarked} {
-			must(call(old, token))
 			if _, err := call(restored, token); connect.CodeOf(err) != connect.CodeInvalidArgument {
 				t.Errorf("%s: the restored cluster answered %q with %v", name, token, err)
 			}
