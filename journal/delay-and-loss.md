@@ -43,6 +43,10 @@ A check counts as lost only if one of its later probes was answered, which leave
 
 Two other links were blamed in those ten runs. Finding was not measured at full size.
 
+**`quiet.yaml` missed its target: 13 healthy links were blamed**, in one run of 70 million probes. Two runs with its noise and 30 vantage points had none.
+The run took 34 minutes and gave only the count, so it is not known which links, for which symptom, or whether the default rules would have paged.
+A guess: what counts as seldom asked goes by one vantage point, and 400 of them together still spend a router's ration. List the blames first, on a short list of destinations.
+
 On FRR with three servers, the delay came from a TAP relay and the loss from nftables, since the kernel had no netem. Traceroute showed 125.4 ms and lost 66 of 400.
 Changewatch gave 125.9 ms, 118.2 added and 17.4%, on the right link, and paged after 55 s. Killing all servers, and later one, each cost part of a minute and cleared nothing.
 It closed 174 s after the repair, and told a second lossy link apart meanwhile.
