@@ -105,6 +105,12 @@ func TestImpactKnowsADetourOnceThereHasBeenOne(t *testing.T) {
 		res, _ := r.Client.GetImpact(t.Context(), &api.GetImpactRequest{Hop: servertest.West})
 		return res
 	}
+	defer func() {
+		if t.Failed() {
+			e, _ := r.Client.GetEvent(t.Context(), &api.GetEventRequest{Id: 1})
+			t.Logf("the impact was last %v, and the event %v", impact(), e)
+		}
+	}()
 	if res := impact(); res.GetPaths() != moved || res.GetUnknown() != moved {
 		t.Fatalf("at first: %v", res)
 	}

@@ -115,7 +115,7 @@ func causeAt(place *border.Place, c event.Cause) bool {
 		slices.ContainsFunc(c.Ends, func(end route.Addr) bool { return place.SideOf(end) == border.Near })
 }
 
-// roundsAt returns the latest rounds whose cause is at a place or else beside it, and an event that is going on anywhere, if there is one.
+// roundsAt returns the latest rounds whose cause is at a place or else beside it, or whose paths left it, and an event that is going on anywhere, if there is one.
 func (a *answer) roundsAt(place *border.Place) (rounds []*event.Event, open event.ID, err error) {
 	next := event.ID(math.MaxUint64)
 	touches := func(end route.Addr) bool { return slices.Contains(place.Hops, end) }
@@ -129,10 +129,12 @@ func (a *answer) roundsAt(place *border.Place) (rounds []*event.Event, open even
 			if e.Status == event.Open {
 				open = cmp.Or(open, e.ID)
 			}
+			// A cause may be a wrong guess, such as the link that the paths went to.
+			left := slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return touches(l.Hop) })
 			for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
 				if then := inRound(e, number); then != nil && causeAt(place, then.Cause) {
 					rounds = append(rounds, then)
-				} else if then != nil && slices.ContainsFunc(then.Cause.Ends, touches) {
+				} else if then != nil && (left || slices.ContainsFunc(then.Cause.Ends, touches)) {
 					beside = append(beside, then)
 				}
 			}

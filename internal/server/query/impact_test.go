@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -69,5 +70,18 @@ func TestTheIndexFindsThePathsWhoseRoutesCrossABorder(t *testing.T) {
 			}
 		}
 		want(t, fmt.Sprint(place.Owners.Told), must(s.Crossing(t.Context(), place, &api.GetImpactRequest{})).GetPaths(), crossing)
+	}
+}
+
+func TestImpactRecallsARoundWhoseCauseWasGuessedWrong(t *testing.T) {
+	w := newWorld(t)
+	e := *w.westFails()
+	rerouted := func(guess route.Addr) uint32 {
+		e.Cause = event.Cause{Kind: event.LinkCause, Ends: []route.Addr{gateway, guess}}
+		w.put(e)
+		return must(query.New(w.still()).Crossing(t.Context(), border.Place{Hops: []route.Addr{west}}, &api.GetImpactRequest{})).GetRerouted()
+	}
+	if right, wrong := rerouted(west), rerouted(bypass); right == 0 || wrong != right {
+		t.Errorf("%d paths have a detour after a wrong guess, and %d after a right one", wrong, right)
 	}
 }
