@@ -3,19 +3,9 @@
 Each entry is one design decision: the problem, what was tried with its numbers, and why one way was chosen. The code of what lost is in the folder of the same name.
 Figures here are of the build that the entry names. [The manual](../README.md#the-manual) has the current ones. [bugs/](bugs) has a note on each bug that was reported.
 
-## Finding events
+## The planner
 
-- [Whether the model takes over](going-on.md)
-- [Switches: where a path is, without events](switches.md)
-- [A share for every kind of work](shares.md)
-- [The audit](audit.md)
-- [Locating an event](locating.md)
-- [Predicting a moved path's new route](predicted-routes.md)
-- [Hints from the routers](router-feeds.md)
 - [The planner is not replicated](planner-shape.md)
-
-## How the planner came to be
-
 - [The baseline](baseline.md)
 - [Choosing samples, and what to infer from them](inference.md). Replaced by [beliefs and causes](beliefs-and-causes.md).
 - [Telling an event from everything that looks like one](triage-and-grouping.md). Replaced by [beliefs and causes](beliefs-and-causes.md) and [keys](keys.md).
@@ -26,9 +16,39 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Gates: 1,700 lines that gained nothing on fresh seeds](gates.md)
 - [False events, and probes that routers drop](noise.md)
 - [What real routers taught the planner](real-routers.md)
+- [A share for every kind of work](shares.md)
+- [The audit](audit.md)
+- [Locating an event](locating.md)
+- [Predicting a moved path's new route](predicted-routes.md)
+- [Hints from the routers](router-feeds.md)
+- [Holding discovery to the cap](hop-cap.md)
 - [Discovering routes from nothing](discovery.md). Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).
 - [Figures of earlier builds](earlier-figures.md)
 - [Everything that 0.2.0 fixed](fixed-in-format-2.md)
+- [Cuts that a roll call does not see](small-cuts.md)
+
+## The model, which was built and not merged
+
+- [Why the model did not take over](going-on.md)
+- [Switches: where a path is, without events](switches.md)
+- [Running the model in the planner](take-over.md)
+- [Who moves, and listing them](who.md)
+- [One path, two causes](overlaps.md)
+- [One queue: what to probe next](one-queue.md)
+- [Where the queue lost paths](recall.md)
+- [Verifying against searching](verifying.md)
+- [Events from switches](events-from-switches.md)
+- [A path's state follows from the switches](states-from-switches.md)
+- [Current routes, from switches](current-from-switches.md)
+- [What the model may claim](claims.md)
+- [A router's word as evidence](feeds.md)
+- [Discovering a path for a few probes](sketches.md)
+- [Making the model fit to run](model-cost.md)
+- [What the planner costs at full size](planner-cost.md)
+- [Bounding the model's work](model-budgets.md)
+- [The model: why it misses events, and why it lags on busy servers](model-misses.md)
+- [Whether the new planner's tests are as strict as the old](changed-tests.md)
+- [Old formats in one package](one-upgrade-package.md)
 
 ## Probing
 
@@ -91,9 +111,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One opening and one closing](alert-state.md)
 - [What a receiver is owed after days away](missed-notices.md)
 - [A provider's questions: is it ours, what will this work move, how was the week](providers-questions.md)
-- [Delay and loss, from probes already sent](delay-and-loss.md)
 - [Read it rightly, or refuse it](lists.md)
 - [What counts as an event in RIPE Atlas data](atlas-events.md)
+- [Delay and loss, from probes already sent](delay-and-loss.md)
 
 ## The lab and the tests
 
@@ -109,7 +129,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Checking half a million reads for order](read-order.md)
 - [The seeded cluster simulation](cluster-simulation.md)
 - [Real routers in CI](incidents-in-ci.md)
-- [Cuts that a roll call does not see](small-cuts.md)
 - [An independent check of the promises](independent-check.md)
 - [What the flaky tests were](flaky-tests.md)
 - [A CI of ten minutes](quick-ci.md)

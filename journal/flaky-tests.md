@@ -31,3 +31,8 @@ of a route which has always ended in silence. The rule kept asks only when the t
 - For old data, checking the time of only the second read left the mirror case, in which the third is the older.
 
 The race detector's run was mostly one search in the scorer's test, which compared 16-byte addresses in a loop: 207 s of CPU for each play, and under 13 with a map.
+
+## A guess that hid a detour
+
+`TestImpactKnowsADetourOnceThereHasBeenOne` failed in 7 of 32 copies on four cores under the race detector, and in none of 24 without it. It was the product's fault.
+An event of a few seconds could guess that the new link was its cause, and `impact` looked for rounds only by their causes. It now also goes by the hops that their paths left.

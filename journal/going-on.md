@@ -1,10 +1,10 @@
-# Whether the model takes over
+# Why the model did not take over
 
-[The model](switches.md) did well enough as a listener to be tried in earnest. On the branch `next` it gives every answer, one queue chooses the probes,
-and the old triage, roll calls, inquiries and events are deleted. **We go on with it, but it is not yet fit to replace the planner.**
+[The model](switches.md) did well enough as a listener to be tried in earnest. On a branch it gave every answer, one queue chose the probes, and the old triage, roll calls, inquiries and events were deleted.
+**It finds more events in small networks, and we did not merge it:** at full size it breaks the fourth promise, and at any size it gives more wrong answers.
 
-[`going-on/next.patch`](going-on/next.patch) is that branch, with its own journal entries. `git apply --3way` puts it on this tree, and `npm --prefix web run build` then makes the page.
-The patch goes when the branch is merged.
+[`going-on/model.patch`](going-on/model.patch) is its last state, with its manual. `git apply` puts it on commit `b407afb`, and `npm --prefix web run build` then makes the page.
+The sections below are in the order in which we learnt them. [The last decision](#the-last-decision) has the figures that settled it.
 
 ## What we knew when we chose
 
@@ -48,10 +48,10 @@ So the queue finds more, and precision and lapses give it back. On tuning seeds 
 - The audit vouches for fewer candidates than the planner's does, and the listing's memory has no bound.
 - A settled event that ends makes no new event, and a route predicted through two switches can be wrong.
 
-## Where it stands
+## After the second tuning
 
 This time one loop ran the branch on 20 to 40 tuning seeds, and losses were counted by kind before anything was changed. That gain held on unseen seeds.
-The branch has also gained BMP as evidence, discovery at a few probes a path, and a cap on every probe. The patch has their entries.
+The branch has also gained BMP as evidence, discovery at a few probes a path, and a cap on every probe.
 
 Both builds ran in turn on a quiet machine of 32 cores. Runs that the model did not end in time are left out of both sides, which favours its cheaper ones.
 
@@ -83,3 +83,35 @@ We twice gave six or seven authors one machine and one planner. Landings kept br
 
 We expected to merge it at once, and so cut the old parts out together, where the design had asked for one question at a time. That spared the bridges between old and new state.
 But no part can now be merged or measured alone, and the first run at full size came after most of the code.
+
+## The last decision
+
+Only now did it run on real servers at full size, and that should have come first. `eval` waits for a slow planner. Probers, readers and the 30 s deadline do not.
+Each run has three servers of 8 cores and one seed.
+
+| | The planner | The model | The model, with [budgets](model-budgets.md) |
+|---|---|---|---|
+| A core link: `reach_s` | 3.4 | 37 | 34 |
+| ... memory, GiB | 9 | 18, and rising | 12 at 240 s, and rising by 1 a minute |
+| ... `unaccounted_paths` | 0 | 5.8 million | 326,000 |
+| The same through failovers: `reach_s`; `longest_pause_s` | 23; 9 | never; 38 | 33; 32 |
+| ... `unaccounted_paths` | 0 | 68 million | 46 million |
+| 84 tuning seeds of 30 vantage points: reached | 362 of 588 | 390 of 568 | 393 of 582 |
+| ... runs with a wrong answer; runs that did not end in time | 8; 0 | 15; 3 | 25; 1 |
+| ... CPU, over the planner's | 1 | 3.3 | 3.1 |
+
+The last column's runs are of `39f07d57` and `36a72ef1`. [Stricter claims](claims.md) and more work on late decisions came after them, and were not measured this way.
+On FRR routers the model was the better one: it passed two incidents that the planner failed.
+
+| Option | |
+|---|---|
+| Merge it, and ask for larger servers | No run has shown a size that is enough, and its memory does not level off |
+| Ship both, and choose by the network's size | Two planners, two meanings of the stored log, and three times as many runs with a wrong answer for small users |
+| **Keep the planner, and carry over what needs no model** | Chosen. The listening model and its `replay` command left the product too, since nothing used them |
+
+### What we would do differently
+
+- **Run real servers at full size on the first day.** The cost came from stale imports, of which a full-size network has two million. Each crowd of them became a switch with a listing and a search. Small networks hardly show that.
+- **Hand over one question at a time,** as the design asked. Undos, current routes and splits were each better under the model, and none could be merged alone.
+- **Bound a cold start.** A new leader files 35 minutes of facts before it can plan, which took 30 to 55 s. The planner starts from its ledgers.
+- **Expect the rules to come back.** The prototype had 186 lines. The planner built on it has over 26,000, where the one that it was to simplify has 18,400. Rules about the order of events went, and thresholds against noise took their place.

@@ -1,5 +1,7 @@
 # Switches: where a path is, without events
 
+*This is about [the model, which was not merged](going-on.md). The code that it names is in that entry's patch.*
+
 ## The problem, and how we knew
 
 The planner stores where a path is as which event moved it, in sixteen places. 70 of the 97 bugs in planning came of that. A prototype of
