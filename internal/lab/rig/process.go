@@ -76,6 +76,9 @@ func (p *Process) Start() error {
 		log.Close()
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
+	if p.Nice > 0 {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, p.Nice) // it may be nicer already, or have ended
+	}
 	r := &run{os: cmd.Process, done: make(chan struct{})}
 	p.current = r
 	go func() {

@@ -44,6 +44,8 @@ type Spec struct {
 	Env  []string
 	// Machine adds --data, and the flags through which faults work.
 	Machine bool
+	// Nice, if set, is its niceness.
+	Nice int
 	// Address is where it listens, if it is a server.
 	Address string
 	// Tap, if set, is given a pipe that the process has as /dev/fd/3, each time that it starts. It must read to the end.

@@ -28,6 +28,8 @@ import (
 const (
 	// serverCores is the size of the server that Changewatch is meant for.
 	serverCores = 8
+	// Servers and probers give way to the simulator by one step of niceness for so many vantage points.
+	probersEachNice = 40
 	// patience bounds each wait for the cluster.
 	patience = 2 * time.Minute
 )
@@ -161,6 +163,10 @@ func (s *Stage) startServers(ctx context.Context) (err error) {
 }
 
 func (s *Stage) start(spec rig.Spec) (*rig.Process, error) {
+	// The simulator works for all the probers, but on full cores the system gives it the share of one.
+	if spec.Machine {
+		spec.Nice = min(s.cfg.Scenario.Network.VantagePoints/probersEachNice, 10)
+	}
 	p, err := s.rig.Add(spec)
 	if err != nil {
 		return nil, err
