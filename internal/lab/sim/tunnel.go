@@ -13,8 +13,8 @@ import (
 const (
 	batchSize = 128
 	maxPacket = 2048
-	// probesPerSocket a second fill a buffer of 4 MB in about MaxLateness. Each further socket costs thousands of wake-ups.
-	probesPerSocket = 32_000
+	// One thread writes a socket's replies, and on a busy virtual machine each can take 50 µs. Each further socket costs thousands of wake-ups.
+	probesPerSocket = 16_000
 )
 
 // socket is one end of the UDP tunnel, in which each datagram is a whole IP packet.
