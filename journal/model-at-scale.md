@@ -9,3 +9,5 @@ The model has run at full size only in `eval`, which waits for it. Real probers 
    Each scenario takes three servers and four machines of load.
 2. Why does the simulator reply late, even on a machine that runs no server?
 3. Do cores and memory level off over the 70 minutes of `steady.yaml`?
+4. Do twelve servers serve `grow-12.yaml`, which gives each its share of full size, and if not, what grows with the cluster? That takes sixteen machines of load.
+   Only then is `billion.yaml` worth a run.
