@@ -84,6 +84,7 @@ type Planner struct {
 	decisions      shard.Decisions
 	work, sliceEnd uint64
 	tidied         route.Time
+	nextDeck       route.Time
 }
 
 // slice bounds the work of one Decide to some tens of milliseconds, since orders wait for it.

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"time"
+
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -41,7 +43,7 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 			turn()
 			continue
 		}
-		pick, ok := p.pick(v, x)
+		pick, ok := p.pick(now, v, x)
 		if !ok || v.outdated(pick.Dest) || !p.mayProbe(v, pick.Dest) {
 			continue
 		}
@@ -55,7 +57,7 @@ func (p *Planner) watch(now route.Time, v *vantage, room int, orders []probe.Ord
 }
 
 // pick chooses a check that is no path's turn, by a random number below 1.
-func (p *Planner) pick(v *vantage, x float64) (watch.Pick, bool) {
+func (p *Planner) pick(now route.Time, v *vantage, x float64) (watch.Pick, bool) {
 	tree, overlay := v.Routes.Tree(), v.Routes.Overlay()
 	switch {
 	case x < recentShare/2 && len(v.lately) > 0:
@@ -64,7 +66,9 @@ func (p *Planner) pick(v *vantage, x float64) (watch.Pick, bool) {
 		d, _ := overlay.Select(uint32(p.rng.Uint64N(overlay.GetCardinality())))
 		return watch.Pick{Dest: routeset.Dest(d), TTL: p.novelTTL(v, routeset.Dest(d))}, true
 	}
-	if len(v.deck) == 0 {
+	// A new leader has all its decks to draw, and other orders wait meanwhile. So it rests after each, for about as long as that takes.
+	if len(v.deck) == 0 && now >= p.nextDeck {
+		p.nextDeck = now.Add(time.Duration(tree.Nodes()) * 30 * time.Nanosecond)
 		// Decks of different lengths run out at different times, which spreads the work of drawing them.
 		n := min(v.budget*(deckSeconds/2+p.rng.IntN(deckSeconds)), 4*tree.Paths())
 		slight := float64(watch.Slight)

@@ -54,21 +54,24 @@ func (t *Turn) Next(routes *routeset.Set, rng *rand.Rand) (routeset.Dest, bool) 
 		t.begin(routes, rng)
 	}
 	for len(t.ahead) == 0 {
-		t.ahead, t.leg = t.placesIn(routes, t.leg, t.leg), (t.leg+1)%legs
+		t.ahead, t.leg = t.places(routes, t.leg.holds), (t.leg+1)%legs
 	}
 	next := t.ahead[0]
 	t.ahead = t.ahead[1:]
 	return next.dest(), true
 }
 
-// placesIn lists the places in some legs, in order.
-func (t *Turn) placesIn(routes *routeset.Set, first, last place) (places []place) {
+// holds reports whether the leg of this number has a place.
+func (p place) holds(o place) bool { return o>>legShift == p }
+
+// places lists some, in order.
+func (t *Turn) places(routes *routeset.Set, wanted func(place) bool) (places []place) {
 	paths := roaring.AndNot(routes.Tracked(), routes.Unrouted())
 	if t.Barren != nil {
 		paths.Or(roaring.And(t.Barren, routes.Unrouted()))
 	}
 	for d := range routeset.Dests(paths) {
-		if p := placeOf(d); first <= p>>legShift && p>>legShift <= last {
+		if p := placeOf(d); wanted(p) {
 			places = append(places, p)
 		}
 	}
@@ -79,7 +82,14 @@ func (t *Turn) placesIn(routes *routeset.Set, first, last place) (places []place
 // begin finds the stretch of the round that has waited longest, so that a new leader carries on where the last one stopped.
 func (t *Turn) begin(routes *routeset.Set, rng *rand.Rand) {
 	const tries, run = 256, 4
-	all := t.placesIn(routes, 0, legs-1)
+	// Sorting all would take 30 ms, so only the beginning of each try's stretch is listed.
+	const stretch, listed = 1 << 32 / tries, 16 * run * tries
+	width := stretch * listed / t.Paths(routes)
+	all := t.places(routes, func(p place) bool { return int(p%stretch) < width })
+	if len(all) == 0 {
+		t.begun = true
+		return
+	}
 	oldest, from := route.Time(math.MaxInt64), 0
 	for i, offset := 0, rng.IntN(len(all)); i < tries; i++ {
 		at := (offset + i*len(all)/tries) % len(all)
@@ -93,7 +103,7 @@ func (t *Turn) begin(routes *routeset.Set, rng *rand.Rand) {
 		}
 	}
 	leg := all[from] >> legShift
-	t.ahead = slices.DeleteFunc(t.placesIn(routes, leg, leg), func(p place) bool { return p < all[from] })
+	t.ahead = slices.DeleteFunc(t.places(routes, leg.holds), func(p place) bool { return p < all[from] })
 	t.leg, t.begun = (leg+1)%legs, true
 }
 

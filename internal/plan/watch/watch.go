@@ -26,17 +26,33 @@ const ownHops = 5
 // Links of fewer than slight paths, which must be positive, get less than that.
 func Links(t *routeset.Tree, a *atlas.Atlas, shards, n int, slight float64, rng *rand.Rand, pause func()) []Pick {
 	weights, total := make([]float32, t.Nodes()), 0.0
-	for node := routeset.Node(1); int(node) < t.Nodes(); node++ {
-		if node%(1<<14) == 0 {
+	var links [256]struct {
+		id              routeset.HopID
+		paths, vantages int
+	}
+	for from := 0; from < t.Nodes(); from += len(links) {
+		if from > 0 && from%(1<<14) == 0 {
 			pause()
 		}
-		if id := t.HopID(node); id != 0 {
+		// The atlas is read at random. In a loop of their own, the waits for memory overlap.
+		block := links[:min(len(links), t.Nodes()-from)]
+		for i := range block {
+			block[i].id = t.HopID(routeset.Node(from + i))
+		}
+		for i := range block {
+			block[i].paths, block[i].vantages = a.Paths(block[i].id), a.Vantages(block[i].id)
+		}
+		for i, l := range block {
+			node := routeset.Node(from + i)
+			if l.id == 0 {
+				continue
+			}
 			// A link that several of our vantage points cross is crossed in the other shards too. One that a single one crosses may be ours alone.
-			sharers := min(shards, 3*a.Vantages(id)*a.Vantages(id))
-			if t.Depth(node) <= ownHops && a.Vantages(id) == 1 {
+			sharers := min(shards, 3*l.vantages*l.vantages)
+			if t.Depth(node) <= ownHops && l.vantages == 1 {
 				sharers = 1
 			}
-			paths := float64(a.Paths(id) * sharers)
+			paths := float64(l.paths * sharers)
 			weights[node] = float32(float64(t.Size(node)) / math.Sqrt(paths+slight) * (paths + slight/10) / (paths + slight/2))
 			total += float64(weights[node])
 		}
