@@ -49,15 +49,18 @@ func (o *office) plan() {
 	r.Catalog(o.lead.Brief)
 	answers, ticks := make(chan answer, 1), time.NewTicker(lead.DecideEvery/4)
 	defer ticks.Stop()
+	life, end := context.WithCancel(o.term.ctx)
+	defer end()
+	var seat <-chan struct{}
 	for {
-		var seat chan<- struct{}
-		if o.lead.Due(r.now()) {
-			seat = o.server.deciders
+		if seat == nil && o.lead.Due(r.now()) {
+			seat = queueFor(life, o.server.deciders)
 		}
 		select {
 		case <-o.term.ctx.Done():
 			return
-		case seat <- struct{}{}:
+		case <-seat:
+			seat = nil
 			o.decide()
 		case a := <-answers:
 			_ = o.planning(func() { o.lead.Hear(r.now(), a.sent, a.news) })
@@ -70,6 +73,24 @@ func (o *office) plan() {
 		o.planned.raise()
 		o.report(answers)
 	}
+}
+
+// queueFor keeps a place in line for a seat while the caller does other work. Whoever receives from the result has the seat.
+func queueFor(ctx context.Context, seats chan struct{}) <-chan struct{} {
+	seated := make(chan struct{})
+	go func() {
+		select {
+		case seats <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case seated <- struct{}{}:
+		case <-ctx.Done():
+			<-seats
+		}
+	}()
+	return seated
 }
 
 // decide holds one of the server's seats for deciding.
