@@ -108,10 +108,12 @@ func (l *Leader) observe(now route.Time) {
 	}
 }
 
-func (l *Leader) pause() {
-	if l.cfg.Plan.Pause != nil {
-		l.cfg.Plan.Pause()
+// pause returns the time after it, or zero if the planner takes none.
+func (l *Leader) pause() lease.Mono {
+	if l.cfg.Plan.Pause == nil {
+		return 0
 	}
+	return l.cfg.Plan.Pause()
 }
 
 // Plan gives the planner the results that have been stored, and has it make orders for the probers that asked.
@@ -123,14 +125,15 @@ func (l *Leader) Plan(now Now) {
 		var w want
 		var inHand []route.Addr
 		l.tray.with(func() { w, inHand, p.inHand = *p.want, p.inHand, nil })
-		l.pause()
 		l.planning.Adopt(now.Time, w.vp, inHand)
 		orders := l.planning.Orders(now.Time, w.vp, w.budget, w.backlog)
 		for _, o := range orders {
 			l.nextOrder = max(l.nextOrder, o.ID+1)
 			l.planning.requests.ordered(w.vp.Name, o)
 		}
-		l.tray.with(func() { p.orders, p.ordered, p.want = append(p.orders, orders...), now.Mono, nil })
+		// On a busy server this is long after the call began, and orders that seem old are dropped.
+		made := max(now.Mono, l.pause())
+		l.tray.with(func() { p.orders, p.ordered, p.want = append(p.orders, orders...), made, nil })
 	}
 }
 
