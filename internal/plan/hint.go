@@ -23,7 +23,7 @@ const (
 
 // Hint has a few of the paths that a hint concerns probed at once. A hint alone reports nothing.
 func (p *Planner) Hint(now route.Time, h event.Hint) {
-	if p.drawn.at == 0 {
+	if p.drawn == nil {
 		p.refresh(now)
 	}
 	// Each end of a link is the hop that the paths of one direction show.

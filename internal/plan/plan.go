@@ -37,6 +37,8 @@ type Config struct {
 	// Pause, if set, is called every few milliseconds of work, at points where the shard may apply more results. Their
 	// findings come with the next Observe. It returns a monotonic time, or never if the planner is to be thrown away.
 	Pause func() time.Duration
+	// Drawing, if set, spares the planner its first.
+	Drawing *Drawing
 }
 
 // Planner plans for one shard. The shard's state must not change during a call, except in Config.Pause.
@@ -55,7 +57,7 @@ type Planner struct {
 
 	vantages []*vantage
 	atlas    *atlas.Atlas
-	drawn    drawing
+	drawn    *Drawing
 	forks    atlas.Forks
 	ways     ways
 	pacer    pace.Pacer
@@ -112,7 +114,6 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 
 // Describe gives the planner the operator's tables. It may be called with the same ones again.
 func (p *Planner) Describe(origins *asn.Table, weights *catalog.Weights) {
-	p.drawn.outdated = p.drawn.outdated || origins != p.origins
 	p.origins, p.weights = origins, weights
 }
 
@@ -183,16 +184,8 @@ func (p *Planner) pause() {
 // Work counts the index and planning work done so far, in paths and nodes visited.
 func (p *Planner) Work() uint64 { return p.work }
 
-// drawing is what the atlas was drawn from.
-type drawing struct {
-	at           route.Time
-	paths, dests int
-	outdated     bool
-}
-
 // refresh notices what changed without a call: new vantage points and destinations, new trees, lost orders.
 func (p *Planner) refresh(now route.Time) {
-	paths := 0
 	for _, vp := range p.state.VPs() {
 		v := p.vantage(vp)
 		v.expire(now)
@@ -203,20 +196,15 @@ func (p *Planner) refresh(now route.Time) {
 		}
 		p.readImports(now, v)
 		p.refreeze(now, v)
-		paths += vp.Routes.Tree().Paths()
 	}
-	// During an import the trees are replaced all the time, so drawing waits for ten times as long as it takes.
-	was, age := p.drawn, now.Sub(p.drawn.at)
-	grown := 20*max(paths-was.paths, was.paths-paths) > was.paths
-	drifted := (paths != was.paths || p.table.Dests() != was.dests) && age > time.Minute || age > 30*time.Minute
-	if (was.outdated || grown || drifted) && age > time.Duration(was.paths)*time.Microsecond {
-		sets := make([]*routeset.Set, len(p.vantages))
-		for i, v := range p.vantages {
-			sets[i] = v.Routes
-		}
-		p.drawn = drawing{at: now, paths: paths, dests: p.table.Dests()}
-		p.atlas, p.work = atlas.Draw(p.table, sets, p.asOf, p.pause), p.work+uint64(paths)
+	if p.drawn == nil {
+		p.drawn, p.cfg.Drawing = p.cfg.Drawing, nil
 	}
+	if p.drawn.Due(now, p.state, p.origins) {
+		p.drawn = Draw(now, p.state, p.origins, p.pause)
+		p.work += uint64(p.drawn.paths)
+	}
+	p.atlas = p.drawn.atlas
 }
 
 // tidy lets go of what is no longer needed.

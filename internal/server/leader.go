@@ -41,6 +41,8 @@ type leader struct {
 	hurry signal
 	// writes orders the operators' entries.
 	writes line
+	// drawing is for the next term's planner.
+	drawing atomic.Pointer[plan.Drawing]
 }
 
 // syncCall is a prober's call on its way through a round. Its channel is closed without a reply if the round fails.

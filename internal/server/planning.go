@@ -9,7 +9,8 @@ import (
 )
 
 // turnLength is how long a planner keeps a core while others may be waiting for it.
-const turnLength = time.Millisecond
+// One that is deciding keeps it for longer: orders only bring more results to decide on.
+const turnLength, decidingTurn = time.Millisecond, 3 * time.Millisecond
 
 // task is something to do on the planner's goroutine.
 type task struct {
@@ -31,6 +32,9 @@ func (l *leader) do(ctx context.Context, f func(*lead.Leader)) error {
 
 // keepPlanning runs one planner after another until the term ends. Results are saved between them too.
 func (o *office) keepPlanning() {
+	// The planner's atlas is lost with the term. A server that was only paused would otherwise take the shard straight back.
+	o.sayIfWarm()
+	context.AfterFunc(o.term.ctx, o.sayIfWarm)
 	for o.term.live() {
 		_ = o.server.contain("planner", o.plan, "shard", o.shard.index)
 		select {
@@ -43,7 +47,7 @@ func (o *office) keepPlanning() {
 // plan runs a new planner until the term ends, unless it is too soon to start one.
 func (o *office) plan() {
 	r, started := o.server.replicas, false
-	if _ = o.planning(func() { started = o.lead.StartPlanner(r.now()) }); !started {
+	if _ = o.planning(func() { started = o.lead.StartPlanner(r.now(), o.drawing.Swap(nil)) }); !started {
 		return
 	}
 	r.Catalog(o.lead.Brief)
@@ -134,7 +138,7 @@ func (o *office) endTurn() { <-o.server.planners }
 // Once the term is over the state may be another, so the planner's goroutine ends here.
 func (o *office) pause() time.Duration {
 	o.shard.group.RUnlock()
-	if time.Since(o.turnBegan) > turnLength {
+	if had := time.Since(o.turnBegan); had > decidingTurn || had > turnLength && !o.deciding.Load() {
 		o.endTurn()
 		o.awaitTurn()
 	}

@@ -180,6 +180,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.runShards(work) })
 	workers.Go(func() { watchHorizon(work, s.replicas.FreshCatalog) })
 	workers.Go(s.replicas.onceTimed(work, s.keepPool))
+	workers.Go(s.replicas.onceTimed(work, s.standBy))
 	workers.Go(func() { s.keepCounting(work) })
 	workers.Go(s.replicas.onceTimed(work, s.keepHouse))
 	workers.Go(func() { s.replicas.keepTime(work) })

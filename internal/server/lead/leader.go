@@ -98,7 +98,7 @@ type Round struct {
 // been brought up to date since the election, so that no pause or exclusion is forgotten.
 func New(cfg Config, state *shard.State, cat *catalog.State, now Now) (*Leader, error) {
 	l := Unplanned(cfg, state, now)
-	l.StartPlanner(now)
+	l.StartPlanner(now, nil)
 	l.Brief(cat)
 	return l, nil
 }

@@ -37,8 +37,8 @@ type want struct {
 }
 
 // StartPlanner makes a planner that starts from the shard alone, as a new leader's does, in place of any before it.
-// It does nothing while that one's last decisions are uncommitted. Otherwise Brief must follow.
-func (l *Leader) StartPlanner(now Now) (started bool) {
+// It does nothing while that one's last decisions are uncommitted. Otherwise Brief must follow. The drawing may be nil.
+func (l *Leader) StartPlanner(now Now, drawing *plan.Drawing) (started bool) {
 	l.tray.with(func() {
 		if started = !l.tray.uncommitted; started {
 			l.tray.forgetPlanner()
@@ -48,6 +48,7 @@ func (l *Leader) StartPlanner(now Now) (started bool) {
 		return false
 	}
 	cfg := l.cfg.Plan
+	cfg.Drawing = drawing
 	cfg.FirstOrder, l.nextOrder = l.nextOrder, l.nextOrder+1
 	l.planning = planning{decided: now.Mono, reported: now.Mono}
 	if l.cfg.Strategy != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/probe"
 )
 
@@ -16,7 +17,7 @@ func slowCluster(t *testing.T, paused *func()) (*cluster, *caller) {
 		}
 		return c.mono
 	}
-	c.leader.StartPlanner(c.now())
+	c.leader.StartPlanner(c.now(), nil)
 	p.orders(c)
 	return c, p
 }
@@ -37,5 +38,21 @@ func TestOrdersThatWereLongInTheMakingAreDelivered(t *testing.T) {
 	paused = func() { c.mono, paused = c.mono+3*ordersKeep, nil }
 	if c.leader.Plan(c.now()); len(p.call(c)) == 0 {
 		t.Error("the prober got no orders")
+	}
+}
+
+func TestANewPlannerDrawsNoAtlasIfItIsGivenOneOfItsShard(t *testing.T) {
+	c := newCluster(t)
+	work := func(d *plan.Drawing) uint64 {
+		c.leader.StartPlanner(c.now(), d)
+		c.leader.Brief(c.catalog)
+		c.leader.Plan(c.now())
+		return c.leader.Planner().Work()
+	}
+	draw := func(of *cluster) *plan.Drawing {
+		return plan.Draw(c.now().Time, of.state, c.catalog.Origins(), func() {})
+	}
+	if none, own, other := work(nil), work(draw(c)), work(draw(newCluster(t))); own != none-200 || other != none {
+		t.Errorf("it did work of %d with none, %d with its own, and %d with another state's", none, own, other)
 	}
 }
