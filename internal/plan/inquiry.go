@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/pace"
@@ -307,5 +309,14 @@ func (p *Planner) refer(now route.Time, o path, r route.Route) bool {
 
 // expected reports whether an inquiry takes a path to be likely to have moved, and so will see to it.
 func (p *Planner) expected(v *vantage, d routeset.Dest) bool {
-	return slices.ContainsFunc(v.doubting, func(t *part) bool { return t.unsure.Contains(uint32(d)) && !t.mute.Contains(uint32(d)) })
+	return v.doubted.Contains(uint32(d)) &&
+		slices.ContainsFunc(v.doubting, func(t *part) bool { return t.unsure.Contains(uint32(d)) && !t.mute.Contains(uint32(d)) })
+}
+
+func (v *vantage) trimDoubted() {
+	sets := make([]*roaring.Bitmap, len(v.doubting))
+	for i, t := range v.doubting {
+		sets[i] = &t.unsure
+	}
+	v.doubted = *roaring.FastOr(sets...)
 }

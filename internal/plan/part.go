@@ -126,6 +126,9 @@ func (t *part) set(i int32, m mark) {
 	reported, unsure := m.moved() || m.open() && g.standing == inferredMoved, m.open() && g.standing == inDoubt
 	changed := toggle(&t.moved, d, reported)
 	changed = toggle(&t.unsure, d, unsure) || changed
+	if unsure {
+		t.v.doubted.Add(d)
+	}
 	changed = toggle(&t.mute, d, unsure && m == silent) || changed
 	changed = toggle(&t.silenced, d, m == silent) && len(t.v.detours[t.dests[i]]) > 0 || changed
 	// A proof goes to the ledger by itself.
@@ -228,6 +231,7 @@ func (t *part) restate() {
 	t.moved, t.unsure, t.mute, t.doubts = *roaring.BitmapOf(moved...), *roaring.BitmapOf(unsure...), *roaring.BitmapOf(mute...), len(unsure)
 	if t.v.doubting = slices.DeleteFunc(t.v.doubting, func(o *part) bool { return o == t }); t.doubts > 0 {
 		t.v.doubting = append(t.v.doubting, t)
+		t.v.doubted.Or(&t.unsure)
 	}
 	t.idle = 0
 	t.touch()

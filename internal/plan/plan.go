@@ -216,6 +216,9 @@ func (p *Planner) tidy(now route.Time) {
 	p.pacer.Forget(now)
 	p.watchCap.pacer.Forget(now)
 	clear(p.triage.traces)
+	for _, v := range p.vantages {
+		v.trimDoubted()
+	}
 }
 
 // hearings holds when each hop last answered a probe, in quarter seconds from the planner's start.
