@@ -67,6 +67,28 @@ func TestAShardLeaderThatLosesTheCatalogYields(t *testing.T) {
 	}
 }
 
+// The election waits out the lost server's grace, and its winner has the catalog back a moment before the other does.
+func TestTheLossOfABusyCatalogLeaderMovesNoOtherServersShard(t *testing.T) {
+	p := calmProduct(t)
+	p.net.latency = 60 * time.Millisecond
+	hub, kept := p.leaders(roster.Catalog)[0].server, map[*replica]uint64{}
+	for _, shard := range []roster.Group{1, 2} {
+		if leader := p.leaders(shard)[0]; leader.server != hub {
+			kept[leader] = leader.term
+		}
+	}
+	for _, s := range p.servers {
+		s.life.node.SetGrace(roster.IDOf(hub.name), 15)
+	}
+	hub.crash()
+	p.runFor(6 * time.Second)
+	for leader, term := range kept {
+		if leader.term != term {
+			t.Errorf("%s gave up %v", leader.server.name, leader.id)
+		}
+	}
+}
+
 // With the catalog's messages lost everywhere, there is nobody to yield to.
 func TestWithoutTheCatalogNothingIsProbedOrCurrentUntilItIsBack(t *testing.T) {
 	p := calmProduct(t)

@@ -19,6 +19,14 @@ func (n *Node) graceOf(id roster.ID) int {
 	return n.grace
 }
 
+func (n *Node) widestGrace() int {
+	widest := n.grace
+	for _, p := range n.peers {
+		widest = max(widest, p.grace)
+	}
+	return widest
+}
+
 // creditBusy keeps Raft from counting a follower as gone while its grace lasts.
 func (g *group) creditBusy() {
 	for _, id := range g.members.Voters {

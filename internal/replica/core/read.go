@@ -144,8 +144,8 @@ func (g *group) releaseReads() {
 }
 
 // lacksCatalog reports whether, for a shard, readers here have waited so many ticks for the catalog:
-// its leader cannot be reached, or the copy here lags.
+// its leader cannot be reached, or the copy here lags. The wait may have begun under any leader, and an election waits out that one's grace.
 func (g *group) lacksCatalog(ticks int) bool {
 	r := &g.node.groups[roster.Catalog].reads
-	return g.id != roster.Catalog && r.wanted > r.served && g.node.now-r.owedSince >= ticks+g.node.graceOf(r.askedOf) && g.node.Hosts(roster.Catalog)
+	return g.id != roster.Catalog && r.wanted > r.served && g.node.now-r.owedSince >= ticks+g.node.widestGrace() && g.node.Hosts(roster.Catalog)
 }
