@@ -92,6 +92,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 ## Load and scale
 
 - [Probing through overload](overload.md)
+- [A failover on servers that have no cores to spare](busy-failover.md)
+- [The new planner on real servers at full size](model-at-scale.md)
+- [A simulator that replied late](late-simulator.md)
 - [Keeping acknowledgements quick](floods.md)
 - [No sender holds up another](stalled-uploads.md)
 - [Answering about 3 million paths without holding up the probes](api.md)

@@ -1,0 +1,50 @@
+# A failover on servers that have no cores to spare
+
+## The problem
+
+No full-size run of `failover.yaml` had counted since 0.1.0, because of [a late simulator](late-simulator.md). On [separate machines](../docs/sizing.md#method) the event took 23 s to reach, against 3.4 with no fault.
+Probing paused for 9 s, though a shard had a new leader within 1.3 s.
+
+Two servers then lead eight shards each, on three cores for planning. In the 14 s after the kill, one's planners spent 4.6 s on drawing atlases, 5.9 on starting the watch, and only 4.4 on deciding.
+
+## Changes
+
+| | Cause | Change |
+|---|---|---|
+| 1 | A new planner sorted every path for the watch's round, and drew all its decks, before its first orders | It lists a sample, and draws the decks one at a time |
+| 2 | Orders were dated by when planning began. If that was over a second ago, the prober's next call dropped them, so the busier the planner, the less of its work was used | They are dated when they are made |
+| 3 | A planner left the line for deciding whenever it made orders, so the seats went by chance | It keeps its place |
+| 4 | An atlas takes 1.8 s of a core, and nothing can be planned without one | The shard's successor keeps one ready, some 20 MB. A shard is handed back only to a server that has it |
+| 5 | Deciding had the same turns as making orders, which only bring more to decide on | Its turns are three times as long |
+| 6 | Whether any inquiry expects a path was asked of each in turn: 20 s of the planners' 87, in a profile after 33 minutes | One bitmap rules most paths out |
+| 7 | When a busy leader of the catalog was lost, one survivor handed its shards to the other | See below |
+
+The first four come from the branch of [the model](model-at-scale.md). Each run below is the worst of four parts. Those of one seed had the same machines, but for the first.
+
+| Changes | Seed | `reach_s` | `undo_s` | `longest_pause_s` | `longest_unplanned_s` | p99 of reads, ms |
+|---|---|---|---|---|---|---|
+| none; two simulators were late | 96 | 22.8 | 8.8 | 9.3 | 13.6 | 178 |
+| 1 to 3 | 96 | 23.8 | 4.8 | 3.7 | 9.8 | 669 |
+| 1 to 6 | 96 | 7.7 | 3.7 | 1.2 | 6.7 | 177 |
+| 1 to 3 | 45 | 9.7 | 3.3 | 2.3 | 7.6 | 145 |
+| 1 to 6 | 45 | 5.3 | 5.3 | 1.2 | 5.1 | 118 |
+
+A run takes seven machines, so the changes of a group were not measured apart. Only the sixth was, in `eval` with 12 vantage points for 15 minutes: every score was the same, and that question took 0.09 s where it had taken 1.07.
+That is under 1% of such a run. It has not been measured on an aged server of full size.
+
+**The seventh** showed only because we logged each start of a planner: a partition of one server moved ten shards, not five. The election for the catalog waited 2.2 s, since the lost leader had been busy and had its grace.
+A leader yields once it has lacked the catalog for 2 s plus the grace of the server that it is asking. The moment that became the winner, the grace was gone, and the winner had the catalog back one round trip sooner.
+The wait now allows for the longest grace of any server. `TestTheLossOfABusyCatalogLeaderMovesNoOtherServersShard` shows it in the simulation.
+
+| Not chosen | Why |
+|---|---|
+| A whole planner at the successor | Built for the model. It took half a core, and on busy servers never caught up |
+| An atlas at every replica | Twice the memory, for the rare election that the successor loses |
+| More cores for planners | Not run. The busiest server already has 5.3 of the 6.2 that these machines leave it |
+| Drawing in slices between decisions | It would mend `pending-when-starved` for an import, but a first atlas is needed whole |
+
+The first run also had a `false_undone`: an event of 20 paths, whose suspects included the failed link, closed while that link held 6 of them away. We did not find why.
+
+## Final runs
+
+These ask whether the gains hold on fresh seeds, and whether they carry over to twelve servers.
