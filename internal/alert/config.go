@@ -24,11 +24,13 @@ const (
 )
 
 // DefaultRules apply when there are no others. They are above the size of everyday change at the edge.
+//
+// None is about delay or loss. Such rules tell of a link that degrades and moves no route, but healthy links have been blamed under
+// heavy noise, and older webhooks do not expect their notices. Add them once `changewatch quality` has agreed with your network
+// for some days and your receivers take those notices. See journal/delay-and-loss.md.
 var DefaultRules = []Rule{
 	{Name: "rerouted", MinPaths: 1000, MinPercent: 0.05},
 	{Name: "unreachable", MinUnreachable: 100, MinPercent: 0.01, Severity: "critical"},
-	{Name: "slow", MinDelay: 15 * time.Millisecond, MinPaths: 100, MinPercent: 0.005},
-	{Name: "lossy", MinLoss: 5, MinPaths: 100, MinPercent: 0.005},
 }
 
 // Config says which events are worth an alert, and who is told. Give every server the same.

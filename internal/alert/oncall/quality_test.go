@@ -88,8 +88,17 @@ func (g *gauged) shows(req *api.GetQualityRequest, texts ...string) {
 	}
 }
 
-func TestADegradationAlertsOnceAndEndsOnlyOnWholeMinutes(t *testing.T) {
+func TestWithNoRulesADegradationIsShownAndNobodyIsTold(t *testing.T) {
 	g := newGauged(t)
+	g.slow = true
+	g.minutes(3).expect("")
+	g.shows(&api.GetQualityRequest{}, "118.0 ms here")
+}
+
+func TestADegradationAlertsOnceAndEndsOnlyOnWholeMinutes(t *testing.T) {
+	g := newGauged(t,
+		alert.Rule{Name: "slow", MinDelay: 15 * time.Millisecond, MinPaths: 100, MinPercent: 0.005},
+		alert.Rule{Name: "lossy", MinLoss: 5, MinPaths: 100, MinPercent: 0.005})
 	manager, cfg := &notify.Receiver{Receiver: alert.Receiver{Name: "manager", Alertmanager: "x"}}, g.watcher.setup.Load()
 	cfg.Receivers = append(cfg.Receivers, manager.Receiver)
 	fires := func(want bool) {
