@@ -47,6 +47,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What the planner costs at full size](planner-cost.md)
 - [Bounding the model's work](model-budgets.md)
 - [The model: why it misses events, and why it lags on busy servers](model-misses.md)
+- [The new planner on real servers at full size](model-at-scale.md)
 - [Whether the new planner's tests are as strict as the old](changed-tests.md)
 - [Old formats in one package](one-upgrade-package.md)
 
@@ -92,9 +93,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 ## Load and scale
 
 - [Probing through overload](overload.md)
-- [A failover on servers that have no cores to spare](busy-failover.md)
-- [The new planner on real servers at full size](model-at-scale.md)
-- [A simulator that replied late](late-simulator.md)
 - [Keeping acknowledgements quick](floods.md)
 - [No sender holds up another](stalled-uploads.md)
 - [Answering about 3 million paths without holding up the probes](api.md)
@@ -136,3 +134,4 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What the flaky tests were](flaky-tests.md)
 - [A CI of ten minutes](quick-ci.md)
 - [Open leads](open-leads.md)
+- [A simulator that replied late](late-simulator.md)

@@ -87,7 +87,7 @@ But no part can now be merged or measured alone, and the first run at full size 
 ## The last decision
 
 Only now did it run on real servers at full size, and that should have come first. `eval` waits for a slow planner. Probers, readers and the 30 s deadline do not.
-Each run has three servers of 8 cores and one seed.
+Each run has three servers of 8 cores and one seed. [The entry on scale](model-at-scale.md) has the method.
 
 | | The planner | The model | The model, with [budgets](model-budgets.md) |
 |---|---|---|---|
