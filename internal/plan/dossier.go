@@ -232,8 +232,24 @@ func (p *Planner) closeLedger(u shard.EventUpdate) {
 
 func (p *Planner) end(now route.Time, e *dossier, status event.Status) {
 	e.publish(now, true)
-	p.decisions.Events = append(p.decisions.Events, shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Missing: e.written.missing, Close: status, Background: e.Background || e.Opened == 0})
+	u := shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Missing: e.written.missing, Close: status, Background: e.Background || e.Opened == 0}
+	if status == event.Undone && e.Opened != 0 {
+		u.Joined = e.detourHops()
+	}
+	p.decisions.Events = append(p.decisions.Events, u)
 	p.shelve(now, e, status)
+}
+
+// detourHops returns those that most of its traced paths have joined. A background change says nothing of a busy hop's other paths.
+func (e *dossier) detourHops() (hops []route.Addr) {
+	const most = 32
+	for hop, n := range e.joined {
+		if n > e.left[hop] && (!e.Background || e.p.atlas.Paths(e.p.atlas.ID(hop)) < manyPaths/10) {
+			hops = append(hops, hop)
+		}
+	}
+	slices.SortFunc(hops, func(a, b route.Addr) int { return cmp.Or(e.joined[b]-e.joined[a], a.Compare(b)) })
+	return hops[:min(len(hops), most)]
 }
 
 // remembered is how long an undone event is kept in mind for the return of paths that were never seen on its detours.

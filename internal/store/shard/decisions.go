@@ -64,6 +64,8 @@ type EventUpdate struct {
 	// Background goes with Undone, and says that the event was no incident. Its undo then doubts only the changes at its own paths and sites,
 	// where an incident's doubts every change since it began.
 	Background bool `cbor:"14,keyasint,omitempty"`
+	// Joined goes with Undone, and has hops of the detours.
+	Joined []route.Addr `cbor:"64,keyasint,omitempty"`
 	// Into and IntoRound go with Merged. They name the round that takes over every path, with its state and proof.
 	Into      event.ID `cbor:"12,keyasint,omitempty"`
 	IntoRound int      `cbor:"13,keyasint,omitempty"`
@@ -152,6 +154,7 @@ func (a *applier) update(u *EventUpdate) {
 	for _, lead := range u.Crossed {
 		a.listTraced(l, lead)
 	}
+	a.doubtDiscovered(l, u.Joined)
 	status := u.Close
 	if status == event.Merged && u.Into != 0 && u.Into != u.ID {
 		status = a.mergeInto(l, u)

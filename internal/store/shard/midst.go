@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -33,6 +34,26 @@ func (s *State) doubtTraced(l *EventLedger) {
 		}
 		paths.AndNot(spared)
 		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, paths})
+	}
+}
+
+// doubtDiscovered casts it too on the routes through a detour's hops that were found before the round's first sign.
+// While few paths have a route, that sign may come long after the cause.
+func (s *State) doubtDiscovered(l *EventLedger, joined []route.Addr) {
+	since := l.began.Add(-event.SettleAfter)
+	for _, vp := range s.vps {
+		if len(joined) == 0 || vp.Discovered < since {
+			continue
+		}
+		var paths []routeset.Dest
+		for _, hop := range joined {
+			for d := range routeset.Dests(vp.Routes.Through(hop)) {
+				if measured, _ := vp.Routes.Times(d); measured >= since && vp.Routes.Source(d) == routeset.Probed && l.Account(vp).State(d) != ledger.Changed {
+					paths = append(paths, d)
+				}
+			}
+		}
+		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, routeset.Bitmap(paths)})
 	}
 }
 

@@ -121,3 +121,14 @@ func TestAnImportFromJustBeforeARoundsFirstSignIsInDoubtAfterItsUndo(t *testing.
 		f.want(f.stalenesses("w v"), "[suspected fresh]")
 	}
 }
+
+func TestAnUndoDoubtsADetourThatWasDiscoveredBeforeItsFirstSign(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B x")
+	f.apply(Entry{Tracking: &Tracking{Add: []route.Addr{addr("u"), addr("v")}}})
+	f.twice("A F v", 10)
+	f.twice("A E u", 20)
+	f.update(EventUpdate{ID: 1, Round: 1, Began: second(200)})
+	f.apply(Entry{Now: second(260), Decisions: &Decisions{Events: []EventUpdate{{ID: 1, Round: 1, Close: event.Undone, Joined: reached("E").Hops}}}})
+	f.want(f.stalenesses("u v"), "[suspected fresh]")
+}
