@@ -346,7 +346,7 @@ func TestAWindowEndsOnceAndCoversNoLaterRound(t *testing.T) {
 	w.run(time.Minute)
 	w.again(e)
 	w.run(time.Minute)
-	if n := w.expect("pager", "window_ended 0", "opened 1")[0]; n.Summary != `Maintenance "work" has ended after 1 event: 3 paths did not come back` {
+	if n := w.expect("pager", "window_ended 0", "opened 1")[0]; n.Summary != `Maintenance "work" has ended after 1 event: 3 paths not known to be back` {
 		t.Error(n.Summary)
 	}
 	for name, err := range map[string]error{

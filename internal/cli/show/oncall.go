@@ -46,7 +46,7 @@ func Alerts(w io.Writer, list *api.ListAlertsResponse) {
 func Aftermath(w *api.Window) string {
 	head := fmt.Sprintf("Maintenance %q has ended after %s: ", w.GetName(), Count(len(w.GetEventIds()), "event"))
 	if n := w.GetAftermath().GetPaths(); n > 0 {
-		return head + Count(n, "path") + " did not come back"
+		return head + Count(n, "path") + " not known to be back"
 	}
 	return head + "every path is back"
 }

@@ -18,7 +18,7 @@ func Work(w io.Writer, r *api.GetImpactResponse) {
 	if len(r.GetDetours()) > 0 {
 		fmt.Fprintf(w, "When they were last off it: %s.\n", join(", ", part(r.GetRerouted(), "took another way"), part(r.GetCutOff(), "had none"), part(r.GetUnknown(), "not known")))
 	} else if r.GetPaths() > 0 {
-		fmt.Fprintf(w, "No detour is known: none of %s has been seen off it.\n", either(r.GetSampled() < r.GetPaths(), "a sample of "+Number(r.GetSampled()), "them"))
+		fmt.Fprintf(w, "No detour is known: none of %s has been seen to leave it.\n", either(r.GetSampled() < r.GetPaths(), "a sample of "+Number(r.GetSampled()), "them"))
 	}
 	for _, warning := range r.GetWarnings() {
 		fmt.Fprintln(w, warning)
