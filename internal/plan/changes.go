@@ -406,6 +406,9 @@ func (p *Planner) sightCuts(now route.Time) {
 			continue
 		}
 		cell := cause.Cell{Hop: p.spell(c).Departure(), Origin: p.atlas.Class(c.dest).Origin}
+		if cell.Hop == p.table.Addr(c.dest) { // all that it shares with other destinations is the router before
+			cell.Hop, cell.Past = c.zones[0].Branch, true
+		}
 		if cuts[cell] = append(cuts[cell], c); len(cuts[cell]) == 1 {
 			cells = append(cells, cell)
 		}

@@ -57,6 +57,19 @@ func TestAFewOfAnOriginsPrefixesThatAreCutOffAreAnEvent(t *testing.T) {
 	}
 }
 
+// Each path then loses only its destination, so no two have left the same hop.
+func TestAFewPrefixesThatAreCutOffAtTheirLastRouterAreAnEvent(t *testing.T) {
+	for _, how := range []string{"lost", "drop", "deny", "loop"} {
+		for _, oneIn := range []int{6, 30} {
+			t.Run(fmt.Sprint(how, " one in ", oneIn), func(t *testing.T) {
+				play(t, provider, func(w *world) {
+					w.discoverProvider().cutAndMend(func(p path) bool { return !customer(p) && p.dest%oneIn == 0 }, "x1", how)
+				})
+			})
+		}
+	}
+}
+
 func TestACutBehindRationedRefusalsIsOneEventThatEnds(t *testing.T) {
 	for name, c := range map[string]struct {
 		hop string
