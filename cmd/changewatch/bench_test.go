@@ -47,7 +47,8 @@ func lab(t *testing.T, subcommand, scenario string, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// checkBench asserts nothing about speed, so a busy machine may make the simulator fall behind.
+// checkBench asserts nothing about speed, so a busy machine may make the simulator late.
+// It may lose no packet, since the order of results is judged by its log.
 func checkBench(t *testing.T, cmd *exec.Cmd) score.Result {
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
@@ -59,7 +60,7 @@ func checkBench(t *testing.T, cmd *exec.Cmd) score.Result {
 	if (exit == nil) != (r.Err() == nil) {
 		t.Errorf("the exit status is %v, but the result says %v", exit, r.Err())
 	}
-	r.Problems = slices.DeleteFunc(r.Problems, func(p string) bool { return strings.Contains(p, "fell behind") })
+	r.Problems = slices.DeleteFunc(r.Problems, func(p string) bool { return strings.Contains(p, "fell behind: it lost 0 packets") })
 	if r.Err() != nil || r.Events[0].Detect == nil || r.Checked.Acks == 0 || r.Checked.Reads == 0 || *r.ReissuedProbes != 0 {
 		t.Fatalf("%s\n%s", printed, &progress)
 	}
