@@ -94,13 +94,14 @@ func (s *Server) awaitEdit(ctx context.Context, number uint64, shards []int) err
 }
 
 func (s *Server) awaitEditHere(ctx context.Context, req *awaitedEdit) (*route.Time, error) {
-	if req.Shard < 0 || req.Shard >= len(s.leaders.All()) {
-		return nil, refused("this server has no shard %d", req.Shard)
+	l, err := s.leaderOfShard(req.Shard)
+	if err != nil {
+		return nil, err
 	}
 	if _, err := s.replicas.FreshCatalog(ctx); err != nil {
 		return nil, err
 	}
-	err := s.leaders.At(req.Shard).awaitEdit(ctx, req.Number)
+	err = l.awaitEdit(ctx, req.Number)
 	return new(s.replicas.Now()), err
 }
 

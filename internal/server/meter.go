@@ -35,12 +35,12 @@ func (s *Server) ReadMeters(ctx context.Context, ask func(shard int) *quality.Qu
 }
 
 func (s *Server) readMeterHere(_ context.Context, q *quality.Question) (r *quality.Report, err error) {
-	if q.Shard < 0 || q.Shard >= len(s.leaders.All()) {
-		return nil, refused("this server has no shard %d", q.Shard)
+	l, err := s.leaderOfShard(q.Shard)
+	if err != nil {
+		return nil, err
 	}
 	s.metering.Lock()
 	defer s.metering.Unlock()
-	l := s.leaders.At(q.Shard)
 	o := l.office.Load()
 	if o != nil {
 		err = s.contain("meter", func() {

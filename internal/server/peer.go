@@ -239,10 +239,10 @@ func (s *Server) commitToShard(ctx context.Context, index int, e shard.Entry) (*
 }
 
 func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*imported, error) {
-	if req.Shard < 0 || req.Shard >= len(s.leaders.All()) {
-		return nil, refused("this server has no shard %d", req.Shard)
+	l, err := s.leaderOfShard(req.Shard)
+	if err != nil {
+		return nil, err
 	}
-	l := s.leaders.At(req.Shard)
 	// A removal that came first must not land on top of this. Later edits wait for the line, so this wait must come before it.
 	var edited uint64
 	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edited = c.LastEdit() }); err != nil {

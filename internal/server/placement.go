@@ -90,3 +90,11 @@ func (s *Server) awaitShards(ctx context.Context, shards int) error {
 	}
 	return nil
 }
+
+// leaderOfShard is for a shard that a peer names. After a start with an empty or old disk, that may be one which is not known here yet.
+func (s *Server) leaderOfShard(index int) (*leader, error) {
+	if index < 0 || index >= len(s.leaders.All()) {
+		return nil, unavailable("this server has yet to hear of shard %d", index)
+	}
+	return s.leaders.At(index), nil
+}

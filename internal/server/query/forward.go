@@ -40,8 +40,10 @@ func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
 	var group errgroup.Group
 	for i, part := range call.Parts {
 		group.Go(func() error {
-			if run == nil || part.Shard < 0 || part.Shard >= s.store.Shards() {
+			if run == nil || part.Shard < 0 {
 				return invalid("this server knows no question %q for shard %d", call.Op, part.Shard)
+			} else if part.Shard >= s.store.Shards() { // as after a start with an empty or old disk
+				return ErrElsewhere
 			}
 			r, err := a.read(part.Shard)
 			if err == nil {
