@@ -5,12 +5,24 @@ package prober
 import (
 	"testing"
 
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// The host drops pings, and its other addresses take all its replies. One trace cannot tell that from a black hole.
 func TestTheFirstSilenceOfARationingHostIsNoBlackHole(t *testing.T) {
-	if got := firstSilence(t, false); got.Stop == route.Dark {
-		t.Errorf("it was found as %v", got)
+	truth, w := path("A B C Z"), warmWorld(t)
+	w.core.cfg.Source = packet.Source{V4: addr("vp"), Flow: packet.DefaultFlow(packet.UDP)}
+	w.answer, w.busy = rationedEnd(w, truth, 0), true
+	found := w.measure(probe.Order{Kind: probe.Trace, Purpose: probe.Discover}).Route
+	rationed := rationedEnd(w, truth, 20) // its other addresses take the replies
+	w.answer = func(p packet.Probe) packet.Reply {
+		if p.Ping {
+			return packet.Reply{}
+		}
+		return rationed(p)
+	}
+	if got := w.measure(trace(found)).Route; got.Stop == route.Dark {
+		t.Errorf("%v was found as %v", truth, got)
 	}
 }
