@@ -46,3 +46,33 @@ It read every sampled path's history for round trips that it never shows. Withou
 So a week of 1,000 such rounds should take about a minute. That was not run, nor was any of it on a real disk. The client asks again for three minutes.
 
 In a browser, `impact` listed one detour once for each port by which paths had come to the same router. A report by neighbour that was refused hid the choice of grouping.
+
+## A trial by an independent model
+
+A model that had written none of this tried it on the FRR network, with only the manual and `--help`. It judged by traceroute and ping. Each thing was tried once, on 660 paths, so this says nothing of full size.
+All was done on the command line. `GetImpact`, `GetSummary`, `/events` and seven views of the page were sampled, and agreed with it.
+
+| Question | What was done | The answer |
+|---|---|---|
+| Is it ours? | A core router was drained; two core links, the customer's port and the peering were shut | The side and the neighbour were right in all five, mostly with "perhaps", and just the right rules fired. The peer's shutdown message was quoted |
+| Destinations | FRR's dump and BMP, with a cap, traffic, and empty and cut files | Right. A silent target gave way to `.254`, and a counter at the border saw no packet to an excluded address. A million made-up prefixes took 10 s for three vantage points |
+| Impact | A router, a port, a link and each neighbour | Counts and detours were traceroute's |
+| The week | Three faults, and a link that failed three times for 15 s | Events and flaps were right. Each round was 4 to 8 s longer than its fault |
+| A ticket | Traces to an answering, a silent, a refused and an excluded address | The first three were traceroute's, and the last was refused. An operator could not pause, nor a reader trace |
+| Delay and loss | The peering went from 7 ms to what ping gave as 125 ms and 17% loss | "118 ms of added delay and 17% loss" on that link, paged after 60 s, with no event. It ended after the repair |
+| The fleet | A prober was killed and wiped, and a copy of its token was tried while it ran | It was back in 16 s, and the copy was kept out. Both templates and the Python example worked, the templates against a mock |
+| A lost server | Of three with no probers, one was wiped, one replaced, and then all restored | As the manual says |
+
+**One outage paged nobody.** The last router dropped 32 prefixes. Their paths were stored as dark, but there was no event after 160 s.
+[Cuts were counted](small-cuts.md) by the first hop that they lost, which here is each path's own destination. They are now counted by the router before it.
+Of 40 stories of that kind, 11 passed before and all do now. On FRR the event then had just those 96 paths, and paged after 27 s. `host-rations` still makes no event.
+
+Two sentences claimed too much, and were reworded.
+`impact` of a detour said that its paths had never been seen off it, though they had just come from elsewhere.
+A window's notice said that 20 paths "did not come back" when they had, and another fault 6 s after its end had put them in doubt. `PathsNotBack` still fires then; here it did for 26 s.
+
+Three things were left as they are:
+
+- A failure of the peer's only onward link read "perhaps at our border", since the peer withdrew all its routes. That no session went down could tell the two apart.
+- The last router answers from an address of the peer's, so its event named the peer. The side, `beyond`, was right.
+- While the border router rationed its refusals, the customer's 60 paths gained some 20 changes to `dark` a hop early. The event was right, but `impact` later put most of the break at that earlier hop.
