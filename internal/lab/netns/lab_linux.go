@@ -39,6 +39,11 @@ type lab struct {
 // Run runs the whole lab with the given changewatch binary, and tells of it on out. Logs and captures go to dir.
 // It returns an error if Changewatch and scamper disagree, or a prober exceeds its budget.
 func Run(ctx context.Context, binary, dir string, out io.Writer) error {
+	return withLab(ctx, dir, out, func(ctx context.Context, l *lab) error { return l.run(ctx, binary) })
+}
+
+// withLab builds the namespaces for as long as use runs.
+func withLab(ctx context.Context, dir string, out io.Writer, use func(context.Context, *lab) error) error {
 	if err := Missing(); err != nil {
 		return err
 	}
@@ -62,13 +67,16 @@ func Run(ctx context.Context, binary, dir string, out io.Writer) error {
 		return err
 	}
 	defer l.api.Close()
+	return use(ctx, l)
+}
 
+func (l *lab) run(ctx context.Context, binary string) error {
 	l.say("Started %d namespaces; waiting for OSPF and BGP.", len(nodes))
 	routes, err := l.Converged(ctx)
 	if err != nil {
 		return err
 	}
-	if err := l.start(ctx, binary); err != nil {
+	if err := l.start(ctx, binary, nil); err != nil {
 		return err
 	}
 	if err := l.await(ctx, "Discovery", func() error { return l.compareRoutes(ctx, routes) }); err != nil {
@@ -86,7 +94,7 @@ func Run(ctx context.Context, binary, dir string, out io.Writer) error {
 
 func (l *lab) say(format string, args ...any) { fmt.Fprintf(l.out, format+"\n", args...) }
 
-func (l *lab) start(ctx context.Context, binary string) error {
+func (l *lab) start(ctx context.Context, binary string, origins *api.SetOriginsRequest) error {
 	err := l.cluster.IP(ctx, "link set lo up", "address add 10.0.0.1/32 dev lo")
 	peers := strings.Join(servers, ",")
 	for i, address := range servers {
@@ -120,6 +128,11 @@ func (l *lab) start(ctx context.Context, binary string) error {
 	return l.await(ctx, "Three servers and three probers", func() error {
 		if _, err := l.api.SetVantagePoints(ctx, &api.SetVantagePointsRequest{Names: destinations.VantagePoints}); err != nil {
 			return err
+		}
+		if origins != nil {
+			if _, err := l.api.SetOrigins(ctx, origins); err != nil {
+				return err
+			}
 		}
 		_, err := l.api.UpdateDestinations(ctx, destinations)
 		return err

@@ -17,7 +17,7 @@ func Stop(s route.Stop) api.Stop { return api.Stop(s) + api.Stop_STOP_GAP }
 func Route(t route.Trace) *api.Route {
 	return &api.Route{
 		Hops: Addrs(t.Route.Hops), Stop: Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code),
-		MeasuredAt: Stamp(t.At), Mixed: t.Mixed,
+		MeasuredAt: Stamp(t.At), Mixed: t.Mixed, PartlyPredicted: t.Sketch,
 	}
 }
 
@@ -30,9 +30,12 @@ func Details(t route.Trace, asOf func(route.Addr) route.ASN) []*api.Hop {
 			d = t.Details[i]
 		}
 		out[i] = &api.Hop{RttMs: float64(d.RTT) / float64(time.Millisecond), MplsLabels: d.Labels, Others: Addrs(d.Others)}
-		if d.Carried {
+		switch {
+		case d.Carried && t.Sketch:
+			out[i].Evidence = api.Evidence_EVIDENCE_PREDICTED
+		case d.Carried:
 			out[i].Evidence = api.Evidence_EVIDENCE_CARRIED
-		} else if addr.Answers() {
+		case addr.Answers():
 			out[i].Evidence = api.Evidence_EVIDENCE_MEASURED
 		}
 		if asOf != nil {
@@ -62,7 +65,7 @@ func Zones(zones []route.Zone) []*api.Zone {
 
 // ParseTrace reverses Route and Details.
 func ParseTrace(r *api.Route) (route.Trace, error) {
-	t := route.Trace{At: Time(r.GetMeasuredAt()), Mixed: r.GetMixed()}
+	t := route.Trace{At: Time(r.GetMeasuredAt()), Mixed: r.GetMixed(), Sketch: r.GetPartlyPredicted()}
 	stop := max(r.GetStop(), api.Stop_STOP_GAP)
 	switch hops := len(r.GetHops()); {
 	case hops > route.MaxHops:
@@ -79,12 +82,12 @@ func ParseTrace(r *api.Route) (route.Trace, error) {
 		return t, err
 	}
 	t.Route = route.Route{Hops: route.Trim(hops), Stop: route.Stop(stop - api.Stop_STOP_GAP), Code: uint8(r.GetIcmpCode())}
-	t.Details, err = parseDetails(r.GetDetails()[:min(len(r.GetDetails()), len(t.Route.Hops))])
+	t.Details, err = parseDetails(r.GetDetails()[:min(len(r.GetDetails()), len(t.Route.Hops))], t.Sketch)
 	return t, err
 }
 
 // parseDetails returns nil if no hop has anything to say.
-func parseDetails(hops []*api.Hop) ([]route.Detail, error) {
+func parseDetails(hops []*api.Hop, sketch bool) ([]route.Detail, error) {
 	out, empty := make([]route.Detail, len(hops)), true
 	for i, h := range hops {
 		others, err := ParseAddrs(h.GetOthers())
@@ -96,7 +99,8 @@ func parseDetails(hops []*api.Hop) ([]route.Detail, error) {
 		}
 		d := route.Detail{
 			RTT:    time.Duration(math.Round(h.GetRttMs() * float64(time.Millisecond))),
-			Labels: h.GetMplsLabels(), Others: others, Carried: h.GetEvidence() == api.Evidence_EVIDENCE_CARRIED,
+			Labels: h.GetMplsLabels(), Others: others,
+			Carried: h.GetEvidence() == api.Evidence_EVIDENCE_CARRIED || sketch && h.GetEvidence() == api.Evidence_EVIDENCE_PREDICTED,
 		}
 		out[i], empty = d, empty && d.RTT == 0 && !d.Carried && len(d.Labels)+len(d.Others) == 0
 	}

@@ -84,10 +84,12 @@ type point struct {
 
 // attested returns the trace of a point that was read with details. If it is no longer known which hops that measured, none is claimed.
 func (p *point) attested() route.Trace {
-	if p.kind == witnessed && (p.source == routeset.Probed || p.source == routeset.ImportedInPart) && len(p.Details) == 0 {
-		return reprise(p.Route, route.Trace{At: p.At})
+	t := p.Trace
+	if p.kind == witnessed && (!p.source.Imported() || p.source == routeset.ImportedInPart) && len(p.Details) == 0 {
+		t = reprise(p.Route, route.Trace{At: p.At})
 	}
-	return p.Trace
+	t.Sketch = p.source == routeset.Sketched
+	return t
 }
 
 // timeline is all that is known of a path's routes, by time. The same trace may be in it more than once.
@@ -244,6 +246,7 @@ func (t timeline) steps() []Step {
 			steps = append(steps, step)
 		}
 		last, known = &p.Trace, p.after(known.Route, step.Zones)
+		last.Sketch = step.Trace.Sketch
 	}
 	return steps
 }
