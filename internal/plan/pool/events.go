@@ -56,7 +56,7 @@ func (p *Pool) found(now route.Time, place *cause.Place, c *cause.Change, sound 
 			}
 		case now.Sub(f.Closed) < settling && 4*site.Moved < f.cause.Moved() && f.cause.Touches(place) && (!place.Empty() || site.Held <= f.Closed.Add(-lull) || !f.cause.Repeats(place)):
 			return // the last routers to hear of the undo
-		case f.Opened != 0 && f.recursAt(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark || 20*site.Moved > f.cause.Moved()):
+		case f.Opened != 0 && f.recursAt(place) && site.Seen > f.Closed && (place.Cell.Wide() && !place.Dark && site.Moved >= slight || 20*site.Moved > f.cause.Moved()):
 			earlier = f
 		}
 	}

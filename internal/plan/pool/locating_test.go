@@ -19,6 +19,11 @@ func (d *desk) fail(hop byte, lasting time.Duration) {
 
 // reroute moves the path, and takes all others off some hops. That lasts for a time, and is then undone.
 func (d *desk) reroute(next route.Route, lasting time.Duration, empty ...byte) {
+	d.rerouteSome(emptied, next, lasting, empty...)
+}
+
+// rerouteSome takes each shard's roll of those hops.
+func (d *desk) rerouteSome(roll pool.Roll, next route.Route, lasting time.Duration, empty ...byte) {
 	old, idle := via(11, 20, 21, 22, 23, 24, 91), via(empty...).Crosses
 	change := cause.Change{Sighting: event.Sighting{VP: "ams", Dest: addr(91), At: d.now, Old: old, New: next}, Zone: route.Diff(old, next)[0]}
 	d.send(0, pool.Report{Sightings: []pool.Sighting{{Change: change}}})
@@ -29,7 +34,7 @@ func (d *desk) reroute(next route.Route, lasting time.Duration, empty ...byte) {
 				a := pool.Answer{Call: call.ID, Done: true, Rolls: make([]pool.Roll, len(call.Cells)), Known: change.Marks(config.ASOf)}
 				for i, cell := range call.Cells {
 					if cell.Wide() && idle(cell.Hop) {
-						a.Rolls[i] = emptied
+						a.Rolls[i] = roll
 					} else if cell.Wide() {
 						a.Rolls[i] = pool.Roll{Paths: 20_000, Count: belief.Count{Moved: 10, Stayed: 10}, Heard: d.now}
 					}
@@ -68,6 +73,13 @@ func TestAnotherCauseOnTheSamePathsIsAnotherEvent(t *testing.T) {
 			t.Errorf("%v: there are %d events, and the first has %d rounds and is at %v", hops, len(d.log), d.log[1].Round, d.log[1].Cause)
 		}
 	}
+}
+
+func TestAHandfulOfPathsIsNoFurtherRoundOfALargeEvent(t *testing.T) {
+	d, detour := newDesk(), via(11, 20, 21, 25, 26, 27, 24, 91)
+	d.reroute(detour, 20*time.Second, 22, 23)
+	d.rerouteSome(pool.Roll{Paths: 1, Count: belief.Count{Moved: 1}}, detour, 20*time.Second, 22, 23)
+	d.want(t, 1, event.Undone)
 }
 
 func TestARoundKeepsItsCauseThroughItsUndoAndTheNextRound(t *testing.T) {
