@@ -70,11 +70,34 @@ A bar that ends at 85% gave 645 and 21 where 80% gave 688 and 26, and 90% gave 5
 - Naming a router as sure for "it or one of its links" scored well, and on FRR blamed a healthy router for its failed port. It was given up for five placed.
 - The fit trusted "no route had this link" too much. Stale imports put the simulator's spare links on some route. On FRR a failed peering was guessed to be a new transit.
 
+## Being sure less often
+
+The wrong answers were read once more, by replay on 233 occurrences. For speed, nearly all were of drawn scenarios cut to 12 vantage points, 8,000 destinations, 10,000 routers and 20 probes a second,
+with events a tenth of their size and no repeats (seeds 5003 to 5163, step 4). A fifth had been recorded under the planner of switches. The counts are small, and the rules were chosen on them.
+
+| Change, alone | Placed | Misplaced | Wrong border |
+|---|---|---|---|
+| None | 139 | 9 | 10 |
+| Name only a link's far end, in an AS that shows three hops or fewer | 141 | 5 | 10 |
+| The same, with two hops or fewer | 139 | 9 | 10 |
+| Nothing is sure for 16 s | 139 | 7 | 9 |
+| The same, for 34 s | 134 | 7 | 9 |
+| A router no longer counts for the border that it takes down | 131 | 8 | 3 |
+| Twelve traces at least | 134 | 7 | 10 |
+| A bar that ends at 90% | 124 | 7 | 5 |
+| **Kept:** the first, at an AS's edge only, with the 16 s and the router's | 133 | 2 | 3 |
+
+On 96 occurrences of unseen seeds of the same size (5171 to 5231), `eval` then gave 62 placed, 3 misplaced and 1 wrong border. The earlier rules, replayed on 88 of those, had 4 misplaced and 4 wrong borders.
+So the gain in borders held, and that in routers is not shown. **The target is still missed, both ways.** The factors were not fitted again, for want of runs.
+
 ## Rounds
 
 A round used to be reopened by any emptied place that shared a key with it. Now it is not, if the roll call finds paths still on the link that had failed,
 or if the new link had stayed in use then. That is the only change here that can affect what is probed. In the 28 unseen runs it never decided otherwise
 than the old rule, so their reach is the same. A fault that empties the very same link still becomes a round.
+
+In one of two runs of the demo, its event opened again 9 s after the undo, with one to four paths. Sixteen runs of `eval` on that scenario did not show it.
+By the code, any emptied hop with the event's key could open a round, however few paths it had. Now it needs eight, or a twentieth of the event. That this was the demo's case is inferred, and not shown.
 
 ## Ports
 
