@@ -80,9 +80,12 @@ func (e *evidence) suspects(s Symptom, open map[Link]*Degradation, leads []Lead)
 
 // ownDoing reports whether the router at a link's far end has a symptom much more than the hops after it do.
 func (e *evidence) ownDoing(s Symptom, c *Crossing) bool {
-	const likely = 3
 	own, later := c.own(s), max(c.Beyond.Counts[s].Share(), e.background(s, c.all(s)))
-	return c.Beyond.Counts[s].Of >= fewest[Delay] && own.Share() > max(2*later, 0.25) && support(own, own.Share(), later) >= likely
+	enough := 3.0
+	if own.Share() <= 0.25 { // behind a lossy link, chance gives many hops a small excess
+		enough = 6
+	}
+	return c.Beyond.Counts[s].Of >= fewest[Delay] && own.Share() > 2*later && support(own, own.Share(), later) >= enough
 }
 
 // unexplained returns a suspect's later probes less the symptoms that are accounted for, and at how many places the rest showed.
@@ -98,8 +101,13 @@ func (e *evidence) unexplained(s Symptom, x *suspect, explained []bool) (later C
 			left, places = left+uint64(w.Bad[s]), places+1
 		}
 	}
-	later = e.links[x.link].Beyond.Counts[s]
+	c := &e.links[x.link]
+	later = c.Beyond.Counts[s]
 	later.Bad = uint32(uint64(later.Bad) * left / max(bad, 1)) // the witnesses may be a sample
+	if s == Loss {
+		astray := min(later.Bad, c.silentStrays())
+		later.Of, later.Bad = later.Of-astray, later.Bad-astray
+	}
 	return later, places
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/quality"
+	"changewatch.dev/changewatch/internal/route/routetest"
 )
 
 type (
@@ -70,10 +71,37 @@ func TestHowRoutersAnswerIsNoDegradation(t *testing.T) {
 	w.near("the loss past a router that rations", w.link('n').Loss, 0.01, 0.01)
 }
 
+// The counts are about those of a minute at full size, in which no one vantage point asked the router often.
+func TestARouterThatManyAskAndThatRationsMildlyIsNoLoss(t *testing.T) {
+	lost := func(bad, of uint32) quality.Tally {
+		return quality.Tally{Counts: [...]quality.Count{quality.Loss: {Of: of, Bad: bad}}, Replies: of - bad}
+	}
+	r := &quality.Report{Whole: true, All: lost(131_102, 2_810_824), Links: []quality.Crossing{
+		{Link: quality.Link{Hop: routetest.Hop('m')}, Beyond: lost(78, 784)},
+		{Link: quality.Link{Hop: routetest.Hop('n')}, At: lost(49, 199), Beyond: lost(29, 582)},
+	}}
+	for i := range 78 {
+		r.Witnesses = append(r.Witnesses, quality.Witness{Links: []uint32{0, 1}, Bad: [...]uint32{quality.Loss: 1}, AtLast: i < 49})
+	}
+	w := &world{t: t}
+	for m := range quality.Minute(3) {
+		w.state.Advance(m+1, []*quality.Report{r})
+	}
+	w.expect("")
+}
+
 func TestARouteThatHasChangedUnseenIsNoDegradation(t *testing.T) {
 	w := newWorld(t)
 	w.detour, w.delay = map[byte]byte{'n': 'x'}, delays{'n': 40 * ms}
 	w.run(2).expect("")
+}
+
+func TestSilentRoutersOnAnotherBranchAreNoLoss(t *testing.T) {
+	w := newWorld(t)
+	w.sprayed = shares{'s': 0.2}
+	w.run(5).expect("")
+	w.loss = shares{'s': 0.15}
+	w.run(2).expect("s")
 }
 
 func TestASlowLastLinkIsNotBlamedOnTheOneBefore(t *testing.T) {

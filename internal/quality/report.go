@@ -119,6 +119,13 @@ func (c *Crossing) left() bool {
 	return 5*c.Strayed > c.At.Replies+c.Beyond.Replies || c.Replaced > 1 && 3*c.Replaced > c.At.Replies
 }
 
+// silentStrays estimates how many of Beyond's losses are none. A probe that leaves its route, as at a per-packet balancer,
+// looks lost if it meets a silent hop there. That is taken to happen as often as another hop answers.
+func (c *Crossing) silentStrays() uint32 {
+	loss := c.Beyond.Counts[Loss] // which leaves out pressed hops, as Strayed does not
+	return uint32(uint64(c.Strayed-c.Replaced) * uint64(loss.Of-loss.Bad) / uint64(max(c.Beyond.Replies, 1)))
+}
+
 // own counts every probe of the far end. Its router can only add to a symptom, so they may clear a link, but not blame it.
 func (c *Crossing) own(s Symptom) Count {
 	if s == Loss {

@@ -42,7 +42,9 @@ type world struct {
 	loss, rationed map[byte]float64
 	// detour replaces a hop, unknown to the shard.
 	detour map[byte]byte
-	checks int
+	// sprayed is the share of packets that a hop sends down another branch, where half the routers are silent.
+	sprayed map[byte]float64
+	checks  int
 }
 
 func dest(i int) route.Addr { return route.AddrOf(netip.AddrFrom4([4]byte{203, 0, 113, byte(i)})) }
@@ -88,12 +90,18 @@ func (w *world) check(vp route.VP) probe.Result {
 		for _, letter := range []byte(letters[:ttl]) {
 			rtt, lost = rtt+2*time.Millisecond+w.delay[letter], lost || w.random.Float64() < w.loss[letter]
 		}
+		other := w.detour[end]
+		for _, letter := range []byte(letters[:ttl-1]) {
+			if share := w.sprayed[letter]; share > 0 && w.random.Float64() < share {
+				other, lost = 'x', lost || w.random.IntN(2) == 0
+			}
+		}
 		if result.TTL = uint8(ttl); lost {
 			result.Unanswered++
 			continue
 		}
 		result.Hop, result.Timing = r.At(ttl), probe.NewTiming(rtt, uint8(first), false)
-		if other := w.detour[end]; other != 0 {
+		if other != 0 {
 			result.Hop = routetest.Hop(other)
 		}
 		break
