@@ -31,7 +31,7 @@ A check counts as lost only if one of its later probes was answered, which leave
 | A second lossy link made the first look usual | Loss must also fall by a third | The story passes |
 | Every minute on three servers was partial | The call between servers was not served. `eval` and the unit tests never make it | Whole minutes |
 
-## Results
+## First results
 
 `scenarios/degraded-links.yaml`, seeds 10000 to 10009, run once. It has 900,000 paths, each probed as often as at full size. Links are drawn from all of their size, hidden ones too.
 "Found" allows the link beside the true one.
@@ -44,12 +44,48 @@ A check counts as lost only if one of its later probes was answered, which leave
 Two other links were blamed in those ten runs. Finding was not measured at full size.
 
 **`quiet.yaml` missed its target: 13 healthy links were blamed**, in one run of 70 million probes. Two runs with its noise and 30 vantage points had none.
-The run took 34 minutes and gave only the count, so it is not known which links, for which symptom, or whether the default rules would have paged.
-A guess: what counts as seldom asked goes by one vantage point, and 400 of them together still spend a router's ration. List the blames first, on a short list of destinations.
+The run took 34 minutes and gave only the count. [The causes](#healthy-links-blamed) were found later.
 
 On FRR with three servers, the delay came from a TAP relay and the loss from nftables, since the kernel had no netem. Traceroute showed 125.4 ms and lost 66 of 400.
 Changewatch gave 125.9 ms, 118.2 added and 17.4%, on the right link, and paged after 55 s. Killing all servers, and later one, each cost part of a minute and cleared nothing.
 It closed 174 s after the repair, and told a second lossy link apart meanwhile.
+
+## Healthy links blamed
+
+The rules `slow` and `lossy` were first taken out of the defaults. They would have paged for such links unasked, and sent older webhooks new kinds of notice.
+
+Cut-down copies of `quiet.yaml` misled. With 100 or 400 vantage points and a tenth of the destinations, with a quarter of the routers balancing per packet, or with 150 times the churn,
+nothing was blamed in two to five minutes. Only a ration of one reply a second did it ("tiny rations": 100 vantage points, 5,000 routers and destinations, a budget of 30, 190 s), and that is not the main cause.
+What worked was to save the shards' reports from one full-size run, and judge them again under each rule, in seconds. Every false blame was for loss.
+
+- **Per-packet balancers.** A probe takes the other branch and meets a silent router. The check's next probe is answered as expected, so the first counts as lost.
+  The sign was that behind most of these links a tenth or more of the probes were answered by another hop than the route's. The simulator bore it out for three of five that were looked up:
+  61% to 87% of their paths had several routes, against 15% of all. Now each probe that is seen to stray accounts for one loss.
+- **A mild ration.** One router, asked by hundreds of vantage points, lost 49 of 199 replies and the hops after it 5%. A router's loss was its own only above a quarter. Now a smaller share will do, on more evidence.
+
+| Healthy links blamed | `quiet.yaml`, first five minutes | Tiny rations |
+|---|---|---|
+| Before | 6 | 37 |
+| Strays alone | 1 | 31 |
+| Mild rations alone | 4 | 37 |
+| **Both** | 1 | 31 |
+| Both, and the destinations' veto | 0 | Not run. With unscaled strays and the veto, 20 |
+
+The rules were chosen on the first two minutes, and the run was stopped before its end. The link that is left had two routers behind it that each lost over two thirds, while no destination lost any.
+
+Taking off every stray, with no regard to those at pressed hops whose loss is not counted, moved the blame for real loss to the next links. So the strays are scaled to the probes that count.
+A cap on the losses that one router may contribute was not built: behind a large link a few routers get most probes, and real loss would fall under the threshold.
+The destinations' veto drops a suspect if their replies alone, which nobody rations, are e² times likelier at the usual loss. It needs one more count in each report, and was tried on too few real faults to trust.
+
+Seeds 1 and 2 of `degraded-links.yaml` had the same links blamed before and after, one a minute later. Seeds 10000 to 10009 were then run once more:
+
+| | Found in 180 s | The link itself | Median | Figure given: 10th, 50th, 90th percentile |
+|---|---|---|---|---|
+| 20 ms | 47 of 50 | 46 | 58 s | 20.1, 21.0, 24.7 ms |
+| 10% | 46 of 50 | 39 | 76 s | 7.5%, 10.4%, 15.0% |
+
+So two fewer lossy links were found, and five fewer placed. The first results are of an earlier commit, so other changes may have a part in that.
+Two healthy links were still blamed, on the same seeds. Those are for reporting, and were not studied.
 
 ## Cost
 
