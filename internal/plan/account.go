@@ -22,6 +22,8 @@ type account struct {
 	// shown are the paths that a probe has shown to have moved, and proofs those that the ledger has not had yet.
 	shown  roaring.Bitmap
 	proofs []routeset.Dest
+	// withheld are those of the reported that the ledger has as waiting for a probe.
+	withheld roaring.Bitmap
 	// inherited are the paths that an earlier leader inferred to have moved, and that no part has taken over.
 	inherited roaring.Bitmap
 	orphans   orphans
@@ -300,7 +302,7 @@ func (e *dossier) publish(now route.Time, last bool) {
 	if last {
 		u.Crossed = e.Leads
 	}
-	u.Missing = int(missing + e.unroutedMissing() + 0.5)
+	u.Missing = int(missing+e.unroutedMissing()+0.5) + e.withheld()
 	if e.audit.result != e.written.audit {
 		u.Audit = new(e.audit.result)
 	}
@@ -396,7 +398,12 @@ func (a *account) moves(now route.Time, moves []shard.Move) []shard.Move {
 			moves = append(moves, shard.Move{VP: a.v.Name, To: to, Paths: paths})
 		}
 	}
-	give(moved, ledger.InferredChanged)
+	a.withhold(moved, held)
+	unsure.Or(&a.withheld)
+	for i := 0; i < len(a.parts) && !a.withheld.IsEmpty(); i++ {
+		mute.Or(roaring.And(&a.withheld, &a.parts[i].silenced))
+	}
+	give(roaring.AndNot(moved, &a.withheld), ledger.InferredChanged)
 	rest.AndNot(held.Paths(ledger.Unchanged))
 	give(a.e.p.barred(), ledger.Excluded)
 	give(roaring.AndNot(rest, a.v.Routes.Tracked()), ledger.Excluded)

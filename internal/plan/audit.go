@@ -64,7 +64,8 @@ func (e *dossier) reviewAudit(now route.Time) {
 		p.pause()
 	}
 	own := search.Combine(samples, p.cfg.Shards)
-	own.Unrouted = u.result.Unrouted
+	withheld := min(e.withheld(), own.Candidates-own.Open)
+	own.Unrouted, own.Open, own.Unknown = u.result.Unrouted, own.Open+withheld, own.Unknown+withheld
 	switch {
 	case u.review == 0: // the other shards have yet to tell of their origins
 	case now.Sub(p.mail.heard) > absentAfter:

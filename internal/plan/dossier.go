@@ -34,6 +34,8 @@ type dossier struct {
 	// over says that the round has ended, and wide that it has a wide site.
 	// concluded says that no site is being sampled any more.
 	over, wide, concluded bool
+	// established says that clients are told of the paths which are only inferred to have moved.
+	established bool
 	// wrong is the errors to be expected at all its sites.
 	wrong float64
 	// due is when it is next worked on, and refreshed when its word last was.
@@ -130,7 +132,7 @@ func (p *Planner) catchUp(now route.Time, e *event.Event) {
 
 func (p *Planner) open(e *event.Event) *dossier {
 	d := &dossier{Event: e, p: p, left: map[route.Addr]int{}, joined: map[route.Addr]int{}, origins: map[atlas.Origin]bool{}, written: written{leads: -1}}
-	d.word = p.newWord()
+	d.word, d.established = p.newWord(), e.Round > 1 || e.Opened != 0 && e.Opened < p.start
 	i, _ := p.findDossier(e.ID)
 	p.dossiers = slices.Insert(p.dossiers, i, d)
 	d.openAudit()
@@ -222,7 +224,7 @@ func (e *dossier) absorb(from *dossier) {
 		e.noteMoved(d)
 	}
 	e.lessons, e.refused = e.lessons+from.lessons, e.refused+from.refused
-	e.leftovers.imported = e.leftovers.imported || from.leftovers.imported
+	e.leftovers.imported, e.established = e.leftovers.imported || from.leftovers.imported, e.established || from.established
 }
 
 // closeLedger closes the ledger of an event that was merged before this planner had any work on it.
@@ -347,6 +349,7 @@ func (p *Planner) pursue(now route.Time) {
 		}
 		e.searchNearby(now)
 		e.sendPanel(now)
+		e.establish(now)
 		e.reviewAudit(now)
 		e.publish(now, false)
 	}
@@ -409,6 +412,10 @@ func (e *dossier) take(c *change) {
 		c.v.chores.add(suspect{dest: c.dest})
 	}
 	a.traced.Add(uint32(c.dest))
+	// The path's proof must be logged with its fate, unless it is reported already. A new leader would take its detour for its old route.
+	if !e.ledger().Account(c.v.VantagePoint).State(c.dest).Reported() {
+		e.due, e.written.at = 0, 0
+	}
 	a.prove(c.dest)
 	e.noteMoved(c.dest)
 }

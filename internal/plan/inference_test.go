@@ -1,0 +1,21 @@
+package plan_test
+
+import "testing"
+
+// Seven of an origin's ten destinations move, at every vantage point. The first samples follow up on moves, and so all agree.
+func TestASmallChangeReportsNoPathThatStayed(t *testing.T) {
+	moved := func(p path) bool { return p.dest < 7 }
+	play(t, setup{vps: 12, dests: 400, budget: 20, shards: 4}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(moved, "w1 w2", "d1 d2 d3")
+		for range 60 * 4 {
+			w.run(second / 4)
+			for _, e := range w.events() {
+				if p, wrong := w.first(func(p path) bool { return !moved(p) && w.state(e.ID, p).Reported() }); wrong {
+					w.Fatalf("%v is reported\n%s", p, w)
+				}
+			}
+		}
+		w.awaitReach(0, w.awaitEvent(0, 1), moved)
+	})
+}
