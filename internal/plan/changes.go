@@ -96,11 +96,15 @@ func (p *Planner) traced(now route.Time, v *vantage, f *shard.Finding, j job) {
 		}
 	}
 	change := f.Change
-	p.weighForks(now, path{v, f.Dest}, t.Route, forks, func(now route.Time) {
+	rule := func(now route.Time) {
 		if change != nil {
 			p.rule(now, newChange(now, v, change), j)
+			change = nil
 		}
-	})
+	}
+	if p.weighForks(now, path{v, f.Dest}, t.Route, forks, rule); change != nil {
+		p.triage.unruled = append(p.triage.unruled, ruling{change.Key.At.Add(decideAfter), rule})
+	}
 }
 
 // zones returns those in which two routes differ by more than a balancer's whim.
@@ -362,6 +366,9 @@ func (p *Planner) runTriage(now route.Time) {
 		p.makeUp(now, v)
 	}
 	t.inherited = nil
+	for len(t.unruled) > 0 && now >= t.unruled[0].due {
+		pop(&t.unruled).rule(now)
+	}
 	spent := func(c *change) bool { return c.taken || c.decided && now.Sub(c.key.At) > looseLife }
 	t.news = slices.DeleteFunc(t.news, func(c *change) bool {
 		p.follow(now, c)

@@ -18,9 +18,17 @@ type triage struct {
 	news []*change
 	// inherited are the changes that an earlier leader left undecided.
 	inherited []*shard.Change
+	// unruled are the changes that wait for the test of a balancer, whose probes may be held up for long.
+	unruled []ruling
 	// traces holds when a mismatch at each hop was last sent to be traced.
 	traces map[route.Addr]route.Time
 	ran    route.Time
+}
+
+// ruling rules on a change when it is due, unless that has been done.
+type ruling struct {
+	due  route.Time
+	rule func(route.Time)
 }
 
 // suspect is a path that disagreed with its stored route at a TTL, or somewhere if that is zero.
