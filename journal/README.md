@@ -14,6 +14,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Beliefs and causes: the second planner](beliefs-and-causes.md)
 - [Keys: what makes changes one event, and what makes them none](keys.md)
 - [Gates: 1,700 lines that gained nothing on fresh seeds](gates.md)
+- [Sixteen trials at once](sixteen-trials.md)
 - [False events, and probes that routers drop](noise.md)
 - [What real routers taught the planner](real-routers.md)
 - [A share for every kind of work](shares.md)
@@ -26,6 +27,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Figures of earlier builds](earlier-figures.md)
 - [Everything that 0.2.0 fixed](fixed-in-format-2.md)
 - [Cuts that a roll call does not see](small-cuts.md)
+- [Withholding a small event's inferences](withheld-inferences.md)
 
 ## The model, which was built and not merged
 
