@@ -18,7 +18,7 @@ var issues = map[string]show{
 	"relapse-lacks-paths":             goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),
 	"late-hole-lacks-paths":           goTest("internal/plan", "TestEveryBlackHoleThatIsFoundLateHasAllItsPaths"),
 	"events-found-late":               score(flap, "reached_share", 1, 686),
-	"false-verified":                  score("knownissues/drawn-2219.yaml", "false_verified", 0, 2219),
+	"false-verified":                  score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),
 	"false-events":                    score("knownissues/stale.yaml", "false_events", 0, 213, 204, 218, 220, 226),
 	"doubts-linger":                   score(flap, "not_current_but_true", 0, 686),
 	"multipath-starves":               goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
