@@ -84,7 +84,7 @@ func TestTheLossOfABusyCatalogLeaderMovesNoOtherServersShard(t *testing.T) {
 	p.runFor(6 * time.Second)
 	for leader, term := range kept {
 		if leader.term != term {
-			t.Errorf("%s gave up %v", leader.server.name, leader.id)
+			t.Errorf("%s gave up %v", leader.name, leader.id)
 		}
 	}
 }
