@@ -48,3 +48,4 @@ The first run also had a `false_undone`: an event of 20 paths, whose suspects in
 ## Final runs
 
 These ask whether the gains hold on fresh seeds, and whether they carry over to twelve servers.
+One more asks whether real servers keep the promises while all 400 vantage points discover by sketches ([`cold.yaml`](scaling/cold.yaml)), which has run only in `eval`.
