@@ -49,3 +49,38 @@ The first run also had a `false_undone`: an event of 20 paths, whose suspects in
 
 These ask whether the gains hold on fresh seeds, and whether they carry over to twelve servers.
 One more asks whether real servers keep the promises while all 400 vantage points discover by sketches ([`cold.yaml`](scaling/cold.yaml)), which has run only in `eval`.
+
+[Sizing](../docs/sizing.md) has the figures. No run was repeated or left out, and no simulator was late in any of the 56 parts that had the lab's changes.
+We did not study the misses of seeds 10171 to 10173, which are for reporting.
+
+### Twelve servers
+
+| `four-times.yaml`, one run each, on different machines | `b407afbb` | With the seven changes |
+|---|---|---|
+| Paths reported 5 and 15 s after the failure, millions | 0; 6.5 | 4.6; 12.3 |
+| `longest_pause_s`; `longest_unplanned_s` | 13; 18 | 2.3; 8.3 |
+| `longest_unavailable_s` | 4.5 | 2.4 |
+| p99 of reads, ms | 1,555 | 1,129 |
+| Least `recall_120` | 0.91 | 0.95 |
+| `false_events` | 9 | 13 |
+| Cores; GiB | 5.6; 8.4 | 5.6; 10.1 |
+
+Neither collapsed or broke a promise. In the first, servers took to relays 137 times with no fault. Before the event a server already used 4.6 cores, of which the planners took 1.8, and hearing the pool a fifth of that.
+
+- **`reach_s` says little here:** 35 s at best. The scorer learnt of no path until long after the event had millions. Going by the code, a new reader of membership must first fetch each shard's numbering of destinations, in some 200 calls. We did not prove that.
+- **Most parts never reach 0.99.** In the one that we read, the missed paths were at no site.
+- **We did not run a billion.** It gives each server 2.5 times this load, and they have 0.6 of a core left. It would have taken some 400 cores to show that they run out.
+
+### Seventy minutes
+
+The undo that had [paused probing for 81 s](busy-servers.md) no longer does: the longest pause, 9.2 s, came as the restarted server took its shards back cold. That build lacks the seven changes, and there was no time to run it again.
+
+**The 151 `false_verified`** were all in one part. The examples are all of one vantage point that `depeer` had cut off. Its second router refuses every probe, as far as its ration allows, and five parts had each been given a fifth of that.
+So some traces drew no reply at all, with their first two hops carried over, and were stored as dark. The path that we followed had truly changed, but the scorer takes no rationed probe as proof.
+The [three of an earlier run](steady-cost.md#the-verdict) were in the same event, and probably had this cause. It is not mended.
+
+### What is left
+
+- **CPU.** Without its planner a server takes over two cores, and no part of that is large. The reads' p99 follows: it is 20 to 30 ms before an event, and several times that once the cores are full.
+- **Waits for orders** of 2 to 3 s come with no fault at all, and we did not find why.
+- The successor's atlas has a test in `lead`. The loop that keeps it has none of its own.

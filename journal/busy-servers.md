@@ -3,7 +3,7 @@
 ## The problem
 
 [No run had got through `steady.yaml`](steady-cost.md), and a panic in a planner ended a majority of servers at once. We ran it six times on three separate servers with
-five machines of load, and profiled each run. Only the last, of `6f4a175`, went the whole way. [Sizing](../docs/sizing.md#full-size-for-70-minutes) has its figures, and
+five machines of load, and profiled each run. Only the last, of `6f4a175`, went the whole way. [Sizing](earlier-sizing.md#full-size-for-70-minutes) has its figures, and
 [`steady-cost/`](steady-cost/) each minute of it and of `f3b9296`. **It missed every target for memory, CPU and latency.**
 
 These machines' speed varied by a quarter between runs, so we compared within a run: one server with its neighbours, or one setting with another every 7 s.

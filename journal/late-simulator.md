@@ -28,7 +28,7 @@ In the worst run the host was also withholding 20 to 40% of the machine.
 | **Lower that of the probers and servers,** by one step for every 40 vantage points | Kept. Small runs stay as they were, so tests do not lose to other work on a busy machine |
 | **A socket, and so a thread, for every 16,000 probes a second,** and not 32,000 | Kept |
 
-With the priority alone raised by hand, none of the 16 parts of `grow-12.yaml` was late. The second change was not run alone. [The runs with both](busy-failover.md#final-runs) say how many were late since.
+With the priority alone raised by hand, none of the 16 parts of `grow-12.yaml` was late. The second change was not run alone. With both, none of [56 parts](busy-failover.md#final-runs) was.
 We did not repeat the full size on a single machine, where servers and load together want more than 32 cores.
 
 ## The violations were the lab's
@@ -44,4 +44,5 @@ A result is dated by its order's last probe, and the check looks that probe up i
 The check then took an earlier probe for the last, and another order that began in between seemed to have been overtaken. All the examples were of that form.
 
 A run that lost packets is void in any case. Its results are now judged by when they were acknowledged, which needs no log. Other runs are checked as before.
+The first row then gave 0, twice. It also gave 4 and 1 `wrong_current`: in the case that we read, the log had a probe as answered while the simulator stood still, and no prober waits 13 s for a reply.
 The logs of the two earlier runs were not kept, so their counts fit this cause but are not proved to have it.

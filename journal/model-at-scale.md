@@ -53,13 +53,13 @@ Neither lost an observation, broke the order or served a stale answer. A simulat
 |---|---|---|---|---|---|
 | `e3211c5` | core link | 37 | 5.9 | 17 | 5.8 million |
 | with the second to fourth changes alone | | not scored | | 3.6 | |
-| `847030e`: and budgets on the listing and the search | | 23 | not in 60 s | 3.0 | 16 |
+| `2a9197e9`: and budgets on the listing and the search | | 23 | not in 60 s | 3.0 | 16 |
 | `39f07d57`: and folded news, on slow machines, with an election that no fault called for | | 34 | 160 | 18 | 326,000 |
 | `e3211c5` | failover | never | not in 60 s | 38 | 68 million |
 | `39f07d57` | | 34 | 23 | 32 | 46 million |
 | `7510c58c`: and the last four changes | | 25 | not scored: it reopened | 5.8 | 47 million |
 
-The changes of one row were not measured apart. In `847030e` the standbys panicked 273 times, on news for a kin that their board had dropped. That was mended by `39f07d57`.
+The changes of one row were not measured apart. In `2a9197e9` the standbys panicked 273 times, on news for a kin that their board had dropped. That was mended by `39f07d57`.
 
 ## What was left
 

@@ -3,7 +3,7 @@
 ## The problem
 
 At `78dd322` a server went from 6.5 GiB and 3.7 cores to 11.2 GiB and 6.4 in 48 minutes of `steady.yaml`. The planner, the ledgers and the catalog have since
-been replaced, and nobody had run the new ones at full size on separate machines. [Sizing](../docs/sizing.md#method) has the setup.
+been replaced, and nobody had run the new ones at full size on separate machines. [Sizing](earlier-sizing.md#method) has the setup.
 **None of these runs got through the 70 minutes, or met the targets for memory, CPU or latency.** [Later ones](busy-servers.md) have their own page.
 
 ## The runs
