@@ -49,6 +49,7 @@ The first run also had a `false_undone`: an event of 20 paths, whose suspects in
 
 These ask whether the gains hold on fresh seeds, and whether they carry over to twelve servers.
 One more asks whether real servers keep the promises while all 400 vantage points discover by sketches ([`cold.yaml`](scaling/cold.yaml)), which has run only in `eval`.
+It left paths unaccounted for, so a second run asks whether a build without sketches does too.
 
 [Sizing](../docs/sizing.md) has the figures. No run was repeated or left out, and no simulator was late in any of the 56 parts that had the lab's changes.
 We did not study the misses of seeds 10171 to 10173, which are for reporting.
