@@ -76,7 +76,7 @@ Neither collapsed or broke a promise. In the first, servers took to relays 137 t
 
 The undo that had [paused probing for 81 s](busy-servers.md) no longer does: the longest pause, 9.2 s, came as the restarted server took its shards back cold. That build lacks the seven changes, and there was no time to run it again.
 
-**The 151 `false_verified`** were all in one part. The examples are all of one vantage point that `depeer` had cut off. Its second router refuses every probe, as far as its ration allows, and five parts had each been given a fifth of that.
+**The 151 `false_verified`** were all in one part. The examples are all of one vantage point that `depeer` had cut off. We infer that its second router refuses every probe, as far as its ration allows, and five parts had each been given a fifth of that.
 So some traces drew no reply at all, with their first two hops carried over, and were stored as dark. The path that we followed had truly changed, but the scorer takes no rationed probe as proof.
 The [three of an earlier run](steady-cost.md#the-verdict) were in the same event, and probably had this cause. It is not mended.
 
