@@ -63,11 +63,11 @@ What worked was to save the shards' reports from one full-size run, and judge th
   61% to 87% of their paths had several routes, against 15% of all. Now each probe that is seen to stray accounts for one loss.
 - **A mild ration.** One router, asked by hundreds of vantage points, lost 49 of 199 replies and the hops after it 5%. A router's loss was its own only above a quarter. Now a smaller share will do, on more evidence.
 
-| Healthy links blamed | `quiet.yaml`, first five minutes | Tiny rations |
+| Healthy links blamed | `quiet.yaml`, first six minutes | Tiny rations |
 |---|---|---|
-| Before | 6 | 37 |
+| Before | 7 | 37 |
 | Strays alone | 1 | 31 |
-| Mild rations alone | 4 | 37 |
+| Mild rations alone | 5 | 37 |
 | **Both** | 1 | 31 |
 | Both, and the destinations' veto | 0 | Not run. With unscaled strays and the veto, 20 |
 

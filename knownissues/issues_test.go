@@ -28,6 +28,7 @@ var issues = map[string]show{
 	"cold-start-wrong-current":        score("knownissues/cold-start.yaml", "wrong_current", 0, 10015, 1, 2, 3, 4),
 	"upgrade-detour-as-old-route":     goTest("internal/store/shard", "TestADetourThatFormat1SawUndoneIsNoOldRoute"),
 	"slow-across-failover":            goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
+	"healthy-link-blamed":             goTest("internal/quality", "TestManyRationingRoutersThatAreEachSeldomAskedAreNoLoss"),
 	"faster-called-slower":            goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":        goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":            goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
