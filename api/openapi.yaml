@@ -2972,10 +2972,6 @@ components:
           description: |-
             On a predicted route: the TTLs at which a balancer picks among equal-cost hops, in order.
              On a path's latest measured route: the silent TTLs at which other paths have a reply between the same hops.
-        partly_predicted:
-          type: boolean
-          title: partly_predicted
-          description: Discovery probed only some hops of this first route. The others, which Hop.evidence marks, are predicted from other paths.
       title: Route
       additionalProperties: false
       description: Route is the hops that one path's flow crosses.

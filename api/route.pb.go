@@ -94,9 +94,9 @@ const (
 	Evidence_EVIDENCE_UNSPECIFIED Evidence = 0
 	// The hop answered this trace or, on a predicted route, a probe on this path.
 	Evidence_EVIDENCE_MEASURED Evidence = 1
-	// The hop is taken from an earlier route of this path or, among the first hops, from other paths that share it.
+	// The hop is taken from an earlier trace of this path or, in a discovery and among the first hops, from other paths that share it.
 	Evidence_EVIDENCE_CARRIED Evidence = 2
-	// The hop is taken from other paths, and was never probed on this one.
+	// The hop is taken from another path's detour.
 	Evidence_EVIDENCE_PREDICTED Evidence = 3
 	// Nothing answered, but other paths have a reply between the same hops, so the router may have been out of replies. See Route.choices.
 	Evidence_EVIDENCE_UNKNOWN Evidence = 4
@@ -243,7 +243,7 @@ const (
 	Fate_FATE_UNSPECIFIED   Fate = 0
 	Fate_FATE_PENDING       Fate = 1
 	Fate_FATE_NOT_SPREADING Fate = 2
-	// The old route was an import that was already out of date, or had a wrongly predicted hop.
+	// The old route was an import that was already out of date.
 	Fate_FATE_CORRECTION Fate = 3
 	// A router balances packet by packet.
 	Fate_FATE_BALANCING Fate = 4
@@ -320,11 +320,9 @@ type Route struct {
 	HopRefs []uint32 `protobuf:"varint,8,rep,packed,name=hop_refs,json=hopRefs,proto3" json:"hop_refs,omitempty"`
 	// On a predicted route: the TTLs at which a balancer picks among equal-cost hops, in order.
 	// On a path's latest measured route: the silent TTLs at which other paths have a reply between the same hops.
-	Choices []*Choice `protobuf:"bytes,9,rep,name=choices,proto3" json:"choices,omitempty"`
-	// Discovery probed only some hops of this first route. The others, which Hop.evidence marks, are predicted from other paths.
-	PartlyPredicted bool `protobuf:"varint,10,opt,name=partly_predicted,json=partlyPredicted,proto3" json:"partly_predicted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Choices       []*Choice `protobuf:"bytes,9,rep,name=choices,proto3" json:"choices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -418,13 +416,6 @@ func (x *Route) GetChoices() []*Choice {
 		return x.Choices
 	}
 	return nil
-}
-
-func (x *Route) GetPartlyPredicted() bool {
-	if x != nil {
-		return x.PartlyPredicted
-	}
-	return false
 }
 
 // Choice says that a path crosses one of several hops at a TTL: Route.hops has the likeliest, and these are the others.
@@ -1803,7 +1794,7 @@ var File_changewatch_v1_route_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfa\x02\n" +
+	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x02\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04hops\x18\x01 \x03(\tR\x04hops\x12(\n" +
 	"\x04stop\x18\x02 \x01(\x0e2\x14.changewatch.v1.StopR\x04stop\x12\x1b\n" +
@@ -1814,9 +1805,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x05mixed\x18\x06 \x01(\bR\x05mixed\x12\x1c\n" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x19\n" +
 	"\bhop_refs\x18\b \x03(\rR\ahopRefs\x120\n" +
-	"\achoices\x18\t \x03(\v2\x16.changewatch.v1.ChoiceR\achoices\x12)\n" +
-	"\x10partly_predicted\x18\n" +
-	" \x01(\bR\x0fpartlyPredicted\"Q\n" +
+	"\achoices\x18\t \x03(\v2\x16.changewatch.v1.ChoiceR\achoices\"Q\n" +
 	"\x06Choice\x12\x10\n" +
 	"\x03ttl\x18\x01 \x01(\rR\x03ttl\x12\x16\n" +
 	"\x06others\x18\x02 \x03(\tR\x06others\x12\x1d\n" +

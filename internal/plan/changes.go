@@ -28,8 +28,6 @@ type change struct {
 	imported, stale bool
 	// otherFlow says that it was measured with other ports than ours, which a balancer may have sent another way.
 	otherFlow bool
-	// sketched says that some of its hops were predicted.
-	sketched bool
 	// unsure says that nothing but that speaks for its being stale, so an event may yet be found for it.
 	unsure bool
 	// hinted says that a hint led to it, and back that it takes back the path's last change.
@@ -53,7 +51,7 @@ type change struct {
 func newChange(now route.Time, v *vantage, stored *shard.Change) *change {
 	return &change{
 		path: path{v, stored.Key.Dest}, key: stored.Key, stored: stored.Key, old: v.Unmuffled(stored), new: stored.New,
-		imported: stored.OldImported, otherFlow: stored.OldImported && !stored.OldOwnFlow, sketched: stored.OldSketch, due: now, decideBy: stored.Key.At.Add(decideAfter),
+		imported: stored.OldImported, otherFlow: stored.OldImported && !stored.OldOwnFlow, due: now, decideBy: stored.Key.At.Add(decideAfter),
 	}
 }
 

@@ -19,12 +19,6 @@ const rediscoverShare = 0.05
 // discoveryCost is how many probes it takes to discover one route, by the prober's BenchmarkDiscovery.
 const discoveryCost = 28
 
-// tracedInFull reports whether so many new paths can all be traced so soon that nothing is gained by predicting any hop.
-func tracedInFull(paths, budget int) bool {
-	const seconds = 90
-	return float64(paths*discoveryCost) <= seconds*(1-probe.WatchShare)*float64(budget)
-}
-
 // watchBesideDiscovery returns the watch's part of the budget during a discovery. That is the part of the paths that are known,
 // so each is watched as it will be afterwards. It stops at a half, or the last paths would never be found.
 func watchBesideDiscovery(paths, unrouted, budget int) float64 {
@@ -35,12 +29,7 @@ func watchBesideDiscovery(paths, unrouted, budget int) float64 {
 }
 
 // DiscoveryTime estimates how long a vantage point needs for its paths that have no route.
-// charting is how many vantage points learn from each other, or zero if there is no prefix-to-AS table.
-func DiscoveryTime(paths, unrouted, budget, charting int) time.Duration {
-	if charting > 0 && !tracedInFull(unrouted, budget) {
-		cost := 2.5 + 7/math.Sqrt(float64(charting)) // by chart's BenchmarkChart
-		return time.Duration(float64(unrouted) * cost / (float64(max(budget, 1)) * (1 - probe.WatchShare)) * float64(time.Second))
-	}
+func DiscoveryTime(paths, unrouted, budget int) time.Duration {
 	const steps = 32
 	seconds := 0.0
 	for i := range steps {
@@ -53,7 +42,7 @@ func DiscoveryTime(paths, unrouted, budget, charting int) time.Duration {
 // yieldToWatch has the discoveries among some orders leave the watch its part. The prober gives them what the watch does not use.
 func (v *vantage) yieldToWatch(orders []probe.Order) {
 	for i := range orders {
-		if orders[i].Purpose == probe.Discover && orders[i].Kind != probe.Check {
+		if orders[i].Purpose == probe.Discover {
 			part := watchBesideDiscovery(int(v.Routes.Tracked().GetCardinality()), int(v.Routes.Unrouted().GetCardinality()), v.budget)
 			orders[i].Yield = uint8(math.Round(100 * part))
 		}
@@ -62,9 +51,11 @@ func (v *vantage) yieldToWatch(orders []probe.Order) {
 
 // discoveries returns the tasks for paths that have no route. The barren ones come last, and slowly.
 func (p *Planner) discoveries(now route.Time, v *vantage) func() (task, bool) {
-	v.barren.And(v.Routes.Unrouted())
-	untried := roaring.AndNot(v.Routes.Unrouted(), &v.sketching.taken)
-	untried.AndNot(&v.barren)
+	untried := v.Routes.Unrouted()
+	if !v.barren.IsEmpty() {
+		v.barren.And(untried)
+		untried = roaring.AndNot(untried, &v.barren)
+	}
 	again := v.forBarren.limit(now, rediscoverShare, v.budget, func() (task, bool) { return p.discoverOne(now, v, &v.barren) })
 	return func() (task, bool) {
 		if t, ok := p.discoverOne(now, v, untried); ok {

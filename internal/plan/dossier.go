@@ -160,9 +160,6 @@ func (e *dossier) update(latest *event.Event) {
 		if q == nil {
 			q = e.p.newInquiry(e, site)
 			e.audit.scope.AddHops(site.Cell.Hop)
-			if !site.Cell.Past {
-				e.p.unchart(site.Cell.Only, site.Cell.Hop)
-			}
 		}
 		q.update(site)
 		e.wide = e.wide || site.Cell.Wide()
@@ -265,9 +262,6 @@ func (p *Planner) shelve(now route.Time, e *dossier, status event.Status) {
 	if status == event.Undone {
 		e.remember()
 		e.noteUntraced()
-		for hop := range e.joined {
-			p.unchart(e.Example.VP, hop)
-		}
 		for _, v := range p.vantages {
 			e.noteImportedDetours(v)
 		}

@@ -52,7 +52,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 	r := m.next
 	m.next, m.number = pool.Report{}, m.number+1
 	r.Shard, r.Planner, r.Number, r.Heard = p.cfg.Shard, uint64(p.cfg.FirstOrder), m.number, m.cursor
-	r.Loads, r.Sketches, r.Charting = p.cap.Report(now), p.charted(), p.isCharting()
+	r.Loads = p.cap.Report(now)
 	for _, v := range p.vantages {
 		if !v.offline && v.budget > 0 {
 			r.Vantages, r.Paths, r.Budget = r.Vantages+1, r.Paths+int(v.Routes.Tracked().GetCardinality()), r.Budget+v.budget
@@ -99,9 +99,6 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 	m.cursor = news.Cursor
 	p.noteBudgets(sent.Budget, news.Budget)
 	p.cap.Divide(sent.Loads, news.Loads)
-	for _, pack := range news.Sketches {
-		p.takeSketches(pack)
-	}
 	for _, b := range news.Bulletins {
 		p.read(now, b, now)
 		p.pause()

@@ -63,7 +63,6 @@ type Planner struct {
 	pacer    pace.Pacer
 	cap      pace.Cap
 	watchCap watchCap
-	charting charting
 	// latest is the route that any of the vantage points last discovered.
 	latest   route.Route
 	hearings hearings
@@ -127,10 +126,6 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 			p.pause()
 		}
 		f := &findings[i]
-		if t := f.Result.Trace; t != nil && t.Sketch {
-			p.admit(p.vantage(f.VP), f.Dest, t.Route)
-			continue // its checks have been heard
-		}
 		v := p.vantage(f.VP)
 		j, ordered := v.finish(f.Result.Order)
 		p.settleCap(now, j.booking, f)
@@ -202,7 +197,6 @@ func (p *Planner) refresh(now route.Time) {
 		p.readImports(now, v)
 		p.refreeze(now, v)
 	}
-	p.keepChart()
 	if p.drawn == nil {
 		p.drawn, p.cfg.Drawing = p.cfg.Drawing, nil
 	}

@@ -97,9 +97,6 @@ func (p *Planner) uncorroborated(c *change, z route.Zone) bool {
 	if !c.imported || c.new.Stop.Broken() || len(left) == 0 {
 		return false
 	}
-	if c.sketched && p.state.Mends(c.v.VantagePoint, c.dest, c.new, c.stored.At) {
-		return true // wrong predictions agree with each other
-	}
 	var next routeset.HopID
 	if len(joined) > 0 {
 		next = p.atlas.ID(joined[0])

@@ -119,8 +119,6 @@ type Trace struct {
 	Details []Detail `cbor:"3,keyasint,omitempty"`
 	// Mixed marks a trace during which the route changed, so that no packet may have taken all of it.
 	Mixed bool `cbor:"4,keyasint,omitempty"`
-	// Sketch marks a first route whose carried hops were predicted from other paths. It goes by the route's source, and is not stored.
-	Sketch bool `cbor:"-"`
 }
 
 // Record is a trace of a named path, as files hold it.

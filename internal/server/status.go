@@ -154,9 +154,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	} else if v.refusal != nil {
 		res.Problems = append(res.Problems, v.refusal.Error())
 	}
-	hasOrigins := false
 	s.replicas.Catalog(func(c *catalog.State) {
-		hasOrigins = c.Origins().Len() > 0
 		for _, e := range c.Events().All() {
 			if e.Status == event.Open {
 				if res.OpenEvents++; e.Background {
@@ -168,7 +166,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	res.Problems = append(res.Problems, recoveredExclusions(v.rules, v.asOf)...)
 	v.describeServers(res)
 	v.describeShards(res)
-	summarise(s.vantagePoints(v), hasOrigins, res)
+	summarise(s.vantagePoints(v), res)
 	return res, nil
 }
 
@@ -211,12 +209,9 @@ func (v *survey) describeShards(res *api.GetStatusResponse) {
 }
 
 // summarise adds up the vantage points.
-func summarise(vps []*api.VantagePoint, hasOrigins bool, res *api.GetStatusResponse) {
+func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 	const mostNamed = 5
-	troubled, charting := 0, 0
-	if hasOrigins {
-		charting = len(vps)
-	}
+	troubled := 0
 	for _, vp := range vps {
 		sh := res.Shards[vp.GetShard()]
 		sh.VantagePoints, sh.Paths = sh.VantagePoints+1, sh.Paths+uint64(vp.GetPaths())
@@ -225,7 +220,7 @@ func summarise(vps []*api.VantagePoint, hasOrigins bool, res *api.GetStatusRespo
 		if vp.GetOnline() {
 			res.VantagePointsOnline++
 		}
-		res.DiscoveryLeftS = max(res.DiscoveryLeftS, plan.DiscoveryTime(int(vp.GetPaths()), int(vp.GetUnroutedPaths()), int(vp.GetBudget()), charting).Seconds())
+		res.DiscoveryLeftS = max(res.DiscoveryLeftS, plan.DiscoveryTime(int(vp.GetPaths()), int(vp.GetUnroutedPaths()), int(vp.GetBudget())).Seconds())
 		if res.GetStrategy() == lead.OwnStrategy {
 			res.RecheckBoundS = max(res.RecheckBoundS, plan.RecheckBound(int(vp.GetPaths()), int(vp.GetBudget())).Seconds())
 		}

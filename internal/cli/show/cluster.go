@@ -77,8 +77,7 @@ func totals(t table, s *api.GetStatusResponse) {
 	t.row("Vantage points", fmt.Sprintf("%d of %d online", s.GetVantagePointsOnline(), s.GetVantagePoints()))
 	t.row("Paths", Number(s.GetPaths()))
 	if s.GetUnroutedPaths() > 0 {
-		t.row("Discovery", fmt.Sprintf("%s done, %s to go, about %s",
-			percent(1-float64(s.GetUnroutedPaths())/float64(max(s.GetPaths(), s.GetUnroutedPaths()))), Count(s.GetUnroutedPaths(), "path"), seconds(s.GetDiscoveryLeftS())))
+		t.row("Discovery", fmt.Sprintf("%s to go, about %s", Count(s.GetUnroutedPaths(), "path"), seconds(s.GetDiscoveryLeftS())))
 	}
 	if s.GetRecheckBoundS() > 0 {
 		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS())+

@@ -113,9 +113,6 @@ func ending(r *api.Route) string {
 	if r.GetPredicted() {
 		s += ", predicted"
 	}
-	if r.GetPartlyPredicted() {
-		s += ", partly predicted"
-	}
 	return s
 }
 
@@ -177,9 +174,7 @@ func History(w io.Writer, h *api.GetHistoryResponse) {
 	t, changes := newTable(w, "MEASURED", "CAUSE", "ROUTE OR CHANGE"), 0
 	for _, c := range h.GetChanges() {
 		t.row(When(c.GetRoute().GetMeasuredAt()), cause(c), difference(c))
-		if c.GetFate() != api.Fate_FATE_CORRECTION || !c.GetPrevious().GetPartlyPredicted() {
-			changes += min(len(c.GetZones()), 1)
-		}
+		changes += min(len(c.GetZones()), 1)
 	}
 	t.Flush()
 	// The time of its last check goes with a path's route, when it is removed.

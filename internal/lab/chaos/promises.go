@@ -115,9 +115,6 @@ func (r *record) made(result probe.Result) (n int) {
 // stored notes the outcome of an entry, the first time that any replica applies it.
 func (p *product) stored(out shard.Outcome) {
 	for _, f := range out.Findings {
-		if t := f.Result.Trace; t != nil && t.Sketch {
-			continue // no prober made it
-		}
 		vp := p.vps[slices.IndexFunc(p.vps, func(vp *vantagePoint) bool { return vp.name == f.VP.Name })]
 		if vp.stored == nil {
 			vp.stored = map[resultKey]int{}

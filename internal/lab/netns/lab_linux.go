@@ -39,11 +39,6 @@ type lab struct {
 // Run runs the whole lab with the given changewatch binary, and tells of it on out. Logs and captures go to dir.
 // It returns an error if Changewatch and scamper disagree, or a prober exceeds its budget.
 func Run(ctx context.Context, binary, dir string, out io.Writer) error {
-	return withLab(ctx, dir, out, func(ctx context.Context, l *lab) error { return l.run(ctx, binary) })
-}
-
-// withLab builds the namespaces for as long as use runs.
-func withLab(ctx context.Context, dir string, out io.Writer, use func(context.Context, *lab) error) error {
 	if err := Missing(); err != nil {
 		return err
 	}
@@ -67,16 +62,13 @@ func withLab(ctx context.Context, dir string, out io.Writer, use func(context.Co
 		return err
 	}
 	defer l.api.Close()
-	return use(ctx, l)
-}
 
-func (l *lab) run(ctx context.Context, binary string) error {
 	l.say("Started %d namespaces; waiting for OSPF and BGP.", len(nodes))
 	routes, err := l.Converged(ctx)
 	if err != nil {
 		return err
 	}
-	if err := l.start(ctx, binary, nil); err != nil {
+	if err := l.start(ctx, binary); err != nil {
 		return err
 	}
 	if err := l.await(ctx, "Discovery", func() error { return l.compareRoutes(ctx, routes) }); err != nil {
@@ -94,7 +86,7 @@ func (l *lab) run(ctx context.Context, binary string) error {
 
 func (l *lab) say(format string, args ...any) { fmt.Fprintf(l.out, format+"\n", args...) }
 
-func (l *lab) start(ctx context.Context, binary string, origins *api.SetOriginsRequest) error {
+func (l *lab) start(ctx context.Context, binary string) error {
 	err := l.cluster.IP(ctx, "link set lo up", "address add 10.0.0.1/32 dev lo")
 	peers := strings.Join(servers, ",")
 	for i, address := range servers {
@@ -128,11 +120,6 @@ func (l *lab) start(ctx context.Context, binary string, origins *api.SetOriginsR
 	return l.await(ctx, "Three servers and three probers", func() error {
 		if _, err := l.api.SetVantagePoints(ctx, &api.SetVantagePointsRequest{Names: destinations.VantagePoints}); err != nil {
 			return err
-		}
-		if origins != nil {
-			if _, err := l.api.SetOrigins(ctx, origins); err != nil {
-				return err
-			}
 		}
 		_, err := l.api.UpdateDestinations(ctx, destinations)
 		return err

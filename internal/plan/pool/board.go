@@ -22,35 +22,34 @@ type author struct {
 	planner uint64
 }
 
-type posting[T any] struct {
-	bulletin T
-	size     int
+type posting struct {
+	Bulletin
 	author
 	at route.Time
 }
 
 // board holds the recent bulletins in the order in which they came.
-type board[T any] struct {
-	postings    []posting[T]
+type board struct {
+	postings    []posting
 	first, size int
 }
 
-func (b *board[T]) post(now route.Time, by author, bulletin T, size int) {
-	if size > 0 {
-		b.postings, b.size = append(b.postings, posting[T]{bulletin, size, by, now}), b.size+size
+func (b *board) post(now route.Time, by author, bulletin Bulletin) {
+	if bulletin.size() > 0 {
+		b.postings, b.size = append(b.postings, posting{bulletin, by, now}), b.size+bulletin.size()
 	}
 	for len(b.postings) > 0 && (b.size > boardSize || now.Sub(b.postings[0].at) > BulletinLife) {
-		b.size -= b.postings[0].size
-		b.postings[0], b.postings, b.first = posting[T]{}, b.postings[1:], b.first+1
+		b.size -= b.postings[0].size()
+		b.postings[0], b.postings, b.first = posting{}, b.postings[1:], b.first+1
 	}
 }
 
 // since returns the bulletins from number next on that the reader did not write, and the number to ask for then.
-func (b *board[T]) since(next int, reader author) (news []T, after int) {
+func (b *board) since(next int, reader author) (news []Bulletin, after int) {
 	size := 0
 	for after = max(next, b.first); after < b.first+len(b.postings) && size < newsSize; after++ {
 		if p := &b.postings[after-b.first]; p.author != reader {
-			news, size = append(news, p.bulletin), size+p.size
+			news, size = append(news, p.Bulletin), size+p.size()
 		}
 	}
 	return news, after

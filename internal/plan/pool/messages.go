@@ -4,7 +4,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/plan/cause"
-	"changewatch.dev/changewatch/internal/plan/chart"
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/detour"
@@ -35,16 +34,12 @@ type Report struct {
 	Replies      []Reply    `cbor:"18,keyasint,omitempty"`
 	// Loads are what the shard sends to its busiest routers.
 	Loads []pace.Load `cbor:"19,keyasint,omitempty"`
-	// Sketches are for the other shards that are Charting.
-	Sketches chart.Pack `cbor:"70,keyasint,omitempty"`
-	Charting bool       `cbor:"71,keyasint,omitempty"`
 }
 
 // Cursor is a place in one pool's run of bulletins.
 type Cursor struct {
-	Pool     route.Time `cbor:"1,keyasint,omitempty"`
-	Next     int        `cbor:"2,keyasint,omitempty"`
-	NextPack int        `cbor:"3,keyasint,omitempty"`
+	Pool route.Time `cbor:"1,keyasint,omitempty"`
+	Next int        `cbor:"2,keyasint,omitempty"`
 }
 
 // News is the pool's answer to a Report. It is encoded while the pool works on, so it shares nothing that changes.
@@ -60,8 +55,7 @@ type News struct {
 	// Questions are those that this shard has not replied to.
 	Questions []*Question `cbor:"18,keyasint,omitempty"`
 	// Loads are what the other shards send to each of the report's routers.
-	Loads    []float32    `cbor:"19,keyasint,omitempty"`
-	Sketches []chart.Pack `cbor:"70,keyasint,omitempty"`
+	Loads []float32 `cbor:"19,keyasint,omitempty"`
 }
 
 // Bulletin is what one shard has learnt that the others can use.

@@ -9,7 +9,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/cause"
-	"changewatch.dev/changewatch/internal/plan/chart"
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -27,11 +26,9 @@ type Pool struct {
 	cfg    Config
 	began  route.Time
 	shards []caller
-	board  board[Bulletin]
-	// sketches are kept apart, since they come by the megabyte and the bulletins must not wait for them.
-	sketches board[chart.Pack]
-	forks    atlas.Forks
-	loads    pace.Loads
+	board  board
+	forks  atlas.Forks
+	loads  pace.Loads
 	// tidied and decided are when tidy and Decide last ran.
 	tidied, decided route.Time
 
@@ -87,9 +84,6 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 		news.Cursor = r.Heard
 	}
 	news.Bulletins, news.Cursor.Next = p.board.since(news.Cursor.Next, author{r.Shard, r.Planner})
-	if r.Charting {
-		news.Sketches, news.Cursor.NextPack = p.sketches.since(news.Cursor.NextPack, author{r.Shard, r.Planner})
-	}
 	for _, c := range p.calls {
 		if !c.answers[r.Shard].Done {
 			news.Calls = append(news.Calls, c.Call)
@@ -107,8 +101,7 @@ func (p *Pool) Exchange(now route.Time, r *Report) *News {
 }
 
 func (p *Pool) absorb(now route.Time, r *Report) {
-	p.board.post(now, author{r.Shard, r.Planner}, r.Bulletin, r.Bulletin.size())
-	p.sketches.post(now, author{r.Shard, r.Planner}, r.Sketches, (len(r.Sketches)+7)/8)
+	p.board.post(now, author{r.Shard, r.Planner}, r.Bulletin)
 	for _, fork := range r.Bulletin.Forks {
 		p.forks.Add(now, fork)
 	}

@@ -74,7 +74,7 @@ func (s *Service) change(path Path, step shard.Step) (*api.Change, error) {
 	c := &api.Change{
 		VantagePoint: string(path.VP), Destination: path.Dest.String(),
 		Route: detailed(step.Trace, s.origins()), Zones: wire.Zones(step.Zones), Fate: api.Fate(step.Fate),
-		Imported: step.Source.Imported(), OwnFlow: step.Source != routeset.ImportedOtherFlow,
+		Imported: step.Source != routeset.Probed, OwnFlow: step.Source != routeset.ImportedOtherFlow,
 	}
 	if step.Previous != nil {
 		c.Previous = wire.Route(*step.Previous)

@@ -304,8 +304,8 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 }
 
 func (l *lister) measured(p *api.Path, t route.Trace, source routeset.Source) {
-	if t.Sketch = source == routeset.Sketched; l.q.Routes {
-		p.Route, p.Imported, p.OwnFlow = l.route(t), source.Imported(), source != routeset.ImportedOtherFlow
+	if l.q.Routes {
+		p.Route, p.Imported, p.OwnFlow = l.route(t), source != routeset.Probed, source != routeset.ImportedOtherFlow
 	}
 }
 
@@ -340,7 +340,7 @@ func (l *lister) refsOf(hops []route.Addr) []uint32 {
 }
 
 func (l *lister) route(t route.Trace) *api.Route {
-	r := &api.Route{HopRefs: l.refsOf(t.Route.Hops), Stop: wire.Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code), MeasuredAt: wire.Stamp(t.At), Mixed: t.Mixed, PartlyPredicted: t.Sketch}
+	r := &api.Route{HopRefs: l.refsOf(t.Route.Hops), Stop: wire.Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code), MeasuredAt: wire.Stamp(t.At), Mixed: t.Mixed}
 	if l.q.Details {
 		r.Details = wire.Details(t, l.asns.Of)
 	}

@@ -165,7 +165,7 @@ func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
 	for _, u := range p.vp.Routes.Tree().Unheard(trace.Route) {
 		markUnknown(res.Route, &api.Choice{Ttl: uint32(u.TTL), Others: wire.Addrs(u.Hops)})
 	}
-	res.Imported = p.vp.Routes.Source(p.dest).Imported()
+	res.Imported, _ = p.vp.Routes.Imported(p.dest)
 	reporting := p.vp.Reporting(p.dest)
 	for _, id := range reporting {
 		if e := p.event(id); e != nil && e.Status == event.Open {

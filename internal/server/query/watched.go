@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
@@ -94,7 +95,7 @@ func (p heldPath) watched(since, until route.Time) (*api.Watched, error) {
 		if err != nil {
 			return nil, err
 		}
-		if own := slices.IndexFunc(steps, func(s shard.Step) bool { return !s.Source.Imported() && !s.Trace.Mixed }); own >= 0 {
+		if own := slices.IndexFunc(steps, func(s shard.Step) bool { return s.Source == routeset.Probed && !s.Trace.Mixed }); own >= 0 {
 			losses[i].To = min(losses[i].To, steps[own].Trace.At)
 		}
 		losses = slices.DeleteFunc(losses, func(l watched.Loss) bool { return l.To <= l.From })

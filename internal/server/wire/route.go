@@ -17,7 +17,7 @@ func Stop(s route.Stop) api.Stop { return api.Stop(s) + api.Stop_STOP_GAP }
 func Route(t route.Trace) *api.Route {
 	return &api.Route{
 		Hops: Addrs(t.Route.Hops), Stop: Stop(t.Route.Stop), IcmpCode: uint32(t.Route.Code),
-		MeasuredAt: Stamp(t.At), Mixed: t.Mixed, PartlyPredicted: t.Sketch,
+		MeasuredAt: Stamp(t.At), Mixed: t.Mixed,
 	}
 }
 
@@ -30,12 +30,9 @@ func Details(t route.Trace, asOf func(route.Addr) route.ASN) []*api.Hop {
 			d = t.Details[i]
 		}
 		out[i] = &api.Hop{RttMs: float64(d.RTT) / float64(time.Millisecond), MplsLabels: d.Labels, Others: Addrs(d.Others)}
-		switch {
-		case d.Carried && t.Sketch:
-			out[i].Evidence = api.Evidence_EVIDENCE_PREDICTED
-		case d.Carried:
+		if d.Carried {
 			out[i].Evidence = api.Evidence_EVIDENCE_CARRIED
-		case addr.Answers():
+		} else if addr.Answers() {
 			out[i].Evidence = api.Evidence_EVIDENCE_MEASURED
 		}
 		if asOf != nil {
@@ -65,7 +62,7 @@ func Zones(zones []route.Zone) []*api.Zone {
 
 // ParseTrace reverses Route and Details.
 func ParseTrace(r *api.Route) (route.Trace, error) {
-	t := route.Trace{At: Time(r.GetMeasuredAt()), Mixed: r.GetMixed(), Sketch: r.GetPartlyPredicted()}
+	t := route.Trace{At: Time(r.GetMeasuredAt()), Mixed: r.GetMixed()}
 	stop := max(r.GetStop(), api.Stop_STOP_GAP)
 	switch hops := len(r.GetHops()); {
 	case hops > route.MaxHops:
@@ -82,12 +79,12 @@ func ParseTrace(r *api.Route) (route.Trace, error) {
 		return t, err
 	}
 	t.Route = route.Route{Hops: route.Trim(hops), Stop: route.Stop(stop - api.Stop_STOP_GAP), Code: uint8(r.GetIcmpCode())}
-	t.Details, err = parseDetails(r.GetDetails()[:min(len(r.GetDetails()), len(t.Route.Hops))], t.Sketch)
+	t.Details, err = parseDetails(r.GetDetails()[:min(len(r.GetDetails()), len(t.Route.Hops))])
 	return t, err
 }
 
 // parseDetails returns nil if no hop has anything to say.
-func parseDetails(hops []*api.Hop, sketch bool) ([]route.Detail, error) {
+func parseDetails(hops []*api.Hop) ([]route.Detail, error) {
 	out, empty := make([]route.Detail, len(hops)), true
 	for i, h := range hops {
 		others, err := ParseAddrs(h.GetOthers())
@@ -99,8 +96,7 @@ func parseDetails(hops []*api.Hop, sketch bool) ([]route.Detail, error) {
 		}
 		d := route.Detail{
 			RTT:    time.Duration(math.Round(h.GetRttMs() * float64(time.Millisecond))),
-			Labels: h.GetMplsLabels(), Others: others,
-			Carried: h.GetEvidence() == api.Evidence_EVIDENCE_CARRIED || sketch && h.GetEvidence() == api.Evidence_EVIDENCE_PREDICTED,
+			Labels: h.GetMplsLabels(), Others: others, Carried: h.GetEvidence() == api.Evidence_EVIDENCE_CARRIED,
 		}
 		out[i], empty = d, empty && d.RTT == 0 && !d.Carried && len(d.Labels)+len(d.Others) == 0
 	}

@@ -39,13 +39,8 @@ func (s *Set) Checkpoint() func() Stored {
 	}
 	lent := s.lend()
 	if s.saved.allStamps || uint64(s.saved.restamped.count) > s.tracked.GetCardinality()/4 {
-		stamped := roaring.AndNot(s.tracked, s.unrouted)
-		for d := range Dests(s.unrouted) {
-			if s.stamps.get(d) != (stamp{}) {
-				stamped.Add(uint32(d))
-			}
-		}
-		parts[timesPart] = func() []byte { return lent.encode(stamped) }
+		routed := roaring.AndNot(s.tracked, s.unrouted)
+		parts[timesPart] = func() []byte { return lent.encode(routed) }
 		s.saved.restamped = Marks{}
 	}
 	parts[recentPart] = s.captureRecent(lent)
@@ -133,21 +128,13 @@ func (l *loan) encode(dests *roaring.Bitmap) []byte {
 	for _, st := range stamps {
 		newest = max(newest, st.checked())
 	}
-	sketched, each := roaring.New(), dests.Iterator()
 	for _, st := range stamps {
-		if d := each.Next(); st.source() == Sketched {
-			sketched.Add(d)
-		}
-		measured.Int(int64(st.measured()-last)<<2 | int64(st.source()&3))
+		measured.Int(int64(st.measured()-last)<<2 | int64(st.source()))
 		if last = st.measured(); st.checked() == last {
 			checked.Uint(0)
 		} else {
 			checked.Uint(uint64(newest - st.checked() + 1))
 		}
-	}
-	if !sketched.IsEmpty() { // that source has no room in the two bits
-		sketched.RunOptimize()
-		measured.Bitmap(sketched)
 	}
 	dests.RunOptimize()
 	w.Bitmap(dests)
@@ -170,12 +157,6 @@ func (s *Set) readStamps(r *blob.Reader) *roaring.Bitmap {
 			at = newest - age + 1
 		}
 		s.stamps.set(d, newStamp(last, at, Source(step&3)))
-	}
-	if measured.More() {
-		for d := range Dests(roaring.And(measured.Bitmap(), dests)) {
-			st := s.stamps.get(d)
-			s.stamps.set(d, newStamp(st.measured(), st.checked(), Sketched))
-		}
 	}
 	r.Finish(&measured, &checked)
 	return dests

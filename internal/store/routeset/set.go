@@ -83,7 +83,7 @@ func (s *Set) Has(d Dest, ttl int, hop route.Addr) bool {
 }
 
 // Times returns when the path was last traced, and when any probe on it was last answered.
-// The first is zero if it has no route.
+// Both are zero if it has no route.
 func (s *Set) Times(d Dest) (measured, checked route.Time) {
 	st := s.stamps.get(d)
 	return st.measured(), st.checked()
@@ -92,7 +92,7 @@ func (s *Set) Times(d Dest) (measured, checked route.Time) {
 // Source returns where the current route came from.
 func (s *Set) Source(d Dest) Source { return s.stamps.get(d).source() }
 
-// Imported reports whether the current route is an import or a sketch, and so no trace of our own, and whether it is of the prober's own flow.
+// Imported reports whether the current route came from an import, and whether it is of the prober's own flow.
 func (s *Set) Imported(d Dest) (imported, ownFlow bool) {
 	source := s.Source(d)
 	return source != Probed, source != ImportedOtherFlow
@@ -167,9 +167,9 @@ func (s *Set) Refresh(d Dest, at route.Time, source Source) {
 	s.restamp(d, newStamp(at, max(at, s.stamps.get(d).checked()), source))
 }
 
-// Check records that a probe on a tracked path was answered.
+// Check records that a probe on a path with a route was answered.
 func (s *Set) Check(d Dest, at route.Time) {
-	if st := s.stamps.get(d); at > st.checked() && (st != stamp{} || s.tracked.Contains(uint32(d))) {
+	if st := s.stamps.get(d); st != (stamp{}) && at > st.checked() {
 		s.restamp(d, newStamp(st.measured(), at, st.source()))
 	}
 }

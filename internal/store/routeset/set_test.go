@@ -38,7 +38,7 @@ func drawTime(t *rapid.T) route.Time {
 }
 
 func (m *model) Put(t *rapid.T) {
-	d, at, source := m.dest(t), drawTime(t), routeset.Source(rapid.IntRange(0, int(routeset.Sketched)).Draw(t, "source"))
+	d, at, source := m.dest(t), drawTime(t), routeset.Source(rapid.IntRange(0, 2).Draw(t, "source"))
 	r := routetest.Draw(t, m.table.Addr(d))
 	if p, ok := m.set.Tree().Pos(d); ok && rapid.Bool().Draw(t, "back to the tree") {
 		r = m.set.Tree().Route(p, nil)
@@ -49,8 +49,8 @@ func (m *model) Put(t *rapid.T) {
 
 func (m *model) Probe(t *rapid.T) {
 	d, at := m.dest(t), drawTime(t)
-	m.set.Check(d, at)
-	if p, tracked := m.paths[d]; tracked {
+	if m.set.Check(d, at); m.paths[d].measured != 0 {
+		p := m.paths[d]
 		p.checked = max(p.checked, at)
 		m.paths[d] = p
 	}
@@ -92,7 +92,7 @@ func (m *model) Graft(t *rapid.T) {
 		if e.Add(m.table.Addr(d), r, at); m.paths[d].measured != 0 {
 			taken++
 		} else {
-			m.paths[d] = path{r, at, max(at, m.paths[d].checked), routeset.ImportedOwnFlow}
+			m.paths[d] = path{r, at, at, routeset.ImportedOwnFlow}
 		}
 	}
 	pack, err := routepack.Decode(e.Packs()[0])

@@ -24,16 +24,11 @@ const (
 	ImportedOtherFlow
 	// ImportedInPart routes are like ImportedOwnFlow ones, but their trace had only carried some hops over.
 	ImportedInPart
-	// Sketched routes were discovered with a few probes, and their other hops predicted. Like an import, one may never have been true.
-	Sketched
 )
-
-// Imported reports whether it is any kind of import.
-func (s Source) Imported() bool { return s != Probed && s != Sketched }
 
 // Compare puts first the source that counts where several have one trace: the prober's, and then the one that says most of it.
 func (s Source) Compare(o Source) int {
-	rank := [...]int{Sketched: 1, ImportedInPart: 2, ImportedOwnFlow: 3, ImportedOtherFlow: 4}
+	rank := [...]int{ImportedInPart: 1, ImportedOwnFlow: 2, ImportedOtherFlow: 3}
 	return rank[s] - rank[o]
 }
 
@@ -50,7 +45,7 @@ const timeBits = 44
 // MaxTime is the latest time that can be stored, in the year 2527.
 const MaxTime route.Time = 1<<timeBits - 1
 
-// stamp packs a path's two times and its source into 12 bytes. With no time of measurement it has no route.
+// stamp packs a path's two times and its source into 12 bytes. The zero stamp means that it has no route.
 type stamp struct{ measuredLow, checkedLow, high uint32 }
 
 const (

@@ -27,7 +27,6 @@ type Change struct {
 	// OldImported and OldOwnFlow are routeset.Set.Imported of the old route.
 	OldImported bool `cbor:"5,keyasint,omitempty"`
 	OldOwnFlow  bool `cbor:"6,keyasint,omitempty"`
-	OldSketch   bool `cbor:"7,keyasint,omitempty"`
 }
 
 // FateKind is what triage made of a change.
@@ -116,7 +115,6 @@ func (u *undecided) live() []*waitingChange {
 func (a *applier) change(vp *VantagePoint, d routeset.Dest, old *sample, trace route.Trace, zones []route.Zone) *Change {
 	c := &Change{Key: ChangeKey{vp.Name, d, trace.At}, Old: old.Route, New: trace.Route, Zones: zones}
 	c.OldImported, c.OldOwnFlow = vp.Routes.Imported(d)
-	c.OldSketch = old.source == routeset.Sketched
 	a.undecided.add(&waitingChange{c, a.adopt(vp, d, row{sample: sample{Trace: trace, fate: AwaitsFate}, beside: old})})
 	return c
 }

@@ -102,7 +102,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
 	for _, vp := range s.vps {
 		h.VPs = append(h.VPs, VantagePoint{
-			Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered, Sketched: vp.Sketched, Stops: vp.Stops,
+			Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered, Stops: vp.Stops,
 		})
 		writes = append(writes, vp.capture())
 	}
@@ -263,7 +263,6 @@ func loadAddrs[ID any](s *State, prefix string, add func(route.Addr) ID) error {
 func (s *State) loadVP(saved *VantagePoint) (err error) {
 	vp := s.addVP(saved.Name)
 	vp.Heard, vp.LastResult, vp.Lease, vp.Removed, vp.Discovered = saved.Heard, saved.LastResult, saved.Lease, saved.Removed, saved.Discovered
-	vp.Sketched = saved.Sketched
 	vp.Stops, vp.departures.floor = saved.Stops, max(s.now, vp.LastResult)
 	var parts [vpParts][]byte
 	for part := range parts {

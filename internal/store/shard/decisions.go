@@ -15,9 +15,8 @@ import (
 
 // Decisions are what a planner has concluded. They are applied in the order of the fields.
 type Decisions struct {
-	Sketches []Sketch   `cbor:"63,keyasint,omitempty"`
-	Fates    []Fate     `cbor:"1,keyasint,omitempty"`
-	Late     []LateMove `cbor:"20,keyasint,omitempty"`
+	Fates []Fate     `cbor:"1,keyasint,omitempty"`
+	Late  []LateMove `cbor:"20,keyasint,omitempty"`
 	// Varying lists hops found to be a per-packet balancer's alternatives. They count as such for VariesFor.
 	Varying []route.Addr `cbor:"2,keyasint,omitempty"`
 	// VaryingAt lists those with local addresses, which are other routers at other vantage points.
@@ -35,7 +34,7 @@ type Decisions struct {
 
 // Empty reports whether there is nothing to commit.
 func (d Decisions) Empty() bool {
-	return len(d.Sketches)+len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
+	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
 }
 
 // EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
@@ -87,9 +86,6 @@ type Move struct {
 }
 
 func (a *applier) decide(d *Decisions) {
-	for i := range d.Sketches {
-		a.sketch(&d.Sketches[i])
-	}
 	var claims []Fate
 	for _, f := range d.Fates {
 		if w := a.settle(f); w != nil && a.format1 {

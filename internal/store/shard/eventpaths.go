@@ -66,9 +66,6 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	}
 	paths := make([]EventPath, 0, len(dests))
 	err = s.moves(view.Ledger, vp, dests, func(d routeset.Dest, m move) { paths = append(paths, m.serve(vp, d, book)) })
-	if err == nil {
-		err = s.markSketches(vp, paths)
-	}
 	if err == nil && view.Details {
 		err = s.addDetails(vp, paths)
 	}

@@ -179,20 +179,15 @@ func (f *fixture) answers() string {
 			f.ok(err)
 			measured, checked := vp.Routes.Times(d)
 			doubt, _ := vp.Doubt(d)
-			line := fmt.Sprintln(vp.Name, f.table.Addr(d), stored(current), routed, measured, checked, fmt.Sprintf("{%v %v %v}", doubt.At, doubt.TTL, doubt.Hop), vp.Staleness(d, f.now), vp.Reporting(d))
+			line := fmt.Sprintln(vp.Name, f.table.Addr(d), current, routed, measured, checked, fmt.Sprintf("{%v %v %v}", doubt.At, doubt.TTL, doubt.Hop), vp.Staleness(d, f.now), vp.Reporting(d))
 			for _, s := range steps {
-				line += fmt.Sprintln("   ", stored(s.Trace), s.Source, s.Zones, s.Fate, s.Event, s.Aside)
+				line += fmt.Sprintln("   ", s.Trace, s.Source, s.Zones, s.Fate, s.Event, s.Aside)
 			}
 			lines = append(lines, line)
 		}
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, "")
-}
-
-// stored prints the fields of a trace that are stored.
-func stored(t route.Trace) string {
-	return fmt.Sprintf("{%v %v %v %v}", t.Route, t.At, t.Details, t.Mixed)
 }
 
 // dump adds to answers all else that the state holds.

@@ -67,7 +67,7 @@ func (f *fixture) released(events []*event.Event) string {
 			steps, err := f.History(vp, d)
 			f.ok(err)
 			for _, step := range steps {
-				fmt.Fprintln(&b, stored(step.Trace), step.Fate, step.Event)
+				fmt.Fprintln(&b, step.Trace, step.Fate, step.Event)
 			}
 		}
 	}

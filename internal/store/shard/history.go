@@ -84,12 +84,10 @@ type point struct {
 
 // attested returns the trace of a point that was read with details. If it is no longer known which hops that measured, none is claimed.
 func (p *point) attested() route.Trace {
-	t := p.Trace
-	if p.kind == witnessed && (!p.source.Imported() || p.source == routeset.ImportedInPart) && len(p.Details) == 0 {
-		t = reprise(p.Route, route.Trace{At: p.At})
+	if p.kind == witnessed && (p.source == routeset.Probed || p.source == routeset.ImportedInPart) && len(p.Details) == 0 {
+		return reprise(p.Route, route.Trace{At: p.At})
 	}
-	t.Sketch = p.source == routeset.Sketched
-	return t
+	return p.Trace
 }
 
 // timeline is all that is known of a path's routes, by time. The same trace may be in it more than once.
@@ -246,7 +244,6 @@ func (t timeline) steps() []Step {
 			steps = append(steps, step)
 		}
 		last, known = &p.Trace, p.after(known.Route, step.Zones)
-		last.Sketch = step.Trace.Sketch
 	}
 	return steps
 }

@@ -173,8 +173,6 @@ func (s *State) storeCheck(vp *VantagePoint, d routeset.Dest, x Doubt) Verdict {
 	}
 	if measured, _ := vp.Routes.Times(d); x.At < measured {
 		return Late
-	} else if measured == 0 && !vp.Stops.Begun() { // formats 1 and 2 kept no time for a path with no route
-		return Unknown
 	}
 	if vp.Routes.Check(d, x.At); vp.Routes.Has(d, x.TTL, x.Hop) {
 		return Confirmed

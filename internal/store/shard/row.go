@@ -64,8 +64,6 @@ const (
 	_
 	_
 	isMixed
-	isSketch
-	besideSketch
 
 	besideSourceShift = 3
 	sourceShift       = 5
@@ -101,9 +99,9 @@ func (r storedRow) write(rows kv.Writer, fate FateKind, id event.ID) {
 }
 
 func (r *row) encode(table *routeset.Table, dest route.Addr) []byte {
-	flags := uint64(r.source&3)<<sourceShift | bitIf(r.source == routeset.Sketched, isSketch)
+	flags := uint64(r.source) << sourceShift
 	if r.beside != nil {
-		flags |= hasBeside | uint64(r.beside.source&3)<<besideSourceShift | bitIf(r.beside.source == routeset.Sketched, besideSketch)
+		flags |= hasBeside | uint64(r.beside.source)<<besideSourceShift
 	}
 	if slices.ContainsFunc(r.Details, func(d route.Detail) bool { return d.Carried || d.RTT > 0 }) {
 		flags |= hasDetails
@@ -165,18 +163,11 @@ func kindAndTime(key []byte) (rowKind, route.Time) {
 	return rowKind(rest[timeSize]), at
 }
 
-func sourceOf(flags uint64, shift int, sketch uint64) routeset.Source {
-	if flags&sketch != 0 {
-		return routeset.Sketched
-	}
-	return routeset.Source(flags >> shift & 3)
-}
-
 // decodeRow reads a row, with or without its details.
 func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	in, dest := blob.NewReader(value), s.table.Addr(destOfKey(key))
 	fate, flags := in.Uint(), in.Uint()
-	r := row{sample: sample{fate: FateKind(fate & 7), event: event.ID(fate >> 3), source: sourceOf(flags, sourceShift, isSketch)}}
+	r := row{sample: sample{fate: FateKind(fate & 7), event: event.ID(fate >> 3), source: routeset.Source(flags >> sourceShift & 3)}}
 	r.Mixed = flags&isMixed != 0
 	if r.kind, r.At = kindAndTime(key); r.kind == repeatRow {
 		r.At = route.Time(in.Uint())
@@ -187,7 +178,7 @@ func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	hops := readHops(&in, s.table, nil, 1)
 	r.Route = ending.Join(hops, dest)
 	if flags&hasBeside != 0 {
-		r.beside = &sample{source: sourceOf(flags, besideSourceShift, besideSketch)}
+		r.beside = &sample{source: routeset.Source(flags >> besideSourceShift & 3)}
 		r.beside.At, ending = r.At-route.Time(in.Int()), routeset.Ending(in.Uint())
 		head, tail := in.Below(len(hops)+1), in.Below(len(hops)+1)
 		r.beside.Route = ending.Join(append(readHops(&in, s.table, hops[:head], tail+1), hops[len(hops)-tail:]...), dest)

@@ -25,8 +25,6 @@ type VantagePoint struct {
 	Lease      lease.Record `cbor:"4,keyasint"`
 	// Discovered is the latest time at which one of its paths may have got its first route.
 	Discovered route.Time `cbor:"52,keyasint,omitempty"`
-	// Sketched is the time of the latest of those that was a Sketch.
-	Sketched route.Time `cbor:"63,keyasint,omitempty"`
 	// Removed vantage points have no paths. They keep their lease, so that old batches are still known.
 	Removed bool `cbor:"5,keyasint,omitempty"`
 	// Stops says when its prober was not watching, and what it is doing now.
