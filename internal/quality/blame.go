@@ -111,6 +111,15 @@ func (e *evidence) unexplained(s Symptom, x *suspect, explained []bool) (later C
 	return later, places
 }
 
+// fitsAsWell reports whether another link explains a suspect's probes nearly as well. It may have too few behind it to be a suspect itself.
+func (e *evidence) fitsAsWell(s Symptom, x *suspect, other *Crossing, rival *suspect) bool {
+	if rival != nil {
+		return !rival.cleared && rival.score > x.score-incumbency
+	}
+	c := &e.links[x.link]
+	return !e.cleared(s, other) && support(other.all(s), c.Beyond.Counts[s].Share(), e.background(s, c.all(s))) > max(x.score-incumbency, 0)
+}
+
 // blame returns the links at which a symptom arises, each with whether no other explains it nearly as well, and the next minute's leads.
 // A culprit accounts for all the probes that crossed it, and the next suspect must stand on those that are left.
 func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) (culprits map[uint32]bool, leads []Lead) {
@@ -131,7 +140,7 @@ func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) 
 		sure := !x.cleared
 		for _, i := range x.witnesses {
 			for _, link := range e.witnesses[i].Links {
-				if rival := byLink[link]; !explained[i] && rival != nil && rival != x && !rival.cleared && rival.score > x.score-incumbency {
+				if sure && !explained[i] && link != x.link && e.fitsAsWell(s, x, &e.links[link], byLink[link]) {
 					sure = false
 				}
 			}

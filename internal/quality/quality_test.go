@@ -167,3 +167,22 @@ func TestALastingDelayIsGivenUpAndThenUsual(t *testing.T) {
 		t.Errorf("it ended as %+v, and the link is %+v", all[0], w.link('n'))
 	}
 }
+
+// A failover leaves a minute with few probes, so that the slow link may have too few behind it to be blamed.
+func TestALinkIsNoSureCulpritIfTheNextFitsAsWell(t *testing.T) {
+	slow := func(probes uint32) quality.Tally {
+		return quality.Tally{Counts: [quality.Symptoms]quality.Count{{Of: probes, Bad: probes}, {Of: probes}}, Replies: probes}
+	}
+	r := &quality.Report{All: slow(20), Links: []quality.Crossing{
+		{Link: quality.Link{Hop: routetest.Hop('m')}, Beyond: slow(20)},
+		{Link: quality.Link{Hop: routetest.Hop('n')}, At: slow(16), Beyond: slow(4)},
+	}}
+	for range 4 {
+		r.Witnesses = append(r.Witnesses,
+			quality.Witness{Links: []uint32{0, 1}, Bad: [quality.Symptoms]uint32{4}, AtLast: true},
+			quality.Witness{Links: []uint32{0, 1}, Bad: [quality.Symptoms]uint32{1}})
+	}
+	if first := new(quality.State).Advance(1, []*quality.Report{r}).Links[0]; first.Worst() != quality.Here || first.Sure {
+		t.Errorf("the first link has %+v", first)
+	}
+}
