@@ -4,7 +4,7 @@ The product's tests were written with the product, and share its blind spots. So
 promises, the manual and the API alone, without reading `internal/lab/promise`, `chaos` or `score`. After the planner, the ledgers, the catalog and the replicas
 were rewritten, another separate model added six checks, ran it again and reviewed the changed tests. That one also made six of the fixes, so those had no outside check of their own.
 A third, which made no fix, repeated all that in [the eighth check](#the-eighth-check), and a fourth in [the ninth](#the-ninth-check).
-[The tenth](#the-tenth-check), [the eleventh](#the-eleventh-check) and [the twelfth](#the-twelfth-check) are of format 3, and used another harness.
+[The tenth](#the-tenth-check), [the eleventh](#the-eleventh-check), [the twelfth](#the-twelfth-check) and [the thirteenth](#the-thirteenth-check) are of format 3, and used another harness.
 
 **At `b595929`, four runs, of 3 and of 5 servers, found no breach in 54 checks.** In the two of upkeep, three checks had no case.
 Two upgrades from 0.1.0 changed nothing that the audit compares, but for adding the field `rounds`. Later runs, at `ddcd2f6` and `536944f`, found the same.
@@ -47,6 +47,56 @@ and another fails, and at last some of a border's paths move, under about 450 ca
 
 Each check must have cases to look at, and must notice a breach planted in a copy of that run's record. A run has few events, so 2h, 4h, 4i and
 the alert checks have few cases. The seed does not fix the timing, so a seed that passes after a fix is weak evidence for that fix.
+
+## The thirteenth check
+
+A model that wrote none of the product checked [growth and rolling upgrades](changing-while-running.md), [delay](delay-and-loss.md), and faults that no recorded run had met. It used the tenth check's harness.
+**No run broke one of the five promises. Two smaller ones were broken**, and the checker fixed both.
+
+| New fault | How |
+|---|---|
+| Power loss, of a minority or of all | Each server has an ext4 file system in a file. It is killed, and goes on from a copy of what had reached that file. An unsynced marker was lost every time |
+| A full disk | That file system is filled under load, and the server is started once while it is still full |
+| Wrong clocks | Every 2 s, the wall clock of a prober or of one of a fixed minority of servers jumps to between 3 s and 100 days off, either way |
+| Growth | From 2 shards to 11 or more, during backups, and while a server is paused and then resumed or emptied. Four of the six probers are in added shards |
+| A rolling upgrade | To the same code with version 2. One server goes back early, and the last goes back as the version rises |
+
+| New promise | Check |
+|---|---|
+| [Shards can be added while it runs](../docs/recovery.md#adding-shards) | S1: a read shows every vantage point acknowledged before it, once, even at a server that slept through its placement. S2: none moves, and no shard goes. The older checks cover cursors |
+| A backup has all that was acknowledged | S3: so does each one that is restored, and a salvage with one disk from before most of the growth |
+| [The version rises once all are upgraded](../docs/operations.md#upgrading-to-a-later-release) | S4: not sooner, and it never falls. The old build runs until then, and refuses afterwards |
+| [Only a slow link is blamed](../docs/delay-and-loss.md) | Q1: one link adds 40 ms, and no other is blamed for sure. Q2: a minute once served stays the same, and no fault ends the degradation |
+
+Every run is listed. Three shared six cores, with other tests beside them. On six servers with `--replicas 3`, one failed at a time.
+
+| Commit | Servers, seed | Calls | Faults of servers, probers | Breaches of the 63 checks |
+|---|---|---|---|---|
+| `13963fc`, `75b90eb` | 403, 405, 406, 413, 415 | | | void. In four, a power loss emptied the harness's own unsynced copy of an old disk, which the server refused. In one, a disk of 400 MB filled |
+| `75b90eb` | 6, 416 | 38,419 | 16, 12 | **6 calls were refused as invalid** |
+| | 3, 423; TLS | 37,610 | 17, 14 | **A healthy link was blamed for sure**, in one minute |
+| | 5, 425 | 43,774 | 17, 11 | **One such refusal.** One `as_of` was just over 0.1 s before its call, at a server with a wrong clock during the upgrade |
+| `20bb940` and the second fix | 3, 433; TLS | 23,133 | 11, 11 | none; two checks had no case |
+| | 5, 435 | 26,575 | 9, 11 | none; one had no case |
+| | 6, 436 | 23,140 | 12, 11 | none; one had no case |
+
+Three plants went unnoticed at first: one fell in a fault, one dropped no row, and every pause was short enough for a fault to excuse. The plants were mended and longer pauses added; no check was eased.
+In 433 and 435 the full disk stopped no server within 15 s. When every disk really lost its last 15 s, 22 checks failed.
+
+| Found | Outcome |
+|---|---|
+| After a growth, a server that came back empty refused its peers' calls about added shards as invalid. For half a second healthy servers passed that on, and clients do not retry it | Fixed in `20bb940` |
+| In a minute that a failover had cut short, the slow link had too few probes beyond it to be a suspect. The link before it then had no rival | `29efaf4` makes that "on or near" |
+| [Sketches](sketches.md), since taken out: the trace that corrected one carried its first hops, and dropped `partly_predicted` though they were never probed on that path. That was 15 of 9,900 reads. Early on, 19 of 1,330 were wrong and current | Open, if sketches return |
+
+| Also tried, outside the record | Result |
+|---|---|
+| Upgrades with a key from `78dd322` and `1fb2b1e`, under imports and with an event open: stopped, killed, and without power, the last two again during the first seconds | All six opened whole, and so did their backups. Tokens, a revocation and old probers held. Old vantage points kept their history through a growth. The event closed 2 s after its repair, at a budget of 60 |
+| Five midnights with `--retain-days 2`, each with a kill, a power loss, an old disk or a wipe | Nothing went early, in 2,500 reads. Older rows and events went, but for each path's last route before the kept days, which the script first took for a breach |
+| Five salvages of disks from before and after a growth | Each had what its disks held, and took further writes and shards |
+| Older leads: a torn page; a black hole that was open in a backup; survivors that hold probers after a restore; a zeroed log of 0.1.0; `restore` without `--replicas` | None showed, in one try each |
+
+**Not run:** a prober's power loss or full disk; torn or reordered writes within a disk; clocks that run at a wrong rate, or a majority wrong in different ways; a version that changes any rule; loss on a link; alerts; the hop cap; IPv6; full size.
 
 ## The twelfth check
 
