@@ -72,3 +72,36 @@ Since that run, unknown hops wait until the vantage point's other paths have rou
 But half would have a wrong hop at some balancer, and the index holds one route for a path. So an event during discovery finds only the share that is known.
 
 **Forks at rationed routers last.** A walk that cannot get its reply leaves the hop unknown, and the round that asks such hops again uses full traces. One check would do.
+
+## Carrying it to today's planner
+
+That planner takes a sketch for an import, so its guards against stale imports apply. [Small cold starts](sketches/cold.sh) showed what else it needed.
+
+| Seen | Change | Gain |
+|---|---|---|
+| A sketch that was begun on a detour, and ended after the undo, was current | A sketch says when it was begun, and the undo doubts it | 1 wrong route became 0, in one run |
+| A false event of 11 paths, in one of 12 runs | A change that contradicts no probed hop does not vouch for an event | That run then had none |
+| A sketch ended before a TTL at which a router had answered | Such a path is left to a full trace | Not measured alone |
+| An undo doubts every sketch of its time, and tracing them took half of the probes | They get a quarter of their weight until the sketching is done | A later event's recall went from 88 to 94%, in one run |
+| Checkpoints lacked the time of the last sketch, so after a restart an event's old route would have lost its mark | It is saved | Found by reading |
+
+| Eight unseen seeds, 10003 to 10031 | Full traces | Sketches |
+|---|---|---|
+| Probes a path | 24.5 | 6.2 |
+| Paths known at the end | 24% | 78% |
+| Of those, right; by sets | 92%; 97% | 90%; 96% |
+| False events | 0 | 0 |
+| `wrong_current` | 2 | 8, of which 7 in one run |
+
+For each known path, the wrong routes are about as many. But once other work had been merged, the worst run, seed 10015, gave 14. The other seven then had none. Those that we read on tuning seeds were mostly [detours that were found before their event](bugs/detour-discovered-early.md).
+With 200 vantage points of one provider, after 40 s, sketches knew 20% of the paths and had 99% right; full traces knew 4%, and had 87% right.
+On real routers all 1,800 routes equalled scamper's. One `bench` with a killed leader, a partition and killed probers broke no promise. Full size was not run.
+
+**A sketch could be backdated.** On that later build, seed 10003 had 13 unaccounted paths. A walk had waited 72 s for a rationing router after its last probe, and was stored with that probe's time.
+So its history crossed the link of a round that had closed meanwhile. A walk whose last probe is over 3 s old now asks its latest reply again before it is stored. That run then had none.
+
+**At full size it broke the fourth promise,** before that fix: on real servers, a core link's failure during a cold start left 9,328 of 276,860 checked paths unaccounted. The six that were read were sketches dated 3 to 75 s
+before the change, which fits backdating. Three further events of 5,600 to 27,500 paths opened after the undo, apparently paths that had been sketched on the detour coming home. One was scored as false.
+
+**So it was taken out.** [The port](sketches/todays-planner.patch) and [the fix](sketches/no-backdating.patch) are kept. With the fix, the eight seeds had no unaccounted path and 3 wrong routes,
+but they were no longer unseen, and the most rationed ones knew fewer paths (66% for 82% in the worst). The fix has no test of its own, and was not run at full size.

@@ -25,6 +25,7 @@ var issues = map[string]show{
 	"partial-return-unseen":           goTest("internal/plan", "TestPathsThatReturnWithoutTheRestAreSeenBack"),
 	"imported-on-detour":              goTest("internal/plan", "TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair"),
 	"discovered-on-detour":            goTest("internal/plan", "TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged"),
+	"cold-start-wrong-current":        score("knownissues/cold-start.yaml", "wrong_current", 0, 3035, 1, 2, 3),
 	"upgrade-detour-as-old-route":     goTest("internal/store/shard", "TestADetourThatFormat1SawUndoneIsNoOldRoute"),
 	"slow-across-failover":            goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"healthy-link-blamed":             goTest("internal/quality", "TestManyRationingRoutersThatAreEachSeldomAskedAreNoLoss"),
