@@ -47,7 +47,7 @@ So they gain about 3 points, where the first table adds up to 8.
 
 ## What we chose
 
-**We left them out.** Three stories fail with them, in 5 of 48 runs against none without.
+**We took five, and left out the sweep.** Three stories fail with all six, in 5 of 48 runs against none without.
 
 | Test | What goes wrong |
 |---|---|
@@ -55,7 +55,20 @@ So they gain about 3 points, where the first table adds up to 8.
 | `TestABlackHoleBeforeSilentHostsKeepsItsPaths` | Only 30 of 900 paths are served as dark |
 | `TestAHoleBehindAnAddedHopLeavesNoEventOpen` | An event stays open after its undo |
 
-Without the sweep all three pass on their usual seeds. We have not found why it breaks them, nor measured the other five changes without it.
+Without the sweep all three pass on their usual seeds. We have not found why it breaks them.
+
+The other five were run against `20bb9403` on 150 further seeds, 7003 to 7599, in three batches.
+
+| | Without | With |
+|---|---|---|
+| Reached, of 348, 326 and 350 | 214, 198, 196 | 227, 215, 215 |
+| Mean `verified_120` | 0.54 | 0.54 |
+| Runs with a wrong answer | 15 | 16 |
+| False events; `false_undone`; `false_verified`; `wrong_current` | 11; 3; 2; 0 | 11; 6; 20; 1 |
+| CPU seconds | 7,850 | 7,570 |
+
+That is 4.8 points. The wrong answers fall mostly on other seeds with each build, and are too few to tell whether they rose.
+`TestALinkThatFailsAgainSlowlyAfterItsDetourHadFailedIsReportedWhole` failed on one of its usual seeds with the five on that base. It passes on the base on which they landed, by chance: there it fails 3 of 40 plays, with them or without.
 
 ## What to try next
 

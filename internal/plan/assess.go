@@ -38,7 +38,9 @@ func (q *inquiry) assess(now route.Time, while time.Duration) {
 	for _, t := range q.parts {
 		if t != nil {
 			room := int(float64(t.v.budget)*(while.Seconds()+otherAhead)) + 2
+			before := q.wrong
 			all = append(all, t.assess(room)...)
+			t.wrong = q.wrong - before
 			p.work += uint64(2 * len(t.groups))
 			p.pause()
 		}
@@ -88,6 +90,14 @@ func (t *part) witnessed() bool {
 	return !t.shown.IsEmpty() || slices.ContainsFunc(t.groups, func(g group) bool { return g.seen > 0 })
 }
 
+// cannotTell reports whether the vantage point's own probes have drawn no usable reply, at a site that nearly all paths have left.
+func (t *part) cannotTell() bool { return !t.silenced.IsEmpty() && t.q.model.Rate() >= 0.9 }
+
+// presses reports whether the site needs all the probes that it can get, and enough of its errors are this vantage point's.
+func (t *part) presses() bool {
+	return t.q.urgency() > pressing && t.wrong > settled*float64(t.e.size())
+}
+
 // tally adds a group's open members to the site's totals, and returns the chance that its standing is wrong.
 func (q *inquiry) tally(g *group) (wrong float64) {
 	open, chance := float64(g.open), float64(g.chance)
@@ -105,7 +115,7 @@ func (t *part) assess(room int) (best []candidate) {
 	q, p := t.q, t.e.p
 	restate, bar := false, float32(0)
 	t.picks = t.picks[:0]
-	witnessed := t.witnessed()
+	witnessed := t.witnessed() || t.cannotTell()
 	for i := range t.groups {
 		g := &t.groups[i]
 		if i%4096 == 4095 {

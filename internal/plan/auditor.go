@@ -100,6 +100,7 @@ func (a *auditor) read(now route.Time, d routeset.Dest, r route.Route, aims []in
 		a.Record(d, search.Moved) // unless a trace clears it
 		imported, _ := a.v.Routes.Imported(d)
 		t := traceTask(d, ttl, probe.Verify)
+		t.spreads = !a.p.excused(path{a.v, d}, r, r.At(aims[0]), f.Result.Hop)
 		t.done = func(now route.Time, f *shard.Finding) {
 			if f != nil {
 				a.Record(d, a.judge(now, d, r, f.Result.Trace.Route, imported))

@@ -233,7 +233,7 @@ func (q *inquiry) believes(now route.Time, chance float64, sign familiarity) boo
 	if q.age(now) < converging {
 		return sign >= familiar || chance >= surprising
 	}
-	return chance >= 0.9 || q.age(now) < pursuit && (chance >= surprising && sign >= familiar || chance >= 2*surprising || chance > 0 && sign == typical)
+	return chance >= 0.9 || q.age(now) < pursuit && (chance >= 2*surprising || chance > 0 && sign >= familiar)
 }
 
 // take makes a traced change part of the site.

@@ -17,6 +17,8 @@ import (
 type part struct {
 	*account
 	q *inquiry
+	// wrong is its part of the errors that the site expects.
+	wrong float64
 
 	dests   []routeset.Dest
 	marks   []mark
