@@ -80,6 +80,21 @@ The undo that had [paused probing for 81 s](busy-servers.md) no longer does: the
 So some traces drew no reply at all, with their first two hops carried over, and were stored as dark. The path that we followed had truly changed, but the scorer takes no rationed probe as proof.
 The [three of an earlier run](steady-cost.md#the-verdict) were in the same event, and probably had this cause. It is not mended.
 
+### A cold start
+
+[The scenario](scaling/cold.yaml) ran once each way, and both runs broke a promise.
+
+| | With sketches (`82ec16f6`) | Without |
+|---|---|---|
+| Paths unaccounted for | 9,328 of 276,860 | 0 of some 28,000 |
+| Probes per path | 5.4 | 32 |
+| Cores; GiB | 5.3; 6.5 | 2.7; 3.3 |
+| p99 of reads, ms | 105 | 25 |
+
+The sketches at fault were dated before the change, and seem to have been stored late. Sketches were taken out.
+
+Without them there were **484 `lost_observations`**. The five that we read were first traces of paths with no route, at least three of which changed during the trace. They are in the history, but the path's last check stays at zero, since `routeset.Set.Check` ignores a path without a route. It is not mended.
+
 ### What is left
 
 - **CPU.** Without its planner a server takes over two cores, and no part of that is large. The reads' p99 follows: it is 20 to 30 ms before an event, and several times that once the cores are full.
