@@ -39,8 +39,13 @@ func (s *Set) Checkpoint() func() Stored {
 	}
 	lent := s.lend()
 	if s.saved.allStamps || uint64(s.saved.restamped.count) > s.tracked.GetCardinality()/4 {
-		routed := roaring.AndNot(s.tracked, s.unrouted)
-		parts[timesPart] = func() []byte { return lent.encode(routed) }
+		stamped := roaring.AndNot(s.tracked, s.unrouted)
+		for d := range Dests(s.unrouted) {
+			if s.stamps.get(d) != (stamp{}) {
+				stamped.Add(uint32(d))
+			}
+		}
+		parts[timesPart] = func() []byte { return lent.encode(stamped) }
 		s.saved.restamped = Marks{}
 	}
 	parts[recentPart] = s.captureRecent(lent)

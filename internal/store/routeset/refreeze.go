@@ -25,11 +25,11 @@ func (s *Set) Graft(pack *routepack.Pack) (rest []routepack.Path) {
 	fresh, dests := make([]routepack.Path, 0, len(all)), make([]Dest, 0, len(all))
 	for i, p := range pack.Paths {
 		d := all[i]
-		if s.stamps.get(d) != (stamp{}) {
+		if s.stamps.get(d).measured() != 0 {
 			rest = append(rest, p)
 			continue
 		}
-		s.setStamp(d, newStamp(p.At, p.At, ImportSource(pack.OwnFlow)))
+		s.setStamp(d, newStamp(p.At, max(p.At, s.stamps.get(d).checked()), ImportSource(pack.OwnFlow)))
 		fresh, dests = append(fresh, p), append(dests, d)
 	}
 	if len(fresh) == 0 {

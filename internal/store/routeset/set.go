@@ -83,7 +83,7 @@ func (s *Set) Has(d Dest, ttl int, hop route.Addr) bool {
 }
 
 // Times returns when the path was last traced, and when any probe on it was last answered.
-// Both are zero if it has no route.
+// The first is zero if it has no route.
 func (s *Set) Times(d Dest) (measured, checked route.Time) {
 	st := s.stamps.get(d)
 	return st.measured(), st.checked()
@@ -167,9 +167,9 @@ func (s *Set) Refresh(d Dest, at route.Time, source Source) {
 	s.restamp(d, newStamp(at, max(at, s.stamps.get(d).checked()), source))
 }
 
-// Check records that a probe on a path with a route was answered.
+// Check records that a probe on a tracked path was answered.
 func (s *Set) Check(d Dest, at route.Time) {
-	if st := s.stamps.get(d); st != (stamp{}) && at > st.checked() {
+	if st := s.stamps.get(d); at > st.checked() && (st != stamp{} || s.tracked.Contains(uint32(d))) {
 		s.restamp(d, newStamp(st.measured(), at, st.source()))
 	}
 }

@@ -49,8 +49,8 @@ func (m *model) Put(t *rapid.T) {
 
 func (m *model) Probe(t *rapid.T) {
 	d, at := m.dest(t), drawTime(t)
-	if m.set.Check(d, at); m.paths[d].measured != 0 {
-		p := m.paths[d]
+	m.set.Check(d, at)
+	if p, tracked := m.paths[d]; tracked {
 		p.checked = max(p.checked, at)
 		m.paths[d] = p
 	}
@@ -92,7 +92,7 @@ func (m *model) Graft(t *rapid.T) {
 		if e.Add(m.table.Addr(d), r, at); m.paths[d].measured != 0 {
 			taken++
 		} else {
-			m.paths[d] = path{r, at, at, routeset.ImportedOwnFlow}
+			m.paths[d] = path{r, at, max(at, m.paths[d].checked), routeset.ImportedOwnFlow}
 		}
 	}
 	pack, err := routepack.Decode(e.Packs()[0])

@@ -45,7 +45,7 @@ const timeBits = 44
 // MaxTime is the latest time that can be stored, in the year 2527.
 const MaxTime route.Time = 1<<timeBits - 1
 
-// stamp packs a path's two times and its source into 12 bytes. The zero stamp means that it has no route.
+// stamp packs a path's two times and its source into 12 bytes. With no time of measurement it has no route.
 type stamp struct{ measuredLow, checkedLow, high uint32 }
 
 const (

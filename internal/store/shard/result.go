@@ -173,6 +173,9 @@ func (s *State) storeCheck(vp *VantagePoint, d routeset.Dest, x Doubt) Verdict {
 	}
 	if measured, _ := vp.Routes.Times(d); x.At < measured {
 		return Late
+	} else if measured == 0 {
+		vp.checkUnrouted(d, x.At)
+		return Unknown
 	}
 	if vp.Routes.Check(d, x.At); vp.Routes.Has(d, x.TTL, x.Hop) {
 		return Confirmed
@@ -180,6 +183,13 @@ func (s *State) storeCheck(vp *VantagePoint, d routeset.Dest, x Doubt) Verdict {
 	var buf [route.MaxHops + 1]route.Addr
 	current, _ := vp.Routes.Route(d, buf[:0])
 	return s.judge(vp, current, x.TTL, x.Hop)
+}
+
+// checkUnrouted notes an answer on a path that has no route. Entries of formats 1 and 2, which have no record of stops, kept none.
+func (v *VantagePoint) checkUnrouted(d routeset.Dest, at route.Time) {
+	if v.Stops.Begun() {
+		v.Routes.Check(d, at)
+	}
 }
 
 // judge compares one answered probe with a route.
@@ -211,6 +221,7 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 		return NoReply, nil
 	case held == nil:
 		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}})
+		vp.checkUnrouted(d, trace.At)
 		return Unknown, nil
 	}
 	if t.stale = !a.format1 && vp.carriesStaleHops(d, *t); t.stale {

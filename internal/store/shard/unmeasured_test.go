@@ -25,6 +25,23 @@ func TestAFirstTraceThatHeardNothingOrIsMixedGivesNoRoute(t *testing.T) {
 	f.want(f.staleness(), "fresh")
 }
 
+func TestAnAnswerOnAPathWithNoRouteMovesItsCheckedTime(t *testing.T) {
+	f := newFixture(t)
+	f.apply(Entry{Now: start, AddVPs: []route.VP{"vp"}, Tracking: &Tracking{Add: reached("x").Hops}})
+	f.VP("vp").Stops.Begin(start, start)
+	want := func(at int) {
+		t.Helper()
+		if measured, checked := f.VP("vp").Routes.Times(f.dest("x")); measured != 0 || checked != second(at) {
+			t.Errorf("measured at %d and checked at %d, want 0 and %d", measured, checked, second(at))
+		}
+	}
+	f.traceOf("x", route.Trace{Route: reached("A B A B x"), At: second(2), Mixed: true})
+	want(2)
+	f.check("x", 2, "B", 3)
+	f.restart()
+	want(3)
+}
+
 func TestARouteWhoseProbesCannotBeSentStaysButIsNotCurrent(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A B x")
