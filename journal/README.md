@@ -14,7 +14,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Beliefs and causes: the second planner](beliefs-and-causes.md)
 - [Keys: what makes changes one event, and what makes them none](keys.md)
 - [Gates: 1,700 lines that gained nothing on fresh seeds](gates.md)
-- [Sixteen trials at once](sixteen-trials.md)
 - [False events, and probes that routers drop](noise.md)
 - [What real routers taught the planner](real-routers.md)
 - [A share for every kind of work](shares.md)
@@ -24,9 +23,11 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Hints from the routers](router-feeds.md)
 - [Holding discovery to the cap](hop-cap.md)
 - [Discovering routes from nothing](discovery.md). Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).
+- [Discovering a path for a few probes](sketches.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Everything that 0.2.0 fixed](fixed-in-format-2.md)
 - [Cuts that a roll call does not see](small-cuts.md)
+- [Sixteen trials at once](sixteen-trials.md)
 - [Withholding a small event's inferences](withheld-inferences.md)
 
 ## The model, which was built and not merged
@@ -44,7 +45,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Current routes, from switches](current-from-switches.md)
 - [What the model may claim](claims.md)
 - [A router's word as evidence](feeds.md)
-- [Discovering a path for a few probes](sketches.md)
 - [Making the model fit to run](model-cost.md)
 - [What the planner costs at full size](planner-cost.md)
 - [Bounding the model's work](model-budgets.md)
@@ -104,8 +104,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What a server spends as it ages](steady-cost.md)
 - [Why a busy server is slow, and the first whole 70 minutes](busy-servers.md)
 - [Full size on separate machines](scaling.md)
-- [Sizing runs since release 0.1.0](earlier-sizing.md)
 - [Sizing runs up to release 0.1.0](sizing-runs.md)
+- [A failover on servers that have no cores to spare](busy-failover.md)
+- [Sizing runs since release 0.1.0](earlier-sizing.md)
 
 ## What operators are told
 

@@ -1,6 +1,6 @@
 # Discovering a path for a few probes
 
-*This is about [the model, which was not merged](going-on.md). The code that it names is in that entry's patch.*
+*Sketches are not in the product. They were built for [the model](going-on.md), then carried to the planner, and taken out again.*
 
 ## The problem
 
