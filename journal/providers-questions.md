@@ -66,6 +66,7 @@ All was done on the command line. `GetImpact`, `GetSummary`, `/events` and seven
 **One outage paged nobody.** The last router dropped 32 prefixes. Their paths were stored as dark, but there was no event after 160 s.
 [Cuts were counted](small-cuts.md) by the first hop that they lost, which here is each path's own destination. They are now counted by the router before it.
 Of 40 stories of that kind, 11 passed before and all do now. On FRR the event then had just those 96 paths, and paged after 27 s. `host-rations` still makes no event, and six drawn scenarios scored the same with and without it.
+A smaller share waits for its paths' turns. With 216 of 5,940 dropped, on a build that still sketched first routes, it paged after about two minutes and had 163 after six. It said then that up to 68 more might have moved.
 
 Two sentences claimed too much, and were reworded.
 `impact` of a detour said that its paths had never been seen off it, though they had just come from elsewhere.
