@@ -35,5 +35,4 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **From the thirteenth independent check**
 - One slow link can have two degradations: one "on or near" the link before it, from a minute with few probes, and then its own. The first stays open. Seen in 2 of 6 runs.
-- All servers were killed 3 s after a link failed. Two of 180 paths had been traced on the detour by then. The event was dated 17 s late, and had them as `inferred_unchanged` 110 s later. Seen once, at `f264f1e`.
 - One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.

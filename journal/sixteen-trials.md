@@ -70,6 +70,9 @@ The other five were run against `20bb9403` on 150 further seeds, 7003 to 7599, i
 That is 4.8 points. The wrong answers fall mostly on other seeds with each build, and are too few to tell whether they rose.
 `TestALinkThatFailsAgainSlowlyAfterItsDetourHadFailedIsReportedWhole` failed on one of its usual seeds with the five on that base. It passes on the base on which they landed, by chance: there it fails 3 of 40 plays, with them or without.
 
+On the 50 reporting seeds, the whole build at `45feeb3e` reached 217 of 342 against 206 at `b407afb`, a difference of -1.2 to +7.6 points. With the truth frozen it reached 199 against 202.
+It had 5 false events against 2, and 6 `false_verified` against none. That build has other changes to the planner too.
+
 ## What to try next
 
 - Find the sweep's three faults. The first is a false proof, so it may be within reach of other probes too.
