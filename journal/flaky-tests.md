@@ -36,3 +36,9 @@ The race detector's run was mostly one search in the scorer's test, which compar
 
 `TestImpactKnowsADetourOnceThereHasBeenOne` failed in 7 of 32 copies on four cores under the race detector, and in none of 24 without it. It was the product's fault.
 An event of a few seconds could guess that the new link was its cause, and `impact` looked for rounds only by their causes. It now also goes by the hops that their paths left.
+
+## An undo that emptied its event
+
+`TestShardsAreAddedDuringAnEvent` failed in 2 of 20 copies on four cores under the race detector: the closed round had 112 or 355 of its 400 paths. That too was the product's fault.
+Paths that are back look like paths that never moved, and a shard took its reports back after 15 s at the latest. We infer that a starved pool took longer than that to close the round.
+A story that cuts the pool off for 15 s at the undo failed on 12 of 12 seeds. A shard now takes nothing back while nine in ten of its looks find paths back, and the story fails on 1 of 40.

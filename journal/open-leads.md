@@ -23,6 +23,8 @@ Faults that independent models saw while testing format 3, and that have neither
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
   Its port cannot have been given to another test or an outgoing connection: `loopback.Claim` holds it, below the kernel's range. A reading of the links and the handshake found no state that would last.
   Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
+- Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
+  `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
 - The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
 **From the eleventh independent check**

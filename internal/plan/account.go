@@ -334,9 +334,12 @@ func (e *dossier) publish(now route.Time, last bool) {
 // time to tell which it is, and not while paths are returning, unless that goes on and on.
 const recantAfter, recantBy = time.Second, 15 * time.Second
 
+// allBack is the share of the panel's looks from which it is an undo, however long the pool takes to say so.
+const allBack = 0.9
+
 func (a *account) mayRecant(now route.Time) bool {
 	waited := now.Sub(a.recantedAt)
-	return !a.recanted.IsEmpty() && (waited >= recantAfter && !a.e.stirring(now) || waited >= recantBy) && a.e.Status.Live()
+	return !a.recanted.IsEmpty() && (waited >= recantAfter && !a.e.stirring(now) || waited >= recantBy) && a.e.Status.Live() && a.e.panel.ebb < allBack
 }
 
 // keep adds to the paths that are believed to have moved those whose report cannot be taken back yet.

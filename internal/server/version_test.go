@@ -30,8 +30,16 @@ func backupOf(t *testing.T, c *servertest.Cluster) []byte {
 
 // awaitOnlyEvent waits until there is one event, which reports so many paths.
 func awaitOnlyEvent(t *testing.T, c *servertest.Cluster, status api.EventStatus, paths int) {
+	var events []*api.Event
+	defer func() {
+		if t.Failed() {
+			for _, e := range events {
+				t.Logf("event %d was last %v in round %d, with %v", e.GetId(), e.GetStatus(), e.GetRound(), e.GetTally())
+			}
+		}
+	}()
 	servertest.Await(t, fmt.Sprintf("one event that is %v with %d paths", status, paths), func() bool {
-		events := must(c.Client.ListEvents(t.Context(), &api.ListEventsRequest{})).GetEvents()
+		events = must(c.Client.ListEvents(t.Context(), &api.ListEventsRequest{})).GetEvents()
 		return len(events) == 1 && events[0].GetStatus() == status && int(events[0].GetTally().GetReported()) == paths
 	})
 }
