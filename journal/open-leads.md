@@ -25,6 +25,9 @@ Faults that independent models saw while testing format 3, and that have neither
   Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
 - Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
   `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
+- Seed 4876 of the simulation's workload `plain` founds a second cluster; the other 9,999 pass. One founder is wiped a second after the founding, and another had not yet joined, so two of three have no data.
+  The first is then restarted with `peers` that leave out the third, which is cut off. That is the known issue `founder-alone-again`.
+  The simulation means to give an empty server a peer that has the data, but seems to miss a disk that has seen only a founding. Neither it nor the product has been changed.
 - The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
 **From the eleventh independent check**
@@ -37,4 +40,5 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **From the thirteenth independent check**
 - One slow link can have two degradations: one "on or near" the link before it, from a minute with few probes, and then its own. The first stays open. Seen in 2 of 6 runs.
+- Five answers had an `as_of` 1.3 s early, at a server that had just restarted with one peer dead and the other's clock wrong.
 - One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.
