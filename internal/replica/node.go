@@ -42,9 +42,8 @@ type (
 // Catalog is the group that every server holds.
 const Catalog = roster.Catalog
 
-// LatestVersion is the latest cluster version that this build can follow. A release raises it if it logs, stores or asks of its peers
-// anything that the one before would misread, and does so only once Node.Version has reached it.
-const LatestVersion = 1
+// LatestVersion is the latest cluster version that this build can follow. Node.Version says which is in force.
+const LatestVersion = roster.LatestVersion
 
 // MaxShards bounds the shards of a cluster.
 const MaxShards = 1024

@@ -157,6 +157,9 @@ func submit(m *member, t *term, entry any, then onApply) (*replica.Proposal, err
 	if !t.live() {
 		return nil, errNotProposed
 	}
+	if e, ok := entry.(*shard.Entry); ok {
+		e.Version = m.all.node.Version()
+	}
 	data, err := codec.Marshal(entry)
 	if err != nil {
 		return nil, err

@@ -100,6 +100,20 @@ func TestAnUpgradeRollsDuringAnEvent(t *testing.T) {
 	restart(2, nextVersion)
 }
 
+func TestANewClusterBeginsAtTheVersionThatAllItsFoundersHave(t *testing.T) {
+	t.Parallel()
+	for _, oldest := range []int{replica.LatestVersion - 1, replica.LatestVersion} {
+		c := servertest.Plan(t, 3, server.Config{Shards: 1})
+		c.Configure(2, func(cfg *server.Config) { cfg.LatestVersion = oldest })
+		for i := range 3 {
+			c.Run(i)
+		}
+		if c.AwaitReady(); int(statusOf(t, c).GetClusterVersion()) != oldest {
+			t.Errorf("with a founder of version %d, it has %d", oldest, statusOf(t, c).GetClusterVersion())
+		}
+	}
+}
+
 func TestARestoreKeepsTheNumberOfReplicasUnlessItIsGivenOne(t *testing.T) {
 	t.Parallel()
 	file := backupOf(t, servertest.Start(t, 1, server.Config{Shards: 1, Replicas: 3}))

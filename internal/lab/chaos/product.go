@@ -126,7 +126,7 @@ func (p *product) load(vp *vantagePoint) {
 	}
 	p.after(nil, 500*time.Millisecond, func() { p.load(vp) })
 	for _, r := range p.leaders(vp.group) {
-		entry := &shard.Entry{Now: r.clocks().Time}
+		entry := &shard.Entry{Now: r.clocks().Time, Version: roster.LatestVersion}
 		for d := range destinations {
 			trace := route.Trace{Route: world{}.route(vp.number, d), At: dawn.Add(-time.Hour)}
 			entry.Records = append(entry.Records, route.Record{VP: vp.name, Dest: destination(d), Trace: trace, OwnFlow: true})
@@ -228,6 +228,7 @@ func (p *product) round(o *office) {
 		return
 	}
 	o.busy = true // for good, unless the entry is known to have committed
+	round.Entry.Version = roster.LatestVersion
 	o.propose(o.term, encode(round.Entry), func(outcome any, known bool) {
 		if out, _ := outcome.(shard.Outcome); known {
 			o.busy = false

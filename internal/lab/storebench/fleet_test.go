@@ -126,6 +126,7 @@ func (m *member) write(batch store.Batch, work func(kv.Writer)) {
 }
 
 func (m *member) apply(e shard.Entry) (out shard.Outcome) {
+	e.Version = roster.LatestVersion
 	data := must(codec.Marshal(e))
 	began := time.Now()
 	m.write(m.fleet.disk.Batch(), func(w kv.Writer) { out = must(m.Apply(data, w)).(shard.Outcome) })

@@ -19,7 +19,12 @@ func (n *Node) found() {
 		n.declined = true
 		return
 	}
-	must(n.begin(&roster.Genesis{Cluster: n.rand.Uint64() | 1, Roster: n.founders}))
+	founders := n.founders
+	if version := n.sharedVersion(founders); version > roster.FirstVersion { // so that nothing is ever stored by older rules
+		founders = founders.WithVersion(version)
+		n.version = max(n.version, version)
+	}
+	must(n.begin(&roster.Genesis{Cluster: n.rand.Uint64() | 1, Roster: founders}))
 	n.cfg.Log.Info("founded a new cluster", "servers", len(n.founders.Servers), "shards", n.cfg.Shards)
 }
 

@@ -36,10 +36,24 @@ func (n *Node) learnVersion(version int) bool {
 	return n.version <= n.cfg.LatestVersion
 }
 
+// sharedVersion returns the latest version that all these servers have said that their builds can follow.
+func (n *Node) sharedVersion(servers *roster.Roster) int {
+	version := n.cfg.LatestVersion
+	for _, s := range servers.Servers {
+		if id := roster.IDOf(s.Name); id != n.id {
+			p := n.peer(id)
+			if p == nil || p.report == nil {
+				return roster.FirstVersion
+			}
+			version = min(version, p.report.LatestVersion)
+		}
+	}
+	return version
+}
+
 // raiseVersion waits for every server, even one that is down or leaving, to be at work on a later build.
 func (n *Node) raiseVersion() {
-	version := n.cfg.LatestVersion
-	if version <= n.version {
+	if n.cfg.LatestVersion <= n.version {
 		return
 	}
 	for _, s := range n.Roster().Servers {
@@ -47,10 +61,9 @@ func (n *Node) raiseVersion() {
 			if r := n.groupReport(id, roster.Catalog); r == nil || !r.Whole || n.peer(id).report.Busy {
 				return
 			}
-			version = min(version, n.peer(id).report.LatestVersion)
 		}
 	}
-	if version > n.version {
+	if version := n.sharedVersion(n.Roster()); version > n.version {
 		// Only the catalog's leader succeeds, and it tries again at each tick.
 		_, _ = n.ChangeRoster(func(r *roster.Roster) (*roster.Roster, error) { return r.WithVersion(version), nil })
 	}

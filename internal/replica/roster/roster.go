@@ -64,8 +64,15 @@ type Roster struct {
 	GrownFrom int      `cbor:"9,keyasint,omitempty"`
 }
 
-// FirstVersion is the cluster version that every cluster begins with.
-const FirstVersion = 1
+// The cluster versions. A release adds one if it logs, stores or asks of its peers anything that the one before would misread,
+// or applies an entry in another way, and does so only once the cluster has reached it.
+const (
+	FirstVersion = 1 + iota
+	SecondVersion
+
+	// LatestVersion is the latest that this build can follow.
+	LatestVersion = iota
+)
 
 const leftKept = 64
 

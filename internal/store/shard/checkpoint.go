@@ -31,6 +31,8 @@ type head struct {
 	LastUndone route.Time               `cbor:"10,keyasint,omitempty"`
 	Strays     map[event.ID][]ChangeKey `cbor:"11,keyasint,omitempty"`
 	Sweep      sweepCursor              `cbor:"12,keyasint"`
+	// ClusterVersion is absent for the first.
+	ClusterVersion int `cbor:"21,keyasint,omitempty"`
 	// Format1 says that no entry of a later format has been applied yet.
 	Format1   bool               `cbor:"13,keyasint,omitempty"`
 	LastTime1 route.Time         `cbor:"40,keyasint,omitempty"`
@@ -89,7 +91,7 @@ const (
 // must be written, all at once and in turn; after one that was not, only Load makes the state fit to use.
 func (s *State) Checkpoint() func(kv.Writer) error {
 	h := head{
-		Format: formatVersion, Version: s.version, Now: s.now, RetainDays: s.retainDays, Days: slices.Clone(s.days),
+		Format: formatVersion, Version: s.version, Now: s.now, RetainDays: s.retainDays, Days: slices.Clone(s.days), ClusterVersion: s.clusterVersion,
 		Undecided: s.undecided.live(), LastUndone: s.lastUndone, Strays: maps.Clone(s.strays), Sweep: s.sweep, Format1: s.format1,
 		LastDay1: s.lastDay1, LastTime1: s.lastTime1, Oldest: maps.Clone(s.oldest), Watermark: s.watermark, Edited: s.edited,
 	}
@@ -228,6 +230,7 @@ func (s *State) load(value []byte) error {
 	if err != nil {
 		return err
 	}
+	s.clusterVersion = h.ClusterVersion
 	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/edit"
@@ -18,6 +19,8 @@ import (
 // Entry is one entry of a shard's log. Its fields are applied in order.
 type Entry struct {
 	Now route.Time `cbor:"12,keyasint"`
+	// Version is the cluster version when it was logged. That version's rules hold from this entry on. Zero stands for the first.
+	Version int `cbor:"21,keyasint,omitempty"`
 	// Excluded, if set, holds the numbers of all the destinations that are excluded from now on.
 	Excluded *roaring.Bitmap `cbor:"60,keyasint,omitzero"`
 	// Decisions were made before the entry's Saves were known.
@@ -116,7 +119,7 @@ func (s *State) Apply(entry []byte, rows kv.Writer) (any, error) {
 		s.spare = nil
 	}
 	if e.Now1 == nil {
-		return s.Do(&e.Entry, rows), nil
+		return s.doLogged(&e.Entry, rows), nil
 	}
 	if !s.format1 && s.version > 0 {
 		return nil, errors.New("a shard's log has an entry of format 1 after a later one")
@@ -134,8 +137,17 @@ type applier struct {
 	rebuilt, frozen int
 }
 
-// Do applies an entry. It may keep the entry's routes, which must not be modified afterwards.
+// Do applies an entry of a shard that has no replicas, by the latest rules unless it names a Version.
+// It may keep the entry's routes, which must not be modified afterwards.
 func (s *State) Do(e *Entry, rows kv.Writer) Outcome {
+	if e.Version == 0 {
+		s.adopt(roster.LatestVersion)
+	}
+	return s.doLogged(e, rows)
+}
+
+func (s *State) doLogged(e *Entry, rows kv.Writer) Outcome {
+	s.adopt(e.Version)
 	if s.format1 {
 		s.upgrade(rows)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -54,6 +55,7 @@ func (f *fixture) want(got any, want string) {
 }
 
 func (f *fixture) apply(e Entry) Outcome {
+	e.Version = cmp.Or(e.Version, roster.LatestVersion)
 	data, err := codec.Marshal(e)
 	f.ok(err)
 	out, err := f.Apply(data, f.rows)

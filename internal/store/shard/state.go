@@ -37,6 +37,8 @@ type State struct {
 	rows    kv.Reader
 	version uint64
 	now     route.Time
+	// clusterVersion is zero for the first, whose checkpoints lack it.
+	clusterVersion int
 
 	table   *routeset.Table
 	vps     []*VantagePoint
