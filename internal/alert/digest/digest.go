@@ -148,12 +148,11 @@ func (s Sample) scaleShare(n float64, paths uint32) uint32 {
 }
 
 func (m move) broken() bool {
-	return m.known && m.new.Route.Stop.Broken() && !m.old.Route.Stop.Broken()
+	return m.known && route.ReachOf(m.old.Route, m.new.Route) == route.Short
 }
 
-// fades reports whether a path that used to arrive now falls silent: in its own trace, or by a prediction that ends on the old route.
-// That does not show that it gets through.
+// fades reports whether a path's new route does not show how far it gets. A prediction that merely runs out on a detour is no sign of that.
 func (m move) fades() bool {
 	old, next := m.old.Route, m.new.Route
-	return m.known && next.Stop == route.Gap && old.Stop == route.Reached && (m.basis == traced || old.Crosses(next.At(len(next.Hops))))
+	return m.known && route.ReachOf(old, next) == route.Untold && (m.basis == traced || next.Stop.Broken() || old.Crosses(next.Last()))
 }

@@ -134,3 +134,13 @@ func TestAPathThatFallsSilentIsNotTakenToArrive(t *testing.T) {
 		t.Errorf("the impact is %v", a)
 	}
 }
+
+func TestPathsThatAFirewallAlwaysRefusedCanBeCutOff(t *testing.T) {
+	moved := func(next string, stop api.Stop) *api.Path {
+		return &api.Path{Destination: "240.0.9.1", OldRoute: hops("1.1 2.1 3.1 4.1", api.Stop_STOP_UNREACHABLE), NewRoute: hops(next, stop)}
+	}
+	d := describe(t, 3, moved("1.1", api.Stop_STOP_DARK), moved("1.1 2.1", api.Stop_STOP_UNREACHABLE), moved("1.1 5.1 3.1 4.1", api.Stop_STOP_UNREACHABLE))
+	if all := d.GetAll(); all.GetUnreachable() != 2 || all.GetUnknown() != 0 {
+		t.Errorf("two of three stop short of the firewall, and the impact is %v", all)
+	}
+}

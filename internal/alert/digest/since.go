@@ -9,7 +9,7 @@ func (s Sample) Dismiss(i int) { s[i].since = through }
 // Revise takes in a route that a path has had since the event.
 func (s Sample) Revise(i int, now route.Route) {
 	switch m := &s[i]; {
-	case now.Stop.Broken() && m.old.Route.Hops != nil && !m.old.Route.Stop.Broken():
+	case m.old.Route.Hops != nil && route.ReachOf(m.old.Route, now) == route.Short:
 		m.since = cutOff
 	case !FadesAtBreak(m.old.Route, m.new.Route, now):
 		m.since = through

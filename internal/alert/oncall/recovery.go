@@ -163,7 +163,7 @@ func rejoined(cause *api.Cause, old, detour, now route.Route) bool {
 	if len(atCause) > 0 {
 		left = atCause
 	}
-	return len(left) > 0 && !now.Stop.Broken() && !slices.ContainsFunc(left, func(hop route.Addr) bool { return !now.Crosses(hop) })
+	return len(left) > 0 && route.ReachOf(old, now) != route.Short && !slices.ContainsFunc(left, func(hop route.Addr) bool { return !now.Crosses(hop) })
 }
 
 // usualRoute returns a path's last route before an event that no other event had put it on, or nil.

@@ -48,8 +48,7 @@ func (p *recalled) take(place *border.Place, old, next route.Route) bool {
 	if at < 0 || i < 0 || place.On(next, p.Dest) >= 0 {
 		return false
 	}
-	// A path that never arrived may go round the place, and break where it did before.
-	cut := next.Stop.Broken() && (!old.Stop.Broken() || len(zones[i].Joined()) == 0)
+	cut := route.ReachOf(old, next) == route.Short
 	via := slices.DeleteFunc(zones[i].Joined(), func(hop route.Addr) bool { return hop == p.Dest || cut })
 	p.From, p.Via, p.CutOff = zones[i].Branch, via[:min(len(via), detourHops)], cut
 	return true

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -27,8 +28,16 @@ func (q *pathsQuestion) sift(page *api.ListPathsResponse) *api.ListPathsResponse
 	crosses := func(r *api.Route) bool {
 		return slices.ContainsFunc(r.GetHopRefs(), func(ref uint32) bool { return slices.Contains(hops, page.HopTable[ref]) })
 	}
+	table, _ := wire.ParseAddrs(page.HopTable) // they were spelt a moment ago
+	whole := func(r *api.Route) route.Route {
+		t, _ := wire.ParseTrace(&api.Route{Stop: r.GetStop(), IcmpCode: r.GetIcmpCode()})
+		for _, ref := range r.GetHopRefs() {
+			t.Route.Hops = append(t.Route.Hops, table[ref])
+		}
+		return t.Route
+	}
 	page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool {
-		broken := wire.Broken(p.GetNewRoute()) && !wire.Broken(p.GetOldRoute())
+		broken := wire.Broken(p.GetNewRoute()) && route.ReachOf(whole(p.GetOldRoute()), whole(p.GetNewRoute())) == route.Short
 		return q.Unreachable && !broken || byHop && !crosses(p.GetOldRoute()) && !crosses(p.GetNewRoute())
 	})
 	if q.Bare {
