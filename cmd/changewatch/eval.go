@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/scenario"
 	"changewatch.dev/changewatch/internal/lab/score"
 	"changewatch.dev/changewatch/internal/lab/summary"
+	"changewatch.dev/changewatch/internal/server/heap"
 )
 
 func init() {
@@ -69,7 +70,7 @@ func (c *evalCmd) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(min(max(100*leastSlack/max(paths*heapPerPath, 1), 50), 300))
 	}
-	eval.PreferHugePages(min(paths*heapPerPath+leastSlack, mostHuge))
+	heap.Advise(min(paths*heapPerPath+leastSlack, mostHuge))
 	if c.CPUProfile != "" {
 		file, err := os.Create(c.CPUProfile)
 		if err != nil {

@@ -4,6 +4,8 @@ package heap
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,6 +29,16 @@ func PreferHugePages() {
 	if err != nil || unix.Munmap(trial) != nil {
 		return
 	}
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // a kernel without them refuses
+	Advise(size)
+}
+
+// Advise grows the heap by so many bytes, which are freed at once, and asks for huge pages there.
+func Advise(size int) {
+	// make would clear the whole block if any page of it had been used before. A Builder clears nothing.
+	var block strings.Builder
+	block.Grow(size)
+	block.WriteByte(0)
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(block.String()), size), unix.MADV_HUGEPAGE) // a kernel without them refuses
+	block.Reset()
 	debug.FreeOSMemory()
 }

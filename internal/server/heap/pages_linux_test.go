@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"regexp"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -27,6 +28,9 @@ func TestTheAdviceTakesNoMemoryAndCoversLaterAllocations(t *testing.T) {
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
 		t.Skip("this kernel takes no advice on huge pages")
 	}
+	// As after a list of destinations has been read: the top of the heap is free, but has been used.
+	runtime.KeepAlive(make([]byte, 16<<20))
+	runtime.GC()
 	heap.PreferHugePages()
 	if resident := kilobytes(t, "Rss"); resident > 100<<10 {
 		t.Errorf("%d kB are resident", resident)

@@ -4,3 +4,6 @@ package heap
 
 // PreferHugePages does nothing here.
 func PreferHugePages() {}
+
+// Advise does nothing here.
+func Advise(int) {}
