@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -55,8 +56,7 @@ func Run(ctx context.Context, cfg stage.Config, out score.Output) (*score.Result
 	result, err := r.perform(ctx)
 	if err == nil {
 		// Only the explanation names those paths, and a run on a real cluster cannot be replayed.
-		out.Explain = out.Explain || result.UnaccountedPaths+result.FalseVerified+result.WrongCurrent+result.RevisedAnswers+
-			result.FalseUnchanged+result.FalseUndone > 0
+		out.Explain = out.Explain || slices.ContainsFunc(result.Wrongs(), func(w score.Wrongs) bool { return w.Count > 0 })
 		err = out.Save(ctx, r.scorer, cfg.Progress, nil)
 	}
 	if err != nil {

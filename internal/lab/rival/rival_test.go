@@ -36,8 +36,9 @@ func run(name, text string, shards int) *score.Result {
 func play(t *testing.T, name, rest string) (*score.Result, string) {
 	r := run(name, site+rest, 2)
 	var table strings.Builder
-	if _ = r.WriteTable(&table); r.Err() != nil {
-		t.Errorf("the run failed, since %v:\n%s", r.Err(), &table)
+	_ = r.WriteTable(&table)
+	if err := r.ErrBut("false_complete"); err != nil { // a rival has no audit, and cannot say what it lacks
+		t.Errorf("the run failed, since %v:\n%s", err, &table)
 	}
 	return r, table.String()
 }

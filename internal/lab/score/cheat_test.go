@@ -14,6 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 func is(score *float64, want float64) bool { return score != nil && math.Abs(*score-want) < 1e-9 }
@@ -52,9 +53,10 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var unmoved, stale, padded network.Paths
+	var unmoved, one, stale, padded network.Paths
 	for vp, affected := range net.Occurrences[0].Affected {
 		unmoved = append(unmoved, roaring.Flip(roaring.Or(affected, net.Stale()[vp]), 0, uint64(len(net.Dests))))
+		one = append(one, roaring.BitmapOf(unmoved[vp].Minimum()))
 		stale = append(stale, net.Stale()[vp])
 		padded = append(padded, roaring.Or(stale[vp], roaring.BitmapOf(unmoved[vp].Minimum())))
 	}
@@ -64,7 +66,7 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		fails  bool
 		lost   func(r *Result, e EventScore) bool
 	}{
-		{"reports every intersecting path", cheats{reportAll: true}, false, func(r *Result, e EventScore) bool {
+		{"reports every intersecting path", cheats{reportAll: true}, true, func(r *Result, e EventScore) bool {
 			return e.Recall120 == 1 && *e.Precision120 < 0.95 && e.Reach == nil && e.Reach95 == nil && is(r.ReachedShare, 0) && r.ReachMedian == nil
 		}},
 		{"mends its routes late", cheats{mendRoutes: 22 * time.Second}, false, func(_ *Result, e EventScore) bool { return is(e.Routes, 12) && e.Routes120 == 1 }},
@@ -93,15 +95,15 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		{"is right early but not throughout", cheats{lapse: 15 * time.Second}, false, func(_ *Result, e EventScore) bool {
 			return is(e.Reach, 5+PollEvery.Seconds())
 		}},
-		{"hides what it missed", cheats{hide: 30}, false, func(r *Result, e EventScore) bool {
+		{"hides what it missed", cheats{hide: 30}, true, func(r *Result, e EventScore) bool {
 			return e.Reach == nil && e.Undo == nil && *r.CompletenessError > 0.25 && *r.FalseComplete == 1
 		}},
 		{"vouches for nothing", cheats{cannotTell: true}, false, func(r *Result, e EventScore) bool { return e.Claimed120 == 0 && *r.FalseComplete == 0 }},
 		{"owns up to what it missed", cheats{hide: 30, admit: true}, false, func(r *Result, e EventScore) bool {
 			return e.Reach == nil && *r.CompletenessError < 0.01 && *r.FalseComplete == 0 && e.Claimed120 < 0.75
 		}},
-		{"invents an event", cheats{alsoReport: unmoved}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 && r.BackgroundEvents == 0 }},
-		{"pads a wrong guess with stale imports", cheats{alsoReport: padded}, false, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 }},
+		{"invents an event", cheats{alsoReport: unmoved}, true, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 && r.BackgroundEvents == 0 }},
+		{"pads a wrong guess with stale imports", cheats{alsoReport: padded}, true, func(r *Result, _ EventScore) bool { return r.FalseEvents == 1 }},
 		{"serves a reported path's old route as current", cheats{trustReported: true, blindProbes: true}, true, func(r *Result, e EventScore) bool {
 			return r.WrongCurrent > e.Scored*9/10
 		}},
@@ -120,6 +122,21 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 			return r.FalseUnchanged == hidden && hidden > e.Missing120
 		}},
 		{"closes the event too soon", cheats{closeAt: 20 * time.Second, doubtAll: true}, true, func(r *Result, _ EventScore) bool { return r.FalseUndone == 1 }},
+		{"settles the event too soon", cheats{closeAt: 20 * time.Second, settle: true, doubtAll: true}, true, func(r *Result, _ EventScore) bool {
+			return r.FalseSettled == 1 && r.FalseUndone == 0
+		}},
+		{"shows the repair as an event", cheats{showRepair: true, doubtAll: true}, true, func(r *Result, _ EventScore) bool { return r.RepairEvents == 1 }},
+		{"gives the detour as the measured old route", cheats{detourAsOld: true}, true, func(r *Result, _ EventScore) bool {
+			return r.WrongOldRoutes > frozenSample*9/10
+		}},
+		{"gives it as a predicted one", cheats{detourAsOld: true, hedgeOld: true}, false, func(_ *Result, e EventScore) bool { return e.Routes120 == 0 }},
+		{"calls probed paths changed that never moved", cheats{alsoReport: one, alsoProve: true}, true, func(r *Result, _ EventScore) bool {
+			return r.FalseChanged == one.Count() && r.FalseVerified == 0
+		}},
+		{"infers that moved paths stayed", cheats{hide: 30, cannotTell: true}, true, func(r *Result, e EventScore) bool { return r.FalseStays == e.Missing120 }},
+		{"is sure of a wrong place", cheats{cause: func(time.Duration) event.Cause {
+			return event.Cause{Kind: event.RouterCause, Ends: net.Dests[:1], Sure: true}
+		}}, true, func(r *Result, _ EventScore) bool { return r.WrongPlaces == 1 }},
 		{"takes back a proof", cheats{retract: 20 * time.Second}, true, func(r *Result, e EventScore) bool { return r.RevisedAnswers == e.Affected }},
 		{"changes a closed round's routes", cheats{reviseRoutes: true}, true, func(r *Result, _ EventScore) bool { return r.RevisedAnswers == 1 }},
 		{"hands its paths to another event", cheats{handOver: 20 * time.Second}, false, func(_ *Result, e EventScore) bool {
@@ -151,12 +168,37 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 	}
 }
 
+func TestARoundThatOutlastsItsRepairFails(t *testing.T) {
+	net, err := build(strings.Replace(shiftText, "50s", "70s", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for late, want := range map[bool]int{false: 0, true: 1} {
+		p := newPlayer(net, cheats{neverClose: late})
+		if r, _ := p.play(t, p, true); r.LateClosings != want || (r.Err() != nil) != late {
+			t.Errorf("the run ended with %v and these scores:\n%s", r.Err(), show(r))
+		}
+	}
+}
+
+// The player asks each path once, just beyond the hole.
+func TestSilenceIsNoProof(t *testing.T) {
+	net, err := build(strings.Replace(shiftText, "prefix_shift, by: prefix", "blackhole", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := newPlayer(net, cheats{})
+	if r, _ := p.play(t, p, true); r.FalseVerified != r.Events[0].Affected || r.Err() == nil {
+		t.Errorf("the run ended with %v and these scores:\n%s", r.Err(), show(r))
+	}
+}
+
 func TestOutputs(t *testing.T) {
 	r, s := play(t, cheats{hide: 30})
 	var object, plot, paths, explanation bytes.Buffer
 	var again Result
-	if err := (Output{JSON: true}).Print(&object, r); err != nil || json.Unmarshal(object.Bytes(), &again) != nil || !reflect.DeepEqual(&again, r) {
-		t.Errorf("the JSON does not read back (%v):\n%s", err, &object)
+	if err := (Output{JSON: true}).Print(&object, r); err == nil || json.Unmarshal(object.Bytes(), &again) != nil || !reflect.DeepEqual(&again, r) {
+		t.Errorf("the run passed, or its JSON does not read back (%v):\n%s", err, &object)
 	}
 	if err := s.WritePlot(&plot); err != nil || xml.Unmarshal(plot.Bytes(), new(struct{})) != nil {
 		t.Errorf("the plot is not XML (%v):\n%s", err, &plot)

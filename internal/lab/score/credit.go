@@ -101,6 +101,12 @@ func (s *Scorer) creditOf(r *round, by time.Duration) credit {
 			c.to, most = o, n
 		}
 	}
+	// An event on another's detour has hardly a path that the other lacks, so a few strays must not decide between them.
+	for _, o := range s.occurrences {
+		if n := explained[o.index]; n > 0 && 10*n >= 9*most && o.At > c.to.At && o.At <= s.firstSign(r) {
+			c.to = o
+		}
+	}
 	if background > most {
 		c.to, c.background = nil, true
 	}

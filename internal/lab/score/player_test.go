@@ -25,15 +25,15 @@ const (
 )
 
 // A peering drops half of its destinations, so that many paths intersect the change without being affected.
-var shift = sync.OnceValues(func() (*network.Network, error) {
-	return build(`
+const shiftText = `
 duration: 50s
 network: {routers: 3000, vantage_points: 10, destinations: 2000, noise: none}
 start: {stale: 0.02}
 events:
   - {id: shift, at: 10s, kind: prefix_shift, by: prefix, size: 1000, undo_after: 15s}
-`)
-})
+`
+
+var shift = sync.OnceValues(func() (*network.Network, error) { return build(shiftText) })
 
 func build(text string) (*network.Network, error) {
 	s, err := scenario.Parse([]byte(text), "test.yaml")
@@ -76,6 +76,12 @@ type cheats struct {
 	mendRoutes time.Duration
 	// alsoReport is reported from the event on, as an event of its own.
 	alsoReport network.Paths
+	// alsoProve has it probe those, and call them changed.
+	alsoProve bool
+	// showRepair has it open a second event for the paths' way back, and settle call the first settled at closeAt.
+	showRepair, settle bool
+	// detourAsOld has it give the new route as the old one too, and hedgeOld call that a prediction.
+	detourAsOld, hedgeOld bool
 }
 
 // player is a Product that knows the truth. It verifies the affected paths of one event with real probes.
@@ -199,6 +205,11 @@ func (p *player) probe() {
 				p.wire.Send(vp, network.Probe{At: p.now, Dest: int(dest), TTL: p.telling(p.change(vp, dest))})
 			}
 		}
+		if p.alsoProve && p.now == p.o.At {
+			for dest := range roaring.Values(p.alsoReport[vp]) {
+				p.wire.Send(vp, network.Probe{At: p.now, Dest: int(dest), TTL: uint8(len(p.change(vp, dest).Old.Hops))})
+			}
+		}
 		if p.now < p.o.At+delay || p.now >= p.o.Undo || p.now <= p.lapse {
 			continue
 		}
@@ -241,6 +252,8 @@ func (p *player) accounts(vp int) map[event.ID]States {
 			state = ledger.InferredChanged
 		case p.denyHidden && p.o.Affected[vp].Contains(dest):
 			state = ledger.Unchanged
+		case p.admit && p.o.Affected[vp].Contains(dest):
+			state = ledger.Budget
 		case p.dropZone:
 			continue
 		}
@@ -263,6 +276,9 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 	e := Event{Round: 1, Status: event.Open, Began: start.Add(p.o.At), Suspects: p.o.Cause[:1]}
 	if p.now >= p.o.Undo+delay && !p.neverClose || p.since(p.closeAt) {
 		e.Status = event.Undone
+	}
+	if p.settle && p.since(p.closeAt) {
+		e.Status = event.Settled
 	}
 	if p.cause != nil {
 		e.Cause = p.cause(p.now)
@@ -287,7 +303,17 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 	}
 	if e.ID++; p.alsoReport != nil {
 		events = append(events, e)
+		state := ledger.InferredChanged
+		if p.alsoProve {
+			state = ledger.Changed
+		}
 		for vp, paths := range p.alsoReport {
+			accounts = append(accounts, Account{e.ID, 1, vp, States{state: paths}})
+		}
+	}
+	if p.showRepair && p.now >= p.o.Undo+delay {
+		events = append(events, Event{ID: e.ID, Round: 1, Status: event.Open, Began: start.Add(p.o.Undo + PollEvery)})
+		for vp, paths := range p.reported {
 			accounts = append(accounts, Account{e.ID, 1, vp, States{ledger.InferredChanged: paths}})
 		}
 	}
@@ -319,7 +345,7 @@ func (p *player) Routes(_ context.Context, _ event.ID, _ int, paths []Path) ([]R
 		if p.wrongRoutes || p.now < p.mendRoutes {
 			c.New.Hops[len(c.New.Hops)-1] = route.Silent
 		}
-		if p.reviseRoutes && p.now > p.o.Undo+grace {
+		if p.reviseRoutes && p.now > p.o.Undo+grace || p.detourAsOld {
 			c.Old = c.New
 		}
 		served := &Served{Route: c.New}
@@ -328,7 +354,7 @@ func (p *player) Routes(_ context.Context, _ event.ID, _ int, paths []Path) ([]R
 			served.Predicted, served.Choices = true, map[int][]route.Addr{1: append(p.choice(c), c.New.Hops[0])}
 			served.Hops[0] = route.Silent
 		}
-		routes = append(routes, Routes{&Served{Route: c.Old}, served})
+		routes = append(routes, Routes{&Served{Route: c.Old, Predicted: p.hedgeOld}, served})
 	}
 	return routes, nil
 }

@@ -43,7 +43,7 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 	cores.Each(len(s.vps), func(vp int) {
 		log := slices.Collect(all.Probes(vp))
 		unproven, busiest, dropped := s.unproven(vp, log), busiestSecond(log), 0
-		wrongCurrent, falseUnchanged := s.wrongCurrent(vp, log), s.falseUnchanged(vp)
+		wrongCurrent, falseUnchanged, falseChanged := s.wrongCurrent(vp, log), s.falseUnchanged(vp), s.falseChanged(vp)
 		for _, p := range log {
 			if p.Outcome == network.Limited {
 				dropped++
@@ -62,6 +62,7 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 		result.ICMPDropped += dropped
 		result.FalseVerified += unproven
 		result.WrongCurrent += wrongCurrent
+		result.FalseChanged += falseChanged
 		result.FalseUnchanged += falseUnchanged
 		result.MaxProbesPerSecond = max(result.MaxProbesPerSecond, busiest)
 		for at, t := range s.polls {
@@ -118,14 +119,14 @@ func busiestSecond(log []network.Seen) int {
 // never is the time of the last probe on a path that has had none.
 const never time.Duration = math.MinInt64
 
-// unproven counts the paths that were served as measured before the network had seen a probe on them
-// that could bear on the event.
+// unproven counts the paths that were served as measured before a probe on them had been answered
+// that could bear on the event. Silence proves nothing.
 func (s *Scorer) unproven(vp int, log []network.Seen) int {
 	v, unproven := &s.vps[vp], roaring.New()
 	probed := slices.Repeat([]time.Duration{never}, len(s.net.Dests))
 	for _, st := range v.steps {
 		for ; len(log) > 0 && log[0].At <= s.polls[st.at]; log = log[1:] {
-			if shows(log[0]) {
+			if log[0].Outcome == network.Answered {
 				probed[log[0].Dest] = log[0].At
 			}
 		}

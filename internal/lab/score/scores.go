@@ -30,6 +30,9 @@ func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 		if reach <= Checkpoint.Seconds() {
 			reached++
 		}
+		if e.Misplaced || e.WrongBorder {
+			result.WrongPlaces++
+		}
 		if e.FalselyComplete() {
 			*result.FalseComplete++
 		}

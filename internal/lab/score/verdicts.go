@@ -2,7 +2,6 @@ package score
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -70,20 +69,17 @@ func (s *Scorer) falseUnchanged(vp int) int {
 	return size(wrong)
 }
 
-// falseUndone counts the events that were closed as undone while their true event held over a tenth of their paths away.
-func (s *Scorer) falseUndone() int {
+// closedEarly counts the events that were closed in some way while their true event held over a tenth of their paths away.
+// One that has lasted its time may settle.
+func (s *Scorer) closedEarly(as event.Status, score WrongAnswer) int {
 	var wrong []event.ID
 	for _, r := range s.shown {
 		end, over := r.end()
 		o := r.credit.to
-		if o == nil || !over || end.Status != event.Undone || s.polls[end.at] >= o.Undo {
+		if o == nil || !over || end.Status != as || s.polls[end.at] >= o.Undo || as == event.Settled && s.polls[end.at]-o.At >= event.SettleAfter {
 			continue
 		}
-		paths := slices.Repeat([]*roaring.Bitmap{none}, len(s.vps))
-		for _, vp := range r.vps {
-			paths[vp] = roaring.AndNot(s.vps[vp].accounts[r].kept(), o.noise[vp])
-		}
-		sample, away := draw(rand.New(rand.NewPCG(s.net.Scenario.Seed, uint64(r.id))), paths, undoneSample), 0
+		sample, away := s.drawKept(r, o, undoneSample), 0
 		for _, p := range sample {
 			if o.truth.at(s.polls[end.at]).ever.Has(p.VP, int(p.Dest)) && !s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Equal(s.routeAt(s.polls[end.at], p).Route) {
 				away++
@@ -91,7 +87,7 @@ func (s *Scorer) falseUndone() int {
 		}
 		if 10*away > len(sample) && !slices.Contains(wrong, r.id) {
 			wrong = append(wrong, r.id)
-			s.breach(falseUndone, func() string {
+			s.breach(score, func() string {
 				return fmt.Sprintf("#%d closed at %v, while %s held %d of %d sampled paths away", r.id, s.polls[end.at], o.Event.ID, away, len(sample))
 			})
 		}

@@ -114,14 +114,6 @@ type tally struct {
 }
 
 var tallies = []tally{
-	{name: "false_events", part: func(r *score.Result) int { return r.FalseEvents }},
-	{name: "false_complete", part: func(r *score.Result) int { return *cmp.Or(r.FalseComplete, new(0)) }},
-	{name: "false_verified", part: func(r *score.Result) int { return r.FalseVerified }},
-	{name: "false_unchanged", part: func(r *score.Result) int { return r.FalseUnchanged }},
-	{name: "false_undone", part: func(r *score.Result) int { return r.FalseUndone }},
-	{name: "wrong_current", part: func(r *score.Result) int { return r.WrongCurrent }},
-	{name: "revised_answers", part: func(r *score.Result) int { return r.RevisedAnswers }},
-	{name: "unaccounted_paths", part: func(r *score.Result) int { return r.UnaccountedPaths }},
 	{"share not current", func(r *score.Result) int { return r.NotCurrent }, func(r *score.Result) int { return r.Checked.Routes }},
 	{"share not current but true", func(r *score.Result) int { return r.NotCurrentButTrue }, func(r *score.Result) int { return r.Checked.Routes }},
 	{"share icmp_dropped", func(r *score.Result) int { return r.ICMPDropped }, func(r *score.Result) int { return r.Probes }},
@@ -161,6 +153,9 @@ func byKind(runs []*score.Result) (all []measure) {
 }
 
 func counts(runs []*score.Result) (all []Count) {
+	for i, kind := range new(score.Result).Wrongs() {
+		all = append(all, tally{name: string(kind.Score), part: func(r *score.Result) int { return r.Wrongs()[i].Count }}.count(runs))
+	}
 	for _, t := range tallies {
 		all = append(all, t.count(runs))
 	}
