@@ -1041,6 +1041,8 @@ type Tally struct {
 	PendingSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	// How many shards have yet to take in the event as it now stands. While any has, missing allows for their paths.
 	ShardsBehind uint32 `protobuf:"varint,10,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
+	// How many shards may have lost some of the round's paths, by an accepted loss or a salvage. It then has no audit.
+	ShardsLost uint32 `protobuf:"varint,31,opt,name=shards_lost,json=shardsLost,proto3" json:"shards_lost,omitempty"`
 	// Absent if the event cannot tell how complete it is: in its first seconds, while a shard is behind, under a filter, or as background.
 	Audit         *Audit `protobuf:"bytes,20,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1129,6 +1131,13 @@ func (x *Tally) GetPendingSince() *timestamppb.Timestamp {
 func (x *Tally) GetShardsBehind() uint32 {
 	if x != nil {
 		return x.ShardsBehind
+	}
+	return 0
+}
+
+func (x *Tally) GetShardsLost() uint32 {
+	if x != nil {
+		return x.ShardsLost
 	}
 	return 0
 }
@@ -3427,7 +3436,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1f\n" +
 	"\vrouter_only\x18\x04 \x01(\bR\n" +
-	"routerOnly\"\xa7\x03\n" +
+	"routerOnly\"\xc8\x03\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x129\n" +
 	"\x06states\x18\x02 \x03(\v2!.changewatch.v1.Tally.StatesEntryR\x06states\x12\x1a\n" +
@@ -3437,7 +3446,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x0evantage_points\x18\x06 \x01(\rR\rvantagePoints\x12?\n" +
 	"\rpending_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\fpendingSince\x12#\n" +
 	"\rshards_behind\x18\n" +
-	" \x01(\rR\fshardsBehind\x12+\n" +
+	" \x01(\rR\fshardsBehind\x12\x1f\n" +
+	"\vshards_lost\x18\x1f \x01(\rR\n" +
+	"shardsLost\x12+\n" +
 	"\x05audit\x18\x14 \x01(\v2\x15.changewatch.v1.AuditR\x05audit\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -3464,6 +3464,10 @@ components:
           type: integer
           title: shards_behind
           description: How many shards have yet to take in the event as it now stands. While any has, missing allows for their paths.
+        shards_lost:
+          type: integer
+          title: shards_lost
+          description: How many shards may have lost some of the round's paths, by an accepted loss or a salvage. It then has no audit.
         audit:
           title: audit
           description: 'Absent if the event cannot tell how complete it is: in its first seconds, while a shard is behind, under a filter, or as background.'

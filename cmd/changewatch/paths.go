@@ -124,6 +124,9 @@ func (r *remote) warnIfBehind(ctx context.Context, w io.Writer, req *api.ListPat
 	if len(res.GetWatched().GetGaps()) > 0 {
 		show.Watched(w, res.GetWatched())
 	}
+	if n := res.GetEvent().GetTally().GetShardsLost(); n > 0 {
+		fmt.Fprintf(w, "Warning: this may be partial, since data was lost in %s.\n", show.Count(n, "shard"))
+	}
 	if n := res.GetEvent().GetTally().GetShardsBehind(); n > 0 {
 		fmt.Fprintf(w, "Warning: this may be partial, since the event as it now stands has yet to reach %s. Ask again in a moment.\n", show.Count(n, "shard"))
 	}

@@ -54,6 +54,9 @@ func (g *Group) RLock() { g.lock.RLock() }
 // RUnlock undoes RLock.
 func (g *Group) RUnlock() { g.lock.RUnlock() }
 
+// Receded reports whether the machine, which must be locked, has less than it once had here.
+func (g *Group) Receded() bool { return g.applier.Receded() }
+
 // Term returns the term in which this server leads the group, or zero.
 func (g *Group) Term() (term uint64) {
 	g.node.inspect(func(c *core.Node) { term = c.Term(g.id) })

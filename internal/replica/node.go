@@ -379,6 +379,9 @@ func (n *Node) Shards() int { return n.roster.Load().Shards() }
 // FirstShards returns how many it had before it first grew.
 func (n *Node) FirstShards() int { return n.roster.Load().FirstShards() }
 
+// Losses returns the latest accepted loss of each shard that has had one. It covers all that the catalog here has applied, and is read-only.
+func (n *Node) Losses() []roster.Loss { return n.roster.Load().Losses }
+
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
 	s := Status{Name: n.cfg.Name, Advice: "This server is stopping.", Groups: core.WaitingGroups(n.Shards())}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 	_, err = c.Client.AcceptLoss(ctx, &api.AcceptLossRequest{Shards: []uint32{3}})
 	refusedWith(t, err, connect.CodeInvalidArgument, "numbered 0 to 2")
 
+	before := &api.MembershipRequest{Cursor: must(c.Client.GetMembership(ctx, &api.MembershipRequest{})).GetCursor()}
 	c.Stop(2)
 	c.Configure(2, func(cfg *server.Config) { cfg.Dir = t.TempDir() })
 	c.Run(2)
@@ -66,6 +68,9 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 		t.Errorf("%d paths are left of %d, and the shard had %d", n, paths, lost.GetPaths())
 	}
 
+	_, err = c.Client.GetMembership(ctx, before)
+	refusedWith(t, err, connect.CodeInvalidArgument, "accepted a loss")
+
 	var backup, salvaged bytes.Buffer
 	var dirs []string
 	must(0, c.Client.TakeBackup(ctx, false, func(write func(io.Writer) error) error { return write(&backup) }))
@@ -84,5 +89,48 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 				t.Errorf("after restoring a %s, status has %v", name, shard)
 			}
 		}
+	}
+}
+
+func TestAFormerHolderServesAShardThatWasEmptied(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a copy to be dropped, and then out the probers' leases")
+	}
+	t.Parallel()
+	c, ctx := servertest.Start(t, 2, server.Config{Shards: 10, Replicas: 2}), t.Context()
+	for i := range 400 {
+		must(c.Client.Import(ctx, &api.ImportRequest{Records: []*api.Record{record(fmt.Sprint("vp", i%10), time.Now().Add(-time.Hour), "192.0.2.1")}}))
+	}
+	for range 3 {
+		must(c.Client.AddServer(ctx, &api.AddServerRequest{Address: c.Addresses[c.Join()]}))
+	}
+	first := c.Dial(c.Addresses[0])
+	shards := func() []*api.Shard { return must(first.GetStatus(ctx, &api.GetStatusRequest{})).GetShards() }
+	var moved *api.Shard
+	servertest.Await(t, "a shard to leave both founders", func() bool {
+		return slices.ContainsFunc(shards(), func(s *api.Shard) bool {
+			moved = s
+			return !slices.Contains(s.GetReplicas(), c.Addresses[0]) && !slices.Contains(s.GetReplicas(), c.Addresses[1])
+		})
+	})
+	time.Sleep(13 * time.Second) // they keep their copies for 10 s
+	for _, address := range moved.GetReplicas() {
+		c.Stop(slices.Index(c.Addresses, address))
+	}
+	for _, address := range moved.GetReplicas() {
+		must(first.RemoveServer(ctx, &api.RemoveServerRequest{Address: address}))
+	}
+	servertest.Await(t, "every shard to go on", func() bool {
+		return !slices.ContainsFunc(shards(), func(s *api.Shard) bool {
+			if s.GetLost() {
+				_, _ = first.AcceptLoss(ctx, &api.AcceptLossRequest{Shards: []uint32{s.GetIndex()}}) // the leader may see the loss later
+			}
+			return s.GetLost() || s.GetLossAcceptedAt() == nil && slices.Contains(s.GetReplicas(), moved.GetReplicas()[0])
+		})
+	})
+	servertest.Await(t, "its second copy", func() bool { s := shards()[moved.GetIndex()]; return s.GetLeader() != "" && len(s.GetReplicas()) == 2 })
+	for _, address := range c.Addresses[:2] {
+		cl := c.Dial(address)
+		servertest.Await(t, "a founder to be ready", func() bool { return must(cl.GetStatus(ctx, &api.GetStatusRequest{})).GetReady() })
 	}
 }

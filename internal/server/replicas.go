@@ -73,10 +73,8 @@ type catalogReplica struct {
 
 type shardReplica struct {
 	member
-	index int
-	state *shard.State
-	// reached is the highest version that state has had. It is lower only once the shard has moved to other servers.
-	reached uint64
+	index   int
+	state   *shard.State
 	horizon horizon.Horizon
 	// freshAt is the latest route.Time at which state was found to be up to date.
 	freshAt atomic.Int64
@@ -184,10 +182,6 @@ func (s *shardReplica) Applied(outcome, tag any) {
 	s.witness()
 	if now := s.state.Now(); slices.ContainsFunc(s.state.VPs(), func(vp *shard.VantagePoint) bool { return now.Sub(vp.Heard) < shard.UnheardAfter }) {
 		s.all.probedAt.Store(max(int64(now), s.all.probedAt.Load()))
-	}
-	// A leader's copy is the whole shard, even if an accepted loss has made it less than it was.
-	if version := s.state.Version(); version > s.reached || s.term.Load().live() {
-		s.reached = version
 	}
 }
 
@@ -318,7 +312,7 @@ func (r *replicas) Shard(index int, read func(*shard.State) error) (err error) {
 	}
 	s := r.shards.At(index)
 	s.read(func() {
-		if err = query.ErrElsewhere; s.state.Version() >= max(s.reached, 1) || s.reached == 0 && s.group.Hosted() {
+		if err = query.ErrElsewhere; !s.group.Receded() && (s.state.Version() > 0 || s.group.Hosted()) {
 			err = read(s.state)
 		}
 	})

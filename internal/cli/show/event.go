@@ -186,6 +186,9 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	if n := tally.GetShardsBehind(); n > 0 {
 		t.row("", "not counted in full: the paths of "+Count(n, "shard"))
 	}
+	if n := tally.GetShardsLost(); n > 0 {
+		t.row("", "may lack paths: data was lost in "+Count(n, "shard"))
+	}
 	if c := r.GetExample(); c != nil {
 		t.row("First seen", c.GetVantagePoint()+" to "+c.GetDestination()+", "+difference(c))
 	}

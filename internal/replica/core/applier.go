@@ -62,7 +62,12 @@ type Applier struct {
 
 	rows    *store.Rows
 	applied store.Position
+	reached uint64 // the highest index that the machine had before a load
 }
+
+// Receded reports whether the machine has less of the log than it once had here, as when the group has moved away.
+// An accepted loss is no such case, since it moves the log on.
+func (a *Applier) Receded() bool { return a.applied.Index < a.reached }
 
 // State returns the machine's rows and the last entry applied to them, once a load has finished.
 func (a *Applier) State() (store.Rows, store.Position) { return *a.rows, a.applied }
@@ -98,7 +103,7 @@ func (a *Applier) load(rows store.Rows, at store.Position) error {
 	if a.rows != nil && *a.rows != rows {
 		a.rows.Delete(batch)
 	}
-	a.rows, a.applied = &rows, at
+	a.rows, a.applied, a.reached = &rows, at, max(a.reached, a.applied.Index)
 	return batch.Commit(false)
 }
 

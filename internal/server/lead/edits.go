@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"cmp"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -20,6 +19,9 @@ func (l *Leader) follow(e *shard.Entry) {
 	news := &l.tray.news
 	var newcomers []route.VP
 	meet := func(name route.VP) {
+		if common, known := news.roll.Common[name]; known && !common {
+			return
+		}
 		if l.state.VP(name) == nil && !news.rules.VPs[name].Removed && !slices.Contains(newcomers, name) {
 			newcomers = append(newcomers, name)
 		}
@@ -33,11 +35,9 @@ func (l *Leader) follow(e *shard.Entry) {
 	if len(newcomers) > 0 && len(news.common) > 0 {
 		e.Newcomers = &shard.Tracking{VPs: newcomers, Add: news.common}
 	}
+	l.align(e)
 	lacking := catalog.EditsAfter(news.edits, l.state.Edited())
 	if len(lacking) == 0 {
-		if l.state.Edited() < news.forgotten { // it will never have those, and readers must not wait for them
-			e.Edits = []*edit.Edit{{Number: news.forgotten}}
-		}
 		return
 	}
 	room, cleared := editedAtOnce, lacking[len(lacking)-1].Number
@@ -59,7 +59,7 @@ func (l *Leader) follow(e *shard.Entry) {
 func (l *Leader) partOf(e *edit.Edit) *edit.Edit {
 	ours := func(names []route.VP) []route.VP {
 		return slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool {
-			return l.tray.news.placement.Of(name, cmp.Or(l.cfg.FirstShards, l.cfg.Plan.Shards)) != l.cfg.Plan.Shard
+			return !l.holds(&l.tray.news, name)
 		})
 	}
 	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed)}

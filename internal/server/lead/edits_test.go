@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -25,6 +26,7 @@ type follower struct {
 	catalog *catalog.State
 	index   int
 	term    probe.Term
+	log     [][]byte
 }
 
 func (f *follower) check(err error) {
@@ -38,14 +40,17 @@ func (f *follower) round(calls ...*probe.SyncRequest) {
 	f.check(f.Checkpoint()(f.rows))
 	f.check(f.Load(f.rows))
 	f.term++
-	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term}, f.State, Now{Time: start})
+	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term, Version: roster.LatestVersion}, f.State, Now{Time: start})
 	l.Brief(f.catalog)
 	if e := l.Open(Now{start, lease.Mono(1 << 40)}, calls).Entry; e != nil {
+		e.Version = roster.LatestVersion
 		data, err := codec.Marshal(e)
 		f.check(err)
 		_, err = f.Apply(data, f.rows)
 		f.check(err)
+		f.log = append(f.log, data)
 	}
+	f.catalog.Do(&catalog.Entry{Swap: l.Roll()})
 }
 
 func (f *follower) catchUp() {
@@ -161,6 +166,56 @@ func TestEveryVantagePointEndsWithTheEditsInTheCatalogsOrder(t *testing.T) {
 					t.Fatalf("seed %d: in shard %d, %s tracks %v, want %v", seed, f.index, name, got, want.at[name])
 				}
 			}
+		}
+	}
+}
+
+func (f *follower) tracks(name route.VP) (hosts []byte) {
+	for n := range byte(20) {
+		if d, ok := f.Table().DestOf(host(9, n)); ok && f.VP(name) != nil && f.VP(name).Routes.Tracked().Contains(uint32(d)) {
+			hosts = append(hosts, n)
+		}
+	}
+	return hosts
+}
+
+func TestAShardThatHasGoneBackEndsWithTodaysCommonList(t *testing.T) {
+	for _, c := range []struct {
+		emptied, forgotten bool
+		common, own        []byte
+	}{
+		{true, false, []byte{2, 3, 4, 10}, []byte{4, 11}},
+		{true, true, []byte{2, 3, 4}, nil},
+		{false, false, []byte{2, 3, 4, 10}, []byte{4, 11}},
+		{false, true, []byte{2, 3, 4, 10}, []byte{11}},
+	} {
+		f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
+		f.State, f.rows = shard.NewInMemory()
+		var last uint64
+		commit := func(e edit.Edit) {
+			last = f.catalog.Do(&catalog.Entry{Now: start, Edit: &e}).Edit
+			f.catchUp()
+		}
+		commit(edit.Edit{Add: []route.Addr{host(9, 1), host(9, 2), host(9, 3)}})
+		f.round(new(lease.NewHolder("a", probe.Process{Nonce: 1}, 0).Request(0)))
+		commit(edit.Edit{VPs: []route.VP{"a"}, Add: []route.Addr{host(9, 10)}})
+		commit(edit.Edit{VPs: []route.VP{"c"}, Add: []route.Addr{host(9, 11)}})
+		old := f.log
+		commit(edit.Edit{Add: []route.Addr{host(9, 4)}, Remove: []route.Addr{host(9, 1)}})
+
+		if f.State, f.rows = shard.NewInMemory(); !c.emptied {
+			for _, entry := range old {
+				_, err := f.Apply(entry, f.rows)
+				f.check(err)
+			}
+		}
+		if c.forgotten {
+			f.catalog.Do(&catalog.Entry{ForgetEdits: last})
+		}
+		f.round()
+		f.round(new(lease.NewHolder("c", probe.Process{Nonce: 2}, 0).Request(0)))
+		if !slices.Equal(f.tracks("a"), c.common) || !slices.Equal(f.tracks("c"), c.own) || c.emptied && f.LostAt() == 0 {
+			t.Errorf("%+v: they track %v and %v, and the loss is dated %v", c, f.tracks("a"), f.tracks("c"), f.LostAt())
 		}
 	}
 }

@@ -28,6 +28,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -62,6 +63,9 @@ type Config struct {
 	Term probe.Term
 	// Restore is the cluster's id if it began from a backup, and otherwise zero.
 	Restore uint64
+	// Lost is when the shard's loss was last accepted, or zero. Version is the cluster version, which an empty shard does not know.
+	Lost    route.Time
+	Version int
 	// Budget applies where the catalog sets none. Zero means probe.DefaultBudget.
 	Budget int
 	// CatalogCurrent returns the latest moment at which the local replica of the catalog is known to have been up to date.
@@ -77,6 +81,9 @@ type Leader struct {
 	state *shard.State
 	since lease.Mono
 	tray  tray
+
+	// openAtStart are the events whose ledgers were open when the term began.
+	openAtStart []event.ID
 
 	planning planning
 	// nextOrder is above the first id of each planner so far, and every id that one has used.
@@ -107,6 +114,11 @@ func New(cfg Config, state *shard.State, cat *catalog.State, now Now) (*Leader, 
 func Unplanned(cfg Config, state *shard.State, now Now) *Leader {
 	l := &Leader{cfg: cfg, state: state, since: now.Mono, nextOrder: cfg.Term.FirstOrder()}
 	l.tray.probers = map[route.VP]*Prober{}
+	for _, ledger := range state.Events() {
+		if !ledger.Closed {
+			l.openAtStart = append(l.openAtStart, ledger.ID)
+		}
+	}
 	if mark := state.Watermark(); mark != nil {
 		l.tray.decidedUpTo = mark.Events
 	}

@@ -69,7 +69,7 @@ func (l *Leader) learn(now route.Time) {
 			p.shown = append(p.shown, e.ID)
 		}
 	}
-	if !p.learnt && n.briefed && l.cfg.Restore != 0 {
+	if !p.learnt && n.briefed {
 		p.orphans = orphans(l.state, n.events)
 	}
 	if l.cfg.Restore != 0 { // it hears of these once the catalog has closed them too

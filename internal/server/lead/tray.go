@@ -41,6 +41,9 @@ type news struct {
 	placement catalog.Placement
 	// forgotten is the number of the last edit before those.
 	forgotten uint64
+	// roll is what rollSetting says. It is replaced and never modified.
+	roll        roll
+	rollSetting []byte
 	// events holds those that the planner has not had.
 	events []*event.Event
 	// briefed says that with those it has had all.
@@ -75,8 +78,12 @@ func (l *Leader) Brief(cat *catalog.State) {
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
 	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
 	t.news.placement, t.news.forgotten = cat.Placement(), cat.ForgottenEdits()
+	t.news.readRoll(cat.Setting(rollKey(l.cfg.Plan.Shard)))
 	if book := cat.Events(); book.Version() > t.news.version {
 		t.news.events = append(t.news.events, book.Since(t.news.version)...)
+		if t.news.version == 0 {
+			t.news.events = l.withFiled(cat, t.news.events)
+		}
 		t.news.version = book.Version()
 	}
 }

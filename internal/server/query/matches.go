@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -10,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // matchesKept bounds the cache at some 30 MiB for 250,000 destinations.
@@ -19,8 +21,9 @@ const matchesKept = 1024
 type matchCache = lru.Cache[matchKey, matches]
 
 type matchKey struct {
-	shard  int
-	filter string
+	// numbering stands for the shard. One that is loaded again may have lost data, and numbered its destinations afresh.
+	numbering weak.Pointer[routeset.Table]
+	filter    string
 }
 
 // matches is what a filter made of a shard's first so many destinations, given one edition of the labels and origins. It is never modified.
@@ -41,7 +44,13 @@ func (r *read) matching(f filter) (destSet, error) {
 	if f.anyDest() {
 		return destSet{}, nil
 	}
-	key, now := matchKey{r.index, fmt.Sprintf("%v %d %q", f.Prefix, f.AS, f.Labels)}, matches{dests: roaring.New()}
+	key, now := matchKey{filter: fmt.Sprintf("%v %d %q", f.Prefix, f.AS, f.Labels)}, matches{dests: roaring.New()}
+	if err := r.hold(func(s *shard.State) error {
+		key.numbering = weak.Make(s.Table())
+		return nil
+	}); err != nil {
+		return destSet{}, err
+	}
 	r.store.Catalog(func(c *catalog.State) { now.labels, now.origins = c.LabelsEdition(), c.Origins() })
 	var known *roaring.Bitmap
 	if m, ok := r.matches.Get(key); ok && m.labels == now.labels && m.origins == now.origins {

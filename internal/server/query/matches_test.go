@@ -25,3 +25,20 @@ func TestAFilterThatIsAskedAgainSeesNewLabelsAndDestinations(t *testing.T) {
 		want(t, "once more", count(), 3)
 	})
 }
+
+func TestAFilterForgetsTheNumbersOfAShardThatWasEmptied(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		listed := func() string {
+			filter := &api.PathFilter{VantagePoint: string(vpName(0)), Prefix: dest(5).String() + "/32"}
+			return must(s.ListPaths(t.Context(), &api.ListPathsRequest{Filter: filter})).GetPaths()[0].GetDestination()
+		}
+		want(t, "at first", listed(), dest(5).String())
+		if err := w.states[0].Load(shard.NewMemRows()); err != nil {
+			t.Fatal(err)
+		}
+		for i := range dests {
+			w.do(0, shard.Entry{Tracking: &shard.Tracking{VPs: []route.VP{vpName(0)}, Add: []route.Addr{dest(dests - 1 - i)}}})
+		}
+		want(t, "numbered afresh", listed(), dest(5).String())
+	})
+}

@@ -48,7 +48,7 @@ type tally = event.Sum
 func tallyMessage(t tally) *api.Tally {
 	out := &api.Tally{
 		Total: uint32(t.Counts.Total()), States: map[string]uint32{}, Reported: uint32(t.Counts.Reported()),
-		Missing: uint32(max(t.Missing, 0)), VantagePoints: uint32(t.Reporting), PendingSince: wire.Stamp(t.PendingSince),
+		Missing: uint32(max(t.Missing, 0)), VantagePoints: uint32(t.Reporting), PendingSince: wire.Stamp(t.PendingSince), ShardsLost: uint32(t.Lost),
 	}
 	if t.Behind > 0 {
 		// Shards are alike, so those that have counted nothing yet hold about their share.
@@ -179,7 +179,8 @@ func wholeTally(s *shard.State, of round) (tally, error) {
 	if l == nil {
 		return t, err
 	}
-	t.Counts, t.Missing, t.Reporting, t.Audit = l.Counts, l.Missing, l.Reporting, l.Audit
+	t.Counts, t.Missing, t.Reporting = l.Counts, l.Missing, l.Reporting
+	t.Audit.Add(l.Audit)
 	for _, account := range l.Accounts() {
 		t.Add(tally{PendingSince: account.PendingSince})
 	}
@@ -189,6 +190,9 @@ func wholeTally(s *shard.State, of round) (tally, error) {
 // progress says how far a shard has come with a round, whose ledger may be nil.
 func progress(s *shard.State, of round, l *shard.EventLedger) tally {
 	t := tally{Shards: 1}
+	if s.LostPartOf(l, of.Closed) {
+		t.Lost, t.Audit = 1, ledger.Audit{Shards: 1, Blind: 1}
+	}
 	if l != nil && !l.Closed {
 		t.Unfollowed = max(0, of.Leads-l.Leads)
 	}

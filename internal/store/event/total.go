@@ -19,6 +19,8 @@ type Sum struct {
 	Behind int          `cbor:"7,keyasint,omitempty"`
 	Absent int          `cbor:"8,keyasint,omitempty"`
 	Audit  ledger.Audit `cbor:"9,keyasint,omitempty"`
+	// Lost counts those of the Shards that may have lost some of their part.
+	Lost int `cbor:"71,keyasint,omitempty"`
 }
 
 // UnmarshalCBOR also reads format 2, in which a Sum is an array with no audit.
@@ -36,7 +38,7 @@ func (s *Sum) UnmarshalCBOR(data []byte) error {
 		Unfollowed, Shards, Behind, Absent int
 	}
 	err := codec.Unmarshal(data, &old)
-	*s = Sum{old.Counts, old.Missing, old.Reporting, old.PendingSince, old.Unfollowed, old.Shards, old.Behind, old.Absent, ledger.Audit{}}
+	*s = Sum{old.Counts, old.Missing, old.Reporting, old.PendingSince, old.Unfollowed, old.Shards, old.Behind, old.Absent, ledger.Audit{}, 0}
 	return err
 }
 
@@ -44,7 +46,7 @@ func (s *Sum) UnmarshalCBOR(data []byte) error {
 func (s *Sum) Add(o Sum) {
 	s.Counts.Add(o.Counts)
 	s.Audit.Add(o.Audit)
-	s.Missing, s.Reporting = s.Missing+o.Missing, s.Reporting+o.Reporting
+	s.Missing, s.Reporting, s.Lost = s.Missing+o.Missing, s.Reporting+o.Reporting, s.Lost+o.Lost
 	s.Shards, s.Behind, s.Absent = s.Shards+o.Shards, s.Behind+o.Behind, s.Absent+o.Absent
 	s.Unfollowed = max(s.Unfollowed, o.Unfollowed)
 	if s.PendingSince == 0 || o.PendingSince != 0 && o.PendingSince < s.PendingSince {

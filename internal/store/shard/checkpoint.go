@@ -39,6 +39,7 @@ type head struct {
 	LastDay1  day                `cbor:"14,keyasint,omitempty"`
 	Watermark *Watermark         `cbor:"20,keyasint,omitempty"`
 	Oldest    map[day]route.Time `cbor:"30,keyasint,omitempty"`
+	Origin    origin             `cbor:"71,keyasint,omitzero"`
 	Edited    uint64             `cbor:"31,keyasint,omitempty"`
 	Excluded  *roaring.Bitmap    `cbor:"60,keyasint,omitzero"`
 }
@@ -99,6 +100,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	if !s.excluded.IsEmpty() {
 		h.Excluded = s.excluded
 	}
+	h.Origin = s.origin
 	h.Varying, h.Lost = listHops(s.varying), listHops(s.lost)
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
@@ -234,7 +236,7 @@ func (s *State) load(value []byte) error {
 	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1
-	s.excluded = cmp.Or(h.Excluded, s.excluded)
+	s.excluded, s.origin = cmp.Or(h.Excluded, s.excluded), h.Origin
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
 	s.varying, s.lost = mapHops(h.Varying), mapHops(h.Lost)

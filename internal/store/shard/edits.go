@@ -29,7 +29,9 @@ func (a *applier) follow(edits []*edit.Edit, common []route.Addr) {
 		if a.edit(e, common); a.out.Unfinished {
 			return
 		}
-		a.edited = e.Number
+		if a.edited = e.Number; len(e.VPs) == 0 {
+			a.changeCommon(e.Add, e.Remove)
+		}
 	}
 }
 
@@ -41,7 +43,9 @@ func (a *applier) edit(e *edit.Edit, common []route.Addr) {
 			welcome = append(welcome, name)
 		}
 	}
-	a.trackAt(Tracking{VPs: welcome, Add: common})
+	if a.trackAt(Tracking{VPs: welcome, Add: common}); len(welcome) > 0 {
+		a.changeCommon(common, nil)
+	}
 	a.manage(&Entry{RemoveVPs: e.RemoveVPs})
 
 	adding, removing := e.VPs, []route.VP(nil)

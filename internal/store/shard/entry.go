@@ -39,6 +39,9 @@ type Entry struct {
 	// Edits are the catalog's, in order. Common is its list, if one of them may need it.
 	Edits  []*edit.Edit `cbor:"31,keyasint,omitempty"`
 	Common []route.Addr `cbor:"32,keyasint,omitempty"`
+	// ListsCommon says that Common is set, for the shard to remember. Lost, if set, is when it went on without some of its data.
+	ListsCommon bool       `cbor:"71,keyasint,omitempty"`
+	Lost        route.Time `cbor:"72,keyasint,omitempty"`
 	// Records and Pack are imports. Pack is one pack of package routepack.
 	Records []route.Record `cbor:"9,keyasint,omitempty"`
 	Pack    []byte         `cbor:"10,keyasint,omitempty"`
@@ -156,7 +159,9 @@ func (s *State) doLogged(e *Entry, rows kv.Writer) Outcome {
 
 func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	s.version++
-	s.advance(e.Now)
+	if s.advance(e.Now); s.version == 1 && s.Follows(roster.SecondVersion) {
+		s.origin.Born = s.now
+	}
 	a := applier{State: s, write: rows}
 	if e.Excluded != nil {
 		s.exclude(e.Excluded)
@@ -176,10 +181,12 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	a.noteLastRoutes(e.LastRoutes)
 	if e.Newcomers != nil {
 		a.trackAt(*e.Newcomers)
+		a.changeCommon(e.Newcomers.Add, nil)
 	}
 	a.saveAll(e.Saves)
 	a.manage(e)
 	a.follow(e.Edits, e.Common)
+	a.noteOrigin(e)
 	a.importRecords(e.Records)
 	if len(e.Pack) > 0 {
 		a.out.Refused = a.importPack(e.Pack)

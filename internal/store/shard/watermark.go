@@ -26,5 +26,5 @@ func (s *State) Owes(e *event.Event) bool {
 	if l := s.Event(e.ID); l != nil {
 		return l.Round < e.Round || l.Round == e.Round && !l.Closed
 	}
-	return e.Closed > s.lastTime1 && !s.watermark.Knows(e.Revised) && !s.ended.has(roundID{e.ID, e.Round})
+	return e.Closed > max(s.lastTime1, s.origin.Born) && !s.watermark.Knows(e.Revised) && !s.ended.has(roundID{e.ID, e.Round})
 }

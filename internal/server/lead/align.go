@@ -1,0 +1,152 @@
+package lead
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/edit"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// After an accepted loss or a salvage, a shard may be empty, or older than anything that the catalog still keeps for it.
+// So each leaves a roll in the catalog, by which a later leader sees that the shard has gone back, and brings it in line.
+
+// roll is what a shard once had.
+type roll struct {
+	// Common says of each vantage point whether it has the common list, and not only one of its own.
+	Common map[route.VP]bool `cbor:"1,keyasint"`
+	Edited uint64            `cbor:"2,keyasint,omitempty"`
+}
+
+// rollSample is about how many of the common destinations tell whether a vantage point has that list.
+const rollSample = 64
+
+func rollKey(shard int) string { return "roll/" + strconv.Itoa(shard) }
+
+// readRoll decodes the setting only when it changes.
+func (n *news) readRoll(setting []byte) {
+	if !bytes.Equal(setting, n.rollSetting) {
+		n.roll, n.rollSetting = roll{}, setting
+		_ = codec.Unmarshal(setting, &n.roll) // only Roll writes it
+	}
+}
+
+// Roll returns the change that brings the shard's roll up to date, or nil. Anyone who holds the shard still may call it.
+func (l *Leader) Roll() *catalog.Swap {
+	var n news
+	l.tray.with(func() { n = l.tray.news })
+	if l.state.Edited() < max(n.forgotten, n.roll.Edited) || len(catalog.EditsAfter(n.edits, l.state.Edited())) > 0 {
+		return nil
+	}
+	next := roll{Common: map[route.VP]bool{}, Edited: l.state.Edited()}
+	for _, vp := range l.state.VPs() {
+		if !vp.Removed && !n.rules.VPs[vp.Name].Removed {
+			next.Common[vp.Name] = l.hasMostOf(vp, n.common)
+		}
+	}
+	if maps.Equal(next.Common, n.roll.Common) || len(l.absentees(&n)) > 0 {
+		return nil
+	}
+	setting, _ := codec.Marshal(next) // plain data always encodes
+	return &catalog.Swap{Key: rollKey(l.cfg.Plan.Shard), Old: n.rollSetting, New: setting}
+}
+
+func (l *Leader) hasMostOf(vp *shard.VantagePoint, list []route.Addr) bool {
+	var tried, tracked int
+	for i := 0; i < len(list); i += len(list)/rollSample + 1 {
+		if d, ok := l.state.Table().DestOf(list[i]); ok && vp.Routes.Tracked().Contains(uint32(d)) {
+			tracked++
+		}
+		tried++
+	}
+	return 2*tracked >= tried
+}
+
+// absentees returns the vantage points that the shard once had, and should have, but has lost.
+func (l *Leader) absentees(n *news) (names []route.VP) {
+	for name := range n.roll.Common {
+		if l.state.VP(name) == nil && !n.rules.VPs[name].Removed && l.holds(n, name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (l *Leader) holds(n *news, name route.VP) bool {
+	return n.placement.Of(name, cmp.Or(l.cfg.FirstShards, l.cfg.Plan.Shards)) == l.cfg.Plan.Shard
+}
+
+// align adds to e what takes a shard that has gone back to today's vantage points and common list. The edits that the catalog
+// still keeps follow, and lead to that list again. The tray must be locked.
+func (l *Leader) align(e *shard.Entry) {
+	n, lost := &l.tray.news, l.cfg.Lost
+	if e.AddVPs = l.absentees(n); e.AddVPs != nil && lost <= l.state.LostAt() { // a salvage, which nobody has accepted
+		lost = e.Now
+	}
+	behind := e.AddVPs != nil || l.state.Edited() < max(n.forgotten, n.roll.Edited)
+	if behind {
+		l.alignLists(e)
+	}
+	// One with a list of its own waits for the kept edits, since some may be from before its time.
+	if len(catalog.EditsAfter(n.edits, l.state.Edited())) > 0 {
+		e.AddVPs = slices.DeleteFunc(e.AddVPs, func(name route.VP) bool { return !n.roll.Common[name] })
+	}
+	if !l.state.Follows(roster.SecondVersion) && l.cfg.Version < roster.SecondVersion {
+		return
+	}
+	if lost > l.state.LostAt() {
+		e.Lost = lost
+	}
+	if e.ListsCommon = behind || !l.state.KnowsCommon(); e.ListsCommon {
+		e.Common = n.common
+	}
+}
+
+func (l *Leader) alignLists(e *shard.Entry) {
+	n := &l.tray.news
+	added, removed := l.state.CompareCommon(n.common)
+	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(n.roll.Common)), func(name route.VP) bool {
+		return !n.roll.Common[name] || n.rules.VPs[name].Removed || !l.holds(n, name)
+	})
+	if slices.ContainsFunc(takers, func(name route.VP) bool { vp := l.state.VP(name); return vp == nil || vp.Routes.Tracked().IsEmpty() }) {
+		added = n.common
+	}
+	if len(takers) > 0 && len(added) > 0 {
+		e.Tracking = &shard.Tracking{VPs: takers, Add: added}
+	}
+	if l.state.Edited() >= n.forgotten {
+		return
+	}
+	forgotten := &edit.Edit{Number: n.forgotten, Remove: removed}
+	for _, vp := range l.state.VPs() {
+		if !vp.Removed && n.rules.VPs[vp.Name].Removed {
+			forgotten.RemoveVPs = append(forgotten.RemoveVPs, vp.Name)
+		}
+	}
+	e.Edits = []*edit.Edit{forgotten}
+}
+
+// withFiled adds to all the events in the catalog's memory those that are open in the shard, but closed so long ago that they have left it.
+// One that cannot be read is left to be closed as an orphan.
+func (l *Leader) withFiled(cat *catalog.State, events []*event.Event) []*event.Event {
+	for _, id := range l.openAtStart {
+		for id != 0 && cat.Events().Get(id) == nil {
+			i, had := slices.BinarySearchFunc(events, id, func(e *event.Event, id event.ID) int { return cmp.Compare(e.ID, id) })
+			e, _ := cat.Event(id)
+			if had || e == nil {
+				break
+			}
+			events, id = slices.Insert(events, i, e), e.Into
+		}
+	}
+	return events
+}

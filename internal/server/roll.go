@@ -1,0 +1,34 @@
+package server
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// keepRoll tells the catalog which vantage points the shard has. If an entry fails, the same change is found again.
+func (o *office) keepRoll() {
+	for ticks := time.Tick(tickEvery); ; {
+		select {
+		case <-o.term.ctx.Done():
+			return
+		case <-ticks:
+		}
+		var swap *catalog.Swap
+		if o.during(func() { swap = o.lead.Roll() }) == nil && swap != nil {
+			_, _ = o.server.Commit(o.term.ctx, &catalog.Entry{Swap: swap})
+		}
+	}
+}
+
+// lostAt returns when a shard's loss was last accepted, or zero.
+func (r *replicas) lostAt(index int) route.Time {
+	for _, loss := range r.node.Losses() {
+		if loss.Group == replica.Shard(index) {
+			return loss.At
+		}
+	}
+	return 0
+}
