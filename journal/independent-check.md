@@ -474,7 +474,7 @@ Only 7c had changed. Every run is listed, and each caught all 47 planted breache
 - **A `changed` path of an open event lost that state in a restart** (7c), with probing paused. It stayed listed. Its new state is not on record, and the cause is not known.
 - **A few paths still wait for `budget` at the end** (4i): 1 to 11 in an event. Two from the fifth check were looked at. Probes had contradicted their routes,
   and neither was traced in the last 110 s. So they seem to wait for a trace. That is not proved.
-- **A closed event's old route can still turn into a prediction.** No run showed it this time. It is among the [limits of storage](../docs/known-issues.md).
+- **A closed event's old route can still turn into a prediction.** No run showed it this time. It is among the [limits of storage](../README.md#known-issues).
 - **`6963188` can serve a wrong old route in a rare case.** It takes any return that follows a return for a move. If a path goes away, back, away and back,
   and the last three are ruled returns, the real return counts as a move too. If a hop of the detour is also a lead, the old and new routes are then served swapped.
   A unit test showed that, and the code before gave the right old route. No run showed it.

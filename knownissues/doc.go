@@ -1,4 +1,4 @@
-// Package knownissues shows each bug that the manual lists as open. Its tests are expected to fail, so they have a build tag:
+// Package knownissues shows each bug that the README lists as open. Its tests are expected to fail, so they have a build tag:
 //
 //	go test -tags knownissues -v ./knownissues
 //

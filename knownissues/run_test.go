@@ -29,30 +29,30 @@ func (a attempt) must(_ any, err error) {
 // show returns what a user would see go wrong, or nil.
 type show func(attempt) error
 
-// A row whose bug does not show fails, so that the manual lists nothing that has been fixed or can no longer be shown.
+// A row whose bug does not show fails, so that the README lists nothing that has been fixed or can no longer be shown.
 func TestKnownIssues(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "changewatch")
 	if out, err := exec.Command("go", "build", "-o", program, "../cmd/changewatch").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	page, err := os.ReadFile("../docs/known-issues.md")
+	page, err := os.ReadFile("../README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, row := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(string(page), -1) {
 		if issues[row[1]] == nil {
-			t.Errorf("the manual lists %s, which has no test", row[1])
+			t.Errorf("the README lists %s, which has no test", row[1])
 		}
 	}
 	for name, show := range issues {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if !strings.Contains(string(page), "`"+name+"`") {
-				t.Error("the manual does not list it")
+				t.Error("the README does not list it")
 			}
 			bug := show(attempt{t, program})
 			if bug == nil {
-				t.Fatal("it no longer shows: make it an ordinary test and take it out of the manual, or find a seed that still shows it")
+				t.Fatal("it no longer shows: make it an ordinary test and take it out of the README, or find a seed that still shows it")
 			}
 			t.Skipf("fails as expected: %v", bug)
 		})
