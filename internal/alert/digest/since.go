@@ -6,6 +6,9 @@ import "changewatch.dev/changewatch/internal/route"
 // that were only predicted to be cut off: its repair does not speak for them.
 func (s Sample) Dismiss(i int) { s[i].since = through }
 
+// IsCutOff reports whether a path counts as unreachable.
+func (s Sample) IsCutOff(i int) bool { return s[i].lost(1) > 0 }
+
 // Revise takes in a route that a path has had since the event.
 func (s Sample) Revise(i int, now route.Route) {
 	switch m := &s[i]; {

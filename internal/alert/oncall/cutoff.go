@@ -3,6 +3,7 @@ package oncall
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -20,7 +21,7 @@ import (
 // cutOff finds whether an event that is over has left enough paths unreachable to match one of some rules still.
 func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 	if !l.cfg.Over(s.Event, l.now.Std()) {
-		return nil
+		return l.traceInHold(s.Event, rules)
 	}
 	// What one round of a flap left behind is no change in the next, and so not among its paths.
 	rounds := roundsOf(s.Event)
@@ -38,6 +39,18 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 			}
 			if s.CutOff = max(s.CutOff, n); n > 0 {
 				break
+			}
+		}
+	}
+	return nil
+}
+
+// traceInHold has the rules' paths traced after an undo, so that the answer is there when the hold ends.
+func (l *looking) traceInHold(e *api.Event, rules []string) error {
+	for _, rule := range l.cfg.InForce() {
+		if undoneAt(e) != 0 && rule.MinUnreachable > 0 && slices.Contains(rules, rule.Name) {
+			if _, err := l.stillMatches(rule, e); err != nil {
+				return err
 			}
 		}
 	}
@@ -103,21 +116,43 @@ func (l *looking) stillMatches(rule alert.Rule, round *api.Event) (uint32, error
 	return x.Unreachable, nil
 }
 
-// stillUnreachable measures a round with the routes that its paths have now. A path that nothing has shown
-// to have moved since stays where the round put it.
-func (d *Desk) stillUnreachable(ctx context.Context, round *api.Event, filter *api.PathFilter) (alert.Extent, error) {
-	return d.unreachableOf(ctx, round, filter, func(paths []*api.Path, sample digest.Sample) error {
-		tracked := map[*api.Path]*api.Path{}
-		err := d.eachAsItIs(ctx, paths, func(p, now *api.Path) { tracked[p] = now })
+// stillUnreachable measures a round with the routes that its paths have now, and has those traced that it is not sure of.
+// A path that nothing has shown to have moved since stays where the round put it.
+func (l *looking) stillUnreachable(ctx context.Context, round *api.Event, filter *api.PathFilter) (alert.Extent, error) {
+	return l.unreachableOf(ctx, round, filter, func(paths []*api.Path, sample digest.Sample) error {
+		tracked, found := map[*api.Path]*api.Path{}, map[*api.Path]whereabouts{}
+		if err := l.eachAsItIs(ctx, paths, func(p, now *api.Path) { tracked[p] = now }); err != nil {
+			return err
+		}
+		var wanted []*api.Path
 		for i, p := range paths {
-			switch now := tracked[p]; {
+			now := tracked[p]
+			switch measured := wire.Time(now.GetRoute().GetMeasuredAt()); {
 			case now == nil:
 				sample.Dismiss(i)
-			case now.GetRoute() != nil && (now.GetCurrent() || wire.Time(now.GetRoute().GetMeasuredAt()) > lastSign(round, p)):
-				sample.Revise(i, hopsOf(now.GetRoute()))
+			case measured > lastSign(round, p):
+				was := sample.IsCutOff(i)
+				if sample.Revise(i, hopsOf(now.GetRoute())); sample.IsCutOff(i) {
+					if found[p] = away; l.now.Sub(measured) > recountEvery {
+						wanted = append(wanted, p)
+					}
+				} else if was {
+					found[p] = back
+				}
+			case sample.IsCutOff(i):
+				found[p], wanted = untraced(round, p, now), append(wanted, p)
 			}
 		}
-		return err
+		withhold(paths, found)
+		for i, p := range paths {
+			if found[p] == presumed {
+				sample.Dismiss(i)
+			}
+		}
+		if round.GetClosedAt() != nil {
+			l.summons.call(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted)
+		}
+		return nil
 	})
 }
 

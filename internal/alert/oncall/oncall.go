@@ -39,6 +39,7 @@ type Host interface {
 	ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
 	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
+	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)
 
 	Crossing(context.Context, border.Place, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
@@ -67,6 +68,7 @@ type Desk struct {
 	quality   decoded[quality.State]
 	effects   effects
 	harms     harms
+	summons   *summons
 }
 
 // setup is one configuration, with its secrets read.
@@ -79,7 +81,7 @@ type setup struct {
 
 // New returns a Desk with the default alert rules and no receivers.
 func New(host Host, peek func(func(*catalog.State)), log *slog.Logger) *Desk {
-	d := &Desk{host: host, peek: peek, log: log}
+	d := &Desk{host: host, peek: peek, log: log, summons: &summons{}}
 	d.setup.Store(&setup{replaced: make(chan struct{})})
 	return d
 }
@@ -102,6 +104,15 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() { d.repeat(ctx, "counting the paths that maintenance left behind", (&reckoner{Desk: d}).step) })
 	jobs.Go(func() { d.repeat(ctx, "filing what routers have said", (&clerk{Desk: d}).step) })
 	jobs.Go(func() { d.repeat(ctx, "judging delay and loss for alerts", (&crier{Desk: d}).step) })
+	jobs.Go(func() { d.repeat(ctx, "finding the paths to trace after an undo", (&inquirer{Desk: d}).step) })
+	jobs.Go(func() {
+		d.repeat(ctx, "tracing paths after an undo", func(ctx context.Context) error {
+			for _, vp := range d.summons.unserved() {
+				jobs.Go(func() { d.serve(ctx, vp) })
+			}
+			return nil
+		})
+	})
 	for ctx.Err() == nil {
 		d.deliver(ctx, d.setup.Load())
 	}

@@ -18,30 +18,71 @@ import (
 type whereabouts uint8
 
 const (
+	// unsure paths have been traced since, and that did not settle it.
 	unsure whereabouts = iota
 	back
 	away
+	// unprobed paths have had no trace since the undo. presumed ones have had none either, but enough others have.
+	unprobed
+	presumed
 )
 
+func (w whereabouts) isBack() bool { return w == back || w == presumed }
+
 // locate compares paths' old routes with those they have now, which become their new routes where they are known.
-// over is when the paths' event was undone, or zero. It leaves out those with no old route, and those no longer tracked.
-func (d *Desk) locate(ctx context.Context, paths []*api.Path, over route.Time) (map[*api.Path]whereabouts, error) {
+// round may be nil. It leaves out those with no old route, and those no longer tracked. Those that it presumes must pass withhold.
+func (d *Desk) locate(ctx context.Context, paths []*api.Path, round *api.Event) (map[*api.Path]whereabouts, error) {
 	found := map[*api.Path]whereabouts{}
 	err := d.eachAsItIs(ctx, paths, func(p, now *api.Path) {
-		if p.GetOldRoute() == nil {
-			return
-		}
-		if found[p] = unsure; !telling(now, p.GetOldRoute(), over) {
-			return
-		}
-		if digest.FadesAtBreak(hopsOf(p.GetOldRoute()), hopsOf(p.GetNewRoute()), hopsOf(now.GetRoute())) {
-			return
-		}
-		if p.NewRoute, found[p] = now.GetRoute(), away; sameWay(p.GetOldRoute(), p.GetNewRoute()) {
-			found[p] = back
+		measured, home := wire.Time(now.GetRoute().GetMeasuredAt()), sameWay(p.GetOldRoute(), now.GetRoute())
+		switch over := undoneAt(round); {
+		case p.GetOldRoute() == nil:
+		case over != 0 && measured <= over && (!home || measured <= lastSign(round, p)):
+			found[p] = untraced(round, p, now)
+		// While its event lasts, the stored route of a path that was never traced is still the old one.
+		case over == 0 && (!now.GetCurrent() || measured <= wire.Time(p.GetOldRoute().GetMeasuredAt())),
+			digest.FadesAtBreak(hopsOf(p.GetOldRoute()), hopsOf(p.GetNewRoute()), hopsOf(now.GetRoute())):
+			found[p] = unsure
+		case home:
+			p.NewRoute, found[p] = now.GetRoute(), back
+		default:
+			p.NewRoute, found[p] = now.GetRoute(), away
 		}
 	})
 	return found, err
+}
+
+// untraced judges a path that has had no trace since a round. An undo makes its old route current with no probe,
+// which says only that nothing speaks against it.
+func untraced(round *api.Event, then, now *api.Path) whereabouts {
+	unopposed := now.GetCurrent() || now.GetStaleness() == api.Staleness_STALENESS_SUSPECTED
+	if undoneAt(round) != 0 && unopposed && wire.Time(now.GetRoute().GetMeasuredAt()) <= max(wire.Time(round.GetBeganAt())-1, wire.Time(then.GetOldRoute().GetMeasuredAt())) {
+		return presumed
+	}
+	return unprobed
+}
+
+// leastWitnesses is how many traced paths of a vantage point may speak for its others.
+const leastWitnesses = 32
+
+// withhold leaves paths presumed back only where enough of their vantage point's were traced, and only in the share that those are back.
+func withhold(paths []*api.Path, found map[*api.Path]whereabouts) {
+	traced, gone, owed := map[string]int{}, map[string]int{}, map[string]int{}
+	for _, p := range paths {
+		if found[p] == away {
+			gone[p.GetVantagePoint()]++
+		}
+		if found[p] == away || found[p] == back {
+			traced[p.GetVantagePoint()]++
+		}
+	}
+	for _, p := range paths {
+		if vp := p.GetVantagePoint(); found[p] == presumed {
+			if owed[vp] += gone[vp]; traced[vp] < leastWitnesses || owed[vp] >= traced[vp] {
+				found[p], owed[vp] = unprobed, owed[vp]-traced[vp]
+			}
+		}
+	}
 }
 
 // eachAsItIs visits those of some paths that are still tracked, each with what is stored of it now.
@@ -65,16 +106,6 @@ func (d *Desk) eachAsItIs(ctx context.Context, paths []*api.Path, visit func(p, 
 		}
 	}
 	return nil
-}
-
-// telling reports whether a path's stored route says where it went after an event.
-func telling(now *api.Path, old *api.Route, over route.Time) bool {
-	measured := wire.Time(now.GetRoute().GetMeasuredAt())
-	if over != 0 {
-		return now.GetCurrent() || measured > over
-	}
-	// While its event lasts, the stored route of a path that was never traced is still the old one.
-	return now.GetCurrent() && measured > wire.Time(old.GetMeasuredAt())
 }
 
 func sameWay(a, b *api.Route) bool {
@@ -102,9 +133,15 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 	for i, p := range paths {
 		detours[i] = p.GetNewRoute()
 	}
-	found, err := d.locate(ctx, paths, undoneAt(e))
+	found, err := d.locate(ctx, paths, e)
 	if err != nil {
 		return nil, err
+	}
+	var again route.Time
+	if undoneAt(e) != 0 && slices.ContainsFunc(paths, func(p *api.Path) bool { return found[p] == away }) {
+		if again, err = d.nextRound(ctx, e); err != nil {
+			return nil, err
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(historiesAtOnce)
@@ -116,6 +153,9 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 		if rejoined(e.GetCause(), hopsOf(p.GetOldRoute()), hopsOf(detours[i]), hopsOf(p.GetNewRoute())) {
 			was[i] = back
 			continue
+		}
+		if again != 0 && wire.Time(p.GetNewRoute().GetMeasuredAt()) >= again {
+			was[i] = unsure // that trace shows a later round
 		}
 		group.Go(func() error {
 			h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
@@ -146,7 +186,19 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 			found[p] = was[i]
 		}
 	}
+	withhold(paths, found)
 	return found, err
+}
+
+// nextRound returns when the round after this one began, or zero if there is none.
+func (d *Desk) nextRound(ctx context.Context, e *api.Event) (route.Time, error) {
+	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId()})
+	for _, r := range res.GetEvent().GetRounds() {
+		if r.GetNumber() > e.GetRound() {
+			return wire.Time(r.GetBeganAt()), err
+		}
+	}
+	return 0, err
 }
 
 // rejoined reports whether a path gets through, and by the hops that an event took it off. It may have changed elsewhere.
@@ -188,7 +240,7 @@ func showsReturn(c *api.Change, old *api.Route, over route.Time) bool {
 // recovery scales what became of a sample of an event's paths to all of them.
 func (d *Desk) recovery(ctx context.Context, e *api.Event, sample []*api.Path) (*api.Recovery, error) {
 	found, err := d.afterEvent(ctx, e, sample)
-	var counts [away + 1]uint64
+	var counts [presumed + 1]uint64
 	for _, p := range sample {
 		counts[found[p]]++
 	}
@@ -196,8 +248,8 @@ func (d *Desk) recovery(ctx context.Context, e *api.Event, sample []*api.Path) (
 	scale := func(n uint64) uint32 {
 		return uint32((n*uint64(paths) + uint64(len(sample)) - 1) / uint64(len(sample)))
 	}
-	r := &api.Recovery{Sampled: uint32(len(sample)), Away: scale(counts[away])}
-	r.Unsure = scale(counts[away]+counts[unsure]) - r.Away
+	r := &api.Recovery{Sampled: uint32(len(sample)) - uint32(counts[presumed]), Away: scale(counts[away])}
+	r.Unsure = scale(counts[away]+counts[unsure]+counts[unprobed]) - r.Away
 	r.Back = paths - r.Away - r.Unsure
 	return r, err
 }
@@ -221,7 +273,7 @@ func (d *Desk) unreturnedOfEvent(ctx context.Context, req *api.ListUnreturnedReq
 			return nil, err
 		}
 		found, err := d.afterEvent(ctx, e, page.GetPaths())
-		page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p] == back })
+		page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p].isBack() })
 		for _, p := range page.Paths {
 			p.Current = new(found[p] == away)
 		}

@@ -65,15 +65,15 @@ func TestALaterEventDoesNotUndoARecovery(t *testing.T) {
 	res := &api.GetEventResponse{Event: undoneEvent()}
 	_, err := (&Desk{host: movedOn{}}).assess(t.Context(), res, nil)
 	got := res.GetRecovery()
-	if want := (&api.Recovery{Back: 400, Away: 100, Unsure: 100, Sampled: 6}); err != nil || !proto.Equal(got, want) {
+	if want := (&api.Recovery{Back: 300, Away: 100, Unsure: 200, Sampled: 6}); err != nil || !proto.Equal(got, want) {
 		t.Errorf("got %v and %v, want %v", got, err, want)
 	}
 }
 
 func TestAWindowCountsThePathsThatAnUndoLeftBehind(t *testing.T) {
-	got, err := (&Desk{host: movedOn{}}).aftermath(t.Context(), &api.Window{EventIds: []uint64{1}})
-	// The one in doubt is not known to be back.
-	if err != nil || got.GetPaths() != 2 || got.GetExamples()[0].GetDestination() != "203.0.113.5" || got.GetExamples()[1].GetDestination() != "203.0.113.6" {
+	got, err := (&Desk{host: movedOn{}}).aftermath(t.Context(), &api.Window{EventIds: []uint64{1}}, func([]*api.Path) {})
+	// The ones with no trace since are not known to be back.
+	if err != nil || got.GetPaths() != 3 || got.GetExamples()[1].GetDestination() != "203.0.113.5" || got.GetExamples()[2].GetDestination() != "203.0.113.6" {
 		t.Errorf("got %v and %v", got, err)
 	}
 }
@@ -146,5 +146,20 @@ func TestAChangeElsewhereIsNotBlamedOnAnEventThatIsOver(t *testing.T) {
 		if found, err := (&Desk{host: retraced{history: history}}).afterEvent(t.Context(), e, []*api.Path{p}); err != nil || found[p] != c.want {
 			t.Errorf("%s: got %v and %v, want %v", name, found[p], err, c.want)
 		}
+	}
+}
+
+// relapsed is movedOn, where the event happened again at 28.
+type relapsed struct{ movedOn }
+
+func (relapsed) GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error) {
+	return &api.GetEventResponse{Event: &api.Event{Rounds: []*api.Round{{Number: 2, BeganAt: wire.Stamp(28)}}}}, nil
+}
+
+func TestATraceInALaterRoundDoesNotShowAPathAway(t *testing.T) {
+	p := &api.Path{Destination: "203.0.113.5", OldRoute: via("2", 1), NewRoute: via("3", 11)}
+	found, err := (&Desk{host: relapsed{}}).afterEvent(t.Context(), undoneEvent(), []*api.Path{p})
+	if err != nil || found[p] == away {
+		t.Errorf("got %v and %v", found[p], err)
 	}
 }

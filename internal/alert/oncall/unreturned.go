@@ -89,7 +89,7 @@ func (d *Desk) eachUnreturned(ctx context.Context, w *api.Window, from place, vi
 		paths := slices.SortedFunc(maps.Values(moved), func(a, b *api.Path) int { return cmp.Compare(a.GetDestination(), b.GetDestination()) })
 		paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return vp == from.vp && p.GetDestination() < from.dest })
 		for some := range slices.Chunk(paths, 1000) {
-			if _, err := d.locate(ctx, some, 0); err != nil {
+			if _, err := d.locate(ctx, some, nil); err != nil {
 				return err
 			}
 			for _, p := range some {
@@ -155,7 +155,10 @@ func (d *Desk) moved(ctx context.Context, vp string, events []*api.Event) (map[s
 			found, err = d.afterEvent(ctx, e, its)
 			its = slices.DeleteFunc(its, func(p *api.Path) bool {
 				where, compared := found[p]
-				return where == back || !compared
+				if where == unprobed {
+					p.Current = new(false)
+				}
+				return where.isBack() || !compared
 			})
 		}
 		if err != nil {

@@ -112,6 +112,7 @@ func (w *watcher) heed(silent []int) {
 	}
 	if w.silent, w.reading, w.asked = silent, w.Desk, nil; len(silent) > 0 {
 		w.reading = New(w.host.Without(silent), w.peek, w.log) // with caches of its own, which clients never see
+		w.reading.summons = w.summons
 		w.log.Warn("alerts are judged without the paths of some shards, until those answer", "shards", silent)
 	}
 }

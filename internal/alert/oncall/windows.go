@@ -88,6 +88,9 @@ func (d *Desk) ListWindows(ctx context.Context, _ *api.ListWindowsRequest) (*api
 	return res, nil
 }
 
+// tracesAwaited is how long after its end a window's first count may wait for the traces that tell whether paths are back.
+const tracesAwaited = time.Minute
+
 // reckoner counts the aftermath of the windows that are over, and again until their paths are all back.
 type reckoner struct {
 	*Desk
@@ -96,7 +99,7 @@ type reckoner struct {
 }
 
 func (r *reckoner) step(ctx context.Context) error {
-	state, _, err := r.readAlerts(ctx)
+	state, now, err := r.readAlerts(ctx)
 	if err != nil {
 		return err
 	}
@@ -108,12 +111,22 @@ func (r *reckoner) step(ctx context.Context) error {
 		if due[name] = r.due[name]; !w.Sealed || w.AllBack() || began.Before(due[name]) {
 			continue
 		}
-		aftermath, err := r.aftermath(ctx, w.Plan.Is)
+		first, awaited := w.Plan.Is.GetAftermath() == nil, false
+		aftermath, err := r.aftermath(ctx, w.Plan.Is, func(unprobed []*api.Path) {
+			if _, ends := w.Alarm(); first || now < ends {
+				awaited = true
+				r.summons.call("window "+name, unprobed)
+			}
+		})
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
 		due[name] = began.Add(20 * time.Since(began))
+		if first && awaited && now.Sub(wire.Time(w.Plan.Is.GetEnd())) < tracesAwaited {
+			due[name] = began.Add(min(20*time.Since(began), describeEvery))
+			continue
+		}
 		_, err = r.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
 			aftermath.At = wire.Stamp(now)
 			s.Conclude(r.setup.Load().Config, name, aftermath)
@@ -126,10 +139,22 @@ func (r *reckoner) step(ctx context.Context) error {
 	return failures
 }
 
-func (d *Desk) aftermath(ctx context.Context, w *api.Window) (*api.Aftermath, error) {
+// aftermath hands those that await a trace to summon, a vantage point's at a time.
+func (d *Desk) aftermath(ctx context.Context, w *api.Window, summon func([]*api.Path)) (*api.Aftermath, error) {
 	const examples = 20
 	out := &api.Aftermath{}
+	var unprobed []*api.Path
+	flush := func(next string) {
+		if len(unprobed) > 0 && unprobed[0].GetVantagePoint() != next {
+			summon(unprobed)
+			unprobed = nil
+		}
+	}
+	defer flush("")
 	err := d.eachUnreturned(ctx, w, place{}, func(p *api.Path) bool {
+		if flush(p.GetVantagePoint()); p.Current != nil && !p.GetCurrent() {
+			unprobed = append(unprobed, p)
+		}
 		if out.Paths++; len(out.Examples) < examples {
 			out.Examples = append(out.Examples, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
 		}

@@ -1,0 +1,146 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// The planner stops probing for an event once it is undone. So whoever must know that paths are back has them traced.
+
+const (
+	// summonsLife is how long a list holds that is not renewed.
+	summonsLife = 3 * describeEvery
+	// mostSummoned is more than one vantage point traces in that time.
+	mostSummoned = 256
+	// inquestFor is how long after its undo a round's paths are traced, if no alert or window waits for them.
+	inquestFor = 2 * time.Minute
+)
+
+// summons holds the paths that are to be traced, by vantage point and by who asked.
+type summons struct {
+	mu      sync.Mutex
+	lists   map[string]map[string]*summoned
+	serving map[string]bool
+}
+
+type summoned struct {
+	dests   []string
+	expires time.Time
+}
+
+// call replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
+func (s *summons) call(asker string, paths []*api.Path) {
+	byVP := map[string][]string{}
+	for _, p := range paths {
+		byVP[p.GetVantagePoint()] = append(byVP[p.GetVantagePoint()], p.GetDestination())
+	}
+	for vp, dests := range byVP {
+		rank := make(map[string]uint32, len(dests))
+		for _, dest := range dests {
+			rank[dest] = crc32.ChecksumIEEE([]byte(dest + vp))
+		}
+		slices.SortFunc(dests, func(a, b string) int { return cmp.Compare(rank[a], rank[b]) })
+		s.mu.Lock()
+		if s.lists == nil {
+			s.lists, s.serving = map[string]map[string]*summoned{}, map[string]bool{}
+		}
+		if s.lists[vp] == nil {
+			s.lists[vp] = map[string]*summoned{}
+		}
+		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), mostSummoned)]), time.Now().Add(summonsLife)}
+		s.mu.Unlock()
+	}
+}
+
+// unserved returns the vantage points that have a list and nobody at work on it. The caller must call next until each has no more.
+func (s *summons) unserved() (vps []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for vp := range s.lists {
+		if !s.serving[vp] {
+			s.serving[vp], vps = true, append(vps, vp)
+		}
+	}
+	return vps
+}
+
+// next takes a path from the shortest list, so that one customer's few do not wait for a whole event's.
+func (s *summons) next(vp string) (dest string, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Now().After(l.expires) })
+	lists := slices.Collect(maps.Values(s.lists[vp]))
+	if len(lists) == 0 {
+		delete(s.lists, vp)
+		delete(s.serving, vp)
+		return "", false
+	}
+	dest = slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) }).dests[0]
+	for _, l := range lists {
+		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return other == dest })
+	}
+	return dest, true
+}
+
+// serve traces a vantage point's paths one by one, and rests as long as each took. That leaves at least half of any budget to the planner.
+func (d *Desk) serve(ctx context.Context, vp string) {
+	for dest, ok := d.summons.next(vp); ok && ctx.Err() == nil; dest, ok = d.summons.next(vp) {
+		began := time.Now()
+		_, _ = d.host.Trace(ctx, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is still not back, and is called again
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Since(began)):
+		}
+	}
+}
+
+// inquirer has enough paths of each undone event traced to tell whether they are back.
+type inquirer struct {
+	*Desk
+	asked map[string]route.Time
+}
+
+func (q *inquirer) step(ctx context.Context) error {
+	now, err := q.host.ReadCatalog(ctx, func(*catalog.State) {})
+	if err != nil {
+		return err
+	}
+	events, err := q.allEvents(ctx, &api.ListEventsRequest{Since: wire.Stamp(now.Add(-inquestFor)), MinPaths: 1, NoBackground: true})
+	if q.asked == nil {
+		q.asked = map[string]route.Time{}
+	}
+	maps.DeleteFunc(q.asked, func(_ string, again route.Time) bool { return again <= now })
+	for _, e := range events {
+		asker := fmt.Sprint("event ", e.GetId(), " round ", e.GetRound())
+		if undoneAt(e) == 0 || q.asked[asker] != 0 {
+			continue
+		}
+		q.asked[asker] = now.Add(describeEvery)
+		_, paths, err := q.sampleOf(ctx, e, nil, sampleSize, false)
+		var found map[*api.Path]whereabouts
+		if err == nil {
+			found, err = q.afterEvent(ctx, e, paths)
+		}
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return err
+		}
+		paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] != unprobed })
+		if q.summons.call(asker, paths); len(paths) == 0 {
+			q.asked[asker] = now.Add(inquestFor)
+		}
+	}
+	return err
+}

@@ -1,0 +1,56 @@
+package oncall
+
+import (
+	"slices"
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+)
+
+// undoUnseen has an event cut off paths that nobody traces, and end. That leaves their old routes current.
+func (s *scene) undoUnseen(paths int) {
+	s.refuse("ams", paths)
+	for _, p := range s.paths {
+		p.NewRoute.Predicted, p.Route = true, p.GetOldRoute()
+	}
+	s.run(alert.DefaultWait)
+	s.end(undone)
+}
+
+// summoned takes up to so many of the paths that wait for a trace.
+func (s *scene) summoned(most int) (paths []*api.Path) {
+	for len(paths) < most {
+		dest, ok := s.watcher.summons.next("ams")
+		if !ok {
+			break
+		}
+		paths = append(paths, s.paths[slices.IndexFunc(s.paths, func(p *api.Path) bool { return p.GetDestination() == dest })])
+	}
+	return paths
+}
+
+func TestACurrentRouteFromBeforeAnOutageShowsNoReturn(t *testing.T) {
+	s := newScene(t, cut)
+	s.undoUnseen(10)
+	s.run(2 * alert.DefaultHold)
+	s.expect("opened")
+	s.mend(s.summoned(10))
+	s.run(describeEvery)
+	s.expect("opened closed")
+}
+
+func TestEnoughTracesAfterARepairSpeakForTheRest(t *testing.T) {
+	for dark, want := range map[int]string{0: "opened closed", 4: "opened"} {
+		s := newScene(t, cut)
+		s.undoUnseen(200)
+		s.run(describeEvery)
+		traced := s.summoned(leastWitnesses)
+		s.mend(traced)
+		for _, p := range traced[:dark] {
+			p.Route = s.way(2)
+		}
+		s.run(alert.DefaultHold)
+		s.expect(want)
+	}
+}
