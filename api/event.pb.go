@@ -674,7 +674,7 @@ type Effect struct {
 	Round uint32 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Harm  Harm   `protobuf:"varint,2,opt,name=harm,proto3,enum=changewatch.v1.Harm" json:"harm,omitempty"`
 	Paths uint32 `protobuf:"varint,3,opt,name=paths,proto3" json:"paths,omitempty"`
-	// Those whose new route is refused, loops or goes dark, and those whose new route is not known yet.
+	// Those that stop short of where they usually end, and those of which that is not known.
 	Unreachable uint32 `protobuf:"varint,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Unknown     uint32 `protobuf:"varint,5,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// How many paths were read. If that is fewer than all, unreachable and unknown are estimates.
@@ -683,10 +683,13 @@ type Effect struct {
 	RttBeforeMs float64 `protobuf:"fixed64,7,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
 	RttAfterMs  float64 `protobuf:"fixed64,8,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
 	// The three heaviest labels or, failing those, origins or vantage points.
-	Hit           []*Share  `protobuf:"bytes,9,rep,name=hit,proto3" json:"hit,omitempty"`
-	Timed         uint32    `protobuf:"varint,10,opt,name=timed,proto3" json:"timed,omitempty"`
-	Slower        *Slowdown `protobuf:"bytes,11,opt,name=slower,proto3" json:"slower,omitempty"`
-	Measured      uint32    `protobuf:"varint,12,opt,name=measured,proto3" json:"measured,omitempty"`
+	Hit      []*Share  `protobuf:"bytes,9,rep,name=hit,proto3" json:"hit,omitempty"`
+	Timed    uint32    `protobuf:"varint,10,opt,name=timed,proto3" json:"timed,omitempty"`
+	Slower   *Slowdown `protobuf:"bytes,11,opt,name=slower,proto3" json:"slower,omitempty"`
+	Measured uint32    `protobuf:"varint,12,opt,name=measured,proto3" json:"measured,omitempty"`
+	// Those that were cut off, and got through again while the round went on. Unset if there are none.
+	// An open round tells how things are now, so unreachable lacks them. A closed one keeps its worst, and has them.
+	Healed        *uint32 `protobuf:"varint,13,opt,name=healed,proto3,oneof" json:"healed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +804,13 @@ func (x *Effect) GetSlower() *Slowdown {
 func (x *Effect) GetMeasured() uint32 {
 	if x != nil {
 		return x.Measured
+	}
+	return 0
+}
+
+func (x *Effect) GetHealed() uint32 {
+	if x != nil && x.Healed != nil {
+		return *x.Healed
 	}
 	return 0
 }
@@ -3404,7 +3414,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x04sure\x18\x04 \x01(\bR\x04sure\x12\x1d\n" +
 	"\n" +
 	"hop_before\x18( \x01(\tR\thopBefore\x12\x1b\n" +
-	"\thop_after\x18) \x01(\tR\bhopAfter\"\x87\x03\n" +
+	"\thop_after\x18) \x01(\tR\bhopAfter\"\xaf\x03\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
@@ -3419,7 +3429,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05timed\x18\n" +
 	" \x01(\rR\x05timed\x120\n" +
 	"\x06slower\x18\v \x01(\v2\x18.changewatch.v1.SlowdownR\x06slower\x12\x1a\n" +
-	"\bmeasured\x18\f \x01(\rR\bmeasured\"\x8b\x01\n" +
+	"\bmeasured\x18\f \x01(\rR\bmeasured\x12\x1b\n" +
+	"\x06healed\x18\r \x01(\rH\x00R\x06healed\x88\x01\x01B\t\n" +
+	"\a_healed\"\x8b\x01\n" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12\"\n" +
 	"\rrtt_before_ms\x18\x02 \x01(\x01R\vrttBeforeMs\x12 \n" +
@@ -3849,6 +3861,7 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[3].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

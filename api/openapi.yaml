@@ -700,7 +700,7 @@ components:
         unreachable:
           type: integer
           title: unreachable
-          description: Those whose new route is refused, loops or goes dark, and those whose new route is not known yet.
+          description: Those that stop short of where they usually end, and those of which that is not known.
         unknown:
           type: integer
           title: unknown
@@ -732,6 +732,14 @@ components:
         measured:
           type: integer
           title: measured
+        healed:
+          type:
+            - integer
+            - "null"
+          title: healed
+          description: |-
+            Those that were cut off, and got through again while the round went on. Unset if there are none.
+             An open round tells how things are now, so unreachable lacks them. A closed one keeps its worst, and has them.
       title: Effect
       additionalProperties: false
       description: Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -1104,6 +1112,15 @@ components:
           type: boolean
           title: truncated
           description: 'There are older rows: ask again with until set to the first row''s time.'
+        event_ids:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: event_ids
+          description: The latest 100 events that moved the path in that span. Most moves are never traced, and so have no row.
         watched:
           title: watched
           description: With no since, the span begins at the path's first row.
@@ -1312,7 +1329,7 @@ components:
           $ref: '#/components/schemas/changewatch.v1.Staleness'
         predicted:
           title: predicted
-          description: Set while an open event predicts another route than the measured one.
+          description: Set if one of those events had the path on another route than the measured one.
           $ref: '#/components/schemas/changewatch.v1.Route'
         event_ids:
           type: array
@@ -1322,7 +1339,7 @@ components:
               - string
             format: int64
           title: event_ids
-          description: The open events that report the path as changed.
+          description: The events that report the path as changed, and are open or were at the time asked for.
         imported:
           type: boolean
           title: imported
@@ -1847,6 +1864,15 @@ components:
           type: string
           title: next_page_token
           description: Empty on the last page. A page may be short, or empty, without being the last.
+        event_ids:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: event_ids
+          description: 'On the first page: the latest 100 events that moved such paths in that span. Most moves are never traced, and so have no row.'
         watched:
           title: watched
           description: Set on the first page. With no since, the span begins when the history does.
@@ -3577,6 +3603,10 @@ components:
             type: number
             format: float
           title: dark_series
+        estimated:
+          type: boolean
+          title: estimated
+          description: Some paths were not traced in every stage, and are taken to have fared like those that were.
       title: Toll
       additionalProperties: false
       description: Toll is what the events of one link, neighbour or label did in a span of time.

@@ -730,9 +730,9 @@ type GetRouteResponse struct {
 	// Either current is true, or staleness says why not.
 	Current   bool      `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	Staleness Staleness `protobuf:"varint,7,opt,name=staleness,proto3,enum=changewatch.v1.Staleness" json:"staleness,omitempty"`
-	// Set while an open event predicts another route than the measured one.
+	// Set if one of those events had the path on another route than the measured one.
 	Predicted *Route `protobuf:"bytes,8,opt,name=predicted,proto3" json:"predicted,omitempty"`
-	// The open events that report the path as changed.
+	// The events that report the path as changed, and are open or were at the time asked for.
 	EventIds            []uint64               `protobuf:"varint,9,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Imported            bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
 	VantagePointHeardAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=vantage_point_heard_at,json=vantagePointHeardAt,proto3" json:"vantage_point_heard_at,omitempty"`
@@ -1079,6 +1079,8 @@ type GetHistoryResponse struct {
 	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// There are older rows: ask again with until set to the first row's time.
 	Truncated bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The latest 100 events that moved the path in that span. Most moves are never traced, and so have no row.
+	EventIds []uint64 `protobuf:"varint,5,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	// With no since, the span begins at the path's first row.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1141,6 +1143,13 @@ func (x *GetHistoryResponse) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *GetHistoryResponse) GetEventIds() []uint64 {
+	if x != nil {
+		return x.EventIds
+	}
+	return nil
 }
 
 func (x *GetHistoryResponse) GetWatched() *Watched {
@@ -1489,6 +1498,8 @@ type ListChangesResponse struct {
 	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Empty on the last page. A page may be short, or empty, without being the last.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// On the first page: the latest 100 events that moved such paths in that span. Most moves are never traced, and so have no row.
+	EventIds []uint64 `protobuf:"varint,4,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	// Set on the first page. With no since, the span begins when the history does.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1544,6 +1555,13 @@ func (x *ListChangesResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListChangesResponse) GetEventIds() []uint64 {
+	if x != nil {
+		return x.EventIds
+	}
+	return nil
 }
 
 func (x *ListChangesResponse) GetWatched() *Watched {
@@ -1868,13 +1886,14 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x120\n" +
 	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\x83\x02\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xa0\x02\n" +
 	"\x12GetHistoryResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x129\n" +
 	"\n" +
 	"checked_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tcheckedAt\x12\x1c\n" +
-	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x121\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12\x1b\n" +
+	"\tevent_ids\x18\x05 \x03(\x04R\beventIds\x121\n" +
 	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xb6\x01\n" +
 	"\x11DiffRoutesRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
@@ -1909,11 +1928,12 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x16\n" +
 	"\x06labels\x18( \x01(\bR\x06labels\x122\n" +
-	"\x06filter\x18) \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\"\xd3\x01\n" +
+	"\x06filter\x18) \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\"\xf0\x01\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x121\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
+	"\tevent_ids\x18\x04 \x03(\x04R\beventIds\x121\n" +
 	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x97\x01\n" +
 	"\x06Record\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +

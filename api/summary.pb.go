@@ -303,8 +303,10 @@ type Toll struct {
 	// Path-minutes in each step of the span.
 	ReroutedSeries []float32 `protobuf:"fixed32,13,rep,packed,name=rerouted_series,json=reroutedSeries,proto3" json:"rerouted_series,omitempty"`
 	DarkSeries     []float32 `protobuf:"fixed32,14,rep,packed,name=dark_series,json=darkSeries,proto3" json:"dark_series,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Some paths were not traced in every stage, and are taken to have fared like those that were.
+	Estimated     bool `protobuf:"varint,15,opt,name=estimated,proto3" json:"estimated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Toll) Reset() {
@@ -435,6 +437,13 @@ func (x *Toll) GetDarkSeries() []float32 {
 	return nil
 }
 
+func (x *Toll) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
+}
+
 var File_changewatch_v1_summary_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_summary_proto_rawDesc = "" +
@@ -458,7 +467,7 @@ const file_changewatch_v1_summary_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x03(\v2\x14.changewatch.v1.TollR\x04rows\x12\x1b\n" +
 	"\tmore_rows\x18\x06 \x01(\rR\bmoreRows\x12-\n" +
 	"\x04step\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04step\x121\n" +
-	"\awatched\x18\b \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xf2\x03\n" +
+	"\awatched\x18\b \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x90\x04\n" +
 	"\x04Toll\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\rR\x06events\x12\x14\n" +
@@ -477,7 +486,8 @@ const file_changewatch_v1_summary_proto_rawDesc = "" +
 	"\x06unsure\x18\f \x01(\rR\x06unsure\x12'\n" +
 	"\x0frerouted_series\x18\r \x03(\x02R\x0ereroutedSeries\x12\x1f\n" +
 	"\vdark_series\x18\x0e \x03(\x02R\n" +
-	"darkSeries*c\n" +
+	"darkSeries\x12\x1c\n" +
+	"\testimated\x18\x0f \x01(\bR\testimated*c\n" +
 	"\bGrouping\x12\x18\n" +
 	"\x14GROUPING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGROUPING_LINK\x10\x01\x12\x16\n" +

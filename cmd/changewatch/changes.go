@@ -25,6 +25,7 @@ func (c *changesCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		show.Untraced(os.Stderr, page.GetEventIds())
 		show.Watched(os.Stderr, page.GetWatched())
 		for _, change := range page.GetChanges() {
 			if !c.JSON {

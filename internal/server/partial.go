@@ -1,7 +1,11 @@
 package server
 
 import (
+	"context"
+
 	"changewatch.dev/changewatch/internal/alert/oncall"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
 )
 
@@ -11,4 +15,12 @@ func (s *Server) Without(shards []int) oncall.Host {
 		*Server
 		*query.Service
 	}{s, s.Omitting(shards)}
+}
+
+// Trails implements oncall.Host.
+func (s *Server) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {
+	if s.replicas.node.Version() < roster.SecondVersion {
+		return nil, nil
+	}
+	return s.ReadTrails(ctx, paths, since, until)
 }

@@ -49,7 +49,19 @@ type move struct {
 	known    bool
 	zones    []route.Zone
 	basis    basis
-	since    fate
+	// proved is the time of its proof.
+	proved route.Time
+	since  fate
+	// usual is the old route, unless the path's outage is inherited from before the round.
+	usual     route.Route
+	inherited bool
+
+	// The rest is set by Follow. seen is what its own probes found, and lostHop where they first found it cut off.
+	seen, course []turn
+	lostHop      route.Addr
+	holds        []Stretch
+	// outage says that it was cut off at some time, and healed that it got through again while the round went on.
+	outage, healed bool
 }
 
 // Read takes in paths that were listed with their details.
@@ -70,6 +82,7 @@ func Read(paths []*api.Path) (Sample, error) {
 			}
 			m.zones = route.Diff(m.old.Route, m.new.Route)
 		}
+		m.usual, m.proved = m.old.Route, wire.Time(p.GetProof().GetAt())
 		m.basis = m.basisOf(p)
 		sample[i] = m
 	}
@@ -129,7 +142,7 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 		if m.basis == traced {
 			measured++
 		}
-		if !m.known || m.broken() || m.fades() || m.since == cutOff {
+		if m.since == cutOff || m.since != detoured && m.lot() != rerouted {
 			broken += m.lost(trust)
 		} else {
 			arriving = append(arriving, m)
@@ -148,11 +161,11 @@ func (s Sample) scaleShare(n float64, paths uint32) uint32 {
 }
 
 func (m move) broken() bool {
-	return m.known && route.ReachOf(m.old.Route, m.new.Route) == route.Short
+	return m.known && route.ReachOf(m.usual, m.new.Route) == route.Short
 }
 
 // fades reports whether a path's new route does not show how far it gets. A prediction that merely runs out on a detour is no sign of that.
 func (m move) fades() bool {
-	old, next := m.old.Route, m.new.Route
+	old, next := m.usual, m.new.Route
 	return m.known && route.ReachOf(old, next) == route.Untold && (m.basis == traced || next.Stop.Broken() || old.Crosses(next.Last()))
 }

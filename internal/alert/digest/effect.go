@@ -37,7 +37,17 @@ func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Sh
 // EffectOf is Effect for an event whose ranking is at hand.
 func (s Sample) EffectOf(res *api.GetEventResponse) *api.Effect {
 	e := res.GetEvent()
-	return Effect(e.GetRound(), s.Impact(e.GetTally().GetReported()), uint32(len(s)), res.GetTopLabels(), res.GetTopOrigins(), res.GetTopVantagePoints())
+	x := Effect(e.GetRound(), s.Impact(e.GetTally().GetReported()), uint32(len(s)), res.GetTopLabels(), res.GetTopOrigins(), res.GetTopVantagePoints())
+	healed := 0
+	for _, m := range s {
+		if m.healed {
+			healed++
+		}
+	}
+	if healed > 0 {
+		x.Healed = new(s.scale(healed, x.Paths))
+	}
+	return x
 }
 
 // CutOff ranks the labels or, failing those, the origins or vantage points by their unreachable paths.

@@ -12,7 +12,7 @@ func (s Sample) IsCutOff(i int) bool { return s[i].lost(1) > 0 }
 // Revise takes in a route that a path has had since the event.
 func (s Sample) Revise(i int, now route.Route) {
 	switch m := &s[i]; {
-	case m.old.Route.Hops != nil && route.ReachOf(m.old.Route, now) == route.Short:
+	case m.usual.Hops != nil && route.ReachOf(m.usual, now) == route.Short:
 		m.since = cutOff
 	case !FadesAtBreak(m.old.Route, m.new.Route, now):
 		m.since = through
@@ -33,4 +33,6 @@ type fate uint8
 const (
 	through fate = iota + 1
 	cutOff
+	// detoured paths get through, and not by their old routes.
+	detoured
 )

@@ -13,20 +13,18 @@ import (
 type Spell struct {
 	Event    uint64
 	From, To route.Time
-	Harm
-	NotUndone, Unsure bool
+	Paths    uint32
+	Phases   []Phase
+	// Estimated says that some of its paths follow others' traces.
+	NotUndone, Unsure, Estimated bool
 }
-
-// Harm splits the paths that moved.
-type Harm struct{ Paths, Dark, Unknown uint32 }
-
-// HarmOf keeps of an impact what a toll needs.
-func HarmOf(x *api.Impact) Harm { return Harm{x.GetPaths(), x.GetUnreachable(), x.GetUnknown()} }
 
 // Span is a stretch of time, in steps.
 type Span struct {
 	Since, Until route.Time
 	Step         time.Duration
+	// Unwatched are the times in it, in order, at which none of the paths was watched.
+	Unwatched []Stretch
 }
 
 // SpanOf picks a round step, of which there are 60 at most.
@@ -35,23 +33,26 @@ func SpanOf(since, until route.Time) Span {
 	least := until.Sub(since) / mostSteps
 	for _, minutes := range []time.Duration{1, 5, 15, 30, 60, 180, 360, 720} {
 		if minutes*time.Minute >= least {
-			return Span{since, until, minutes * time.Minute}
+			return Span{since, until, minutes * time.Minute, nil}
 		}
 	}
-	return Span{since, until, (least + day - 1).Truncate(day)}
+	return Span{since, until, (least + day - 1).Truncate(day), nil}
 }
 
-// Toll adds up the parts of some spells that lie in the span. It reorders them.
+// Toll adds up the parts of some spells that lie in the span.
 func (s Span) Toll(name string, spells []Spell) *api.Toll {
 	steps := (s.Until.Sub(s.Since) + s.Step - 1) / s.Step
 	t := &api.Toll{Name: name, ReroutedSeries: make([]float32, steps), DarkSeries: make([]float32, steps)}
 	rerouted, dark, events := meter{series: t.ReroutedSeries}, meter{series: t.DarkSeries}, map[uint64]bool{}
-	slices.SortStableFunc(spells, func(a, b Spell) int { return cmp.Compare(a.From, b.From) })
+	var parts []part
 	for _, spell := range spells {
-		from, to := max(spell.From, s.Since), min(cmp.Or(spell.To, s.Until), s.Until)
-		rerouted.add(s, from, to, spell.Paths-spell.Dark-spell.Unknown)
-		dark.add(s, from, to, spell.Dark)
-		t.UnknownPathMinutes += float64(spell.Unknown) * to.Sub(from).Minutes()
+		to := min(cmp.Or(spell.To, s.Until), s.Until)
+		for _, p := range slices.Backward(spell.Phases) {
+			if p.From = max(p.From, spell.From, s.Since); p.From < to {
+				parts, to = append(parts, s.watchedOf(part{p, to})...), p.From
+			}
+		}
+		t.Estimated = t.Estimated || spell.Estimated
 		if events[spell.Event] = true; spell.Paths > t.MostPaths {
 			t.MostPaths, t.LargestEventId = spell.Paths, spell.Event
 		}
@@ -62,9 +63,45 @@ func (s Span) Toll(name string, spells []Spell) *api.Toll {
 			t.Unsure++
 		}
 	}
+	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.From, b.From) })
+	for _, p := range parts {
+		rerouted.add(s, p.From, p.to, p.Rerouted)
+		dark.add(s, p.From, p.to, p.Dark)
+		t.UnknownPathMinutes += float64(p.Unknown) * p.to.Sub(p.From).Minutes()
+	}
 	t.Events, t.Flaps = uint32(len(events)), uint32(len(spells)-len(events))
 	t.ReroutedMinutes, t.ReroutedPathMinutes, t.DarkMinutes, t.DarkPathMinutes = rerouted.minutes, rerouted.pathMinutes, dark.minutes, dark.pathMinutes
 	return t
+}
+
+// part is a phase with its end.
+type part struct {
+	Phase
+	to route.Time
+}
+
+// watchedOf splits a part where nobody watched. What became of its paths then is not known.
+func (s Span) watchedOf(p part) (parts []part) {
+	for _, gap := range s.Unwatched {
+		if from, to := max(gap.From, p.From), min(gap.To, p.to); from < to {
+			parts = append(parts, part{p.Phase, from}, part{Phase{From: from, Unknown: p.Rerouted + p.Dark + p.Unknown}, to})
+			p.From = to
+		}
+	}
+	return append(parts, p)
+}
+
+// NormalFrom stops counting the paths that get through at a time, when their new routes have become the normal ones.
+func (s *Spell) NormalFrom(at route.Time) {
+	phases := slices.Clone(s.Phases)
+	i, _ := slices.BinarySearchFunc(phases, at, func(p Phase, at route.Time) int { return cmp.Compare(p.From, at) })
+	if i > 0 {
+		phases = slices.Insert(phases, i, Phase{From: at, Dark: phases[i-1].Dark})
+	}
+	for ; i < len(phases); i++ {
+		phases[i].Rerouted, phases[i].Unknown = 0, 0
+	}
+	s.Phases = phases
 }
 
 // meter takes spells in the order of their starts. A minute that several share counts once, but for each path.

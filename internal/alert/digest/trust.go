@@ -54,7 +54,7 @@ func (m move) lost(trust float64) float64 {
 	switch {
 	case m.since == cutOff:
 		return 1
-	case m.since == through || !m.broken():
+	case m.since != 0 || !m.broken():
 		return 0
 	case m.basis == guessed:
 		return trust

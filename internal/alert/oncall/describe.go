@@ -80,9 +80,13 @@ func (d *Desk) directory() (dir digest.Directory) {
 	return dir
 }
 
-// sample reads about sampleSize of an event's reported paths. The event's tally must count those that pass the filter.
+// sample reads about sampleSize of an event's reported paths, with their course in time. The event's tally must count those that pass the filter.
 func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter) (digest.Sample, []*api.Path, error) {
-	return d.sampleOf(ctx, e, filter, sampleSize, true)
+	sample, paths, err := d.sampleOf(ctx, e, filter, sampleSize, true)
+	if err == nil {
+		err = d.follow(ctx, e, filter, sample, paths)
+	}
+	return sample, paths, err
 }
 
 // sampleOf reads round trips only if it is timed, since they are in the paths' histories.

@@ -97,6 +97,9 @@ func scaled(x *api.Effect, paths uint32) *api.Effect {
 	}
 	if paths != x.GetPaths() && x.GetPaths() > 0 {
 		out.Unreachable, out.Unknown, out.Measured = scale(x.GetUnreachable()), scale(x.GetUnknown()), min(x.GetMeasured(), paths)
+		if out.Healed != nil {
+			out.Healed = new(scale(x.GetHealed()))
+		}
 		if out.Slower != nil {
 			out.Slower.Paths = scale(out.Slower.Paths)
 		}
@@ -197,12 +200,17 @@ func (d *Desk) assessRounds(ctx context.Context, e *api.Event, filter *api.PathF
 			r.Effect.Hit = nil
 		default:
 			group.Go(func() (err error) {
-				r.Effect, err = d.pastEffect(ctx, &api.Event{Id: e.GetId(), Round: r.GetNumber(), Tally: &api.Tally{Reported: r.GetPaths()}}, filter)
+				r.Effect, err = d.pastEffect(ctx, inRound(e.GetId(), r), filter)
 				return err
 			})
 		}
 	}
 	return group.Wait()
+}
+
+// inRound returns as much of an event as reading one of its rounds takes.
+func inRound(id uint64, r *api.Round) *api.Event {
+	return &api.Event{Id: id, Round: r.GetNumber(), BeganAt: r.GetBeganAt(), ClosedAt: r.GetClosedAt(), Tally: &api.Tally{Reported: r.GetPaths()}}
 }
 
 func (d *Desk) pastEffect(ctx context.Context, then *api.Event, filter *api.PathFilter) (*api.Effect, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -96,6 +97,14 @@ func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
 			var n int
 			n, err = d.addEffects(ctx, page.GetEvents(), req.GetFilter())
 			wire.CutEvents(page, n)
+		}
+	case *api.GetHistoryRequest:
+		its := &api.PathFilter{VantagePoint: req.GetVantagePoint(), Prefix: req.GetDestination()}
+		answer.(*api.GetHistoryResponse).EventIds, err = d.eventsOf(ctx, its, req.GetSince(), req.GetUntil())
+	case *api.ListChangesRequest:
+		if filter := proto.CloneOf(cmp.Or(req.GetFilter(), &api.PathFilter{})); req.GetPageToken() == "" {
+			filter.VantagePoint = cmp.Or(filter.GetVantagePoint(), req.GetVantagePoint())
+			answer.(*api.ListChangesResponse).EventIds, err = d.eventsOf(ctx, filter, req.GetSince(), req.GetUntil())
 		}
 	case *api.WatchEventsRequest:
 		news := answer.(*api.WatchEventsResponse)

@@ -3,6 +3,8 @@ package oncall
 import (
 	"context"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"changewatch.dev/changewatch/api"
 )
 
@@ -19,6 +21,15 @@ func (d *Desk) allEvents(ctx context.Context, req *api.ListEventsRequest) (event
 			return events, nil
 		}
 	}
+}
+
+// eventsOf returns the latest events that moved some paths in a span of time.
+func (d *Desk) eventsOf(ctx context.Context, filter *api.PathFilter, since, until *timestamppb.Timestamp) (ids []uint64, err error) {
+	page, err := d.host.ListEvents(ctx, &api.ListEventsRequest{Filter: filter, Since: since, Until: until, MinPaths: 1, NoWatched: true, PageSize: 100})
+	for _, e := range page.GetEvents() {
+		ids = append(ids, e.GetId())
+	}
+	return ids, err
 }
 
 // eachPath visits every path of a listing.

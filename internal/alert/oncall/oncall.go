@@ -41,6 +41,8 @@ type Host interface {
 	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
 	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)
 
+	// Trails returns the traces that paths had between two times, of which the second may be zero. It has none while an upgrade rolls.
+	Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error)
 	Crossing(context.Context, border.Place, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
 	Silent(context.Context) []int

@@ -163,3 +163,7 @@ func TestATraceInALaterRoundDoesNotShowAPathAway(t *testing.T) {
 		t.Errorf("got %v and %v", found[p], err)
 	}
 }
+
+func (movedOn) Trails(context.Context, map[route.VP][]route.Addr, route.Time, route.Time) ([]route.Trail, error) {
+	return nil, nil
+}

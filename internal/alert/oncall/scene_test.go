@@ -35,7 +35,8 @@ type stage struct {
 	watcher *watcher
 	event   *api.Event
 	// paths have their routes in the event, and their present ones.
-	paths []*api.Path
+	paths  []*api.Path
+	trails []route.Trail
 	// earlier is found only by its id.
 	earlier      *api.Event
 	earlierPaths []*api.Path
@@ -204,4 +205,8 @@ func (s *scene) CountPaths(_ context.Context, req *api.ListPathsRequest) (*api.C
 
 func (*scene) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
 	return &api.GetHistoryResponse{}, nil
+}
+
+func (s *scene) Trails(context.Context, map[route.VP][]route.Addr, route.Time, route.Time) ([]route.Trail, error) {
+	return s.trails, nil
 }

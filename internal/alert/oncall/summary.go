@@ -20,6 +20,7 @@ import (
 	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 const (
@@ -40,8 +41,8 @@ type harmKey struct {
 
 // roundHarm is what a round did in all, and to each label if that was asked.
 type roundHarm struct {
-	all    digest.Harm
-	labels map[string]digest.Harm
+	all    digest.Spell
+	labels map[string]digest.Spell
 	// expires is zero once its new routes can no longer change.
 	expires time.Time
 }
@@ -101,12 +102,24 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	res.Watched = first.GetWatched()
+	res.Watched, span.Unwatched = first.GetWatched(), unwatched(first.GetWatched())
 	res.All, res.Rows = tolls(span, rounds, req.GetBy())
 	if top := int(cmp.Or(req.GetTop(), usualRows)); len(res.Rows) > top {
 		res.Rows, res.MoreRows = res.Rows[:top], uint32(len(res.Rows)-top)
 	}
 	return res, nil
+}
+
+// unwatched returns the long gaps that all the paths shared. A short one, as of a failover, does not put an outage in doubt.
+func unwatched(w *api.Watched) (gaps []digest.Stretch) {
+	for _, g := range w.GetGaps() {
+		gap := digest.Stretch{From: wire.Time(g.GetSince()), To: wire.Time(g.GetUntil())}
+		stopped := g.GetReason() == api.GapReason_GAP_REASON_OFFLINE || g.GetReason() == api.GapReason_GAP_REASON_PAUSED
+		if stopped && g.GetPaths() == w.GetPaths() && !g.GetInPart() && gap.To.Sub(gap.From) > time.Minute {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
 }
 
 func (d *Desk) roundsOfSpan(ctx context.Context, search *api.ListEventsRequest) (rounds []pastRound, err error) {
@@ -153,7 +166,7 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 			continue
 		}
 		group.Go(func() (err error) {
-			if r.roundHarm, err = d.harmOf(ctx, key, req); r.GetClosedAt() == nil || now.Sub(wire.Time(r.GetClosedAt())) < keepClosedEffect {
+			if r.roundHarm, err = d.harmOf(ctx, key, r.Round, req); r.GetClosedAt() == nil || now.Sub(wire.Time(r.GetClosedAt())) < keepClosedEffect {
 				r.expires = time.Now().Add(2 * keepOpenEffect)
 			}
 			if err == nil {
@@ -168,16 +181,23 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 	return refuse(connect.CodeResourceExhausted, "%d of %d rounds are still to be read: ask again", left, len(rounds))
 }
 
-func (d *Desk) harmOf(ctx context.Context, key harmKey, req *api.GetSummaryRequest) (h roundHarm, err error) {
-	e := &api.Event{Id: key.event, Round: key.round, Tally: &api.Tally{Reported: key.paths}}
-	sample, _, err := d.sampleOf(ctx, e, req.GetFilter(), sampleSize, false)
-	if h.all = digest.HarmOf(sample.Impact(key.paths)); err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
+func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.GetSummaryRequest) (h roundHarm, err error) {
+	e := inRound(key.event, r)
+	sample, paths, err := d.sampleOf(ctx, e, req.GetFilter(), sampleSize, false)
+	if err == nil {
+		err = d.follow(ctx, e, req.GetFilter(), sample, paths)
+	}
+	spellOf := func(s digest.Sample, n uint32) digest.Spell {
+		return digest.Spell{Paths: n, Phases: s.Phases(n), Estimated: !s.Traced(n)}
+	}
+	if h.all = spellOf(sample, key.paths); err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
 		var res *api.GetEventResponse
 		res, err = d.host.GetEvent(ctx, &api.GetEventRequest{Id: key.event, Round: key.round, Filter: req.GetFilter(), Top: math.MaxInt32})
-		h.labels = map[string]digest.Harm{}
-		for _, x := range sample.ByLabel(res.GetTopLabels(), d.directory()) {
+		h.labels = map[string]digest.Spell{}
+		groups := sample.OfLabels(d.directory())
+		for _, x := range res.GetTopLabels() {
 			if name, _, _ := strings.Cut(x.GetName(), "="); req.GetLabelKey() == "" || wire.LabelName(name) == wire.LabelName(req.GetLabelKey()) {
-				h.labels[x.GetName()] = digest.HarmOf(x)
+				h.labels[x.GetName()] = spellOf(groups[x.GetName()], x.GetPaths())
 			}
 		}
 	}
@@ -191,14 +211,22 @@ func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []
 	var all []digest.Spell
 	groups := map[string][]digest.Spell{}
 	for _, r := range rounds {
-		spell := digest.Spell{Event: r.event.GetId(), From: wire.Time(r.GetBeganAt()), To: wire.Time(r.GetClosedAt()), Harm: r.all}
+		spell := r.all
+		spell.Event, spell.From, spell.To = r.event.GetId(), wire.Time(r.GetBeganAt()), wire.Time(r.GetClosedAt())
 		spell.NotUndone = spell.To != 0 && r.GetNumber() == r.event.GetRound() && r.event.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE
-		all = append(all, spell)
-		add := func(name string) { groups[name] = append(groups[name], spell) }
+		counted := func() digest.Spell {
+			s := spell
+			if s.To == 0 || s.NotUndone {
+				s.NormalFrom(s.From.Add(event.SettleAfter))
+			}
+			return s
+		}
+		all = append(all, counted())
+		add := func(name string) { groups[name] = append(groups[name], counted()) }
 		switch by {
 		case api.Grouping_GROUPING_LABEL:
 			for name, harm := range r.labels {
-				spell.Harm = harm
+				spell.Paths, spell.Phases, spell.Estimated = harm.Paths, harm.Phases, harm.Estimated
 				add(name)
 			}
 		case api.Grouping_GROUPING_NEIGHBOUR:

@@ -294,6 +294,12 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 		var weights *catalog.Weights
 		l.peek(func(c *catalog.State) { weights = c.Weights() })
 		sample, _, err := l.sample(l.ctx, e, rule.Filter())
+		sample.AtWorst()
+		if slices.ContainsFunc(l.state.Alerts, func(a *alert.Alert) bool {
+			return a.Closed == 0 && a.Event < e.GetId() && slices.Contains(a.Rules, rule.Name)
+		}) {
+			sample.DismissInherited() // their outage has paged already
+		}
 		return alert.Extent{Unreachable: sample.Impact(x.Paths).GetUnreachable(), UnreachableWeight: x.Weight * sample.UnreachableShare(weights.Of)}, err
 	})
 	x.Unreachable, x.UnreachableWeight = harm.Unreachable, harm.UnreachableWeight

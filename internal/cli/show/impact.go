@@ -55,6 +55,9 @@ func harm(x *api.Effect) string {
 	default:
 		text += " moved"
 	}
+	if n := estimate(x.GetHealed(), x.GetMeasured(), x.GetPaths()); x.GetHealed() > 0 {
+		text += " (" + n + either(x.GetUnreachable() > 0, " got through again)", " unreachable earlier)")
+	}
 	if slow == nil {
 		return text
 	}

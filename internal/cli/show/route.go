@@ -179,11 +179,19 @@ func History(w io.Writer, h *api.GetHistoryResponse) {
 	t.Flush()
 	// The time of its last check goes with a path's route, when it is removed.
 	fmt.Fprintf(w, "\nChanges: %d. %s.\n", changes, either(h.GetCheckedAt() == nil, "It has no route now", "Last checked "+ago(h.GetCheckedAt(), h.GetAsOf())))
+	Untraced(w, h.GetEventIds())
 	if h.GetTruncated() {
 		fmt.Fprintln(w, "There are older rows: use --until or --limit.")
 	}
 	Watched(w, h.GetWatched())
 	footer(w, h.GetAsOf())
+}
+
+// Untraced names the events whose moves a list of traces may lack.
+func Untraced(w io.Writer, events []uint64) {
+	if ids := strings.Fields(strings.Trim(fmt.Sprint(events), "[]")); len(ids) > 0 {
+		fmt.Fprintf(w, "Moved in that time by %s %s. Only traced moves have a row: `paths --event` has them all.\n", either(len(ids) > 1, "events", "event"), strings.Join(ids, ", "))
+	}
 }
 
 // Change writes one line of a long list of changes.

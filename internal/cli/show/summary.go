@@ -60,6 +60,9 @@ func Summary(w io.Writer, r *api.GetSummaryResponse) {
 	if n := all.GetNotUndone(); n > 0 {
 		fmt.Fprintf(w, "Events that ended without being undone, and count only until then: %s.\n", Number(n))
 	}
+	if all.GetEstimated() {
+		fmt.Fprintln(w, "These are estimates: paths that were not traced in every stage are taken to have fared like those that were.")
+	}
 	if Watched(w, r.GetWatched()); r.GetWatched().GetPaths() == 0 {
 		fmt.Fprintln(w, "No tracked path matches, so nothing could have been seen.")
 	}

@@ -103,8 +103,10 @@ func (s *Service) GetRoute(ctx context.Context, req *api.GetRouteRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	res.AsOf = a.asOf()
-	return res, nil
+	if res.AsOf = a.asOf(); req.GetAt() != nil && res.GetRoute() != nil {
+		err = s.addRoundsAt(ctx, res, min(instant(req.GetAt()), s.store.Now()))
+	}
+	return res, err
 }
 
 // instant reads an optional time. One that is given never becomes zero, which would mean that it was not.

@@ -1,0 +1,295 @@
+package digest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// A path is cut off from evidence that it stops short until evidence that it does not. journal/harm-in-time.md has the reasons.
+
+// lot is what a round is doing to a path at some time.
+type lot uint8
+
+const (
+	unknown lot = iota
+	rerouted
+	dark
+	home
+	lots
+)
+
+// turn is a path's lot from a time on, or as it was seen then.
+type turn struct {
+	at  route.Time
+	lot lot
+}
+
+// Stretch is some time. To is zero while it goes on.
+type Stretch struct{ From, To route.Time }
+
+// Name names a path.
+type Name struct {
+	VP   route.VP
+	Dest route.Addr
+}
+
+// Round is what is known of a sample's round beyond its paths' old and new routes.
+type Round struct {
+	Began, Closed route.Time
+	Trails        []route.Trail
+	// Holds are the times in which later rounds of other events have each path.
+	Holds map[Name][]Stretch
+	// Others are further paths of the round, which help to tell what became of those that were seldom traced.
+	Others Sample
+}
+
+// leastOutage is how long a path must have been cut off for that to be told once it has a detour. Routers take some seconds to converge.
+const leastOutage = 10 * time.Second
+
+// Paths returns the sample's destinations by vantage point.
+func (s Sample) Paths() map[route.VP][]route.Addr {
+	paths := map[route.VP][]route.Addr{}
+	for _, m := range s {
+		paths[m.vp] = append(paths[m.vp], m.dest)
+	}
+	return paths
+}
+
+// Follow works out each path's course in time. The sample then tells how things are now or, if the round is closed, its worst.
+func (s Sample) Follow(r Round) {
+	byName := map[Name]*move{}
+	var all []*move
+	for _, some := range []Sample{s, r.Others} {
+		for i := range some {
+			if name := (Name{some[i].vp, some[i].dest}); byName[name] == nil {
+				byName[name], all = &some[i], append(all, &some[i])
+			}
+		}
+	}
+	for _, t := range r.Trails {
+		if m := byName[Name{t.VP, t.Dest}]; m != nil {
+			m.witness(t)
+		}
+	}
+	for _, m := range all {
+		m.witnessRound(r.Began)
+	}
+	tides := tidesOf(all)
+	for i := range s {
+		m := &s[i]
+		m.course, m.holds = tides.of(m).carry(m, r.Began), r.Holds[Name{m.vp, m.dest}]
+		m.yield()
+		m.sumUp(r.Closed)
+	}
+	if r.Closed != 0 {
+		s.AtWorst()
+	}
+}
+
+// lot is what the round's new route for the path says.
+func (m move) lot() lot {
+	switch {
+	case m.broken():
+		return dark
+	case !m.known || m.fades():
+		return unknown
+	}
+	return rerouted
+}
+
+// witness takes in the path's traces during the round.
+func (m *move) witness(t route.Trail) {
+	if m.usual.Stop.Broken() && len(t.Usual.Hops) > 0 && route.ReachOf(t.Usual, m.usual) == route.Short {
+		m.usual, m.inherited = t.Usual, true
+	}
+	for _, stay := range t.Stays {
+		now := rerouted
+		switch reach := route.ReachOf(m.usual, stay.Route); {
+		case reach == route.Untold || len(m.usual.Hops) == 0:
+			continue
+		case reach == route.Short:
+			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
+		case len(route.Diff(m.usual, stay.Route)) == 0:
+			now = home
+		}
+		for _, at := range stay.Times {
+			m.seen = append(m.seen, turn{at, now})
+		}
+	}
+}
+
+// witnessRound adds the evidence that the round itself holds.
+func (m *move) witnessRound(began route.Time) {
+	if m.broken() {
+		m.lostHop = cmp.Or(m.lostHop, firstLost(m.usual, m.new.Route))
+	}
+	switch {
+	case m.lot() == unknown || len(m.seen) > 0:
+	case m.basis == traced:
+		m.seen = []turn{{max(m.new.At, began), m.lot()}}
+	case m.basis == checked:
+		m.seen = []turn{{max(m.proved, began), m.lot()}}
+	}
+	if len(m.seen) > 0 && !slices.ContainsFunc(m.seen, func(t turn) bool { return t.lot != home }) {
+		m.seen = slices.Insert(m.seen, 0, turn{began, unknown}) // it had moved, but was first traced when it was back
+	}
+}
+
+// firstLost returns the first router of the usual route that a short one lacks or, if it lacks only the destination, its last.
+func firstLost(usual, short route.Route) route.Addr {
+	kept := 0
+	for i, hop := range usual.Hops {
+		if hop.Answers() && short.Crosses(hop) {
+			kept = i + 1
+		}
+	}
+	routers := usual.Hops
+	if usual.Stop == route.Reached && len(routers) > kept {
+		routers = routers[:len(routers)-1]
+	}
+	if i := slices.IndexFunc(routers[kept:], route.Addr.Answers); i >= 0 {
+		return routers[kept+i]
+	}
+	return short.Last()
+}
+
+// yield leaves an outage to the later round in which it began, whichever of the two was given its traces.
+func (m *move) yield() {
+	for i := 1; i < len(m.course); i++ {
+		if t := &m.course[i]; t.lot == dark && (m.heldAt(t.at) || m.heldAt(t.at.Add(traceLag))) {
+			t.lot = m.course[i-1].lot
+		}
+	}
+}
+
+func (m *move) heldAt(at route.Time) bool {
+	return slices.ContainsFunc(m.holds, func(h Stretch) bool { return h.From <= at && (h.To == 0 || at < h.To) })
+}
+
+// sumUp has the path count by the end of its course, and notes whether it had an outage.
+func (m *move) sumUp(closed route.Time) {
+	var darkFor time.Duration
+	var healedAt route.Time
+	last := unknown
+	for i, t := range m.course {
+		if i > 0 && m.course[i-1].lot == dark {
+			darkFor, healedAt = darkFor+t.at.Sub(m.course[i-1].at), t.at
+		}
+		if t.lot != home {
+			last = t.lot
+		}
+	}
+	now := m.course[len(m.course)-1].lot
+	m.outage = last == dark || darkFor >= leastOutage
+	m.healed = m.outage && now != dark && (closed == 0 || last != dark || closed.Sub(healedAt) > 3*leastOutage)
+	switch {
+	case now == home:
+		m.since = through
+	case now == rerouted:
+		m.since = detoured
+	case now == dark && !m.onlyPredicted():
+		m.since = cutOff
+	}
+}
+
+// onlyPredicted reports whether nothing but the round's prediction has the path cut off.
+func (m move) onlyPredicted() bool {
+	return m.basis == guessed && m.broken() &&
+		!slices.ContainsFunc(m.seen, func(t turn) bool { return t.lot == dark }) && !slices.ContainsFunc(m.course, func(t turn) bool { return t.lot == rerouted })
+}
+
+// AtWorst has each path count by the worst that the round has done to it.
+func (s Sample) AtWorst() {
+	for i := range s {
+		switch m := &s[i]; {
+		case m.outage && m.onlyPredicted():
+			m.since = 0
+		case m.outage:
+			m.since = cutOff
+		case m.since == through && m.lot() != unknown:
+			m.since = detoured
+		}
+	}
+}
+
+// DismissInherited dismisses the paths that were cut off already when the round began.
+func (s Sample) DismissInherited() {
+	for i := range s {
+		if s[i].inherited {
+			s.Dismiss(i)
+		}
+	}
+}
+
+// Phase is a round's harm from a time on.
+type Phase struct {
+	From                    route.Time
+	Rerouted, Dark, Unknown uint32
+}
+
+// Phases returns the harm to so many paths over time, to the second.
+func (s Sample) Phases(paths uint32) []Phase {
+	if len(s) == 0 {
+		return []Phase{{Unknown: paths}}
+	}
+	type change struct {
+		turn
+		by float64
+	}
+	var changes []change
+	trust := s.trust()
+	for _, m := range s {
+		times := make([]route.Time, 0, len(m.course)+2*len(m.holds))
+		for _, t := range m.course {
+			times = append(times, t.at)
+		}
+		for _, h := range m.holds {
+			times = append(times, h.From, max(h.From, h.To))
+		}
+		slices.Sort(times)
+		add := func(t turn, by float64) {
+			if t.lot == dark && m.onlyPredicted() {
+				changes, by = append(changes, change{turn{t.at, unknown}, by * (1 - trust)}), by*trust
+			}
+			changes = append(changes, change{t, by})
+		}
+		was, next := home, 0
+		for _, at := range times {
+			for next < len(m.course) && m.course[next].at <= at {
+				next++
+			}
+			now := home
+			if next > 0 && !m.heldAt(at) {
+				now = m.course[next-1].lot
+			}
+			add(turn{at, was}, -1)
+			add(turn{at, now}, 1)
+			was = now
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	var phases []Phase
+	var n [lots]float64
+	scale := func(n float64) uint32 { return s.scaleShare(math.Abs(n), paths) }
+	for _, c := range changes {
+		if len(phases) == 0 || c.at.Sub(phases[len(phases)-1].From) >= time.Second {
+			phases = append(phases, Phase{From: c.at})
+		}
+		n[c.lot] += c.by
+		p := &phases[len(phases)-1]
+		p.Rerouted, p.Dark, p.Unknown = scale(n[rerouted]), scale(n[dark]), scale(n[unknown])
+	}
+	return phases
+}
+
+// OfLabels splits the sample by its destinations' labels.
+func (s Sample) OfLabels(dir Directory) map[string]Sample { return s.groups(dir.labelsOf) }
+
+// Traced reports whether each of so many paths is in the sample, and was seen by a probe of its own.
+func (s Sample) Traced(paths uint32) bool {
+	return len(s) >= int(paths) && !slices.ContainsFunc(s, func(m move) bool { return len(m.seen) == 0 || m.seen[0].lot != m.course[0].lot })
+}

@@ -1,0 +1,192 @@
+package digest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Most paths are traced seldom or never. Between its own traces a path follows those that cross the same break.
+
+const (
+	// traceLag is how long after a change a trace that was under way may still show what was before.
+	traceLag = 5 * time.Second
+	// leastFellows is how many paths must agree before they speak for others.
+	leastFellows = 3
+	never        = route.Time(math.MaxInt64)
+)
+
+// wave is a time at which some paths went from one lot to another.
+type wave struct {
+	at       route.Time
+	from, to lot
+	paths    int
+	// whole says that most traced paths went with it, and none was seen to stay.
+	whole bool
+}
+
+// tide is what the traced paths that cross one break have done.
+type tide struct {
+	fellows   []*move
+	beganDark bool
+	waves     []wave
+}
+
+// tides are by the first hop that paths lost.
+type tides map[route.Addr]*tide
+
+func tidesOf(all []*move) tides {
+	ts := tides{}
+	for _, m := range all {
+		if m.lostHop.Answers() && ts[m.lostHop] == nil {
+			ts[m.lostHop] = &tide{}
+		}
+	}
+	for _, m := range all {
+		if t := ts.of(m); len(m.seen) > 0 {
+			t.fellows = append(t.fellows, m)
+		}
+	}
+	for _, t := range ts {
+		t.findWaves()
+		t.findBeginning()
+	}
+	return ts
+}
+
+// of returns the tide of the path's own break, or else of the last on its usual route.
+func (ts tides) of(m *move) *tide {
+	if t := ts[m.lostHop]; t != nil {
+		return t
+	}
+	for _, hop := range slices.Backward(m.usual.Hops) {
+		if t := ts[hop]; t != nil {
+			return t
+		}
+	}
+	return &tide{}
+}
+
+// findWaves explains the fellows' changes, each of which lies between two of its traces, by as few times as will do.
+func (t *tide) findWaves() {
+	var steps [][2]turn
+	for _, m := range t.fellows {
+		for i := 1; i < len(m.seen); i++ {
+			if a, b := m.seen[i-1], m.seen[i]; a.lot != b.lot && a.lot != unknown {
+				steps = append(steps, [2]turn{a, b})
+			}
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b [2]turn) int { return cmp.Compare(a[1].at, b[1].at) })
+	var latest [lots][lots]int
+	for _, step := range steps {
+		a, b := step[0], step[1]
+		n := &latest[a.lot][b.lot]
+		if *n == 0 || a.at.Sub(t.waves[*n-1].at) > traceLag {
+			t.waves = append(t.waves, wave{at: b.at, from: a.lot, to: b.lot})
+			*n = len(t.waves)
+		}
+		t.waves[*n-1].paths++
+	}
+	for i := range t.waves {
+		if w := &t.waves[i]; w.paths >= leastFellows {
+			before, stayed := t.count(w.from, w.at)
+			w.whole = 2*w.paths > before && stayed == 0
+		}
+	}
+}
+
+// count returns how many fellows were last seen with a lot at a time, and how many were seen with it afterwards, before any came to it anew.
+func (t *tide) count(l lot, at route.Time) (before, stayed int) {
+	until := never
+	if i := slices.IndexFunc(t.waves, func(w wave) bool { return w.at > at && w.to == l }); i >= 0 {
+		until = t.waves[i].at.Add(-traceLag)
+	}
+	for _, m := range t.fellows {
+		i, _ := slices.BinarySearchFunc(m.seen, at, func(s turn, at route.Time) int { return cmp.Compare(s.at, at) })
+		if i > 0 && m.seen[i-1].lot == l {
+			before++
+		}
+		if slices.ContainsFunc(m.seen[i:], func(s turn) bool { return s.lot == l && s.at.Sub(at) > traceLag && s.at < until }) {
+			stayed++
+		}
+	}
+	return before, stayed
+}
+
+// findBeginning finds whether the paths were cut off until the first was seen on a detour. In a large event few are traced twice,
+// so that shows only in what the early traces and the late ones found.
+func (t *tide) findBeginning() {
+	first := never
+	for _, m := range t.fellows {
+		if i := slices.IndexFunc(m.seen, func(s turn) bool { return s.lot == rerouted }); i >= 0 {
+			first = min(first, m.seen[i].at)
+		}
+	}
+	before, stayed := t.count(dark, first)
+	if t.beganDark = first != never && before >= leastFellows && before > 2*stayed; !t.beganDark {
+		return
+	}
+	healing := wave{at: first, from: dark, to: rerouted}
+	if i := slices.IndexFunc(t.waves, func(w wave) bool { return w.from == dark && w.to == rerouted }); i >= 0 && stayed == 0 {
+		healing.whole = t.waves[i].paths >= leastFellows
+		t.waves = slices.Delete(t.waves, i, i+1)
+	}
+	i, _ := slices.BinarySearchFunc(t.waves, first, func(w wave, at route.Time) int { return cmp.Compare(w.at, at) })
+	t.waves = slices.Insert(t.waves, i, healing)
+}
+
+// carry returns a path's course: what it was seen to do, and between those times what the tide did.
+func (t *tide) carry(m *move, began route.Time) []turn {
+	seen, first := m.seen, turn{never, m.lot()}
+	if len(seen) > 0 && seen[0].lot == unknown {
+		seen = seen[1:]
+	}
+	if len(seen) > 0 && seen[0].lot == home && len(seen) < len(m.seen) {
+		first.at = seen[0].at
+	} else if len(seen) > 0 {
+		first = seen[0]
+	}
+	course := []turn{{began, t.start(first)}}
+	since := began
+	pass := func(next turn, certain bool) {
+		now := func() lot { return course[len(course)-1].lot }
+		for _, w := range t.waves {
+			if w.from != now() || since.Sub(w.at) > traceLag || w.at > next.at {
+				continue
+			}
+			if w.to == next.lot || w.whole && w.at.Add(traceLag) < next.at {
+				course = append(course, turn{max(w.at, since), w.to})
+			}
+		}
+		if certain && now() != next.lot {
+			course = append(course, next)
+		}
+	}
+	if len(seen) == 0 || seen[0] != first {
+		pass(first, false) // it is only predicted
+		since = course[len(course)-1].at
+	}
+	for _, next := range seen {
+		pass(next, true)
+		since = next.at
+	}
+	if len(seen) > 0 {
+		pass(turn{never, lots}, false)
+	}
+	return course
+}
+
+// start returns the lot with which a path began, given the first that it is known to have had.
+func (t *tide) start(first turn) lot {
+	if t.beganDark && first.lot != home {
+		return dark
+	}
+	if i := slices.IndexFunc(t.waves, func(w wave) bool { return w.whole }); i >= 0 && t.waves[i].to == first.lot && t.waves[i].at.Add(-traceLag) <= first.at {
+		return t.waves[i].from
+	}
+	return first.lot
+}

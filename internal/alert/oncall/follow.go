@@ -1,0 +1,87 @@
+package oncall
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+const (
+	// othersRead is how many of a round's paths are read beside those that pass a filter.
+	othersRead = 1000
+	// mostLaterRounds are asked which of a round's paths they took over. The longest go first.
+	mostLaterRounds = 64
+)
+
+// follow gives a sample of a round its course in time.
+func (d *Desk) follow(ctx context.Context, e *api.Event, filter *api.PathFilter, sample digest.Sample, paths []*api.Path) (err error) {
+	if len(sample) == 0 {
+		return nil
+	}
+	round := digest.Round{Began: wire.Time(e.GetBeganAt()), Closed: wire.Time(e.GetClosedAt())}
+	if proto.Size(filter) > 0 {
+		res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound()})
+		if err == nil && res.GetEvent().GetTally().GetReported() > e.GetTally().GetReported() {
+			round.Others, _, err = d.sampleOf(ctx, res.GetEvent(), nil, othersRead, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if round.Trails, err = d.host.Trails(ctx, slices.Concat(sample, round.Others).Paths(), round.Began, round.Closed); err != nil {
+		return err
+	}
+	if round.Holds, err = d.holdsOn(ctx, e, filter, paths); err == nil {
+		sample.Follow(round)
+	}
+	return err
+}
+
+// holdsOn finds when later rounds of other events had some of a round's paths, since a path counts in one round at a time.
+func (d *Desk) holdsOn(ctx context.Context, e *api.Event, filter *api.PathFilter, paths []*api.Path) (map[digest.Name][]digest.Stretch, error) {
+	events, err := d.allEvents(ctx, &api.ListEventsRequest{Since: e.GetBeganAt(), Until: e.GetClosedAt(), NoBackground: true, Filter: &api.PathFilter{VantagePoint: filter.GetVantagePoint()}})
+	if err != nil {
+		return nil, err
+	}
+	holdOf := func(r *api.Event) digest.Stretch {
+		return digest.Stretch{From: wire.Time(r.GetBeganAt()), To: wire.Time(r.GetClosedAt())}
+	}
+	own := holdOf(e)
+	var later []*api.Event
+	for _, other := range events {
+		for _, r := range roundsOf(other) {
+			from := holdOf(r).From
+			if r.GetId() != e.GetId() && r.GetMergedInto() == 0 && cmp.Or(cmp.Compare(from, own.From), cmp.Compare(r.GetId(), e.GetId())) > 0 && (own.To == 0 || from < own.To) {
+				later = append(later, r)
+			}
+		}
+	}
+	length := func(r *api.Event) uint64 { return uint64(holdOf(r).To - holdOf(r).From) } // an open one is the longest
+	slices.SortStableFunc(later, func(a, b *api.Event) int { return cmp.Compare(length(b), length(a)) })
+	var keys []*api.PathKey
+	for _, p := range paths {
+		keys = append(keys, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+	}
+	holds := map[digest.Name][]digest.Stretch{}
+	for _, r := range later[:min(len(later), mostLaterRounds)] {
+		for some := range slices.Chunk(keys, mostNamed) {
+			err := d.eachPath(ctx, &api.ListPathsRequest{EventId: r.GetId(), Round: r.GetRound(), States: reported, Filter: filter, Only: some}, func(p *api.Path) {
+				dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
+				name := digest.Name{VP: route.VP(p.GetVantagePoint()), Dest: dest}
+				holds[name] = append(holds[name], holdOf(r))
+			})
+			if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // it may just have been merged
+				return nil, err
+			}
+		}
+	}
+	return holds, nil
+}

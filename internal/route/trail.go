@@ -1,0 +1,16 @@
+package route
+
+// Trail is where a path's traces found it during some time.
+type Trail struct {
+	VP   VP   `cbor:"1,keyasint"`
+	Dest Addr `cbor:"2,keyasint"`
+	// Usual is its last route before that time that was whole, or had lasted.
+	Usual Route  `cbor:"3,keyasint"`
+	Stays []Stay `cbor:"4,keyasint,omitempty"`
+}
+
+// Stay is a route with the times of some traces in a row that found it, of which the first and last are never left out.
+type Stay struct {
+	Route Route  `cbor:"1,keyasint"`
+	Times []Time `cbor:"2,keyasint"`
+}
