@@ -11,7 +11,7 @@ Untraced paths are presumed back only where 32 of the same set and vantage point
 A rule's paths go on being traced through the hold. A window's first count waits up to a minute for its traces, which also keeps `PathsNotBack` from firing for paths that another fault has only put in doubt.
 
 **Test.** `TestACurrentRouteFromBeforeAnOutageShowsNoReturn` and `TestEnoughTracesAfterARepairSpeakForTheRest`.
-`TestALaterEventDoesNotUndoARecovery` and `TestAWindowCountsThePathsThatAnUndoLeftBehind` had the bug as their expected answer for a path that was never traced.
+`TestALaterEventDoesNotUndoARecovery`, `TestALaterRoundHidesNoPathThatAnEarlierLeftBehind` and `TestAWindowCountsThePathsThatAnUndoLeftBehind` had the bug as their expected answer for a path that was never traced.
 
 **What failed.** Asking for a trace of every path, with no presumption, left 39,928 paths "not back" after a whole repair. `checked_at` is no evidence, since a reply from before the break sets it too.
 Waiting for the traces inside the alert loop held up every other alert.

@@ -89,6 +89,7 @@ func (d *Desk) ListWindows(ctx context.Context, _ *api.ListWindowsRequest) (*api
 }
 
 // tracesAwaited is how long after its end a window's first count may wait for the traces that tell whether paths are back.
+// It does not wait if some path is away in any case.
 const tracesAwaited = time.Minute
 
 // reckoner counts the aftermath of the windows that are over, and again until their paths are all back.
@@ -111,10 +112,10 @@ func (r *reckoner) step(ctx context.Context) error {
 		if due[name] = r.due[name]; !w.Sealed || w.AllBack() || began.Before(due[name]) {
 			continue
 		}
-		first, awaited := w.Plan.Is.GetAftermath() == nil, false
+		first, awaited := w.Plan.Is.GetAftermath() == nil, 0
 		aftermath, err := r.aftermath(ctx, w.Plan.Is, func(unprobed []*api.Path) {
 			if _, ends := w.Alarm(); first || now < ends {
-				awaited = true
+				awaited += len(unprobed)
 				r.summons.call("window "+name, unprobed)
 			}
 		})
@@ -123,7 +124,7 @@ func (r *reckoner) step(ctx context.Context) error {
 			continue
 		}
 		due[name] = began.Add(20 * time.Since(began))
-		if first && awaited && now.Sub(wire.Time(w.Plan.Is.GetEnd())) < tracesAwaited {
+		if first && awaited > 0 && awaited == int(aftermath.GetPaths()) && now.Sub(wire.Time(w.Plan.Is.GetEnd())) < tracesAwaited {
 			due[name] = began.Add(min(20*time.Since(began), describeEvery))
 			continue
 		}
