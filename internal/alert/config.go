@@ -95,6 +95,18 @@ func (c Config) hold() time.Duration { return *cmp.Or(c.Hold, new(DefaultHold)) 
 // InForce returns the rules on events.
 func (c Config) InForce() []Rule { return c.rules(false) }
 
+// Heirs returns the rules that keep an alert firing, given those that raised it. If one of those is gone, any may be it under a new name.
+func (c Config) Heirs(raised []string) []string {
+	var all []string
+	for _, rule := range c.InForce() {
+		all = append(all, rule.Name)
+	}
+	if slices.ContainsFunc(raised, func(name string) bool { return !slices.Contains(all, name) }) {
+		return slices.Concat(raised, all)
+	}
+	return raised
+}
+
 // DegradationRules returns the rules on delay and loss.
 func (c Config) DegradationRules() []Rule { return c.rules(true) }
 

@@ -93,12 +93,8 @@ type Sight struct {
 	Shards []int
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
-	// Places are the hops at or next to its cause. Shifts has, for some of its paths, the hops that each left or took.
-	// They are needed only while a window is open.
-	Places []Place
-	Shifts [][]Place
-	// VantagePoints are those at which it moved paths. They are needed only while a window names some.
-	VantagePoints []string
+	// Site is needed only while a window is open.
+	Site
 }
 
 // Since returns how far back the next Look must reach, so that no event goes unjudged while no server leads.
@@ -356,7 +352,7 @@ func (s *State) close(cfg Config, now route.Time, a *Alert) {
 }
 
 func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, to []string) {
-	m := a.Message()
+	m := s.Message(a)
 	if len(to) == len(a.To) {
 		all, e := m.GetDescription().GetAll(), m.GetDescription().GetEvent()
 		a.Told = told{now, all.GetPaths(), all.GetUnreachable(), e.GetRound(), a.Told.Hops}

@@ -98,7 +98,7 @@ func (w *world) look(s *State) *Look {
 		} else if e.ClosedAt != nil && wire.Time(e.ClosedAt) < s.Since(w.now) && (a == nil || a.Closed != 0) {
 			continue
 		}
-		sight := &Sight{Event: proto.CloneOf(e), VantagePoints: []string{"ams", "fra"}}
+		sight := &Sight{Event: proto.CloneOf(e), Site: Site{VantagePoints: []string{"ams", "fra"}}}
 		for _, suspect := range e.Suspects {
 			addr, _ := route.ParseAddr(suspect.Address)
 			sight.Places = append(sight.Places, Place{Addr: addr, AS: suspect.Asn})

@@ -34,7 +34,7 @@ func (a *Degraded) Link(cfg Config) string {
 // DegradationSight is a degradation with the rules that it matches now, and the ends of its link.
 type DegradationSight struct {
 	*api.Degradation
-	Places []Place
+	Site Site
 }
 
 func (r Rule) onDegradations() bool { return r.MinDelay != 0 || r.MinLoss != 0 }
@@ -60,7 +60,8 @@ func (s *State) FollowDegradations(cfg Config, now, minute route.Time, sights []
 	for _, sight := range sights {
 		a := unseen[sight.GetId()]
 		delete(unseen, sight.GetId())
-		planned := func(w *Window) bool { return w.spans(now) && slices.ContainsFunc(sight.Places, w.names) }
+		// What was measured in a minute that began within a window may be all the work's doing.
+		planned := func(w *Window) bool { return w.start() <= now && minute < w.end() && w.explains(sight.Site) }
 		// One that waits only to be found calm is no news, as it would be when a window ends.
 		if a == nil && len(sight.GetRules()) > 0 && wire.Time(sight.GetLatest().GetMinute()) == minute && !slices.ContainsFunc(s.Windows, planned) {
 			a = &Degraded{Message: Stored[*api.Degradation]{&api.Degradation{AlertedAt: wire.Stamp(now)}}}

@@ -127,7 +127,7 @@ func (s *State) List(now route.Time) *api.ListAlertsResponse {
 		res.PartialSince = wire.Stamp(s.Through)
 	}
 	for _, a := range slices.Backward(s.Alerts) {
-		res.Alerts = append(res.Alerts, a.Message())
+		res.Alerts = append(res.Alerts, s.Message(a))
 	}
 	for _, a := range slices.Backward(s.Degraded) {
 		res.Degraded = append(res.Degraded, a.Message.Is)

@@ -192,15 +192,6 @@ func (s *State) tag(sight *Sight) {
 	}
 }
 
-// Place is a hop, with all that a window may call it by.
-type Place struct {
-	Addr  route.Addr
-	AS    uint32
-	Names []string
-	// Detour says that the paths have come to it, and that the event's cause is elsewhere.
-	Detour bool
-}
-
 // NeedsShifts reports whether the hops that an event's paths left or took could bring it into a further window.
 func (s *State) NeedsShifts(sight *Sight) bool {
 	return slices.ContainsFunc(s.Windows, func(w *Window) bool {
@@ -209,33 +200,24 @@ func (s *State) NeedsShifts(sight *Sight) bool {
 }
 
 func (w *Window) covers(sight *Sight) bool {
-	plan := w.Plan.Is
-	// An event has five suspects at most, so in a long detour it is chance whether the window's hop is one.
-	shifted := 0
-	for _, hops := range sight.Shifts {
-		if slices.ContainsFunc(hops, w.names) {
-			shifted++
-		}
-	}
-	unnamed := func(vp string) bool { return !slices.Contains(plan.GetVantagePoints(), vp) }
-	namedAS := func(as uint32) bool { return slices.Contains(plan.GetAsns(), as) }
-	return slices.ContainsFunc(sight.Places, w.names) || slices.ContainsFunc(sight.Event.GetCause().GetAsns(), namedAS) ||
-		shifted > 0 && 4*shifted >= 3*len(sight.Shifts) ||
-		len(sight.VantagePoints) > 0 && !slices.ContainsFunc(sight.VantagePoints, unnamed)
+	namedAS := func(as uint32) bool { return slices.Contains(w.Plan.Is.GetAsns(), as) }
+	return w.explains(sight.Site) || slices.ContainsFunc(sight.Event.GetCause().GetAsns(), namedAS)
 }
 
-// names is false for a private address, which is another router at each vantage point.
-// It is the window's own only in an event at the window's vantage points alone, and that is covered anyway.
-//
-// Any fault may send paths to a port that is being worked on. That is the work's own doing only if it had moved them off for good.
-func (w *Window) names(p Place) bool {
-	if p.Detour && !w.Settled {
-		return false
+// Message is the alert's own, with a word on the work that was going on and does not cover it, since that may yet be the cause.
+func (s *State) Message(a *Alert) *api.Alert {
+	const most = 5
+	m, e := a.Message(), a.Description.Is.GetEvent()
+	var names []string
+	for _, w := range s.Windows {
+		if w.spans(wire.Time(e.GetBeganAt())) && !w.has(e) && len(names) < most {
+			names = append(names, show.Text(w.Plan.Is.GetName()))
+		}
 	}
-	return slices.Contains(w.Plan.Is.GetAsns(), p.AS) || !p.Addr.Local() && slices.ContainsFunc(w.Plan.Is.GetHops(), func(hop string) bool {
-		prefix, err := wire.ParsePrefix(hop)
-		return err == nil && prefix.Contains(p.Addr.IP()) || slices.ContainsFunc(p.Names, func(name string) bool { return strings.EqualFold(name, hop) })
-	})
+	if len(names) > 0 {
+		m.Details += "\nPlanned work that is not known to explain it: " + strings.Join(names, ", ")
+	}
+	return m
 }
 
 func (s *State) ageWindows(cfg Config, look *Look) {

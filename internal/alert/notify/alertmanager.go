@@ -20,8 +20,10 @@ import (
 const (
 	// RepeatEvery is how often Alertmanager must hear of an alert that goes on firing.
 	RepeatEvery = time.Minute
-	// validFor is how long it keeps one firing unheard. It outlasts a long election, which must not read as an all-clear.
-	validFor = 15 * time.Minute
+	// ValidFor is how long it keeps one firing unheard. An outage of the cluster must not read as an all-clear.
+	ValidFor = alert.KeepLetters
+	// toldFor is how long an alert with no end of its own fires, and how long one that has ended is repeated.
+	toldFor = 15 * time.Minute
 )
 
 // Posted is an alert as Alertmanager's API takes it. Its labels never change, since they are its identity.
@@ -37,7 +39,7 @@ type Posted struct {
 // one for each window that has lately left paths behind, and one for all that it has missed. Those that go on firing have no end.
 func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out []Posted) {
 	for _, a := range s.Alerts {
-		m := a.Message()
+		m := s.Message(a)
 		for _, rule := range a.Rules {
 			if !slices.Contains(a.Postings[rule].To, r.Name) {
 				continue
@@ -71,7 +73,7 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 	}
 	for _, w := range s.Windows {
 		starts, ends := w.Alarm()
-		if ends = w.Hearing.End(r.Name, ends, now); starts != 0 && now.Sub(ends) < validFor {
+		if ends = w.Hearing.End(r.Name, ends, now); starts != 0 && now.Sub(ends) < toldFor {
 			out = append(out, Posted{
 				Labels:      map[string]string{"alertname": "PathsNotBack", "window": w.Plan.Is.GetName(), "severity": "warning"},
 				Annotations: map[string]string{"summary": show.Aftermath(w.Plan.Is)},
@@ -83,7 +85,7 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 		out = append(out, Posted{
 			Labels:      map[string]string{"alertname": "AlertsMissed", "notice": n.GetId(), "severity": "warning"},
 			Annotations: map[string]string{"summary": n.GetSummary(), "description": alert.MissedText(n.GetMissed())},
-			StartsAt:    n.GetAt().AsTime(), EndsAt: now.Add(validFor).Std(), GeneratorURL: n.GetUrl(),
+			StartsAt:    n.GetAt().AsTime(), EndsAt: now.Add(toldFor).Std(), GeneratorURL: n.GetUrl(),
 		})
 	}
 	return out
@@ -108,7 +110,7 @@ func (r *Receiver) Post(ctx context.Context, now route.Time, wall time.Time, ale
 	alerts, skew := slices.Clone(alerts), wall.Sub(now.Std()).Round(time.Minute)
 	for i := range alerts {
 		a := &alerts[i]
-		a.StartsAt, a.EndsAt = a.StartsAt.Add(skew), cmp.Or(a.EndsAt, now.Add(validFor).Std()).Add(skew)
+		a.StartsAt, a.EndsAt = a.StartsAt.Add(skew), cmp.Or(a.EndsAt, now.Add(ValidFor).Std()).Add(skew)
 	}
 	body, err := json.Marshal(alerts)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"text/template"
 	"time"
@@ -29,6 +30,22 @@ type Refusal int
 
 func (r Refusal) Error() string {
 	return fmt.Sprintf("it answered %d %s", int(r), http.StatusText(int(r)))
+}
+
+// Pause is how long a receiver has asked to be left alone.
+type Pause time.Duration
+
+func (p Pause) Error() string { return fmt.Sprint("asked for a pause of ", time.Duration(p)) }
+
+// retryAfter reads that header, which holds seconds or a date.
+func retryAfter(text string) time.Duration {
+	const longest = 10 * time.Minute // lest one wrong answer hold every page back for days
+	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, longest)
+	} else if at, err := http.ParseTime(text); err == nil {
+		return min(time.Until(at), longest)
+	}
+	return 0
 }
 
 // client follows no redirect, which would turn a POST into a GET and count as accepted.
@@ -120,6 +137,9 @@ func (r *Receiver) call(ctx context.Context, method, address string, header http
 	}
 	defer res.Body.Close()
 	if res.StatusCode/100 != 2 {
+		if wait := retryAfter(res.Header.Get("Retry-After")); wait > 0 {
+			return fmt.Errorf("%w, and %w", Refusal(res.StatusCode), Pause(wait))
+		}
 		return Refusal(res.StatusCode)
 	}
 	return read(res.Body)

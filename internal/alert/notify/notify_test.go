@@ -162,3 +162,14 @@ func TestRealAlertmanagerTellsOfOneFiringAndOneResolution(t *testing.T) {
 		t.Errorf("it resolved as %+v", resolved)
 	}
 }
+
+func TestAMistakeInATemplatesRangeIsRefusedAtTheLoad(t *testing.T) {
+	for item, good := range map[string]bool{
+		`{{if $i}},{{end}}{{json .name}}`: true, `{{if $i}},{{end}}{{json .title}}`: false, `{{json .name}},`: false, `{{json .name}}`: false,
+	} {
+		_, err := loadTemplate(file(t, `{{with .alert}}[{{range $i, $o := .description.origins}}`+item+`{{end}}]{{end}}`))
+		if (err == nil) != good {
+			t.Errorf("%s: %v", item, err)
+		}
+	}
+}

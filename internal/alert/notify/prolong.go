@@ -34,7 +34,7 @@ func (r *Receiver) Prolong(ctx context.Context, wall time.Time, alerts []Posted)
 		firing := slices.ContainsFunc(alerts, func(own Posted) bool { return own.EndsAt.IsZero() && maps.Equal(own.Labels, h.Labels) })
 		// An alert that has closed is given an end that is nearer than any of these.
 		left := h.EndsAt.Sub(wall)
-		return !firing || left > validFor-neglected || left < neglected
+		return !firing || left > ValidFor-neglected || left < neglected
 	})
 	if len(held) == 0 {
 		return nil

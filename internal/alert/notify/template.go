@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/template"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
@@ -51,12 +52,50 @@ func loadTemplate(path string) (*template.Template, error) {
 				n.Alert.ClosedAt = n.At
 			}
 		}
-		sample, _ := wire.JSON.Marshal(n) // valid text always encodes
-		if _, err = render(t, sample); err != nil {
+		if err = try(t, n); err != nil {
 			err = fmt.Errorf("for a notice of the kind %s: %w", api.Name(kind), err)
 		}
 	}
 	return t, err
+}
+
+// try renders a bare notice, and then a full one, since what a template does in a range or a with shows only on that.
+func try(t *template.Template, n *api.Notice) error {
+	const depth = 6
+	for range 2 {
+		sample, _ := wire.JSON.Marshal(n) // valid text always encodes
+		if _, err := render(t, sample); err != nil {
+			return err
+		}
+		n.ProtoReflect().Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+			if f.Message() != nil {
+				fill(v.Message(), depth)
+			}
+			return true
+		})
+	}
+	return nil
+}
+
+// fill sets every field that may be unset, and puts two items in every list.
+func fill(m protoreflect.Message, depth int) {
+	for i, fields := 0, m.Descriptor().Fields(); i < fields.Len() && depth > 0; i++ {
+		switch f := fields.Get(i); {
+		case f.IsMap():
+		case f.IsList():
+			for list := m.Mutable(f).List(); list.Len() < 2; {
+				item := list.NewElement()
+				if f.Message() != nil {
+					fill(item.Message(), depth-1)
+				}
+				list.Append(item)
+			}
+		case f.Message() != nil:
+			fill(m.Mutable(f).Message(), depth-1)
+		case f.HasPresence() && !m.Has(f):
+			m.Set(f, m.NewField(f))
+		}
+	}
 }
 
 // render makes a body out of a notice's JSON. An empty one says that the receiver has no use for the notice.

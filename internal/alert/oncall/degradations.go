@@ -95,11 +95,22 @@ func (c *crier) step(ctx context.Context) error {
 	if silent := host.Silent(ctx); len(silent) > 0 {
 		host = host.Without(silent)
 	}
+	alerts, _, err := c.readAlerts(ctx)
+	if err != nil {
+		return err
+	}
+	scopes := map[string]alert.Scope{}
+	for _, w := range alerts.Windows {
+		if plan := w.Plan.Is; len(state.Degradations) > 0 && plan.GetEnd().AsTime().After(state.Through.Start().Std()) {
+			scopes[plan.GetName()] = notes.inventory.scope(plan.GetHops())
+		}
+	}
 	var sights []alert.DegradationSight
 	for _, d := range state.Degradations {
 		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
-		for _, end := range sight.GetLatest().GetLink().GetEnds() {
-			sight.Places = append(sight.Places, alert.Place{Addr: addrOf(end), AS: end.GetAsn(), Names: notes.inventory.Ports[addrOf(end)].Names()})
+		sight.Site = alert.Site{Places: notes.placesOf(sight.GetLatest().GetLink()), Scopes: scopes}
+		if vp := sight.GetLatest().GetVantagePoint(); vp != "" {
+			sight.Site.VantagePoints = []string{vp}
 		}
 		if err := matchDegradation(ctx, host, cfg.DegradationRules(), sight.Degradation); err != nil {
 			return err

@@ -17,6 +17,7 @@ func TestAWindowOnAHealthyPortDoesNotCoverAGuess(t *testing.T) {
 	}
 	s.blame("6", "10")
 	s.event.Cause.Sure = false
+	s.event.Suspects = append(s.event.Suspects, &api.Suspect{Address: "192.0.2.14"})
 	if s.run(20 * time.Second); s.state().Covering(s.event) != "" {
 		t.Error("the peering is down, and a window on the next link covers it")
 	}

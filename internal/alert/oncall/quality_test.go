@@ -137,7 +137,7 @@ func TestRulesAndWindowsChooseAmongDegradations(t *testing.T) {
 	if g.slow = true; err != nil {
 		t.Fatal(err)
 	}
-	g.minutes(2).expect("")
+	g.minutes(3).expect("") // the third began within the window
 	if rules := g.minutes(1).expect("degraded")[0].GetDegradation().GetRules(); !slices.Equal(rules, []string{"this"}) {
 		t.Errorf("the rules that match are %v", rules)
 	}

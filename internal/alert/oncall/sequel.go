@@ -20,22 +20,32 @@ import (
 func (l *looking) toldAlready(rule alert.Rule, e *api.Event, x alert.Extent) (bool, error) {
 	underRule := func(a *alert.Alert) bool { return slices.Contains(a.Rules, rule.Name) }
 	its := func(a *alert.Alert) bool { return underRule(a) && a.Event == e.GetId() && a.Closed == 0 }
-	if rule.MinUnreachable == 0 || slices.ContainsFunc(l.state.Alerts, its) {
+	if slices.ContainsFunc(l.state.Alerts, its) {
 		return false, nil
+	}
+	counted := func(x alert.Extent) uint32 {
+		if rule.MinUnreachable > 0 {
+			return x.Unreachable
+		}
+		return x.Paths
 	}
 	for _, a := range l.state.Alerts {
 		if !underRule(a) || a.Event == e.GetId() || a.Ended == 0 || a.Closed != 0 && a.Closed < wire.Time(e.GetOpenedAt()) {
 			continue
 		}
+		holds := func(r alert.Rule) bool { return r.MinUnreachable > 0 && slices.Contains(a.Rules, r.Name) }
+		if !slices.ContainsFunc(l.cfg.InForce(), holds) { // it will close, though its paths are cut off
+			continue
+		}
 		q := about(e, beyondEarlierEvent, rule.Name)
-		q.earlier, q.paths = a.Event, x.Unreachable
-		fresh, err := remember(l, q, describeEvery, func() (alert.Extent, error) { return l.beyond(l.ctx, e, a.Event, rule.Filter()) })
+		q.earlier, q.paths = a.Event, counted(x)
+		fresh, err := remember(l, q, describeEvery, func() (alert.Extent, error) { return l.untold(l.ctx, e, a.Event, rule) })
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			continue
 		} else if err != nil {
 			return false, err
 		}
-		if fresh.Tracked = x.Tracked; rule.Matches(fresh) || fresh.Unreachable > x.Unreachable/10 {
+		if fresh.Tracked = x.Tracked; rule.Matches(fresh) || counted(fresh) > counted(x)/10 {
 			continue
 		}
 		if a.Closed == 0 {
@@ -46,6 +56,20 @@ func (l *looking) toldAlready(rule alert.Rule, e *api.Event, x alert.Extent) (bo
 		return still == 0, err
 	}
 	return false, nil
+}
+
+// untold is beyond for a rule. One that counts all moved paths does not count those either.
+func (d *Desk) untold(ctx context.Context, e *api.Event, earlier uint64, rule alert.Rule) (alert.Extent, error) {
+	x, err := d.beyond(ctx, e, earlier, rule.Filter())
+	if err != nil || rule.MinUnreachable > 0 {
+		return x, err
+	}
+	all, err := d.unreachableOf(ctx, e, rule.Filter(), func([]*api.Path, digest.Sample) error { return nil })
+	if all.Unreachable > x.Unreachable {
+		x.Paths -= min(x.Paths, all.Unreachable-x.Unreachable)
+		x.Weight = max(0, x.Weight-all.UnreachableWeight+x.UnreachableWeight)
+	}
+	return x, err
 }
 
 // beyond measures an event without the paths that an earlier one cut off at the same place, and that were not seen to be back between.

@@ -28,7 +28,7 @@ func (d *Desk) prolong(ctx context.Context, cfg *setup, to *notify.Receiver) err
 		return nil
 	}
 	state := d.annotator().alerts
-	if state == nil || len(state.Alerts) == 0 {
+	if state == nil || len(state.Alerts)+len(state.Degraded) == 0 {
 		return nil
 	}
 	return to.Prolong(ctx, time.Now(), to.Alerts(cfg.Config, state, state.Through))

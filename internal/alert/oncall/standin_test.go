@@ -29,7 +29,7 @@ func TestAServerWithNoQuorumKeepsOnlyItsNeglectedAlertsFiring(t *testing.T) {
 		prolonged bool
 	}{
 		"neglected":             {"1", 9 * time.Minute, false, true},
-		"posted by the others":  {"1", 14 * time.Minute, false, false},
+		"posted by the others":  {"1", notify.ValidFor - time.Minute, false, false},
 		"closed by the others":  {"1", 2 * time.Minute, false, false},
 		"another cluster's":     {"2", 9 * time.Minute, false, false},
 		"while there is quorum": {"1", 9 * time.Minute, true, false},

@@ -78,6 +78,7 @@ const (
 	weightOfPaths
 	harmToPaths
 	shiftsOfPaths
+	scopeOfHops
 	namesOfVantagePoints
 	description
 	leftCutOff
@@ -174,7 +175,10 @@ func (w *watcher) step(ctx context.Context) error {
 // remember returns the last answer to a question if that is younger than life, and otherwise asks.
 func remember[T any](l *looking, q question, life time.Duration, ask func() (T, error)) (T, error) {
 	q.setup = l.cfg
-	a, ok := l.known[q]
+	a, ok := l.asked[q]
+	if !ok {
+		a, ok = l.known[q]
+	}
 	if !ok || l.now.Sub(a.at) >= life {
 		value, err := ask()
 		if err != nil {
@@ -369,7 +373,7 @@ func (l *looking) describe() error {
 		rules := slices.Clone(s.Rules)
 		for _, a := range l.state.Alerts {
 			if a.Closed == 0 && (a.Event == id || l.look.Merged[a.Event] == id) {
-				rules = append(rules, a.Rules...)
+				rules = append(rules, l.cfg.Heirs(a.Rules)...)
 			}
 		}
 		if len(rules) == 0 || !l.cfg.Ripe(s.Event, l.now.Std()) {

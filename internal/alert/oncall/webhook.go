@@ -3,6 +3,7 @@ package oncall
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,8 @@ type webhookCourier struct {
 	busy       map[string]bool
 	failing    map[string]errand
 	complained time.Time
+	// resume is when the webhook has asked to be sent anything again.
+	resume time.Time
 	// noting keeps the senders from spoiling each other's writes.
 	noting sync.Mutex
 }
@@ -69,7 +72,7 @@ func (c *webhookCourier) step(ctx context.Context) error {
 	slices.SortStableFunc(subjects, func(a, b string) int { return c.failing[a].due.Compare(c.failing[b].due) })
 	for _, subject := range subjects {
 		last := c.failing[subject]
-		if c.busy[subject] || len(c.busy) == mostAtOnce || time.Now().Before(last.due) {
+		if c.busy[subject] || len(c.busy) == mostAtOnce || time.Now().Before(last.due) || time.Now().Before(c.resume) {
 			continue
 		}
 		c.busy[subject] = true
@@ -90,6 +93,9 @@ func (c *webhookCourier) collect() {
 			continue
 		}
 		c.failing[e.subject] = e
+		if pause, asked := errors.AsType[notify.Pause](e.err); asked && time.Duration(pause) > time.Until(c.resume) {
+			c.resume = time.Now().Add(time.Duration(pause))
+		}
 		c.complain(&c.complained, tellingOf(c.to), e.err)
 	}
 }

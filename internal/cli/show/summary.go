@@ -26,10 +26,10 @@ func Link(c *api.Cause) string {
 	}
 	between := func(names []string) string { return strings.Join(slices.Sorted(slices.Values(names)), " - ") }
 	switch kind := c.GetKind(); {
-	case len(ports) > 0:
-		return either(len(ports) == 1, "the link into ", "") + between(ports)
 	case kind == api.CauseKind_CAUSE_KIND_ORIGIN:
 		return "the routes to " + between(ases)
+	case len(ports) > 0:
+		return either(len(ports) == 1, "the link into ", "") + between(ports)
 	case kind == api.CauseKind_CAUSE_KIND_BORDER:
 		return join(" at ", "the border "+between(ases), between(routers))
 	case len(routers) > 0:

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package notify
 
 import (
@@ -23,7 +21,7 @@ func TestAFiringAlertOutlastsTheClustersOutage(t *testing.T) {
 	defer mock.Close()
 	now := time.Now()
 	if err := load(t, alert.Receiver{Name: "am", Alertmanager: mock.URL}).Post(t.Context(), route.TimeOf(now), now, []Posted{{StartsAt: now}}); err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	if lasts := (<-posted)[0].EndsAt.Sub(now); lasts < time.Hour {
 		t.Errorf("unless it is posted again, Alertmanager resolves it after %v", lasts.Round(time.Minute))

@@ -1,0 +1,120 @@
+package oncall
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+func (s *scene) locate(cause string, sure bool, suspects ...string) {
+	s.event.Cause, s.event.Suspects = causeOf(cause), nil
+	s.event.Cause.Sure = sure
+	for _, host := range suspects {
+		s.event.Suspects = append(s.event.Suspects, &api.Suspect{Address: "192.0.2." + host})
+	}
+}
+
+func TestAWindowCoversOnlyWhatItsPlaceExplains(t *testing.T) {
+	deadRouter := func(most int, cause string, sure bool) func(*scene) {
+		return func(s *scene) {
+			s.move("ams", most, s.way(2, 6, 10, 99), s.way(2, 40, 99))
+			s.move("fra", 20-most, s.way(50, 25, 18, 99), s.way(50, 40, 99))
+			s.locate(cause, sure, "6", "25")
+		}
+	}
+	hole := func(sure bool) func(*scene) {
+		return func(s *scene) {
+			s.move("ams", 20, s.way(2, 6, 10, 14, 99), s.way(2, 6))
+			s.locate("ROUTER r6", sure, "6", "2")
+		}
+	}
+	for name, c := range map[string]struct {
+		fault        func(*scene)
+		cover, pages string
+	}{
+		"a black hole":          {hole(true), "br br:peer 192.0.2.8/30", "br:core core:br core 192.0.2.4/30 192.0.2.6"},
+		"a guessed black hole":  {hole(false), "br br:peer", "br:core core"},
+		"a dead router":         {deadRouter(16, "ROUTER r6", true), "br 192.0.2.0/24", "core:br br:spare br:peer core"},
+		"a guess at a part":     {deadRouter(13, "LINK r2 p6", false), "br", "core:br br:spare"},
+		"the next link":         {func(s *scene) { s.blame("6", "10") }, "192.0.2.8/30 192.0.2.9", "192.0.2.4/30 192.0.2.6"},
+		"a hop that is cleared": {func(s *scene) { s.blame("6", "10"); s.locate("LINK r6 p10", false, "10", "6") }, "br:peer br", "192.0.2.14"},
+	} {
+		for _, hop := range strings.Fields(c.cover + " | " + c.pages) {
+			if hop == "|" {
+				c.cover = ""
+				continue
+			}
+			t.Run(name+"/"+hop, func(t *testing.T) {
+				s := newBorder(t)
+				if err := s.plan(&api.Window{Hops: []string{hop}, AllowUnreachable: true}); err != nil {
+					t.Fatal(err)
+				}
+				c.fault(s)
+				if s.run(20 * time.Second); c.cover != "" {
+					s.expect("")
+				} else if details := s.expect("opened")[0].GetAlert().GetDetails(); !strings.HasSuffix(details, "explain it: work") {
+					t.Errorf("the alert does not mention the window: %s", details)
+				}
+			})
+		}
+	}
+}
+
+func TestTheVantagePointsOfAPrivateHopAreNoFurtherSubject(t *testing.T) {
+	for hop, want := range map[string]string{"10.0.0.1": "", "10.0.0.9": "opened", "192.0.2.77": ""} {
+		s := newScene(t, cut)
+		if err := s.plan(&api.Window{Hops: []string{hop}, VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		usual := s.way(2, 3, 99)
+		usual.Hops[1] = "10.0.0.1"
+		s.move("ams", 20, usual, s.way(2))
+		s.run(20 * time.Second)
+		s.expect(want)
+	}
+}
+
+func TestAWindowOnAPrivateHopExcusesItsSlowLink(t *testing.T) {
+	for vp, want := range map[string]int{"ams": 0, "fra": 1} {
+		s := newScene(t)
+		if err := s.plan(&api.Window{Hops: []string{"10.0.0.2"}, VantagePoints: []string{"ams"}}); err != nil {
+			t.Fatal(err)
+		}
+		state, link := s.state(), &api.Cause{Ends: []*api.Suspect{{Address: "10.0.0.2"}}}
+		state.FollowDegradations(alert.Config{}, s.now, s.now, []alert.DegradationSight{{
+			Degradation: &api.Degradation{Rules: []string{"slow"}, Latest: &api.Quality{Minute: wire.Stamp(s.now)}},
+			Site:        alert.Site{Places: s.watcher.annotator().placesOf(link), VantagePoints: []string{vp}},
+		}})
+		if len(state.Degraded) != want {
+			t.Errorf("at %s there are %d alerts", vp, len(state.Degraded))
+		}
+	}
+}
+
+func TestAWindowKnowsALinkByItsOtherAddressAndItsNeighbour(t *testing.T) {
+	for _, w := range []*api.Window{{Asns: []uint32{4}}, {Hops: []string{"2001:db8::/127"}}} {
+		s := newProvider(t)
+		ports := []*api.Interface{{Address: "192.0.2.25", Router: "br", Name: "acme", PrefixLength: 30}, {Address: "2001:db8::1", Router: "br", Name: "acme"}}
+		if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.plan(w); err != nil {
+			t.Fatal(err)
+		}
+		s.move("ams", 20, s.way(2, 6, 26, 99), s.way(2, 6, 18, 99))
+		s.locate("LINK r6 p26", true, "26")
+		s.run(20 * time.Second)
+		s.expect("")
+	}
+}
+
+func TestAChangeInTheRoutesToAnASIsNotListedUnderALink(t *testing.T) {
+	if got := show.Link(causeOf("ORIGIN a4 p26")); got != "the routes to AS4" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -1,0 +1,85 @@
+package oncall
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/notify"
+)
+
+func TestRenamingARuleIsNoAllClear(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.end(settled)
+	s.run(5 * time.Minute)
+	s.watcher.setup.Load().Rules[0].Name = "renamed"
+	s.run(time.Minute)
+	s.expect("opened")
+	s.mend(s.paths)
+	s.run(time.Minute)
+	s.expect("opened closed")
+}
+
+func TestPathsThatARepairLeftCutOffDoNotPageAsMoved(t *testing.T) {
+	for others, want := range map[int]string{0: "opened", 8: "opened opened"} {
+		s := newScene(t, cut, alert.Rule{Name: "moved", MinPaths: 5})
+		s.refuse("ams", 40)
+		s.run(alert.DefaultWait)
+		s.mend(s.paths[10:])
+		s.end(undone)
+		s.run(25 * time.Second)
+		s.sequel(s.paths[:10])
+		s.move("fra", others, s.way(2, 3, 99), s.way(2, 4, 99))
+		s.run(2 * alert.DefaultHold)
+		s.expect(want)
+	}
+}
+
+// refusing is a receiver that asks for a pause, and counts its requests.
+func refusing(t *testing.T) (address string, requests *atomic.Int32) {
+	requests = new(atomic.Int32)
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		requests.Add(1)
+		w.Header().Set("Retry-After", "600")
+		w.WriteHeader(http.StatusTooManyRequests)
+	}))
+	t.Cleanup(mock.Close)
+	return mock.URL, requests
+}
+
+func TestAServerWithNoQuorumLooksAfterADegradationsAlert(t *testing.T) {
+	g := newGauged(t, alert.Rule{Name: "slow", MinDelay: time.Millisecond})
+	g.slow = true
+	g.minutes(3).expect("degraded")
+	g.watcher.host = noQuorum{}
+	address, requests := refusing(t)
+	err := g.watcher.prolong(t.Context(), g.watcher.setup.Load(), &notify.Receiver{Receiver: alert.Receiver{Alertmanager: address}})
+	if requests.Load() == 0 {
+		t.Errorf("Alertmanager was not asked what it holds: %v", err)
+	}
+}
+
+func TestAWebhookThatAsksForAPauseGetsIt(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.watcher.host = &loneHost{catalog: s.catalog}
+	address, requests := refusing(t)
+	c := s.watcher.newWebhookCourier(&notify.Receiver{Receiver: alert.Receiver{Name: "pager", Webhook: address}})
+	for range 3 {
+		if err := c.step(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		c.sending.Wait()
+		c.collect()
+		clear(c.failing) // as for a subject that has not failed
+	}
+	if n := requests.Load(); n != 1 {
+		t.Errorf("it got %d requests", n)
+	}
+}
