@@ -55,9 +55,14 @@ type answer struct {
 
 var releasedNames = []string{"127.0.0.1:18711", "127.0.0.1:18712", "127.0.0.1:18713"}
 
-func eachReleased(t *testing.T, test func(*testing.T, *released)) {
+// lastReleased is the format of the last release, and lastUnrolled that of the last from which no upgrade rolls.
+const lastReleased, lastUnrolled = 3, 2
+
+func eachReleased(t *testing.T, test func(*testing.T, *released)) { upTo(t, lastReleased, test) }
+
+func upTo(t *testing.T, last int, test func(*testing.T, *released)) {
 	t.Parallel()
-	for format := 1; format < store.Format; format++ {
+	for format := 1; format <= last; format++ {
 		t.Run(fmt.Sprint("format", format), func(t *testing.T) { test(t, unpackReleased(t, format)) })
 	}
 }
@@ -121,7 +126,7 @@ func (r *released) file(name string) []byte { return must(os.ReadFile(filepath.J
 
 func (r *released) config() server.Config {
 	cfg := server.Config{Shards: 1, Budget: 40, WallClock: r.clock}
-	if r.format == 2 {
+	if r.format >= 2 {
 		cfg.Shards, cfg.Alerts = 2, alert.Config{
 			Receivers: []alert.Receiver{{Name: "absent", Alertmanager: "http://" + servertest.FreeAddress(r.t)}},
 			Rules:     []alert.Rule{{Name: "any", MinPaths: 5}, {Name: "cut-off", MinUnreachable: 2, Severity: "critical"}},
@@ -183,7 +188,7 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 }
 
 // passing are the fields that may change with time or with no prober about.
-var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness", "watched"}
+var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness", "watched", "version", "sources"}
 
 // lacks returns the first place at which got does not say what want does. It may say more.
 func lacks(got, want any, at string) string {
@@ -233,7 +238,7 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 			if where := lacks(response, a.Response, ""); where != "" {
 				r.t.Fatalf("%s %s at %s: %s, in %.300s", a.Method, a.Request, address, where, must(json.Marshal(response)))
 			}
-			if watched, _ := response["watched"].(map[string]any); watched != nil && watched["share"] != 0.0 {
+			if watched, _ := response["watched"].(map[string]any); r.format < 3 && watched != nil && watched["share"] != 0.0 {
 				r.t.Fatalf("%s %s at %s claims watching that no release recorded: %v", a.Method, a.Request, address, watched)
 			}
 			return response
@@ -296,7 +301,7 @@ func TestAnEarlierReleasesBackupRestoresWhole(t *testing.T) {
 }
 
 func TestARollingUpgradeIsRefusedAndCanBeTakenBackOrFinished(t *testing.T) {
-	eachReleased(t, rollingUpgradeIsRefused)
+	upTo(t, lastUnrolled, rollingUpgradeIsRefused)
 }
 
 func rollingUpgradeIsRefused(t *testing.T, r *released) {

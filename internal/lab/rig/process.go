@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -51,7 +52,7 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(p.rig.binary, p.Args...)
+	cmd := exec.Command(cmp.Or(p.Binary, p.rig.binary), p.Args...)
 	// The user's own settings would point the process at a real cluster's data, or a real network.
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CHANGEWATCH_") })
 	cmd.Env, cmd.SysProcAttr = append(env, p.Env...), childAttributes()
@@ -127,12 +128,19 @@ func (p *Process) signal(sig syscall.Signal) *run {
 	if r == nil {
 		return nil
 	}
-	if sig == syscall.SIGKILL {
+	if sig == syscall.SIGKILL || sig == syscall.SIGTERM {
 		r.excused = true
 		p.measure()
 	}
 	_ = r.os.Signal(sig) // it fails only if the process has just ended
 	return r
+}
+
+// Stop asks the process to end, and waits until it has.
+func (p *Process) Stop() {
+	if r := p.signal(syscall.SIGTERM); r != nil {
+		<-r.done
+	}
 }
 
 // Kill kills the processes together, and waits until they are gone.

@@ -40,8 +40,10 @@ func New(binary, dir string, proxied bool) (*Rig, error) {
 type Spec struct {
 	// Name is unique, and names its log and its data directory.
 	Name string
-	Args []string
-	Env  []string
+	// Binary, if set, is run in place of the rig's. It may be changed while the process is stopped.
+	Binary string
+	Args   []string
+	Env    []string
 	// Machine adds --data, and the flags through which faults work.
 	Machine bool
 	// Nice, if set, is its niceness.

@@ -1,0 +1,82 @@
+package upgrade
+
+import (
+	"flag"
+	"log/slog"
+	"math"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"changewatch.dev/changewatch/internal/replica/disk"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/codec"
+)
+
+var record = flag.String("record", "", "record the logs in this directory of a server of the last release; testdata/recorded.yaml says how it is made")
+
+const (
+	shards        = 3
+	recordingFile = "testdata/recorded.cbor.zst"
+)
+
+// logs holds the entries of each group, the catalog's first.
+type logs struct {
+	Entries [1 + shards][][]byte
+	// read counts them, with those that are Raft's own.
+	read [1 + shards]uint64
+}
+
+// extend adds what a stopped server has beyond them.
+func (l *logs) extend(dir string) {
+	d := must(disk.OpenToRead(vfs.Default, dir, slog.Default(), func(err error) { panic(err) }))
+	defer d.Close()
+	for g := range l.Entries {
+		must(0, store.ScanEntries(d, roster.Group(g), store.Origin.Index+1+l.read[g], math.MaxUint64, func(e *pb.Entry) bool {
+			if l.read[g]++; store.ForMachine(e) {
+				l.Entries[g] = append(l.Entries[g], e.GetData())
+			}
+			return true
+		}))
+	}
+}
+
+// digests returns what the code in a directory makes of the logs.
+func (l *logs) digests(t *testing.T, source string) []string {
+	return strings.Split(string(output(t, "", must(codec.Marshal(l.Entries)), build(t, source, replayPackage))), "\n")
+}
+
+func (l *logs) wantAppliedAs(t *testing.T, released []string) {
+	t.Helper()
+	for g, entries := range l.Entries {
+		if len(entries) == 0 {
+			t.Fatalf("%v has no entries", roster.Group(g))
+		}
+	}
+	for i, today := range l.digests(t, todaysSource) {
+		if today != released[i] {
+			t.Fatalf("today's rows are %q, and the release's %q: a change to what is logged, or to how it applies, must wait for a new cluster version", today, released[i])
+		}
+	}
+}
+
+func TestTheLastReleasesLogsApplyToTheSameRows(t *testing.T) {
+	t.Parallel()
+	var recording struct {
+		Logs    logs
+		Digests []string
+	}
+	if *record != "" {
+		recording.Logs.extend(*record)
+		recording.Digests = recording.Logs.digests(t, releasedSource(t))
+		packer := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression)))
+		must(0, os.WriteFile(recordingFile, packer.EncodeAll(must(codec.Marshal(recording)), nil), 0o644))
+	}
+	must(0, codec.Unmarshal(must(zstd.DecodeTo(nil, must(os.ReadFile(recordingFile)))), &recording))
+	recording.Logs.wantAppliedAs(t, recording.Digests)
+}

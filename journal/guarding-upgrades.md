@@ -1,0 +1,25 @@
+# Checking that an upgrade rolls
+
+**The problem.** Release 0.3.0 promises that upgrades roll. Its only test ran today's code three times over, with different version numbers. So a fix that changed how an entry applies would have passed,
+and left the replicas of a mixed cluster with different routes or states for good. Several fixes were about to do just that.
+
+| Option | Result |
+|---|---|
+| Compare the servers' answers through the API | Kept, but it is not enough. A fix may rightly change an answer that is worked out at read time, and a doubt that differs for a second is seldom read |
+| Compare the servers' directories | Not built. Each checkpoints at another entry |
+| **Have both builds apply one log, and compare digests of all their rows every five entries** | Chosen. One small program is compiled into both sources. Checkpoints turned out to be the same byte for byte |
+
+The package `internal/lab/upgrade` does that twice.
+
+- **A recorded log** of the release, with a flap, a black hole, stale imports, noise and a failover, must give the recorded digests. It needs no history of the repository.
+- **A live cluster** of the release's own program is upgraded a server at a time, under a flapping link, with the release's probers and both command lines writing. For a round of the flap the last old server is down, so that new servers lead every group.
+  Both builds then apply all that was logged. That also catches a new field which is logged too early, since the old build ignores it.
+
+It does not see a call between servers that the scenario never makes, nor syncs from BGP, configured lists or alerts' deliveries.
+
+**Where a shard learns the version.** [The first design](changing-while-running.md) held that machines only store, so that only what a leader writes needs a gate. That was wrong: doubts, proofs and frozen routes are worked out as an entry is applied.
+Each entry now carries the cluster version, at two bytes, and a shard follows the highest that it has applied. A flag for each fix would have left a field in the log for each, for ever.
+
+**New clusters.** A cluster used to begin at version 1, and would have risen a moment later. A configured list is loaded in just that moment, and would have been stored by the old rules. The founder now begins at the version that all founders report.
+
+**Format 3.** Directories, a backup and the answers of the release are kept beside those of formats 1 and 2, and must open whole.
