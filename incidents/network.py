@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import groupby
 from pathlib import Path
 from typing import Iterable
 
@@ -121,7 +122,22 @@ def start() -> None:
         list(pool.map(_start_router, ROUTERS))
     need(until(_converged), "the routers did not converge")
     threading.Thread(target=_relay_syslog, daemon=True).start()
+    for router in ROUTERS:
+        spawn(f"{router}-routes", "ip", "-n", router, "-4", "-tshort", "-oneline", "monitor", "route")
     note("the routers have converged")
+
+
+def evidence() -> str:
+    """What the routers did by their own account, which tells a wrong answer from a network that misbehaved."""
+    lines = []
+    for router in ROUTERS:
+        lines.append(f"{router} changed its routes:")
+        for _, burst in groupby(Path(f"{router}-routes.log").read_text().splitlines(), lambda line: line.partition(".")[0]):
+            first, *rest = burst
+            lines.append(f"  {first}, and {len(rest)} more in that second")
+    for router in OURS:
+        lines += [f"OSPF at {router}:", *Path(router, "ospfd.log").read_text().splitlines()[-15:], vtysh(router, "show ip ospf neighbor")]
+    return "\n".join(lines)
 
 
 def _start_router(router: str) -> None:
@@ -146,15 +162,16 @@ def _router_id(router: str) -> str:
 def _ospf(router: str) -> list[str]:
     if router not in OURS:
         return []
-    lines = []
+    # The interfaces come last. A hello sent before the router has its id leaves a second neighbour on the link.
+    lines = ["router ospf", f"ospf router-id {_router_id(router)}", "log-adjacency-changes",
+             "timers throttle lsa all 0", "timers lsa min-arrival 0",  # or an update can come 10 s late
+             *["default-information originate always"] * (router == "br1"), "exit"]
     for n in (n for n in neighbours(router) if n in OURS + VPS):
         cost = 20 if {router, n} in ({"pe1", "p2"}, {"pe2", "p2"}) else 10
-        lines += [f"interface to-{n}", "ip ospf area 0", "ip ospf network point-to-point", f"ip ospf cost {cost}",
+        lines += [f"interface to-{n}", "ip ospf network point-to-point", f"ip ospf cost {cost}",
                   # Faults are seen by loss of carrier. A short dead interval would add others on a busy machine.
-                  "ip ospf hello-interval 1", "ip ospf dead-interval 120", "exit"]
-    lines += ["router ospf", f"ospf router-id {_router_id(router)}", "log-adjacency-changes",
-              "timers throttle lsa all 0", "timers lsa min-arrival 0"]  # or an update can come 10 s late
-    return lines + ["default-information originate always"] * (router == "br1") + ["exit"]
+                  "ip ospf hello-interval 1", "ip ospf dead-interval 120", "ip ospf area 0", "exit"]
+    return lines
 
 
 def _bgp(router: str) -> list[str]:

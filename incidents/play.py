@@ -47,7 +47,7 @@ def play(fault: Fault, times: int, crash: bool) -> int:
         cluster.add_window(fault.window)
     wrong = Judge(fault, crash).play(times)
     if wrong:
-        print(cluster.text("events", "--background"), cluster.text("status"), *wrong, sep="\n")
+        print(network.evidence(), cluster.text("events", "--background"), cluster.text("status"), *wrong, sep="\n")
     return 1 if wrong else 0
 
 
