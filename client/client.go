@@ -37,7 +37,8 @@ type Options struct {
 type Client struct {
 	api.ChangewatchClient
 	api.AccessClient
-	pool *pool
+	pool   *pool
+	inJSON api.ChangewatchClient
 }
 
 // New returns a client of the servers, each given as host:port. It prefers the first.
@@ -63,7 +64,7 @@ func New(servers []string, opts Options) (*Client, error) {
 func over(p *pool) *Client {
 	// Compression would cost a server more than the answer does.
 	url, options := p.net.URL(p.servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
-	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options), p}
+	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options, connect.WithProtoJSON()), p, api.NewChangewatchClient(p, url, options, connect.WithProtoJSON())}
 }
 
 // Close closes idle connections.

@@ -27,7 +27,7 @@ func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinat
 	var repeats target.Warnings
 	add = target.Distinct(add, &repeats)
 	target.SetApart(add, add)
-	ack, err := s.commitEdit(ctx, &catalog.Entry{Listing: &catalog.Listing{VPs: vps, Add: add, Remove: remove}})
+	ack, err := s.commit(ctx, &catalog.Entry{Listing: &catalog.Listing{VPs: vps, Add: add, Remove: remove}})
 	if err != nil {
 		return nil, err
 	}

@@ -29,11 +29,13 @@ const (
 	mostUndone = 4 * editsKeptSize
 )
 
-// commitEdit commits an entry that has an Edit or a Listing, and waits until the shards that it concerns have done it.
-func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, error) {
+// commit makes a client's write, and acknowledges it once every later read will show it.
+func (s *Server) commit(ctx context.Context, e *catalog.Entry) (*api.Ack, error) {
 	var size int
-	s.replicas.Catalog(func(c *catalog.State) { size = sizeOf(c.Edits()) })
-	if size > mostUndone && e.Listing != nil {
+	if e.Listing != nil {
+		s.replicas.Catalog(func(c *catalog.State) { size = sizeOf(c.Edits()) })
+	}
+	if size > mostUndone {
 		return nil, unavailable("too many changes of destinations are waiting for some shard: see `changewatch status`")
 	}
 	shards, err := s.place(ctx, concerned(e)...)
@@ -47,8 +49,12 @@ func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, er
 	for _, warning := range out.Warnings {
 		s.cfg.Log.Warn("changed destinations", "warning", warning)
 	}
-	if !listsync.Hurried(ctx) {
-		if err := cmp.Or(s.awaitShards(ctx, out.Span), s.awaitEdit(ctx, out.Edit, slices.Collect(maps.Values(shards)))); err != nil {
+	if out.Edit != 0 && !listsync.Hurried(ctx) {
+		err := cmp.Or(s.awaitShards(ctx, out.Span), s.awaitEdit(ctx, out.Edit, slices.Collect(maps.Values(shards))))
+		if err == nil && e.Listing != nil && len(shards) > 0 {
+			err = s.awaitOtherShards(ctx, out.Edit)
+		}
+		if err != nil {
 			return nil, unavailable("%w, and a shard will take it up once it can: %w", listsync.ErrSaved, err)
 		}
 	}
@@ -57,10 +63,48 @@ func (s *Server) commitEdit(ctx context.Context, e *catalog.Entry) (*api.Ack, er
 
 // concerned returns the vantage points that an entry's edit is for, or none if it is for all.
 func concerned(e *catalog.Entry) []route.VP {
-	if e.Listing != nil {
+	switch {
+	case e.Listing != nil:
 		return e.Listing.VPs
+	case e.Edit != nil:
+		return slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs)
 	}
-	return slices.Concat(e.Edit.AddVPs, e.Edit.RemoveVPs)
+	return nil
+}
+
+// awaitOtherShards waits until each shard has done its own changes of destinations, up to a number. A call for some vantage points
+// may move a target at others, or find that an earlier attempt has. A shard that is down is no hindrance if it is known to have them.
+func (s *Server) awaitOtherShards(ctx context.Context, upTo uint64) error {
+	var edits []*edit.Edit
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edits = c.Edits() }); err != nil {
+		return err
+	}
+	var ofAll uint64
+	ofVP, ofShard := map[route.VP]uint64{}, map[int]uint64{}
+	for _, e := range edits {
+		if e.Number > upTo || len(e.Add)+len(e.Remove) == 0 {
+			continue
+		}
+		if len(e.VPs) == 0 {
+			ofAll = e.Number
+		}
+		for _, vp := range e.VPs {
+			ofVP[vp] = e.Number
+		}
+	}
+	for vp, number := range ofVP {
+		index := s.ShardOf(vp)
+		ofShard[index] = max(ofShard[index], number)
+	}
+	var group errgroup.Group
+	for index, sh := range s.replicas.shards.All()[:s.replicas.Shards()] {
+		var done uint64
+		sh.read(func() { done = sh.state.Edited() })
+		if due := max(ofAll, ofShard[index]); done < due {
+			group.Go(func() error { return s.awaitEdit(ctx, due, []int{index}) })
+		}
+	}
+	return group.Wait()
 }
 
 func sizeOf(edits []*edit.Edit) (size int) {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,14 +19,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
 )
-
-// commit is Commit for a client.
-func (s *Server) commit(ctx context.Context, e *catalog.Entry) (*api.Ack, error) {
-	if _, err := s.Commit(ctx, e); err != nil {
-		return nil, err
-	}
-	return &api.Ack{AsOf: wire.Stamp(s.replicas.Now())}, nil
-}
 
 func (s *Server) rules(ctx context.Context) (rules *catalog.Rules, asOf route.Time, err error) {
 	asOf, err = s.ReadCatalog(ctx, func(c *catalog.State) { rules = c.Rules() })
@@ -53,7 +44,7 @@ func (s *Server) SetVantagePoints(ctx context.Context, req *api.SetVantagePoints
 	if len(vps) == 0 {
 		return s.commit(ctx, &catalog.Entry{Rules: change})
 	}
-	return s.commitEdit(ctx, &catalog.Entry{Rules: change, Edit: &edit.Edit{AddVPs: vps}})
+	return s.commit(ctx, &catalog.Entry{Rules: change, Edit: &edit.Edit{AddVPs: vps}})
 }
 
 // RemoveVantagePoints stops probing from vantage points, and drops their paths.
@@ -65,33 +56,31 @@ func (s *Server) RemoveVantagePoints(ctx context.Context, req *api.RemoveVantage
 	if len(vps) == 0 {
 		return nil, invalid("no vantage point is named")
 	}
-	return s.commitEdit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{VPs: vps, Removed: new(true)}, Edit: &edit.Edit{RemoveVPs: vps}})
+	return s.commit(ctx, &catalog.Entry{Rules: &catalog.RuleChange{VPs: vps, Removed: new(true)}, Edit: &edit.Edit{RemoveVPs: vps}})
 }
 
 // knownVantagePoints refuses a misspelt name, lest an operator believe that a vantage point was stopped.
-// If a shard cannot be asked just now, its names pass: stopping must not wait for it.
+// The catalog knows all but those that an earlier release stored and that have not called since, so stopping waits for no shard.
 func (s *Server) knownVantagePoints(ctx context.Context, names []string) ([]route.VP, error) {
 	vps, err := parseEach(names, wire.ParseVP)
 	if err != nil || len(vps) == 0 {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
-	defer cancel()
-	byShard := map[int][]route.VP{}
-	if _, err := s.replicas.FreshCatalog(ctx); err == nil {
-		for _, vp := range vps {
-			index := s.ShardOf(vp)
-			byShard[index] = append(byShard[index], vp)
-		}
+	rules, _, err := s.rules(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for index, names := range byShard {
-		census, err := s.Census(ctx, index)
-		var rules *catalog.Rules // which the census has brought up to date
-		s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })
-		for _, name := range names {
-			if _, named := rules.VPs[name]; err == nil && !named && census[0].Find(name) == nil {
-				return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no vantage point %q", name))
-			}
+	_, unplaced := s.lookUp(vps)
+	for _, name := range unplaced {
+		if _, named := rules.VPs[name]; named {
+			continue
+		}
+		census, err := s.Census(ctx, s.ShardOf(name))
+		if err != nil {
+			return nil, unavailable("nothing was changed, since %q may be misspelt and the shard that would know does not answer: %s", name, err.Error())
+		}
+		if census[0].Find(name) == nil {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no vantage point %q", name))
 		}
 	}
 	return vps, nil

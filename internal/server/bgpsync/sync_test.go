@@ -108,7 +108,7 @@ func TestATargetIsOutsideLongerPrefixesAndExclusions(t *testing.T) {
 	h.sync(table, nil, "0.1[customer:acme] 1.2 8.1 9.77")
 	h.cat.Do(&catalog.Entry{Rules: &catalog.RuleChange{Exclude: []netip.Prefix{netip.MustParsePrefix("198.19.1.0/24"), netip.MustParsePrefix("198.19.8.0/24")}}})
 	h.sync(table, nil, "0.1[customer:acme] 2.1 9.77")
-	h.writes = 1 // for its turn
+	h.writes = 2 // for its turn, and to wait for the shards
 	h.sync(table, nil, "0.1[customer:acme] 2.1 9.77")
 }
 

@@ -93,8 +93,11 @@ func Addresses(list []*api.Destination) []string {
 
 // SendDestinations makes a request in parts, which keeps each call short however many vantage points it is for.
 func SendDestinations(ctx context.Context, to Cluster, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
-	all := &api.Ack{}
-	for _, part := range split(req) {
+	all, parts := &api.Ack{}, split(req)
+	if len(parts) == 0 { // an earlier attempt may have left nothing to do, and the shards may still lack its edits
+		parts = append(parts, req)
+	}
+	for _, part := range parts {
 		ack, err := to.UpdateDestinations(ctx, part)
 		if err != nil {
 			return nil, err

@@ -135,9 +135,7 @@ func (g *Gate) renew(ctx context.Context, _ *struct{}) (*enrol.Reply, error) {
 // RevokeProber shuts out the prober of a vantage point, whose routes stay.
 func (g *Gate) RevokeProber(ctx context.Context, req *api.RevokeRequest) (*api.Ack, error) {
 	return revoke(ctx, g, g.proberKeys, req, func(now route.Time, p *proberRecord) bool {
-		if !p.revoked() {
-			p.Key, p.Revoked = fingerprint{}, now
-		}
+		p.Key, p.Revoked = fingerprint{}, max(p.Revoked, now) // a second time too, for the tokens made since the first
 		return p.Enrolled != 0
 	})
 }
