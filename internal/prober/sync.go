@@ -36,13 +36,12 @@ type outbox struct {
 	wantRemembered int
 }
 
-// seal moves the results into a batch.
+// seal moves the results into batches. A batch is never split later, so each must fit a request.
 func (o *outbox) seal() {
-	if len(o.results) == 0 {
-		return
+	for some := range slices.Chunk(o.results, maxResults) {
+		o.last.Seq++
+		o.unacked = append(o.unacked, probe.Batch{Epoch: o.last.Epoch, Seq: o.last.Seq, Results: slices.Clone(some)})
 	}
-	o.last.Seq++
-	o.unacked = append(o.unacked, probe.Batch{Epoch: o.last.Epoch, Seq: o.last.Seq, Results: slices.Clone(o.results)})
 	clear(o.results)
 	o.results = o.results[:0]
 }

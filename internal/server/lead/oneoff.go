@@ -24,8 +24,8 @@ const (
 type oneOff struct {
 	caller string
 	dest   route.Addr
-	// order is zero until the prober has been sent one.
-	order           probe.OrderID
+	// orders are those that the prober has been sent. An earlier one may have been slow, and not lost.
+	orders          []probe.OrderID
 	ordered, polled route.Time
 	result          *probe.Result
 }
@@ -69,12 +69,12 @@ func (s *oneOffs) forget(now route.Time) {
 func (s *oneOffs) observe(batches []probe.Batch) {
 	for _, o := range s.all {
 		for _, b := range batches {
-			if i := slices.IndexFunc(b.Results, func(r probe.Result) bool { return r.Order == o.order }); i >= 0 && o.order != 0 {
+			if i := slices.IndexFunc(b.Results, func(r probe.Result) bool { return slices.Contains(o.orders, r.Order) }); i >= 0 && o.result == nil {
 				o.result = new(b.Results[i])
 			}
 		}
 		if o.result != nil && o.result.Trace != nil && o.result.Trace.Mixed { // it is no route, so another is due
-			o.order, o.ordered, o.result = 0, 0, nil
+			o.orders, o.ordered, o.result = nil, 0, nil
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (l *Leader) orderOneOff(now route.Time, p *Prober, budget int) []probe.Orde
 	}
 	p.oneOffsOrdered++
 	order := probe.Order{ID: l.cfg.Term.FirstOrder() + firstOneOff + p.oneOffsOrdered, Kind: probe.Trace, Purpose: probe.Request, Dest: s.all[i].dest}
-	s.all[i].order, s.all[i].ordered = order.ID, now
+	s.all[i].orders, s.all[i].ordered = append(s.all[i].orders, order.ID), now
 	s.next = now.Add(time.Duration(float64(order.Cost()) / (oneOffShare * float64(budget)) * float64(time.Second)))
 	return []probe.Order{order}
 }

@@ -25,3 +25,19 @@ func TestAOneOffTraceThatCaughtTheRouteChangingIsMadeAgain(t *testing.T) {
 		t.Error(res, err)
 	}
 }
+
+func TestAOneOffTraceThatOutlastsItsOrderStillAnswers(t *testing.T) {
+	l, p, now := &Leader{}, &Prober{}, route.Time(1e12)
+	l.tray.probers = map[route.VP]*Prober{"ams": p}
+	var orders []probe.Order
+	for ; len(orders) < 2; now = now.Add(oneOffKept / 2) {
+		if _, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); err != nil {
+			t.Fatal(err)
+		}
+		orders = append(orders, l.orderOneOff(now, p, 300)...)
+	}
+	p.oneOffs.observe([]probe.Batch{{Results: []probe.Result{{Order: orders[0].ID, Trace: &route.Trace{}}}}})
+	if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); err != nil || res == nil {
+		t.Error("the first order's result was ignored:", err)
+	}
+}
