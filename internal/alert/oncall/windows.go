@@ -44,8 +44,12 @@ func (d *Desk) SetWindow(ctx context.Context, req *api.SetWindowRequest) (*api.A
 		}
 	}
 	return acked(d.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+		before := s.Planned()
 		if err := s.SetWindow(now, req); err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if after := s.Planned(); after > max(before, alert.MostPlanned) {
+			return refuse(connect.CodeInvalidArgument, "all windows together may take %d bytes, and would take %d: name routers or prefixes instead of their addresses", alert.MostPlanned, after)
 		}
 		return nil
 	}))
