@@ -115,8 +115,8 @@ type Config struct {
 // Clock is a server's part in agreeing on the time.
 type Clock interface {
 	Wall() route.Time
-	// Hear takes the Wall of another member of a cluster of so many servers.
-	Hear(from roster.ID, wall route.Time, servers int)
+	// Hear takes the Wall of another server. The members are nil while they are not known.
+	Hear(from, self roster.ID, wall route.Time, members []roster.ID)
 }
 
 // CheckShards refuses a number of shards that no cluster can have.

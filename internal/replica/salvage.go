@@ -135,7 +135,7 @@ func (s *salvage) report(id GroupID, c *candidate, faults error) {
 	}
 	if slices.ContainsFunc(s.used, func(from *survivor) bool {
 		committed, _ := store.ReadCommitted(from.view, id) // a record that cannot be read shows nothing
-		return committed.Index > c.Last.Index
+		return c.Last.Before(committed)
 	}) {
 		log.Warn("this copy is behind what the cluster had acknowledged; another survivor may have the rest")
 	}

@@ -97,3 +97,22 @@ func TestACopyFromBeforeAnAcceptedLossLendsNothingAndIsNamed(t *testing.T) {
 		t.Errorf("it returned %v, wrote %q, and said: %s", err, &out, &said)
 	}
 }
+
+func TestADeposedLeadersLongTailIsStillBehind(t *testing.T) {
+	witness, err := disk.Open(vfs.NewMem(), "data", slog.Default(), func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := witness.Batch()
+	store.WriteCommitted(w, Shard(0), store.Position{Term: 2, Index: 8})
+	if err := w.Commit(false); err != nil {
+		t.Fatal(err)
+	}
+	var said, out strings.Builder
+	s := salvage{cfg: Config{Log: slog.New(slog.NewTextHandler(&said, nil))}, survivors: []*survivor{{disk: witness, view: witness.View()}}}
+	defer s.close()
+	s.used = append(s.survivors, &survivor{view: copyOfShard(t, 3, 5, 80)})
+	if err := s.write(Shard(0), &out); err != nil || !strings.Contains(said.String(), "is behind") {
+		t.Errorf("it returned %v, and said: %s", err, &said)
+	}
+}

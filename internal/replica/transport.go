@@ -131,7 +131,10 @@ func (n *Node) receive(c *core.Node, p *parcel) {
 	c.Receive(p.Packet)
 	if p.Wall != 0 && n.cfg.Clock != nil {
 		if members := c.Roster().Staying(); slices.Contains(members, p.Packet.From) {
-			n.cfg.Clock.Hear(p.Packet.From, p.Wall, len(members))
+			if !c.Joined(p.Packet.Cluster) { // otherwise its report has brought the roster up to date
+				members = nil
+			}
+			n.cfg.Clock.Hear(p.Packet.From, p.Packet.To, p.Wall, members)
 		}
 	}
 }

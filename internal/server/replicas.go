@@ -38,6 +38,7 @@ type replicas struct {
 	peers   *link.Net
 	streams *http.Client
 	started time.Time
+	uptime  time.Duration // of the machine, at that time
 	clock   *clock.Clock
 	catalog *catalogReplica
 	// shards may have more than the cluster, if this server's settings do. Those stay idle.
@@ -90,7 +91,7 @@ type term struct {
 func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 
 func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration), opened func(*shardReplica)) (*replicas, error) {
-	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), opened: opened}
+	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), uptime: clock.Uptime(), opened: opened}
 	r.clock = clock.New(r.mono, cfg.WallClock, cfg.Log)
 	r.clock.DoubtLone()
 	rc := cfg.replicaConfig()
@@ -237,7 +238,7 @@ func (m *member) fresh(ctx context.Context) (route.Time, error) {
 	}
 }
 
-func (r *replicas) mono() lease.Mono { return time.Since(r.started) }
+func (r *replicas) mono() lease.Mono { return clock.Uptime() - r.uptime }
 
 func (r *replicas) witness(t route.Time) { r.clock.Witness(t) }
 

@@ -43,12 +43,13 @@ type leadership struct {
 	Unlisted      bool       `cbor:"14,keyasint,omitempty"`
 	Removed       []string   `cbor:"16,keyasint,omitempty"`
 	Started       route.Time `cbor:"15,keyasint,omitempty"`
+	Advice        string     `cbor:"18,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	node := s.Node().Status()
 	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
-	res.LatestVersion, res.Started = node.LatestVersion, s.started
+	res.LatestVersion, res.Started, res.Advice = node.LatestVersion, s.started, node.Advice
 	for _, l := range s.leaders.All() {
 		if ld := l.current.Load(); ld != nil {
 			res.Work[l.shard.index] = ld.Work()
@@ -176,6 +177,9 @@ func (v *survey) describeServers(res *api.GetStatusResponse) {
 		if answer := v.servers[server.Name]; answer != nil {
 			out.Reachable, out.Version, out.CaughtUp = true, answer.Version, answer.Ready
 			out.StartedAt, out.LatestClusterVersion = wire.Stamp(answer.Started), uint32(answer.LatestVersion)
+			if !answer.Ready && v.node.Ready && !server.Leaving {
+				res.Problems = append(res.Problems, strings.TrimSpace(fmt.Sprintf("Server %s is not ready. %s", server.Name, answer.Advice)))
+			}
 			if answer.Unlisted && !server.Leaving {
 				res.Problems = append(res.Problems, fmt.Sprintf("Server %s has too few of the members in its peers. Add the rest and restart it, "+
 					"or with a lost or old disk it may take itself for the whole cluster.", server.Name))

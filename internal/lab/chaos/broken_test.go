@@ -25,7 +25,7 @@ var brokenBuilds = []struct {
 	},
 	{
 		"believing any sealed disk", "replica/core/seal.go",
-		" && n.answerOf(witness).RunBefore == n.seal.Run", "",
+		" && n.vouches(n.answerOf(witness))", "",
 		Restarts, string(Agreement),
 	},
 	{

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
 )
 
 // wantLost wants every running server to tell of shard 0's fate.
@@ -110,4 +111,55 @@ func TestEachLossIsAcceptedByItself(t *testing.T) {
 	s.settle()
 	s.wipe(s.ruin(1))
 	s.wantLost("lost every copy")
+}
+
+func TestATornCopyIsNotTakenForTheBest(t *testing.T) {
+	s := busy(t, 7, 3)
+	s.copyDisk()
+	s.runFor(2 * time.Second)
+	s.copyDisk()
+	s.runFor(3 * time.Second)
+	victims := s.ruin(1)
+	whole, torn := victims[0], victims[1]
+	whole.disk, torn.disk = whole.copies[0], torn.copies[1]
+	// The later copy becomes a snapshot whose rows were read far past the end of its log.
+	record, err := store.ReadReplica(torn.disk, 1)
+	check(err)
+	batch := torn.disk.Batch()
+	store.Rows{Group: 1, Generation: record.Generation}.WriteReach(batch, 1<<30)
+	check(batch.Commit(true))
+	whole.start()
+	torn.start()
+	s.wipe(victims[2:])
+	s.wantLost("the best one left, on " + whole.name)
+}
+
+func TestTheLastCopyOfAShardThatMovedAwayIsKept(t *testing.T) {
+	s := busy(t, 4, 1)
+	former := s.leaders(1)[0].server
+	former.removed = true
+	s.await("the shard has moved", func() bool {
+		s.enrol()
+		return !former.life.node.Hosts(1) && len(s.leaders(1)) > 0
+	})
+	s.runFor(2 * time.Second)
+	s.leaders(1)[0].crash()
+	s.runFor(30 * time.Second)
+	if record, err := store.ReadReplica(former.disk, 1); err != nil || record.DroppedAt != 0 {
+		t.Errorf("it was dropped (%v)", err)
+	}
+}
+
+func TestAServerThatIsBroughtBackIsToldHowToMendItsShard(t *testing.T) {
+	s := busy(t, 6, 3)
+	for _, victim := range s.servers[1:3] {
+		victim.removed = true
+		victim.crash()
+	}
+	s.enrolSoon()
+	s.wantLost("Bring back a server")
+	s.servers[1].start()
+	s.wantLost("Nobody can vouch for the disk of s1.")
+	s.servers[1].life.node.Trust()
+	s.await("the shard is led", func() bool { return len(s.leaders(1)) > 0 })
 }

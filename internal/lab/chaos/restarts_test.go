@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -54,4 +55,38 @@ func TestOnlyTheLatestDiskIsVouchedForAndOnlyByItsWitness(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWithOneOfThreeDeadRestartsMayFollowAtOnce(t *testing.T) {
+	for _, cutShort := range []time.Duration{-1, 0, time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond, 150 * time.Millisecond} {
+		s := newSteady(1, 3, time.Millisecond)
+		s.servers[0].crash()
+		s.runFor(4 * time.Second)
+		for i := range 6 {
+			server := s.servers[1+i%2]
+			if server.seal(); cutShort >= 0 {
+				server.start()
+				s.runFor(cutShort)
+				server.seal()
+			}
+			server.start()
+			for end := s.now + 20*time.Second; !server.life.node.Status().Ready; s.runFor(10 * time.Millisecond) {
+				if s.now > end {
+					t.Fatalf("after a run of %v, restart %d says: %s", cutShort, i, server.life.node.Status().Advice)
+				}
+			}
+		}
+	}
+}
+
+func TestAHungDiskShowsAndIsNoWitness(t *testing.T) {
+	s := busy(t, 3, 0)
+	hung, other := s.servers[2], s.servers[1]
+	hung.drag = time.Hour
+	if s.runFor(5 * time.Second); !strings.Contains(hung.life.node.Status().Advice, "disk") {
+		t.Errorf("it says %q", hung.life.node.Status().Advice)
+	}
+	other.seal()
+	other.start()
+	s.await("the other is back", func() bool { return other.life.node.Status().Ready })
 }

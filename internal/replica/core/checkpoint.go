@@ -172,6 +172,9 @@ func (g *group) replace(generation store.Generation, c store.Checkpoint) {
 	g.record.Generation, g.record.Base = generation, c.At
 	id, record, rows, ballot := g.id, g.record, g.rows(), g.ballot
 	ballot.Commit = c.At.Index
+	var err error
+	g.reach, err = rows.ReadReach(g.node.disk)
+	must(err)
 	g.loading++
 	g.write(func(w kv.Writer) {
 		store.DeleteEntries(w, id, 0, math.MaxUint64)

@@ -24,6 +24,7 @@ type group struct {
 	members *roster.Members // as of the last entry handed to the applier
 	handed  uint64          // that entry
 	applied uint64
+	reach   uint64 // of its rows
 	// applying holds when each unfinished task of entries was issued.
 	applying []int
 	writes   int  // unfinished
@@ -68,6 +69,9 @@ func openGroup(n *Node, id roster.Group) (*group, error) {
 	}
 	g.committed = g.stored
 	if g.log, err = openLog(n.disk, id, g.record.Base); err != nil {
+		return nil, err
+	}
+	if g.reach, err = g.rows().ReadReach(n.disk); err != nil {
 		return nil, err
 	}
 	checkpoint, err := g.rows().ReadCheckpoint(n.disk)

@@ -55,7 +55,9 @@ func (g *group) required() store.Position {
 type ruin struct {
 	// gone are voters that were removed and are silent, and lacking those that are up without some of what was committed.
 	gone, lacking []roster.ID
-	// best is the server with the longest log, which ends at last.
+	// unsure are voters that have a copy, and would make a quorum, but wait for those that are gone.
+	unsure []roster.ID
+	// best is the server with the longest usable log, which ends at last.
 	best roster.ID
 	last store.Position
 }
@@ -76,6 +78,9 @@ func (g *group) ruin() *ruin {
 			if c.Last.Before(c.Required) {
 				r.lacking = append(r.lacking, id)
 			}
+			if !c.Whole && c.Last != store.Origin {
+				r.unsure = append(r.unsure, id)
+			}
 			if c.Required.Before(required) {
 				required = c.Required
 			}
@@ -93,11 +98,24 @@ func (g *group) ruin() *ruin {
 		return nil
 	}
 	for _, id := range slices.Concat(g.places(), n.Roster().Staying(), known.Voters, known.Outgoing, known.Learners) {
-		if c := g.copyAt(id); c != nil && r.last.Before(c.Last) {
-			r.best, r.last = id, c.Last
+		if c := g.copyAt(id); c != nil && r.last.Before(g.usable(id, c)) {
+			r.best, r.last = id, g.usable(id, c)
 		}
 	}
+	if count(known.Voters, func(id roster.ID) bool { return !slices.Contains(r.gone, id) }) < quorum(len(known.Voters)) || emptied {
+		r.unsure = nil
+	}
 	return &r
+}
+
+func (g *group) torn() bool { return g.log.last().Index < g.reach }
+
+// usable returns how far the shard could go on from a server's copy. A torn one is no better than none.
+func (g *group) usable(id roster.ID, c *GroupReport) store.Position {
+	if id == g.node.id && g.torn() || id != g.node.id && slices.Contains(g.node.peer(id).report.Torn, g.id) {
+		return store.Origin
+	}
+	return c.Last
 }
 
 // copyAt returns what a server lately said of the group under its present members, or nil.
@@ -129,11 +147,12 @@ func (n *Node) Lost(id roster.Group) string {
 // lossAdvice tells once of the shards that met the same fate.
 func (n *Node) lossAdvice(groups []*group) string {
 	var fates, all []string
+	var unsure []roster.ID
 	shards := map[string][]string{}
 	for _, g := range groups {
 		if r := g.ruin(); r != nil {
 			fate, number := n.fate(r), fmt.Sprint(int(g.id)-1)
-			if shards[fate] == nil {
+			if unsure = append(unsure, r.unsure...); shards[fate] == nil {
 				fates = append(fates, fate)
 			}
 			shards[fate], all = append(shards[fate], number), append(all, number)
@@ -150,8 +169,12 @@ func (n *Node) lossAdvice(groups []*group) string {
 		}
 		fmt.Fprintf(&text, "%s %s. ", subject, fate)
 	}
-	return text.String() + "Bring back a server with its latest disk, or restore a backup. " +
-		"To go on without what is lost, run `changewatch servers accept-loss " + strings.Join(all, " ") + "`."
+	remedy := "Bring back a server with its latest disk, or restore a backup. "
+	if unsure != nil {
+		remedy = fmt.Sprintf("Nobody can vouch for the disk of %s. Start the silent servers too or, if it is surely the one that its server last ran with, restart that with --trust-disk. ",
+			strings.Join(n.names(unsure), ", "))
+	}
+	return text.String() + remedy + "To go on without what is lost, run `changewatch servers accept-loss " + strings.Join(all, " ") + "`."
 }
 
 func (n *Node) fate(r *ruin) string {
@@ -216,9 +239,8 @@ func (g *group) resumeAfterLoss() {
 	if g.checkpoints.wanted = g.checkpoints.latest.At != last; g.checkpoints.wanted || n.now-g.knownSince < mourningTicks {
 		return
 	}
-	rows := g.rows()
-	torn, err := rows.AheadOf(n.disk, last.Index)
-	if must(err); torn {
+	rows, torn := g.rows(), g.torn()
+	if torn {
 		rows.Generation = store.Generation(n.rand.Uint64())
 	}
 	c := store.Checkpoint{At: store.Position{Term: loss.Members.Term, Index: loss.Members.Index}, Members: loss.Members}

@@ -245,10 +245,11 @@ func (g *group) idle() bool {
 // dropIfGone frees the memory and disk of a group that has moved away. No leader can be counting on
 // this copy: none has written to it under a configuration as new as the one that lacks this server,
 // and from now on what leaders and candidates send under older ones is ignored.
+// While the group has no leader, this copy may be the last.
 func (g *group) dropIfGone() {
 	n, known := g.node, g.record.Known
 	gone := !known.Has(n.id) && g.neededAt < known.Index && !slices.Contains(g.places(), n.id) && n.now-g.knownSince >= dropTicks
-	if !gone || g.placedHere() || g.log.last() == store.Origin || g.id == roster.Catalog && n.hasShard(n.id) {
+	if !gone || g.placedHere() || g.log.last() == store.Origin || g.id == roster.Catalog && n.hasShard(n.id) || g.id != roster.Catalog && n.Leader(g.id) == 0 {
 		return
 	}
 	g.drain()

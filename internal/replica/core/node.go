@@ -171,6 +171,9 @@ func (n *Node) Roster() *roster.Roster {
 	return n.founders
 }
 
+// Joined reports whether Roster is that of this cluster, and not of this server's settings.
+func (n *Node) Joined(cluster uint64) bool { return n.genesis != nil && n.genesis.Cluster == cluster }
+
 // Tick tells the node that TickEvery has passed.
 func (n *Node) Tick() {
 	n.now++

@@ -76,7 +76,8 @@ type peer struct {
 	appends []Message
 	round   *Message // the wide group's latest heartbeat for readers, whose answer also serves those before
 
-	runBefore uint64 // the incarnation that was known before its present one
+	runs      []uint64 // the last few incarnations that were known before its present one, oldest first
+	started   int      // when that one was first heard of
 	grace     int
 	heard     int     // when its last report came
 	report    *Report // its last report

@@ -74,7 +74,8 @@ func (n *Node) learn(theirs incarnations) {
 			continue
 		}
 		if p := n.peer(i.Server); p != nil {
-			p.urgent, p.appends, p.round, p.report, p.runBefore = nil, nil, nil, nil, before
+			p.urgent, p.appends, p.round, p.report = nil, nil, nil, nil
+			p.runs, p.started = append(p.runs[max(0, len(p.runs)-runsKept):], before), n.now
 		}
 		for _, g := range n.groups {
 			g.discount(i.Server)
@@ -148,7 +149,10 @@ func (n *Node) answer(to *peer) {
 	}
 	to.answering = true
 	r := n.report()
-	r.Genesis, r.Era, r.RunBefore = n.genesis, n.incarnations.era(), to.runBefore
+	r.Genesis, r.Era = n.genesis, n.incarnations.era()
+	if last := len(to.runs) - 1; last >= 0 {
+		r.EarlierRuns, r.RunBefore = to.runs[:last], to.runs[last]
+	}
 	n.save()
 	n.write(nil, func() {
 		to.answering = false

@@ -26,6 +26,10 @@ type Report struct {
 	WriteTicks int `cbor:"7,keyasint,omitempty"`
 	// LatestVersion is as in Config.
 	LatestVersion int `cbor:"8,keyasint"`
+	// Torn lists the groups of which it has a snapshot, but not yet the entries that make that whole.
+	Torn []roster.Group `cbor:"9,keyasint,omitempty"`
+	// EarlierRuns are the last few that were known before RunBefore, oldest first.
+	EarlierRuns []uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -59,6 +63,9 @@ func (n *Node) report() *Report {
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
+		if g.torn() {
+			r.Torn = append(r.Torn, g.id)
+		}
 	}
 	return r
 }

@@ -11,21 +11,42 @@ import (
 // Its last write seals the disk with its run, and names as witnesses the servers that were up. If a group has just one of those,
 // any later run must be answered by that one before it takes part: by this rule with this disk, and by the usual one with any other.
 // So if the witness has heard of no run between the sealed one and this one, the disk has forgotten nothing.
+// A run that stops cleanly before it is whole passes the seal on, and adds itself to the runs that the witness may have heard of.
+
+// runsKept is how many such runs in a row a seal outlasts.
+const runsKept = 16
 
 // Seal returns the last write of a server that is stopping, if it has on disk all that it ever promised.
 // The node must not be used afterwards, and no other write may follow.
 func (n *Node) Seal() []*Write {
-	if n.genesis == nil || !n.whole() || len(n.writing) > 0 && n.writing[0] <= n.unwholeAt+1 {
+	record := n.record()
+	switch {
+	case n.genesis == nil:
+		return nil
+	case n.whole() && (len(n.writing) == 0 || n.writing[0] > n.unwholeAt+1):
+		record.Seal = &store.Seal{Run: n.incarnations.of(n.id), Witnesses: n.witnesses()}
+	case n.seal != nil && len(n.seal.Since) < runsKept && !slices.ContainsFunc(n.groups, func(g *group) bool { return g.record.Known.Index != g.knownAtStart }):
+		record.Seal = &store.Seal{Run: n.seal.Run, Witnesses: n.seal.Witnesses, Since: append(n.seal.Since, n.incarnations.of(n.id))}
+	default:
 		return nil
 	}
-	record := n.record()
-	record.Seal = &store.Seal{Run: n.incarnations.of(n.id)}
+	return []*Write{{change: record.Write}}
+}
+
+// witnesses returns the servers that could answer now. Any choice is safe. One that has just started has made no report yet.
+func (n *Node) witnesses() (ids []roster.ID) {
 	for _, p := range n.peers {
-		if n.up(p) {
-			record.Seal.Witnesses = append(record.Seal.Witnesses, p.id)
+		if n.up(p) && p.report.WriteTicks < stalledAfter || p.report == nil && p.runs != nil && n.now-p.started <= freshFor {
+			ids = append(ids, p.id)
 		}
 	}
-	return []*Write{{change: record.Write}}
+	return ids
+}
+
+// vouches reports whether an answer knows of no run since the sealed one, but those that had this disk.
+func (n *Node) vouches(answer *Report) bool {
+	runs := slices.DeleteFunc(append(slices.Clone(answer.EarlierRuns), answer.RunBefore), func(run uint64) bool { return slices.Contains(n.seal.Since, run) })
+	return len(runs) > 0 && runs[len(runs)-1] == n.seal.Run
 }
 
 func (n *Node) whole() bool {
@@ -41,6 +62,6 @@ func (g *group) sealHolds() bool {
 	witnessed := func(id roster.ID) bool { return slices.Contains(n.seal.Witnesses, id) }
 	witness, _ := first(known.Voters, witnessed)
 	r := g.answerOf(witness)
-	return count(known.Voters, witnessed) == 1 && r != nil && r.Whole && n.answerOf(witness).RunBefore == n.seal.Run &&
+	return count(known.Voters, witnessed) == 1 && r != nil && r.Whole && n.vouches(n.answerOf(witness)) &&
 		r.Known.Index == known.Index && len(r.Proposed)+len(g.log.proposedAfter(known.Index)) == 0
 }

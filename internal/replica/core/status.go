@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 )
@@ -240,6 +241,8 @@ func (n *Node) advice(s Status) string {
 			"If they are lost for good, and this disk is surely the one this server last ran with, restart it with --trust-disk, then remove them from the cluster.", waiting)
 	case !slices.Contains(n.Roster().Staying(), n.id):
 		return "This server was removed from the cluster. It can be stopped once no group is moving."
+	case n.stalled(n.writing):
+		return fmt.Sprintf("This server's disk has not finished a write for %v. Restart no other server until it is mended or stopped.", (time.Duration(n.writeTicks()) * TickEvery).Round(time.Second))
 	case leaderless > 0:
 		return fmt.Sprintf("%d of %d groups have no leader. They need a majority of their servers up and in touch.%s", leaderless, len(s.Groups), n.deadHolders(s))
 	case behind > 0:

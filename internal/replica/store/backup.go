@@ -36,7 +36,7 @@ func (r Rows) Backup(w io.Writer, view View, applied Position, more ...[]byte) e
 	if err != nil {
 		return err
 	}
-	if reach, err := r.readReach(view); err != nil || applied.Index < reach {
+	if reach, err := r.ReadReach(view); err != nil || applied.Index < reach {
 		return cmp.Or(err, ErrRowsAhead)
 	}
 	if err := WriteFrame(w, Encode(backupHeader{r.Group, applied.Term})); err != nil {

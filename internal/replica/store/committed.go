@@ -16,9 +16,3 @@ func ReadCommitted(r kv.Reader, g roster.Group) (Position, error) {
 
 // WriteCommitted stores what ReadCommitted returns.
 func WriteCommitted(w kv.Writer, g roster.Group, p Position) { w.Set(groupKey('c', g), Encode(p)) }
-
-// AheadOf reports whether a snapshot brought rows that entries after index wrote.
-func (r Rows) AheadOf(from kv.Reader, index uint64) (bool, error) {
-	reach, err := r.readReach(from)
-	return index < reach, err
-}

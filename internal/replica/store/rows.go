@@ -35,13 +35,17 @@ func (r Rows) WriteCheckpoint(w kv.Writer, c Checkpoint) { w.Set(r.key(checkpoin
 // A snapshot's rows are newer than its checkpoint. They agree with the state only once the log has been applied up to their reach.
 func (r Rows) reachKey() []byte { return append(r.key(checkpointPart), 'a') }
 
-func (r Rows) readReach(from kv.Reader) (index uint64, err error) {
+// ReadReach returns the index of the last entry that may have written to the rows before they came here, or zero.
+func (r Rows) ReadReach(from kv.Reader) (index uint64, err error) {
 	reach, err := read[uint64](from, r.reachKey())
 	if reach == nil {
 		return 0, err
 	}
 	return *reach, nil
 }
+
+// WriteReach stores that index.
+func (r Rows) WriteReach(w kv.Writer, index uint64) { w.Set(r.reachKey(), Encode(index)) }
 
 // Delete deletes the generation.
 func (r Rows) Delete(w kv.Writer) { w.DeleteRange(r.key(checkpointPart), r.key(endPart)) }

@@ -43,7 +43,7 @@ func ReadRemains(view View, g roster.Group) (*Remains, error) {
 	if r.LogOnly = rec.Base == Origin && !readable(view, r.rows.key(checkpointPart), r.rows.key(endPart)); r.LogOnly {
 		r.view.patches = []patch{{lo: r.rows.key(checkpointPart), hi: r.rows.key(endPart)}}
 	}
-	if reach, err := r.rows.readReach(r.view); err != nil || r.Last.Index < reach {
+	if reach, err := r.rows.ReadReach(r.view); err != nil || r.Last.Index < reach {
 		return nil, cmp.Or(err, ErrRowsAhead)
 	}
 	return r, nil

@@ -30,7 +30,7 @@ func SendSnapshot(w io.Writer, view View, g roster.Group) error {
 	if checkpoint == nil {
 		return fmt.Errorf("%v has no checkpoint", g)
 	}
-	reach, err := rows.readReach(view)
+	reach, err := rows.ReadReach(view)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (r Rows) ReceiveSnapshot(from io.Reader, disk Disk) (Checkpoint, error) {
 		return Checkpoint{}, errors.New("the snapshot names no members")
 	}
 	batch := disk.Batch()
-	batch.Set(r.reachKey(), Encode(header.Reach))
+	r.WriteReach(batch, header.Reach)
 	if err := batch.Commit(false); err != nil {
 		return Checkpoint{}, err
 	}

@@ -101,6 +101,8 @@ type Seal struct {
 	Run uint64 `cbor:"1,keyasint"`
 	// Witnesses are the servers that were up when it ended.
 	Witnesses []roster.ID `cbor:"2,keyasint,omitempty"`
+	// Since are the runs that have had the disk since, each of which stopped cleanly before it was whole.
+	Since []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ErrRestoring refuses a directory that has only part of a backup.

@@ -76,7 +76,7 @@ func (c *Clock) Now(now lease.Mono) route.Time {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return timeAt(now, c.offsets()[0])
+	return timeAt(now, slices.Min(append(c.offsets(func(roster.ID) bool { return true }), c.own)))
 }
 
 // Set reports whether a log or a second clock stands behind Now. Until then it is a guess, which nothing should store unasked.
@@ -96,15 +96,14 @@ func (c *Clock) believe(o offset) {
 	c.set.Store(true)
 }
 
-// offsets returns this server's and those that still count, least first.
-func (c *Clock) offsets() []offset {
-	offsets, now := []offset{c.own}, c.mono()
-	for _, r := range c.others {
-		if now-r.at < heardFor {
+// offsets returns the recent ones of some other servers.
+func (c *Clock) offsets(of func(roster.ID) bool) (offsets []offset) {
+	now := c.mono()
+	for id, r := range c.others {
+		if now-r.at < heardFor && of(id) {
 			offsets = append(offsets, r.offset)
 		}
 	}
-	slices.Sort(offsets)
 	return offsets
 }
 
@@ -115,13 +114,18 @@ func (c *Clock) Wall() route.Time {
 	return timeAt(c.mono(), c.own)
 }
 
-// Hear takes another server's Wall, and steps to the latest time that a majority, and at least two, have reached.
-func (c *Clock) Hear(from roster.ID, wall route.Time, servers int) {
+// Hear takes another server's Wall, and steps to the latest time that most of the members, and at least two, have reached.
+func (c *Clock) Hear(from, self roster.ID, wall route.Time, members []roster.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.others[from] = c.read(wall)
 	c.lone.Store(false)
-	if offsets, needed := c.offsets(), max(2, servers/2+1); len(offsets) >= needed {
+	offsets := c.offsets(func(id roster.ID) bool { return slices.Contains(members, id) })
+	if slices.Contains(members, self) {
+		offsets = append(offsets, c.own)
+	}
+	if needed := max(2, len(members)/2+1); len(offsets) >= needed {
+		slices.Sort(offsets)
 		c.believe(offsets[len(offsets)-needed])
 	}
 }

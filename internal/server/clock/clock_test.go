@@ -17,6 +17,8 @@ const day = 24 * time.Hour
 
 var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+var ids = []roster.ID{0, 1, 2, 3, 4, 5, 6}
+
 // machine is a server whose wall clock is off by some amount.
 type machine struct {
 	*Clock
@@ -35,9 +37,9 @@ func (m *machine) error() time.Duration { return m.Now(m.mono()).Std().Sub(dawn.
 func exchange(all []*machine) {
 	for i, from := range all {
 		from.Tend(false)
-		for _, to := range all {
+		for k, to := range all {
 			if to != from {
-				to.Hear(roster.ID(i), from.Wall(), len(all))
+				to.Hear(roster.ID(i), roster.ID(k), from.Wall(), ids[:len(all)])
 			}
 		}
 	}
@@ -63,7 +65,7 @@ func TestAMinorityOfWrongClocksNeverMovesItAhead(t *testing.T) {
 			all[i].Tend(false)
 			for k, to := range all {
 				if k != i && (k == j || rapid.Bool().Draw(t, "heard")) {
-					to.Hear(roster.ID(i), all[i].Wall(), len(all))
+					to.Hear(roster.ID(i), roster.ID(k), all[i].Wall(), ids[:len(all)])
 				}
 			}
 			if slices.ContainsFunc(all, func(m *machine) bool { return m.set.Load() && m.error() > time.Second }) {
@@ -151,5 +153,26 @@ func TestAClockThatWasCorrectedFollowsNoLaterJump(t *testing.T) {
 		if run(5 * day); all[0].error() != 0 {
 			t.Errorf("of %d servers, the clock is off by %v", servers, all[0].error())
 		}
+	}
+}
+
+func TestOnlyTheClocksOfMembersCount(t *testing.T) {
+	right, wrong := route.TimeOf(dawn), route.TimeOf(dawn.Add(day))
+	stays, leaves, joins := start(new(time.Duration), 0), start(new(time.Duration), day), start(new(time.Duration), day)
+	stays.Hear(3, 0, wrong, ids[:5])
+	stays.Hear(4, 0, wrong, ids[:5])
+	stays.Hear(1, 0, right, ids[:3])
+	leaves.Hear(0, 3, wrong, ids[:3])
+	joins.Hear(0, 3, wrong, nil)
+	for name, m := range map[string]*machine{"stays": stays, "leaves": leaves, "joins": joins} {
+		if m.Witness(right); m.error() != 0 {
+			t.Errorf("the server that %s is off by %v", name, m.error())
+		}
+	}
+}
+
+func BenchmarkUptime(b *testing.B) {
+	for b.Loop() {
+		Uptime()
 	}
 }

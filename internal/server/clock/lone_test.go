@@ -16,7 +16,7 @@ func TestAServerThatOnlySeemsAloneDoesNotSetTheClock(t *testing.T) {
 	*now += time.Minute
 	m.Tend(true)
 	m.HearCaller(m.Wall())
-	m.Hear(1, route.TimeOf(dawn.Add(*now)), 3)
+	m.Hear(1, 0, route.TimeOf(dawn.Add(*now)), ids[:3])
 	m.Leads()
 	if m.error().Abs() > time.Second {
 		t.Errorf("the clock is off by %v", m.error())

@@ -156,8 +156,9 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	p.call = max(p.call, call.Call)
 	// If all servers were down and their wall clocks are behind, only the probers know how much time has passed.
 	// Theirs cannot step back, so it would stand still until ours caught up.
-	if !p.adopted && call.Epoch == epoch && call.Now.Sub(e.Now) > lease.MaxAnchorDelay {
-		e.Now = call.Now
+	// With a new lease it does step back from beyond MaxAhead.
+	if !p.adopted && (call.Epoch == epoch || call.Now.Sub(now.Time) <= lease.MaxAhead) {
+		e.Now = max(e.Now, call.Now)
 	}
 	// A call may have waited long in a socket, so it vouches only for the moment when it was made,
 	// and only once the prober has set its clock by this leader's.
