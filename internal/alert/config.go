@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -125,7 +126,7 @@ func (c Config) Ripe(e *api.Event, now time.Time) bool {
 
 // Over reports whether an event has ended for long enough that its alert might close.
 func (c Config) Over(e *api.Event, now time.Time) bool {
-	return e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetClosedAt() != nil && now.Sub(e.GetClosedAt().AsTime()) >= c.hold()
+	return Lasted(e, route.TimeOf(now)) || e.GetClosedAt() != nil && now.Sub(e.GetClosedAt().AsTime()) >= c.hold()
 }
 
 // Link returns the address of a view of the web page, or "" if the page's own is not known.

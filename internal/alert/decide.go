@@ -172,10 +172,10 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 
 func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
-	s.tag(sight)
+	s.tag(sight, now)
 	rules := s.untold(sight, s.unexcused(now, sight))
 	if a == nil || a.Closed != 0 {
-		if len(rules) == 0 || sight.Description == nil {
+		if len(rules) == 0 || sight.Description == nil || s.stale(sight, now) {
 			return
 		}
 		a = s.open(now, e, a)
@@ -189,7 +189,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	if len(rules) > 0 && sight.Description != nil {
 		behind = s.widen(cfg, now, a, rules, sight.Description)
 	}
-	over := e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look)
+	over := Lasted(e, now) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look)
 	switch {
 	case over && !blind && sight.CutOff == 0:
 		s.close(cfg, now, a)

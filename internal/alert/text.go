@@ -26,14 +26,16 @@ func (a *Alert) Message() *api.Alert {
 func (a *Alert) summary() string {
 	d := a.Description.Is
 	e := d.GetEvent()
-	head := fmt.Sprint("Event ", a.ID)
+	head, lasted := fmt.Sprint("Event ", a.ID), Lasted(e, max(wire.Time(d.GetAsOf()), a.Closed))
 	switch {
 	case e.GetMergedInto() != 0:
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
-	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED && a.Mended:
+	case lasted && a.Mended:
 		head += " no longer leaves enough paths unreachable for an alert. In all"
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED:
 		head += fmt.Sprintf(" has lasted %.0f minutes, and its routes now count as normal", event.SettleAfter.Minutes())
+	case lasted:
+		head += fmt.Sprintf(" has lasted %.0f minutes, and goes on", event.SettleAfter.Minutes())
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && e.GetRound() == a.Round:
 		head += " was undone after " + e.GetClosedAt().AsTime().Sub(e.GetBeganAt().AsTime()).Round(time.Second).String()
 	}

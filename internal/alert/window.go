@@ -134,7 +134,7 @@ func (s *State) MayCover(e *api.Event, now route.Time) bool {
 
 // inForce reports whether the window can still excuse an event. One that outlasts it is judged like any other.
 func (w *Window) inForce(e *api.Event, now route.Time) bool {
-	return cmp.Or(wire.Time(e.GetClosedAt()), now).Sub(w.end()) < sealAfter
+	return min(newsUntil(e), now).Sub(w.end()) < sealAfter
 }
 
 // returning reports whether an event that outlasts the window is the way back from its work, or may yet be found to be.
@@ -175,7 +175,7 @@ func (s *State) unexcused(now route.Time, sight *Sight) []string {
 
 // tag notes the event in the windows that cover it.
 // An event that turns out to reach further than planned leaves its window, and so can raise an alert after all.
-func (s *State) tag(sight *Sight) {
+func (s *State) tag(sight *Sight, now route.Time) {
 	e := sight.Event
 	for _, w := range s.Windows {
 		if w.Sealed || !w.spans(wire.Time(e.GetBeganAt())) {
@@ -188,7 +188,7 @@ func (s *State) tag(sight *Sight) {
 		} else if !covers && tagged && e.GetTally().GetReported() > 0 {
 			plan.EventIds = slices.Delete(plan.EventIds, i, i+1)
 		}
-		w.Settled = w.Settled || w.has(e) && e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED
+		w.Settled = w.Settled || w.has(e) && Lasted(e, now)
 	}
 }
 

@@ -290,6 +290,8 @@ func TestLastingEventSettlesAndItsEndIsNews(t *testing.T) {
 		undo := w.failWest()
 		id := w.awaitEvent(10*second, 1)
 		w.run(event.SettleAfter)
+		w.now += event.HomeKeptFor
+		w.run(time.Minute)
 		w.awaitStatus(0, id, event.Settled)
 		w.awaitReach(0, id, west)
 		w.awaitTrueRoutes(30 * second)
@@ -299,5 +301,38 @@ func TestLastingEventSettlesAndItsEndIsNews(t *testing.T) {
 		w.layout = func(p path) string { return strings.Replace(fork(p), "w1 w2", "d1 d2 d3", 1) }
 		w.reroute(everywhere, "d1 d2 d3", "w1 w2")
 		w.awaitReach(20*second, w.awaitEvent(10*second, 2), west)
+	})
+}
+
+func TestALongFailureIsUndoneByItsRepairAndTheNextIsItsNextRound(t *testing.T) {
+	play(t, setup{dests: 200, budget: 30}, func(w *world) {
+		w.run(warmUp)
+		undo := w.failWest()
+		id := w.awaitEvent(10*second, 1)
+		w.run(time.Minute)
+		w.now += 5 * time.Hour
+		w.electPool()
+		w.elect()
+		w.run(6 * time.Minute)
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.run(50 * second)
+		w.failWest()
+		w.awaitStatus(20*second, id, event.Open)
+		w.awaitReach(20*second, id, west)
+		w.wantEvents(1)
+	})
+}
+
+func TestALongOutageWhosePathsWereNeverTracedStaysOneEvent(t *testing.T) {
+	play(t, setup{budget: 30}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(everywhere, "w2", "drop")
+		id := w.awaitEvent(30*second, 1)
+		w.run(30 * second)
+		w.now += event.SettleAfter
+		w.run(2 * time.Minute)
+		w.awaitStatus(0, id, event.Open)
+		w.wantEvents(1)
 	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // shed lets go of the paths that have stayed, once the search is over. A site on a core link can have millions,
-// and its event lasts half an hour.
+// and its event may last a day.
 func (q *inquiry) shed(now route.Time) {
 	if q.lean || min(q.age(now), now.Sub(q.Restarted)) < pursuit*3/4 {
 		return

@@ -84,7 +84,7 @@ func (l *looking) outlast(w *api.Window, rule alert.Rule) error {
 		goesOn := func(other *alert.Window) bool {
 			return !other.Sealed && slices.Contains(other.Plan.Is.GetEventIds(), e.GetId())
 		}
-		if e.GetStatus() != api.EventStatus_EVENT_STATUS_SETTLED || !slices.Contains(w.GetEventIds(), e.GetId()) || slices.ContainsFunc(l.state.Windows, goesOn) {
+		if !alert.Lasted(e, l.now) || !slices.Contains(w.GetEventIds(), e.GetId()) || slices.ContainsFunc(l.state.Windows, goesOn) {
 			continue
 		}
 		n, err := l.stillMatches(rule, e)

@@ -112,15 +112,27 @@ func (c Cause) Settled() bool {
 
 // Gained reports whether a new link explains more of the cause than any that was left.
 func (c Cause) Gained() bool {
-	explains, best := c.explains(), [2]float64{}
+	left, joined := c.bestKeys()
+	return joined > left || !c.Failed() && joined > common*left
+}
+
+// Drawn reports whether a new link has plainly drawn paths from several others, which are still in use.
+func (c Cause) Drawn() bool {
+	left, joined := c.bestKeys()
+	return c.Wide() && !c.Failed() && common*joined > left
+}
+
+// bestKeys returns about how many paths are explained by the best key that they left, and by the best that they joined.
+func (c Cause) bestKeys() (left, joined float64) {
+	explains := c.explains()
 	for _, k := range c.Keys() {
 		if k.Mark.Joined {
-			best[1] = max(best[1], explains[k.Mark])
+			joined = max(joined, explains[k.Mark])
 		} else if k.Origin == 0 {
-			best[0] = max(best[0], explains[k.Mark])
+			left = max(left, explains[k.Mark])
 		}
 	}
-	return best[1] > best[0] || !c.Failed() && best[1] > common*best[0]
+	return left, joined
 }
 
 // Novel returns the hops and borders that only the cause has brought into use.

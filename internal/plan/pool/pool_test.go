@@ -157,6 +157,8 @@ func TestANewPoolCarriesOnFromTheEventsAlone(t *testing.T) {
 	d.sight(false, emptied, pool.Votes{})
 	d.want(t, 1, event.Open)
 	d.pass(event.SettleAfter)
+	d.want(t, 1, event.Open)
+	d.pass(event.HomeKeptFor)
 	d.want(t, 1, event.Settled)
 }
 

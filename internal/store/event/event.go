@@ -22,7 +22,7 @@ const (
 	Open
 	// Undone events have seen their paths return. One that happens again is opened again.
 	Undone
-	// Settled events lasted for SettleAfter; their routes are the new normal.
+	// Settled events lasted for SettleAfter or HomeKeptFor; their routes are the new normal.
 	Settled
 	// Merged events turned out to be part of Event.Into.
 	Merged
@@ -35,8 +35,11 @@ func (s Status) String() string {
 // Live reports whether shards still work on the event.
 func (s Status) Live() bool { return s == Forming || s == Open }
 
-// SettleAfter is how long an event stays open if nothing undoes it.
+// SettleAfter is how long a change is news. One that is no failure then settles.
 const SettleAfter = 30 * time.Minute
+
+// HomeKeptFor is how long a failure stays open if nothing undoes it. Only an open event knows which routes are home.
+const HomeKeptFor = 24 * time.Hour
 
 // Lead is a hop whose paths every shard must account for.
 type Lead struct {
