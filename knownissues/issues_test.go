@@ -12,6 +12,8 @@ var issues = map[string]show{
 	"rationed-cuts-late":          goTest("internal/plan", "TestEveryCutBehindRationedRefusalsIsOneEventThatEnds"),
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),
 	"prefix-loses-target":         goTest("internal/store/target", "TestAPrefixAtSomeVantagePointsKeepsATargetBesideAHostRoute"),
+	"place-by-one-address":        goTest("internal/alert/oncall", "TestARouterIsNotGivenItsNeighboursSilentLink"),
+	"not-back-alert-vanishes":     goTest("internal/alert/oncall", "TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded"),
 	"window-covers-a-guess":       goTest("internal/alert/oncall", "TestAWindowOnAHealthyPortDoesNotCoverAGuess"),
 	"two-causes-one-event":        goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
 	"undone-by-another":           score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 3017, 3221),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
 )
@@ -112,9 +114,11 @@ func (c *crier) step(ctx context.Context) error {
 		if vp := sight.GetLatest().GetVantagePoint(); vp != "" {
 			sight.Site.VantagePoints = []string{vp}
 		}
-		if err := matchDegradation(ctx, host, cfg.DegradationRules(), sight.Degradation); err != nil {
+		twins := notes.degradedTwins(d, state.Degradations)
+		if err := matchDegradation(ctx, host, cfg.DegradationRules(), sight.Degradation, twins); err != nil {
 			return err
 		}
+		sight.Rules = untoldOfLink(sight.GetRules(), twins, alerts, sights)
 		sights = append(sights, sight)
 	}
 	_, err = c.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
@@ -127,8 +131,48 @@ func (c *crier) step(ctx context.Context) error {
 	return err
 }
 
+// degradedTwins returns the hops by which a degraded link is so in the other IP version too.
+func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradation) []string {
+	if d.Ended != 0 || d.Figures.Link.Onward || d.Figures.Link.Hop.Local() {
+		return nil
+	}
+	return wire.Addrs(slices.DeleteFunc(t.inventory.twins(d.Figures.Link.Hop), func(hop route.Addr) bool {
+		return !slices.ContainsFunc(all, func(o *quality.Degradation) bool { return o.Ended == 0 && o.Figures.Link == quality.Link{Hop: hop} })
+	}))
+}
+
+// untoldOfLink leaves out the rules under which one of a link's twins has an alert, or is about to.
+func untoldOfLink(rules, twins []string, alerts *alert.State, sights []alert.DegradationSight) []string {
+	without := func(d *api.Degradation) {
+		if d.GetEndedAt() == nil && slices.Contains(twins, d.GetLatest().GetHop()) {
+			rules = slices.DeleteFunc(rules, func(rule string) bool { return slices.Contains(d.GetRules(), rule) })
+		}
+	}
+	for _, a := range alerts.Degraded {
+		without(a.Message.Is)
+	}
+	for _, sight := range sights {
+		without(sight.Degradation)
+	}
+	return rules
+}
+
+// onward estimates how many of so many paths through a hop go on to one that does not answer, or to their destination.
+func onward(ctx context.Context, host Host, hop string, filter *api.PathFilter, paths uint32) (uint32, error) {
+	var read, found uint64
+	req := &api.ListPathsRequest{Through: hop, Filter: filter, Routes: true, OneIn: paths / sampleSize}
+	err := (&Desk{host: host}).eachPath(ctx, req, func(p *api.Path) {
+		hops := p.GetRoute().GetHops()
+		next := slices.Index(hops, hop) + 1
+		if read++; next == len(hops) || hops[next] == "*" || hops[next] == p.GetDestination() {
+			found++
+		}
+	})
+	return uint32(uint64(paths) * found / max(read, 1)), err
+}
+
 // matchDegradation fills in the rules that match one that goes on, and its paths.
-func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api.Degradation) (failure error) {
+func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api.Degradation, twins []string) (failure error) {
 	q := d.GetLatest()
 	count := func(through string, filter *api.PathFilter) uint32 {
 		res, err := host.CountPaths(ctx, &api.ListPathsRequest{Through: through, Filter: filter})
@@ -137,17 +181,26 @@ func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api
 		}
 		return res.GetPaths()
 	}
+	crossing := func(filter *api.PathFilter) uint32 {
+		n := count(strings.Join(append([]string{q.GetHop()}, twins...), ","), filter)
+		if n == 0 || hasPort(q.GetLink()) {
+			return n
+		}
+		n, err := onward(ctx, host, q.GetHop(), filter, n) // the hop is the link's near end
+		failure = cmp.Or(failure, err)
+		return n
+	}
 	for _, rule := range rules {
 		if d.GetEndedAt() != nil || !rule.Minds(q) {
 			continue
 		}
 		filter, tracked := rule.Filter(), count("", rule.Filter())
-		if filter.VantagePoint = cmp.Or(filter.VantagePoint, q.GetVantagePoint()); count(q.GetHop(), filter) >= rule.Least(tracked) {
+		if filter.VantagePoint = cmp.Or(filter.VantagePoint, q.GetVantagePoint()); crossing(filter) >= rule.Least(tracked) {
 			d.Rules = append(d.Rules, rule.Name)
 		}
 	}
 	if len(d.Rules) > 0 {
-		d.Paths = count(q.GetHop(), &api.PathFilter{VantagePoint: q.GetVantagePoint()})
+		d.Paths = crossing(&api.PathFilter{VantagePoint: q.GetVantagePoint()})
 	}
 	return failure
 }

@@ -96,7 +96,7 @@ func (d *Desk) hopsOfWork(ctx context.Context, inv inventory, req *api.GetImpact
 		if inv.Shared(addr) {
 			return nil, refuse(connect.CodeInvalidArgument, "%s is on a shared subnet, and paths that leave by it show a neighbour's address: name that, or the neighbour", addr)
 		}
-		return inv.bothEnds(addr), nil
+		return inv.wholeLink(addr), nil
 	}
 	through := &api.ListPathsRequest{Through: req.GetHop(), Filter: req.GetFilter()}
 	if err := d.resolve(ctx, through); err != nil {

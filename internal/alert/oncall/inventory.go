@@ -50,6 +50,40 @@ func (inv inventory) bothEnds(addr route.Addr) []route.Addr {
 	return []route.Addr{addr}
 }
 
+// twins returns the public addresses that the same end of a link may have in the other IP version.
+func (inv inventory) twins(addr route.Addr) (twins []route.Addr) {
+	port := addr
+	if !inv.Listed(addr) {
+		port, _ = inv.Exit(route.Silent, addr)
+	}
+	if inv.Ports[port].Name == "" {
+		return nil
+	}
+	for _, other := range inv.Own(inv.Ports[port].String()) {
+		switch far, _ := inv.Across(other); {
+		case other.Local() || other.IP().Is4() == addr.IP().Is4():
+		case port == addr:
+			twins = append(twins, other)
+		default:
+			twins = append(twins, far...)
+		}
+	}
+	return twins
+}
+
+// wholeLink is bothEnds in both IP versions.
+func (inv inventory) wholeLink(addr route.Addr) []route.Addr {
+	ends := inv.bothEnds(addr)
+	for _, twin := range inv.twins(addr) {
+		for _, end := range inv.bothEnds(twin) {
+			if !slices.Contains(ends, end) {
+				ends = append(ends, end)
+			}
+		}
+	}
+	return ends
+}
+
 func (inv inventory) message(addr route.Addr) *api.Interface {
 	p := inv.Ports[addr]
 	return &api.Interface{Address: addr.String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(inv.Bits[addr])}

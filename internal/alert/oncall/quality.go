@@ -80,6 +80,10 @@ type excerpt struct {
 	// A history has one of these.
 	label string
 	hops  []route.Addr
+	// shared says that the hops are a router's, and that some of its links' far ends are not known.
+	// port says that they are one link's, so that those which lead on from its ends are not meant.
+	shared, port bool
+	own          []route.Addr
 }
 
 func (x excerpt) history() bool { return x.label != "" || len(x.hops) > 0 }
@@ -88,12 +92,13 @@ func (x excerpt) has(f *quality.Figures) bool {
 	if !x.history() {
 		return x.labels == (f.Label != "")
 	}
-	return strings.EqualFold(f.Label, x.label) && (x.label != "" || slices.Contains(x.hops, f.Link.Hop))
+	return strings.EqualFold(f.Label, x.label) &&
+		(x.label != "" || slices.Contains(x.hops, f.Link.Hop) && (!x.port || !f.Link.Onward) || x.shared && slices.Contains(x.own, f.Near))
 }
 
 func (x excerpt) onPage(page int) bool {
 	hasHop := func(hop route.Addr) bool { return quality.PageOf(hop, "") == page }
-	return !x.history() || x.label != "" && quality.PageOf(route.Silent, x.label) == page || slices.ContainsFunc(x.hops, hasHop)
+	return !x.history() || x.shared || x.label != "" && quality.PageOf(route.Silent, x.label) == page || slices.ContainsFunc(x.hops, hasHop)
 }
 
 func (t territory) excerptOf(req *api.GetQualityRequest, latest quality.Minute) (x excerpt, err error) {
@@ -108,6 +113,8 @@ func (t territory) excerptOf(req *api.GetQualityRequest, latest quality.Minute) 
 		x.label = wire.LabelName(key) + "=" + value
 	}
 	own := t.inventory.Own(req.GetHop())
+	x.own, x.shared = own, slices.ContainsFunc(own, t.inventory.Shared)
+	x.port = len(own) > 0 && !t.inventory.Ports[own[0]].RouterOnly().Called(req.GetHop())
 	if addr, err := wire.ParseAddr(req.GetHop()); err == nil {
 		own = []route.Addr{addr}
 	}
@@ -124,6 +131,8 @@ func (t territory) excerptOf(req *api.GetQualityRequest, latest quality.Minute) 
 		err = errors.New("ask for a hop or for labels, not both")
 	case req.GetHop() != "" && len(x.hops) == 0:
 		err = fmt.Errorf("%q is neither an address nor a name in the inventory", req.GetHop())
+	case x.port && x.shared:
+		err = fmt.Errorf("%q is on a shared subnet, and paths that leave by it show a neighbour's address: name that, or the router. For paths that come in, name %s", req.GetHop(), own[0])
 	case req.GetLabel() != "" && !isLabel:
 		err = fmt.Errorf("a label is written as key=value, not as %q", req.GetLabel())
 	case req.GetSince() != nil && !x.history():

@@ -15,7 +15,7 @@ const (
 	alertsKey    = "alerts"
 	inventoryKey = "inventory"
 	progressKeys = "progress/"
-	networksKey  = "networks"
+	networksKey  = catalog.NetworksKey
 	qualityKey   = "quality"
 	heardKeys    = "heard/"
 	saidKeys     = "said/"
