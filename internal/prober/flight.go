@@ -25,6 +25,8 @@ type flight struct {
 	serial uint64
 	// found is the route that the job ended on, which is empty for a Check. It is nil if no order asked for the packet.
 	found *route.Route
+	// tracked says that an order for one of the vantage point's paths asked for the packet.
+	tracked bool
 	// slot is the TTL, or farSlot; nth counts the job's packets from 1.
 	slot uint8
 	nth  uint16
@@ -92,7 +94,9 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		c.slow.add(f.dest, rtt)
 	}
 	c.rtts.add(rtt)
-	c.sight.heard(at, f.dest, f.ttl())
+	if c.sight.heard(at); f.tracked {
+		c.sight.side(f.dest).answered(aim{sighting{f.dest, at}, f.ttl()})
+	}
 	r.From = c.aliases.sender(f.dest, r)
 	passage := &c.sight.side(f.dest).passage
 	if passage.heard(at, f, r); r.Kind == packet.Unreachable && passage.rationed() {
@@ -160,8 +164,11 @@ func (f *flight) result(r packet.Reply) probe.Result {
 // Unsent says that the packet which Next has just returned did not leave the host.
 func (c *Core) Unsent(now lease.Mono, why error) {
 	f := c.flights.at(c.flights.len() - 1)
-	f.job.unsent++
-	c.sight.refused(now, f.dest, why)
+	if f.job.unsent++; f.job.order.OneOff {
+		c.sight.unanswered--
+	} else {
+		c.sight.refused(now, f.dest, why)
+	}
 }
 
 // SetSourceFault says why replies cannot come to a source address, or with nil that they can.

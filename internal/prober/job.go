@@ -125,6 +125,7 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.lastSent, j.at = now, c.holder.Now(now)
 	j.first = cmp.Or(j.first, j.at)
 	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, found: j.found, nth: j.sent}
+	f.tracked = j.order.ID != selfTest && !j.order.OneOff
 	ping := false
 	switch {
 	case j.reflow != nil:

@@ -95,7 +95,7 @@ func (p *passage) heard(at lease.Mono, f *flight, r packet.Reply) {
 		s.refused++
 	}
 	arrived := r.Kind == packet.Arrived && r.From == f.dest && (ordered || f.dest != p.gateway)
-	if arrived && ordered {
+	if arrived && f.tracked {
 		p.addWitness(at, f.dest)
 	}
 	place := slices.IndexFunc(s.routers[:], func(o sighting) bool { return o.addr == r.From || !o.addr.Answers() })

@@ -49,6 +49,9 @@ type process struct {
 
 	calling  bool
 	outcomes chan outcome
+	// meanwhile takes batches to the call under way, to be spooled. spooled is when some last were.
+	meanwhile chan []probe.Batch
+	spooled   lease.Mono
 	// state is the last one logged, and complained is when each kind of warning last was.
 	state      string
 	contact    time.Time
@@ -83,7 +86,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	p := &process{
 		Options: o, spool: disk, exclusions: exclusions, born: time.Now(), contact: time.Now(),
-		outcomes: make(chan outcome, 1), complained: map[string]time.Time{},
+		outcomes: make(chan outcome, 1), meanwhile: make(chan []probe.Batch), complained: map[string]time.Time{},
 	}
 	if o.Audit != nil {
 		cfg.Acked = func(b probe.Batch) { p.audit.Acked = append(p.audit.Acked, b) }
@@ -107,7 +110,9 @@ func (p *process) loop(ctx context.Context) {
 		p.checkSources()
 		p.receive()
 		p.send()
-		if !p.calling && p.core.Due(p.now()) {
+		if p.calling {
+			p.spoolMeanwhile()
+		} else if p.core.Due(p.now()) {
 			p.call(ctx)
 		}
 		select {
@@ -184,13 +189,38 @@ func (p *process) call(ctx context.Context) {
 		p.complain("the probes are in trouble", errors.New(req.Warning))
 	}
 	unacked, remembered := slices.Clone(p.core.Unacked()), p.core.remembered
-	p.calling, p.audit.Asked = true, time.Now().UnixNano()
+	p.calling, p.spooled, p.audit.Asked = true, p.now(), time.Now().UnixNano()
 	go func() {
 		// Batches that cannot be spooled are sent all the same: an acknowledgement is the way to be rid of them.
 		o := outcome{spoolErr: p.spool.Keep(unacked), exclusionsErr: p.exclusions.keep(remembered)}
-		o.reply, o.callErr = p.Sync(ctx, &req)
-		p.outcomes <- o
+		answered := make(chan struct{})
+		go func() {
+			o.reply, o.callErr = p.Sync(ctx, &req)
+			close(answered)
+		}()
+		for {
+			select {
+			case batches := <-p.meanwhile:
+				o.spoolErr = p.spool.Keep(batches)
+			case <-answered:
+				p.outcomes <- o
+				return
+			}
+		}
 	}()
+}
+
+// spoolMeanwhile saves the results that come while a call hangs.
+func (p *process) spoolMeanwhile() {
+	const every = 500 * time.Millisecond
+	if p.now()-p.spooled < every {
+		return
+	}
+	p.spooled = p.now()
+	select {
+	case p.meanwhile <- slices.Clone(p.core.Unacked()):
+	default: // the disk is still at the last
+	}
 }
 
 func (p *process) conclude(o outcome) {

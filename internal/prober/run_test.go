@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -24,6 +25,8 @@ type site struct {
 	spoolLimit int64
 	audit      bytes.Buffer
 	born       time.Time
+	// hang is how much longer than a second a call hangs.
+	hang time.Duration
 
 	mu      sync.Mutex
 	inbox   [][]byte
@@ -94,7 +97,7 @@ func (s *site) sync(_ context.Context, req *probe.SyncRequest) (reply *probe.Syn
 		}
 	})
 	if reply == nil {
-		time.Sleep(time.Second)
+		time.Sleep(time.Second + s.hang)
 		return nil, errors.New("no answer")
 	}
 	return reply, nil
@@ -191,5 +194,33 @@ func TestFullSpoolStopsProbingAndLosesNothing(t *testing.T) {
 			t.Errorf("the cluster was told: %t; then the problem was %q, and %d more probes went", told, s.problem, len(s.sent)-measured)
 		}
 		s.mustHaveStored(measured)
+	})
+}
+
+func TestResultsAreSpooledWhileACallHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, afterKill := newSite(t), t.TempDir()
+		s.hang = 5 * time.Second
+		defer s.start()()
+		time.Sleep(2 * time.Second)
+		s.locked(func() { s.down = true })
+		time.Sleep(3500 * time.Millisecond)
+		synctest.Wait()
+		if err := os.CopyFS(afterKill, os.DirFS(s.dir)); err != nil {
+			t.Fatal(err)
+		}
+		disk, found, err := spool.Open(afterKill, "vp", s.spoolLimit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer disk.Close()
+		var lost int
+		s.locked(func() { lost = len(s.sent) - len(s.stored) })
+		for _, b := range found.Batches {
+			lost -= len(b.Results)
+		}
+		if lost > probe.DefaultBudget {
+			t.Errorf("a kill would lose %d results", lost)
+		}
 	})
 }

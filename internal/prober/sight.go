@@ -49,14 +49,16 @@ type side struct {
 	muteSince, refusedAt lease.Mono
 	refusal              error
 	refusedDest          route.Addr
-	// targets holds some probes that were answered, and in place 0 the latest that was tried.
+	// retried is the muteSince for which another destination has been tried.
+	retried lease.Mono
+	// targets holds some probes of tracked paths that were answered, and in place 0 the latest that was tried.
 	targets [8]aim
 	answers int
 }
 
 type aim struct {
-	dest route.Addr
-	ttl  uint8
+	sighting
+	ttl uint8
 }
 
 func (s *sight) side(a route.Addr) *side {
@@ -72,14 +74,18 @@ func (s *sight) isolated() bool {
 	return a.stoppage.cutOff && b.gotOut < a.stoppage.since+deafAfter || b.stoppage.cutOff && a.gotOut < b.stoppage.since+deafAfter
 }
 
-func (s *sight) sent(now lease.Mono, dest route.Addr) {
+func (s *sight) sent(now lease.Mono, o *probe.Order) {
 	if s.unanswered++; s.unanswered == 1 {
 		s.quietSince = now
 	}
-	side := s.side(dest)
+	if o.OneOff {
+		return
+	}
+	side := s.side(o.Dest)
 	side.passage.sent(now)
-	side.tried++
-	side.targets[0] = aim{dest, route.MaxHops}
+	if side.tried++; o.ID != selfTest {
+		side.targets[0] = aim{sighting{o.Dest, now}, route.MaxHops}
+	}
 }
 
 func (s *sight) refused(now lease.Mono, dest route.Addr, why error) {
@@ -93,14 +99,16 @@ func (s *sight) refused(now lease.Mono, dest route.Addr, why error) {
 	}
 }
 
-func (s *sight) heard(at lease.Mono, dest route.Addr, ttl uint8) {
+func (s *sight) heard(at lease.Mono) {
 	if quiet := s.deafFor(at); quiet >= deafAfter || quiet >= darkSpan/2 && s.unanswered >= crowd {
 		s.deafUntil = at
 	}
 	s.lastReply, s.unanswered = max(s.lastReply, at), 0
-	side := s.side(dest)
-	side.answers++
-	side.targets[1+side.answers%(len(side.targets)-1)] = aim{dest, ttl}
+}
+
+func (s *side) answered(a aim) {
+	s.answers++
+	s.targets[1+s.answers%(len(s.targets)-1)] = a
 }
 
 // muteFor returns how long the host has refused every packet.
@@ -156,6 +164,9 @@ func (s *sight) test(now lease.Mono, permitted func(route.Addr) bool) (probe.Ord
 		if o, due := s.sides[i].passage.test(now, permitted); due {
 			return o, true
 		}
+		if o, due := s.sides[i].retry(now, permitted); due {
+			return o, true
+		}
 	}
 	if now-s.lastTest < testEvery {
 		return probe.Order{}, false
@@ -167,8 +178,22 @@ func (s *sight) test(now lease.Mono, permitted func(route.Addr) bool) (probe.Ord
 		if side.muteFor(now) < muteAfter && s.deafFor(now) < deafAfter {
 			continue
 		}
-		if t := side.targets[s.tests/len(s.sides)%len(side.targets)]; permitted(t.dest) {
-			return testOrder(t.dest, 1, 2, t.ttl), true
+		if t := side.targets[s.tests/len(s.sides)%len(side.targets)]; permitted(t.addr) {
+			return testOrder(t.addr, 1, 2, t.ttl), true
+		}
+	}
+	return probe.Order{}, false
+}
+
+// retry returns a Check of another destination, before the refusal of one passes for that of all.
+func (s *side) retry(now lease.Mono, permitted func(route.Addr) bool) (probe.Order, bool) {
+	if s.muteFor(now) < muteAfter/2 || s.retried == s.muteSince {
+		return probe.Order{}, false
+	}
+	s.retried = s.muteSince
+	for _, t := range s.targets[1:] {
+		if t.fresh(now) && t.addr != s.refusedDest && permitted(t.addr) {
+			return testOrder(t.addr, t.ttl), true
 		}
 	}
 	return probe.Order{}, false
@@ -183,8 +208,20 @@ func testOrder(dest route.Addr, ttls ...uint8) probe.Order {
 // forget starts afresh, since new exclusions may have barred the destinations at fault, or all that a test could use.
 func (s *sight) forget(barred func(route.Addr) bool) {
 	for i := range s.sides {
-		if side := &s.sides[i]; side.tried > 0 && barred(side.targets[0].dest) {
+		if side := &s.sides[i]; side.tried > 0 && barred(side.targets[0].addr) {
 			side.refusal, side.tried, s.unanswered = nil, 0, 0
 		}
+	}
+}
+
+// disregard drops what is known of the IP versions that no path uses. No probe would come to end a doubt about them.
+func (s *sight) disregard(unwatched probe.IPVersions) {
+	for i := range s.sides {
+		if old := &s.sides[i]; unwatched&(probe.IPv4<<i) != 0 {
+			*old = side{lost: old.lost, cutAt: old.cutAt}
+		}
+	}
+	if unwatched == probe.IPv4|probe.IPv6 {
+		s.unanswered = 0
 	}
 }

@@ -145,3 +145,73 @@ func TestOneRefusedDestinationDoesNotBlindTheProber(t *testing.T) {
 		t.Error("it counted as blind")
 	}
 }
+
+func TestNoOneOffTraceBlindsTheProber(t *testing.T) {
+	for _, refused := range []bool{true, false} {
+		w := newWorld(t, along(path("A B C D")))
+		w.refuse = func(p packet.Probe) bool { return refused && p.Dest == target6 }
+		w.order(probe.Order{Kind: probe.Trace, Dest: target6, OneOff: true})
+		w.run(10 * time.Second)
+		w.core.SetSourceFault(w.now, target6, errors.New("gone"))
+		w.run(10 * time.Second)
+		if slices.ContainsFunc(w.requests, func(r probe.SyncRequest) bool { return !r.Measuring() || !r.Idle }) {
+			t.Errorf("refused %v: it counted as blind, or as watching", refused)
+		}
+		if len(w.results) != 1 || w.results[0].Unsent != refused {
+			t.Errorf("refused %v: the results are %+v", refused, w.results)
+		}
+	}
+}
+
+func TestAnIPVersionThatNoPathUsesAnyMoreDoesNotBlindTheProber(t *testing.T) {
+	w := newWorld(t, along(path("A B C D")))
+	w.refuse = func(p packet.Probe) bool { return p.Dest == target6 }
+	if w.work(3 * time.Second); w.lastRequest().Measuring() {
+		t.Fatal("it is not blind to begin with")
+	}
+	w.amend = func(r *probe.SyncReply) { r.Unwatched = probe.IPv6 }
+	if w.run(10 * time.Second); !w.lastRequest().Measuring() {
+		t.Error(w.lastRequest().Warning)
+	}
+}
+
+func TestOneRefusalOverASeldomUsedIPVersionDoesNotBlindTheProber(t *testing.T) {
+	w := newWorld(t, along(path("A B C D")))
+	w.refuse = func(p packet.Probe) bool { return p.Dest == target }
+	for _, dest := range []route.Addr{numbered(1), target} {
+		w.order(probe.Order{Purpose: probe.Watch, Dest: dest, TTLs: [3]uint8{2}})
+		w.run(5 * time.Second)
+	}
+	if slices.ContainsFunc(w.requests, func(r probe.SyncRequest) bool { return !r.Measuring() }) {
+		t.Error("it counted as blind")
+	}
+}
+
+func TestAProcessIsIdleUntilItsFirstProbe(t *testing.T) {
+	w := newWorld(t, along(path("A B C D")))
+	if slices.ContainsFunc(w.requests, func(r probe.SyncRequest) bool { return !r.Idle }) {
+		t.Error("it counted as watching, having sent nothing")
+	}
+	if w.work(time.Second); w.lastRequest().Idle {
+		t.Error("it is idle though it probes")
+	}
+}
+
+func TestASilentGatewayGetsTwoTestsASecond(t *testing.T) {
+	whole := path("A B Z")
+	w := newWorld(t, along(whole))
+	w.measure(trace(whole))
+	w.answer = func(p packet.Probe) (r packet.Reply) {
+		if p.Dest == addr("A") {
+			r = packet.Reply{From: p.Dest, Kind: packet.Arrived}
+		}
+		return r
+	}
+	w.checks(20, probe.Watch, 3)
+	w.run(20 * time.Second)
+	w.answer, w.sent = along(route.Route{}), nil
+	w.run(20 * time.Second)
+	if n := len(slices.DeleteFunc(w.sent, func(p sentProbe) bool { return p.Dest != addr("A") })); n == 0 || n > 40 {
+		t.Errorf("it got %d in 20 s", n)
+	}
+}

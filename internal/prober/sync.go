@@ -1,7 +1,6 @@
 package prober
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -69,7 +68,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.Warning, req.Blind = c.sight.verdict(now)
-	req.CutOff, req.Idle = c.sight.isolated(), now-c.active >= probe.NoticeWithin
+	req.CutOff, req.Idle = c.sight.isolated(), c.active == 0 || now-c.active >= probe.NoticeWithin
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}
@@ -106,19 +105,19 @@ func (c *Core) Accept(now lease.Mono, r *probe.SyncReply) {
 		// Another process may have probed in between, so nothing begun under the old lease goes on.
 		o.seal()
 		o.last = probe.BatchID{Epoch: c.holder.Epoch()}
-		c.active = cmp.Or(c.active, now)
 		c.dropAll(now)
 	}
-	if newEpoch || c.holder.Policy().Version != policy {
+	if newEpoch || c.holder.Policy().Version > policy {
 		c.applyPolicy(now)
 	}
 	o.failed, o.wantRemembered = false, r.WantRemembered
-	o.hurry = o.more && len(o.unacked) < before || accepted && r.WantInHand && !o.wantInHand
+	o.hurry = o.more && len(o.unacked) < before || accepted && (r.PolicyOutdated || r.WantInHand && !o.wantInHand)
 	if !accepted {
 		return
 	}
 	o.wantInHand = r.WantInHand
 	c.reserve.hear(now, r)
+	c.sight.disregard(r.Unwatched)
 	for _, order := range r.Orders {
 		if !c.cfg.Reserve || !c.reserve.keeps(order, c.holder.Budget()) {
 			c.enqueue(now, order)

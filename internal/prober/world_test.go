@@ -151,7 +151,7 @@ func (w *world) run(d time.Duration) {
 func (w *world) step() {
 	w.now += DefaultStep
 	if w.busy {
-		w.core.sight.heard(w.now, numbered(0), 1)
+		w.core.sight.heard(w.now)
 	}
 	w.arrivals = slices.DeleteFunc(w.arrivals, func(a arrival) bool {
 		if a.at <= w.now {

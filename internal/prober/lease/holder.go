@@ -45,7 +45,7 @@ func (h *Holder) Request(now Mono) probe.SyncRequest {
 	h.asked, h.awaiting = now, true
 	return probe.SyncRequest{
 		Version: probe.Version, VP: h.vp, Process: h.process, Call: h.call,
-		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.limit, Now: h.Now(now),
+		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.limit, Now: h.Now(now), Brief: true,
 	}
 }
 
@@ -76,6 +76,14 @@ func (h *Holder) Accept(now Mono, r *probe.SyncReply) bool {
 	h.anchor(now, r.Now)
 	if r.Policy != nil && r.Policy.Version > h.policy.Version {
 		h.policy = *r.Policy
+	}
+	if r.Amended != nil {
+		excluded := h.policy.Excluded
+		h.policy = *r.Amended
+		h.policy.Excluded = excluded
+	}
+	if r.PolicyOutdated {
+		h.policy.Version = 0
 	}
 	return now < h.until
 }

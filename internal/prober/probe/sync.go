@@ -87,13 +87,15 @@ type SyncRequest struct {
 	Warning string `cbor:"16,keyasint,omitempty"`
 	// Blind says that its probes do not leave, or draw no reply at all.
 	Blind bool `cbor:"17,keyasint,omitempty"`
-	// CutOff says that none gets beyond the first few routers, and Idle that it has sent none for NoticeWithin.
+	// CutOff says that none gets beyond the first few routers, and Idle that this process has sent none along a path, or none for NoticeWithin.
 	CutOff bool `cbor:"18,keyasint,omitempty"`
 	Idle   bool `cbor:"19,keyasint,omitempty"`
 	// Remembers says that the prober has exclusions to tell of, and Remembered answers SyncReply.WantRemembered.
 	Remembers  bool        `cbor:"40,keyasint,omitempty"`
 	Remembered *Remembered `cbor:"41,keyasint,omitempty"`
 	About      About       `cbor:"42,keyasint,omitzero"`
+	// Brief says that the prober understands SyncReply.Amended and PolicyOutdated.
+	Brief bool `cbor:"43,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.
@@ -132,9 +134,24 @@ type SyncReply struct {
 	Unplanned bool `cbor:"10,keyasint,omitempty"`
 	// List changes whenever a destination may have been removed. It is zero if the leader does not say.
 	List uint64 `cbor:"11,keyasint,omitempty"`
+	// Unwatched has the IP versions over which the vantage point has no path to probe.
+	Unwatched IPVersions `cbor:"12,keyasint,omitempty"`
+	// Amended is a newer policy without its exclusions, which are as the prober has them.
+	Amended *Policy `cbor:"14,keyasint,omitempty"`
+	// PolicyOutdated stops the prober until it has fetched the policy, which is too long to come at once.
+	PolicyOutdated bool `cbor:"13,keyasint,omitempty"`
 	// WantRemembered asks for a page of what the prober remembers. Such a reply says nothing else.
 	WantRemembered int `cbor:"40,keyasint,omitempty"`
 }
+
+// IPVersions is a set of IP versions.
+type IPVersions uint8
+
+// The sets of one.
+const (
+	IPv4 IPVersions = 1 << iota
+	IPv6
+)
 
 // Policy is what operators have decided for a vantage point.
 type Policy struct {

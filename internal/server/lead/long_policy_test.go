@@ -37,3 +37,21 @@ func startOnALink(t *testing.T, bytesASecond time.Duration) {
 		t.Error("it does not probe")
 	}
 }
+
+func TestAPauseOrAnExclusionDoesNotWaitForALongList(t *testing.T) {
+	c, p, change := newCluster(t), newCaller(1, "a"), &catalog.RuleChange{}
+	for n := range byte(2 * fewExclusions) {
+		change.Exclude = append(change.Exclude, netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 19, n, 1}), 32))
+	}
+	c.catalog.Do(&catalog.Entry{Rules: change})
+	p.orders(c)
+	for i, change := range []*catalog.RuleChange{{Paused: new(true)}, {Paused: new(false)}, {Exclude: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}} {
+		c.catalog.Do(&catalog.Entry{Rules: change})
+		if r := p.sync(c); r.Policy != nil && len(r.Policy.Excluded) > 0 || p.MaySend(c.mono) != (i == 1) || len(p.Policy().Excluded) != 2*fewExclusions {
+			t.Fatalf("change %d came with the list, did not act, or lost the list", i)
+		}
+	}
+	if p.sync(c); !p.MaySend(c.mono) || len(p.Policy().Excluded) != 2*fewExclusions+1 {
+		t.Error("it does not go on under the new list")
+	}
+}

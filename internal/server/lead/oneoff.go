@@ -24,7 +24,7 @@ const (
 type oneOff struct {
 	caller string
 	dest   route.Addr
-	// orders are those that the prober has been sent. An earlier one may have been slow, and not lost.
+	// orders are those that the prober has been sent. A slow trace may end after it has been ordered again.
 	orders          []probe.OrderID
 	ordered, polled route.Time
 	result          *probe.Result
@@ -34,6 +34,8 @@ type oneOff struct {
 type oneOffs struct {
 	all  []*oneOff
 	next route.Time
+	// owed counts the probes that they have taken beyond what they were expected to.
+	owed int
 }
 
 // ErrBusy refuses a one-off trace.
@@ -67,14 +69,26 @@ func (s *oneOffs) forget(now route.Time) {
 }
 
 func (s *oneOffs) observe(batches []probe.Batch) {
-	for _, o := range s.all {
-		for _, b := range batches {
-			if i := slices.IndexFunc(b.Results, func(r probe.Result) bool { return slices.Contains(o.orders, r.Order) }); i >= 0 && o.result == nil {
-				o.result = new(b.Results[i])
+	for _, b := range batches {
+		for i := range b.Results {
+			if r := &b.Results[i]; r.Order&firstOneOff != 0 {
+				s.end(*r)
 			}
 		}
-		if o.result != nil && o.result.Trace != nil && o.result.Trace.Mixed { // it is no route, so another is due
-			o.orders, o.ordered, o.result = nil, 0, nil
+	}
+}
+
+func (s *oneOffs) end(r probe.Result) {
+	if r.Trace != nil {
+		s.owed += max(len(r.Trace.Route.Hops)+int(r.Unanswered)-probe.Order{Kind: probe.Trace}.Cost(), 0)
+	}
+	for _, o := range s.all {
+		switch {
+		case !slices.Contains(o.orders, r.Order):
+		case r.Trace != nil && r.Trace.Mixed: // it is no route, so another is due
+			o.orders, o.ordered = nil, 0
+		default:
+			o.result = &r
 		}
 	}
 }
@@ -83,14 +97,16 @@ func (s *oneOffs) observe(batches []probe.Batch) {
 func (l *Leader) orderOneOff(now route.Time, p *Prober, budget int) []probe.Order {
 	s := &p.oneOffs
 	s.forget(now)
+	perProbe := time.Duration(float64(time.Second) / (oneOffShare * float64(budget)))
+	s.next, s.owed = s.next.Add(time.Duration(s.owed)*perProbe), 0
 	// A reply may be lost, and a trace through silence takes some seconds.
 	i := slices.IndexFunc(s.all, func(o *oneOff) bool { return o.result == nil && now.Sub(o.ordered) > 2*probe.OrderLife })
 	if i < 0 || now < s.next {
 		return nil
 	}
 	p.oneOffsOrdered++
-	order := probe.Order{ID: l.cfg.Term.FirstOrder() + firstOneOff + p.oneOffsOrdered, Kind: probe.Trace, Purpose: probe.Request, Dest: s.all[i].dest}
+	order := probe.Order{ID: l.cfg.Term.FirstOrder() + firstOneOff + p.oneOffsOrdered, Kind: probe.Trace, Purpose: probe.Request, Dest: s.all[i].dest, OneOff: true}
 	s.all[i].orders, s.all[i].ordered = append(s.all[i].orders, order.ID), now
-	s.next = now.Add(time.Duration(float64(order.Cost()) / (oneOffShare * float64(budget)) * float64(time.Second)))
+	s.next = now.Add(time.Duration(order.Cost()) * perProbe)
 	return []probe.Order{order}
 }

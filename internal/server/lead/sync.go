@@ -184,10 +184,8 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	}
 	r.Epoch = epoch
 	policy := l.tray.news.rules.Policy(call.VP, l.cfg.Budget)
-	// A prober refuses a new lease that was slow to come, so a long policy follows in the next reply. It sends nothing until then.
-	if granted := call.Epoch != epoch; granted && len(policy.Excluded) <= fewExclusions || !granted && call.PolicyVersion < policy.Version {
-		r.Policy = &policy
-	}
+	l.tell(&r, policy, call)
+	r.Unwatched = l.unwatched(vp)
 	p := l.tray.probers[call.VP]
 	r.List, r.Unplanned = l.state.Edited()+1, !p.adopted || p.want != nil && now.Mono-p.ordered > probe.UnplannedAfter/2
 	if p.oneOffs.observe(call.Batches); call.Call < p.call {
@@ -210,6 +208,22 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	l.ask(now, p, want{vp, policy.Allowance(call.Limit), call.Backlog})
 	r.Orders = l.orderOneOff(now.Time, p, policy.Allowance(call.Limit))
 	return r, true
+}
+
+// tell adds to a reply what a prober lacks of its policy. A long list is slow to come, so it goes only to a prober that holds
+// its lease and sends nothing: one that is probing must stop at once, and one that asks for a lease refuses a slow one.
+func (l *Leader) tell(r *probe.SyncReply, policy probe.Policy, call *probe.SyncRequest) {
+	switch granted := call.Epoch != r.Epoch; {
+	case !granted && call.PolicyVersion >= policy.Version:
+	case len(policy.Excluded) <= fewExclusions, !granted && (!call.Brief || call.PolicyVersion == 0):
+		r.Policy = new(policy)
+	case granted:
+	case call.PolicyVersion < l.tray.news.rules.ExcludedVersion:
+		r.PolicyOutdated = true
+	default:
+		policy.Excluded = nil
+		r.Amended = new(policy)
+	}
 }
 
 // ask has the planner top up a prober's work, counting the orders that it is about to be given.

@@ -5,6 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
 
@@ -28,6 +29,8 @@ type exclusions struct {
 	version uint64
 	tested  int
 	dests   *roaring.Bitmap
+	// allowed holds the others, of IPv4 and of IPv6.
+	allowed [2]roaring.Bitmap
 	// logged is the shard's own set, when it was last found to be the same.
 	logged *roaring.Bitmap
 }
@@ -38,10 +41,15 @@ func (l *Leader) exclusions() *roaring.Bitmap {
 	if x.dests == nil || x.version != rules.ExcludedVersion {
 		*x = exclusions{version: rules.ExcludedVersion, dests: roaring.New()}
 	}
-	for ; len(rules.Excluded) > 0 && x.tested < table.Dests(); x.tested++ {
-		if rules.Excludes(table.Addr(routeset.Dest(x.tested))) {
+	for ; x.tested < table.Dests(); x.tested++ {
+		switch dest := table.Addr(routeset.Dest(x.tested)); {
+		case rules.Excludes(dest):
 			x.dests.AddInt(x.tested)
 			x.logged = nil
+		case dest.IP().Is4():
+			x.allowed[0].AddInt(x.tested)
+		default:
+			x.allowed[1].AddInt(x.tested)
 		}
 	}
 	if own := l.state.Excluded(); x.logged == own || x.dests.Equals(own) {
@@ -50,4 +58,15 @@ func (l *Leader) exclusions() *roaring.Bitmap {
 	}
 	x.dests.RunOptimize()
 	return x.dests.Clone()
+}
+
+// unwatched returns the IP versions over which a vantage point surely has no path to probe. The tray must be locked.
+func (l *Leader) unwatched(vp *shard.VantagePoint) (versions probe.IPVersions) {
+	x := &l.tray.excluded
+	for i := range x.allowed {
+		if x.tested == l.state.Table().Dests() && !x.allowed[i].Intersects(vp.Routes.Tracked()) {
+			versions |= probe.IPv4 << i
+		}
+	}
+	return versions
 }

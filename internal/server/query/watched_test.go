@@ -168,3 +168,17 @@ func TestARouteIsCurrentOnlyWhileItIsWatched(t *testing.T) {
 		}
 	})
 }
+
+// restarted is a server that cannot yet tell how old its entries are.
+type restarted struct{ query.Still }
+
+func (s restarted) Judged(int) route.Time { return s.Now().Add(7 * time.Second) }
+
+func TestAServersClockDoesNotEndJustResumed(t *testing.T) {
+	w := newWorld(t)
+	w.report(watched.Watching, 1)
+	w.advance(30 * time.Second)
+	w.report(watched.Watching, 4)
+	got := must(query.New(restarted{w.still()}).GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp0", Destination: dest(4).String()}))
+	want(t, "staleness", api.Name(got.GetStaleness()), "just_resumed")
+}

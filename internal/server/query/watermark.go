@@ -58,7 +58,7 @@ func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
 		return api.Staleness_STALENESS_EXCLUDED
 	case vp.Stops.Begun() && vp.Stops.Doing != watched.Watching:
 		return stopped[vp.Stops.Doing]
-	case f.state.Excluded().Contains(uint32(d)) || vp.JustResumed(d, f.now):
+	case f.state.Excluded().Contains(uint32(d)) || vp.JustResumed(d):
 		return api.Staleness_STALENESS_JUST_RESUMED
 	case f.adrift:
 		return api.Staleness_STALENESS_OUT_OF_TOUCH

@@ -127,9 +127,9 @@ func (s *State) Watched(vp *VantagePoint, now route.Time) watched.Record {
 }
 
 // JustResumed reports whether a path went unwatched until a moment ago, and has drawn no reply since.
-// What happened meanwhile has then had no time to be found.
-func (v *VantagePoint) JustResumed(d routeset.Dest, now route.Time) bool {
-	lately := now.Add(-UnheardAfter)
+// What happened meanwhile has then had no time to be found. It goes by the prober's reports, which every replica has alike.
+func (v *VantagePoint) JustResumed(d routeset.Dest) bool {
+	lately := v.Stops.Reported.Add(-UnheardAfter)
 	resumed := max(v.Stops.Resumed(), v.pathGaps.AllowedAfter(uint32(d), lately))
 	_, checked := v.Routes.Times(d)
 	return resumed > lately && checked < resumed
