@@ -35,7 +35,7 @@ func TestTheExamplesInTheManualRun(t *testing.T) {
 	network.WestDown.Store(true)
 	var changedAt string
 	servertest.Await(t, "the example path to be traced in event 1", func() bool {
-		out, _ := try("changewatch history ams 203.0.113.1 | grep 'event 1'")
+		out, _ := try("changewatch history ams 203.0.113.1 | grep '^[0-9].*event 1'")
 		changedAt, _, _ = strings.Cut(out, " ")
 		return changedAt != ""
 	})

@@ -30,7 +30,7 @@ var brokenBuilds = []struct {
 	},
 	{
 		"raising the cluster version without every server", "replica/core/version.go",
-		"n.peer(id).report.LatestVersion", "version",
+		"p.report.LatestVersion", "version",
 		Upgrades, "has never had its release",
 	},
 	{
