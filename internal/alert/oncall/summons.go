@@ -137,7 +137,10 @@ func (q *inquirer) step(ctx context.Context) error {
 		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 			return err
 		}
-		paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] != unprobed })
+		paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] != unprobed && found[p] != presumed })
+		if len(paths) > mostSummoned { // too many to trace them all
+			paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] == presumed })
+		}
 		if q.summons.call(asker, paths); len(paths) == 0 {
 			q.asked[asker] = now.Add(inquestFor)
 		}
