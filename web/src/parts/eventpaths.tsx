@@ -109,6 +109,7 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
     name: "paths",
     params,
     renew,
+    pinned: { round: from.round },
     show: (page: ListPathsResponse) => <Moves page={page} from={from} />,
   };
   return (

@@ -147,6 +147,8 @@ interface Paging {
   show: (page: ListPathsResponse) => ComponentChildren;
   /** Called before a page is turned. It returns true if it has changed the question instead. */
   renew?: () => boolean;
+  /** What the address must name while it holds a page's token, since the token stays with that. */
+  pinned?: Params;
 }
 
 type Counter = (call: CallOptions) => Promise<Partial<Pick<CountPathsResponse, "asOf" | "paths">>>;
@@ -173,12 +175,22 @@ function useTotal(id: string, counter: Counter) {
 }
 
 /** The address holds the number of rows before the page, and the page's token. */
-export function PagedPaths({ id, params, name, show, renew, list, counter }: Paging & { list: Lister; counter?: Counter }) {
+export function PagedPaths({
+  id,
+  params,
+  name,
+  show,
+  renew,
+  pinned,
+  list,
+  counter,
+}: Paging & { list: Lister; counter?: Counter }) {
   const total = useTotal(id, counter ?? byListing(list));
   const [, before = "0", token = ""] = /^(\d+)\.(.+)$/s.exec(params[name] ?? "") ?? [];
   const skipped = Number(before);
   const live = useLive(id + token, 3000, (call) => readPage(list, token, call));
-  const turnTo = (rows: number, token: string) => go(varied({ [name]: token && `${rows}.${token}`, show: name }));
+  const turnTo = (rows: number, token: string) =>
+    go(varied({ ...(token && pinned), [name]: token && `${rows}.${token}`, show: name }));
   // Tokens lead only forwards, so the way back is counted out from the first row.
   const back = async (rows: number) => turnTo(rows, rows > 0 ? (await read(list, rows, "", false, {})).nextPageToken : "");
   const turn = (label: string, possible: string | undefined, act: () => void) => (

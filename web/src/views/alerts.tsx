@@ -108,6 +108,7 @@ function Windows({ rows, asOf }: { rows: Window[]; asOf?: Timestamp }) {
         { head: "State", cell: (w) => <WindowState w={w} asOf={asOf} /> },
         { head: "Start (UTC)", cell: (w) => when(w.start) },
         { head: "End (UTC)", cell: (w) => when(w.end) },
+        { head: "An outage", cell: (w) => (w.allowUnreachable ? <Badge tone="warn">is allowed</Badge> : "pages") },
         { head: "Events", cell: (w) => w.eventIds.length, class: "num" },
         { head: "Covers", cell: (w) => [...w.hops, ...w.asns.map(asName), ...w.vantagePoints].join(", "), class: "fill wrap" },
       ]}

@@ -60,6 +60,7 @@ function nodeLink(n: GraphNode) {
   if (n.kind === NodeKind.UNREACHABLE) return narrowed({ state: "unreachable" });
   if (!n.id) return undefined;
   if (n.kind === NodeKind.VANTAGE_POINT) return narrowed({ only: vantageText(n.id) });
+  if (n.kind === NodeKind.ORIGIN) return narrowed({ only: n.id });
   return n.kind === NodeKind.NETWORK ? searchLink(n.id) : narrowed({ only: hopText(n.id) });
 }
 

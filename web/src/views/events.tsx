@@ -151,6 +151,8 @@ export function Overview({ status: s }: { status: GetStatusResponse }) {
   const reachable = s.servers.filter((server) => server.reachable).length;
   const discovering =
     s.unroutedPaths > 0 && `${short(s.unroutedPaths)} still to discover, in about ${span(1000 * s.discoveryLeftS)}`;
+  const proviso = s.vantagePointsOnline < s.vantagePoints ? ", but only while its vantage point probes" : "";
+  const rechecking = s.recheckBoundS > 0 && `each checked within ${span(1000 * s.recheckBoundS)}${proviso}`;
   // The totals leave out the shards that did not answer, and would read as lost data.
   const total = (text: string) => (s.shards.every((shard) => shard.available) ? text : "–");
   return (
@@ -165,10 +167,7 @@ export function Overview({ status: s }: { status: GetStatusResponse }) {
       >
         {total(number(s.openEvents - s.openBackgroundEvents))}
       </Stat>
-      <Stat
-        label="Paths watched"
-        hint={discovering || (s.recheckBoundS > 0 && `each checked within ${span(1000 * s.recheckBoundS)}`)}
-      >
+      <Stat label="Paths watched" hint={s.paused ? "none is checked while probing is paused" : discovering || rechecking}>
         {total(number(s.paths))}
       </Stat>
       <Stat

@@ -152,7 +152,7 @@ function standing(r: GetRouteResponse): string {
 }
 
 /** A server gives a trace 20 s. */
-const traceTimeout = 25_000;
+export const traceTimeout = 25_000;
 
 function TraceNow({ path, current }: { path: Key; current?: boolean }) {
   const [said, say] = useState<{ text: string; failed?: boolean }>();

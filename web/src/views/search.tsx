@@ -150,7 +150,8 @@ function Marked({ page, events }: { page: ListPathsResponse; events: Event[] }) 
     const lists = asked.map((from) =>
       api.listPaths({ eventId: BigInt(from.event), round: roundOf(from), only, states: movedStates }, call),
     );
-    return { asOf: page.asOf, moved: await Promise.all(lists) };
+    const moved = await Promise.all(lists);
+    return { asOf: moved[0]?.asOf, moved };
   });
   const movers = (p: Path) =>
     asked.filter((_, i) =>

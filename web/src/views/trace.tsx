@@ -1,6 +1,6 @@
 // A trace to any address, tracked or not. A link fills the form in, and only the button sends probes.
 import { ConnectError } from "@connectrpc/connect";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { api } from "../api";
 import { asName, ending, when } from "../format";
 import { useLive, type Live } from "../live";
@@ -8,25 +8,34 @@ import type { GetRouteResponse } from "../messages";
 import { Await } from "../parts/loading";
 import { Card, Table } from "../parts/ui";
 import { pathLink, type Params } from "../router";
+import { traceTimeout } from "./path";
 
 export function TraceView({ params }: { params: Params }) {
   const probers = useLive("vantage points", 4000, (call) => api.listVantagePoints({}, call));
   const [answer, setAnswer] = useState<Live<GetRouteResponse>>();
+  const asking = useRef<AbortController>(undefined);
+  // An answer belongs to the values that were sent, so it goes when they change.
+  const forget = () => {
+    asking.current?.abort();
+    setAnswer(undefined);
+  };
   const trace = (event: SubmitEvent) => {
     event.preventDefault();
     const form = new FormData(event.currentTarget as HTMLFormElement);
     setAnswer({});
-    api.trace({ vantagePoint: String(form.get("from") ?? ""), destination: String(form.get("to")).trim() }).then(
-      (data) => setAnswer({ data }),
-      (thrown: unknown) => setAnswer({ error: ConnectError.from(thrown) }),
+    const { signal } = (asking.current = new AbortController());
+    const req = { vantagePoint: String(form.get("from") ?? ""), destination: String(form.get("to")).trim() };
+    api.trace(req, { signal, timeoutMs: traceTimeout }).then(
+      (data) => signal.aborted || setAnswer({ data }),
+      (thrown: unknown) => signal.aborted || setAnswer({ error: ConnectError.from(thrown) }),
     );
   };
   const form = (
-    <form class="tools" onSubmit={trace}>
+    <form class="tools" onSubmit={trace} onInput={forget}>
       <select name="from" aria-label="Vantage point">
         {probers.data?.vantagePoints.map((vp) => (
-          <option key={vp.name} value={vp.name} disabled={!vp.online}>
-            {vp.name}
+          <option key={vp.name} value={vp.name}>
+            {vp.online ? vp.name : `${vp.name} (offline)`}
           </option>
         ))}
       </select>
