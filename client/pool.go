@@ -65,6 +65,7 @@ func (a attempt) busy() bool { return a.err == nil && a.res.StatusCode == http.S
 
 // Do implements connect.HTTPClient.
 func (p *pool) Do(req *http.Request) (*http.Response, error) {
+	req.Header.Set("User-Agent", "changewatch") // servers take more care with the command lines of earlier releases
 	if p.token != "" {
 		req.Header.Set("Authorization", "Bearer "+p.token)
 	}

@@ -11,7 +11,6 @@ var issues = map[string]show{
 	"other-cause-next-round":      goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"rationed-cuts-late":          goTest("internal/plan", "TestEveryCutBehindRationedRefusalsIsOneEventThatEnds"),
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),
-	"prefix-loses-target":         goTest("internal/store/target", "TestAPrefixAtSomeVantagePointsKeepsATargetBesideAHostRoute"),
 	"place-by-one-address":        goTest("internal/alert/oncall", "TestARouterIsNotGivenItsNeighboursSilentLink"),
 	"not-back-alert-vanishes":     goTest("internal/alert/oncall", "TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded"),
 	"window-covers-a-guess":       goTest("internal/alert/oncall", "TestAWindowOnAHealthyPortDoesNotCoverAGuess"),

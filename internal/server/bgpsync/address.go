@@ -29,14 +29,14 @@ type space struct {
 	barred bart.Lite
 }
 
-// survey bars what is excluded, and returns the prefixes that have a destination which syncs did not add.
+// survey bars what is excluded, and returns the prefixes in which someone else wants a destination at every vantage point.
 func (s *space) survey(c cluster) map[netip.Prefix]bool {
 	for _, prefix := range c.excluded {
 		s.barred.Insert(prefix)
 	}
 	byHand := map[netip.Prefix]bool{}
 	for _, addr := range c.common {
-		if _, ours := c.listed[addr]; !ours {
+		if l, ours := c.listed[addr]; !ours || l.shared {
 			prefix, _, _ := s.routes.LookupPrefixLPM(target.BareRow(addr).Prefix)
 			byHand[prefix] = true
 		}

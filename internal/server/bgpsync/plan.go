@@ -18,8 +18,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
-const customerLabel = "customer"
-
 // plan is what one sync is to change.
 type plan struct {
 	cluster
@@ -200,7 +198,7 @@ func (p *plan) choose() {
 	slices.SortFunc(p.next.Entries, func(a, b entry) int { return a.Target.Compare(b.Target) })
 }
 
-// labelsOf keeps the labels that an operator has given a prefix.
+// labelsOf returns those that the sync gives a prefix. Without traffic, it keeps its weight.
 func (p *plan) labelsOf(e entry) map[string]string {
 	labels := map[string]string{}
 	if former := p.former[e.Prefix]; former.Labels != nil {
@@ -208,8 +206,9 @@ func (p *plan) labelsOf(e entry) map[string]string {
 	} else if old := p.listed[former.Target]; old.prefix == e.Prefix {
 		maps.Copy(labels, old.labels)
 	}
+	delete(labels, catalog.CustomerLabel)
 	if origin, _ := p.routes.Get(e.Prefix); p.customers[origin] != "" {
-		labels[customerLabel] = p.customers[origin]
+		labels[catalog.CustomerLabel] = p.customers[origin]
 	}
 	if len(p.traffic) > 0 && e.Withdrawn == 0 {
 		labels[catalog.WeightLabel] = strconv.FormatFloat(p.traffic[e.Prefix], 'f', -1, 32)

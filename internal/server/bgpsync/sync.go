@@ -25,10 +25,11 @@ import (
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 const (
-	key = "bgp/destinations"
+	key = catalog.SyncKey
 
 	defaultCap, largestCap = 250_000, 2_000_000
 	defaultKeep            = 24 * time.Hour
@@ -84,7 +85,7 @@ type cluster struct {
 	common   []route.Addr
 	excluded []netip.Prefix
 	origins  *asn.Table
-	// listed are the record's destinations that the cluster has, and that nobody has since added by hand.
+	// listed are the record's destinations that the cluster has from syncs, with the labels that those gave.
 	listed   map[route.Addr]listing
 	replies  map[route.Addr]query.Response
 	networks []*api.Network
@@ -93,6 +94,8 @@ type cluster struct {
 type listing struct {
 	prefix netip.Prefix
 	labels map[string]string
+	// shared says that a person or the list wants it at every vantage point too.
+	shared bool
 }
 
 func read(ctx context.Context, host Host) (c cluster, err error) {
@@ -114,8 +117,9 @@ func read(ctx context.Context, host Host) (c cluster, err error) {
 		_, err := host.ReadCatalog(ctx, func(cat *catalog.State) {
 			for _, row := range some {
 				addr := route.AddrOf(row.Addr())
-				if owner, _ := cat.Targets().Owner(addr); cat.Targets().OnlyFor(owner, addr) {
-					c.listed[addr] = listing{owner, cat.Labels(addr)}
+				wants := cat.Wanted().Wants(addr)
+				if own, found := wants.Latest(target.Sync); found {
+					c.listed[addr] = listing{own.Prefix(addr), own.Labels, slices.ContainsFunc(wants, func(w target.Want) bool { return w.By != target.Sync && w.Where.All })}
 				}
 			}
 		})
@@ -142,6 +146,9 @@ func Run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinat
 }
 
 func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (p *plan, err error) {
+	if err := listsync.NeedWants(ctx, host); err != nil {
+		return nil, err
+	}
 	if !req.GetDryRun() {
 		if ctx, err = takeTurn(ctx, host); err != nil {
 			return nil, err

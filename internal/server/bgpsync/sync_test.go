@@ -46,7 +46,7 @@ func (h *host) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, 
 	if h.before(); h.writes == 0 {
 		return nil, errors.New("no quorum")
 	}
-	h.writes, e.Guard = h.writes-1, listsync.Guard(ctx)
+	h.writes, e.Guard, e.Wants = h.writes-1, listsync.Guard(ctx), true
 	out := h.cat.Do(e)
 	if out.Overtaken {
 		return nil, catalog.ErrOvertaken
@@ -152,13 +152,12 @@ func TestASilentTargetStaysUntilAnotherAnswers(t *testing.T) {
 func TestASyncThatIsCutShortIsFinishedByTheNext(t *testing.T) {
 	for writes := range 6 {
 		h, req := newHost(t), &api.SyncDestinationsRequest{Keep: durationpb.New(0)}
-		h.sync("0.0/23=1 4.0/24=2", nil, "0.1 4.1")
-		h.cat.Do(&catalog.Entry{Labels: []catalog.Labelled{{Dest: addr("0.1"), Labels: map[string]string{"tier": "gold"}}}})
+		h.sync("0.0/23=1 4.0/24=2", &api.SyncDestinationsRequest{Traffic: []*api.Traffic{{Prefix: "198.19.0.0/23", Amount: 5}}}, "0.1[weight:5] 4.1[weight:0]")
 		if h.writes = writes; h.try("0.0/23=1 0.0/24=7", req) == nil {
 			t.Fatal("it needed no more writes than", writes)
 		}
 		h.writes = -1
-		h.sync("0.0/23=1 0.0/24=7", req, "0.1[customer:acme] 1.1[tier:gold]")
+		h.sync("0.0/23=1 0.0/24=7", req, "0.1[customer:acme] 1.1[weight:5]")
 	}
 }
 
@@ -202,5 +201,21 @@ func TestASyncUndoesNothingThatWasWrittenMeanwhile(t *testing.T) {
 				t.Errorf("%s before write %d: kept is %v, and the sync got %v", name, nth, kept(), err)
 			}
 		}
+	}
+}
+
+func TestASyncTakesOffOnlyItsOwnLabels(t *testing.T) {
+	h := newHost(t)
+	h.sync("0.0/24=7 1.0/24=7", nil, "0.1[customer:acme] 1.1[customer:acme]")
+	_, _ = h.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: "198.19.1.1/32", Labels: map[string]string{"customer": "mine"}}}})
+	h.sync("0.0/24=1 1.0/24=1", nil, "0.1 1.1[customer:mine]")
+}
+
+func TestASyncWithNothingToDoStillWaitsForTheShards(t *testing.T) {
+	h := newHost(t)
+	h.sync("0.0/24=1", nil, "0.1")
+	before := h.cat.LastEdit()
+	if h.sync("0.0/24=1", nil, "0.1"); h.cat.LastEdit() == before {
+		t.Error("it made no edit to wait for")
 	}
 }

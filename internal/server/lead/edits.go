@@ -62,7 +62,7 @@ func (l *Leader) partOf(e *edit.Edit) *edit.Edit {
 			return !l.holds(&l.tray.news, name)
 		})
 	}
-	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed)}
+	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed), Except: ours(e.Except)}
 	if len(e.VPs) == 0 || len(part.VPs) > 0 {
 		part.Add, part.Remove = e.Add, e.Remove
 	}

@@ -2,46 +2,35 @@ package listsync
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/formats/lists"
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // Destinations reads a file as the request that adds them, and tells of the rows that it merged.
 func Destinations(path string) (req *api.UpdateDestinationsRequest, warnings []string, err error) {
 	l, err := readDestinations(path)
-	return adding(l.rows, nil), l.Warnings, err
+	return adding(l.rows), l.Warnings, err
 }
 
-// readDestinations knows a list by the addresses that it would have in an empty cluster. Earlier releases sent just those,
-// so a file whose prefixes are not in each other's way has the digest that it always had.
 func readDestinations(path string) (List, error) {
 	var repeats target.Warnings
 	rows, err := lists.Destinations(path)
 	rows = target.Distinct(rows, &repeats)
 	target.SetApart(rows, rows)
-	l, alone := List{Kind: "destinations", Size: len(rows), Warnings: repeats.Sentences(), rows: rows}, &api.UpdateDestinationsRequest{}
-	targets, _ := new(target.Table).Add(rows, false, func(route.Addr) bool { return false }, &target.Warnings{})
-	for i, r := range rows {
-		l.members, alone.Add = append(l.members, r.String()), append(alone.Add, &api.Destination{Address: targets[i].String(), Labels: r.Labels})
-	}
-	l.request = alone
-	return l, err
+	req := asWritten(rows)
+	return List{Kind: "destinations", Size: len(rows), Warnings: repeats.Sentences(), rows: rows, request: req, members: Addresses(req.GetAdd())}, err
 }
 
-// adding puts the most specific first, so that no part of a long list has to move an earlier part's targets.
-// An address stands apart from a prefix that is about to go, which would otherwise take it along.
-func adding(rows, going []target.Row) *api.UpdateDestinationsRequest {
-	rows = slices.Clone(rows)
-	target.SetApart(rows, going)
-	spread := func(r target.Row) int { return r.Prefix.Addr().BitLen() - r.Prefix.Bits() }
-	slices.SortStableFunc(rows, func(a, b target.Row) int { return spread(a) - spread(b) })
+func asWritten(rows []target.Row) *api.UpdateDestinationsRequest {
 	req := &api.UpdateDestinationsRequest{}
 	for _, r := range rows {
 		req.Add = append(req.Add, &api.Destination{Address: r.String(), Labels: r.Labels})
@@ -49,37 +38,49 @@ func adding(rows, going []target.Row) *api.UpdateDestinationsRequest {
 	return req
 }
 
-// replacing returns the request that loads a list of destinations, given the members that have left it.
-// An address has not left if the list only names it in another way now.
-func (l *List) replacing(gone []string, alone *api.UpdateDestinationsRequest) *api.UpdateDestinationsRequest {
-	named := make(map[string]target.Row, len(l.rows))
-	for i, d := range alone.GetAdd() {
-		if d.GetAddress() == l.rows[i].First().String() { // a prefix takes over no destination but its first host
-			named[d.GetAddress()] = l.rows[i]
-		}
-	}
-	var going, narrowed []target.Row
-	for _, member := range gone {
-		was, _ := wire.ParseDest(member) // it was parsed before it became one
-		if now, found := named[was.First().String()]; !found || !was.Bare && (!was.Fixed() || !now.Fixed()) {
-			going = append(going, was)
-		} else if now.Bare && !was.Prefix.IsSingleIP() { // a bare address would leave the prefix listed
-			narrowed = append(narrowed, was)
-		}
-	}
-	req := adding(l.rows, append(narrowed, going...))
-	for _, r := range going {
-		req.Remove = append(req.Remove, r.String())
-	}
-	return req
+// adding puts the most specific first, so that no part of a long list has to move an earlier part's targets.
+func adding(rows []target.Row) *api.UpdateDestinationsRequest {
+	spread := func(r target.Row) int { return r.Prefix.Addr().BitLen() - r.Prefix.Bits() }
+	return asWritten(slices.SortedStableFunc(slices.Values(rows), func(a, b target.Row) int { return spread(a) - spread(b) }))
 }
 
-// asSent returns the members as they were written to the cluster, in place of those before.
-func (l *List) asSent(before []string) []string {
-	if alone, ok := l.request.(*api.UpdateDestinationsRequest); ok {
-		return union(Addresses(l.replacing(without(before, l.members), alone).GetAdd()))
+// replacing returns the calls that load a list of destinations, given the members that have left it. One that begins where
+// a row does goes in the same call, so that its address can pass to that row with its routes. The others go last.
+func (l *List) replacing(gone []string) []*api.UpdateDestinationsRequest {
+	first := func(member string) string {
+		r, _ := wire.ParseDest(member) // it was parsed before it became one
+		return r.First().String()
 	}
-	return l.members
+	going := map[string][]string{}
+	for _, member := range gone {
+		going[first(member)] = append(going[first(member)], member)
+	}
+	parts := split(adding(l.rows))
+	for _, part := range parts {
+		for _, d := range part.GetAdd() {
+			addr := first(d.GetAddress())
+			part.Remove = append(part.Remove, going[addr]...)
+			delete(going, addr)
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(gone), func(member string) bool { return going[first(member)] == nil })
+	return append(parts, split(&api.UpdateDestinationsRequest{Remove: rest})...)
+}
+
+// NeedWants fails unless the catalog records who wants each destination. Without that, a list or a sync would remove what others added.
+func NeedWants(ctx context.Context, host Host) error {
+	var known bool
+	look := func(c *catalog.State) { known = c.Wanted() != nil }
+	if _, err := host.ReadCatalog(ctx, look); known || err != nil {
+		return err
+	}
+	if _, err := host.Commit(ctx, &catalog.Entry{}); err != nil { // the first after an upgrade begins it
+		return err
+	}
+	if _, err := host.ReadCatalog(ctx, look); known || err != nil {
+		return err
+	}
+	return connect.NewError(connect.CodeUnavailable, errors.New("lists and syncs change no destinations until every server has been upgraded: see `changewatch status`"))
 }
 
 // Addresses returns those of some destinations.

@@ -77,7 +77,7 @@ func TestEditsOfAListKeepEachPrefixTracked(t *testing.T) {
 		{"10.0.0.0/16,big 10.0.0.0/24,small", "10.0.0.1,small 10.0.1.1,big"},
 		{"10.0.0.0/16,big", "10.0.1.1,big"},
 		{"10.0.1.1,host", "10.0.1.1,host"},
-		{"10.0.1.0/24,net", "10.0.1.2,net"},
+		{"10.0.1.0/24,net", "10.0.1.1,net"},
 		{"10.0.1.0/24,net 10.0.1.1,host", "10.0.1.1,host 10.0.1.2,net"},
 		{"10.0.1.1,host", "10.0.1.1,host"},
 		{"10.0.1.0/24,net 10.0.1.1,host", "10.0.1.1,host 10.0.1.2,net"},
@@ -86,7 +86,7 @@ func TestEditsOfAListKeepEachPrefixTracked(t *testing.T) {
 		{"10.0.1.1,host", "10.0.1.1,host"},
 		{"10.0.0.0/16,big 10.0.0.1/24,fixed", "10.0.0.1,fixed 10.0.1.2,big"},
 		{"10.0.0.1,host", "10.0.0.1,host"},
-		{"10.0.0.0/28,net", "10.0.0.2,net"},
+		{"10.0.0.0/28,net", "10.0.0.1,net"},
 	} {
 		if got := c.load(c.read(step[0], minute)); got != step[1] {
 			t.Fatalf("%s gives %s, want %s", step[0], got, step[1])
@@ -153,5 +153,36 @@ func TestSubnetsThatAnEarlierReleaseLeftOutAreNoEdit(t *testing.T) {
 	}
 	if err := now.recognise(&loaded{Digest: old.digest}, &seen{Digest: old.digest, Written: now.written}); err != nil || now.digest != old.digest {
 		t.Errorf("it would be sent again; error %v", err)
+	}
+}
+
+func TestAPrefixThatChangesOnlyItsLengthIsLoadedAndKeepsItsTarget(t *testing.T) {
+	for _, ofFormat3 := range []bool{false, true} {
+		c := newTracking(t)
+		first := c.read("10.0.0.0/24,acme 10.1.0.0/24,removed", 0)
+		if ofFormat3 {
+			first.digest, _ = digestOf(byTargets(first.rows))
+		}
+		c.load(first)
+		_, _ = c.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Remove: []string{"10.1.0.0/24"}})
+		for minute, file := range []string{"10.0.0.0/24,acme 10.1.0.0/24,removed", "10.0.0.0/22,acme 10.1.0.0/24,removed"} {
+			if got := c.load(c.read(file, 1+minute)); got != []string{"10.0.0.1,acme", "10.0.0.1,acme 10.1.0.1,removed"}[minute] {
+				t.Errorf("%s gives %s", file, got)
+			}
+		}
+		if prefix, _ := c.catalog.Targets().Owner(c.catalog.Common()[0]); prefix.Bits() != 22 {
+			t.Errorf("%v is listed", prefix)
+		}
+	}
+}
+
+func TestAListLeavesNothingOfItsOwnAndTakesNothingOfOthers(t *testing.T) {
+	c := newTracking(t)
+	_, _ = c.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: "10.7.0.1", Labels: map[string]string{"for": "me"}}}})
+	for minute, file := range []string{"10.0.0.1,acme 10.7.0.1,list", "10.0.0.0/16,acme", "10.0.0.0/16,acme 10.0.0.0/24,globex"} {
+		c.load(c.read(file, minute))
+	}
+	if got := c.load(c.read("10.9.0.1,other", 9)); got != "10.7.0.1,me 10.9.0.1,other" {
+		t.Error("got", got)
 	}
 }

@@ -3,6 +3,7 @@ package listsync
 import (
 	"context"
 	"crypto/sha256"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -21,7 +22,7 @@ func byFirstHosts(rows []target.Row) *api.UpdateDestinationsRequest {
 		hosts[i] = target.BareRow(r.First())
 		hosts[i].Labels = r.Labels
 	}
-	return adding(target.Distinct(hosts, &target.Warnings{}), nil)
+	return adding(target.Distinct(hosts, &target.Warnings{}))
 }
 
 // formerRequest is the one that format 2 made of the list.
@@ -39,8 +40,44 @@ func (l *List) formerRequest() proto.Message {
 	return l.request
 }
 
+// byTargets is the request by which format 3 knew rows: with the addresses that they would have in an empty cluster, and no lengths.
+func byTargets(rows []target.Row) *api.UpdateDestinationsRequest {
+	req := asWritten(rows)
+	targets, _ := new(target.Table).Add(rows, false, func(route.Addr) bool { return false }, &target.Warnings{})
+	for i, d := range req.GetAdd() {
+		d.Address = targets[i].String()
+	}
+	return req
+}
+
+// recogniseTargets gives destinations the digest that format 3 did, if they are known by it and no prefix has changed its length.
+func (l *List) recogniseTargets(c *loaded, last *seen) error {
+	if len(l.rows) == 0 || c.knows(l.digest) || last.Digest == l.digest {
+		return nil
+	}
+	networks := func(members []string) []string {
+		return slices.DeleteFunc(slices.Clone(members), func(member string) bool {
+			prefix, err := netip.ParsePrefix(member)
+			return err != nil || prefix.IsSingleIP()
+		})
+	}
+	old, err := digestOf(byTargets(l.rows))
+	had := networks(c.Members)
+	changed := !slices.Equal(had, networks(l.members))
+	if len(had) == 0 { // releases before format 3 recorded no lengths
+		changed = changed && l.Asked && last.Written != 0 && l.written > last.Written
+	}
+	if c.Digest == old && !changed || c.Digest != old && (c.knows(old) || last.Digest == old) {
+		l.digest = old
+	}
+	return err
+}
+
 // recognise keeps an upgrade from passing for an edit, where an earlier release read the same file otherwise.
 func (l *List) recognise(c *loaded, last *seen) error {
+	if err := l.recogniseTargets(c, last); err != nil {
+		return err
+	}
 	hasPrefix := func(member string) bool { return strings.Contains(member, "/") }
 	if last.Digest == l.digest || last.Written != 0 && l.written > last.Written {
 		return nil

@@ -16,8 +16,8 @@ var ErrSaved = errors.New("the change is saved")
 // that would undo what was done by hand in between.
 type progress struct {
 	Load uint64 `cbor:"1,keyasint"`
-	// Field 2 counted the parts of format 2, which had other rows. A load that it left unfinished starts again.
-	Parts int `cbor:"3,keyasint"`
+	// Fields 2 and 3 counted the parts of earlier releases, which had other rows. A load that those left unfinished starts again.
+	Parts int `cbor:"4,keyasint"`
 }
 
 // terms are those on which a part is sent.
@@ -78,7 +78,7 @@ func partOf[Req any](call func(context.Context, Req) (*api.Ack, error), req Req)
 func (l *List) parts(to Cluster, gone []string) (all []part) {
 	switch req := l.request.(type) {
 	case *api.UpdateDestinationsRequest:
-		for _, some := range split(l.replacing(gone, req)) {
+		for _, some := range l.replacing(gone) {
 			all = append(all, partOf(to.UpdateDestinations, some))
 		}
 	case *api.SetOriginsRequest:

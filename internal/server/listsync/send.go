@@ -62,6 +62,11 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 	if err := l.recognise(&r.loaded, &last); err != nil {
 		return false, err
 	}
+	if r.key == catalog.ListKey && (r.Digest != l.digest || r.Unfinished) {
+		if err := NeedWants(ctx, to); err != nil {
+			return false, err
+		}
+	}
 	if err := l.presumeLoaded(ctx, r, last); err != nil {
 		return false, err
 	}
@@ -82,7 +87,7 @@ func (l *List) Send(ctx context.Context, to Host, dir string) (changed bool, err
 		return true, err
 	}
 	next := r.loaded
-	next.Members, next.Unfinished = l.asSent(r.Members), false
+	next.Members, next.Unfinished = l.members, false
 	return true, r.write(ctx, next)
 }
 

@@ -21,7 +21,7 @@ func (c *cluster) ReadCatalog(_ context.Context, read func(*catalog.State)) (rou
 func (c *cluster) RestoredAs() uint64 { return c.restore }
 
 func (c *cluster) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
-	e.Guard = Guard(ctx)
+	e.Guard, e.Wants = Guard(ctx), true
 	c.log = append(c.log, e)
 	out := c.catalog.Do(e)
 	if out.Overtaken {

@@ -46,6 +46,8 @@ type Entry struct {
 	ForgetEdits uint64     `cbor:"32,keyasint,omitempty"`
 	// Listing becomes an edit.
 	Listing *Listing `cbor:"33,keyasint,omitempty"`
+	// Wants has the catalog record who wants each destination, from this entry on. It begins with the second cluster version.
+	Wants bool `cbor:"34,keyasint,omitempty"`
 	// Restore is the id of a cluster that began from a backup. The first entry to name it moves the events' IDs on.
 	Restore uint64 `cbor:"40,keyasint,omitempty"`
 	// Leap is how far, if the time cannot say: because the IDs are ahead of it, or it is ahead of the leader's wall clock.
@@ -101,6 +103,7 @@ type State struct {
 	retired           map[route.Addr]route.Time
 	weights           *Weights
 	targets           *target.Table
+	wanted            *target.Book
 	edits             edits
 	placement         Placement
 	hints             []Hint
@@ -159,6 +162,9 @@ func (s *State) Do(e *Entry) Outcome {
 
 func (s *State) do(e *Entry) Outcome {
 	s.now = max(s.now, e.Now)
+	if e.Wants && s.wanted == nil {
+		s.beginWants()
+	}
 	if !s.holds(e.Guard) {
 		return Outcome{Overtaken: true}
 	}
@@ -169,6 +175,8 @@ func (s *State) do(e *Entry) Outcome {
 	}
 	out := Outcome{Span: s.placement.Span}
 	switch {
+	case e.Listing != nil && s.wanted != nil:
+		out.Edit, out.Warnings = s.changeWants(e.source(), e.Listing)
 	case e.Listing != nil:
 		out.Edit, out.Warnings = s.takeListing(e.Listing)
 	case e.Edit != nil:

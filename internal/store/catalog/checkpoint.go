@@ -37,6 +37,7 @@ type checkpoint struct {
 	Retired   map[route.Addr]route.Time        `cbor:"16,keyasint,omitempty"`
 	Edits     edits                            `cbor:"30,keyasint"`
 	Targets   map[route.Addr]target.Claim      `cbor:"33,keyasint,omitempty"`
+	Wanted    *target.Saved                    `cbor:"34,keyasint,omitempty"`
 	Placement Placement                        `cbor:"80,keyasint,omitzero"`
 	Restore   uint64                           `cbor:"40,keyasint,omitempty"`
 	Inherited event.ID                         `cbor:"41,keyasint,omitempty"`
@@ -56,6 +57,9 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		Archive: s.archive, Newest: s.newest, CountedAt: s.countedAt, Retired: maps.Clone(s.retired), Edits: s.edits,
 		Targets: s.targets.Claims(), Placement: s.placement,
 		Restore: s.restore, Inherited: s.inherited,
+	}
+	if s.wanted != nil {
+		c.Wanted = s.wanted.Save()
 	}
 	c.Archive.Shelves = slices.Clone(c.Archive.Shelves)
 	return func(rows kv.Writer) error {
@@ -102,6 +106,14 @@ func (s *State) decode(data []byte) error {
 	s.archive, s.newest, s.countedAt = c.Archive, c.Newest, c.CountedAt
 	s.edits, s.restore, s.inherited = c.Edits, c.Restore, c.Inherited
 	s.targets, s.placement = target.NewTable(c.Targets), c.Placement
+	if c.Wanted != nil {
+		s.wanted = c.Wanted.Open()
+		for dest, wants := range c.Wanted.Wants {
+			if its := wants.Labels(); len(its) > 0 && maps.Equal(its, s.labels[dest]) {
+				s.labels[dest] = its // so that only one copy is kept
+			}
+		}
+	}
 	if err := s.adoptOldCommon(); err != nil {
 		return err
 	}

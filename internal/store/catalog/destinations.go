@@ -19,11 +19,19 @@ type Listing struct {
 }
 
 // Targets returns the listed prefixes, for reading only.
-func (s *State) Targets() *target.Table { return s.targets }
+func (s *State) Targets() target.Index {
+	if s.wanted != nil {
+		return s.wanted
+	}
+	return s.targets
+}
 
 // edit returns the number that it gives an edit.
 func (s *State) edit(e *edit.Edit, labels []Labelled) uint64 {
 	number := s.takeEdit(*e)
+	if s.wanted != nil {
+		s.relabel(s.wanted.Forget(e.RemoveVPs))
+	}
 	s.unlabel(e)
 	if s.label(labels); len(e.VPs) == 0 {
 		s.retire(e.Remove)
@@ -36,6 +44,7 @@ func (s *State) edit(e *edit.Edit, labels []Labelled) uint64 {
 	return number
 }
 
+// takeListing is changeWants as the first cluster version has it.
 func (s *State) takeListing(l *Listing) (number uint64, warnings []string) {
 	var w target.Warnings
 	var labels []Labelled

@@ -41,7 +41,7 @@ func listing(text string) *Entry {
 // trackedAt does a vantage point's edits as its shard would.
 func trackedAt(s *State, vp route.VP) (dests []route.Addr) {
 	for _, e := range s.Edits() {
-		if len(e.VPs) == 0 || slices.Contains(e.VPs, vp) {
+		if len(e.VPs) == 0 && !slices.Contains(e.Except, vp) || slices.Contains(e.VPs, vp) {
 			dests = merge(without(dests, e.Remove), e.Add)
 		}
 	}

@@ -18,10 +18,12 @@ type Edit struct {
 	Number uint64 `cbor:"6,keyasint,omitempty"`
 	// Removed are the vantage points that stood removed just before. A shard cannot tell, since a prober's call brings one back there.
 	Removed []route.VP `cbor:"7,keyasint,omitempty"`
+	// Except are left as they are by an edit for everywhere. It begins with the second cluster version.
+	Except []route.VP `cbor:"20,keyasint,omitempty"`
 }
 
 // Size is roughly the room that it takes, in addresses.
 func (e *Edit) Size() int {
 	const overhead = 50
-	return overhead + len(e.AddVPs) + len(e.RemoveVPs) + len(e.VPs) + len(e.Add) + len(e.Remove) + len(e.Removed)
+	return overhead + len(e.AddVPs) + len(e.RemoveVPs) + len(e.VPs) + len(e.Add) + len(e.Remove) + len(e.Removed) + len(e.Except)
 }

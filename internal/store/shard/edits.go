@@ -50,7 +50,7 @@ func (a *applier) edit(e *edit.Edit, common []route.Addr) {
 
 	adding, removing := e.VPs, []route.VP(nil)
 	for _, vp := range a.vps {
-		if vp.Removed || len(e.VPs) > 0 && !slices.Contains(e.VPs, vp.Name) {
+		if vp.Removed || slices.Contains(e.Except, vp.Name) || len(e.VPs) > 0 && !slices.Contains(e.VPs, vp.Name) {
 			continue
 		}
 		if removing = append(removing, vp.Name); len(e.VPs) == 0 && !slices.Contains(e.Removed, vp.Name) {

@@ -30,7 +30,8 @@ type network struct {
 	fixed  int
 }
 
-// Table holds the targets of prefixes, and knows of a bare address only if it is one of those. The zero value is empty.
+// Table is what came before the Book, and serves until every server has been upgraded.
+// It holds the targets of prefixes, and knows of a bare address only if it is one of those. The zero value is empty.
 //
 // The catalog's log is replayed through it, so what it chooses for a given history must never change.
 type Table struct {
@@ -170,7 +171,7 @@ func (t *Table) Add(rows []Row, partial bool, used func(route.Addr) bool, w *War
 			t.claims[n.chosen] = c
 			continue
 		}
-		addr := t.choose(s.prefix, func(a route.Addr) bool { return a != s.had && used(a) }, w)
+		addr := choose(t, s.prefix, func(a route.Addr) bool { return a != s.had && used(a) }, w)
 		if addr.Answers() {
 			c.Shared = used(addr) && !vacated[addr]
 			t.claim(addr, c)
@@ -205,37 +206,7 @@ func (t *Table) inTheWayOf(r Row) (addrs []route.Addr) {
 	return addrs
 }
 
-// choose returns a prefix's first free host outside the more specific ones, or else inside them, or else silence.
-func (t *Table) choose(prefix netip.Prefix, used func(route.Addr) bool, w *Warnings) route.Addr {
-	first := prefix.Addr().Next()
-	free := func(ip netip.Addr) bool {
-		_, claimed := t.claims[route.AddrOf(ip)]
-		return !claimed && (ip == first || !used(route.AddrOf(ip)))
-	}
-	for ip := first; prefix.Contains(ip); ip = ip.Next() {
-		switch inner, _ := t.Around(route.AddrOf(ip)); {
-		case inner.Bits() <= prefix.Bits() && free(ip):
-			return route.AddrOf(ip)
-		case inner.Bits() > prefix.Bits() && ip.BitLen()-inner.Bits() > 1:
-			ip = After(inner) // which begins a subnet, and so is no host
-		}
-	}
-	for ip := first; prefix.Contains(ip); ip = ip.Next() {
-		if free(ip) {
-			w.Addf("%v has no free host outside its more specific prefixes, and is probed at %v.", prefix, ip)
-			return route.AddrOf(ip)
-		}
-	}
-	w.Addf("%v is not tracked, since each of its hosts is another destination.", prefix)
-	return route.Silent
-}
-
-// After returns the address that follows a prefix's last.
-func After(prefix netip.Prefix) netip.Addr {
-	last := prefix.Addr().AsSlice()
-	for bit := prefix.Bits(); bit < 8*len(last); bit++ {
-		last[bit/8] |= 0x80 >> (bit % 8)
-	}
-	ip, _ := netip.AddrFromSlice(last)
-	return ip.Next()
+func (t *Table) around(addr route.Addr) netip.Prefix {
+	prefix, _ := t.Around(addr)
+	return prefix
 }
