@@ -15,7 +15,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
-- If all of a shard's copies go back by under about 1.5 s, or all of the catalog's do, the loss may go unnoticed.
+- Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. Neither was run again.
 
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
@@ -25,9 +25,6 @@ Faults that independent models saw while testing format 3, and that have neither
   Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
 - Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
   `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
-- Seed 4876 of the simulation's workload `plain` founds a second cluster; the other 9,999 pass. One founder is wiped a second after the founding, and another had not yet joined, so two of three have no data.
-  The first is then restarted with `peers` that leave out the third, which is cut off. That is the known issue `founder-alone-again`.
-  The simulation means to give an empty server a peer that has the data, but seems to miss a disk that has seen only a founding. Neither it nor the product has been changed.
 - The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
 **From the eleventh independent check**

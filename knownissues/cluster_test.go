@@ -3,7 +3,9 @@
 package knownissues
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"time"
 
 	"changewatch.dev/changewatch/api"
@@ -26,4 +28,15 @@ func founderAloneAgain(a attempt) error {
 	defer cancel()
 	_, err := c.Client.SetPaused(ctx, &api.SetPausedRequest{Paused: true})
 	return bugIf(err == nil, "a wiped server of three acknowledged a write by itself")
+}
+
+func survivorsTakeWrites(a attempt) error {
+	old, restored := servertest.Start(a, 1, server.Config{Shards: 1}), servertest.Plan(a, 1, server.Config{Shards: 1})
+	var file bytes.Buffer
+	a.must(nil, old.Client.TakeBackup(a.Context(), false, func(write func(io.Writer) error) error { return write(&file) }))
+	a.must(nil, server.Restore(restored.Config(0), &file))
+	restored.Run(0)
+	restored.AwaitReady()
+	_, err := old.Client.SetPaused(a.Context(), &api.SetPausedRequest{Paused: true})
+	return bugIf(err == nil, "the cluster that a restore replaced acknowledged a write")
 }

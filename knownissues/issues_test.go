@@ -33,7 +33,9 @@ var issues = map[string]show{
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"slow-disks-elect-again":      goTest("internal/lab/chaos", "TestAWinnerAmongSlowDisksLastsOrHandsOverOnce"),
+	"survivors-take-writes":       survivorsTakeWrites,
+	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
+	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

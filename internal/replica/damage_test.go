@@ -176,3 +176,18 @@ func TestWhatIsLeftOfADamagedDirectoryCanBeSalvaged(t *testing.T) {
 	c.acked = before
 	restoreAndCheck(c, file.Bytes())
 }
+
+func TestALoneServerNoticesDamageToItsLastWritesBeforeAPowerLoss(t *testing.T) {
+	c := started(t, 1, "a")
+	c.must(c.stop("a"))
+	c.start("a")
+	c.write(10)
+	before := c.files()
+	c.write(1)
+	after := c.copyDisk("a")
+	c.must(c.stop("a"))
+	c.disks["a"] = after
+	harmed, log := c.files(), before.newest(".log")
+	harmed[log] = before[log]
+	c.wantRefusedUntouched("the last write is missing", harmed, log)
+}

@@ -357,7 +357,11 @@ func (n *Node) runWrites() {
 	for writes := range n.writes.batches(n.life) {
 		noted = n.keepNote(noted) // first, so that no disk knows of members that the note lacks
 		began := time.Now()
-		if err := core.Save(n.disk, writes); err != nil {
+		err := core.Save(n.disk, writes)
+		if r := n.roster.Load(); err == nil && (len(r.Servers) == 1 || r.Replicas == 1) { // no other server could tell what is missing here
+			err = n.disk.SyncReceipts()
+		}
+		if err != nil {
 			n.fail(err)
 			return
 		}

@@ -295,6 +295,8 @@ func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 		return prober.Problem
 	case v.asOf.Sub(prober.Rival) < shard.UnheardAfter && prober.Rival != 0:
 		return "a second prober is asking to run under the same name"
+	case vp.Paths == 0 && len(v.node.Losses) > 0:
+		return "it has no destinations: add again any that were lost with its shard"
 	case vp.Paths > vp.Barred && !v.rules.Policy(vp.Name, 0).Paused && v.asOf.Sub(max(vp.LastResult, prober.Excused)) > idleAfter:
 		return "it is heard, but delivers no results"
 	}

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"changewatch.dev/changewatch/internal/replica/store"
 )
 
 func TestWipedFoundersWithAnOldKeyWaitForTheirCluster(t *testing.T) {
@@ -45,5 +47,29 @@ func TestADiskFromAFoundingThatNobodyHeardOfJoinsTheLaterOne(t *testing.T) {
 		if why := s.unready(); why != "" || unheard == 0 || first.life.node.Cluster() == unheard {
 			t.Fatalf("it first founded %d, and now has %d: %s", unheard, first.life.node.Cluster(), why)
 		}
+	}
+}
+
+func TestADiskThatHasSeenOnlyAFoundingAsksAllTheFounders(t *testing.T) {
+	s := newSim(Plain, 1, 1, nil)
+	first, second, third := s.addServer(), s.addServer(), s.addServer()
+	for _, server := range s.servers {
+		server.start()
+	}
+	for saved := new(store.Server); saved == nil || saved.Genesis == nil; saved, _ = store.ReadServer(first.disk) {
+		s.runFor(time.Millisecond)
+	}
+	early := first.disk.afterPowerLoss(0)
+	s.runFor(5 * time.Second)
+	s.cutOff(&cut{inside: []*host{&third.host}, out: true, in: true}, time.Hour)
+	s.runFor(time.Second) // for its last packets to arrive
+	for i, next := range []*disk{early, newDisk()} {
+		s.servers[i].crash()
+		s.servers[i].disk, s.servers[i].peers = next, []*server{first, second}
+	}
+	first.start()
+	second.start()
+	if s.runFor(10 * time.Second); first.life.node.Cluster() != 0 {
+		t.Error("it founded a second cluster")
 	}
 }

@@ -24,6 +24,7 @@ type hold struct {
 // resume opens the groups of a disk that has some, now or when its hold ends.
 func (n *Node) resume(saved *store.Server) error {
 	if stillborn, err := n.stillborn(saved.Genesis); stillborn || err != nil {
+		n.noteFounders(saved.Genesis)
 		return err
 	}
 	h := &hold{genesis: saved.Genesis, catalog: saved.Genesis.Members(roster.Catalog)}

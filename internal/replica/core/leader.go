@@ -18,7 +18,7 @@ const (
 	markTicks     = 10  // between two notes of the commit index
 	steadyTicks   = 20  // how long the preferred server must be fit before it gets its group back
 	settleTicks   = 3   // how long a handover waits for proposals under way
-	handoverTicks = 15  // how long it may take in all
+	handoverTicks = 15  // how long it may take in all, besides the time for the heir to store its vote
 	shunTicks     = 300 // how long a server is left alone after a handover to it failed
 	lapTicks      = 100 // how far a server may trail the log and still be made a voter
 )
@@ -141,7 +141,7 @@ func (g *group) tickLeader() {
 	if g.handover == nil {
 		g.reshape()
 		g.yield()
-	} else if g.node.now-g.handover.began >= handoverTicks {
+	} else if g.node.now-g.handover.began >= handoverTicks+min(2*g.node.writeTicksOf(g.handover.to), lapTicks) {
 		// Proposals were refused meanwhile. A new term keeps those of one term free of gaps.
 		g.shunned, g.shunnedUntil = g.handover.to, g.node.now+shunTicks
 		g.resign()
@@ -195,6 +195,7 @@ func (g *group) heir(passOverSelf bool) roster.ID {
 				return 0
 			}
 		case id == g.shunned && g.node.now < g.shunnedUntil:
+		case !g.node.stopping && g.node.stalled(g.node.writing) && 3*g.node.writeTicksOf(id) > g.node.writeTicks(): // its disk is little better
 		case mayStay && g.node.up(g.node.peer(id)) && g.node.peer(id).report.Busy:
 		case slices.Contains(g.members.Voters, id) && g.fitToLead(id) && g.node.groupReport(id, roster.Catalog).Able:
 			return id

@@ -137,7 +137,7 @@ func Open(cfg Config, disk kv.Reader) (*Node, error) {
 		}
 	}
 	if n.noteIsAhead() {
-		n.meet(cfg.Note.Members.Roster)
+		n.meet(n.cfg.Note.Members.Roster)
 	}
 	n.reincarnate()
 	n.recover()

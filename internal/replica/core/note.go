@@ -16,6 +16,9 @@ type Note struct {
 
 // Note returns what to keep from now on. It reports false while the one from before this run may still know better.
 func (n *Node) Note() (Note, bool) {
+	if n.Genesis() == nil && n.cfg.Note.Members != nil {
+		return n.cfg.Note, true
+	}
 	if n.genesis == nil || !n.groups[roster.Catalog].recovered {
 		return Note{}, false
 	}
@@ -23,6 +26,13 @@ func (n *Node) Note() (Note, bool) {
 		return Note{}, true
 	}
 	return Note{n.Cluster(), n.catalog()}, true
+}
+
+// noteFounders keeps the members of a founding that seems stillborn. It may have gone on without this server, which must ask them before it founds another.
+func (n *Node) noteFounders(genesis *roster.Genesis) {
+	if members := genesis.Roster.Staying(); n.cfg.Note.Members == nil && count(members, n.founders.Has) < len(members) {
+		n.cfg.Note = Note{genesis.Cluster, genesis.Members(roster.Catalog)}
+	}
 }
 
 // noteIsAhead reports whether this server was a member of a cluster that its disk knows less of, or nothing.

@@ -63,6 +63,14 @@ func (n *Node) writeTicks() int {
 	return max(n.wrote, n.now-n.writing[0])
 }
 
+// writeTicksOf returns what another server lately said of that, or zero.
+func (n *Node) writeTicksOf(id roster.ID) int {
+	if p := n.peer(id); n.up(p) {
+		return p.report.WriteTicks
+	}
+	return 0
+}
+
 // Flush returns the work that earlier calls gave rise to. The less often it is called, the larger the batches.
 func (n *Node) Flush() Work {
 	must(n.TooOld())

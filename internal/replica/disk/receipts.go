@@ -133,6 +133,14 @@ func (fs *receiptFS) syncLate() {
 	}
 }
 
+// SyncReceipts makes sure that damage to anything that has been synced will be noticed, even after a power loss.
+func (d *Disk) SyncReceipts() error {
+	d.files.mu.Lock()
+	file := d.files.file
+	d.files.mu.Unlock()
+	return file.SyncData()
+}
+
 // save writes in place. Receipts that a power loss tears count as none.
 func (fs *receiptFS) save() (err error) {
 	if fs.file == nil {

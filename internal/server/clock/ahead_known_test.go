@@ -1,0 +1,24 @@
+//go:build knownissues
+
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+func TestAClockThatWentAheadComesBack(t *testing.T) {
+	now := new(time.Duration)
+	all := []*machine{start(now, 0), start(now, 0), start(now, 0)}
+	for _, m := range all {
+		m.Witness(route.TimeOf(dawn.Add(time.Hour)))
+	}
+	for ; *now < 30*day; *now += time.Minute {
+		exchange(all)
+	}
+	if ahead := all[0].error(); ahead > time.Second {
+		t.Errorf("after a month of right wall clocks it is %v ahead", ahead)
+	}
+}

@@ -1,0 +1,33 @@
+# Losses that no server can notice
+
+A server acts on its settings, files, clock and packets. Each case here has a twin in which all four are the same, and in which it must serve. The options were judged by reading; none was built. [Founding](founding.md) has three more such cases.
+
+## Survivors of a restore
+
+The twin is a drill: a backup is restored on other machines, and the cluster that it came from must go on.
+
+| Option | Verdict |
+|---|---|
+| The restored cluster tells the old members to stop | A drill would stop production. Survivors that are cut off, which is the usual reason to restore, would not hear it |
+| Probers refuse the older cluster once they have met its successor | It spares only those that have met it, and no client's write. A prober that was lent to a drill would never come back |
+| `restore` refuses while an old member answers | It would catch the plain mistake, at the price of a flag for drills. Backups do not name their members yet. This is the one to try |
+
+## Every disk goes back
+
+The twin is a power cut at the moment when the disks were copied. Only probers and clients have seen more, and neither keeps what was acknowledged.
+For one shard, the other servers are [witnesses](lost-shards.md), up to their last report and sync. To close that 1.5 s they would have to confirm each commit, which makes them replicas. The default, of every shard on every server, is just that.
+
+## A second crash while one of three is down
+
+The twin is a server that comes back on an old disk, having committed entries with the dead one alone. It must wait, and so must this one. A clean stop leaves a seal, which tells them apart.
+Likewise, a count over all shards is refused while one is down, since any other answer would be short.
+
+## A clock that went ahead
+
+This can be noticed. It is the way back that is missing.
+
+| Option | Verdict |
+|---|---|
+| Step back | Every new trace would be filed before the stored ones, and no route would change until the time came round again |
+| Run slow until the wall clocks catch up | Leases allow rates to differ by 1%. At half of that, an hour takes 8 days and a day takes 200. Probers' clocks would stand still for a moment at each reply |
+| Keep the inner clock, and subtract a logged offset at every interface | It works at once, but every time in every request, answer, export and alert must pass through it, and two stored moments get one name. This is the one to build |
