@@ -42,6 +42,8 @@ func newArrivals(size int64) *arrivals {
 type arrival struct {
 	io.ReadCloser
 	all *arrivals
+	// class is the one whose slot it holds.
+	class *class
 	// patience bounds one wait for room, and cut ends a read that is under way.
 	patience func() (context.Context, context.CancelFunc)
 	cut      func()

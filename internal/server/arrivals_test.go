@@ -82,3 +82,16 @@ func TestSlowUploadsHoldBackNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedSyncDropsNoUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLimits()
+		finish := trickle(l.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})), api.ChangewatchImportProcedure, []byte{0}, -1)
+		time.Sleep(2 * lateAfter)
+		syncs := l.classOf(api.ChangewatchSyncDestinationsProcedure)
+		if first, second, status := syncs.enter(), syncs.enter(), finish(); !first || second || status != http.StatusOK {
+			t.Errorf("the syncs entered: %v, %v; the upload ended with %d", first, second, status)
+		}
+		time.Sleep(time.Second)
+	})
+}

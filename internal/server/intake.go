@@ -54,7 +54,7 @@ func (c *class) takeIn(r *http.Request, cut func()) (release func(), err error) 
 	if r.Method != http.MethodGet && r.ContentLength >= 0 && r.ContentLength <= tinyRequest && !compressed(r) && c.decoded == nil {
 		return release, nil
 	}
-	coming := &arrival{ReadCloser: r.Body, all: c.arrivals, cut: cut, patience: func() (context.Context, context.CancelFunc) { return patience(r) }}
+	coming := &arrival{ReadCloser: r.Body, all: c.arrivals, class: c, cut: cut, patience: func() (context.Context, context.CancelFunc) { return patience(r) }}
 	defer coming.release()
 	r.Body = coming
 	body, err := whole(r)

@@ -63,7 +63,7 @@ func (c *class) enter() bool {
 		return true
 	default:
 	}
-	if !c.arrivals.dropLate(func(*arrival) bool { return true }) && !c.watchers.displace() {
+	if !c.arrivals.dropLate(func(b *arrival) bool { return b.class == c }) && !c.watchers.displace() {
 		return false
 	}
 	select {

@@ -2,6 +2,7 @@ package oncall
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +35,7 @@ const (
 type effectKey struct {
 	event  uint64
 	round  uint32
-	filter string
+	filter [sha256.Size]byte
 	// bare says that who is hit is left out.
 	bare bool
 	naming
@@ -64,6 +65,23 @@ type effects struct {
 	mu     sync.Mutex
 	kept   map[effectKey]keptEffect
 	naming naming
+	// turns has a channel for each effect that is being worked out, which is closed at the end.
+	turns sync.Map
+}
+
+// awaitTurn lets one caller at a time work on an effect, so that the others find it kept.
+func (c *effects) awaitTurn(ctx context.Context, key effectKey) (end func(), err error) {
+	for own := make(chan struct{}); ; {
+		other, taken := c.turns.LoadOrStore(key, own)
+		if !taken {
+			return func() { c.turns.Delete(key); close(own) }, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (c *effects) get(key effectKey, now standing) *api.Effect {
@@ -123,7 +141,7 @@ func (d *Desk) addEffects(ctx context.Context, events []*api.Event, filter *api.
 
 func (d *Desk) keyOf(ctx context.Context, e *api.Event, filter *api.PathFilter) (effectKey, error) {
 	spelt, _ := proto.MarshalOptions{Deterministic: true}.Marshal(filter) // it was decoded a moment ago
-	key := effectKey{event: e.GetId(), round: e.GetRound(), filter: string(spelt)}
+	key := effectKey{event: e.GetId(), round: e.GetRound(), filter: sha256.Sum256(spelt)}
 	_, err := d.host.ReadCatalog(ctx, func(c *catalog.State) { key.naming = naming{c.LabelsEdition(), c.Weights(), c.Origins()} })
 	return key, err
 }
@@ -146,6 +164,11 @@ func (d *Desk) addEffect(ctx context.Context, e *api.Event, filter *api.PathFilt
 			break
 		}
 	}
+	end, err := d.effects.awaitTurn(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer end()
 	if e.Effect = d.effects.get(key, now); e.Effect != nil || now.reported == 0 {
 		return nil
 	}

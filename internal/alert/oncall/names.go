@@ -102,15 +102,11 @@ func (d *Desk) HintedHops(ctx context.Context, texts []string) (subjects [][]rou
 	if len(ends) == 1 {
 		return slices.Collect(slices.Chunk(ends[0], 1)), nil
 	}
-	for _, a := range ends[0] {
-		for _, b := range ends[1] {
-			if len(ends[0])*len(ends[1]) == 1 {
-				subjects = append(subjects, []route.Addr{a, b})
-			} else if r.inventory.Facing(a, b) { // each end answers the probes that come over the link
-				subjects = append(subjects, []route.Addr{a}, []route.Addr{b})
-			}
-		}
+	if len(ends[0])*len(ends[1]) == 1 {
+		return [][]route.Addr{slices.Concat(ends...)}, nil
 	}
+	// Each end answers the probes that come over the link.
+	subjects = slices.Collect(slices.Chunk(r.inventory.EndsBetween(ends[0], ends[1]), 1))
 	if len(subjects) == 0 {
 		return nil, refuse(connect.CodeInvalidArgument, "no interfaces of %q and %q share a subnet: name the two interfaces, or their addresses", texts[0], texts[1])
 	}

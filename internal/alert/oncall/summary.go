@@ -3,15 +3,15 @@ package oncall
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -19,6 +19,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/room"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -26,8 +27,7 @@ import (
 const (
 	week, longestSummary = 7 * 24 * time.Hour, 3660 * 24 * time.Hour
 	usualRows, mostRows  = 20, 1000
-	// mostRounds fit twice in the memory of their harms.
-	mostRounds = 25_000
+	mostRounds           = 25_000
 	// summaryWithin leaves time to send the answer while it is current.
 	summaryWithin = 4 * time.Second
 )
@@ -36,7 +36,7 @@ const (
 type harmKey struct {
 	event        uint64
 	round, paths uint32
-	question     string
+	question     [sha256.Size]byte
 }
 
 // roundHarm is what a round did in all, and to each label if that was asked.
@@ -45,23 +45,6 @@ type roundHarm struct {
 	labels map[string]digest.Spell
 	// expires is zero once its new routes can no longer change.
 	expires time.Time
-}
-
-// harms remembers what rounds did, since reading a week of them takes longer than one answer may.
-type harms struct {
-	mu     sync.Mutex
-	naming naming
-	kept   *lru.Cache[harmKey, roundHarm]
-}
-
-func (h *harms) under(n naming) *lru.Cache[harmKey, roundHarm] {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.kept == nil || h.naming != n {
-		h.naming = n
-		h.kept, _ = lru.New[harmKey, roundHarm](2 * mostRounds) // it fails only if the size is not positive
-	}
-	return h.kept
 }
 
 // pastRound is one that a summary counts.
@@ -82,6 +65,8 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 		return nil, err
 	case span.Since >= until || span.Since < until.Add(-longestSummary):
 		return nil, refuse(connect.CodeInvalidArgument, "the span must begin before now and before its end, and be ten years at most")
+	case span.Since < 0:
+		return nil, refuse(connect.CodeInvalidArgument, "the span must not begin before 1970")
 	case req.GetTop() > mostRows:
 		return nil, refuse(connect.CodeInvalidArgument, "at most %d can be listed at once, not %d", mostRows, req.GetTop())
 	case req.GetBy() != 0 && api.Name(req.GetBy()) == "", req.GetLabelKey() != "" && req.GetBy() != api.Grouping_GROUPING_LABEL:
@@ -102,6 +87,16 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 	if err != nil {
 		return nil, err
 	}
+	const rowBytes = 1024
+	rows := 0
+	for _, r := range rounds {
+		rows += 1 + len(r.labels)
+	}
+	done, err := room.Work(ctx, int64(rows)*rowBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	res.Watched, span.Unwatched = first.GetWatched(), unwatched(first.GetWatched())
 	res.All, res.Rows = tolls(span, rounds, req.GetBy())
 	if top := int(cmp.Or(req.GetTop(), usualRows)); len(res.Rows) > top {
@@ -151,14 +146,19 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 	if err != nil {
 		return err
 	}
-	kept, question := d.harms.under(asked.naming), fmt.Sprintf("%v %q %s", req.GetBy() == api.Grouping_GROUPING_LABEL, req.GetLabelKey(), asked.filter)
+	question := sha256.Sum256(fmt.Appendf(nil, "%v %q %x", req.GetBy() == api.Grouping_GROUPING_LABEL, req.GetLabelKey(), asked.filter))
+	var held atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(effectsAtOnce)
 	begun, left := 0, 0
 	for i := range rounds {
 		r := &rounds[i]
 		key := harmKey{r.event.GetId(), r.GetNumber(), r.GetPaths(), question}
-		if h, found := kept.Get(key); found && (h.expires.IsZero() || time.Now().Before(h.expires)) {
+		if held.Load() > harmsKept {
+			break
+		}
+		if h, found := d.harms.get(asked.naming, key); found && (h.expires.IsZero() || time.Now().Before(h.expires)) {
+			held.Add(int64(h.bytes()))
 			r.roundHarm = h
 			continue
 		} else if begun++; begun > effectsAtOnce && time.Now().After(deadline) {
@@ -170,12 +170,15 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 				r.expires = time.Now().Add(2 * keepOpenEffect)
 			}
 			if err == nil {
-				kept.Add(key, r.roundHarm)
+				held.Add(int64(r.bytes()))
+				d.harms.put(asked.naming, key, r.roundHarm)
 			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil || left == 0 {
+	if err := group.Wait(); held.Load() > harmsKept {
+		return refuse(connect.CodeInvalidArgument, "the events of that span have too many labels for one report: give a label's key or a filter, or shorten the span")
+	} else if err != nil || left == 0 {
 		return err
 	}
 	return refuse(connect.CodeResourceExhausted, "%d of %d rounds are still to be read: ask again", left, len(rounds))

@@ -3,6 +3,7 @@ package ports
 import (
 	"net/netip"
 	"slices"
+	"sort"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -86,4 +87,45 @@ func (inv Inventory) Facing(a, b route.Addr) bool {
 		bits = 64
 	}
 	return a != b && netip.PrefixFrom(a.IP(), bits).Contains(b.IP())
+}
+
+// EndsBetween returns the ends of the links between two routers' ports, each once.
+func (inv Inventory) EndsBetween(ours, theirs []route.Addr) (ends []route.Addr) {
+	own, other := slices.SortedFunc(slices.Values(ours), route.Addr.Compare), slices.SortedFunc(slices.Values(theirs), route.Addr.Compare)
+	seen := map[netip.Prefix]bool{}
+	for _, a := range ours {
+		bits, given := inv.Bits[a]
+		if !given {
+			bits = 64
+		}
+		subnet := netip.PrefixFrom(a.IP(), bits).Masked()
+		far := within(other, subnet)
+		// A /64 in which one router has several ports has been cut up.
+		if !given && (len(far) != 1 || len(within(own, subnet)) != 1) {
+			far, _ = inv.Across(a)
+			far, subnet = slices.DeleteFunc(far, func(b route.Addr) bool { return len(within(other, alone(b))) == 0 }), alone(a)
+		}
+		if !slices.ContainsFunc(far, func(b route.Addr) bool { return b != a }) {
+			continue
+		}
+		if ends = append(ends, a); !seen[subnet] {
+			seen[subnet], ends = true, append(ends, far...)
+		}
+	}
+	listed := map[route.Addr]bool{}
+	return slices.DeleteFunc(ends, func(a route.Addr) (again bool) {
+		again, listed[a] = listed[a], true
+		return again
+	})
+}
+
+func alone(a route.Addr) netip.Prefix { return netip.PrefixFrom(a.IP(), a.IP().BitLen()) }
+
+func within(sorted []route.Addr, subnet netip.Prefix) []route.Addr {
+	if !subnet.IsValid() {
+		return nil
+	}
+	first, _ := slices.BinarySearchFunc(sorted, route.AddrOf(subnet.Addr()), route.Addr.Compare)
+	rest := sorted[first:]
+	return rest[:sort.Search(len(rest), func(i int) bool { return !subnet.Contains(rest[i].IP()) })]
 }

@@ -2,6 +2,7 @@ package ports_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,6 +67,23 @@ func TestOnlyTheEndsOfOneSubnetFaceEachOther(t *testing.T) {
 	} {
 		if inv.Facing(addr(pair[0]), addr(pair[1])) != want {
 			t.Errorf("%v: facing is %v", pair, !want)
+		}
+	}
+}
+
+func TestTheLinksBetweenTwoRouters(t *testing.T) {
+	for rows, want := range map[string]string{
+		"a=1 b=2 a=5 b=9":                           "[192.0.2.1 192.0.2.2]",
+		"a=1/24 a=2/24 b=7/24 b=8/24":               "[192.0.2.1 192.0.2.2 192.0.2.7 192.0.2.8]",
+		"a=3fff::a b=3fff::f0":                      "[3fff::a 3fff::f0]",
+		"a=3fff::2 b=3fff::3 a=3fff::10 b=3fff::20": "[3fff::2 3fff::3]",
+	} {
+		inv, of := inventory(rows), map[string][]route.Addr{}
+		for a, port := range inv.Ports {
+			of[port.Router] = append(of[port.Router], a)
+		}
+		if got := fmt.Sprint(slices.SortedFunc(slices.Values(inv.EndsBetween(of["a"], of["b"])), route.Addr.Compare)); got != want {
+			t.Errorf("%s: got %s, want %s", rows, got, want)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package bgpsync
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -34,7 +35,7 @@ type plan struct {
 	summary     *api.SyncDestinationsResponse
 }
 
-func newPlan(c cluster, table *asn.Table, req *api.SyncDestinationsRequest) (*plan, error) {
+func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDestinationsRequest) (*plan, error) {
 	p := &plan{cluster: c, req: req, customers: map[route.ASN]string{}}
 	p.summary = &api.SyncDestinationsResponse{AsOf: wire.Stamp(c.now), InTable: uint32(table.Len())}
 	p.next.Cap = cmp.Or(int(req.GetMaxPrefixes()), c.Cap, defaultCap)
@@ -56,10 +57,12 @@ func newPlan(c cluster, table *asn.Table, req *api.SyncDestinationsRequest) (*pl
 	if err := p.weigh(); err != nil {
 		return nil, err
 	}
-	p.mergeOrigins(own)
-	p.choose()
-	p.tryOthers()
-	p.listChanges()
+	for _, step := range []func(){func() { p.mergeOrigins(own) }, p.choose, p.tryOthers, p.listChanges} {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		step()
+	}
 	return p, nil
 }
 
@@ -102,22 +105,37 @@ func (p *plan) takeTable(table *asn.Table, own route.ASN) error {
 func (p *plan) weigh() error {
 	p.traffic = map[netip.Prefix]float64{}
 	stray := 0
+	// The rows of a prefix are summed first, since it may hold the whole table.
+	var prefixes []netip.Prefix
+	type sum struct {
+		amount float64
+		rows   int
+	}
+	sums := map[netip.Prefix]sum{}
 	for i, row := range p.req.GetTraffic() {
 		prefix, err := wire.ParsePrefix(row.GetPrefix())
 		if err != nil || !(row.GetAmount() >= 0 && row.GetAmount() < math.MaxFloat32) {
 			return refuse(connect.CodeInvalidArgument, "row %d of the traffic needs a prefix, and an amount of zero or more", i+1)
 		}
+		prefix = prefix.Masked()
+		s := sums[prefix]
+		if sums[prefix] = (sum{s.amount + row.GetAmount(), s.rows + 1}); s.rows == 0 {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	for _, prefix := range prefixes {
 		var takers []netip.Prefix
 		if holder, _, held := p.routes.LookupPrefixLPM(prefix); held {
 			takers = append(takers, holder)
 		} else {
 			takers = slices.Collect(maps.Keys(maps.Collect(p.routes.Subnets(prefix))))
 		}
+		s := sums[prefix]
 		for _, taker := range takers {
-			p.traffic[taker] += row.GetAmount() / float64(len(takers))
+			p.traffic[taker] += s.amount / float64(len(takers))
 		}
 		if len(takers) == 0 {
-			stray++
+			stray += s.rows
 		}
 	}
 	if stray > 0 && len(p.traffic) == 0 {

@@ -158,7 +158,7 @@ func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinat
 	if err != nil {
 		return nil, err
 	}
-	if p, err = newPlan(c, table, req); err != nil || req.GetDryRun() {
+	if p, err = newPlan(ctx, c, table, req); err != nil || req.GetDryRun() {
 		return p, err
 	}
 	return p, p.carryOut(ctx, host)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -45,6 +46,11 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.Get
 		}
 	}
 	a := s.begin(ctx)
+	done, err := a.roomToRank(math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	parts, err := impactOp.askAll(a, a.shardsOf(f.VP), &impactQuestion{Place: place, Filter: f})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"weak"
 
@@ -23,7 +24,7 @@ type matchCache = lru.Cache[matchKey, matches]
 type matchKey struct {
 	// numbering stands for the shard. One that is loaded again may have lost data, and numbered its destinations afresh.
 	numbering weak.Pointer[routeset.Table]
-	filter    string
+	filter    [sha256.Size]byte
 }
 
 // matches is what a filter made of a shard's first so many destinations, given one edition of the labels and origins. It is never modified.
@@ -31,7 +32,7 @@ type matches struct {
 	dests   *roaring.Bitmap
 	tried   int
 	labels  *catalog.LabelsEdition
-	origins *asn.Table
+	origins weak.Pointer[asn.Table] // an old table may take 50 MiB
 }
 
 func newMatchCache() *matchCache {
@@ -44,14 +45,14 @@ func (r *read) matching(f filter) (destSet, error) {
 	if f.anyDest() {
 		return destSet{}, nil
 	}
-	key, now := matchKey{filter: fmt.Sprintf("%v %d %q", f.Prefix, f.AS, f.Labels)}, matches{dests: roaring.New()}
+	key, now := matchKey{filter: sha256.Sum256(fmt.Appendf(nil, "%v %d %q", f.Prefix, f.AS, f.Labels))}, matches{dests: roaring.New()}
 	if err := r.hold(func(s *shard.State) error {
 		key.numbering = weak.Make(s.Table())
 		return nil
 	}); err != nil {
 		return destSet{}, err
 	}
-	r.store.Catalog(func(c *catalog.State) { now.labels, now.origins = c.LabelsEdition(), c.Origins() })
+	r.store.Catalog(func(c *catalog.State) { now.labels, now.origins = c.LabelsEdition(), weak.Make(c.Origins()) })
 	var known *roaring.Bitmap
 	if m, ok := r.matches.Get(key); ok && m.labels == now.labels && m.origins == now.origins {
 		known, now.tried = m.dests, m.tried

@@ -3,12 +3,15 @@ package query
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/room"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -40,8 +43,40 @@ type victimsQuestion struct {
 	known  profiles
 }
 
+// A ranking holds about so many bytes for each destination, and for each of its labels.
+const rankedDest, rankedLabel = 256, 400
+
+// roomToRank waits for the memory to rank so many paths at most.
+func (a *answer) roomToRank(paths int) (done func(), err error) {
+	var dests, labels int
+	for index := range a.store.Shards() {
+		_ = a.store.Shard(index, func(s *shard.State) error { // one that is elsewhere has much the same destinations
+			dests = max(dests, s.Table().Dests())
+			return nil
+		})
+	}
+	a.store.Catalog(func(c *catalog.State) {
+		const sampled = 16
+		common := c.Common()
+		for i := range min(sampled, len(common)) {
+			labels = max(labels, len(c.Labels(common[i*len(common)/min(sampled, len(common))])))
+		}
+		dests = max(dests, len(common))
+	})
+	return room.Work(a.ctx, int64(min(paths, dests))*int64(rankedDest+labels*rankedLabel))
+}
+
 // rank fills in who is affected most.
 func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventResponse) error {
+	paths := math.MaxInt // it reads the destinations that a filter leaves out too
+	if f.anyDest() {
+		paths = int(res.GetEvent().GetTally().GetReported())
+	}
+	done, err := a.roomToRank(paths)
+	if err != nil {
+		return err
+	}
+	defer done()
 	parts, err := victimsOp.askAll(a, a.shardsOf(f.VP), &victimsQuestion{Round: roundOf(e), Filter: f})
 	if err != nil {
 		return err

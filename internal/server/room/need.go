@@ -14,6 +14,7 @@ const (
 	short kind = iota
 	live
 	long
+	working
 	kinds
 )
 
@@ -48,6 +49,12 @@ func needOf(request any) need {
 		return need{short, shortUpTo / 8}
 	case *api.ListEventsRequest, *api.ListVantagePointsRequest, *api.ListAlertsRequest, *api.GetQualityRequest, *api.ListExclusionsRequest:
 		return need{short, shortUpTo}
+	case *api.GetEventRequest:
+		if r.GetTop() > usualPage {
+			return need{long, unknownBytes}
+		} else if r.GetTop() > 0 {
+			return need{short, shortUpTo / 8}
+		}
 	case *api.MembershipRequest:
 		return need{live, updateBytes}
 	case *api.ListChangesRequest, *api.DescribeEventRequest, *api.ListUnreturnedRequest, *api.ListInventoryRequest,

@@ -42,8 +42,11 @@ type Room struct {
 // New returns an empty Room. docs/api.md states its sizes.
 func New() *Room {
 	return &Room{
-		spaces: [kinds]*space{short: newSpace("short answers", 128<<20), live: newSpace("live streams", 128<<20), long: newSpace("long answers", 384<<20)},
-		turns:  make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		spaces: [kinds]*space{
+			short: newSpace("short answers", 128<<20), live: newSpace("live streams", 128<<20),
+			long: newSpace("long answers", 384<<20), working: newSpace("rankings", 256<<20),
+		},
+		turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 }
 
