@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 
@@ -21,42 +22,71 @@ const (
 	hintDests = 2
 )
 
+// hinter is who gave a hint, and when. Its draws depend on that alone, so that every leader picks the same paths.
+type hinter struct {
+	speaker uint32
+	given   route.Time
+	rng     *rand.Rand
+}
+
 // Hint has a few of the paths that a hint concerns probed at once. A hint alone reports nothing.
-func (p *Planner) Hint(now route.Time, h event.Hint) {
+func (p *Planner) Hint(now, given route.Time, h event.Hint) {
+	by := hinter{h.Speaker, given, rand.New(rand.NewPCG(p.cfg.Seed^uint64(p.cfg.Shard), uint64(given)))}
 	if p.drawn == nil {
 		p.refresh(now)
 	}
 	// Each end of a link is the hop that the paths of one direction show.
 	for _, hop := range h.Hops {
-		p.hintHop(h.Speaker, hop, hintPaths)
+		p.hintHop(by, hop, hintPaths)
 	}
 	if len(h.Hops) == 2 {
-		p.hintLink(h.Speaker, h.Hops[0], h.Hops[1])
-		p.hintLink(h.Speaker, h.Hops[1], h.Hops[0])
+		p.hintLink(by, h.Hops[0], h.Hops[1])
+		p.hintLink(by, h.Hops[1], h.Hops[0])
 	}
 	if h.AS != 0 {
 		hops := p.atlas.Within(h.AS)
 		most := hintPaths * len(p.vantages)
-		for _, i := range p.rng.Perm(len(hops))[:min(len(hops), most)] {
-			p.hintHop(h.Speaker, p.table.Hop(hops[i]), min(max(most/len(hops), 1), hintPaths))
+		for _, i := range by.rng.Perm(len(hops))[:min(len(hops), most)] {
+			p.hintHop(by, p.table.Hop(hops[i]), min(max(most/len(hops), 1), hintPaths))
 		}
 		// In some ASes only the destinations answer.
 		if len(hops) == 0 {
-			p.hintDests(h.Speaker, p.atlas.Dests(atlas.Origin(h.AS)))
+			p.hintDests(by, p.atlas.Dests(atlas.Origin(h.AS)))
 		}
 	}
 	if prefix, err := netip.ParsePrefix(h.Prefix); err == nil {
-		p.hintDests(h.Speaker, p.atlas.In(prefix))
+		p.hintDests(by, p.atlas.In(prefix))
 	}
 }
 
-func (p *Planner) hintDests(speaker uint32, dests []routeset.Dest) {
+func (p *Planner) hintDests(by hinter, dests []routeset.Dest) {
 	for i := 0; i < hintDests && i < len(dests); i++ {
 		for _, v := range p.vantages {
-			d := dests[(p.rng.IntN(len(dests)/min(len(dests), hintDests))*hintDests+i)%len(dests)]
-			v.hinted.add(speaker, hintedTrace(d, 0))
+			d := dests[(by.rng.IntN(len(dests)/min(len(dests), hintDests))*hintDests+i)%len(dests)]
+			p.queueHinted(by, v, hintedTrace(d, 0))
 		}
 	}
+}
+
+// queueHinted leaves out what has been probed for a hint that an earlier leader had.
+func (p *Planner) queueHinted(by hinter, v *vantage, t task) {
+	if by.given < p.start {
+		if _, checked := v.Routes.Times(t.dest); t.kind == probe.Check && checked > by.given {
+			return
+		}
+		t.unlessTraced = by.given
+	}
+	if !v.tracedFor(t) {
+		v.hinted.add(by.speaker, t)
+	}
+}
+
+func (v *vantage) tracedFor(t task) bool {
+	if t.unlessTraced == 0 {
+		return false
+	}
+	measured, _ := v.Routes.Times(t.dest)
+	return measured > t.unlessTraced
 }
 
 func hintedTrace(d routeset.Dest, ttl int) task {
@@ -65,13 +95,13 @@ func hintedTrace(d routeset.Dest, ttl int) task {
 	return t
 }
 
-func (p *Planner) hintHop(speaker uint32, hop route.Addr, paths int) {
+func (p *Planner) hintHop(by hinter, hop route.Addr, paths int) {
 	population, at := p.population(cause.Cell{Hop: hop}, 0)
-	p.hintAmong(speaker, hop, paths, population, at)
+	p.hintAmong(by, hop, paths, population, at)
 }
 
 // hintLink hints at the paths that come to one hop from another. They may be very few of either's.
-func (p *Planner) hintLink(speaker uint32, from, to route.Addr) {
+func (p *Planner) hintLink(by hinter, from, to route.Addr) {
 	var on []path
 	for _, v := range p.vantages {
 		tree, dests := v.Routes.Tree(), v.Routes.ThroughOverlay(to)
@@ -92,13 +122,13 @@ func (p *Planner) hintLink(speaker uint32, from, to route.Addr) {
 		}
 		p.work += uint64(len(dests))
 	}
-	p.hintAmong(speaker, to, hintPaths, len(on), func(i int) path { return on[i] })
+	p.hintAmong(by, to, hintPaths, len(on), func(i int) path { return on[i] })
 }
 
 // hintAmong has an even draw of some paths checked at a hop.
-func (p *Planner) hintAmong(speaker uint32, hop route.Addr, paths, population int, at func(int) path) {
+func (p *Planner) hintAmong(by hinter, hop route.Addr, paths, population int, at func(int) path) {
 	for i := range min(population, paths) {
-		o := at((i*population + p.rng.IntN(population)) / min(population, paths))
+		o := at((i*population + by.rng.IntN(population)) / min(population, paths))
 		r, _ := o.v.Routes.Route(o.dest, nil)
 		ttl := slices.Index(r.Hops, hop) + 1
 		// So few paths make no event that would find the rest, so none of them may stand for another.
@@ -106,18 +136,18 @@ func (p *Planner) hintAmong(speaker uint32, hop route.Addr, paths, population in
 		// A check past the hop shows a change at the router behind it too, but not one that rejoins at once.
 		for past := range 2 {
 			if ttl > 0 && (each || past == i%2) {
-				o.v.hinted.add(speaker, p.hintedCheck(speaker, o, r, max(answering(r, ttl+past), ttl), each))
+				p.queueHinted(by, o.v, p.hintedCheck(by, o, r, max(answering(r, ttl+past), ttl), each))
 			}
 		}
 	}
 }
 
 // hintedCheck leaves a mismatch to triage, unless the path is to be traced whatever its likes show.
-func (p *Planner) hintedCheck(speaker uint32, o path, r route.Route, ttl int, trace bool) task {
+func (p *Planner) hintedCheck(by hinter, o path, r route.Route, ttl int, trace bool) task {
 	return checkTask(o.dest, onward(r, ttl), probe.Request, func(now route.Time, f *shard.Finding) {
 		switch {
 		case trace && p.differs(r, f):
-			o.v.hinted.add(speaker, hintedTrace(o.dest, ttl))
+			o.v.hinted.add(by.speaker, hintedTrace(o.dest, ttl))
 		case f != nil:
 			p.watched(now, o.v, f)
 		}
@@ -125,6 +155,7 @@ func (p *Planner) hintedCheck(speaker uint32, o path, r route.Route, ttl int, tr
 }
 
 func (p *Planner) nextHinted(now route.Time, v *vantage) (task, bool) {
+	v.hinted.drop(v.tracedFor) // the prober had them in hand
 	return v.hinted.take(func(t task) bool {
 		r, _ := v.Routes.Route(t.dest, nil)
 		hops := around(r, 0)

@@ -89,7 +89,7 @@ func (r *record) audit(vp int, log io.Reader) {
 func (r *record) sync(vp int, entry *prober.AuditRecord) {
 	w, answered := r.witnesses[vp], promise.Wall(entry.Answered)
 	for _, s := range entry.Started {
-		w.Started(s.Order.ID, s.Order.Dest, promise.Wall(s.At))
+		w.Started(s.Order, promise.Wall(s.At))
 	}
 	for _, b := range entry.Acked {
 		w.Acked(b.Results, answered)

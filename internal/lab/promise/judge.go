@@ -102,7 +102,7 @@ func (c Clock) by(w Wall) route.Time {
 
 // Judge checks the record of the vantage point called name. Nothing may have been recorded since finals was asked for.
 func (w *Witness) Judge(name route.VP, finals map[route.Addr]*Final, clock Clock) Verdict {
-	v := Verdict{Reissued: w.reissued}
+	v := Verdict{Reissued: w.reissued + w.traces.repeated()}
 	for _, dest := range w.Dests() {
 		c := pathCase{name: fmt.Sprintf("%s to %s", name, dest), path: w.paths[dest], Final: finals[dest], verdict: &v}
 		if c.Final == nil {

@@ -44,7 +44,7 @@ func newStory() story {
 
 func (s story) probe(id probe.OrderID, when float64, r probe.Result) {
 	r.Order, r.Dest = id, dest
-	s.Started(id, dest, wall(when))
+	s.Started(probe.Order{ID: id, Dest: dest}, wall(when))
 	s.final.Probes = append(s.final.Probes, wall(when+0.01))
 	s.Acked([]probe.Result{r}, wall(when+0.5))
 }
@@ -80,7 +80,7 @@ func TestEachBreachIsCaughtAsItsKind(t *testing.T) {
 		"unheard by its own word": {func(s story) { s.read(55, 20, 30, 44) }, counts{stale: 1}},
 		"unheard in truth":        {func(s story) { s.Silent(Span{wall(39), wall(60)}) }, counts{stale: 1}},
 		"unheard, but not long":   {func(s story) { s.Silent(Span{wall(41), wall(60)}) }, counts{}},
-		"an order done twice":     {func(s story) { s.Started(2, dest, wall(40)) }, counts{reissued: 1}},
+		"an order done twice":     {func(s story) { s.Started(probe.Order{ID: 2, Dest: dest}, wall(40)) }, counts{reissued: 1}},
 		"a row that vanished": {func(s story) {
 			s.Read(dest, Read{Span: Span{wall(55), wall(56)}, Checked: at(30), History: []route.Time{at(7), at(20)}})
 		}, counts{disordered: 1}},
@@ -119,4 +119,27 @@ func TestThinnedReadsGiveTheVerdictOfAll(t *testing.T) {
 			t.Fatalf("linearizable is %v for %v", got, reads)
 		}
 	})
+}
+
+func TestTheSameWorkUnderANewIDIsCaught(t *testing.T) {
+	for name, c := range map[string]struct {
+		purpose probe.Purpose
+		term    probe.Term
+		again   float64
+		want    int
+	}{
+		"a trace that was in hand": {probe.Routes, 2, 1.5, 1},
+		"a later trace":            {probe.Routes, 2, 10, 0},
+		"a hint's trace":           {probe.Request, 2, 10, 1},
+		"another hint's":           {probe.Request, 1, 10, 0},
+	} {
+		w := NewWitness(func(route.Addr) bool { return true })
+		o := probe.Order{ID: probe.Term(1).FirstOrder(), Kind: probe.Trace, Purpose: c.purpose, Dest: dest}
+		w.Started(o, wall(1))
+		w.Acked([]probe.Result{{Order: o.ID, Dest: dest, At: at(1), Trace: &route.Trace{Route: via(2)}}}, wall(2))
+		o.ID = c.term.FirstOrder() + 1
+		if w.Started(o, wall(c.again)); w.Judge("vp", nil, nil).Reissued != c.want {
+			t.Errorf("%s should count %d times", name, c.want)
+		}
+	}
 }

@@ -64,6 +64,7 @@ type Witness struct {
 	orders   roaring64.Bitmap
 	started  map[probe.OrderID]Wall
 	reissued int
+	traces   traces
 	silences []Span
 	// clock shows how far the cluster's clock is known to have got at each moment.
 	clock []reading
@@ -76,7 +77,7 @@ type reading struct {
 
 // NewWitness records the observations of the destinations that follows picks, and every order and read.
 func NewWitness(follows func(dest route.Addr) bool) *Witness {
-	return &Witness{follows: follows, paths: map[route.Addr]*path{}, started: map[probe.OrderID]Wall{}}
+	return &Witness{follows: follows, paths: map[route.Addr]*path{}, started: map[probe.OrderID]Wall{}, traces: traces{}}
 }
 
 func (w *Witness) path(dest route.Addr) *path {
@@ -87,13 +88,14 @@ func (w *Witness) path(dest route.Addr) *path {
 }
 
 // Started records that a prober was about to send an order's first packet.
-func (w *Witness) Started(id probe.OrderID, dest route.Addr, when Wall) {
+func (w *Witness) Started(o probe.Order, when Wall) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.orders.CheckedAdd(uint64(id)) {
+	if !w.orders.CheckedAdd(uint64(o.ID)) {
 		w.reissued++
-	} else if w.follows(dest) {
-		w.started[id] = when
+	} else if w.follows(o.Dest) {
+		w.started[o.ID] = when
+		w.traces.start(o, when)
 	}
 }
 
@@ -112,6 +114,7 @@ func (w *Witness) Acked(results []probe.Result, when Wall) {
 			o.answered, o.trace = drewReply(t), &route.Trace{Route: t.Route, Mixed: t.Mixed}
 		}
 		delete(w.started, r.Order)
+		w.traces.end(r, when)
 		p := w.path(r.Dest)
 		p.acked = append(p.acked, o)
 	}

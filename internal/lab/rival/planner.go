@@ -338,7 +338,7 @@ func (p *planner) Request(_ route.Time, vp *shard.VantagePoint, d routeset.Dest)
 }
 
 // Hint does nothing: the published methods take none.
-func (*planner) Hint(route.Time, event.Hint) {}
+func (*planner) Hint(route.Time, route.Time, event.Hint) {}
 
 // Adopt does nothing, so a new leader may probe a path again that the last one had asked for.
 func (*planner) Adopt(route.Time, *shard.VantagePoint, []route.Addr) {}

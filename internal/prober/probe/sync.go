@@ -31,6 +31,9 @@ type Term uint64
 // FirstOrder is the lowest id that the leader of term t gives an order.
 func (t Term) FirstOrder() OrderID { return OrderID(t)<<40 + 1 }
 
+// Term is that of the leader which gave the order.
+func (id OrderID) Term() Term { return Term(id >> 40) }
+
 // Process identifies one run of a prober.
 type Process struct {
 	// Nonce is random, and new at every start.

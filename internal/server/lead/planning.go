@@ -90,7 +90,7 @@ func (l *Leader) learn(now route.Time) {
 	}
 	for _, h := range n.hints {
 		if h.Number > p.hinted && now.Sub(h.At) <= catalog.HintLife {
-			p.Hint(now, h.Hint)
+			p.Hint(now, h.At, h.Hint)
 		}
 		p.hinted = max(p.hinted, h.Number)
 	}

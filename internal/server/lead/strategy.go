@@ -37,7 +37,7 @@ type Planner interface {
 	Observe(now route.Time, findings []shard.Finding)
 	Learn(now route.Time, events []*event.Event)
 	Exclude(now route.Time, excluded func(route.Addr) bool)
-	Hint(now route.Time, h event.Hint)
+	Hint(now, given route.Time, h event.Hint)
 	Request(now route.Time, vp *shard.VantagePoint, d routeset.Dest)
 	Adopt(now route.Time, vp *shard.VantagePoint, inHand []route.Addr)
 	Orders(now route.Time, vp *shard.VantagePoint, budget int, backlog probe.Backlog) []probe.Order

@@ -116,6 +116,7 @@ func (a *applier) finish(l *EventLedger, status event.Status) {
 func (a *applier) endSuspicions(l *EventLedger, acc *account, status event.Status) {
 	if status == event.Undone {
 		acc.vp.suspicions.dropBatches(func(b *batchSuspicion) bool { return b.report == l.roundID() })
+		a.doubtReturn(l, acc)
 		return
 	}
 	unsure := acc.In(waiting...)

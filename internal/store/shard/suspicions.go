@@ -44,6 +44,10 @@ type batchSuspicion struct {
 
 // on returns the suspicion with all of a route in question.
 func (s suspicion) on(r route.Route) suspicion {
+	if s.report == afterOutage && len(r.Hops) > 0 {
+		s.ttls.Add(len(r.Hops))
+		return s
+	}
 	for i, hop := range r.Hops {
 		if hop.Answers() {
 			s.ttls.Add(i + 1)
@@ -68,7 +72,7 @@ func lastSilence(r route.Route) probe.TTLSet {
 // wantsTrace reports whether a route that was last traced at a time must be traced again, before any reply counts against
 // the suspicion. That is so for all that events cast: checks alone may hear one hop in the lull of a flap, and the next on its detour.
 func (s suspicion) wantsTrace(measured route.Time) bool {
-	return s.report != firstSight && measured <= s.since
+	return s.report != firstSight && s.report != afterOutage && measured <= s.since
 }
 
 // A reply counts as part of a trace if it came so little before or after its end.
@@ -302,7 +306,14 @@ func (v *VantagePoint) liftReport(d routeset.Dest, round roundID) {
 
 // foldBatches makes one of the batches of rounds that closed long ago. At a vantage point that is away, they would pile up.
 func (v *VantagePoint) foldBatches(now route.Time) {
-	old := func(b *batchSuspicion) bool { return now.Sub(b.since) > lingerFor && !v.inRound(b.report) }
+	v.foldInto(roundID{}, now)
+	v.foldInto(afterOutage, now) // apart, since they need no trace
+}
+
+func (v *VantagePoint) foldInto(kind roundID, now route.Time) {
+	old := func(b *batchSuspicion) bool {
+		return (b.report == afterOutage) == (kind == afterOutage) && now.Sub(b.since) > lingerFor && !v.inRound(b.report)
+	}
 	if !slices.ContainsFunc(v.suspicions.batches, old) {
 		return
 	}
@@ -314,5 +325,6 @@ func (v *VantagePoint) foldBatches(now route.Time) {
 		}
 		return old(b)
 	})
+	folded.report = kind
 	v.suspicions.addBatch(folded)
 }

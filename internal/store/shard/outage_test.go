@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/store/ledger"
+)
+
+func TestAfterAnOutageAPathIsCurrentOnlyOnceItsEndAnswers(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.apply(Entry{Now: second(300)})
+	f.update(EventUpdate{ID: 1, Round: 1, Holes: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
+	f.undo(1, 1, 360)
+	f.restart()
+	f.check("x", 1, "A", 361)
+	f.want(f.question("x"), "[4]")
+	f.check("x", 4, "x", 362)
+	f.want(f.question("x"), "[]")
+}
+
+// importOutage imports a traceroute of x that ends in stars, and returns how many hops its route then has.
+func (f *fixture) importOutage() int {
+	stars := route.Trace{Route: routetest.Ending("A B", route.Gap), At: second(10)}
+	f.apply(Entry{Now: second(11), Records: []route.Record{{VP: "vp", Dest: reached("x").Hops[0], Trace: stars}}})
+	r, _ := f.VP("vp").Routes.Route(f.dest("x"), nil)
+	return len(r.Hops)
+}
+
+func TestAnImportThatEndsInStarsDoesNotCutAProbedRouteShort(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A B C x", 5)
+	rows := f.historyRows()
+	f.want([]int{f.importOutage(), f.historyRows() - rows}, "[4 1]")
+}

@@ -1,0 +1,15 @@
+# Importing traceroutes of an outage took those paths out of its event
+
+**Found by.** An independent model, testing the running cluster.
+
+**How it showed.** Of 200 dark paths, the 40 whose traceroutes were imported had no state a minute later, and were current.
+
+**Cause.** An import that ends in stars contradicts no hop, and took the place of the whole route. The path then no longer crossed the place.
+
+**Fix.** Such an import is kept in the history as `mixed`, like any part of a route, and the prober's route stays.
+
+**Test.** `TestAnImportThatEndsInStarsDoesNotCutAProbedRouteShort`.
+
+**Cost.** It begins at cluster version 2. A route that was itself imported is still replaced, since imports must give the same result in any order: the known issue `import-hides-outage`.
+
+**Attempts that failed.** None.
