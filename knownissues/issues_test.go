@@ -32,6 +32,8 @@ var issues = map[string]show{
 	"healthy-link-blamed":         goTest("internal/quality", "TestManyRationingRoutersThatAreEachSeldomAskedAreNoLoss"),
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
+	"import-hides-outage":         goTest("internal/store/shard", "TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort"),
+	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
