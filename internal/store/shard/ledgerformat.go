@@ -160,7 +160,7 @@ func (s *State) readLedger1(in *blob.Reader) *EventLedger {
 	detours, accounts := s.readBody(in)
 	book, err := decodeDetours(detours)
 	in.Fail(err)
-	l.Detours, l.accounts, l.format1 = book, accounts, true
+	l.shard, l.Detours, l.accounts, l.format1 = s, book, accounts, true
 	return l
 }
 

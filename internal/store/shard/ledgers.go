@@ -36,6 +36,7 @@ type EventLedger struct {
 	Counts    ledger.Counts
 	Reporting int
 
+	shard    *State
 	accounts []*account // by the vantage point's index
 	began    route.Time
 	// firstBegan is when the first of the event's earlier rounds began, if it has followed them closely.
@@ -192,7 +193,7 @@ func (a *applier) ledgerFor(id event.ID, round int) *EventLedger {
 }
 
 func (s *State) openLedger(id event.ID, round int) *EventLedger {
-	l := &EventLedger{ID: id, Round: round, Detours: &detour.Book{}, began: s.now, Version: s.version, revised: s.version, format1: s.format1}
+	l := &EventLedger{ID: id, Round: round, Detours: &detour.Book{}, shard: s, began: s.now, Version: s.version, revised: s.version, format1: s.format1}
 	if last := s.Event(id); last != nil {
 		if s.unlist(last); !last.format1 {
 			l.firstBegan = cmp.Or(last.firstBegan, last.began)

@@ -148,6 +148,8 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 				found = j
 			}
 		case g.how == changed && (alike(c[old].route, g.route) || c.mayBeReturn(old, j)):
+		case following && found > old && l.converges(c, old, j):
+			found = j
 		case g.undone && g.event != l.ID && found > old && c[found].at >= l.began:
 			return found // a later event took it on from this round's detour
 		case g.undone && unmoved, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
