@@ -39,6 +39,8 @@ var issues = map[string]show{
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),
+	"search-says-no":              goTest("internal/server/query", "TestAnAddressInsideATrackedPrefixGetsThatPrefixsAnswer"),
+	"rankings-cut-in-silence":     goTest("internal/server/query", "TestAnImpactThatLeavesRowsOutSaysSo"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }
