@@ -39,3 +39,17 @@ Faults that independent models saw while testing format 3, and that have neither
 - One slow link can have two degradations: one "on or near" the link before it, from a minute with few probes, and then its own. The first stays open. Seen in 2 of 6 runs.
 - Five answers had an `as_of` 1.3 s early, at a server that had just restarted with one peer dead and the other's clock wrong.
 - One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.
+
+## Around cluster version 2
+
+An independent model showed the first two on a running cluster, twice each. Their scripts are in [unlanded/](unlanded). The causes were only read.
+
+- After the upgrade, a list removes bare addresses that were added with `--vp` before it. `beginWants` sees only common, claimed and labelled addresses.
+- After `accept-loss`, a vantage point with imported paths gains the common list, or lacks its part of it. The roll keeps one bit for each vantage point, and does not ask the catalog for its exceptions.
+- Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5.
+- With private core addresses, one link's failure is several events, so a rule with `min_paths` can miss it. With routers that answer from loopbacks, a dead router is surely placed at one link.
+- `sync --max 2000000 --traffic` took 3.2 GiB, and a server died once. A watcher with an old cursor gets all events since in one answer. A removed destination leaves about 380 bytes.
+- From reading: a prober that can send but not receive, or cannot write its spool, keeps its lease from a standby.
+- `tokens create -o` onto a full disk leaves the token valid.
+
+[unlanded/](unlanded) also has fixes that were written but have not passed CI: BGP tables and lists, all-clears for unknown time, pages at one edit, and six of the planner's claims, with which one story still fails.

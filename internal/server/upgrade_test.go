@@ -15,6 +15,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -190,10 +191,15 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 // passing are the fields that may change with time or with no prober about.
 var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness", "watched", "version", "sources"}
 
+// plannedWork is a line of an alert's details that no earlier release had.
+var plannedWork = regexp.MustCompile(`\nPlanned work that is not known to explain it.*`)
+
 // lacks returns the first place at which got does not say what want does. It may say more.
 func lacks(got, want any, at string) string {
 	if text, ok := got.(string); ok && got != want { // no earlier release said whether a cause was sure
-		got = strings.ReplaceAll(text, ", perhaps ", ", ")
+		if got = plannedWork.ReplaceAllString(text, ""); got != want {
+			got = strings.ReplaceAll(got.(string), ", perhaps ", ", ")
+		}
 	}
 	switch want := want.(type) {
 	case map[string]any:
