@@ -117,6 +117,8 @@ type Clock interface {
 	Wall() route.Time
 	// Hear takes the Wall of another server. The members are nil while they are not known.
 	Hear(from, self roster.ID, wall route.Time, members []roster.ID)
+	// Found says that this server has founded a cluster of these members, all of whom it has heard.
+	Found(members []roster.ID)
 }
 
 // CheckShards refuses a number of shards that no cluster can have.
@@ -219,6 +221,11 @@ func (n *Node) openCore() (err error) {
 	n.core, err = core.Open(core.Config{
 		Name: c.Name, Peers: c.Peers, Shards: c.Shards, Replicas: c.Replicas, Seed: rand.Uint64(), Limits: c.Limits, Log: c.Log,
 		Note: readNote(c), NoteFile: c.NoteFile, JoinOnly: c.JoinOnly, LatestVersion: c.LatestVersion,
+		Founded: func(members []roster.ID) {
+			if c.Clock != nil {
+				c.Clock.Found(members)
+			}
+		},
 	}, n.disk)
 	return err
 }

@@ -128,6 +128,9 @@ func (n *Node) receive(c *core.Node, p *parcel) {
 		n.reach.Hear(n.mono(), p.Beacon)
 		return
 	}
+	if p.Wall != 0 && n.cfg.Clock != nil && c.Genesis() == nil && c.Roster().Has(p.Packet.From) { // this packet may end the wait to found
+		n.cfg.Clock.Hear(p.Packet.From, p.Packet.To, p.Wall, nil)
+	}
 	c.Receive(p.Packet)
 	if p.Wall != 0 && n.cfg.Clock != nil {
 		if members := c.Roster().Staying(); slices.Contains(members, p.Packet.From) {

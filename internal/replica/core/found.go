@@ -25,6 +25,9 @@ func (n *Node) found() {
 		n.version = max(n.version, version)
 	}
 	must(n.begin(&roster.Genesis{Cluster: n.rand.Uint64() | 1, Roster: founders}))
+	if n.cfg.Founded != nil {
+		n.cfg.Founded(n.founders.Staying())
+	}
 	n.cfg.Log.Info("founded a new cluster", "servers", len(n.founders.Servers), "shards", n.cfg.Shards)
 }
 

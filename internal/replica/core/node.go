@@ -39,6 +39,8 @@ type Config struct {
 	Shards, Replicas int
 	// LatestVersion is the latest cluster version that this build can follow.
 	LatestVersion int
+	// Founded, if set, is called when this server has founded a cluster.
+	Founded func(members []roster.ID)
 	// JoinOnly keeps an empty server from founding a cluster.
 	JoinOnly bool
 	// Note is the last that an earlier run kept, and NoteFile tells an operator where.

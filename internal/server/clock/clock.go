@@ -124,7 +124,25 @@ func (c *Clock) Hear(from, self roster.ID, wall route.Time, members []roster.ID)
 	if slices.Contains(members, self) {
 		offsets = append(offsets, c.own)
 	}
-	if needed := max(2, len(members)/2+1); len(offsets) >= needed {
+	c.followMost(offsets, len(members))
+}
+
+// Found takes the members of a cluster that this server has just founded. It has heard each, however long ago,
+// and would otherwise date its first entries by the slowest clock, until they report again.
+func (c *Clock) Found(members []roster.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offsets := []offset{c.own}
+	for _, id := range members {
+		if r, ok := c.others[id]; ok {
+			offsets = append(offsets, r.offset)
+		}
+	}
+	c.followMost(offsets, len(members))
+}
+
+func (c *Clock) followMost(offsets []offset, members int) {
+	if needed := max(2, members/2+1); len(offsets) >= needed {
 		slices.Sort(offsets)
 		c.believe(offsets[len(offsets)-needed])
 	}
