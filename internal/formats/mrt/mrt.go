@@ -29,7 +29,7 @@ const (
 // ribs are the subtypes that hold unicast routes.
 var ribs = map[uint16]struct{ addressSize, pathIDSize int }{2: {4, 0}, 4: {16, 0}, 8: {4, 4}, 10: {16, 4}}
 
-// Read returns the table in a file, or in standard input for "-". Of several dumps in one file, the last counts.
+// Read returns the table in a file, or in standard input for "-". A file may hold several tables, and of each the last dump counts.
 // A route of the router's own AS has the origin zero.
 func Read(path string) (*asn.Table, error) {
 	file, name, err := input.Open(path)
@@ -51,10 +51,11 @@ func Read(path string) (*asn.Table, error) {
 func parse(r io.Reader) (*asn.Table, error) {
 	var header [headerSize]byte
 	var body []byte
-	for table, at := (&asn.Table{}), 0; ; at += headerSize + len(body) {
+	var earlier dumps
+	for current, at := new(tableDump), 0; ; at += headerSize + len(body) {
 		_, err := io.ReadFull(r, header[:])
 		if errors.Is(err, io.EOF) {
-			return table, nil
+			return earlier.with(current).merged(), nil
 		}
 		kind, subtype, size := binary.BigEndian.Uint16(header[4:]), binary.BigEndian.Uint16(header[6:]), int(binary.BigEndian.Uint32(header[8:]))
 		if kind != tableDumpV2 || size > longest {
@@ -66,15 +67,23 @@ func parse(r io.Reader) (*asn.Table, error) {
 		if err != nil {
 			return nil, fmt.Errorf("byte %d: the dump is cut short, or still being written: %w", at, err)
 		}
+		ok := true
 		if subtype == peerIndex {
-			table = &asn.Table{}
-		} else if rib, unicast := ribs[subtype]; unicast && !addRoutes(table, body, rib.addressSize, rib.pathIDSize) {
+			if earlier, current = earlier.with(current), new(tableDump); len(earlier) > mostTables {
+				return nil, fmt.Errorf("byte %d: a file may hold %d tables at most", at, mostTables)
+			}
+			ok = current.readName(body)
+		} else if rib, unicast := ribs[subtype]; unicast {
+			current.families[rib.addressSize/16] = true
+			ok = addRoutes(&current.table, body, rib.addressSize, rib.pathIDSize)
+		}
+		if !ok {
 			return nil, fmt.Errorf("byte %d: the record is damaged", at)
 		}
 	}
 }
 
-// addRoutes gives a prefix the origin that most of its routes have, if there is such a one.
+// addRoutes gives a prefix its commonest origin. Routes with no AS path, such as static ones, count only if there are no others.
 func addRoutes(table *asn.Table, record cryptobyte.String, addressSize, pathIDSize int) bool {
 	const sequence, peerAndTime = 4, 6
 	var bits uint8
@@ -83,39 +92,50 @@ func addRoutes(table *asn.Table, record cryptobyte.String, addressSize, pathIDSi
 	if !record.Skip(sequence) || !record.ReadUint8(&bits) || int(bits) > 8*addressSize || !record.CopyBytes(raw[:(bits+7)/8]) || !record.ReadUint16(&routes) {
 		return false
 	}
-	var origin route.ASN
-	lead := 0
+	origins, otherwise := make([]route.ASN, 0, 64), asn.Unread
 	for range routes {
 		var attributes cryptobyte.String
 		if !record.Skip(peerAndTime+pathIDSize) || !record.ReadUint16LengthPrefixed(&attributes) {
 			return false
 		}
-		if as := asn.OriginOf(pathIn(attributes), 4); lead == 0 || as == origin {
-			origin, lead = as, lead+1
-		} else {
-			lead--
+		if path, found, ok := pathIn(attributes); ok && !found {
+			otherwise = 0
+		} else if as := asn.OriginOf(path, 4); ok && as != asn.Unread {
+			origins = append(origins, as)
 		}
 	}
 	if addr, _ := netip.AddrFromSlice(raw[:addressSize]); routes > 0 {
-		table.Add(netip.PrefixFrom(addr, int(bits)), origin)
+		table.Add(netip.PrefixFrom(addr, int(bits)), commonest(origins, otherwise))
 	}
-	return true
+	return record.Empty()
 }
 
-// pathIn returns the value of the AS_PATH attribute, or nil.
-func pathIn(attributes cryptobyte.String) []byte {
+// commonest takes the lowest of equals, so that the order of the peers does not matter.
+func commonest(origins []route.ASN, otherwise route.ASN) route.ASN {
+	slices.Sort(origins)
+	best, most := otherwise, 0
+	for i, as := range origins {
+		if origins[i-most] == as {
+			best, most = as, most+1
+		}
+	}
+	return best
+}
+
+// pathIn returns the value of the AS_PATH attribute. It is not ok if the attributes break off before that.
+func pathIn(attributes cryptobyte.String) (path []byte, found, ok bool) {
 	const asPath, extendedLength = 2, 0x10
 	var flags, kind uint8
 	var value cryptobyte.String
-	for ok := true; ok && attributes.ReadUint8(&flags) && attributes.ReadUint8(&kind); {
-		if flags&extendedLength != 0 {
-			ok = attributes.ReadUint16LengthPrefixed(&value)
+	for !attributes.Empty() {
+		if ok = attributes.ReadUint8(&flags) && attributes.ReadUint8(&kind); flags&extendedLength != 0 {
+			ok = ok && attributes.ReadUint16LengthPrefixed(&value)
 		} else {
-			ok = attributes.ReadUint8LengthPrefixed(&value)
+			ok = ok && attributes.ReadUint8LengthPrefixed(&value)
 		}
-		if ok && kind == asPath {
-			return value
+		if !ok || kind == asPath {
+			return value, ok, ok
 		}
 	}
-	return nil
+	return nil, false, true
 }

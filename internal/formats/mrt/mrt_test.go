@@ -46,3 +46,27 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryTableCountsWithItsCommonestOrigins(t *testing.T) {
+	index := func(view byte) []byte {
+		return []byte{0, 0, 0, 0, 0, tableDumpV2, 0, peerIndex, 0, 0, 0, 9, 1, 1, 1, 1, 0, 1, view, 0, 0}
+	}
+	old, four, six := record(2, "198.19.0.0/16", 3), record(2, "198.18.0.0/16", 4), record(4, "3fff::/20", 6)
+	const one, both = "map[198.18.0.0/16:4]", "map[198.18.0.0/16:4 3fff::/20:6]"
+	for name, c := range map[string]struct {
+		data []byte
+		want string
+	}{
+		"a view for each family": {slices.Concat(index('4'), old, index('6'), six, index('4'), four, index('6'), six), both},
+		"joined files":           {slices.Concat(index('a'), four, index('a'), six), both},
+		"an empty view":          {slices.Concat(index('4'), four, index('6'), six, index('6')), one},
+		"a family that has gone": {slices.Concat(index('a'), old, six, index('a'), four), one},
+		"no majority":            {record(2, "198.18.0.0/16", 4, 4, 4, 4, 2, 2, 2, 1, 5), one},
+		"paths that hide it":     {record(2, "198.18.0.0/16", 0, 0, 23456, 23456, 4), one},
+	} {
+		table, err := parse(bytes.NewReader(c.data))
+		if got := fmt.Sprint(maps.Collect(table.All())); got != c.want {
+			t.Errorf("%s: got %s and %v", name, got, err)
+		}
+	}
+}

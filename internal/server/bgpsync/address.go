@@ -18,15 +18,59 @@ const shortest = 8
 // hosts are the last bytes of the addresses that are tried, in order. Gateways are mostly at one end of a subnet.
 var hosts = [...]byte{1, 254, 2, 129}
 
-// fit reports whether a prefix is one that networks route between them. A longer one may be a black hole for an attack.
-func fit(p netip.Prefix) bool {
-	return p.Addr().IsGlobalUnicast() && !route.AddrOf(p.Addr()).Local() && (p.Bits() <= 24 || p.Addr().Is6() && p.Bits() <= 48)
+var (
+	reserved4 = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("240.0.0.0/4")}
+	global6   = netip.MustParsePrefix("2000::/3")
+)
+
+// public reports whether a prefix means the same in every network.
+func public(p netip.Prefix) bool {
+	return p.Addr().IsGlobalUnicast() && !route.AddrOf(p.Addr()).Local() && !slices.ContainsFunc(reserved4, p.Overlaps) && (p.Addr().Is4() || global6.Overlaps(p))
 }
+
+// longest is the greatest length that networks route between them. A longer prefix may be a black hole for an attack.
+func longest(p netip.Prefix) int {
+	if p.Addr().Is4() {
+		return 24
+	}
+	return 48
+}
+
+// fit reports whether a prefix can be tracked.
+func fit(p netip.Prefix) bool { return public(p) && p.Bits() <= longest(p) }
 
 // space knows which addresses can stand for a prefix.
 type space struct {
 	routes bart.Table[route.ASN]
 	barred bart.Lite
+	// split has the prefixes that are filled by parts too long to track, and the length of the parts that may hold their targets.
+	split map[netip.Prefix]int
+}
+
+// holder returns the longest prefix that holds p and is not too long to track.
+func (s *space) holder(p netip.Prefix) (netip.Prefix, bool) {
+	holder, _, held := s.routes.LookupPrefixLPM(netip.PrefixFrom(p.Addr(), min(p.Bits(), longest(p))).Masked())
+	return holder, held && fit(holder)
+}
+
+// place keeps an entry's target if it can, or else finds one. That is in a part too long to track only if it must be, and then in the widest.
+func (s *space) place(prefix netip.Prefix, e entry) entry {
+	for !e.Target.Answers() || !s.usable(prefix, e.Target) {
+		fresh, next := entry{Prefix: prefix, Target: s.host(prefix, 0), Withdrawn: e.Withdrawn}, 0
+		if fresh.Target.Answers() {
+			return fresh
+		}
+		for part := range s.routes.Subnets(prefix) {
+			if part.Bits() > max(longest(prefix), s.split[prefix]) && (next == 0 || part.Bits() < next) {
+				next = part.Bits()
+			}
+		}
+		if next == 0 {
+			return fresh
+		}
+		s.split[prefix] = next
+	}
+	return e
 }
 
 // survey bars what is excluded, and returns the prefixes in which someone else wants a destination at every vantage point.
@@ -34,10 +78,11 @@ func (s *space) survey(c cluster) map[netip.Prefix]bool {
 	for _, prefix := range c.excluded {
 		s.barred.Insert(prefix)
 	}
+	s.split = map[netip.Prefix]int{}
 	byHand := map[netip.Prefix]bool{}
 	for _, addr := range c.common {
 		if l, ours := c.listed[addr]; !ours || l.shared {
-			prefix, _, _ := s.routes.LookupPrefixLPM(target.BareRow(addr).Prefix)
+			prefix, _ := s.holder(target.BareRow(addr).Prefix)
 			byHand[prefix] = true
 		}
 	}
@@ -51,6 +96,9 @@ func (s *space) obstacle(prefix netip.Prefix, ip netip.Addr) (netip.Prefix, bool
 		return exclusion, true
 	}
 	inner, _, _ := s.routes.LookupPrefixLPM(alone)
+	if inner != prefix && inner.Bits() <= s.split[prefix] {
+		inner, _ = s.holder(alone)
+	}
 	return inner, inner != prefix
 }
 

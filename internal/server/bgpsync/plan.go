@@ -51,7 +51,7 @@ func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDest
 			p.customers[as] = cmp.Or(n.GetName(), fmt.Sprint("AS", as))
 		}
 	}
-	if err := p.takeTable(table, cmp.Or(own...)); err != nil {
+	if err := p.takeTable(table, own); err != nil {
 		return nil, err
 	}
 	if err := p.weigh(); err != nil {
@@ -67,11 +67,17 @@ func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDest
 }
 
 // takeTable refuses one that looks like a router which is still starting, or a dump that was cut short.
-func (p *plan) takeTable(table *asn.Table, own route.ASN) error {
+func (p *plan) takeTable(table *asn.Table, own []route.ASN) error {
 	for prefix, origin := range table.All() {
-		if prefix.Bits() >= shortest {
+		// Another network's private prefix says nothing of the routers that have those addresses here.
+		if prefix.Bits() >= shortest && (public(prefix) || origin == 0 || slices.Contains(own, origin)) {
 			known, _ := p.origins.Get(prefix)
-			p.routes.Insert(prefix, cmp.Or(origin, own, known))
+			if origin = cmp.Or(origin, cmp.Or(own...), known); origin == asn.Unread {
+				origin = known
+			}
+			p.routes.Insert(prefix, origin)
+		}
+		if prefix.Bits() >= shortest {
 			p.next.Sizes[prefix.Addr().BitLen()/128]++
 		}
 	}
@@ -125,7 +131,7 @@ func (p *plan) weigh() error {
 	}
 	for _, prefix := range prefixes {
 		var takers []netip.Prefix
-		if holder, _, held := p.routes.LookupPrefixLPM(prefix); held {
+		if holder, held := p.holder(prefix); held {
 			takers = append(takers, holder)
 		} else {
 			takers = slices.Collect(maps.Keys(maps.Collect(p.routes.Subnets(prefix))))
@@ -150,7 +156,7 @@ func (p *plan) weigh() error {
 func (p *plan) mergeOrigins(own []route.ASN) {
 	p.nextOrigins = &asn.Table{}
 	for prefix, origin := range p.origins.All() {
-		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); !covered || slices.Contains(own, origin) {
+		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); !covered || !public(prefix) || slices.Contains(own, origin) {
 			p.nextOrigins.Add(prefix, origin)
 		} else if holder != prefix {
 			p.summary.OriginsChanged++
@@ -178,13 +184,12 @@ func (p *plan) choose() {
 	byHand := p.survey(p.cluster)
 	all, ofOrigin := make([]candidate, 0, p.routes.Size()), map[route.ASN]int{}
 	for prefix, origin := range p.routes.AllSorted() {
-		e, tracked := p.former[prefix]
-		if !tracked || !p.usable(prefix, e.Target) {
-			e = entry{Prefix: prefix, Target: p.host(prefix, 0), Withdrawn: e.Withdrawn}
-		}
-		switch {
-		case !fit(prefix):
+		if !fit(prefix) {
 			p.summary.Unfit++
+			continue
+		}
+		former, tracked := p.former[prefix]
+		switch e := p.place(prefix, former); {
 		case byHand[prefix]:
 			p.summary.ByHand++
 		case !e.Target.Answers():

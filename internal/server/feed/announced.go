@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -24,6 +23,7 @@ type announced struct {
 	numbers map[netip.Prefix][]announcement
 	next    uint32
 	tables  map[view]*roaring.Bitmap
+	sources map[source]doubts
 	// swept is how many prefixes were left when those of no table were last forgotten.
 	swept int
 	// lossy are the sessions of which some routes did not fit.
@@ -35,58 +35,61 @@ type announcement struct {
 	number uint32
 }
 
-// view is one of a router's tables. With ADD-PATH, each path id makes one.
-type view struct {
+// source is one of a router's tables.
+type source struct {
 	session *session
 	peer    peerKey
-	// accepted says that its routes have passed the router's policy.
-	accepted bool
-	pathID   uint32
+	rib
 }
 
-// update takes in an UPDATE, unless it is about a VRF or about what a router sends.
-func (a *announced) update(s *session, peer bmp.BMPPeerHeader, body []byte) {
-	own := peer.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB
-	if peer.PeerDistinguisher != 0 || !own && peer.IsAdjRIBOut() {
+func (s source) String() string {
+	if !s.peer.address.IsValid() {
+		return fmt.Sprintf("the Loc-RIB of router %v", s.session.router)
+	}
+	return fmt.Sprintf("the routes that router %v has from %v", s.session.router, s.peer.address)
+}
+
+// doubts are the reasons not to sync from a source.
+type doubts struct{ damaged, twoReadings bool }
+
+// view is a source's routes with one path id, or with none.
+type view struct {
+	source
+	withIDs bool
+	pathID  uint32
+}
+
+// update takes in some routes, unless they are a VRF's or what a router sends. Two readings are both kept until one is ruled out.
+func (a *announced) update(from source, readings []reading, origin route.ASN, withdrawn bool) {
+	if from.peer.distinguisher != 0 || from.outward {
 		return
 	}
-	v, size := view{session: s, peer: keyOf(peer), accepted: own || peer.IsPostPolicy()}, 4
-	if !own && peer.Flags&bmp.BMP_PEER_FLAG_TWO_AS != 0 {
-		size = 2
-	}
-	all, _ := routesIn(body)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, r := range all {
-		prefixes, ids := r.identified(s.addPath[v.peer])
-		for i, prefix := range prefixes {
-			if v.pathID = 0; ids != nil {
-				v.pathID = ids[i]
+	if a.tables == nil {
+		a.numbers, a.tables, a.lossy, a.sources = map[netip.Prefix][]announcement{}, map[view]*roaring.Bitmap{}, map[*session]bool{}, map[source]doubts{}
+	}
+	if len(a.sources) > mostAnnounced {
+		a.lossy[from.session] = true
+		return
+	}
+	was, known := a.sources[from]
+	if was.twoReadings && len(readings) == 1 {
+		maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.source == from && v.withIDs != readings[0].withIDs })
+	}
+	if is := (doubts{was.damaged || len(readings) == 0, len(readings) > 1}); !known || is != was {
+		a.sources[from] = is
+	}
+	for _, r := range readings {
+		for _, p := range r.paths {
+			if !p.prefix.Addr().Is4In6() {
+				a.put(view{from, r.withIDs, p.id}, p.prefix, origin, withdrawn)
 			}
-			a.put(v, prefix, asn.OriginOf(r.asPath, size), r.withdrawn)
 		}
 	}
-}
-
-// identified returns the likelier reading of some routes, with their path ids if that has any.
-func (r routes) identified(expectIDs bool) (prefixes []netip.Prefix, ids []uint32) {
-	for _, withIDs := range []bool{expectIDs, !expectIDs} {
-		if prefixes, ok := r.read(withIDs); ok && plausible(prefixes) {
-			var id uint32
-			var bits uint8
-			for withIDs && r.data.ReadUint32(&id) && r.data.ReadUint8(&bits) && r.data.Skip((int(bits)+7)/8) {
-				ids = append(ids, id)
-			}
-			return prefixes, ids
-		}
-	}
-	return nil, nil
 }
 
 func (a *announced) put(v view, prefix netip.Prefix, origin route.ASN, withdrawn bool) {
-	if a.tables == nil {
-		a.numbers, a.tables, a.lossy = map[netip.Prefix][]announcement{}, map[view]*roaring.Bitmap{}, map[*session]bool{}
-	}
 	if len(a.numbers) > a.swept+mostAnnounced/8 {
 		a.sweep()
 	}
@@ -130,11 +133,13 @@ func (a *announced) dropPeer(s *session, peer peerKey) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s && v.peer == peer })
+	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s && from.peer == peer })
 }
 
 func (a *announced) drop(s *session) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s })
 	if maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s }); a.lossy[s] {
 		delete(a.lossy, s)
 		a.sweep()
@@ -142,7 +147,7 @@ func (a *announced) drop(s *session) {
 }
 
 // Announced returns the prefixes that the connected routers have. Of several origins, the one that was heard first counts.
-// Routes from before policy count only for a router that sends no others.
+// Routes from before policy count only for a router that sends no others of their family.
 func (f *Feeds) Announced() (*asn.Table, error) {
 	a := &f.announced
 	a.mu.Lock()
@@ -150,13 +155,27 @@ func (f *Feeds) Announced() (*asn.Table, error) {
 	if len(a.lossy) > 0 {
 		return nil, fmt.Errorf("routers have sent over %d prefixes or path ids by BMP, and some were not kept", mostAnnounced)
 	}
-	filters := map[*session]bool{}
-	for v := range a.tables {
-		filters[v.session] = filters[v.session] || v.accepted
+	type scope struct {
+		session *session
+		afi     uint16
+	}
+	filters := map[scope]bool{}
+	for from := range a.sources {
+		if from.accepted {
+			filters[scope{from.session, from.afi}] = true
+		}
+	}
+	counts := func(from source) bool { return from.accepted || !filters[scope{from.session, from.afi}] }
+	for from, doubt := range a.sources {
+		if counts(from) && doubt.damaged {
+			return nil, fmt.Errorf("a BMP message about %v could not be read: have the router connect again, or sync from an MRT dump", from)
+		} else if counts(from) && doubt.twoReadings {
+			return nil, fmt.Errorf("%v can so far be read both with path ids and without: sync later, or from an MRT dump", from)
+		}
 	}
 	var counted []*roaring.Bitmap
 	for v, table := range a.tables {
-		if v.accepted || !filters[v.session] {
+		if counts(v.source) {
 			counted = append(counted, table)
 		}
 	}

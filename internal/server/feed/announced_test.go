@@ -3,14 +3,17 @@ package feed
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
 )
 
 func TestAPrefixIsAnnouncedWhileAnyTableHasIt(t *testing.T) {
-	f, s, other, accepted := unplugged(), &session{}, peer, peer
+	f, other, accepted := unplugged(), peer, peer
+	s := f.newSession(ip("192.0.2.1"))
 	other.PeerAddress, accepted.Flags = ip("192.0.2.6"), bmp.BMP_PEER_FLAG_POST_POLICY
 	update := func(from bmp.BMPPeerHeader, origin, pathID uint32, prefix string) {
 		routes, options := nlri(prefix), &bgp.MarshallingOption{}
@@ -22,7 +25,7 @@ func TestAPrefixIsAnnouncedWhileAnyTableHasIt(t *testing.T) {
 		if origin == 0 {
 			message = bgp.NewBGPUpdateMessage(routes, nil, nil)
 		}
-		f.announced.update(s, from, must(message.Serialize(options)))
+		s.update(time.Now(), from, must(message.Serialize(options)))
 	}
 	expect := func(want string) {
 		t.Helper()
@@ -45,4 +48,46 @@ func TestAPrefixIsAnnouncedWhileAnyTableHasIt(t *testing.T) {
 	expect(p + ":2")
 	f.announced.drop(s)
 	expect("")
+}
+
+func TestASyncReadsRoutesAsTheirSessionWritesThem(t *testing.T) {
+	const receive, both = bgp.BGP_ADD_PATH_RECEIVE, bgp.BGP_ADD_PATH_BOTH
+	attribute := func(kind bgp.BGPAttrType, value string) bgp.PathAttributeInterface {
+		return bgp.NewPathAttributeUnknown(bgp.BGP_ATTR_FLAG_TRANSITIVE, kind, []byte(value))
+	}
+	send := func(from bmp.BMPPeerHeader, prefixes, path string, more ...bgp.PathAttributeInterface) string {
+		return monitor(from, bgp.NewBGPUpdateMessage(nil, append(more, attribute(bgp.BGP_ATTR_TYPE_AS_PATH, path)), nlri(strings.Fields(prefixes)...)))
+	}
+	six := func(prefix string) string {
+		return send(peer, "", "", must(bgp.NewPathAttributeMpReachNLRI(bgp.RF_IPv6_UC, nlri(prefix), ip("2001:db8::1"))))
+	}
+	accepted := peer
+	accepted.Flags = bmp.BMP_PEER_FLAG_POST_POLICY
+	const p = "198.18.1.0/24"
+	one, pair := send(peer, p, ""), send(peer, p+" 198.18.2.0/24", "")
+	for name, c := range map[string]struct {
+		messages []string
+		want     string
+	}{
+		"ids only offered":        {[]string{peerUp(receive, receive), pair}, "[" + p + ":0 198.18.2.0/24:0]"},
+		"ids for another family":  {[]string{peerUp(both, both), six("3fff:410:3fff::/48")}, "[3fff:410:3fff::/48:0]"},
+		"ids in doubt":            {[]string{peerUp(both, both), pair}, "both with path ids and without"},
+		"ids agreed and not sent": {[]string{peerUp(both, both), send(peer, "198.18.3.0/25", ""), one}, "[" + p + ":0 198.18.3.0/25:0]"},
+		"an odd prefix":           {[]string{send(peer, "128.0.0.0/1 "+p, "")}, "[128.0.0.0/1:0 " + p + ":0]"},
+		"damage":                  {[]string{one[:len(one)-4] + "\xffxxx", one}, "could not be read"},
+		"two bytes and no flag":   {[]string{peerUp(0, 0), send(peer, p, "\x02\x02\x00\x09\x00\x07")}, p + ":7]"},
+		"AS4_PATH":                {[]string{peerUp(0, 0), send(peer, p, "\x02\x01\x5b\xa0", attribute(bgp.BGP_ATTR_TYPE_AS4_PATH, "\x02\x01\x00\x01\x00\x00"))}, p + ":65536]"},
+		"a broken path":           {[]string{send(peer, p, "\x02\x05\x00")}, p + ":23456]"},
+		"policy for one family":   {[]string{send(accepted, p, ""), pair, six("3fff::/20")}, "[" + p + ":0 3fff::/20:0]"},
+	} {
+		f := unplugged()
+		s := f.newSession(ip("192.0.2.1"))
+		for _, m := range c.messages {
+			s.hear(time.Now(), []byte(m))
+		}
+		table, err := f.Announced()
+		if got := fmt.Sprint(maps.Collect(table.All()), err); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"net/netip"
-	"slices"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"golang.org/x/crypto/cryptobyte"
@@ -21,36 +20,24 @@ func readBGP(data *cryptobyte.String, wanted uint8) (body cryptobyte.String, ok 
 	return body, ok
 }
 
-// offersAddPath takes an OPEN off the front of data, and reports whether it has the capability of RFC 7911.
-func offersAddPath(data *cryptobyte.String) bool {
-	const fixed, extended = 10, 255
-	parameters, ok := readBGP(data, bgp.BGP_MSG_OPEN)
-	if !ok || !parameters.Skip(fixed) {
-		return false
-	}
-	readValue := parameters.ReadUint8LengthPrefixed
-	if len(parameters) > 0 && parameters[0] == extended && parameters.Skip(3) { // RFC 9072
-		readValue = parameters.ReadUint16LengthPrefixed
-	}
-	var kind, code uint8
-	var capabilities, value cryptobyte.String
-	for parameters.ReadUint8(&kind) && readValue(&capabilities) {
-		for kind == bgp.BGP_OPT_CAPABILITY && capabilities.ReadUint8(&code) && capabilities.ReadUint8LengthPrefixed(&value) {
-			if code == uint8(bgp.BGP_CAP_ADD_PATH) {
-				return true
-			}
-		}
-	}
-	return false
+type family struct {
+	afi  uint16
+	safi uint8
+}
+
+var unicast4 = family{bgp.AFI_IP, bgp.SAFI_UNICAST}
+
+// wanted reports whether a family's routes are read.
+func (f family) wanted() bool {
+	return (f.afi == bgp.AFI_IP || f.afi == bgp.AFI_IP6) && (f.safi == bgp.SAFI_UNICAST || f.safi == bgp.SAFI_MPLS_LABEL)
 }
 
 // routes is the prefixes of one family that an UPDATE announces or withdraws, as they were sent.
 type routes struct {
-	afi             uint16
-	safi            uint8
-	withdrawn       bool
-	data            cryptobyte.String
-	nextHop, asPath cryptobyte.String
+	family
+	withdrawn                bool
+	data                     cryptobyte.String
+	nextHop, asPath, as4Path cryptobyte.String
 }
 
 // routesIn returns those of an UPDATE, as far as it can be read.
@@ -60,10 +47,10 @@ func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 	if !ok || !body.ReadUint16LengthPrefixed(&withdrawn) || !body.ReadUint16LengthPrefixed(&attributes) {
 		return nil, false
 	}
-	all = []routes{{afi: bgp.AFI_IP, safi: bgp.SAFI_UNICAST, withdrawn: true, data: withdrawn}, {afi: bgp.AFI_IP, safi: bgp.SAFI_UNICAST, data: body}}
+	all = []routes{{family: unicast4, withdrawn: true, data: withdrawn}, {family: unicast4, data: body}}
 	for !attributes.Empty() {
 		var flags, kind uint8
-		r := routes{asPath: all[1].asPath}
+		r := routes{asPath: all[1].asPath, as4Path: all[1].as4Path}
 		readValue := attributes.ReadUint8LengthPrefixed
 		if attributes.ReadUint8(&flags) && flags&uint8(bgp.BGP_ATTR_FLAG_EXTENDED_LENGTH) != 0 {
 			readValue = attributes.ReadUint16LengthPrefixed
@@ -74,6 +61,10 @@ func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 		switch bgp.BGPAttrType(kind) {
 		case bgp.BGP_ATTR_TYPE_NEXT_HOP:
 			all[1].nextHop = r.data
+		case bgp.BGP_ATTR_TYPE_AS4_PATH:
+			for i := range all {
+				all[i].as4Path = r.data
+			}
 		case bgp.BGP_ATTR_TYPE_AS_PATH:
 			for i := range all {
 				all[i].asPath = r.data
@@ -85,49 +76,47 @@ func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 		if !r.data.ReadUint16(&r.afi) || !r.data.ReadUint8(&r.safi) || !r.withdrawn && (!r.data.ReadUint8LengthPrefixed(&r.nextHop) || !r.data.Skip(1)) {
 			return all, false
 		}
-		if (r.afi == bgp.AFI_IP || r.afi == bgp.AFI_IP6) && (r.safi == bgp.SAFI_UNICAST || r.safi == bgp.SAFI_MPLS_LABEL) {
+		if r.wanted() {
 			all = append(all, r)
 		}
 	}
 	return all, true
 }
 
-// prefixes reads the routes with and without path ids, and takes what makes sense: routers send ids that their OPENs
-// do not announce, and leave out those that they do. If both ways do and ids may be expected, it takes both.
-func (r routes) prefixes(expectIDs bool) ([]netip.Prefix, bool) {
-	plain, plainOK := r.read(false)
-	if plainOK && plausible(plain) && !expectIDs {
-		return plain, true
-	}
-	withIDs, idsOK := r.read(true)
-	switch plainFits, idsFit := plainOK && plausible(plain), idsOK && plausible(withIDs); {
-	case plainFits && idsFit: // a prefix that ends in a zero byte passes for an id and the default route
-		return append(plain, slices.DeleteFunc(withIDs, func(p netip.Prefix) bool { return p.Bits() == 0 })...), true
-	case plainFits:
-		return plain, true
-	case idsFit, idsOK && (expectIDs || !plainOK):
-		return withIDs, true
-	}
-	return plain, plainOK
+// reading is some routes, read with path ids or without.
+type reading struct {
+	withIDs bool
+	paths   []path
 }
 
-func (r routes) read(ids bool) (all []netip.Prefix, ok bool) {
-	for !r.data.Empty() {
+type path struct {
+	prefix netip.Prefix
+	id     uint32
+}
+
+// read fails on the default route twice over, which is what a small path id looks like where none is expected.
+func (r routes) read(withIDs bool) (got reading, ok bool) {
+	got.withIDs = withIDs
+	for defaults := 0; !r.data.Empty(); {
+		var id uint32
 		var bits uint8
 		var data []byte
-		if ids && !r.data.Skip(4) || !r.data.ReadUint8(&bits) || !r.data.ReadBytes(&data, (int(bits)+7)/8) {
-			return nil, false
+		if withIDs && !r.data.ReadUint32(&id) || !r.data.ReadUint8(&bits) || !r.data.ReadBytes(&data, (int(bits)+7)/8) {
+			return reading{}, false
 		}
 		prefix := r.prefix(data, int(bits))
 		if r.safi == bgp.SAFI_MPLS_LABEL {
 			prefix = r.behindLabels(data, int(bits))
 		}
-		if !prefix.IsValid() {
-			return nil, false
+		if bits == 0 && !withIDs {
+			defaults++
 		}
-		all = append(all, prefix)
+		if !prefix.IsValid() || defaults > 1 {
+			return reading{}, false
+		}
+		got.paths = append(got.paths, path{prefix, id})
 	}
-	return all, true
+	return got, true
 }
 
 func (r routes) prefix(data []byte, bits int) netip.Prefix {
@@ -159,19 +148,6 @@ func (r routes) behindLabels(data []byte, bits int) netip.Prefix {
 		return single
 	}
 	return stacked
-}
-
-// plausible reports whether prefixes may be what a router meant. A small path id reads as several default routes.
-func plausible(prefixes []netip.Prefix) bool {
-	defaults := 0
-	for _, p := range prefixes {
-		if p.Bits() == 0 {
-			defaults++
-		} else if !routable(p) {
-			return false
-		}
-	}
-	return defaults <= 1
 }
 
 func routable(p netip.Prefix) bool {

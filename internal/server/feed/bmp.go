@@ -11,24 +11,24 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
 )
 
 const (
 	// mostBMP holds the longest BGP message (RFC 8654) with room to spare.
 	mostBMP = 128 << 10
-	// mostAddPath bounds the peers of one router whose ADD-PATH settings are kept.
-	mostAddPath = 10_000
+	// mostPeers bounds the peers of one router whose settings are kept.
+	mostPeers = 10_000
 	// rollCall is how long a router that has just connected may take to list the peers that were up already.
 	rollCall = 5 * time.Second
 )
 
 // session is one router's BMP connection (RFC 7854).
 type session struct {
-	router netip.Addr
-	queue  *queue
-	// addPath holds the peers whose prefixes may come with path ids (RFC 7911).
-	addPath map[peerKey]bool
-	record  *record
+	router   netip.Addr
+	queue    *queue
+	peerings map[peerKey]*peering
+	record   *record
 	// name is what the router calls itself, and ownEnds has its address in each BGP session.
 	name      string
 	ownEnds   map[peerKey]netip.Addr
@@ -50,9 +50,23 @@ func keyOf(h bmp.BMPPeerHeader) peerKey {
 	return peerKey{kind: h.PeerType, distinguisher: h.PeerDistinguisher, address: h.PeerAddress}
 }
 
+func (f *Feeds) newSession(router netip.Addr) *session {
+	return &session{router: router, queue: f.queue, peerings: map[peerKey]*peering{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now(), announced: &f.announced}
+}
+
+func (s *session) peering(peer peerKey) *peering {
+	p := s.peerings[peer]
+	if p == nil {
+		if p = (&peering{ids: map[rib]idUse{}}); len(s.peerings) < mostPeers {
+			s.peerings[peer] = p
+		}
+	}
+	return p
+}
+
 func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
-	s := session{router: router, queue: f.queue, addPath: map[peerKey]bool{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now(), announced: &f.announced}
-	defer f.announced.drop(&s)
+	s := f.newSession(router)
+	defer f.announced.drop(s)
 	messages := bufio.NewScanner(r)
 	messages.Buffer(nil, mostBMP)
 	messages.Split(splitBMP)
@@ -92,34 +106,44 @@ func (s *session) hear(now time.Time, data []byte) outcome {
 	}
 	body := data[bmp.BMP_HEADER_SIZE+bmp.BMP_PEER_HEADER_SIZE:]
 	switch kind {
-	case bmp.BMP_MSG_ROUTE_MONITORING:
-		s.announced.update(s, peer, body)
 	case bmp.BMP_MSG_PEER_UP_NOTIFICATION:
 		return s.peerUp(now, peer, body)
 	case bmp.BMP_MSG_PEER_DOWN_NOTIFICATION: // its routes are not withdrawn one by one
 		s.tell(now, peer, whyDown(body))
 		s.announced.dropPeer(s, keyOf(peer))
-		delete(s.addPath, keyOf(peer))
+		delete(s.peerings, keyOf(peer))
 		return s.hintAt(now, peer.PeerAddress)
 	}
-	return s.update(now, speaker{s.router, keyOf(peer), peer.PeerType != bmp.BMP_PEER_TYPE_LOCAL_RIB && peer.IsAdjRIBOut()}, body)
+	return s.update(now, peer, body)
 }
 
-// update hints at an UPDATE's prefixes. One that is malformed may still give some.
-func (s *session) update(now time.Time, who speaker, body []byte) outcome {
-	if s.queue.floods(now, who) {
-		return flooded
-	}
+// update notes an UPDATE's routes for syncs, and hints at their prefixes. One that is malformed may still give some.
+func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) outcome {
+	who := speaker{s.router, keyOf(header), ribOf(header, family{}).outward}
+	floods, peering := s.queue.floods(now, who), s.peering(who.peer)
 	var subjects []subject
 	all, whole := routesIn(body)
+	if !whole {
+		s.announced.update(source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Unread, false)
+	}
 	for _, r := range all {
-		prefixes, ok := r.prefixes(s.addPath[who.peer])
-		whole = whole && ok
-		for _, p := range prefixes {
-			if !p.Addr().Is4In6() {
-				subjects = append(subjects, subject{prefix: p})
+		if r.data.Empty() {
+			continue
+		}
+		table := ribOf(header, r.family)
+		readings := peering.read(table, r)
+		s.announced.update(source{s, who.peer, table}, readings, peering.origin(header, r), r.withdrawn)
+		whole = whole && len(readings) > 0
+		for _, reading := range readings {
+			for _, p := range reading.paths {
+				if !floods && !p.prefix.Addr().Is4In6() {
+					subjects = append(subjects, subject{prefix: p.prefix})
+				}
 			}
 		}
+	}
+	if floods {
+		return flooded
 	}
 	switch s.queue.add(now, who, subjects); {
 	case !whole:
@@ -138,13 +162,11 @@ func (s *session) peerUp(now time.Time, header bmp.BMPPeerHeader, body cryptobyt
 		return malformed
 	}
 	peer, own := keyOf(header), netip.AddrFrom16(raw)
-	if sent, received := offersAddPath(&body), offersAddPath(&body); sent && received && len(s.addPath) < mostAddPath {
-		s.addPath[peer] = true
-	}
+	s.peering(peer).agree(readOffer(&body), readOffer(&body), peer.kind == bmp.BMP_PEER_TYPE_LOCAL_RIB)
 	if peer.address.Is4() {
 		own = netip.AddrFrom4([4]byte(raw[12:]))
 	}
-	if own.IsGlobalUnicast() && len(s.ownEnds) < mostAddPath {
+	if own.IsGlobalUnicast() && len(s.ownEnds) < mostPeers {
 		s.ownEnds[peer] = own
 	}
 	if now.Sub(s.began) > rollCall {

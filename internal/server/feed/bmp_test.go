@@ -135,7 +135,7 @@ func TestAddPathIsFoundAmongCapabilitiesThatAreNotKnown(t *testing.T) {
 	for _, parameters := range []string{"\x0d\x02\x0b", "\xff\xff\x00\x0e\x02\x00\x0b"} {
 		body := "\x04\xfb\xf4\x00\x5a\xc0\x00\x02\x01" + parameters + capabilities
 		open := cryptobyte.String(strings.Repeat("\xff", 16) + string([]byte{0, byte(19 + len(body)), 1}) + body)
-		if !offersAddPath(&open) || !open.Empty() {
+		if readOffer(&open).addPath[unicast4] != bgp.BGP_ADD_PATH_BOTH || !open.Empty() {
 			t.Errorf("it was missed behind %q", parameters)
 		}
 	}
@@ -143,7 +143,7 @@ func TestAddPathIsFoundAmongCapabilitiesThatAreNotKnown(t *testing.T) {
 
 func TestNoPrefixIsLostWhateverWasAgreedOnIDs(t *testing.T) {
 	seeded.Check(t, func(t *rapid.T) {
-		r, ids := routes{afi: bgp.AFI_IP, safi: bgp.SAFI_UNICAST}, rapid.Bool().Draw(t, "ids")
+		r, ids := routes{family: unicast4}, rapid.Bool().Draw(t, "ids")
 		var sent []netip.Prefix
 		for range rapid.IntRange(1, 5).Draw(t, "prefixes") {
 			raw := binary.BigEndian.AppendUint32(nil, rapid.Uint32Range(1<<24, 223<<24).Draw(t, "address"))
@@ -153,7 +153,14 @@ func TestNoPrefixIsLostWhateverWasAgreedOnIDs(t *testing.T) {
 			}
 			r.data, sent = append(append(r.data, byte(p.Bits())), p.Addr().AsSlice()[:(p.Bits()+7)/8]...), append(sent, p)
 		}
-		got, _ := r.prefixes(rapid.Bool().Draw(t, "agreed"))
+		table := rib{family: unicast4}
+		session := peering{ids: map[rib]idUse{table: rapid.SampledFrom([]idUse{noIDs, agreedIDs}).Draw(t, "agreed")}}
+		var got []netip.Prefix
+		for _, reading := range session.read(table, r) {
+			for _, p := range reading.paths {
+				got = append(got, p.prefix)
+			}
+		}
 		if slices.ContainsFunc(sent, func(p netip.Prefix) bool { return !slices.Contains(got, p) }) {
 			t.Fatalf("%v are read as %v", sent, got)
 		}
