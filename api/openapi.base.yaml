@@ -8,6 +8,11 @@ servers:
 security:
   - token: []
 components:
+  schemas:
+    google.protobuf.Duration:
+      type: string
+      pattern: ^-?[0-9]+(\.[0-9]{1,9})?s$
+      description: A number of seconds followed by "s", such as "7200s" or "0.5s".
   securitySchemes:
     token:
       type: http

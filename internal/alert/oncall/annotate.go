@@ -44,8 +44,22 @@ func (a annotator) annotate(answer any) {
 			a.routes(c.GetRoute())
 		}
 	case *api.ListPathsResponse:
-		for _, p := range m.GetPaths() {
-			a.routes(p.GetRoute(), p.GetOldRoute(), p.GetNewRoute())
+		a.page(m)
+	}
+}
+
+// page names the hops of routes that have details, whether the page is compact or not.
+func (a annotator) page(m *api.ListPathsResponse) {
+	names := make([]string, len(m.GetHopTable()))
+	for i, hop := range m.GetHopTable() {
+		names[i] = a.name(hop)
+	}
+	for _, p := range m.GetPaths() {
+		for _, r := range [...]*api.Route{p.GetRoute(), p.GetOldRoute(), p.GetNewRoute()} {
+			a.routes(r)
+			for i := range min(len(r.GetHopRefs()), len(r.GetDetails())) {
+				r.Details[i].Name = names[r.HopRefs[i]]
+			}
 		}
 	}
 }

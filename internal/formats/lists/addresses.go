@@ -69,7 +69,9 @@ func (r row) secondAddress(holds func(cell string) bool, read ...int) error {
 
 var (
 	// extentName matches the columns that say how far a range goes.
-	extentName = regexp.MustCompile(`mask|(^|_)(len|length|prefixlen|prefixlength|bits|cidr|prefix|subnet|slash|end_ip|last_ip|ip_end|ip_to)($|_)|^(end|to|last)$`)
+	extentName = regexp.MustCompile(`mask|(^|_)(len|length|prefixlen|prefixlength|pfxlen|bits|cidr|prefix|subnet|slash|end_ip|last_ip|ip_end|ip_to)($|_)|^(end|to|last)$`)
+	// lengthName matches those of them that can only be the length of the row's own prefix.
+	lengthName = regexp.MustCompile(`^(ip(v?[46])?_)?((net_?|subnet_?)?mask|(mask|prefix|pfx|subnet|cidr)_?(len|length|bits))$`)
 	// countName matches the columns whose numbers are known to be something else.
 	countName = regexp.MustCompile(`(^|_)(id|no|nr|row|index|ticket|case|ref|as|asn|port|vlan|year|date|weight|priority|customer)($|_)`)
 	// extent matches what may follow an address to make a range of it.
@@ -77,6 +79,18 @@ var (
 	// number matches a cell that begins with a whole number, and is not a date or a time.
 	number = regexp.MustCompile(`^(\d+)([.,]0+)?($|[\s,;|]|\D+$)`)
 )
+
+// lengthColumn returns the column that is headed as a mask or a prefix length, or -1.
+func (r row) lengthColumn() int {
+	if i := slices.IndexFunc(r.header, lengthName.MatchString); i >= 0 {
+		return i
+	}
+	i := r.column("cidr", "prefix")
+	if _, err := parseWhole(strings.TrimPrefix(r.cell(i), "/")); err != nil {
+		return -1
+	}
+	return i
+}
 
 // onlyPrefix reads the row's address or prefix. It refuses a row that may give the rest of a range in other cells.
 // If wary, it does so even when the header calls those cells something else.

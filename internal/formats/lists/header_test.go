@@ -96,3 +96,27 @@ func TestAHashBeforeTheAddressDropsNoRow(t *testing.T) {
 		}
 	}
 }
+
+func TestAColumnOfLengthsIsReadOrRefused(t *testing.T) {
+	for _, name := range []string{"ipv4_prefixlen", "cidr", "prefix", "prefix_len"} {
+		if got, err := parseInventory([]byte("hostname,ipv4_address," + name + "\ncore1,192.0.2.1,30\n")); err != nil || got[0].PrefixLength != 30 {
+			t.Errorf("%s gives %v, and %v", name, got, err)
+		}
+	}
+	if got, err := parseInventory([]byte("router,address,bits\ncore1,192.0.2.1,30\n")); err == nil {
+		t.Errorf("what may be a length gives %v", got)
+	}
+	if got, err := parseTraffic([]byte("DST_NET,DST_MASK,PACKETS,BYTES\n198.18.0.0,16,1,900\n")); err == nil {
+		t.Errorf("the traffic is %v", got)
+	}
+	if _, err := parseTraffic([]byte("198.18.0.1,16\n")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOriginMayBeForOneAddress(t *testing.T) {
+	got, err := parseOrigins([]byte("network,country,asn\n198.51.100.0/24,France,AS1\n203.0.113.1,France,AS2\n"))
+	if got.Len() != 2 {
+		t.Error(got.Len(), err)
+	}
+}

@@ -58,14 +58,15 @@ func (r row) port() (Interface, error) {
 		return Interface{}, err
 	}
 	router, name, site := 1, 2, 3
-	mask := r.column("mask", "netmask", "subnet_mask", "prefix_length", "prefixlen")
+	mask := r.lengthColumn()
 	read := []int{mask}
 	if r.header != nil {
 		router = r.column(routerNames...)
-		name = r.column("interface", "interface_name", "ifname", "port")
+		name = r.column("interface", "interface_name", "ifname", "if_name", "intf", "iface", "port")
 		site = r.column("site", "site_name", "location", "pop")
 		read = append(read, router) // which may be named by its loopback address
-	} else if _, err := r.onlyPrefix(false); err != nil {
+	}
+	if _, err := r.onlyPrefix(false); err != nil && mask < 0 {
 		return Interface{}, err
 	}
 	if router < 0 || r.header == nil && (r.key != 0 || slices.ContainsFunc(r.cells[min(4, len(r.cells)):], filled)) {

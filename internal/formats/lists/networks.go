@@ -20,15 +20,27 @@ var relations = map[string]api.Relation{
 }
 
 func parseNetworks(data []byte) (networks []*api.Network, err error) {
-	s, err := readSheetOf(data, func(cell string) bool { return relations[strings.ToLower(cell)] != 0 })
+	s, err := readSheetOf(data, isRelation)
 	if err != nil {
 		return nil, err
 	}
 	header, byAS := []string{"asn", "relation", "name", "address"}, map[uint32]*api.Network{}
-	err = s.eachRecord(func(_ int, cells []string) error {
-		if names := columnNames(cells); (row{header: names}).column(originNames...) >= 0 && !slices.ContainsFunc(cells, isASN) {
-			header = names
+	title, headed := 0, false
+	err = s.eachRecord(func(line int, cells []string) error {
+		switch {
+		case headsNetworks(cells):
+			header, headed = columnNames(cells), true
 			return nil
+		case headed || len(networks) > 0:
+		case !isASN(cells[0]) && !slices.ContainsFunc(cells, isPrefix) && (!slices.ContainsFunc(cells, isRelation) || s.separator == ' ' && !slices.ContainsFunc(cells, isASN)):
+			title = cmp.Or(title, line)
+			return nil
+		default:
+			for _, r := range s.remarks {
+				if names := split(r.text, s.separator); r.line < line && headsNetworks(names) && isASN(row{cells: cells}.cell(row{header: columnNames(names)}.column(originNames...))) {
+					header = columnNames(names)
+				}
+			}
 		}
 		n, err := row{cells: cells, header: header, separator: s.separator}.network()
 		if err != nil {
@@ -45,7 +57,19 @@ func parseNetworks(data []byte) (networks []*api.Network, err error) {
 		}
 		return nil
 	})
+	if err == nil && title > 0 && !headed && len(networks) == 0 {
+		err = fmt.Errorf("line %d: the file has text, but no row of asn,relation,name,address", title)
+	}
 	return whole(networks, err)
+}
+
+var relationNames = []string{"relation", "relationship", "role", "type"}
+
+func isRelation(cell string) bool { return relations[strings.ToLower(cell)] != 0 }
+
+func headsNetworks(cells []string) bool {
+	names := row{header: columnNames(cells)}
+	return names.column(originNames...) >= 0 && names.column(relationNames...) >= 0 && !slices.ContainsFunc(cells, isASN)
 }
 
 func isASN(cell string) bool {
@@ -58,17 +82,20 @@ func (r row) network() (*api.Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: each row is asn,relation,name,address, and a relation is own, customer, peer or transit", err)
 	}
-	relation, addresses := r.cell(r.column("relation", "relationship", "role", "type")), r.column("address", "addresses", "ip", "ip_address")
-	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column("name", "description"))}
+	relation, addresses := r.cell(r.column(relationNames...)), r.column("address", "addresses", "ip", "ip_address")
+	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column("name", "as_name", "description"))}
 	if n.Relation == 0 {
 		return nil, fmt.Errorf("the relation %.80q is none of own, customer, peer, transit", relation)
 	}
 	for i, cell := range r.cells {
-		if i != addresses && isPrefix(cell) {
+		if i != addresses && beginsWithAddress(cell) {
 			return nil, fmt.Errorf(`%s is not in the column "address"`, cell)
 		}
 	}
 	for _, text := range strings.FieldsFunc(r.cell(addresses), separates) {
+		if prefix, err := parsePrefix(text); err == nil && (prefix != prefix.Masked() || prefix.Bits() >= prefix.Addr().BitLen()-1) {
+			text = prefix.Addr().String() // an address on its link, and not the link itself
+		}
 		addr, err := wire.ParseAddr(text)
 		if err != nil {
 			return nil, err

@@ -13,6 +13,11 @@ func TestNetworksAreReadAsPeopleSaveThem(t *testing.T) {
 	for text, want := range map[string]string{
 		"1,own\n2,transit,Acme,192.0.2.1 2001:db8::1\n": both,
 		"\ufeffName;Role;AS Number;Address\r\n;Own;AS1;\r\n# two ports\r\nAcme;Upstream;AS2;192.0.2.1\r\n;transit;2;2001:db8::1": both,
+		"Our neighbours,,\n,,\nasn,relation,AS name,address\n1,own\n2,transit,Acme,192.0.2.1/30 2001:db8::1/127\n":               both,
+		"# relation,asn,address,name\nown,1\ntransit,2,192.0.2.1 2001:db8::1,Acme\n":                                             both,
+		"Our neighbours\n":          "line 1: the file has text",
+		"x1,own\n2,peer\n":          "is not an AS number",
+		"2,peer,x,192.0.2.0/30\n":   "is not an IP address",
 		"1 own\n2 friend\n":         `line 2: the relation "friend"`,
 		"1,own\n1,peer\n":           "line 2: AS1 is already listed",
 		"1,own\n2,peer,192.0.2.1\n": "line 2: 192.0.2.1 is not in the column",

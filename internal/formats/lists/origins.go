@@ -65,7 +65,9 @@ func addOrigin(table *asn.Table, r row) error {
 				length = i
 			}
 		}
-		if prefix, err = parsePrefix(text + "/" + r.cell(length)); err != nil {
+		if name := r.name(length); name != "" && !extentName.MatchString(name) && !number.MatchString(strings.TrimPrefix(r.cell(length), "/")) {
+			length = -1 // the table has no lengths, so this is a network of one address
+		} else if prefix, err = parsePrefix(text + "/" + r.cell(length)); err != nil {
 			return fmt.Errorf("%.80q is not a prefix length for %s", r.cell(length), text)
 		}
 	}

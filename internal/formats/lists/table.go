@@ -188,6 +188,9 @@ func findKey(header, first []string) int {
 			return key
 		}
 	}
+	if length := (row{header: header, cells: first}).lengthColumn(); length >= 0 && length == namedKey(header) && namesAddress(header, first) {
+		return slices.IndexFunc(first, isPrefix)
+	}
 	for _, key := range []int{namedKey(header), slices.IndexFunc(first, isPrefix), slices.IndexFunc(first, meantAsAddress)} {
 		if key >= 0 {
 			return key

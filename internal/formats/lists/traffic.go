@@ -3,6 +3,7 @@ package lists
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -24,6 +25,14 @@ func parseTraffic(data []byte) (all []*api.Traffic, err error) {
 		}
 		if r.cell(column) == "" {
 			return errors.New(`cannot tell its amount: give each row a number, in a column headed "traffic"`)
+		}
+		rest := r
+		if r.name(column) == "" { // a small amount is no length
+			rest.cells = slices.Clone(r.cells)
+			rest.cells[column] = ""
+		}
+		if _, err := rest.onlyPrefix(false); err != nil {
+			return err
 		}
 		text, err := parseWeight(r.cell(column), r.separator)
 		amount, _ := catalog.ParseWeight(text)

@@ -134,7 +134,7 @@ func (p *plan) weigh() error {
 		if holder, held := p.holder(prefix); held {
 			takers = append(takers, holder)
 		} else {
-			takers = slices.Collect(maps.Keys(maps.Collect(p.routes.Subnets(prefix))))
+			takers = slices.DeleteFunc(slices.Collect(maps.Keys(maps.Collect(p.routes.Subnets(prefix)))), func(part netip.Prefix) bool { return !fit(part) })
 		}
 		s := sums[prefix]
 		for _, taker := range takers {

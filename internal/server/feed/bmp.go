@@ -136,7 +136,8 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 		whole = whole && len(readings) > 0
 		for _, reading := range readings {
 			for _, p := range reading.paths {
-				if !floods && !p.prefix.Addr().Is4In6() {
+				// A prefix that ends in a zero byte passes for an id and the default route, which would hint at everything.
+				if !floods && (len(readings) == 1 || p.prefix.Bits() > 0) && !p.prefix.Addr().Is4In6() {
 					subjects = append(subjects, subject{prefix: p.prefix})
 				}
 			}

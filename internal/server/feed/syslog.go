@@ -69,6 +69,7 @@ func splitSyslog(data []byte, atEOF bool) (advance int, message []byte, err erro
 var header = regexp.MustCompile(`^<\d{1,3}>(\w{3} [ \d]\d \d\d:\d\d:\d\d |1 \S+ )?`)
 
 func (f *Feeds) hearSyslog(now time.Time, sender netip.Addr, message []byte) outcome {
+	message = bytes.Replace(message, []byte("\ufeff"), nil, 1) // which begins a text in UTF-8 (RFC 5424, 6.4)
 	said := heard.Message{At: route.TimeOf(now), Feed: "syslog"}
 	hops, o := f.inventory.Load().hopsIn(sender, string(bytes.ToLower(message)), &said)
 	if o == used {

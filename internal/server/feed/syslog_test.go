@@ -67,6 +67,7 @@ var vendors = [][2]string{
 	{"Aaa: %ACCOUNTING-6-CMD: noc vty6 stop service=shell cmd=clear isis adjacency uplink <cr>", "ignored"},
 	{"sudo: noc : TTY=pts/0 ; COMMAND=/sbin/ip link set uplink down", "ignored"},
 	{"lldpd[1]: uplink is described as UPLINK-DOWNSTREAM", "ignored"},
+	{"interface - - - \ufeffuplink link down", byUplink},
 	{"snmpd[1]: linkDown: uplink", byUplink},
 	{"%PARSER-5-CFGLOG_LOGGEDCMD: logged command:neighbor 203.0.113.2 shutdown", "ignored"},
 }
