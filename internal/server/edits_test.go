@@ -4,8 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"path/filepath"
+	"sync"
 	"testing"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server"
@@ -116,5 +120,48 @@ func TestTheCallerHearsOfEachDestinationThatIsMovedOrMerged(t *testing.T) {
 	const want = "[10.0.0.0/24 is listed again with other labels, and its last row counts. 10.0.0.0/16 is now probed at 10.0.1.1, since 10.0.0.1 is in a more specific prefix.]"
 	if got := fmt.Sprint(ack.GetWarnings()); got != want || pathsAt(t, c)["ams"] != 3 {
 		t.Errorf("the paths are %v, and the warnings %s", pathsAt(t, c), got)
+	}
+}
+
+func TestWithAShardDownNoMoveOrMisspeltPauseIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Replicas: 1})
+	names := []string{"a", "b", "c", "d"} // one in each shard
+	must(c.Client.SetVantagePoints(t.Context(), &api.SetVantagePointsRequest{Names: names}))
+	must(c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: "10.0.0.0/24"}}}))
+	c.Stop(2)
+	must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true, VantagePoints: names}))
+	once := api.NewChangewatchClient(http.DefaultClient, "http://"+c.Addresses[0])
+	var calls sync.WaitGroup
+	for _, name := range names {
+		calls.Go(func() {
+			if _, err := once.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{VantagePoints: []string{name}, Add: []*api.Destination{{Address: "10.0.0.1/32"}}}); err == nil {
+				t.Errorf("the move was acknowledged at %s while a shard lacked it", name)
+			}
+		})
+		calls.Go(func() {
+			if _, err := once.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true, VantagePoints: []string{"x" + name}}); err == nil {
+				t.Errorf("x%s was paused", name)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestASyncLeavesADestinationWhereAPersonWantsIt(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1, server.Config{Shards: 2})
+	must(c.Client.SetVantagePoints(t.Context(), &api.SetVantagePointsRequest{Names: []string{"ams", "fra"}}))
+	must(c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{VantagePoints: []string{"ams"}, Add: []*api.Destination{{Address: "198.18.0.1"}}}))
+	syncInTurn(t, c, "198.18.0.0/24", "198.18.1.0/24")
+	if got := fmt.Sprint(pathsAt(t, c)); got != "map[ams:2 fra:1]" {
+		t.Error("got", got)
+	}
+}
+
+// syncInTurn syncs to one table after another, each of a single prefix.
+func syncInTurn(t *testing.T, c *servertest.Cluster, prefixes ...string) {
+	for _, prefix := range prefixes {
+		must(c.Client.SyncDestinations(t.Context(), &api.SyncDestinationsRequest{Routes: []*api.Origin{{Prefix: prefix, Asn: 64500}}, Keep: durationpb.New(0)}))
 	}
 }

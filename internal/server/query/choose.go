@@ -29,6 +29,8 @@ type choice struct {
 	Filter  filter
 	Only    map[route.VP][]route.Addr
 	OneIn   uint32
+	// Edition, if set, is the last edit of the destinations that the answer must show, since other shards answer too.
+	Edition *uint64 `cbor:",omitempty"`
 }
 
 // accounted reports whether the paths have states.

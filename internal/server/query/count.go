@@ -20,6 +20,10 @@ func (s *Service) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 	if needsSifting(req) {
 		return s.countSifted(ctx, req)
 	}
+	return atOneEdition(ctx, s.tryCount, req)
+}
+
+func (s *Service) tryCount(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
 	a := s.begin(ctx)
 	c, err := a.parseChoice(req)
 	if err != nil {
@@ -28,7 +32,9 @@ func (s *Service) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 	if req.GetSets() && c.Filter.VP == "" {
 		return nil, invalid("sets are for one vantage point at a time: name it in the filter")
 	}
-	parts, err := countOp.askAll(a, a.shardsOf(c.Filter.VP), &countQuestion{c, req.GetSets()})
+	shards := a.shardsOf(c.Filter.VP)
+	c.Edition = s.editionFor(shards)
+	parts, err := countOp.askAll(a, shards, &countQuestion{c, req.GetSets()})
 	if err != nil {
 		return nil, err
 	}

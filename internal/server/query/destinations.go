@@ -47,6 +47,8 @@ type destinationsQuestion struct {
 	Filter filter
 	From   route.Addr
 	Size   int
+	// Edition is as in a choice.
+	Edition *uint64 `cbor:",omitempty"`
 }
 
 type trackedDest struct {
@@ -60,7 +62,7 @@ type trackedDest struct {
 const routesAsked = 2
 
 var destinationsOp = newOp("destinations", func(r *read, q *destinationsQuestion) (*[]trackedDest, error) {
-	return untorn(r, &choice{Filter: q.Filter}, q.answer)
+	return untorn(r, &choice{Filter: q.Filter, Edition: q.Edition}, q.answer)
 })
 
 func (q *destinationsQuestion) answer(r *read) (*[]trackedDest, error) {
@@ -135,7 +137,7 @@ var repliesOp = newOp("replies", func(r *read, q *destinationsQuestion) (*[]trac
 func (s *Service) ListDestinations(ctx context.Context, req *api.ListDestinationsRequest) (res *api.ListDestinationsResponse, err error) {
 	const attempts = 3
 	for range attempts {
-		if res, err = s.readDestinations(ctx, req); err != nil {
+		if res, err = atOneEdition(ctx, s.readDestinations, req); err != nil {
 			return nil, err
 		}
 		// The labels are read after the shards have chosen by them.
@@ -155,7 +157,9 @@ func (s *Service) readDestinations(ctx context.Context, req *api.ListDestination
 	} else if err := cmp.Or(errSize, errFilter); err != nil {
 		return nil, err
 	}
-	parts, err := destinationsOp.askAll(a, a.shardsOf(f.VP), q)
+	shards := a.shardsOf(f.VP)
+	q.Edition = s.editionFor(shards)
+	parts, err := destinationsOp.askAll(a, shards, q)
 	if err != nil {
 		return nil, err
 	}

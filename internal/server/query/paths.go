@@ -46,6 +46,10 @@ func (s *Service) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 
 // readPaths reads as many paths as a page holds, and returns those that pass the sifting.
 func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	return atOneEdition(ctx, s.tryPaths, req)
+}
+
+func (s *Service) tryPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	a, res := s.begin(ctx), &api.ListPathsResponse{}
 	shards := a.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
 	if len(shards) == 0 { // all are omitted
@@ -58,6 +62,7 @@ func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	q.Choice.Edition = s.editionFor(shards)
 	scout := &scout{answer: a, shards: shards, q: q}
 	next, err := a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)

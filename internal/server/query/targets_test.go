@@ -9,6 +9,8 @@ import (
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/edit"
+	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/target"
 )
 
@@ -18,7 +20,7 @@ func TestOnlyItsOwnPrefixStandsForAnAddress(t *testing.T) {
 		for _, prefix := range []string{"203.0.1.128/25", "198.18.0.0/16", "198.18.0.0/24", "203.0.1.192/28"} {
 			listing.Add = append(listing.Add, must(wire.ParseDest(prefix)))
 		}
-		w.cat.Do(&catalog.Entry{Listing: listing})
+		w.follow(w.cat.Do(&catalog.Entry{Listing: listing}).Edit)
 		for address, nearest := range map[string]string{"203.0.1.250": "203.0.1.129", "203.0.1.200": "", "203.0.200.1": ""} {
 			none := must(s.ListEvents(t.Context(), &api.ListEventsRequest{Filter: &api.PathFilter{Prefix: address}}))
 			want(t, address, none.GetCoverage().GetNearest(), nearest)
@@ -31,7 +33,7 @@ func TestAPrefixNeverNamesThePathOfAnother(t *testing.T) {
 	both(t, func(t *testing.T, w *world, s *query.Service) {
 		const wide, narrow = "203.0.1.0/24", "203.0.1.0/25"
 		add := func(prefix string) {
-			w.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{must(wire.ParseDest(prefix))}}})
+			w.follow(w.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{must(wire.ParseDest(prefix))}}}).Edit)
 		}
 		only := func(prefixes ...string) (dests string) {
 			req := &api.ListPathsRequest{}
@@ -51,4 +53,11 @@ func TestAPrefixNeverNamesThePathOfAnother(t *testing.T) {
 		add(wide)
 		want(t, "once it is listed", only(wide), "203.0.1.129 ")
 	})
+}
+
+// follow has every shard count an edit as done, and leaves its paths as they are.
+func (w *world) follow(number uint64) {
+	for index := range w.still().Shards() {
+		w.do(index, shard.Entry{Edits: []*edit.Edit{{Number: number}}})
+	}
 }

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"sync"
 	"testing"
 
 	"changewatch.dev/changewatch/api"
@@ -75,4 +76,34 @@ func TestAListedDestinationHasTheLabelThatWasAskedFor(t *testing.T) {
 			want(t, "tier", d.GetLabels()["tier"], "gold")
 		}
 	}
+}
+
+func TestNoPageOrCountIsTornAcrossShards(t *testing.T) {
+	w, holds := newWorld(t), 0
+	var mu sync.Mutex
+	w.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{target.BareRow(dest(2049))}}})
+	w.do(0, shard.Entry{Edits: w.cat.Edits()})
+	req := &api.ListPathsRequest{Filter: &api.PathFilter{Prefix: "203.0.8.0/21"}}
+	s := query.New(catchingUp{w.still(), &mu, func(index int) {
+		if holds++; holds > 50 {
+			w.do(index, shard.Entry{Edits: w.cat.Edits()})
+		}
+	}})
+	first := must(s.CountPaths(t.Context(), req)).GetPaths()
+	holds = 50
+	want(t, "counted", first, must(s.CountPaths(t.Context(), req)).GetPaths())
+}
+
+// catchingUp is a store in which a shard may catch up just before it is held.
+type catchingUp struct {
+	query.Still
+	mu      *sync.Mutex
+	catchUp func(index int)
+}
+
+func (l catchingUp) Shard(index int, read func(*shard.State) error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.catchUp(index)
+	return l.Still.Shard(index, read)
 }

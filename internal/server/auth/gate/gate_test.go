@@ -351,3 +351,12 @@ func TestAnotherSiteCannotDriveALoopbackServer(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRevocationOfAProberEndsTheTokensFromBeforeIt(t *testing.T) {
+	c := start(t, 1)
+	must(c.enrol("ams", "", c.token("first", api.Role_ROLE_JOIN)))
+	must(c.Client.RevokeProber(t.Context(), &api.RevokeRequest{Name: "ams"}))
+	between := c.token("between", api.Role_ROLE_JOIN, "ams")
+	must(c.Client.RevokeProber(t.Context(), &api.RevokeRequest{Name: "ams"}))
+	c.refused(only(c.enrol("ams", "", between)), connect.CodePermissionDenied, "was revoked after")
+}
