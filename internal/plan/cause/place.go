@@ -23,6 +23,7 @@ type Place struct {
 	// as owns its hop, and borders are those that the hop's link may be.
 	as      route.ASN
 	borders []atlas.Border
+	local   localNet
 	// Traces are its first few changes and its latest, of Traced in all.
 	Traces []Change
 	Traced int
@@ -65,7 +66,9 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	for _, b := range bordersAt(c.Old, p.Cell.Hop, c.Dest, asOf) {
 		p.borders = with(p.borders, b)
 	}
-	p.as = asOf(p.Cell.Hop)
+	if p.as = asOf(p.Cell.Hop); p.Cell.Hop.Local() {
+		p.local.add(c, p.Cell.Hop)
+	}
 	return true
 }
 
@@ -89,7 +92,7 @@ func (p *Place) Joined(hop route.Addr) bool { return p.marks[Mark{Hop: hop, Join
 
 // beside reports whether two places are near enough to be one link's two directions or families, or one router's links.
 func (p *Place) beside(o *Place) bool {
-	near := p.as != 0 && p.as == o.as || slices.ContainsFunc(p.borders, o.on)
+	near := p.as != 0 && p.as == o.as || slices.ContainsFunc(p.borders, o.on) || overlap(p.local.hops, o.local.hops)
 	switch {
 	case !p.Cell.Wide() && !o.Cell.Wide():
 		return p.Cell.Origin == o.Cell.Origin
