@@ -2828,6 +2828,12 @@ components:
           type: boolean
           title: own_flow
           description: It was measured on the flow that Changewatch's prober uses for this path.
+        alias:
+          type: boolean
+          title: alias
+          description: |-
+            The last hop is the destination, answering from another of its addresses.
+             Without this or own_flow, a route that claims STOP_REACHED and ends elsewhere is stored with STOP_GAP.
       title: Record
       additionalProperties: false
       description: Record is a trace of a named path, as files hold it.

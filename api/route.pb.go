@@ -1578,7 +1578,10 @@ type Record struct {
 	Destination  string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	Route        *Route                 `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	// It was measured on the flow that Changewatch's prober uses for this path.
-	OwnFlow       bool `protobuf:"varint,4,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	OwnFlow bool `protobuf:"varint,4,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	// The last hop is the destination, answering from another of its addresses.
+	// Without this or own_flow, a route that claims STOP_REACHED and ends elsewhere is stored with STOP_GAP.
+	Alias         bool `protobuf:"varint,5,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1637,6 +1640,13 @@ func (x *Record) GetRoute() *Route {
 func (x *Record) GetOwnFlow() bool {
 	if x != nil {
 		return x.OwnFlow
+	}
+	return false
+}
+
+func (x *Record) GetAlias() bool {
+	if x != nil {
+		return x.Alias
 	}
 	return false
 }
@@ -1934,12 +1944,13 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
 	"\tevent_ids\x18\x04 \x03(\x04R\beventIds\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x97\x01\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xad\x01\n" +
 	"\x06Record\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12+\n" +
 	"\x05route\x18\x03 \x01(\v2\x15.changewatch.v1.RouteR\x05route\x12\x19\n" +
-	"\bown_flow\x18\x04 \x01(\bR\aownFlow\"U\n" +
+	"\bown_flow\x18\x04 \x01(\bR\aownFlow\x12\x14\n" +
+	"\x05alias\x18\x05 \x01(\bR\x05alias\"U\n" +
 	"\rImportRequest\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.changewatch.v1.RecordR\arecords\x12\x12\n" +
 	"\x04bulk\x18\x02 \x01(\fR\x04bulk\"\xdc\x01\n" +

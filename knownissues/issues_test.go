@@ -44,7 +44,6 @@ var issues = map[string]show{
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),
 	"search-says-no":              goTest("internal/server/query", "TestAnAddressInsideATrackedPrefixGetsThatPrefixsAnswer"),
 	"rankings-cut-in-silence":     goTest("internal/server/query", "TestAnImpactThatLeavesRowsOutSaysSo"),
-	"import-believes-reached":     goTest("internal/server/wire", "TestAnImportedRouteThatEndsAtARouterHasNotReached"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 	"closed-events-pile-up":       goTest("internal/store/catalog", "TestMemoryForClosedEventsLevelsOffWhileAShardIsDown"),

@@ -69,6 +69,8 @@ func (s *Server) importEntries(ctx context.Context, req *api.ImportRequest) (map
 		if err != nil {
 			return nil, invalid("record %d: %w", i+1, err)
 		}
+		record = record.Shown(r.GetAlias())
+		record.OwnFlow = record.OwnFlow || route.Carries(record.Trace.Details) // only our prober carries hops
 		parsed, vps = append(parsed, record), append(vps, record.VP)
 	}
 	pack := req.GetBulk()

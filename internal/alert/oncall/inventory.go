@@ -118,16 +118,11 @@ func (d *Desk) InventorySince(ctx context.Context, version []byte) (iter.Seq[*ap
 func (d *Desk) SetInventory(ctx context.Context, req *api.SetInventoryRequest) (*api.Ack, error) {
 	inv := inventory{Format: inventoryFormat, Inventory: ports.Inventory{Ports: map[route.Addr]ports.Port{}, Bits: map[route.Addr]int{}}}
 	for i, in := range req.GetInterfaces() {
-		addr, err := wire.ParseAddr(in.GetAddress())
+		addr, err := wire.ParseInterface(in)
 		if err != nil {
 			return nil, refuse(connect.CodeInvalidArgument, "interface %d: %w", i+1, err)
 		}
-		if err := wire.CheckNames(in.GetRouter(), in.GetName(), in.GetSite()); err != nil {
-			return nil, refuse(connect.CodeInvalidArgument, "%s: %w", addr, err)
-		}
-		if bits := int(in.GetPrefixLength()); bits > addr.IP().BitLen() {
-			return nil, refuse(connect.CodeInvalidArgument, "%s: %d is too long for a prefix", addr, bits)
-		} else if bits > 0 {
+		if bits := int(in.GetPrefixLength()); bits > 0 {
 			inv.Bits[addr] = bits
 		}
 		inv.Ports[addr] = ports.Port{Router: in.GetRouter(), Name: in.GetName(), Site: in.GetSite()}

@@ -42,10 +42,8 @@ func Decode(text []byte) ([]route.Record, error) {
 			return nil, err
 		}
 		// Release 0.1.0 marked no alias. Only its prober found them, whose traces are of its own flow, or of an event.
-		if reachedElsewhere(parsed.Route, dest) && !t.Alias && !l.OwnFlow && l.State == "" {
-			parsed.Route.Stop = route.Gap
-		}
-		records = append(records, route.Record{VP: l.VP, Dest: dest, Trace: parsed, OwnFlow: l.OwnFlow})
+		record := route.Record{VP: l.VP, Dest: dest, Trace: parsed, OwnFlow: l.OwnFlow}
+		records = append(records, record.Shown(t.Alias || l.State != ""))
 	}
 	return records, nil
 }

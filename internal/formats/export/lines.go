@@ -65,17 +65,12 @@ func lineOfPath(p Path) line {
 	return l
 }
 
-// reachedElsewhere reports whether a route is said to arrive, though its last hop is not dest.
-func reachedElsewhere(r route.Route, dest route.Addr) bool {
-	return r.Stop == route.Reached && r.At(len(r.Hops)) != dest
-}
-
 func traceOf(t *route.Trace, dest route.Addr) *trace {
 	if t == nil {
 		return nil
 	}
 	out := &trace{Stop: t.Route.Stop.String(), Code: t.Route.Code, Mixed: t.Mixed, Hops: make([]hop, len(t.Route.Hops))}
-	if out.Alias = reachedElsewhere(t.Route, dest); t.At != 0 {
+	if out.Alias = t.Route.ReachesElsewhere(dest); t.At != 0 {
 		out.At = t.At.Std()
 	}
 	for i, addr := range t.Route.Hops {

@@ -125,7 +125,7 @@ func (r row) mayBeLength(i int, ip netip.Addr, wary bool) bool {
 		return false
 	case slashed || extentName.MatchString(name):
 		return true
-	case name != "" && (!wary || countName.MatchString(name) && namedKey(r.header) >= 0): // otherwise the header may be a title
+	case name != "" && (!wary || countName.MatchString(name) && addressKey.named(r.header) >= 0): // otherwise the header may be a title
 		return false
 	case i == r.key+1:
 		return n <= uint64(ip.BitLen()) || wary && n < 256 || wary && startsBlock(ip, n)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -20,6 +21,11 @@ type Interface struct {
 	Router, Name, Site string
 	// PrefixLength is that of its subnet, or zero if the table does not say.
 	PrefixLength int
+}
+
+// Message returns it as requests hold it.
+func (p Interface) Message() *api.Interface {
+	return &api.Interface{Address: p.Addr.IP().String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(p.PrefixLength)}
 }
 
 // Inventory reads a table of address, router, interface and site. With a header, the columns may be in any order.
@@ -76,7 +82,8 @@ func (r row) port() (Interface, error) {
 	if !strings.Contains(r.cell(r.key), "/") {
 		port.PrefixLength, err = parseMask(r.cell(mask), prefix.Addr())
 	}
-	return port, cmp.Or(err, r.secondAddress(beginsWithAddress, read...), r.aligned(), wire.CheckNames(port.Router, port.Name, port.Site))
+	_, errServer := wire.ParseInterface(port.Message())
+	return port, cmp.Or(err, r.secondAddress(beginsWithAddress, read...), r.aligned(), errServer)
 }
 
 // parseMask reads "255.255.255.252", "/30" or "30". An empty cell gives zero.

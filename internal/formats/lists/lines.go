@@ -20,6 +20,7 @@ type sheet struct {
 	// lines are without their comments.
 	lines     []string
 	separator rune
+	key       keyKind
 	// remarks are the lines that were comments from their start.
 	remarks []remark
 }
@@ -36,16 +37,13 @@ var (
 	trailing = regexp.MustCompile(`^(\s*[[:xdigit:]]*[.:][[:xdigit:].:/]+\s*)#|^((?:[^"]|"[^"]*")*?)\s#(?:\s|$)`)
 )
 
-func readSheet(data []byte) (*sheet, error) { return readSheetOf(data, isPrefix) }
-
-// readSheetOf reads a table of which every row has a cell that isKey.
-func readSheetOf(data []byte, isKey func(string) bool) (*sheet, error) {
+func readSheet(data []byte, key keyKind) (*sheet, error) {
 	var text strings.Builder
 	text.Grow(len(data))
 	if _, err := io.Copy(&text, input.Text(bytes.NewReader(data))); err != nil {
 		return nil, err
 	}
-	s := &sheet{lines: strings.SplitN(lineEnds.Replace(text.String()), "\n", maxLines+1)}
+	s := &sheet{key: key, lines: strings.SplitN(lineEnds.Replace(text.String()), "\n", maxLines+1)}
 	if len(s.lines) > maxLines && s.lines[maxLines] != "" {
 		return nil, fmt.Errorf("a list may have %d lines at most", maxLines)
 	}
@@ -71,7 +69,7 @@ func readSheetOf(data []byte, isKey func(string) bool) (*sheet, error) {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 	}
-	s.separator = separator(s.lines, isKey)
+	s.separator = separator(s.lines, key.is)
 	for i := range s.lines {
 		if s.separator != ';' {
 			s.setAside(i, ";")

@@ -20,29 +20,16 @@ var relations = map[string]api.Relation{
 }
 
 func parseNetworks(data []byte) (networks []*api.Network, err error) {
-	s, err := readSheetOf(data, isRelation)
+	s, err := readSheet(data, relationKey)
 	if err != nil {
 		return nil, err
 	}
-	header, byAS := []string{"asn", "relation", "name", "address"}, map[uint32]*api.Network{}
-	title, headed := 0, false
-	err = s.eachRecord(func(line int, cells []string) error {
-		switch {
-		case headsNetworks(cells):
-			header, headed = columnNames(cells), true
-			return nil
-		case headed || len(networks) > 0:
-		case !isASN(cells[0]) && !slices.ContainsFunc(cells, isPrefix) && (!slices.ContainsFunc(cells, isRelation) || s.separator == ' ' && !slices.ContainsFunc(cells, isASN)):
-			title = cmp.Or(title, line)
-			return nil
-		default:
-			for _, r := range s.remarks {
-				if names := split(r.text, s.separator); r.line < line && headsNetworks(names) && isASN(row{cells: cells}.cell(row{header: columnNames(names)}.column(originNames...))) {
-					header = columnNames(names)
-				}
-			}
+	byAS := map[uint32]*api.Network{}
+	err = s.eachRow(func(r row) error {
+		if r.column(originNames...) < 0 && relationKey.named(r.header) < 0 {
+			r.header = []string{"asn", "relation", "name", "address"}
 		}
-		n, err := row{cells: cells, header: header, separator: s.separator}.network()
+		n, err := r.network()
 		if err != nil {
 			return err
 		}
@@ -57,20 +44,21 @@ func parseNetworks(data []byte) (networks []*api.Network, err error) {
 		}
 		return nil
 	})
-	if err == nil && title > 0 && !headed && len(networks) == 0 {
-		err = fmt.Errorf("line %d: the file has text, but no row of asn,relation,name,address", title)
-	}
 	return whole(networks, err)
 }
 
-var relationNames = []string{"relation", "relationship", "role", "type"}
+var relationKey = keyKind{
+	what:  "row of asn,relation,name,address",
+	names: []string{"relation", "relationship", "role", "type"},
+	is:    isRelation,
+	// A title may have a word such as "transit", or a number, but does not begin with an AS number.
+	inRow: func(cells []string) bool {
+		return isASN(row{cells: cells}.cell(0)) || slices.ContainsFunc(cells, isPrefix) ||
+			slices.ContainsFunc(cells, isRelation) && (slices.ContainsFunc(cells, isASN) || slices.IndexFunc(cells, isRelation) == 1)
+	},
+}
 
 func isRelation(cell string) bool { return relations[strings.ToLower(cell)] != 0 }
-
-func headsNetworks(cells []string) bool {
-	names := row{header: columnNames(cells)}
-	return names.column(originNames...) >= 0 && names.column(relationNames...) >= 0 && !slices.ContainsFunc(cells, isASN)
-}
 
 func isASN(cell string) bool {
 	_, err := wire.ParseASN(cell)
@@ -82,7 +70,7 @@ func (r row) network() (*api.Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: each row is asn,relation,name,address, and a relation is own, customer, peer or transit", err)
 	}
-	relation, addresses := r.cell(r.column(relationNames...)), r.column("address", "addresses", "ip", "ip_address")
+	relation, addresses := r.cell(relationKey.named(r.header)), r.column("address", "addresses", "ip", "ip_address")
 	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column("name", "as_name", "description"))}
 	if n.Relation == 0 {
 		return nil, fmt.Errorf("the relation %.80q is none of own, customer, peer, transit", relation)

@@ -9,12 +9,12 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// row is one line of a table that is keyed by an address or prefix.
+// row is one line of a table.
 type row struct {
 	cells []string
 	// header is nil if the table has none. Its names are in lower case, with "_" between words.
 	header []string
-	// key is the column of the address.
+	// key is the column that every row must have, as a rule that of its address.
 	key       int
 	separator rune
 }
@@ -54,23 +54,28 @@ func (r row) aligned() error {
 	return nil
 }
 
-var keyNames = []string{"destination", "dest", "dst", "target", "address", "ip_address", "ip", "addr", "prefix", "network", "cidr", "subnet"}
-
-// namedKey returns the column whose name says that it holds the address, or -1.
-func namedKey(header []string) int { return row{header: header}.column(keyNames...) }
-
-// eachRow visits the rows of a table. What stands above the first address is a title, then perhaps a header.
+// eachRow visits the rows of a table of addresses.
 func eachRow(data []byte, visit func(row) error) error {
-	s, err := readSheet(data)
+	s, err := readSheet(data, addressKey)
 	if err != nil {
 		return err
 	}
+	key := -1
+	err = s.eachRow(func(r row) error {
+		key = r.key
+		return visit(r)
+	})
+	return cmp.Or(err, s.rowsAmongRemarks(key))
+}
+
+// eachRow visits the rows. What stands above the first is a title, then perhaps a header.
+func (s *sheet) eachRow(visit func(row) error) error {
 	var header []string
 	var above []heading
 	key, title, widest := -1, 0, s.widestRow()
-	err = s.eachRecord(func(line int, cells []string) error {
+	err := s.eachRecord(func(line int, cells []string) error {
 		switch {
-		case key < 0 && !meantAsRow(cells) && (namedKey(header) < 0 || namedKey(columnNames(cells)) >= 0):
+		case key < 0 && !s.key.inRow(cells) && (s.key.named(header) < 0 || s.key.named(columnNames(cells)) >= 0):
 			header, title = s.headerNames(cells), cmp.Or(title, line)
 			above = append(above[max(len(above)-mostAbove, 0):], heading{line, header})
 			return nil
@@ -78,8 +83,8 @@ func eachRow(data []byte, visit func(row) error) error {
 			if header = s.headerOf(above, line, cells, widest); repeatedName(header) != "" {
 				return fmt.Errorf("two columns are headed %q", repeatedName(header))
 			}
-			key = findKey(header, cells)
-		case header != nil && !isPrefix(row{cells: cells}.cell(key)) && slices.Equal(header, s.headerNames(cells)):
+			key = s.key.find(header, cells)
+		case header != nil && !s.key.is(row{cells: cells}.cell(key)) && slices.Equal(header, s.headerNames(cells)):
 			return nil // Files that were joined repeat their header.
 		}
 		return visit(row{cells, header, key, s.separator})
@@ -87,21 +92,21 @@ func eachRow(data []byte, visit func(row) error) error {
 	if err == nil && s.separator == ' ' && widest > 1 && widest < len(header) {
 		return fmt.Errorf("the header has %d words, and no row over %d cells: join the words of a name with _", len(header), widest)
 	}
-	if err == nil && key < 0 && title > 0 && namedKey(header) < 0 {
-		return fmt.Errorf("line %d: the file has text, but no IP address or prefix", title)
+	if err == nil && key < 0 && title > 0 && s.key.named(header) < 0 {
+		return fmt.Errorf("line %d: the file has text, but no %s", title, s.key.what)
 	}
-	return cmp.Or(err, s.rowsAmongRemarks(key))
+	return err
 }
 
 // knownName reports whether some column has a name that a list gives a meaning.
 func knownName(header []string) bool {
-	return row{header: header}.column(slices.Concat(keyNames, routerNames, originNames, []string{"weight"})...) >= 0
+	return row{header: header}.column(slices.Concat(addressKey.names, routerNames, originNames, []string{"weight"})...) >= 0
 }
 
 // widestRow returns the most cells that a row has. It must be called before eachRecord.
 func (s *sheet) widestRow() (widest int) {
 	for _, line := range s.lines {
-		if cells := split(line, s.separator); len(cells) > widest && meantAsRow(cells) {
+		if cells := split(line, s.separator); len(cells) > widest && s.key.inRow(cells) {
 			widest = len(cells)
 		}
 	}
@@ -133,13 +138,13 @@ func (s *sheet) headerOf(above []heading, line int, first []string, widest int) 
 // namesAddress reports whether the name over a row's address is one such as "ip" or "Customer IP".
 func namesAddress(names, cells []string) bool {
 	name := row{header: names}.name(slices.IndexFunc(cells, isPrefix))
-	return slices.Contains(keyNames, name[strings.LastIndex(name, "_")+1:])
+	return slices.Contains(addressKey.names, name[strings.LastIndex(name, "_")+1:])
 }
 
 // heads reports whether a line of text can be the header of the first row.
 func (s *sheet) heads(names, first []string, widest int) bool {
 	named := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" }))
-	return namedKey(names) >= 0 || len(names) > 1 && slices.Contains(names, "weight") ||
+	return s.key.named(names) >= 0 || len(names) > 1 && slices.Contains(names, "weight") ||
 		len(names) == len(first) && !slices.Contains(names[1:], "") && named > 0 ||
 		s.separator != ' ' && len(names) >= len(first) && named > 1 && (named <= widest || knownName(names)) // a title may have commas too
 }
@@ -156,10 +161,10 @@ func (s *sheet) remarkedHeader(line int, first []string) heading {
 		}
 		cells := split(r.text, s.separator)
 		names := row{header: columnNames(cells)}
-		if len(cells) < max(2, width) || meantAsRow(cells) {
+		if len(cells) < max(2, width) || s.key.inRow(cells) {
 			continue
 		}
-		if isPrefix(row{cells: first}.cell(namedKey(names.header))) ||
+		if s.key.is(row{cells: first}.cell(s.key.named(names.header))) ||
 			len(cells) <= len(first) && s.separator != ' ' && (knownName(names.header) || namesAddress(names.header, first)) {
 			return heading{r.line, names.header}
 		}
@@ -179,24 +184,6 @@ func (s *sheet) rowsAmongRemarks(key int) error {
 		}
 	}
 	return nil
-}
-
-// findKey picks the address column from the first row.
-func findKey(header, first []string) int {
-	for _, name := range keyNames {
-		if key := slices.Index(header, name); isPrefix(row{cells: first}.cell(key)) {
-			return key
-		}
-	}
-	if length := (row{header: header, cells: first}).lengthColumn(); length >= 0 && length == namedKey(header) && namesAddress(header, first) {
-		return slices.IndexFunc(first, isPrefix)
-	}
-	for _, key := range []int{namedKey(header), slices.IndexFunc(first, isPrefix), slices.IndexFunc(first, meantAsAddress)} {
-		if key >= 0 {
-			return key
-		}
-	}
-	return 0
 }
 
 func repeatedName(header []string) string {

@@ -50,7 +50,7 @@ func Inventory(path string) (*api.SetInventoryRequest, error) {
 	ports, err := lists.Inventory(path)
 	req := &api.SetInventoryRequest{}
 	for _, p := range ports {
-		req.Interfaces = append(req.Interfaces, &api.Interface{Address: p.Addr.String(), Router: p.Router, Name: p.Name, Site: p.Site, PrefixLength: uint32(p.PrefixLength)})
+		req.Interfaces = append(req.Interfaces, p.Message())
 	}
 	return req, err
 }

@@ -119,8 +119,14 @@ func TestTheMemoryOfTheFirstReleaseIsTakenOver(t *testing.T) {
 
 func TestAnInventoryThatTheClusterWouldRefuseIsNotRead(t *testing.T) {
 	files := Files{Inventory: filepath.Join(t.TempDir(), "inventory.csv")}
-	write(t, files.Inventory, "address,router,interface\n198.51.100.1,core,"+strings.Repeat("x", 200))
-	if _, err := files.Read(); err == nil || !strings.Contains(err.Error(), "bytes at most") {
-		t.Errorf("got %v", err)
+	for row, want := range map[string]string{
+		"198.51.100.1,core," + strings.Repeat("x", 200): "bytes at most",
+		"0.0.0.0,core,et0": "line 2: 0.0.0.0 is not the address of a host",
+		"::/64,core,et0":   "line 2: :: is not the address of a host",
+	} {
+		write(t, files.Inventory, "address,router,interface\n"+row)
+		if _, err := files.Read(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", row, err)
+		}
 	}
 }

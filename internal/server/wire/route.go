@@ -109,6 +109,7 @@ func parseDetails(hops []*api.Hop) ([]route.Detail, error) {
 // Record converts a record for import.
 func Record(r route.Record) *api.Record {
 	out := &api.Record{VantagePoint: string(r.VP), Destination: r.Dest.String(), Route: Route(r.Trace), OwnFlow: r.OwnFlow}
+	out.Alias = !r.OwnFlow && r.Trace.Route.ReachesElsewhere(r.Dest) // the reader of its file has judged that
 	if len(r.Trace.Details) > 0 {
 		out.Route.Details = Details(r.Trace, nil)
 	}

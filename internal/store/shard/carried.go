@@ -13,7 +13,7 @@ import (
 
 // carriesStaleHops reports whether a trace took hops from another route than the one that the path had when it was made.
 func (v *VantagePoint) carriesStaleHops(d routeset.Dest, t storedTrace) bool {
-	if !carries(t.Details) {
+	if !route.Carries(t.Details) {
 		return false
 	}
 	if t.At > t.held.At {
@@ -23,10 +23,6 @@ func (v *VantagePoint) carriesStaleHops(d routeset.Dest, t storedTrace) bool {
 	c := v.course(d)
 	then := c[c.inForce(t.At-1)]
 	return t.At.Sub(then.began) < probe.OrderLife+traceSpan && !carriedFrom(then.route, t.Trace)
-}
-
-func carries(details []route.Detail) bool {
-	return slices.ContainsFunc(details, func(d route.Detail) bool { return d.Carried })
 }
 
 // carriedFrom reports whether r has all the hops that a trace carried, and the trace measured wherever it departs from r.
@@ -42,7 +38,7 @@ func carriedFrom(r route.Route, t route.Trace) bool {
 		if len(z.Joined()) == 0 && (t.Route.Stop != route.Dark || from < len(t.Route.Hops)) {
 			from, to = max(from-1, 0), min(to+1, len(t.Details))
 		}
-		if carries(t.Details[from:to]) {
+		if route.Carries(t.Details[from:to]) {
 			return false
 		}
 	}

@@ -63,7 +63,7 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		a.importRecord1(vp, d, r, t)
 		return
 	}
-	if record.OwnFlow && carries(r.Details) { // that must outlast the row
+	if record.OwnFlow && route.Carries(r.Details) { // that must outlast the row
 		r.source = routeset.ImportedInPart
 	}
 	held, bare := t.held, len(r.Details) == 0

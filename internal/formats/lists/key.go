@@ -1,0 +1,42 @@
+package lists
+
+import "slices"
+
+// keyKind describes the cell that every row of a table has, by which rows are told from titles and headers.
+type keyKind struct {
+	// what names it in errors.
+	what string
+	// names are the headings of its column.
+	names []string
+	is    func(cell string) bool
+	// inRow also holds for a row with a mistake, which must be refused and not passed over.
+	inRow func(cells []string) bool
+}
+
+var addressKey = keyKind{
+	what:  "IP address or prefix",
+	names: []string{"destination", "dest", "dst", "target", "address", "ip_address", "ip", "addr", "prefix", "network", "cidr", "subnet"},
+	is:    isPrefix,
+	inRow: meantAsRow,
+}
+
+// named returns the column whose name says that it holds the key, or -1.
+func (k keyKind) named(header []string) int { return row{header: header}.column(k.names...) }
+
+// find picks the key's column from the first row.
+func (k keyKind) find(header, first []string) int {
+	for _, name := range k.names {
+		if key := slices.Index(header, name); k.is(row{cells: first}.cell(key)) {
+			return key
+		}
+	}
+	if length := (row{header: header, cells: first}).lengthColumn(); length >= 0 && length == k.named(header) && namesAddress(header, first) {
+		return slices.IndexFunc(first, k.is)
+	}
+	for _, key := range []int{k.named(header), slices.IndexFunc(first, k.is), slices.IndexFunc(first, meantAsAddress)} {
+		if key >= 0 {
+			return key
+		}
+	}
+	return 0
+}
