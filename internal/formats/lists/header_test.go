@@ -120,3 +120,14 @@ func TestAnOriginMayBeForOneAddress(t *testing.T) {
 		t.Error(got.Len(), err)
 	}
 }
+
+func TestAFailedFormulaIsNoComment(t *testing.T) {
+	_, errExclusions := parseExclusions([]byte("prefix,note\n#N/A,abuse desk\n192.0.2.0/24,asked\n"))
+	_, errDestinations := parseDestinations([]byte("192.0.2.1\n#REF!\n"))
+	_, errNetworks := parseNetworks([]byte("1,own\n#DIV/0!,peer\n"))
+	for i, err := range []error{errExclusions, errDestinations, errNetworks} {
+		if err == nil || !strings.HasPrefix(err.Error(), `line 2: "#`) {
+			t.Errorf("list %d: got %v", i, err)
+		}
+	}
+}

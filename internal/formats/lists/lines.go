@@ -54,7 +54,7 @@ func readSheet(data []byte, key keyKind) (*sheet, error) {
 			return nil, fmt.Errorf("line %d: a line may be %d KiB long at most", i+1, maxLine>>10)
 		}
 		tabs := strings.Count(strings.TrimSpace(line), "\t")
-		if s.setAside(i, "#", "% ", "// ") {
+		if !beginsWithError(line) && s.setAside(i, "#", "% ", "// ") {
 			if !inRows {
 				remarkedTabs = max(remarkedTabs, tabs)
 			}
@@ -77,6 +77,13 @@ func readSheet(data []byte, key keyKind) (*sheet, error) {
 	}
 	slices.SortFunc(s.remarks, func(a, b remark) int { return a.line - b.line })
 	return s, nil
+}
+
+var spreadsheetError = regexp.MustCompile(`^#(N/A|NAME\?|(DIV/0|NULL|NUM|REF|VALUE|SPILL|CALC|ERROR)!)\s*($|[\t;,|])`)
+
+// beginsWithError tells a row whose first cell's formula failed from a comment.
+func beginsWithError(line string) bool {
+	return strings.HasPrefix(line, "#") && spreadsheetError.MatchString(line)
 }
 
 // uncommented cuts the comment off a line. It never cuts off a line's only address, since the rest could pass for a title.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -60,13 +61,16 @@ var relationKey = keyKind{
 
 func isRelation(cell string) bool { return relations[strings.ToLower(cell)] != 0 }
 
+// oneASN takes "7.0" as parseWhole does.
+func oneASN(cell string) (route.ASN, error) { return wire.ParseASN(strings.TrimSuffix(cell, ".0")) }
+
 func isASN(cell string) bool {
-	_, err := wire.ParseASN(cell)
+	_, err := oneASN(cell)
 	return err == nil
 }
 
 func (r row) network() (*api.Network, error) {
-	as, err := wire.ParseASN(r.cell(r.column(originNames...)))
+	as, err := oneASN(r.cell(r.column(originNames...)))
 	if err != nil {
 		return nil, fmt.Errorf("%w: each row is asn,relation,name,address, and a relation is own, customer, peer or transit", err)
 	}
