@@ -86,7 +86,7 @@ func TestNoPageOrCountIsTornAcrossShards(t *testing.T) {
 	req := &api.ListPathsRequest{Filter: &api.PathFilter{Prefix: "203.0.8.0/21"}}
 	s := query.New(catchingUp{w.still(), &mu, func(index int) {
 		if holds++; holds > 50 {
-			w.do(index, shard.Entry{Edits: w.cat.Edits()})
+			w.states[index].Do(&shard.Entry{Now: w.now, Edits: w.cat.Edits()}, w.rows[index])
 		}
 	}})
 	first := must(s.CountPaths(t.Context(), req)).GetPaths()
