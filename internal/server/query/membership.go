@@ -92,8 +92,9 @@ func (a *answer) news(text string, id event.ID) (from cursor, events []*event.Ev
 		err = errToken
 	}
 	// A reader has had nothing of the shards that were added since, and is owed all that they have had meanwhile.
+	// A new reader is owed all from now, however many updates pass before a shard's accounts have their turn.
 	for len(from.Shards) < a.countShards() {
-		from.Shards = append(from.Shards, shardMark{Book: from.Book})
+		from.Shards = append(from.Shards, shardMark{Book: bookMark{Version: from.Book.Version, Now: cmp.Or(from.Book.Now, to.Now)}})
 	}
 	events = slices.DeleteFunc(events, func(e *event.Event) bool { return !shown(e) || text == "" && id == 0 && e.Status != event.Open })
 	return from, events, to, err

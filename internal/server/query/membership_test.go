@@ -228,3 +228,29 @@ func TestAnUpdateIsWholeThoughAnotherServersCatalogLags(t *testing.T) {
 	}
 	w.compare(&members, e, nil)
 }
+
+func TestANewFollowerGetsAnEventThatClosesWhileItFetchesTheNumbering(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	var more []route.Addr
+	for i := range 40_000 {
+		more = append(more, addr(fmt.Sprintf("2001:db8::%x", i)))
+	}
+	w.do(0, shard.Entry{Tracking: &shard.Tracking{Add: more}})
+	closeIt := sync.OnceFunc(func() {
+		w.undo(e)
+		w.pass(time.Minute)
+	})
+	var members client.Members
+	for more := true; more; closeIt() {
+		u := must(query.New(w.still()).GetMembership(t.Context(), &api.MembershipRequest{Cursor: members.Cursor}))
+		if more = u.GetMore(); members.Apply(u) != nil {
+			t.Fatal("an update could not be applied")
+		}
+	}
+	changed := 0
+	for range members.Paths(uint64(e.ID), api.PathState_PATH_STATE_CHANGED) {
+		changed++
+	}
+	want(t, "changed paths in the copy", changed, 1)
+}
