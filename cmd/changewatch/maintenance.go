@@ -21,7 +21,7 @@ type maintenanceCmd struct {
 	List  listWindowsCmd `cmd:"" default:"withargs" help:"List the windows."`
 	Add   addWindowCmd   `cmd:"" help:"Plan a window, or change one of the same name."`
 	End   endWindowCmd   `cmd:"" help:"End a window now, or cancel one that has not begun."`
-	Paths unreturnedCmd  `cmd:"" help:"List the paths that a window's events moved and that have not come back."`
+	Paths unreturnedCmd  `cmd:"" help:"List the paths that a window's events moved and that are not known to be back."`
 }
 
 type listWindowsCmd struct{ remote }

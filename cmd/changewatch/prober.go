@@ -32,7 +32,7 @@ type proberCmd struct {
 	Servers []string `help:"The cluster's servers." placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"CHANGEWATCH_SERVERS" aliases:"server"`
 	Data    string   `required:"" type:"path" placeholder:"DIR" help:"Where results wait until the cluster has saved them."`
 
-	JoinTokenFile string `group:"Enrolment" placeholder:"FILE" help:"A file that holds a join token; or put the token in CHANGEWATCH_JOIN_TOKEN. It is needed only once."`
+	JoinTokenFile string `group:"Enrolment" placeholder:"FILE" help:"A file that holds a join token; or put the token in CHANGEWATCH_JOIN_TOKEN. It is needed only while the prober has no identity."`
 	Identity      string `group:"Enrolment" placeholder:"FILE" help:"Where the prober keeps its key and certificate, in place of identity.pem in --data."`
 
 	Raw       bool     `required:"" xor:"network" group:"Network" help:"Send real packets to the real network. Needs Linux and CAP_NET_RAW."`
