@@ -19,6 +19,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [A share for every kind of work](shares.md)
 - [The audit](audit.md)
 - [Locating an event](locating.md)
+- [Whether a fault is at a place](places.md)
 - [Predicting a moved path's new route](predicted-routes.md)
 - [Hints from the routers](router-feeds.md)
 - [Holding discovery to the cap](hop-cap.md)

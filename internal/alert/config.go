@@ -142,17 +142,6 @@ func (r Rule) Filter() *api.PathFilter {
 	return &api.PathFilter{VantagePoint: r.VantagePoint, Prefix: r.Prefix, Asn: r.AS, Labels: r.Labels, VantagePointLabels: r.VantagePointLabels}
 }
 
-// Concerns reports whether an event is where the rule looks. One that cannot be placed may be, and must not go untold.
-func (r Rule) Concerns(l *api.Locality) bool {
-	n := l.GetNeighbour()
-	isNeighbour := func(text string) bool {
-		as, _ := wire.ParseASN(text)
-		return as != 0 && uint32(as) == n.GetAsn() || text == api.Name(n.GetRelation())
-	}
-	return l == nil || l.GetSide() == api.Side_SIDE_UNKNOWN ||
-		(len(r.Where) == 0 || slices.Contains(r.Where, api.Name(l.GetSide()))) && (len(r.Neighbours) == 0 || slices.ContainsFunc(r.Neighbours, isNeighbour))
-}
-
 // Least returns the fewest reported paths with which an event can match, given how many pass the filters.
 func (r Rule) Least(tracked uint32) uint32 {
 	return max(1, r.MinPaths, r.MinUnreachable, r.share(tracked))

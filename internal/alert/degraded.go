@@ -39,12 +39,12 @@ type DegradationSight struct {
 
 func (r Rule) onDegradations() bool { return r.MinDelay != 0 || r.MinLoss != 0 }
 
-// Minds reports whether what arises at a link passes the rule's thresholds of delay and loss, and is where the rule looks.
+// Minds reports whether what arises at a link passes the rule's thresholds of delay and loss, and shows at its vantage point.
 func (r Rule) Minds(q *api.Quality) bool {
 	const here = api.Level_LEVEL_ARISES_HERE
 	return (r.MinDelay == 0 || q.GetDelay() == here && q.GetAddedMs() >= float32(r.MinDelay)/float32(time.Millisecond)) &&
 		(r.MinLoss == 0 || q.GetLoss() == here && q.GetLossPercent() >= float32(r.MinLoss)) &&
-		(r.VantagePoint == "" || r.VantagePoint == cmp.Or(q.GetVantagePoint(), r.VantagePoint)) && r.Concerns(q.GetLocality())
+		(r.VantagePoint == "" || r.VantagePoint == cmp.Or(q.GetVantagePoint(), r.VantagePoint))
 }
 
 // FollowDegradations takes in all that go on or have lately ended, as of a minute.

@@ -9,7 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// Place is a hop, with all that a window may call it by. It stands for its router and the link into it.
+// Place is a hop, with all that an operator may call it by. It stands for its router and the link into it.
 type Place struct {
 	Addr  route.Addr
 	AS    uint32
@@ -18,17 +18,28 @@ type Place struct {
 	RouterOnly, Port bool
 	// Detour says that the paths have come to it, and that the event's cause is elsewhere.
 	Detour bool
-	// Downstream says that a path left it together with an earlier hop.
-	Downstream bool
+	// Bystander says that a path left it together with a hop that is likelier to be the reason.
+	Bystander bool
 }
+
+// Area is what an operator has named, in a window, a rule or a question.
+type Area struct {
+	// Hops are addresses, prefixes and the inventory's names.
+	Hops []string
+	ASNs []uint32
+	Scope
+}
+
+// Has reports whether a place is in the area.
+func (a Area) Has(p Place) bool { return slices.Contains(a.ASNs, p.AS) || p.among(a.Hops, a.Scope) }
 
 // Site is what is known of where a fault is.
 type Site struct {
 	// Places are those of its cause. Shifts has, for some of its paths, the hops that each left or took.
 	Places []Place
 	Shifts [][]Place
-	// Suspects are all the places that probes have not cleared. There are none if those are too many to list.
-	Suspects []Place
+	// Backed are the places for which more speaks than that paths have left them: the best guess, and the suspects that routers have spoken of.
+	Backed []Place
 	// AtRouter says that the cause is surely a router. One of its links may carry most of the paths, and not be to blame.
 	AtRouter bool
 	// VantagePoints are those at which it shows. They are needed only while a window names some.
@@ -37,7 +48,7 @@ type Site struct {
 	Scopes map[string]Scope
 }
 
-// Scope is what the inventory says of a window's hops.
+// Scope is what the inventory says of an area's hops.
 type Scope struct {
 	// Private says that one has a private address. The window's vantage points then tell only whose address that is.
 	Private bool
@@ -51,17 +62,20 @@ func (w *Window) explains(site Site) bool {
 	scope := site.Scopes[plan.GetName()]
 	unnamed := func(vp string) bool { return !slices.Contains(plan.GetVantagePoints(), vp) }
 	within := len(site.VantagePoints) > 0 && !slices.ContainsFunc(site.VantagePoints, unnamed)
+	area := Area{plan.GetHops(), plan.GetAsns(), scope}
 	own := func(p Place) bool {
+		if p.Addr.Local() && !within { // it is another router at each vantage point
+			p = Place{AS: p.AS, Detour: p.Detour}
+		}
 		// Any fault may send paths to a port that is being worked on. That is the work's own doing only if it had moved them off for good.
-		// A private address is another router at each vantage point.
-		return (!p.Detour || w.Settled) && (slices.Contains(plan.GetAsns(), p.AS) || (within || !p.Addr.Local()) && p.among(plan.GetHops(), scope))
+		return (!p.Detour || w.Settled) && area.Has(p)
 	}
 	if within && !scope.Private || slices.ContainsFunc(site.Places, own) {
 		return true
 	}
-	suspected, shifted := len(site.Suspects) == 0 || slices.ContainsFunc(site.Suspects, own), 0
+	backed, shifted := slices.ContainsFunc(site.Backed, own), 0
 	for _, hops := range site.Shifts {
-		if slices.ContainsFunc(hops, func(p Place) bool { return (suspected || !p.Downstream) && own(p) }) {
+		if slices.ContainsFunc(hops, func(p Place) bool { return (backed || !p.Bystander) && own(p) }) {
 			shifted++
 		}
 	}

@@ -183,7 +183,7 @@ func (s *State) tag(sight *Sight, now route.Time) {
 		}
 		plan := w.Plan.Is
 		i, tagged := slices.BinarySearch(plan.GetEventIds(), e.GetId())
-		if covers := w.covers(sight); covers && !tagged {
+		if covers := w.explains(sight.Site); covers && !tagged {
 			plan.EventIds = slices.Insert(plan.EventIds, i, e.GetId())
 		} else if !covers && tagged && e.GetTally().GetReported() > 0 {
 			plan.EventIds = slices.Delete(plan.EventIds, i, i+1)
@@ -195,13 +195,8 @@ func (s *State) tag(sight *Sight, now route.Time) {
 // NeedsShifts reports whether the hops that an event's paths left or took could bring it into a further window.
 func (s *State) NeedsShifts(sight *Sight) bool {
 	return slices.ContainsFunc(s.Windows, func(w *Window) bool {
-		return !w.Sealed && w.spans(wire.Time(sight.Event.GetBeganAt())) && len(w.Plan.Is.GetHops())+len(w.Plan.Is.GetAsns()) > 0 && !w.covers(sight)
+		return !w.Sealed && w.spans(wire.Time(sight.Event.GetBeganAt())) && len(w.Plan.Is.GetHops())+len(w.Plan.Is.GetAsns()) > 0 && !w.explains(sight.Site)
 	})
-}
-
-func (w *Window) covers(sight *Sight) bool {
-	namedAS := func(as uint32) bool { return slices.Contains(w.Plan.Is.GetAsns(), as) }
-	return w.explains(sight.Site) || slices.ContainsFunc(sight.Event.GetCause().GetAsns(), namedAS)
 }
 
 // Message is the alert's own, with a word on the work that was going on and does not cover it, since that may yet be the cause.

@@ -12,7 +12,6 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
 )
@@ -110,15 +109,17 @@ func (c *crier) step(ctx context.Context) error {
 	var sights []alert.DegradationSight
 	for _, d := range state.Degradations {
 		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
-		sight.Site = alert.Site{Places: notes.placesOf(sight.GetLatest().GetLink()), Scopes: scopes}
+		link := sight.GetLatest().GetLink()
+		sight.Site = alert.Site{Places: append(notes.placesOf(link), notes.networksOf(link)...), Scopes: scopes}
 		if vp := sight.GetLatest().GetVantagePoint(); vp != "" {
 			sight.Site.VantagePoints = []string{vp}
 		}
 		twins := notes.degradedTwins(d, state.Degradations)
-		if err := matchDegradation(ctx, host, cfg.DegradationRules(), sight.Degradation, twins); err != nil {
+		rules := slices.DeleteFunc(slices.Clone(cfg.DegradationRules()), func(r alert.Rule) bool { return !notes.concerns(r, link) })
+		if err := matchDegradation(ctx, host, rules, sight.Degradation, twins); err != nil {
 			return err
 		}
-		sight.Rules = untoldOfLink(sight.GetRules(), twins, alerts, sights)
+		sight.Rules = untoldOfLink(sight.GetRules(), slices.Concat(twins, notes.degradedReturns(d, state.Degradations)), alerts, sights)
 		sights = append(sights, sight)
 	}
 	_, err = c.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
@@ -131,20 +132,36 @@ func (c *crier) step(ctx context.Context) error {
 	return err
 }
 
-// degradedTwins returns the hops by which a degraded link is so in the other IP version too.
-func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradation) []string {
-	if d.Ended != 0 || d.Figures.Link.Onward || d.Figures.Link.Hop.Local() {
+// degradedTwins returns the other degradations that are of the same link, in the same direction: that in the other IP version
+// or, if its far end is silent, those that go by the other ports into its router.
+func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
+	link := d.Figures.Link
+	if d.Ended != 0 || link.Hop.Local() {
 		return nil
 	}
-	return wire.Addrs(slices.DeleteFunc(t.inventory.twins(d.Figures.Link.Hop), func(hop route.Addr) bool {
-		return !slices.ContainsFunc(all, func(o *quality.Degradation) bool { return o.Ended == 0 && o.Figures.Link == quality.Link{Hop: hop} })
-	}))
+	twins := t.inventory.twins(link.Hop)
+	return slices.DeleteFunc(slices.Clone(all), func(o *quality.Degradation) bool {
+		other := o.Figures.Link
+		same := slices.Contains(twins, other.Hop) || link.Onward && t.inventory.OneRouter(link.Hop, other.Hop)
+		return !same || o == d || o.Ended != 0 || other.Onward != link.Onward || other.Hop.Local()
+	})
+}
+
+// degradedReturns returns those that began with a degradation, and lead the other way between its router and silence.
+func (t territory) degradedReturns(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
+	opposite := func(out, in *quality.Figures) bool {
+		return out.Link.Onward && !in.Near.Answers() && out.Link.VP == in.Link.VP && t.inventory.OneRouter(out.Link.Hop, in.Link.Hop)
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(o *quality.Degradation) bool {
+		together := o.Ended == 0 && max(o.Began, d.Began)-min(o.Began, d.Began) <= 1
+		return !together || !opposite(&d.Figures, &o.Figures) && !opposite(&o.Figures, &d.Figures)
+	})
 }
 
 // untoldOfLink leaves out the rules under which one of a link's twins has an alert, or is about to.
-func untoldOfLink(rules, twins []string, alerts *alert.State, sights []alert.DegradationSight) []string {
+func untoldOfLink(rules []string, twins []*quality.Degradation, alerts *alert.State, sights []alert.DegradationSight) []string {
 	without := func(d *api.Degradation) {
-		if d.GetEndedAt() == nil && slices.Contains(twins, d.GetLatest().GetHop()) {
+		if d.GetEndedAt() == nil && slices.ContainsFunc(twins, func(twin *quality.Degradation) bool { return idOf(twin) == d.GetId() }) {
 			rules = slices.DeleteFunc(rules, func(rule string) bool { return slices.Contains(d.GetRules(), rule) })
 		}
 	}
@@ -157,13 +174,13 @@ func untoldOfLink(rules, twins []string, alerts *alert.State, sights []alert.Deg
 	return rules
 }
 
-// onward estimates how many of so many paths through a hop go on to one that does not answer, or to their destination.
-func onward(ctx context.Context, host Host, hop string, filter *api.PathFilter, paths uint32) (uint32, error) {
+// onward estimates how many of so many paths through some ports of a router go on to a hop that does not answer, or to their destination.
+func onward(ctx context.Context, host Host, ports []string, filter *api.PathFilter, paths uint32) (uint32, error) {
 	var read, found uint64
-	req := &api.ListPathsRequest{Through: hop, Filter: filter, Routes: true, OneIn: paths / sampleSize}
+	req := &api.ListPathsRequest{Through: strings.Join(ports, ","), Filter: filter, Routes: true, OneIn: paths / sampleSize}
 	err := (&Desk{host: host}).eachPath(ctx, req, func(p *api.Path) {
 		hops := p.GetRoute().GetHops()
-		next := slices.Index(hops, hop) + 1
+		next := slices.IndexFunc(hops, func(hop string) bool { return slices.Contains(ports, hop) }) + 1
 		if read++; next == len(hops) || hops[next] == "*" || hops[next] == p.GetDestination() {
 			found++
 		}
@@ -172,8 +189,11 @@ func onward(ctx context.Context, host Host, hop string, filter *api.PathFilter, 
 }
 
 // matchDegradation fills in the rules that match one that goes on, and its paths.
-func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api.Degradation, twins []string) (failure error) {
-	q := d.GetLatest()
+func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api.Degradation, twins []*quality.Degradation) (failure error) {
+	q, hops := d.GetLatest(), []string{d.GetLatest().GetHop()}
+	for _, twin := range twins {
+		hops = append(hops, twin.Figures.Link.Hop.String())
+	}
 	count := func(through string, filter *api.PathFilter) uint32 {
 		res, err := host.CountPaths(ctx, &api.ListPathsRequest{Through: through, Filter: filter})
 		if connect.CodeOf(err) != connect.CodeNotFound { // a rule may name a vantage point that has not come yet, or has gone
@@ -182,11 +202,11 @@ func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api
 		return res.GetPaths()
 	}
 	crossing := func(filter *api.PathFilter) uint32 {
-		n := count(strings.Join(append([]string{q.GetHop()}, twins...), ","), filter)
+		n := count(strings.Join(hops, ","), filter)
 		if n == 0 || hasPort(q.GetLink()) {
 			return n
 		}
-		n, err := onward(ctx, host, q.GetHop(), filter, n) // the hop is the link's near end
+		n, err := onward(ctx, host, hops, filter, n) // they are the link's near end
 		failure = cmp.Or(failure, err)
 		return n
 	}

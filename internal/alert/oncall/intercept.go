@@ -91,7 +91,7 @@ func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
 				return errNoNetworks
 			}
 			a.annotate(page)
-			sift(page, req)
+			a.sift(page, req)
 		}
 		if headlines = req.GetEffects(); headlines {
 			var n int

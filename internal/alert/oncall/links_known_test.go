@@ -8,16 +8,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
-	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
-
-func TestARouterIsNotGivenItsNeighboursSilentLink(t *testing.T) {
-	x, _ := newBorder(t).watcher.annotator().excerptOf(&api.GetQualityRequest{Hop: "core"}, 10_000)
-	if x.has(&quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}}) {
-		t.Error("a link that leads on from br is shown as one of core's")
-	}
-}
 
 func TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded(t *testing.T) {
 	s := newScene(t)

@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func TestALinkIsOneInBothIPVersions(t *testing.T) {
 	}
 	all := []*quality.Degradation{{}, {}}
 	all[0].Figures.Link.Hop, all[1].Figures.Link.Hop = hopAt("192.0.2.26"), hopAt("2001:db8::3")
-	first := []alert.DegradationSight{{Degradation: &api.Degradation{Rules: []string{"slow"}, Latest: &api.Quality{Hop: "192.0.2.26"}}}}
+	first := []alert.DegradationSight{{Degradation: &api.Degradation{Id: idOf(all[0]), Rules: []string{"slow"}, Latest: &api.Quality{Hop: "192.0.2.26"}}}}
 	if rules := untoldOfLink([]string{"slow", "lossy"}, notes.degradedTwins(all[1], all), s.state(), first); fmt.Sprint(rules) != "[lossy]" {
 		t.Errorf("its IPv6 side alerts under %v", rules)
 	}
@@ -56,4 +57,63 @@ func TestQualityOfARouterOrPortIsThatOfItsOwnLinks(t *testing.T) {
 	if _, err := notes.excerptOf(&api.GetQualityRequest{Hop: "br:ix"}, 10_000); err == nil {
 		t.Error("a port at an exchange is not refused")
 	}
+}
+
+func TestARouterIsNotGivenItsNeighboursSilentLink(t *testing.T) {
+	x, _ := newBorder(t).watcher.annotator().excerptOf(&api.GetQualityRequest{Hop: "core"}, 10_000)
+	if x.has(&quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}}) {
+		t.Error("a link that leads on from br is shown as one of core's")
+	}
+}
+
+func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
+	notes, state := newBorder(t).watcher.annotator(), &alert.State{}
+	var all []*quality.Degradation
+	// Three ports lead into br, and one into core. The first link from silence is the slow one's other direction, and the second slows later.
+	for i, host := range []string{"6", "9", "17", "2", "21", "13"} {
+		d := &quality.Degradation{Began: quality.Minute(10 * (i / 5))}
+		if d.Figures.Link = (quality.Link{Hop: hopAt("192.0.2." + host), Onward: i < 4}); i < 4 {
+			d.Figures.Near = d.Figures.Link.Hop
+		}
+		all = append(all, d)
+	}
+	var sights []alert.DegradationSight
+	var told []string
+	for _, d := range all {
+		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
+		sight.Rules = untoldOfLink([]string{"slow"}, append(notes.degradedTwins(d, all), notes.degradedReturns(d, all)...), state, sights)
+		if sights = append(sights, sight); len(sight.Rules) > 0 {
+			told = append(told, sight.GetLatest().GetHop())
+		}
+	}
+	if fmt.Sprint(told) != "[192.0.2.6 192.0.2.2 192.0.2.13]" {
+		t.Errorf("there are alerts for %v", told)
+	}
+}
+
+func TestARuleOnANeighbourKnowsBothSidesOfALink(t *testing.T) {
+	notes := newProvider(t).watcher.annotator()
+	for cause, want := range map[string]string{"LINK r70 p230": "[peer customer 4]", "LINK r6 p26": "[customer 4]", "LINK r2 p6": "[]", "ROUTER r100": "[3]"} {
+		var got []string
+		for _, neighbour := range []string{"peer", "customer", "3", "4"} {
+			if notes.concerns(alert.Rule{Neighbours: []string{neighbour}}, causeOf(cause)) {
+				got = append(got, neighbour)
+			}
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("%s is at %v, want %s", cause, got, want)
+		}
+	}
+}
+
+func TestAWindowOnANeighbourDoesNotCoverOurRouterThatItNumbered(t *testing.T) {
+	s := newProvider(t)
+	_, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: "192.0.2.66", Router: "br", Name: "peer"}}})
+	if err := errors.Join(err, s.plan(&api.Window{Asns: []uint32{2}, AllowUnreachable: true})); err != nil {
+		t.Fatal(err)
+	}
+	s.move("ams", 20, s.way(70, 66, 2, 99), s.way(70, 66))
+	s.locate("ROUTER r66", true, "66")
+	s.run(20 * time.Second)
+	s.expect("opened")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -126,11 +127,11 @@ func (t territory) sidesOfOrigin(origin route.ASN, kept, left owner) (near, far 
 }
 
 // sift leaves in a page the events that a request's sides and neighbour ask for.
-func sift(page *api.ListEventsResponse, req *api.ListEventsRequest) {
+func (t territory) sift(page *api.ListEventsResponse, req *api.ListEventsRequest) {
 	asked := func(r *api.Round) bool {
-		l := r.GetLocality()
-		return (len(req.GetSides()) == 0 || slices.Contains(req.GetSides(), l.GetSide())) &&
-			(req.GetNeighbourAsn() == 0 || req.GetNeighbourAsn() == l.GetNeighbour().GetAsn()) && overlaps(r, wire.Time(req.GetSince()), wire.Time(req.GetUntil()))
+		there := t.faultIn(alert.Area{ASNs: []uint32{req.GetNeighbourAsn()}}, r.GetCause())
+		return (len(req.GetSides()) == 0 || slices.Contains(req.GetSides(), r.GetLocality().GetSide())) &&
+			(req.GetNeighbourAsn() == 0 || there) && overlaps(r, wire.Time(req.GetSince()), wire.Time(req.GetUntil()))
 	}
 	page.Events = slices.DeleteFunc(page.Events, func(e *api.Event) bool { return !slices.ContainsFunc(e.GetRounds(), asked) })
 }

@@ -87,7 +87,7 @@ func (t territory) spokenOf(m heard.Message) (spots []spot) {
 // spotsOf returns the narrowest that is known of where a round was.
 func (t territory) spotsOf(r event.Round) (spots []spot) {
 	c := r.Cause
-	if c.Kind == event.UnknownCause {
+	if !c.Sure {
 		for _, hop := range r.Suspects {
 			spots = append(spots, spot{port: hop})
 		}
@@ -145,8 +145,8 @@ func (t territory) saidOf(e *event.Event, number int, sources ...hearsay) []hear
 	return distinct
 }
 
-// addMessages gives an event those of its round.
-func (d *Desk) addMessages(t territory, shown *api.Event) (err error) {
+// messagesOf returns those of an event's round.
+func (d *Desk) messagesOf(t territory, shown *api.Event) (_ []heard.Message, err error) {
 	var e *event.Event
 	var filed []byte
 	d.peek(func(c *catalog.State) {
@@ -155,14 +155,20 @@ func (d *Desk) addMessages(t territory, shown *api.Event) (err error) {
 		}
 	})
 	if e == nil {
-		return err
+		return nil, err
 	}
 	// Its cause may have moved since they were filed.
-	for _, m := range t.saidOf(e, int(shown.GetRound()), t.index(decodeMessages(filed))) {
+	return t.saidOf(e, int(shown.GetRound()), t.index(decodeMessages(filed))), nil
+}
+
+// addMessages gives an event those of its round.
+func (d *Desk) addMessages(t territory, shown *api.Event) error {
+	said, err := d.messagesOf(t, shown)
+	for _, m := range said {
 		router := cmp.Or(t.inventory.Ports[m.From].Router, m.Name, m.From.String())
 		shown.RouterMessages = append(shown.RouterMessages, &api.RouterMessage{At: wire.Stamp(m.At), Feed: m.Feed, Router: router, Text: m.Text})
 	}
-	return nil
+	return err
 }
 
 // clerk files what routers have said with the events that it is about.

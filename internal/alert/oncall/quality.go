@@ -80,10 +80,10 @@ type excerpt struct {
 	// A history has one of these.
 	label string
 	hops  []route.Addr
-	// shared says that the hops are a router's, and that some of its links' far ends are not known.
-	// port says that they are one link's, so that those which lead on from its ends are not meant.
-	shared, port bool
-	own          []route.Addr
+	// router has its addresses, if one is asked about. Its links' far ends may not be known, and so be on any page.
+	router []route.Addr
+	// there, if set, picks among the links of those hops.
+	there func(*quality.Figures) bool
 }
 
 func (x excerpt) history() bool { return x.label != "" || len(x.hops) > 0 }
@@ -92,13 +92,15 @@ func (x excerpt) has(f *quality.Figures) bool {
 	if !x.history() {
 		return x.labels == (f.Label != "")
 	}
-	return strings.EqualFold(f.Label, x.label) &&
-		(x.label != "" || slices.Contains(x.hops, f.Link.Hop) && (!x.port || !f.Link.Onward) || x.shared && slices.Contains(x.own, f.Near))
+	if x.label != "" || f.Label != "" {
+		return strings.EqualFold(f.Label, x.label)
+	}
+	return (slices.Contains(x.hops, f.Link.Hop) || slices.Contains(x.router, f.Near)) && (x.there == nil || x.there(f))
 }
 
 func (x excerpt) onPage(page int) bool {
 	hasHop := func(hop route.Addr) bool { return quality.PageOf(hop, "") == page }
-	return !x.history() || x.shared || x.label != "" && quality.PageOf(route.Silent, x.label) == page || slices.ContainsFunc(x.hops, hasHop)
+	return !x.history() || x.router != nil || x.label != "" && quality.PageOf(route.Silent, x.label) == page || slices.ContainsFunc(x.hops, hasHop)
 }
 
 func (t territory) excerptOf(req *api.GetQualityRequest, latest quality.Minute) (x excerpt, err error) {
@@ -113,13 +115,22 @@ func (t territory) excerptOf(req *api.GetQualityRequest, latest quality.Minute) 
 		x.label = wire.LabelName(key) + "=" + value
 	}
 	own := t.inventory.Own(req.GetHop())
-	x.own, x.shared = own, slices.ContainsFunc(own, t.inventory.Shared)
-	x.port = len(own) > 0 && !t.inventory.Ports[own[0]].RouterOnly().Called(req.GetHop())
-	if addr, err := wire.ParseAddr(req.GetHop()); err == nil {
-		own = []route.Addr{addr}
+	port := len(own) > 0 && !t.inventory.Ports[own[0]].RouterOnly().Called(req.GetHop())
+	shared := port && slices.ContainsFunc(own, t.inventory.Shared)
+	if !port {
+		x.router = own
 	}
+	asked, notAddress := wire.ParseAddr(req.GetHop())
 	for _, addr := range own {
 		x.hops = append(x.hops, t.inventory.bothEnds(addr)...)
+	}
+	if notAddress == nil {
+		x.hops = t.inventory.wholeLink(asked)
+	}
+	area := t.inventory.area(req.GetHop())
+	x.there = func(f *quality.Figures) bool {
+		there := t.faultIn(area, t.linkOf(f))
+		return there || f.Link.Hop == asked // which is how a link with a silent far end is asked for
 	}
 	if x.first = x.last; req.GetSince() != nil {
 		x.first = min(bounded(wire.Time(req.GetSince())), latest)
@@ -131,7 +142,7 @@ func (t territory) excerptOf(req *api.GetQualityRequest, latest quality.Minute) 
 		err = errors.New("ask for a hop or for labels, not both")
 	case req.GetHop() != "" && len(x.hops) == 0:
 		err = fmt.Errorf("%q is neither an address nor a name in the inventory", req.GetHop())
-	case x.port && x.shared:
+	case shared:
 		err = fmt.Errorf("%q is on a shared subnet, and paths that leave by it show a neighbour's address: name that, or the router. For paths that come in, name %s", req.GetHop(), own[0])
 	case req.GetLabel() != "" && !isLabel:
 		err = fmt.Errorf("a label is written as key=value, not as %q", req.GetLabel())
@@ -198,25 +209,34 @@ func (a annotator) quality(r sheetRow) *api.Quality {
 	if r.Label != "" {
 		return q
 	}
-	q.Hop, q.VantagePoint, q.Link = r.Link.Hop.String(), string(r.Link.VP), &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Sure: r.Sure}
-	if r.Near.Answers() {
-		q.Link.Ends = []*api.Suspect{{Address: r.Near.String(), Asn: uint32(a.origins.Of(r.Near)), RouterOnly: true}}
-	}
-	if !r.Link.Onward {
-		q.Link.Ends = append(q.Link.Ends, &api.Suspect{Address: q.Hop, Asn: uint32(a.origins.Of(r.Link.Hop))})
-	}
+	q.Hop, q.VantagePoint, q.Link = r.Link.Hop.String(), string(r.Link.VP), a.linkOf(&r.Figures)
 	a.cause(q.Link)
 	q.Locality, q.Name = a.locality(q.Link), show.Crossed(q)
 	return q
 }
 
+func (t territory) linkOf(f *quality.Figures) *api.Cause {
+	c := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Sure: f.Sure}
+	if f.Near.Answers() {
+		c.Ends = []*api.Suspect{{Address: f.Near.String(), Asn: uint32(t.origins.Of(f.Near)), RouterOnly: true}}
+	}
+	if !f.Link.Onward {
+		c.Ends = append(c.Ends, &api.Suspect{Address: f.Link.Hop.String(), Asn: uint32(t.origins.Of(f.Link.Hop))})
+	}
+	return c
+}
+
 func (a annotator) degradation(d *quality.Degradation) *api.Degradation {
 	m := &api.Degradation{
-		Id:     fmt.Sprintf("%d-%08x", d.Began, crc32.ChecksumIEEE(fmt.Append(nil, d.Figures.Link.Hop, d.Figures.Link.Onward, d.Figures.Link.VP))),
+		Id:     idOf(d),
 		Latest: a.quality(sheetRow{d.Figures, d.Seen, d.Partial}), BeganAt: wire.Stamp(d.Began.Start()), Settled: d.Settled,
 	}
 	if m.Summary = show.Arising(m.Latest); d.Ended != 0 {
 		m.EndedAt, m.Summary = wire.Stamp((d.Ended + 1).Start()), show.Arose(a.quality(sheetRow{Figures: d.Peak}), d.Settled)
 	}
 	return m
+}
+
+func idOf(d *quality.Degradation) string {
+	return fmt.Sprintf("%d-%08x", d.Began, crc32.ChecksumIEEE(fmt.Append(nil, d.Figures.Link.Hop, d.Figures.Link.Onward, d.Figures.Link.VP)))
 }

@@ -12,9 +12,6 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// mostSuspects is how many an event lists. With fewer, it has left none out.
-const mostSuspects = 5
-
 // situate finds where an event is, as far as a window can ask. No window names more than so many vantage points.
 func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err error) {
 	e, t := s.Event, l.annotator().territory
@@ -42,7 +39,15 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 	}
 	t.addCause(&s.Site, e, m)
 	t.addShifts(&s.Site, e.GetCause(), m)
-	return err
+	said, failed := l.messagesOf(t, e)
+	for _, message := range said {
+		for _, addr := range message.About {
+			for _, end := range inv.bothEnds(addr) {
+				s.Backed = append(s.Backed, t.placeAt(end))
+			}
+		}
+	}
+	return cmp.Or(err, failed)
 }
 
 // movement is what some of an event's paths did.
@@ -82,25 +87,16 @@ func (m movement) apart(a, b route.Addr) bool {
 
 // addCause weighs an event's cause and suspects against what its paths did.
 func (t territory) addCause(site *alert.Site, e *api.Event, m movement) {
-	c, last := e.GetCause(), route.Silent
-	if ends := c.GetEnds(); len(ends) > 0 {
-		last = addrOf(ends[len(ends)-1])
-	}
+	c, last := e.GetCause(), lastEnd(e.GetCause())
 	router := c.GetKind() == api.CauseKind_CAUSE_KIND_ROUTER
 	site.AtRouter = router && c.GetSure()
 	// A guess may be one part of a wider fault. Where all its link's addresses are known, the shifts tell.
 	if !c.GetSure() && (!hasPort(c) || !m.left[last] || !t.knows(last)) {
 		site.Places = t.placesOf(c)
 	}
-	if len(c.GetEnds()) > 0 && !router && c.GetKind() != api.CauseKind_CAUSE_KIND_ORIGIN {
-		near, far := t.sidesOf(c)
-		site.Places = append(site.Places, alert.Place{AS: uint32(near.as)}, alert.Place{AS: uint32(far.as)})
-	}
+	site.Places = append(site.Places, t.networksOf(c)...)
 	for _, suspect := range e.GetSuspects() {
 		hop := addrOf(suspect)
-		if c.GetKind() != api.CauseKind_CAUSE_KIND_UNSPECIFIED && len(e.GetSuspects()) < mostSuspects {
-			site.Suspects = append(site.Suspects, t.linkInto(route.Silent, hop)...)
-		}
 		// With no inventory to tell, this may be the cause as it shows in the other direction or IP version.
 		switch twin := m.apart(last, hop) && (!t.knows(hop) || !t.knows(last)); {
 		case m.taken[hop]:
@@ -114,16 +110,23 @@ func (t territory) addCause(site *alert.Site, e *api.Event, m movement) {
 }
 
 // addShifts leaves out the hops that paths left for a fault that is surely on one link, since they leave every hop on the way to it.
+// Beside a guess such hops are bystanders. On a path that shows the guess in another direction or IP version, all but the first are.
 func (t territory) addShifts(site *alert.Site, c *api.Cause, m movement) {
-	pinned := c.GetSure() && hasPort(c)
+	pinned, guess := c.GetSure() && hasPort(c), lastEnd(c)
+	site.Backed = t.placesOf(c)
 	for _, shift := range m.shifts {
 		var places []alert.Place
+		first := slices.Index(shift.Left, guess)
+		last := first
+		if first >= 0 && !hasPort(c) { // a router goes with the link into it, or the one out of it
+			last++
+		}
 		for i, hop := range slices.Concat(shift.Left, shift.Taken) {
 			if m.taken[hop] {
 				places = append(places, t.detour(c, hop)...)
 			} else if !pinned {
 				for _, p := range t.linkInto(route.Silent, hop) {
-					p.Downstream = i > 0
+					p.Bystander = c.GetKind() != api.CauseKind_CAUSE_KIND_UNSPECIFIED && (i < first || i > max(last, 0))
 					places = append(places, p)
 				}
 			}
@@ -132,43 +135,12 @@ func (t territory) addShifts(site *alert.Site, c *api.Cause, m movement) {
 	}
 }
 
-// hasPort reports whether a cause names one link.
-func hasPort(c *api.Cause) bool {
-	ends := c.GetEnds()
-	return len(ends) > 0 && c.GetKind() != api.CauseKind_CAUSE_KIND_ROUTER && !ends[len(ends)-1].GetRouterOnly()
-}
-
-// placesOf returns a cause's router, or both ends of its link.
-func (t territory) placesOf(c *api.Cause) (places []alert.Place) {
-	before := route.Silent
-	for _, end := range c.GetEnds() {
-		if end.GetRouterOnly() || c.GetKind() == api.CauseKind_CAUSE_KIND_ROUTER {
-			places = append(places, t.routerAt(addrOf(end)))
-		} else {
-			places = append(places, t.linkInto(before, addrOf(end))...)
-		}
-		before = addrOf(end)
+// lastEnd is silent for a cause that has none.
+func lastEnd(c *api.Cause) route.Addr {
+	if ends := c.GetEnds(); len(ends) > 0 {
+		return addrOf(ends[len(ends)-1])
 	}
-	return places
-}
-
-func (t territory) placeAt(addr route.Addr) alert.Place {
-	return alert.Place{Addr: addr, AS: uint32(cmp.Or(t.networks.told[addr], t.origins.Of(addr))), Names: t.inventory.Ports[addr].Names()}
-}
-
-// routerAt is the router that answers from an address, without the link by which probes came to it.
-func (t territory) routerAt(addr route.Addr) alert.Place {
-	p, port := t.placeAt(addr), t.inventory.Ports[addr]
-	p.RouterOnly, p.Names, p.Port = true, port.RouterOnly().Names(), port.Name != "" && t.inventory.Bits[addr] != addr.IP().BitLen()
-	return p
-}
-
-// linkInto returns a hop, and the port by which probes leave for it if that is known. The hop before it may be silent.
-func (t territory) linkInto(before, hop route.Addr) []alert.Place {
-	if exit, ok := t.inventory.Exit(before, hop); ok {
-		return []alert.Place{t.placeAt(hop), t.placeAt(exit)}
-	}
-	return []alert.Place{t.placeAt(hop)}
+	return route.Silent
 }
 
 func (t territory) detour(c *api.Cause, hop route.Addr) []alert.Place {
@@ -177,29 +149,4 @@ func (t territory) detour(c *api.Cause, hop route.Addr) []alert.Place {
 		places[i].Detour = c.GetKind() != api.CauseKind_CAUSE_KIND_UNSPECIFIED
 	}
 	return places
-}
-
-// knows reports whether the inventory has either end of the link into a hop.
-func (t territory) knows(hop route.Addr) bool {
-	_, faced := t.inventory.Exit(route.Silent, hop)
-	return faced || t.inventory.Listed(hop)
-}
-
-// scope resolves a window's hops.
-func (inv inventory) scope(hops []string) alert.Scope {
-	scope := alert.Scope{Ports: map[string]bool{}}
-	for _, hop := range hops {
-		prefix, err := wire.ParsePrefix(hop)
-		if err != nil {
-			scope.Private = scope.Private || slices.ContainsFunc(inv.Own(hop), route.Addr.Local)
-			continue
-		}
-		scope.Private = scope.Private || allLocal(prefix)
-		for addr, port := range inv.Ports {
-			if port.Router != "" && port.Name != "" && prefix.Contains(addr.IP()) {
-				scope.Ports[port.String()] = true
-			}
-		}
-	}
-	return scope
 }

@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +9,11 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/heard"
 )
 
 func (s *scene) locate(cause string, sure bool, suspects ...string) {
@@ -116,5 +121,47 @@ func TestAWindowKnowsALinkByItsOtherAddressAndItsNeighbour(t *testing.T) {
 func TestAChangeInTheRoutesToAnASIsNotListedUnderALink(t *testing.T) {
 	if got := show.Link(causeOf("ORIGIN a4 p26")); got != "the routes to AS4" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// The peering and the link after it carry the same paths, so the work on the second may well be the cause.
+func TestAWindowOnAHealthyPortDoesNotCoverAGuess(t *testing.T) {
+	s := newBorder(t)
+	if err := s.plan(&api.Window{Hops: []string{"192.0.2.14"}}); err != nil {
+		t.Fatal(err)
+	}
+	s.blame("6", "10")
+	s.event.Cause.Sure = false
+	s.event.Suspects = append(s.event.Suspects, &api.Suspect{Address: "192.0.2.14"})
+	if s.run(20 * time.Second); s.state().Covering(s.event) != "" {
+		t.Error("the peering is down, and a window on the next link covers it")
+	}
+}
+
+func TestOfTwoLinksInARowAWindowCoversTheGuessOrTheOneThatItsRouterSpokeOf(t *testing.T) {
+	for _, c := range []struct{ window, guess, spokenOf, want string }{
+		{"10", "10", "", ""}, {"14", "14", "", ""}, {"14", "10", "", "opened"}, {"10", "14", "", "opened"},
+		{"14", "10", "14", ""}, {"10", "14", "9", ""}, {"14", "10", "9", "opened"},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newBorder(t)
+			if err := s.plan(&api.Window{Hops: []string{"192.0.2." + c.window + "/30"}}); err != nil {
+				t.Fatal(err)
+			}
+			s.blame("6", "10")
+			s.locate(map[string]string{"10": "LINK r6 p10", "14": "LINK r10 p14"}[c.guess], false, "10", "14")
+			s.catalog.Do(&catalog.Entry{Events: []*event.Event{{
+				ID: 1, Round: 1, Status: event.Open, Began: s.now, Opened: s.now, Suspects: []route.Addr{hopAt("192.0.2.10"), hopAt("192.0.2.14")},
+				Cause: event.Cause{Kind: event.LinkCause, Ends: []route.Addr{route.Silent, hopAt("192.0.2." + c.guess)}},
+			}}})
+			if c.spokenOf != "" {
+				said := []heard.Message{{At: s.now, Text: "link down", About: []route.Addr{hopAt("192.0.2." + c.spokenOf)}}}
+				if err := s.watcher.swapEach(t.Context(), (&clerk{Desk: s.watcher.Desk}).filings(said)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			s.run(20 * time.Second)
+			s.expect(c.want)
+		})
 	}
 }

@@ -238,7 +238,7 @@ func (l *looking) match(rule alert.Rule) error {
 	}
 	whose := l.annotator().territory
 	for _, e := range events {
-		if !l.cfg.Ripe(e, l.now.Std()) || !rule.Concerns(whose.locality(e.GetCause())) {
+		if !l.cfg.Ripe(e, l.now.Std()) || !whose.concerns(rule, e.GetCause()) {
 			continue
 		}
 		x, err := l.extent(rule, e)

@@ -1,0 +1,30 @@
+# Whether a fault is at a place
+
+## The problem
+
+Windows, rules, the search by AS, the page's search, `impact` and `quality` each had a test of their own. Each knew some of a link's far end, its other IP version and the table of networks, and testers found what each lacked.
+
+## The choice
+
+What an operator names is an `alert.Area`, and a cause is a list of `alert.Place`. `Area.Has` alone compares the two. `faultIn` answers no, maybe or surely for a cause.
+Windows ask `Area.Has` of the same places, and also of the hops that sampled paths left, since they must decide on a guess.
+
+## A window and a guess
+
+Two links in a row that carry the same paths give the same traces, whichever fails. So one of two errors must be made.
+To size them, the scorer was patched to print the cause at each poll. These are 49 failures of a link with 1,500 paths, on seeds from 7001, with 12 vantage points, 5,000 destinations and 50 probes a second.
+
+| Seconds after it was shown | The right link | Guessed wrong, the right one a suspect | Guessed wrong, no suspect | Surely wrong |
+|---|---|---|---|---|
+| 10 | 43 | 5 | 1 | 0 |
+| 20, 30 and 70 | 43 | 4 | 1 | 1 |
+
+| Option | What it costs |
+|---|---|
+| Cover any suspect, as before | A fault beside the window's link pages nobody until the window ends |
+| Wait until the cause is sure | Nothing is gained: no wrong guess was put right, and 13 were never sure |
+| Cover only the best guess | Up to 5 of 49 planned works page |
+| **That, or a suspect that a router spoke of** | The same without feeds. With them, only work that no router logs, such as a change of metric |
+| Probe the two ports | Not built. A drained port, and one whose session has failed, both still answer |
+
+A missed page was ranked worse than a needless one that names the window. Against that: during a window, the work is far likelier than a fault next to it, so most pages of this kind will be needless.
