@@ -89,7 +89,7 @@ func (s *State) moves(l *EventLedger, vp *VantagePoint, dests []routeset.Dest, v
 		d, n := dests[0], 1
 		switch {
 		case !l.Closed || acc.unfrozen.Contains(uint32(d)):
-			mv, _, _, _ := m.move(d)
+			mv, _, _, _ := s.moveOf(m, d)
 			visit(d, mv)
 		case acc.freezing.fixed.has(d):
 			mv, err := vp.readMove(acc.freezing.fixed.get(d), d)

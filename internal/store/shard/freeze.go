@@ -230,7 +230,7 @@ func (a *applier) freezePath(vp *VantagePoint, d routeset.Dest) {
 		if !c.unfrozen.CheckedRemove(uint32(d)) {
 			continue
 		}
-		mv, course, old, next := mover(c).move(d)
+		mv, course, old, next := a.moveOf(mover(c), d)
 		if len(course) > 1 || vp.suspicions.single.has(d) {
 			ends = append(ends, ending{c.ledger, d, old, next, mv.state.Reported()})
 		}

@@ -93,7 +93,9 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 		if p.via != nil && (p.seen.TTL != 0 && p.via.Expect(p.seen.TTL) == p.seen.Hop || p.seen.TTL == 0 && alike(*p.via, c[next].route)) {
 			continue // the probe shows only the earlier event's move
 		}
-		p.via = l.withinReach(p.via, c[old])
+		if p.via = l.withinReach(p.via, c[old]); p.via == nil {
+			p.via = a.guessOld(m, d, c, old)
+		}
 		m.setProof(d, p)
 		if proven.Add(uint32(d)); m.State(d) != ledger.InferredChanged || p.seen.TTL != 0 && !vp.suspicions.has(d) {
 			fresh.Add(uint32(d))

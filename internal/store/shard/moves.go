@@ -317,15 +317,18 @@ const sitesTried = 4
 
 func alike(a, b route.Route) bool { return len(route.Diff(a, b)) == 0 }
 
-// through takes a measured route through the detours of the earlier rounds that began after it. It returns nil if none did.
-func (m mover) through(d routeset.Dest, from leg, predict func(*detour.Book, detour.Path) (detour.Prediction, bool)) (r *route.Route) {
+// earlier picks among the other rounds that were going on as this one began, given a path's state in each.
+func (m mover) earlier(d routeset.Dest, picks func(*EventLedger, ledger.State) bool) []*EventLedger {
 	rounds := &m.vp.holdings
 	if m.ledger.Closed {
 		rounds = &m.freezing.pinned
 	}
-	earlier := rounds.of(make([]*EventLedger, 0, 4), d, func(o *EventLedger) bool {
-		return o.began > from.at && m.ledger.follows(o) && o.Account(m.vp).State(d).Reported()
-	})
+	return rounds.of(nil, d, func(o *EventLedger) bool { return m.ledger.follows(o) && picks(o, o.Account(m.vp).State(d)) })
+}
+
+// through takes a measured route through the detours of the earlier rounds that began after it. It returns nil if none did.
+func (m mover) through(d routeset.Dest, from leg, predict func(*detour.Book, detour.Path) (detour.Prediction, bool)) (r *route.Route) {
+	earlier := m.earlier(d, func(o *EventLedger, state ledger.State) bool { return o.began > from.at && state.Reported() })
 	slices.SortFunc(earlier, byBeginning)
 	for _, o := range earlier {
 		// A guess with no hop names no route that this round can have moved the path from.

@@ -173,3 +173,14 @@ func TestAMoveThatWasTakenForAReturnIsNotTheOldRoute(t *testing.T) {
 	f.decide(Decisions{Fates: []Fate{{f.trace("A F C x", 103).Change.Key, Undo, 1}}})
 	f.want(f.served(f.open(2, 100, "B", f.moves(ledger.InferredChanged, "x"))), "inferred_changed: A B C x > -")
 }
+
+func TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A E C x", 10)
+	f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	e := f.open(2, 30, "C", f.moves(ledger.InferredChanged, "x"))
+	f.undo(1, 1, 70)
+	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 90).Change.Key, Undo, 1}}})
+	f.want(f.served(e), "inferred_changed: A E C x? > -")
+}

@@ -54,7 +54,7 @@ func TestAnEarlierEventsBreakBeforeTheSiteIsNoOldRoute(t *testing.T) {
 		Events: []EventUpdate{{ID: 2, Round: 1, Began: second(11), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.Changed, "x")}}},
 	})
 	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(11), Began: second(11), Leads: []event.Lead{{Hop: c.Old.Hops[1]}}}
-	f.want(f.served(e, &event.Event{ID: 1, Status: event.Open}), "changed: A B C x > A E C x")
+	f.want(f.served(e, &event.Event{ID: 1, Status: event.Open}), "changed: A B C x? > A E C x")
 }
 
 func TestAReplyFromBeforeTheOldRouteWasTracedSaysNothingOfTheNew(t *testing.T) {
@@ -72,5 +72,5 @@ func TestAPredictionWithNoHopIsNoOldRoute(t *testing.T) {
 	f.update(EventUpdate{ID: 1, Round: 1, Began: second(10), Detours: []detour.Detour{cut}, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
 	f.check("x", 2, "E", 21)
 	f.update(EventUpdate{ID: 2, Round: 1, Began: second(20), Left: reached("D").Hops, Moves: []Move{f.moves(ledger.Changed, "x")}})
-	f.want(f.served(&event.Event{ID: 2, Round: 1}), "changed: A B C x > -")
+	f.want(f.served(&event.Event{ID: 2, Round: 1}), "changed: A B C x? > -")
 }
