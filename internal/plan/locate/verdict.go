@@ -11,7 +11,7 @@ import (
 )
 
 // A name becomes sure at one chance, and stays so down to a lower one.
-const sureFrom, sureUntil = 0.8, 0.6
+const sureFrom, sureUntil = 0.93, 0.85
 
 // sureAfter is how long it takes to find more than the first part of an event.
 const sureAfter = 16 * time.Second
@@ -34,7 +34,7 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		if t.chance < v.theories[0].chance/3 || !v.informed(t) || v.settled.Sub(v.Began) < sureAfter/2 {
 			break
 		}
-		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t {
+		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.mayLieBeyond(t) {
 			continue
 		}
 		for _, c := range v.namesOf(t) {
@@ -50,6 +50,16 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		return sure
 	}
 	return v.guess(was)
+}
+
+// mayLieBeyond reports whether the packets that vanish after a router were all bound for one other. The link between
+// the two may then lose them, or the other as they come in, and no reply would differ.
+func (v verdict) mayLieBeyond(t *theory) bool {
+	if t.shape != router || t.deed != vanished {
+		return false
+	}
+	next, _ := t.next.winner()
+	return !slices.ContainsFunc(sorted(t.next), func(hop route.Addr) bool { return hop.Answers() && !v.routers.same(hop, next) })
 }
 
 // bar is the chance that a name needs to become sure. It is higher at first, when only some of the moves have been found.
