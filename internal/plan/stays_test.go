@@ -1,0 +1,47 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+)
+
+func TestAProberThatReturnsAtTheRepairHasNoMovedPathCalledUnchanged(t *testing.T) {
+	play(t, setup{dests: 100, shards: 3, budget: 300}, func(w *world) {
+		w.run(warmUp)
+		w.agents["cpt"].away = true
+		w.run(15 * second)
+		undo := w.failWest()
+		id := w.awaitEvent(20*second, 1)
+		w.run(20 * second)
+		undo()
+		w.agents["cpt"].away = false
+		w.awaitStatus(40*second, id, event.Undone)
+		w.run(2 * second)
+		if n := w.count(id, west)[ledger.InferredUnchanged]; n > 0 {
+			w.Fatalf("%d moved paths are called unchanged", n)
+		}
+	})
+}
+
+func TestAnElectionTakesBackNoVerifiedStay(t *testing.T) {
+	play(t, setup{dests: 400}, func(w *world) {
+		w.run(warmUp)
+		spared := func(p path) bool { return p.dest%100 == 0 }
+		w.reroute(func(p path) bool { return !spared(p) }, "w1 w2", "d1 d2 d3")
+		id := w.awaitEvent(20*second, 1)
+		w.run(time.Minute)
+		for p := range w.paths(spared) {
+			w.request(p)
+		}
+		w.run(10 * second)
+		verified := w.count(id, spared)[ledger.Unchanged]
+		w.elect()
+		w.run(5 * second)
+		if n := w.count(id, spared)[ledger.Unchanged]; verified == 0 || n < verified {
+			w.Fatalf("%d paths were unchanged, and %d are", verified, n)
+		}
+	})
+}
