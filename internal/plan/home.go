@@ -13,11 +13,18 @@ import (
 // When a detour fails, its paths belong to two events. Once the first is undone they go home, and never come back to
 // the second's sites, whatever becomes of those.
 
+// home returns an empty route for a path that has one, but was never seen there.
 func (a *account) home(d routeset.Dest) (r route.Route, ok bool) {
 	if r, ok = a.e.p.state.Home(a.e.ledger(), a.v.VantagePoint, d); ok {
 		return r, true
 	}
-	return a.homeElsewhere(d)
+	if r, ok = a.homeElsewhere(d); ok {
+		return r, true
+	}
+	return r, slices.ContainsFunc(a.e.p.ended, func(host *dossier) bool {
+		return host.Opened != 0 && cause.During(host.Event, a.e.Event) && max(a.v.Discovered, a.v.imports.read) >= host.Began &&
+			slices.ContainsFunc(a.e.inquiries, func(q *inquiry) bool { return host.hasJoined(q.Cell.Hop) }) && host.sawFirstRoute(path{a.v, d})
+	})
 }
 
 // deserted reports whether nine in ten of the event's paths have a home to go to. Otherwise the rest decide when it is over.
@@ -49,6 +56,10 @@ func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
 		// The earlier event may have come again, and found its detour mended.
 		atSite := !r.Stop.Broken() && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Empty() && q.Cell.Holds(r) })
+		if len(home.Hops) == 0 {
+			e.looked(now, atSite || !r.Stop.Broken() && !e.onDetour(r))
+			return
+		}
 		e.looked(now, atSite || len(e.p.zones(now, a.v, home, r)) == 0)
 	})
 	return true, true
@@ -149,6 +160,11 @@ func (e *dossier) foundOnDetour(c *change) bool {
 	if !e.over || e.Opened == 0 || !e.wide || c.new.Stop.Broken() || !slices.ContainsFunc(c.old.Hops, deserted) {
 		return false
 	}
-	steps, _ := e.p.state.History(c.v.VantagePoint, c.dest) // rows that cannot be read stop the server
+	return e.sawFirstRoute(c.path)
+}
+
+// sawFirstRoute reports whether a path's first route was measured during the round, which is over.
+func (e *dossier) sawFirstRoute(o path) bool {
+	steps, _ := e.p.state.History(o.v.VantagePoint, o.dest) // rows that cannot be read stop the server
 	return len(steps) > 0 && e.Began <= steps[0].Trace.At && steps[0].Trace.At <= e.Closed
 }
