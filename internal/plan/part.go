@@ -17,6 +17,8 @@ import (
 type part struct {
 	*account
 	q *inquiry
+	// ownMoves and ownStays count the members that its own probes have found so.
+	ownMoves, ownStays int32
 	// wrong is its part of the errors that the site expects.
 	wrong float64
 
@@ -118,10 +120,13 @@ func (t *part) set(i int32, m mark) {
 		mark
 		by int32
 	}{{was, -1}, {m, 1}} {
-		if c.open() {
+		switch {
+		case c.open():
 			g.open += c.by
-		} else if c.moved() {
-			g.seen += c.by
+		case c.moved():
+			g.seen, t.ownMoves = g.seen+c.by, t.ownMoves+c.by
+		default:
+			t.ownStays += c.by
 		}
 	}
 	t.marks[i] = m
