@@ -2,7 +2,10 @@
 
 package knownissues
 
-const flap = "journal/second-look/flap.yaml"
+const (
+	flap = "journal/second-look/flap.yaml"
+	hole = "journal/bugs/n-healed-black-hole.yaml"
+)
 
 // issues has a row for each known issue of the manual, by the name that it has there.
 var issues = map[string]show{
@@ -17,7 +20,7 @@ var issues = map[string]show{
 	"not-back-alert-vanishes":     goTest("internal/alert/oncall", "TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded"),
 	"work-pages-on-a-guess":       goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
 	"two-causes-one-event":        goTest("internal/plan", "TestALinkThatFailsWithItsNeighbourOutlastsIt"),
-	"undone-by-another":           score("journal/bugs/n-healed-black-hole.yaml", "false_undone", 0, 33, 71, 3017, 3221),
+	"undone-by-another":           score(hole, "false_undone", 0, 33, 71, 3017, 3221),
 	"relapse-lacks-paths":         goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),
 	"late-hole-lacks-paths":       goTest("internal/plan", "TestEveryBlackHoleThatIsFoundLateHasAllItsPaths"),
 	"events-found-late":           score(flap, "reached_share", 1, 686),
@@ -27,7 +30,11 @@ var issues = map[string]show{
 	"multipath-starves":           goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
 	"partial-return-unseen":       goTest("internal/plan", "TestPathsThatReturnWithoutTheRestAreSeenBack"),
 	"imported-on-detour":          goTest("internal/plan", "TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair"),
-	"discovered-on-detour":        goTest("internal/plan", "TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged"),
+	"false-stays":                 score(hole, "false_stays", 0, 70000, 70001, 70002, 70003, 70004, 70005),
+	"repair-shown-as-event":       score(hole, "repair_events", 0, 70008, 70025, 70026, 70037, 70044),
+	"wrong-old-route":             score(hole, "wrong_old_routes", 0, 70000, 70001, 70003, 70005, 70006),
+	"open-after-repair":           score(hole, "late_closings", 0, 70001, 70005, 70018, 70038, 70040),
+	"changed-never-moved":         score(hole, "false_changed", 0, 70031, 70050, 70057),
 	"cold-start-wrong-current":    score("knownissues/cold-start.yaml", "wrong_current", 0, 3035, 1, 2, 3),
 	"upgrade-detour-as-old-route": goTest("internal/store/shard", "TestADetourThatFormat1SawUndoneIsNoOldRoute"),
 	"slow-across-failover":        goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),

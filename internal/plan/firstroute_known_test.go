@@ -8,14 +8,16 @@ import (
 
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/store/event"
-	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// In these stories, the first route that a shard has of some paths is an open event's detour.
+// In this story, the first route that a shard has of some paths is an open event's detour.
 
 func TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair(t *testing.T) {
-	play(t, setup{dests: 200, shards: 2, noOrigins: true}, func(w *world) {
+	for seed := range uint64(20) {
+		s := setup{dests: 200, shards: 2, noOrigins: true}
+		s.plan.Seed = seed
+		w := newWorld(t, s)
 		id, undo := w.detourWest()
 		w.cfg.dests = 500
 		for _, vp := range w.vps {
@@ -35,22 +37,5 @@ func TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair(t *testing.T)
 				w.Fatalf("the repair has made an event, %s after the undo", w.moment().Time.Sub(w.event(id).Closed))
 			}
 		}
-	})
-}
-
-func TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged(t *testing.T) {
-	play(t, smallWorlds["discovered"], func(w *world) {
-		id, undo := w.detourWest()
-		lost := w.agents["ams"].member
-		lost.state, lost.rows = shard.NewInMemory()
-		w.addVantagePoint("ams", lost)
-		w.elect()
-		w.awaitTrueRoutes(2 * time.Minute)
-		undo()
-		w.awaitStatus(30*second, id, event.Undone)
-		w.run(5 * second)
-		if c := w.count(id, west); c[ledger.InferredUnchanged] > 0 {
-			w.Fatalf("%d paths that were on the detour are called unchanged, and %d are not in the event", c[ledger.InferredUnchanged], c[ledger.None])
-		}
-	})
+	}
 }

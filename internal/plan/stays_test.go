@@ -6,6 +6,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 func TestAProberThatReturnsAtTheRepairHasNoMovedPathCalledUnchanged(t *testing.T) {
@@ -42,6 +43,23 @@ func TestAnElectionTakesBackNoVerifiedStay(t *testing.T) {
 		w.run(5 * second)
 		if n := w.count(id, spared)[ledger.Unchanged]; verified == 0 || n < verified {
 			w.Fatalf("%d paths were unchanged, and %d are", verified, n)
+		}
+	})
+}
+
+func TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged(t *testing.T) {
+	play(t, smallWorlds["discovered"], func(w *world) {
+		id, undo := w.detourWest()
+		lost := w.agents["ams"].member
+		lost.state, lost.rows = shard.NewInMemory()
+		w.addVantagePoint("ams", lost)
+		w.elect()
+		w.awaitTrueRoutes(2 * time.Minute)
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.run(5 * second)
+		if c := w.count(id, west); c[ledger.InferredUnchanged] > 0 {
+			w.Fatalf("%d paths that were on the detour are called unchanged, and %d are not in the event", c[ledger.InferredUnchanged], c[ledger.None])
 		}
 	})
 }

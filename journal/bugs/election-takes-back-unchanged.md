@@ -1,0 +1,13 @@
+# A failover reported paths that were verified as unchanged
+
+**Found by** an independent model, testing the running cluster.
+
+**How it showed.** 20 of 20 `unchanged` paths became `inferred_changed` under a new leader.
+
+**Cause.** Its inferences were written over the ledger's `unchanged`.
+
+**Fix.** Only a path's own probe takes that back.
+
+**Test.** `TestAnElectionTakesBackNoVerifiedStay`. On 12 of the first 20 seeds its story verifies no path to begin with, and so fails before it tests anything.
+
+**Cost.** None known. [The figures](../claims.md) are in the journal of claims.

@@ -1,0 +1,13 @@
+# An old route was given as measured though the path had left it
+
+**Found by** an independent model, with a trial scorer.
+
+**How it showed.** In 68 of 100 drawn runs.
+
+**Cause.** The stored route was taken for the route just before. It may be a later return, or older than an untraced move by another event.
+
+**Fix.** `guessOld` labels it predicted in those cases, from cluster version 2. A proof fixes the answer, so none is revised. It is a part of a fix: 56 runs still have some.
+
+**Test.** `TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute`. Two older tests now want a predicted old route, for a path that an earlier open event reports.
+
+**Cost.** Some true old routes are labelled predicted. [The figures](../claims.md) are in the journal of claims.
