@@ -30,6 +30,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Cuts that a roll call does not see](small-cuts.md)
 - [Sixteen trials at once](sixteen-trials.md)
 - [Withholding a small event's inferences](withheld-inferences.md)
+- [Claims and their evidence](claims-and-evidence.md)
 
 ## The model, which was built and not merged
 

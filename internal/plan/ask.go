@@ -168,7 +168,8 @@ func (x *question) read(now route.Time, f *shard.Finding) reading {
 	case reply == expected && ttl == x.own+1 && !first && x.aim != toReturn && !q.failed() && x.tellsBeyond(ttl):
 		// If a router has run out of replies, only the paths that have left it are answered there.
 		return inPlace
-	case ttl == x.own && !q.failed() && p.forks.At(x.v.Name).Varies(x.was, ttl) && p.forks.At(x.v.Name).Has(reply) && q.familiarity(reply) < typical:
+	case ttl == x.own && !q.failed() && x.ownStays > 0 && p.forks.At(x.v.Name).Varies(x.was, ttl) && p.forks.At(x.v.Name).Has(reply) && q.familiarity(reply) < typical:
+		// A balancer's other way is no move, if the vantage point still has this one.
 		return inPlace
 	case reply == expected || p.forks.At(x.v.Name).Explain(x.was, ttl, reply):
 		return unread

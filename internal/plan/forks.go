@@ -94,7 +94,7 @@ func (p *Planner) takeFork(now route.Time, fork atlas.Fork) bool {
 	news := p.forks.Add(now, fork)
 	for _, hop := range slices.Concat(fork.First, fork.Later) {
 		switch {
-		case !news:
+		case !news && (hop.Local() || p.state.Varies(hop)):
 		case !hop.Local():
 			p.decisions.Varying = append(p.decisions.Varying, hop)
 		case p.state.VP(fork.VP) != nil:

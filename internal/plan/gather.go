@@ -89,7 +89,8 @@ type way struct {
 	ttl uint8
 }
 
-// The sources of paths that may not have crossed the hop. The samples of those that surely did must not vouch for them.
+// The sources of paths that may not have crossed the hop. The samples of those that surely did must not vouch for them,
+// nor theirs for those, so they have legs of their own.
 const (
 	// predicted paths had been moved by another event, and not traced.
 	predicted belief.Source = iota
@@ -105,7 +106,7 @@ func (g *gathering) wayOf(r route.Route) (index uint64, depth int) {
 	if g.guessed {
 		source, leg = predicted, ^leg
 	} else if p.forks.At(g.v.Name).Varies(r, telling(g.q.Cell, r)) {
-		source = sprayed
+		source, leg = sprayed, ^leg
 	}
 	g.ways = append(g.ways, way{g.q.model.Row(source, leg), uint8(ttl)})
 	return uint64(len(g.ways) - 1), depth

@@ -17,8 +17,8 @@ import (
 type part struct {
 	*account
 	q *inquiry
-	// ownMoves and ownStays count the members that its own probes have found so.
-	ownMoves, ownStays int32
+	// ownStays counts the members that its own probes have found in place.
+	ownStays int32
 	// wrong is its part of the errors that the site expects.
 	wrong float64
 
@@ -124,7 +124,7 @@ func (t *part) set(i int32, m mark) {
 		case c.open():
 			g.open += c.by
 		case c.moved():
-			g.seen, t.ownMoves = g.seen+c.by, t.ownMoves+c.by
+			g.seen += c.by
 		default:
 			t.ownStays += c.by
 		}

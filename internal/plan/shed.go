@@ -53,7 +53,7 @@ func (e *dossier) conclude(now route.Time) {
 
 // without returns a part like this one, but for some members.
 func (t *part) without(drop func(i int32) bool) *part {
-	lean, renumbered := &part{account: t.account, q: t.q, ownMoves: t.ownMoves, ownStays: t.ownStays}, map[int32]int32{}
+	lean, renumbered := &part{account: t.account, q: t.q, ownStays: t.ownStays}, map[int32]int32{}
 	for i, m := range t.marks {
 		if drop(int32(i)) {
 			continue

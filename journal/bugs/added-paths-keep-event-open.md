@@ -10,4 +10,4 @@
 
 **Test.** `TestPathsThatWereAddedOnADetourDoNotKeepItsFailureOpen`.
 
-**Cost.** The panel reads such paths' histories. [The figures](../claims.md) are in the journal of claims.
+**Cost.** The panel reads such paths' histories. [The figures](../claims-and-evidence.md) are in the journal of claims.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnElectionTakesBackNoVerifiedStay`. On 12 of the first 20 seeds its story verifies no path to begin with, and so fails before it tests anything.
 
-**Cost.** None known. [The figures](../claims.md) are in the journal of claims.
+**Cost.** None known. [The figures](../claims-and-evidence.md) are in the journal of claims.

@@ -10,4 +10,4 @@
 
 **Test.** `TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged`, on 20 of 20 seeds.
 
-**Cost.** A wide event scans its traced, unreported paths each second for three minutes, which has not been measured at full size. [The figures](../claims.md) are in the journal of claims.
+**Cost.** A wide event scans its traced, unreported paths each second for three minutes, which has not been measured at full size. [The figures](../claims-and-evidence.md) are in the journal of claims.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute`. Two older tests now want a predicted old route, for a path that an earlier open event reports.
 
-**Cost.** Some true old routes are labelled predicted. [The figures](../claims.md) are in the journal of claims.
+**Cost.** Some true old routes are labelled predicted. [The figures](../claims-and-evidence.md) are in the journal of claims.

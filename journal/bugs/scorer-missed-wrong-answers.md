@@ -17,4 +17,4 @@ Of two occurrences that explain nearly as much, the later gets the round if it h
 The cheat for old routes passed the trial scorer, which accepted any route that the path had up to the round's first sign, and so the event's own detour.
 
 **Cost.** Most runs with overlapping events now exit 1. Tests that give a known kind name it in `ErrBut`, and fail on any other.
-[The figures](../claims.md) of the released planner are the baseline of the fixes that followed.
+[The figures](../claims-and-evidence.md) of the released planner are the baseline of the fixes that followed.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAProberThatReturnsAtTheRepairHasNoMovedPathCalledUnchanged`, and `TestAWayIsLostAtOneVantagePointOnly` on seeds 1 and 6.
 
-**Cost.** Such paths are not current for 2 s longer. [The figures](../claims.md) are in the journal of claims.
+**Cost.** Such paths are not current for 2 s longer. [The figures](../claims-and-evidence.md) are in the journal of claims.

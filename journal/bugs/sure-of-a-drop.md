@@ -10,4 +10,4 @@
 
 **Test.** "a drop towards one router alone" in `TestEachKindOfHappeningIsNamedOrLeftOpen`.
 
-**Cost.** The share placed fell from 61% to 50%. [The figures](../claims.md) are in the journal of claims.
+**Cost.** The share placed fell from 61% to 50%. [The figures](../claims-and-evidence.md) are in the journal of claims.

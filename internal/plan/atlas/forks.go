@@ -15,9 +15,9 @@ type Fork struct {
 	Later []route.Addr `cbor:"2,keyasint,omitempty"`
 	// VP is the vantage point that saw it. Its local addresses mean nothing at any other.
 	VP route.VP `cbor:"3,keyasint,omitempty"`
-	// Gone holds hops that packets have ceased to take.
+	// Gone holds hops that the packets of one of its paths have ceased to take. They stay gone there, whatever others see, until it finds them in a fork again.
 	Gone []route.Addr `cbor:"4,keyasint,omitempty"`
-	// Lost holds those that stay gone at the vantage point, whatever others see, until it finds them in a fork again.
+	// Lost holds those that a second of its paths has lost too.
 	Lost []route.Addr `cbor:"5,keyasint,omitempty"`
 }
 
@@ -77,10 +77,7 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 			f.hops[key], news = forkHop{first, now}, true
 		}
 	}
-	for _, h := range fork.Gone {
-		delete(f.hops, f.At(fork.VP).key(h))
-	}
-	for _, h := range fork.Lost {
+	for _, h := range slices.Concat(fork.Gone, fork.Lost) {
 		f.lost[forkKey{h, fork.VP}] = now
 	}
 	return news || len(fork.Gone)+len(fork.Lost) > 0
