@@ -52,4 +52,4 @@ An independent model showed the first two on a running cluster, twice each. Thei
 - From reading: a prober that can send but not receive, or cannot write its spool, keeps its lease from a standby.
 - `tokens create -o` onto a full disk leaves the token valid.
 
-[unlanded/](unlanded) also has fixes that were written but have not passed CI: BGP tables and lists, all-clears for unknown time, and six of the planner's claims, with which one story still fails.
+[unlanded/](unlanded) also has fixes that were written but have not passed CI: BGP tables and lists, and all-clears for unknown time.
