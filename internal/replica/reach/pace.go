@@ -6,8 +6,8 @@ import (
 )
 
 // A slow leader holds up its groups' reads at every server, and Raft's timeouts notice only one that has all but stopped.
-// So each server measures its own delay: the longer of its syncs and of its round trips to its quickest peer.
-// One slow peer then counts against nobody else.
+// So each server measures its own delay: the longer of its syncs and of its round trips to its nearest majority.
+// A slow minority then counts against nobody else.
 const (
 	// The delay is the median of the worst in each of the last few spells, so a single stall does not count.
 	spell  = 400 * time.Millisecond
@@ -38,16 +38,20 @@ func (m *Map) judgePace(now time.Duration) {
 	if now-m.began < spell {
 		return
 	}
-	var quickest time.Duration
+	var trips []time.Duration
 	for _, p := range m.peers {
-		if p.worst != 0 && (quickest == 0 || p.worst < quickest) {
-			quickest = p.worst
+		if p.worst != 0 {
+			trips = append(trips, p.worst)
 		}
 		p.worst = 0
 		p.jitter.nextSpell()
 	}
+	var toMajority time.Duration
+	if slices.Sort(trips); len(trips) > 0 {
+		toMajority = trips[min((len(m.peers)+1)/2, len(trips))-1]
+	}
 	copy(m.recent[1:], m.recent[:])
-	m.recent[0], m.began, m.worstSync = max(quickest, m.worstSync), now, 0
+	m.recent[0], m.began, m.worstSync = max(toMajority, m.worstSync), now, 0
 	m.late.nextSpell()
 	m.delays.nextSpell()
 	m.delays.note(m.recent[0])

@@ -21,12 +21,13 @@ type flight struct {
 	due time.Duration
 }
 
-// world is three servers whose ticks are out of step.
+// world is three servers, or more, whose ticks are out of step.
 type world struct {
-	now    time.Duration
-	maps   map[roster.ID]*Map
-	due    map[roster.ID]time.Duration
-	flying []flight
+	now     time.Duration
+	servers []roster.Server
+	maps    map[roster.ID]*Map
+	due     map[roster.ID]time.Duration
+	flying  []flight
 
 	lost    func(*Beacon) bool
 	delay   func(*Beacon) time.Duration
@@ -34,10 +35,13 @@ type world struct {
 	syncs   map[roster.ID]time.Duration
 }
 
-func newWorld() *world {
+func newWorld(more ...string) *world {
 	w := &world{
-		maps: map[roster.ID]*Map{a: New(a), b: New(b), c: New(c)}, due: map[roster.ID]time.Duration{b: 3 * step, c: 7 * step},
+		maps: map[roster.ID]*Map{}, due: map[roster.ID]time.Duration{b: 3 * step, c: 7 * step},
 		lost: func(*Beacon) bool { return false }, delay: func(*Beacon) time.Duration { return 0 }, stopped: func(roster.ID) bool { return false },
+	}
+	for _, name := range append([]string{"a", "b", "c"}, more...) {
+		w.servers, w.maps[roster.IDOf(name)] = append(w.servers, roster.Server{Name: name}), New(roster.IDOf(name))
 	}
 	w.run(3*time.Second, nil)
 	return w
@@ -47,11 +51,11 @@ func newWorld() *world {
 func (w *world) run(lasts time.Duration, until func() bool) bool {
 	for end := w.now + lasts; w.now < end; {
 		w.now += step
-		for _, id := range []roster.ID{a, b, c} {
-			if w.now >= w.due[id] && !w.stopped(id) {
+		for _, s := range w.servers {
+			if id := roster.IDOf(s.Name); w.now >= w.due[id] && !w.stopped(id) {
 				w.due[id] = w.now + tick
 				w.maps[id].Synced(w.syncs[id])
-				for _, beacon := range w.maps[id].Tick(w.now, []roster.Server{{Name: "a"}, {Name: "b"}, {Name: "c"}}) {
+				for _, beacon := range w.maps[id].Tick(w.now, w.servers) {
 					if !w.lost(beacon) {
 						w.flying = append(w.flying, flight{beacon, w.now + w.delay(beacon)})
 					}
@@ -148,6 +152,20 @@ func TestOnlyAServerSlowerThanTheRestIsSlow(t *testing.T) {
 		if w.run(time.Minute, func() bool { return !slices.Equal(w.slow(), test.want) }) {
 			t.Errorf("%s: the slow servers are %v, want %v", name, w.slow(), test.want)
 		}
+	}
+}
+
+func TestADistantMinorityIsSlowThoughItsServersAreNearEachOther(t *testing.T) {
+	w := newWorld("d", "e")
+	distant := func(id roster.ID) bool { return id == a || id == b }
+	w.delay = func(x *Beacon) time.Duration {
+		if distant(x.From) == distant(x.To) {
+			return 0
+		}
+		return 150 * time.Millisecond
+	}
+	if w.run(5*time.Second, nil); len(w.slow()) != 2 || !w.maps[a].Slow() || !w.maps[b].Slow() {
+		t.Errorf("the slow servers are %v", w.slow())
 	}
 }
 
