@@ -278,8 +278,10 @@ type Description struct {
 	// The first change that was seen.
 	Example *Change `protobuf:"bytes,11,opt,name=example,proto3" json:"example,omitempty"`
 	// As in GetEventResponse.
-	Recovery      *Recovery `protobuf:"bytes,12,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	MergedFrom    uint64    `protobuf:"varint,13,opt,name=merged_from,json=mergedFrom,proto3" json:"merged_from,omitempty"`
+	Recovery   *Recovery `protobuf:"bytes,12,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	MergedFrom uint64    `protobuf:"varint,13,opt,name=merged_from,json=mergedFrom,proto3" json:"merged_from,omitempty"`
+	// Only in a post-mortem: how much of the round was watched.
+	Watched       *Watched `protobuf:"bytes,14,opt,name=watched,proto3,oneof" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,13 @@ func (x *Description) GetMergedFrom() uint64 {
 		return x.MergedFrom
 	}
 	return 0
+}
+
+func (x *Description) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
 }
 
 // Impact is what an event did to some of its reported paths.
@@ -2109,10 +2118,10 @@ var File_changewatch_v1_oncall_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
+	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
 	"\x14DescribeEventRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\rR\x05round\"\xf3\x04\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"\xb7\x05\n" +
 	"\vDescription\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x18\n" +
@@ -2128,7 +2137,10 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\aexample\x18\v \x01(\v2\x16.changewatch.v1.ChangeR\aexample\x124\n" +
 	"\brecovery\x18\f \x01(\v2\x18.changewatch.v1.RecoveryR\brecovery\x12\x1f\n" +
 	"\vmerged_from\x18\r \x01(\x04R\n" +
-	"mergedFrom\"\xb0\x02\n" +
+	"mergedFrom\x126\n" +
+	"\awatched\x18\x0e \x01(\v2\x17.changewatch.v1.WatchedH\x00R\awatched\x88\x01\x01B\n" +
+	"\n" +
+	"\b_watched\"\xb0\x02\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12 \n" +
@@ -2332,11 +2344,12 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*Event)(nil),                 // 29: changewatch.v1.Event
 	(*Change)(nil),                // 30: changewatch.v1.Change
 	(*Recovery)(nil),              // 31: changewatch.v1.Recovery
-	(*Slowdown)(nil),              // 32: changewatch.v1.Slowdown
-	(*Degradation)(nil),           // 33: changewatch.v1.Degradation
-	(*PathKey)(nil),               // 34: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
-	(*PathFilter)(nil),            // 36: changewatch.v1.PathFilter
+	(*Watched)(nil),               // 32: changewatch.v1.Watched
+	(*Slowdown)(nil),              // 33: changewatch.v1.Slowdown
+	(*Degradation)(nil),           // 34: changewatch.v1.Degradation
+	(*PathKey)(nil),               // 35: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
+	(*PathFilter)(nil),            // 37: changewatch.v1.PathFilter
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	28, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
@@ -2350,50 +2363,51 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	9,  // 8: changewatch.v1.Description.progress:type_name -> changewatch.v1.Progress
 	30, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
 	31, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
-	32, // 11: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
-	7,  // 12: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
-	8,  // 13: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
-	0,  // 14: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
-	1,  // 15: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
-	28, // 16: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
-	28, // 17: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
-	28, // 18: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
-	28, // 19: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
-	4,  // 20: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
-	2,  // 21: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
-	28, // 22: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
-	11, // 23: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
-	17, // 24: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
-	13, // 25: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
-	33, // 26: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
-	28, // 27: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
-	28, // 28: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
-	28, // 29: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 30: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	16, // 31: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	17, // 32: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
-	16, // 33: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
-	28, // 34: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
-	33, // 35: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
-	28, // 36: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	28, // 37: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	28, // 38: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	18, // 39: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	28, // 40: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	34, // 41: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	17, // 42: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	35, // 43: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	28, // 44: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 45: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	36, // 46: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
-	25, // 47: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	28, // 48: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 49: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	32, // 11: changewatch.v1.Description.watched:type_name -> changewatch.v1.Watched
+	33, // 12: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
+	7,  // 13: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
+	8,  // 14: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
+	0,  // 15: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
+	1,  // 16: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
+	28, // 17: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
+	28, // 18: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
+	28, // 19: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
+	28, // 20: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
+	4,  // 21: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
+	2,  // 22: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
+	28, // 23: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
+	11, // 24: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
+	17, // 25: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
+	13, // 26: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
+	34, // 27: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
+	28, // 28: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
+	28, // 29: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
+	28, // 30: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 31: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	16, // 32: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	17, // 33: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
+	16, // 34: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
+	28, // 35: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
+	34, // 36: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
+	28, // 37: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	28, // 38: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	28, // 39: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	18, // 40: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	28, // 41: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	35, // 42: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	17, // 43: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	36, // 44: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	28, // 45: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 46: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	37, // 47: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
+	25, // 48: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	28, // 49: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 50: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }
@@ -2404,6 +2418,8 @@ func file_changewatch_v1_oncall_proto_init() {
 	file_changewatch_v1_event_proto_init()
 	file_changewatch_v1_quality_proto_init()
 	file_changewatch_v1_route_proto_init()
+	file_changewatch_v1_watched_proto_init()
+	file_changewatch_v1_oncall_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

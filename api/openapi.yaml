@@ -555,6 +555,12 @@ components:
             - string
           title: merged_from
           format: int64
+        watched:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.Watched'
+            - type: "null"
+          title: watched
+          description: 'Only in a post-mortem: how much of the round was watched.'
       title: Description
       additionalProperties: false
       description: Description is an event summed up for a person. Its size does not grow with the event's.

@@ -40,6 +40,11 @@ Faults that independent models saw while testing format 3, and that have neither
 - Five answers had an `as_of` 1.3 s early, at a server that had just restarted with one peer dead and the other's clock wrong.
 - One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.
 
+**Outages and their reports**
+- `paths --unreachable` and an event's graph go by each path's last route in the round, while the headline follows its course in time. They differ once an outage has ended in a detour, or some paths have come home first.
+- A closed event's round trips drifted for five minutes, and then vanished from its headline. A repeated trace may replace the times. It was seen on the web page, and not reproduced.
+- The web page marks no lost hop where a predicted route ends in `gap` in a black hole.
+
 ## Around cluster version 2
 
 An independent model showed the first two on a running cluster, twice each. Their scripts are in [unlanded/](unlanded). The causes were only read.
@@ -52,4 +57,4 @@ An independent model showed the first two on a running cluster, twice each. Thei
 - From reading: a prober that can send but not receive, or cannot write its spool, keeps its lease from a standby.
 - `tokens create -o` onto a full disk leaves the token valid.
 
-[unlanded/](unlanded) also has fixes that were written but have not passed CI: BGP tables and lists, and all-clears for unknown time.
+[unlanded/](unlanded) also has fixes that were written but have not passed CI: BGP tables and lists.

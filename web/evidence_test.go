@@ -83,3 +83,7 @@ func TestALongLabelPushesNoColumnOutOfView(t *testing.T) {
 	b := visitOf(t, doubtful{}, "#/event/24")
 	b.await(`[document.querySelector("[aria-label='Who is hit'] .scroll")].some((e) => e && e.scrollWidth <= e.clientWidth)`)
 }
+
+func (doubtful) ListChanges(context.Context, *api.ListChangesRequest) (*api.ListChangesResponse, error) {
+	return &api.ListChangesResponse{}, nil
+}

@@ -101,7 +101,8 @@ func (x *examiner) Amend(shards, firstShards int) [][]byte {
 // StandIn probes nothing, since the exclusions are lost, and deletes no history that the shards would have kept.
 func (x *examiner) StandIn() []byte {
 	entry, _ := codec.Marshal(&catalog.Entry{ // plain data always encodes
-		Now: x.now, Rules: &catalog.RuleChange{Paused: new(true)}, Swap: &catalog.Swap{Key: retainKey, New: []byte(strconv.Itoa(x.retainDays))},
+		Prune: x.now, // the events before are lost, and so not known to have been none
+		Now:   x.now, Rules: &catalog.RuleChange{Paused: new(true)}, Swap: &catalog.Swap{Key: retainKey, New: []byte(strconv.Itoa(x.retainDays))},
 	})
 	return entry
 }

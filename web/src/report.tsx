@@ -10,6 +10,7 @@ import { ProgressChart } from "./parts/progress";
 import { Routes } from "./parts/routes";
 import { Figures, Headline, Impacts, Ledger, ledgerNote, roughly, sampleNote } from "./parts/summary";
 import { Card, Table } from "./parts/ui";
+import { Gaps } from "./parts/watched";
 import { RoutersSaid } from "./parts/whose";
 
 function toll({ paths, effect }: Round): string {
@@ -62,6 +63,7 @@ function Report({ d }: { d: Description }) {
           The event has happened {lastRound(e)} times. The figures are those of round {e.round}.
         </p>
       )}
+      {!!d.watched?.gaps.length && <Gaps watched={d.watched} />}
       <Figures d={d} />
       <RoutersSaid event={e} />
       <div class="columns">

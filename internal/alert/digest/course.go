@@ -39,8 +39,9 @@ type Name struct {
 
 // Round is what is known of a sample's round beyond its paths' old and new routes.
 type Round struct {
-	Began, Closed route.Time
-	Trails        []route.Trail
+	// Now is set unless Closed is.
+	Began, Closed, Now route.Time
+	Trails             []route.Trail
 	// Holds are the times in which later rounds of other events have each path.
 	Holds map[Name][]Stretch
 	// Others are further paths of the round, which help to tell what became of those that were seldom traced.
@@ -82,7 +83,7 @@ func (s Sample) Follow(r Round) {
 	for i := range s {
 		m := &s[i]
 		m.course, m.holds = tides.of(m).carry(m, r.Began), r.Holds[Name{m.vp, m.dest}]
-		m.yield()
+		m.yield(r.Now)
 		m.sumUp(r.Closed)
 	}
 	if r.Closed != 0 {
@@ -158,9 +159,12 @@ func firstLost(usual, short route.Route) route.Addr {
 }
 
 // yield leaves an outage to the later round in which it began, whichever of the two was given its traces.
-func (m *move) yield() {
+// Such a round takes some seconds to be shown, so an outage on the detour does not count at once.
+func (m *move) yield(now route.Time) {
 	for i := 1; i < len(m.course); i++ {
-		if t := &m.course[i]; t.lot == dark && (m.heldAt(t.at) || m.heldAt(t.at.Add(traceLag))) {
+		t := &m.course[i]
+		fresh := now != 0 && now.Sub(t.at) < leastOutage && m.course[i-1].lot == rerouted
+		if t.lot == dark && (fresh || m.heldAt(t.at) || m.heldAt(t.at.Add(traceLag))) {
 			t.lot = m.course[i-1].lot
 		}
 	}

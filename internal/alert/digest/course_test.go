@@ -95,7 +95,9 @@ func TestHarmHasACourseInTime(t *testing.T) {
 	} {
 		for closed, want := range map[route.Time]uint32{0: c.whileOpen, second(180): c.closed} {
 			s := &story{Round: Round{Began: second(0), Closed: closed}}
-			c.play(s)
+			if c.play(s); closed == 0 {
+				s.Now = second(180)
+			}
 			sample, _ := Read(s.paths)
 			sample.Follow(s.Round)
 			toll := Span{second(0), second(180), time.Minute, nil}.Toll("", []Spell{{Phases: sample.Phases(100)}})
@@ -103,5 +105,27 @@ func TestHarmHasACourseInTime(t *testing.T) {
 				t.Errorf("%s, closed %v: %d unreachable and %.1f dark path-minutes, want %d and %.0f", name, closed != 0, got, toll.DarkPathMinutes, want, c.darkMinutes)
 			}
 		}
+	}
+}
+
+func TestAnOutageOnTheDetourWaitsForItsOwnEvent(t *testing.T) {
+	for now, want := range map[int]uint32{63: 0, 75: 10} {
+		s := &story{Round: Round{Began: second(0), Now: second(now)}}
+		s.add(10, dark, turn{5, rerouted}, turn{60, dark})
+		sample, _ := Read(s.paths)
+		if sample.Follow(s.Round); sample.Impact(10).GetUnreachable() != want {
+			t.Errorf("at %d s: got %v, want %d unreachable", now, sample.Impact(10), want)
+		}
+	}
+}
+
+func BenchmarkFollow(b *testing.B) {
+	s := &story{Round: Round{Began: second(0), Closed: second(180)}}
+	s.add(2000, rerouted, turn{5, dark}, turn{60, rerouted}, turn{170, home})
+	read, _ := Read(s.paths)
+	for b.Loop() {
+		sample := append(Sample{}, read...)
+		sample.Follow(s.Round)
+		sample.Phases(3_000_000)
 	}
 }

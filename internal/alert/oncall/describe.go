@@ -40,6 +40,11 @@ func (d *Desk) GetReport(ctx context.Context, req *api.DescribeEventRequest) (*a
 			counts.Event.Rounds = e.GetRounds()
 		}
 	}
+	watched, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: counts.GetEvent().GetId(), Round: counts.GetEvent().GetRound(), Watched: true})
+	if err != nil {
+		return nil, err
+	}
+	counts.Watched, description.Watched = watched.GetWatched(), watched.GetWatched()
 	html, err := report.Page(counts, description)
 	return &api.Report{AsOf: description.GetAsOf(), Html: html}, err
 }

@@ -53,3 +53,13 @@ func TestARoutersPrivateAddressesAreNotLeftOut(t *testing.T) {
 		t.Errorf("the router is %q, and the error %v", req.GetThrough(), err)
 	}
 }
+
+func TestAnEffectIsWorkedOutAgainOnceAVantagePointsLabelMoves(t *testing.T) {
+	host := &reranked{catalog: catalog.New()}
+	d, filter := New(host, nil, nil), &api.PathFilter{VantagePointLabels: map[string]string{"role": "main"}}
+	before, _ := d.keyOf(t.Context(), undoneEvent(), filter)
+	host.catalog.Do(&catalog.Entry{Rules: &catalog.RuleChange{VPs: []route.VP{"ams"}, Labels: filter.VantagePointLabels}})
+	if after, err := d.keyOf(t.Context(), undoneEvent(), filter); err != nil || after == before {
+		t.Errorf("the old effect is still found: %v", err)
+	}
+}

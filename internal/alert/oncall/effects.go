@@ -3,6 +3,8 @@ package oncall
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +15,9 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -141,8 +145,14 @@ func (d *Desk) addEffects(ctx context.Context, events []*api.Event, filter *api.
 
 func (d *Desk) keyOf(ctx context.Context, e *api.Event, filter *api.PathFilter) (effectKey, error) {
 	spelt, _ := proto.MarshalOptions{Deterministic: true}.Marshal(filter) // it was decoded a moment ago
-	key := effectKey{event: e.GetId(), round: e.GetRound(), filter: sha256.Sum256(spelt)}
-	_, err := d.host.ReadCatalog(ctx, func(c *catalog.State) { key.naming = naming{c.LabelsEdition(), c.Weights(), c.Origins()} })
+	key := effectKey{event: e.GetId(), round: e.GetRound()}
+	_, err := d.host.ReadCatalog(ctx, func(c *catalog.State) {
+		key.naming = naming{c.LabelsEdition(), c.Weights(), c.Origins()}
+		if wanted, all := filter.GetVantagePointLabels(), c.Rules().VPs; len(wanted) > 0 { // a label may move to another vantage point
+			spelt = fmt.Append(spelt, slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(vp route.VP) bool { return !wire.HasLabels(all[vp].Labels, wanted) }))
+		}
+	})
+	key.filter = sha256.Sum256(spelt)
 	return key, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 const (
@@ -27,6 +28,11 @@ func (d *Desk) follow(ctx context.Context, e *api.Event, filter *api.PathFilter,
 		return nil
 	}
 	round := digest.Round{Began: wire.Time(e.GetBeganAt()), Closed: wire.Time(e.GetClosedAt())}
+	if round.Closed == 0 {
+		if round.Now, err = d.host.ReadCatalog(ctx, func(*catalog.State) {}); err != nil {
+			return err
+		}
+	}
 	if proto.Size(filter) > 0 {
 		res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound()})
 		if err == nil && res.GetEvent().GetTally().GetReported() > e.GetTally().GetReported() {

@@ -91,7 +91,7 @@ func (q *destinationsQuestion) answer(r *read) (*[]trackedDest, error) {
 	for first := 0; first < len(rows) && err == nil; first += pathsAtOnce {
 		err = r.step(func(s *shard.State) error {
 			for i, asked := first, vps(s); i < min(first+pathsAtOnce, len(rows)); i++ {
-				rows[i] = trackedBy(asked, dests[i], addrs[dests[i]])
+				rows[i] = trackedBy(s, asked, dests[i], addrs[dests[i]])
 			}
 			return nil
 		})
@@ -99,7 +99,7 @@ func (q *destinationsQuestion) answer(r *read) (*[]trackedDest, error) {
 	return &rows, err
 }
 
-func trackedBy(vps []*shard.VantagePoint, d routeset.Dest, addr route.Addr) trackedDest {
+func trackedBy(s *shard.State, vps []*shard.VantagePoint, d routeset.Dest, addr route.Addr) trackedDest {
 	var buf [route.MaxHops + 1]route.Addr
 	row, asked := trackedDest{Addr: addr}, 0
 	for _, vp := range vps {
@@ -108,6 +108,9 @@ func trackedBy(vps []*shard.VantagePoint, d routeset.Dest, addr route.Addr) trac
 		}
 		if row.Paths++; asked < routesAsked {
 			if way, routed := vp.Routes.Route(d, buf[:0]); routed {
+				if guess := s.Prediction(vp, d); route.ReachOf(way, guess.Route) == route.Short {
+					way = guess.Route // an open event has cut it off since its last trace
+				}
 				row.Response, asked = max(row.Response, responseOf(way, addr)), asked+1
 			}
 		}

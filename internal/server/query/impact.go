@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -78,6 +79,11 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.Get
 	sumDetours(res, sample, place.Owners.Origins, top)
 	if unrouted > 0 {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Paths that have no route yet, and are not counted: %d.", unrouted))
+	}
+	if i := slices.IndexFunc(rounds, func(e *event.Event) bool {
+		return e.Status == event.Undone && s.store.Now().Sub(e.Closed) < event.SettleAfter
+	}); i >= 0 {
+		res.Warnings = append(res.Warnings, fmt.Sprintf("Event %d ended lately. A path that was last traced on its detour is not counted.", rounds[i].ID))
 	}
 	if open != 0 {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Event %d is going on. A path that it has moved counts where it was last traced.", open))

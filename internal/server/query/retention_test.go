@@ -10,10 +10,12 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 func (w *world) westFailsAndReturns() *event.Event {
@@ -73,5 +75,30 @@ func TestPathsThatWereCountedAndAreLostAreMissing(t *testing.T) {
 		total.Final = true
 		w.cat.Do(&catalog.Entry{Totals: []event.Total{total}})
 		want(t, "missing", must(s.GetEvent(t.Context(), &api.GetEventRequest{Id: 1, Top: 5})).GetEvent().GetTally().GetMissing(), 150)
+	})
+}
+
+func TestATimeWhoseEventsAreGoneIsNotCalledWatched(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		since := w.now
+		w.report(watched.Watching, 5)
+		req := &api.ListEventsRequest{Since: wire.Stamp(since), Until: wire.Stamp(w.now)}
+		want(t, "watched while it is kept", must(s.ListEvents(t.Context(), req)).GetWatched().GetShare() > 0, true)
+		w.cat.Do(&catalog.Entry{Prune: w.now})
+		want(t, "the share afterwards", must(s.ListEvents(t.Context(), req)).GetWatched().GetShare(), 0)
+	})
+}
+
+func TestAPastRouteNamesTheEventThatHadMovedItsPath(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		e := w.westFails()
+		w.pass(time.Second)
+		during := wire.Stamp(w.now)
+		w.pass(time.Second)
+		w.undo(e)
+		p := listAll(s, &api.ListPathsRequest{EventId: uint64(e.ID), States: []api.PathState{api.PathState_PATH_STATE_INFERRED_CHANGED}})[0]
+		res := must(s.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), At: during}))
+		want(t, "events", len(res.GetEventIds()), 1)
+		want(t, "a prediction", res.GetPredicted().GetPredicted(), true)
 	})
 }

@@ -83,7 +83,7 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 		}
 	}
 	if (q.since != 0 || q.until != 0 || req.GetCoverage()) && req.GetPageToken() == "" && !req.GetNoWatched() {
-		if res.Watched, err = a.watched(q.filter, q.since, q.until); err != nil {
+		if res.Watched, err = a.watchedForEvents(q.filter, q.since, q.until); err != nil {
 			return nil, err
 		}
 	}

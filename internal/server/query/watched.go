@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/watched"
@@ -40,7 +41,22 @@ type watchedVP struct {
 
 // watched says how much of a span the paths that pass a filter were watched for. Either time may be zero.
 func (a *answer) watched(f filter, since, until route.Time) (*api.Watched, error) {
+	return a.watchedAfter(0, f, since, until)
+}
+
+// watchedForEvents is watched for an answer about events, which may be gone while a shard still has its record of watching.
+func (a *answer) watchedForEvents(f filter, since, until route.Time) (*api.Watched, error) {
+	var kept route.Time
+	if err := a.catalog(func(c *catalog.State) { kept = c.Pruned() }); err != nil {
+		return nil, err
+	}
+	return a.watchedAfter(kept, f, since, until)
+}
+
+// watchedAfter takes all before a time to be before the history.
+func (a *answer) watchedAfter(kept route.Time, f filter, since, until route.Time) (*api.Watched, error) {
 	until = notAfter(until, a.store.Now())
+	kept = min(kept, until)
 	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &watchedQuestion{f, since, until})
 	if err != nil {
 		return nil, err
@@ -49,7 +65,24 @@ func (a *answer) watched(f filter, since, until route.Time) (*api.Watched, error
 	for _, part := range parts {
 		all = append(all, *part...)
 	}
+	for i := 0; i < len(all) && kept > since; i++ {
+		vp, gone := &all[i], watched.Loss{From: since, To: kept, Reason: watched.BeforeHistory, Paths: all[i].Paths, Stop: true}
+		for _, l := range vp.Losses {
+			if l.Reason == watched.BeforeHistory {
+				gone.To = max(gone.To, l.To)
+			}
+		}
+		vp.cutBefore(gone.To)
+		vp.Losses = append(vp.Losses, gone)
+	}
 	return watchedMessage(since, until, all), nil
+}
+
+func (vp *watchedVP) cutBefore(at route.Time) {
+	for i := range vp.Losses {
+		vp.Losses[i].From = max(vp.Losses[i].From, at)
+	}
+	vp.Losses = slices.DeleteFunc(vp.Losses, func(l watched.Loss) bool { return l.To <= l.From })
 }
 
 // watchedUpTo is watched for a choice by the routes of a past time. It returns nil for any other.
@@ -139,11 +172,8 @@ func startWithHistory(vps []watchedVP, until route.Time) route.Time {
 			}
 		}
 	}
-	for i, vp := range vps {
-		for k := range vp.Losses {
-			vp.Losses[k].From = max(vp.Losses[k].From, since)
-		}
-		vps[i].Losses = slices.DeleteFunc(vp.Losses, func(l watched.Loss) bool { return l.To <= l.From })
+	for i := range vps {
+		vps[i].cutBefore(since)
 	}
 	return since
 }

@@ -1,7 +1,7 @@
 // The line with which a search begins: yes or no, with the times, or with what the no is worth.
 import { ago, count, millis, number, period, roundsHit } from "../format";
-import type { Event, ListEventsResponse } from "../messages";
-import { searchLink } from "../router";
+import type { Change, Event, ListEventsResponse } from "../messages";
+import { pathLink, searchLink } from "../router";
 
 /** What is known of the thing searched for as a place on the way, rather than as an end of paths. */
 export interface OnTheWay {
@@ -19,9 +19,9 @@ function latestOf(events: Event[]) {
   return latest && { ...latest, times: hits.length };
 }
 
-type Props = { q: string; way: "to" | "from"; list: ListEventsResponse; onTheWay?: OnTheWay };
+type Props = { q: string; way: "to" | "from"; list: ListEventsResponse; onTheWay?: OnTheWay; change?: Change };
 
-export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, watched, asOf }, onTheWay }: Props) {
+export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, watched, asOf }, onTheWay, change }: Props) {
   const latest = latestOf(events) ?? latestOf(onTheWay?.events ?? []);
   if (latest) {
     const { event, round, times } = latest;
@@ -56,6 +56,17 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
             The nearest tracked address is <a href={searchLink(c.nearest)}>{c.nearest}</a>.
           </>
         )}
+      </p>
+    );
+  }
+  if (change) {
+    return (
+      <p class="banner verdict warn">
+        <b>Yes, but in no event.</b> Paths {way} {q} have changed, such as{" "}
+        <a href={pathLink(change.vantagePoint, change.destination)}>
+          {change.vantagePoint} to {change.destination}
+        </a>{" "}
+        {ago(change.route?.measuredAt, asOf)}. <code>changewatch changes</code> lists them all.
       </p>
     );
   }

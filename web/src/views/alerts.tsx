@@ -72,7 +72,7 @@ function OneAlert({ a }: { a: Alert }) {
         <Badge tone={a.closedAt ? "good" : "bad"}>{a.closedAt ? "closed" : "firing"}</Badge>{" "}
         <a href={eventLink(a.id)}>{a.summary}</a>
       </h3>
-      <p class="faint">{`Rules: ${a.rules.join(", ")}\n${a.details}`}</p>
+      <p class="faint">{`Rules: ${a.rules.join(", ")}\n${a.details}\nFigures as of ${when(a.description?.asOf)} UTC`}</p>
     </article>
   );
 }
@@ -83,7 +83,7 @@ function NotBack({ w }: { w: Window }) {
       <h3>
         <Badge tone="bad">firing</Badge>{" "}
         <a href={link(["window", w.name])}>
-          {count(w.aftermath?.paths ?? 0, "path")} not back after maintenance {w.name}
+          {count(w.aftermath?.paths ?? 0, "path")} not known to be back after maintenance {w.name}
         </a>
       </h3>
     </article>
@@ -91,7 +91,7 @@ function NotBack({ w }: { w: Window }) {
 }
 
 function WindowState({ w, asOf }: { w: Window; asOf?: Timestamp }) {
-  if (w.aftermath?.paths) return <Badge tone="bad">{count(w.aftermath.paths, "path")} not back</Badge>;
+  if (w.aftermath?.paths) return <Badge tone="warn">{count(w.aftermath.paths, "path")} not known to be back</Badge>;
   if (w.aftermath) return <Badge tone="good">every path came back</Badge>;
   return (
     <Badge tone="info">{millis(asOf) < millis(w.start) ? "planned" : millis(asOf) < millis(w.end) ? "going on" : "ended"}</Badge>

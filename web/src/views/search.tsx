@@ -4,6 +4,7 @@ import { canonical, filterOf, findNamed, hopNamed, isAddress, labelText, mostPor
 import { movedStates, number } from "../format";
 import { useLive, type Live } from "../live";
 import type { Event, Interface, ListEventsResponse, ListPathsResponse, Path, Suspect } from "../messages";
+import { Fate } from "../messages";
 import { EventTable, lastHit } from "../parts/eventlist";
 import { roundOf } from "../parts/eventpaths";
 import { Await, Failure } from "../parts/loading";
@@ -16,6 +17,8 @@ import { pathLink, searchLink, varied, type Params } from "../router";
 import { VantagePointTable } from "./cluster";
 
 const eventsShown = 20;
+/** Up to so many paths have their histories searched, if no event has moved them. */
+const historiesRead = 2000;
 
 export function SearchView({ params }: { params: Params }) {
   const q = params.q ?? "";
@@ -92,17 +95,29 @@ async function listHits(filter: Filter, pageToken: string, call: CallOptions) {
     const more = await api.listEvents({ ...req, pageToken: list.nextPageToken }, call);
     Object.assign(list, { events: more.events, nextPageToken: more.nextPageToken, coverage: more.coverage ?? list.coverage });
   }
-  return list;
+  const few = !!list.coverage?.paths && list.coverage.paths <= historiesRead;
+  return { ...list, change: !list.events.length && few ? await anyChange(filter, call) : undefined };
+}
+
+/** A change of too few paths makes no event. */
+async function anyChange(filter: Filter, call: CallOptions) {
+  let pageToken = "";
+  do {
+    const page = await api.listChanges({ filter, pageToken, pageSize: 100 }, call);
+    const change = page.changes.findLast((c) => c.zones.length && c.fate === Fate.NOT_SPREADING);
+    if (change) return change;
+    pageToken = page.nextPageToken;
+  } while (pageToken);
 }
 
 function Matching({ q, filter, way, only = q, onTheWay, params }: Search & { params: Params }) {
   const live = useLive(q + params.events, 4000, (call) => listHits(filter, params.events ?? "", call));
-  const { events = [], nextPageToken, asOf, coverage } = live.data ?? {};
+  const { events = [], nextPageToken, asOf, coverage, change } = live.data ?? {};
   const verdict = (list: ListEventsResponse) =>
     onTheWay && !list.events.length ? (
-      <Await live={onTheWay} show={(found) => <Verdict q={q} way={way} list={list} onTheWay={found} />} />
+      <Await live={onTheWay} show={(found) => <Verdict q={q} way={way} list={list} onTheWay={found} change={change} />} />
     ) : (
-      <Verdict q={q} way={way} list={list} />
+      <Verdict q={q} way={way} list={list} change={change} />
     );
   const page = (label: string, events: string) => <a href={varied({ events, show: "" })}>{label}</a>;
   return (
