@@ -43,7 +43,9 @@ func follow[T any](ctx context.Context, out *connect.ServerStream[T], next func(
 		if err == nil && !more {
 			select {
 			case <-ctx.Done():
-				err = errStopping
+				if err = ctx.Err(); errors.Is(err, context.Canceled) { // and not the caller's own deadline
+					err = errStopping
+				}
 			case <-time.After(followEvery):
 			}
 		}

@@ -58,6 +58,8 @@ type stream struct {
 	ctx     context.Context
 	desk    *Desk
 	request any
+	// cursor is the last that a watch has been sent.
+	cursor string
 }
 
 func (s *stream) Receive(m any) error {
@@ -65,10 +67,21 @@ func (s *stream) Receive(m any) error {
 		return err
 	}
 	s.request = m
+	if watch, ok := m.(*api.WatchEventsRequest); ok {
+		s.cursor = watch.GetCursor()
+	}
 	return s.desk.resolve(s.ctx, m)
 }
 
 func (s *stream) Send(m any) error {
+	if news, ok := m.(*api.WatchEventsResponse); ok {
+		watch, before := s.request.(*api.WatchEventsRequest), s.cursor
+		if s.cursor = news.GetCursor(); watch.GetEffects() && len(news.GetEvents()) > 0 {
+			return sendWithEffects(news, before, func(m *api.WatchEventsResponse, effects bool) error {
+				return s.desk.complete(s.ctx, &api.WatchEventsRequest{Effects: effects, NoBackground: watch.GetNoBackground()}, m)
+			}, s.StreamingHandlerConn.Send)
+		}
+	}
 	if err := s.desk.complete(s.ctx, s.request, m); err != nil {
 		return err
 	}
