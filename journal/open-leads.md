@@ -47,10 +47,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 ## Around cluster version 2
 
-An independent model showed the first two on a running cluster, twice each. Their scripts are in [unlanded/](unlanded). The causes were only read.
-
-- After the upgrade, a list removes bare addresses that were added with `--vp` before it. `beginWants` sees only common, claimed and labelled addresses.
-- After `accept-loss`, a vantage point with imported paths gains the common list, or lacks its part of it. The roll keeps one bit for each vantage point, and does not ask the catalog for its exceptions.
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5.
 - With routers that answer from loopbacks, a dead router is surely placed at one link.
 - `sync --max 2000000 --traffic` took 3.2 GiB, and a server died once. A watcher with an old cursor gets all events since in one answer. A removed destination leaves about 380 bytes.

@@ -20,7 +20,18 @@ Only a call's net effect reaches the shards, so an address that changes hands ke
 
 Listing 250,000 labelled prefixes takes the catalog 0.66 s in place of 0.54 s, and allocates 484 MB in place of 265 MB (`BenchmarkListing250000Prefixes`, two runs each on a busy machine). The checkpoint holds each label twice. Its size, and the memory that stays in use, were not measured.
 
+## Paths that the catalog never heard of
+
+Imports go straight to the shards, and 0.3.0 kept no record of a bare address that was added with `--vp`. A list that gained and dropped such an address took those paths. The options were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| A want for each imported path | 100 million paths would pass through the catalog's log, and it would still lack those from before the upgrade |
+| The shard marks every imported path as its own | Most users configure a list and then import its routes. No row could ever leave that list |
+| **The shard marks the paths that it already has when their address joins the common list** | Built. One rule covers both cases, and stored data needs no conversion |
+
+A shard must then know the common list as it was before the edits that it lacks, since a list that waited for the upgrade lands in its very first moment. So each edit says which of its addresses are fresh.
+
 ## What is left
 
-- Earlier releases did not record that a person had added a row which the list has too. The stored state is the same either way, so no conversion can tell, and the row becomes the list's.
-- Imports go straight to the shards, and the catalog does not know of them. A list or a sync that adds an imported address and later drops it takes the imported path. The fix is a want for each import of a path that is new; it was not tried.
+- Earlier releases did not record that a person had added a row which the list has too. The stored state is the same either way, so no conversion can tell, and the row becomes the list's. To make every such row a person's would lose nothing, but no row of 0.3.0's list could then be removed by editing it, and a customer who had left would go on being probed.

@@ -13,7 +13,6 @@ var issues = map[string]show{
 	"sure-but-wrong":              goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
 	"other-cause-next-round":      goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"rationed-cuts-late":          goTest("internal/plan", "TestEveryCutBehindRationedRefusalsIsOneEventThatEnds"),
-	"sync-takes-imported":         goTest("internal/server", "TestASyncLeavesAPathThatWasImportedBeforeIt"),
 	"old-edit-taken-for-list":     goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
 	"security-limits":             goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -24,6 +25,18 @@ type roll struct {
 	// Common says of each vantage point whether it has the common list, and not only one of its own.
 	Common map[route.VP]bool `cbor:"1,keyasint"`
 	Edited uint64            `cbor:"2,keyasint,omitempty"`
+	// Lists has the rest, as far as rollAddrs go. It begins with the second cluster version.
+	Lists *shard.Lists `cbor:"3,keyasint,omitempty"`
+}
+
+// rollAddrs keeps a roll to some 100 kB for IPv4. It is logged whole at each change.
+const rollAddrs = 1 << 14
+
+// rolled tells whether anything that a roll is made from may have changed.
+type rolled struct {
+	edited, imports uint64
+	vps             int
+	rules           *catalog.Rules
 }
 
 // rollSample is about how many of the common destinations tell whether a vantage point has that list.
@@ -39,23 +52,40 @@ func (n *news) readRoll(setting []byte) {
 	}
 }
 
-// Roll returns the change that brings the shard's roll up to date, or nil. Anyone who holds the shard still may call it.
+// Roll returns the change that brings the shard's roll up to date, or nil. One caller at a time may call it, holding the shard still.
 func (l *Leader) Roll() *catalog.Swap {
 	var n news
 	l.tray.with(func() { n = l.tray.news })
 	if l.state.Edited() < max(n.forgotten, n.roll.Edited) || len(catalog.EditsAfter(n.edits, l.state.Edited())) > 0 {
 		return nil
 	}
-	next := roll{Common: map[route.VP]bool{}, Edited: l.state.Edited()}
+	now := rolled{edited: l.state.Edited(), vps: len(l.state.VPs()), rules: n.rules}
+	for _, vp := range l.state.VPs() {
+		now.imports += vp.Imports()
+	}
+	if now == l.rolled || len(l.absentees(&n)) > 0 {
+		return nil
+	}
+	next := roll{Common: map[route.VP]bool{}, Edited: n.roll.Edited}
 	for _, vp := range l.state.VPs() {
 		if !vp.Removed && !n.rules.VPs[vp.Name].Removed {
 			next.Common[vp.Name] = l.hasMostOf(vp, n.common)
 		}
 	}
-	if maps.Equal(next.Common, n.roll.Common) || len(l.absentees(&n)) > 0 {
+	if len(next.Common)+len(n.roll.Common) == 0 {
 		return nil
 	}
-	setting, _ := codec.Marshal(next) // plain data always encodes
+	if l.state.KnowsCommon() {
+		next.Lists = l.state.Lists(next.Common, rollAddrs)
+	}
+	if same, _ := codec.Marshal(next); bytes.Equal(same, n.rollSetting) { // plain data always encodes
+		if next.Lists != nil {
+			l.rolled = now
+		}
+		return nil
+	}
+	next.Edited = now.edited
+	setting, _ := codec.Marshal(next)
 	return &catalog.Swap{Key: rollKey(l.cfg.Plan.Shard), Old: n.rollSetting, New: setting}
 }
 
@@ -86,37 +116,83 @@ func (l *Leader) holds(n *news, name route.VP) bool {
 }
 
 // align adds to e what takes a shard that has gone back to today's vantage points and common list. The edits that the catalog
-// still keeps follow, and lead to that list again. The tray must be locked.
-func (l *Leader) align(e *shard.Entry) {
+// still keeps follow, and lead to that list again. It returns the number of the last that e may have, and the lists as they were
+// after that one, if the shard needs them. The tray must be locked.
+func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	n, lost := &l.tray.news, l.cfg.Lost
-	if e.AddVPs = l.absentees(n); e.AddVPs != nil && lost <= l.state.LostAt() { // a salvage, which nobody has accepted
+	names := l.absentees(n)
+	if e.AddVPs = slices.Clone(names); names != nil && lost <= l.state.LostAt() { // a salvage, which nobody has accepted
 		lost = e.Now
 	}
-	behind := e.AddVPs != nil || l.state.Edited() < max(n.forgotten, n.roll.Edited)
+	upTo = max(n.forgotten, n.roll.Edited)
+	behind := names != nil || l.state.Edited() < upTo
+	if l.state.Edited() < upTo {
+		names = l.enrolled(n)
+	}
 	if behind {
-		l.alignLists(e)
+		l.alignLists(e, names)
 	}
 	// One with a list of its own waits for the kept edits, since some may be from before its time.
-	if len(catalog.EditsAfter(n.edits, l.state.Edited())) > 0 {
+	lacking := catalog.EditsAfter(n.edits, l.state.Edited())
+	if len(lacking) > 0 {
 		e.AddVPs = slices.DeleteFunc(e.AddVPs, func(name route.VP) bool { return !n.roll.Common[name] })
 	}
-	if !l.state.Follows(roster.SecondVersion) && l.cfg.Version < roster.SecondVersion {
-		return
+	if !l.state.Follows(roster.SecondVersion) && l.cfg.Version < roster.SecondVersion && !n.wants {
+		return math.MaxUint64, nil
 	}
 	if lost > l.state.LostAt() {
 		e.Lost = lost
 	}
-	if e.ListsCommon = behind || !l.state.KnowsCommon(); e.ListsCommon {
-		e.Common = n.common
+	if behind {
+		e.ListsCommon, e.Common = true, n.common
+		return upTo, n.listsOf(names)
+	}
+	if !l.state.KnowsCommon() {
+		e.FirstCommon = &shard.Tracking{Add: catalog.CommonBefore(n.common, lacking)}
+	}
+	n.exceptions = nil
+	return math.MaxUint64, nil
+}
+
+// enrolled returns the vantage points that the shard once had, and should have.
+func (l *Leader) enrolled(n *news) []route.VP {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.roll.Common)), func(name route.VP) bool { return n.rules.VPs[name].Removed || !l.holds(n, name) })
+}
+
+// noteExceptions keeps the catalog's wants, if the shard had gone back when the term began. The tray must be locked.
+func (l *Leader) noteExceptions(cat *catalog.State) {
+	n := &l.tray.news
+	absent := func(name route.VP) bool { return !slices.Contains(l.vpsAtStart, name) }
+	if n.wants && (l.editedAtStart < max(n.forgotten, n.roll.Edited) || slices.ContainsFunc(l.enrolled(n), absent)) {
+		n.exceptions = cat.Wanted().Save()
 	}
 }
 
-func (l *Leader) alignLists(e *shard.Entry) {
+// listsOf joins what the roll and the wants say of some vantage points. The wants are later, and have no limit, but know of no import.
+func (n *news) listsOf(names []route.VP) *shard.Lists {
+	lists, rolled := shard.NewLists(names), cmp.Or(n.roll.Lists, &shard.Lists{})
+	for _, name := range names {
+		if list := rolled.Of[name]; list != nil {
+			lists.Of[name].Only = list.Only
+			for place, dest := range rolled.Addrs {
+				if has := list.Has.ContainsInt(place); has || list.Lacks.ContainsInt(place) {
+					lists.Set(name, dest, has)
+				}
+			}
+		}
+		if n.exceptions != nil {
+			for dest, has := range n.exceptions.Exceptions(name) {
+				lists.Set(name, dest, has)
+			}
+		}
+	}
+	return lists
+}
+
+func (l *Leader) alignLists(e *shard.Entry, names []route.VP) {
 	n := &l.tray.news
 	added, removed := l.state.CompareCommon(n.common)
-	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(n.roll.Common)), func(name route.VP) bool {
-		return !n.roll.Common[name] || n.rules.VPs[name].Removed || !l.holds(n, name)
-	})
+	takers := slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool { return !n.roll.Common[name] })
 	if slices.ContainsFunc(takers, func(name route.VP) bool { vp := l.state.VP(name); return vp == nil || vp.Routes.Tracked().IsEmpty() }) {
 		added = n.common
 	}

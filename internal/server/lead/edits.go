@@ -35,10 +35,17 @@ func (l *Leader) follow(e *shard.Entry) {
 	if len(newcomers) > 0 && len(news.common) > 0 {
 		e.Newcomers = &shard.Tracking{VPs: newcomers, Add: news.common}
 	}
-	l.align(e)
+	upTo, lists := l.align(e)
 	lacking := catalog.EditsAfter(news.edits, l.state.Edited())
+	if l.addEdits(e, lacking[:len(lacking)-len(catalog.EditsAfter(lacking, upTo))]) && lists != nil {
+		e.Edits, e.Lists = append(e.Edits, &edit.Edit{Number: upTo}), lists // a salvaged catalog may never have had that one
+	}
+}
+
+// addEdits reports whether e could take them all.
+func (l *Leader) addEdits(e *shard.Entry, lacking []*edit.Edit) bool {
 	if len(lacking) == 0 {
-		return
+		return true
 	}
 	room, cleared := editedAtOnce, lacking[len(lacking)-1].Number
 	if l.cfg.Cleared != nil {
@@ -46,13 +53,14 @@ func (l *Leader) follow(e *shard.Entry) {
 	}
 	for _, next := range lacking {
 		if room -= next.Size(); next.Number > cleared || room < 0 && len(e.Edits) > 0 {
-			break
+			return false
 		}
 		part := l.partOf(next)
 		if e.Edits = append(e.Edits, part); l.state.MayWelcome(part) {
-			e.Common = news.common
+			e.Common = l.tray.news.common
 		}
 	}
+	return true
 }
 
 // partOf returns what concerns this shard of an edit.
@@ -62,7 +70,7 @@ func (l *Leader) partOf(e *edit.Edit) *edit.Edit {
 			return !l.holds(&l.tray.news, name)
 		})
 	}
-	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed), Except: ours(e.Except)}
+	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed), Except: ours(e.Except), Withdrawn: e.Withdrawn}
 	if len(e.VPs) == 0 || len(part.VPs) > 0 {
 		part.Add, part.Remove = e.Add, e.Remove
 	}

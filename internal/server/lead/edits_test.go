@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // follower is one of two shards, which takes up the catalog's edits only when the test says.
@@ -185,9 +186,9 @@ func TestAShardThatHasGoneBackEndsWithTodaysCommonList(t *testing.T) {
 		common, own        []byte
 	}{
 		{true, false, []byte{2, 3, 4, 10}, []byte{4, 11}},
-		{true, true, []byte{2, 3, 4}, nil},
+		{true, true, []byte{2, 3, 4, 10}, []byte{4, 11}},
 		{false, false, []byte{2, 3, 4, 10}, []byte{4, 11}},
-		{false, true, []byte{2, 3, 4, 10}, []byte{11}},
+		{false, true, []byte{2, 3, 4, 10}, []byte{4, 11}},
 	} {
 		f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
 		f.State, f.rows = shard.NewInMemory()
@@ -217,5 +218,77 @@ func TestAShardThatHasGoneBackEndsWithTodaysCommonList(t *testing.T) {
 		if !slices.Equal(f.tracks("a"), c.common) || !slices.Equal(f.tracks("c"), c.own) || c.emptied && f.LostAt() == 0 {
 			t.Errorf("%+v: they track %v and %v, and the loss is dated %v", c, f.tracks("a"), f.tracks("c"), f.LostAt())
 		}
+	}
+}
+
+// list has a person, or with a guard the configured list, add hosts, and remove those that are given negated.
+func (f *follower) list(e catalog.Entry, vps []route.VP, hosts ...int) {
+	e.Now, e.Listing = start, &catalog.Listing{VPs: vps}
+	for _, n := range hosts {
+		if n > 0 {
+			e.Listing.Add = append(e.Listing.Add, target.BareRow(host(9, byte(n))))
+		} else {
+			e.Listing.Remove = append(e.Listing.Remove, target.BareRow(host(9, byte(-n))))
+		}
+	}
+	f.catalog.Do(&e)
+}
+
+var (
+	byHand = catalog.Entry{Wants: true}
+	byList = catalog.Entry{Wants: true, Guard: catalog.GuardOf(catalog.ListKey, nil)}
+)
+
+func (f *follower) imports(vp route.VP, hosts ...byte) {
+	e := &shard.Entry{Now: start}
+	for _, n := range hosts {
+		e.Records = append(e.Records, route.Record{VP: vp, Dest: host(9, n), Trace: route.Trace{Route: route.Route{Hops: []route.Addr{host(9, n)}, Stop: route.Reached}, At: start}})
+	}
+	f.Do(e, f.rows)
+}
+
+func (f *follower) wantAt(vp route.VP, hosts ...byte) {
+	if f.t.Helper(); !slices.Equal(f.tracks(vp), hosts) {
+		f.t.Errorf("%s tracks %v, want %v", vp, f.tracks(vp), hosts)
+	}
+}
+
+func TestAListLeavesThePathsThatWereThereBeforeIt(t *testing.T) {
+	f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
+	f.State, f.rows = shard.NewInMemory()
+	f.list(catalog.Entry{}, []route.VP{"a"}, 1)
+	f.list(catalog.Entry{}, nil, 2)
+	f.Do(&shard.Entry{Now: start, Version: roster.FirstVersion, Edits: f.catalog.Edits()}, f.rows)
+	f.imports("c", 3, 4)
+	// The shard learns of the upgrade and of these in one entry.
+	f.list(byList, nil, 1, 3, 4, 5)
+	f.list(byHand, nil, -4)
+	f.catchUp()
+	f.imports("c", 5)
+	f.list(byList, nil, 1, 3, 4, 5)
+	f.list(byList, nil, -1, -3, -4, -5)
+	f.catchUp()
+	f.wantAt("a", 1, 2)
+	f.wantAt("c", 3)
+}
+
+func TestAnEmptiedShardGivesEachVantagePointTheListThatItHad(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
+		f.State, f.rows = shard.NewInMemory()
+		f.list(byHand, nil, 1, 2, 3, 4, 5)
+		f.round(new(lease.NewHolder("a", probe.Process{Nonce: 1}, 0).Request(0)))
+		f.imports("c", 10)
+		f.list(byHand, []route.VP{"a"}, -1)
+		f.list(byHand, nil, 6)
+		if f.catchUp(); forgotten {
+			f.catalog.Do(&catalog.Entry{ForgetEdits: f.Edited()})
+		}
+		f.State, f.rows = shard.NewInMemory()
+		f.list(byHand, nil, 7, -2)
+		f.round(new(lease.NewHolder("c", probe.Process{Nonce: 2}, 0).Request(0)))
+		f.catchUp()
+		f.wantAt("a", 3, 4, 5, 6, 7)
+		f.wantAt("c", 6, 7, 10)
 	}
 }

@@ -83,7 +83,11 @@ type Leader struct {
 	tray  tray
 
 	// openAtStart are the events whose ledgers were open when the term began.
-	openAtStart []event.ID
+	openAtStart   []event.ID
+	vpsAtStart    []route.VP
+	editedAtStart uint64
+	// rolled is as it was when the roll was last found up to date.
+	rolled rolled
 
 	planning planning
 	// nextOrder is above the first id of each planner so far, and every id that one has used.
@@ -114,6 +118,10 @@ func New(cfg Config, state *shard.State, cat *catalog.State, now Now) (*Leader, 
 func Unplanned(cfg Config, state *shard.State, now Now) *Leader {
 	l := &Leader{cfg: cfg, state: state, since: now.Mono, nextOrder: cfg.Term.FirstOrder()}
 	l.tray.probers = map[route.VP]*Prober{}
+	l.editedAtStart = state.Edited()
+	for _, vp := range state.VPs() {
+		l.vpsAtStart = append(l.vpsAtStart, vp.Name)
+	}
 	for _, ledger := range state.Events() {
 		if !ledger.Closed {
 			l.openAtStart = append(l.openAtStart, ledger.ID)

@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // tray is all that the two loops share. It is never locked while the planner runs.
@@ -44,6 +45,9 @@ type news struct {
 	// roll is what rollSetting says. It is replaced and never modified.
 	roll        roll
 	rollSetting []byte
+	// wants says that the catalog records those. exceptions is a copy of them, while a shard that has gone back needs it.
+	wants      bool
+	exceptions *target.Saved
 	// events holds those that the planner has not had.
 	events []*event.Event
 	// briefed says that with those it has had all.
@@ -75,10 +79,14 @@ func (l *Leader) Brief(cat *catalog.State) {
 	if l.cfg.CatalogCurrent != nil {
 		t.news.current = l.cfg.CatalogCurrent()
 	}
+	first := t.news.rules == nil
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
 	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
 	t.news.placement, t.news.forgotten = cat.Placement(), cat.ForgottenEdits()
 	t.news.readRoll(cat.Setting(rollKey(l.cfg.Plan.Shard)))
+	if t.news.wants = cat.Wanted() != nil; first {
+		l.noteExceptions(cat)
+	}
 	if book := cat.Events(); book.Version() > t.news.version {
 		t.news.events = append(t.news.events, book.Since(t.news.version)...)
 		if t.news.version == 0 {

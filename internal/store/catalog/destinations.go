@@ -108,9 +108,11 @@ func (s *State) move(moves []target.Move, next *edit.Edit) {
 }
 
 // tracks misses a destination that has no labels and is at some vantage points only.
-func (s *State) tracks(dest route.Addr) bool {
+func (s *State) tracks(dest route.Addr) bool { return s.isCommon(dest) || s.labelled(dest) }
+
+func (s *State) isCommon(dest route.Addr) bool {
 	_, common := slices.BinarySearchFunc(s.edits.Common, dest, route.Addr.Compare)
-	return common || s.labelled(dest)
+	return common
 }
 
 func (s *State) labelled(dest route.Addr) bool {

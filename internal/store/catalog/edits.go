@@ -47,6 +47,17 @@ func EditsAfter(list []*edit.Edit, number uint64) []*edit.Edit {
 	return list[sort.Search(len(list), func(i int) bool { return list[i].Number > number }):]
 }
 
+// CommonBefore returns the common list as it was before the latest edits, but for some of what those have removed.
+func CommonBefore(common []route.Addr, latest []*edit.Edit) []route.Addr {
+	var had, fresh []route.Addr
+	for _, e := range latest {
+		if len(e.VPs) == 0 {
+			had, fresh = append(had, e.Add[e.Fresh:]...), append(fresh, e.Add[:e.Fresh]...)
+		}
+	}
+	return without(merge(common, had), fresh)
+}
+
 // takeEdit returns the edit's number. That is no less than the time, so that numbers rise even past a shard that was salvaged
 // from a later moment than the catalog.
 func (s *State) takeEdit(e edit.Edit) uint64 {

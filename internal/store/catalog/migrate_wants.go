@@ -20,15 +20,16 @@ func (s *State) beginWants() {
 		if wants[addr] != nil || !claimed && !s.tracks(addr) {
 			continue
 		}
-		_, common := slices.BinarySearchFunc(s.edits.Common, addr, route.Addr.Compare)
+		common := s.isCommon(addr)
 		w := target.Want{Where: target.Scope{All: common}, Unplaced: !common}
 		if s.labelled(addr) {
 			w.Labels = s.labels[addr]
 		}
 		if bare := w; !claimed || claim.Shared {
 			// Release 0.1.0 kept no record of its list in the catalog.
-			if bare.Vague = !claimed; common && (listed.rows[addr.String()] || !claimed && (listed.firsts[addr] || s.CommonIsOfFormat1())) {
-				bare.By = target.List
+			named := common && listed.rows[addr.String()]
+			if bare.Vague = !claimed; named || common && !claimed && (listed.firsts[addr] || s.CommonIsOfFormat1()) {
+				bare.By, bare.Recorded = target.List, named
 			}
 			wants[addr] = append(wants[addr], bare)
 		}

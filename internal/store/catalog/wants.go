@@ -32,7 +32,7 @@ func (s *State) changeWants(by target.Source, l *Listing) (number uint64, warnin
 	byScope := map[target.Scope]*edit.Edit{{}: {}} // what is for no vantage point is dropped
 	at := func(where target.Scope) *edit.Edit {
 		if byScope[where] == nil {
-			e := &edit.Edit{VPs: s.wanted.Listed(where)}
+			e := &edit.Edit{VPs: s.wanted.Listed(where), Withdrawn: by != target.Hand || len(l.Remove) == 0}
 			if where.All {
 				e.VPs, e.Except = nil, e.VPs
 			}
@@ -49,9 +49,24 @@ func (s *State) changeWants(by target.Source, l *Listing) (number uint64, warnin
 		edits = append(edits, &edit.Edit{}) // for the caller to wait for
 	}
 	for _, e := range edits {
+		if len(e.VPs) == 0 {
+			s.putFreshFirst(e)
+		}
 		number = s.takeEdit(*e)
 	}
 	return number, w.Sentences()
+}
+
+func (s *State) putFreshFirst(e *edit.Edit) {
+	var fresh, known []route.Addr
+	for _, dest := range e.Add {
+		if s.isCommon(dest) {
+			known = append(known, dest)
+		} else {
+			fresh = append(fresh, dest)
+		}
+	}
+	e.Add, e.Fresh = append(fresh, known...), len(fresh)
 }
 
 // relabel brings the labels of some destinations in line with their wants.

@@ -192,3 +192,18 @@ func BenchmarkListing250000Prefixes(b *testing.B) {
 		})
 	}
 }
+
+func TestAfterAnUpgradeAnAdditionByHandLeavesTheListsLabels(t *testing.T) {
+	s := New()
+	record, _ := codec.Marshal(map[int][]string{4: {"10.0.0.1"}})
+	s.Do(&Entry{Swap: &Swap{Key: ListKey, New: record}})
+	s.Do(listing("10.0.0.1"))
+	e := wanting(s, "10.0.0.1")
+	e.Listing.Add[0].Labels = map[string]string{WeightLabel: "5"}
+	if s.Do(e); len(s.Labels(e.Listing.Add[0].First())) != 2 {
+		t.Error("its labels are", s.Labels(e.Listing.Add[0].First()))
+	}
+	if _, said := play(t, s, "-10.0.0.1"); !strings.Contains(said, "configured list") {
+		t.Errorf("its removal warns %q", said)
+	}
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -29,7 +30,7 @@ func (s *State) LostPartOf(l *EventLedger, closed route.Time) bool {
 	return l.began != 0 && l.began < s.origin.Lost && (!l.Closed || l.ClosedAt >= s.origin.Lost)
 }
 
-// KnowsCommon reports whether an entry has had ListsCommon.
+// KnowsCommon reports whether an entry has had FirstCommon or ListsCommon.
 func (s *State) KnowsCommon() bool { return s.origin.Common != nil }
 
 // CompareCommon returns what a sorted list has gained and lost against the common list as the shard knows it.
@@ -56,15 +57,52 @@ func (s *State) numbersOf(list []route.Addr) *roaring.Bitmap {
 	return numbers
 }
 
-func (s *State) changeCommon(add, remove []route.Addr) {
-	if s.KnowsCommon() && len(add)+len(remove) > 0 {
-		s.origin.Common = roaring.AndNot(roaring.Or(s.origin.Common, s.numbersOf(add)), s.numbersOf(remove))
+// number is numbersOf, but gives a number to each that has none.
+func (s *State) number(list []route.Addr) *roaring.Bitmap {
+	numbers := roaring.New()
+	for _, dest := range list {
+		if dest.Answers() {
+			numbers.Add(uint32(s.table.AddDest(dest)))
+		}
+	}
+	return numbers
+}
+
+// joinCommon must come before any vantage point is given those destinations. The paths that it has to them by then are its own.
+func (s *State) joinCommon(dests []route.Addr) {
+	if !s.KnowsCommon() || len(dests) == 0 {
+		return
+	}
+	fresh := roaring.AndNot(s.number(dests), s.origin.Common)
+	for _, vp := range s.vps {
+		if had := roaring.And(fresh, vp.Routes.Tracked()); !had.IsEmpty() {
+			vp.Own = roaring.Or(vp.own(), had)
+		}
+	}
+	s.origin.Common = roaring.Or(s.origin.Common, fresh)
+}
+
+func (s *State) leaveCommon(dests []route.Addr) {
+	if s.KnowsCommon() && len(dests) > 0 {
+		s.origin.Common = roaring.AndNot(s.origin.Common, s.numbersOf(dests))
+	}
+}
+
+func (v *VantagePoint) own() *roaring.Bitmap { return cmp.Or(v.Own, roaring.New()) }
+
+// learnCommon comes before an entry gives anyone a destination.
+func (s *State) learnCommon(e *Entry) {
+	if e.FirstCommon != nil && !s.KnowsCommon() {
+		s.origin.Common = s.number(e.FirstCommon.Add)
+	}
+	if e.ListsCommon {
+		s.joinCommon(e.Common)
 	}
 }
 
 // noteOrigin comes after an entry's edits.
 func (a *applier) noteOrigin(e *Entry) {
 	if a.origin.Lost = max(a.origin.Lost, e.Lost); e.ListsCommon && !a.out.Unfinished {
-		a.origin.Common = a.numbersOf(e.Common)
+		a.origin.Common = a.number(e.Common)
 	}
 }

@@ -30,7 +30,7 @@ func (a *applier) follow(edits []*edit.Edit, common []route.Addr) {
 			return
 		}
 		if a.edited = e.Number; len(e.VPs) == 0 {
-			a.changeCommon(e.Add, e.Remove)
+			a.leaveCommon(e.Remove)
 		}
 	}
 }
@@ -43,9 +43,13 @@ func (a *applier) edit(e *edit.Edit, common []route.Addr) {
 			welcome = append(welcome, name)
 		}
 	}
-	if a.trackAt(Tracking{VPs: welcome, Add: common}); len(welcome) > 0 {
-		a.changeCommon(common, nil)
+	if len(welcome) > 0 {
+		a.joinCommon(common)
 	}
+	if len(e.VPs) == 0 {
+		a.joinCommon(e.Add)
+	}
+	a.trackAt(Tracking{VPs: welcome, Add: common})
 	a.manage(&Entry{RemoveVPs: e.RemoveVPs})
 
 	adding, removing := e.VPs, []route.VP(nil)
@@ -58,7 +62,7 @@ func (a *applier) edit(e *edit.Edit, common []route.Addr) {
 		}
 	}
 	a.trackAt(Tracking{VPs: adding, Add: e.Add})
-	a.trackAt(Tracking{VPs: removing, Remove: e.Remove})
+	a.trackAt(Tracking{VPs: removing, Remove: e.Remove, sparing: e.Withdrawn})
 }
 
 // trackAt is track, but with no vantage points it does nothing.

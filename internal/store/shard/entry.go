@@ -29,6 +29,8 @@ type Entry struct {
 	Heard     []Heard       `cbor:"4,keyasint,omitempty"`
 	// LastRoutes are those that format 1 removed from paths of which the entry has a trace.
 	LastRoutes []LastRoute `cbor:"47,keyasint,omitempty"`
+	// FirstCommon adds the common list as it was before the edits that the shard lacks, if it knows none.
+	FirstCommon *Tracking `cbor:"73,keyasint,omitzero"`
 	// Newcomers get the common list, before their results are judged by what they track.
 	Newcomers *Tracking `cbor:"33,keyasint,omitempty"`
 	Saves     Saves     `cbor:"5,keyasint,omitempty"`
@@ -42,6 +44,8 @@ type Entry struct {
 	// ListsCommon says that Common is set, for the shard to remember. Lost, if set, is when it went on without some of its data.
 	ListsCommon bool       `cbor:"71,keyasint,omitempty"`
 	Lost        route.Time `cbor:"72,keyasint,omitempty"`
+	// Lists are given to a shard that has gone back.
+	Lists *Lists `cbor:"74,keyasint,omitempty"`
 	// Records and Pack are imports. Pack is one pack of package routepack.
 	Records []route.Record `cbor:"9,keyasint,omitempty"`
 	Pack    []byte         `cbor:"10,keyasint,omitempty"`
@@ -65,6 +69,8 @@ type Tracking struct {
 	VPs    []route.VP   `cbor:"1,keyasint,omitempty"`
 	Add    []route.Addr `cbor:"2,keyasint,omitempty"`
 	Remove []route.Addr `cbor:"3,keyasint,omitempty"`
+	// sparing leaves each vantage point its Own.
+	sparing bool
 }
 
 // Outcome is what came of an entry.
@@ -179,14 +185,16 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 		}
 	}
 	a.noteLastRoutes(e.LastRoutes)
-	if e.Newcomers != nil {
+	if a.learnCommon(e); e.Newcomers != nil {
+		a.joinCommon(e.Newcomers.Add)
 		a.trackAt(*e.Newcomers)
-		a.changeCommon(e.Newcomers.Add, nil)
 	}
 	a.saveAll(e.Saves)
 	a.manage(e)
 	a.follow(e.Edits, e.Common)
-	a.noteOrigin(e)
+	if a.noteOrigin(e); e.Lists != nil && !a.out.Unfinished {
+		a.relist(e.Lists)
+	}
 	a.importRecords(e.Records)
 	if len(e.Pack) > 0 {
 		a.out.Refused = a.importPack(e.Pack)

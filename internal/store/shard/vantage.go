@@ -27,6 +27,8 @@ type VantagePoint struct {
 	Discovered route.Time `cbor:"52,keyasint,omitempty"`
 	// Removed vantage points have no paths. They keep their lease, so that old batches are still known.
 	Removed bool `cbor:"5,keyasint,omitempty"`
+	// Own holds the paths that it had, as by an import, when their destinations joined the common list. It may be nil, and is never modified.
+	Own *roaring.Bitmap `cbor:"73,keyasint,omitzero"`
 	// Stops says when its prober was not watching, and what it is doing now.
 	Stops    watched.Stops `cbor:"60,keyasint,omitzero"`
 	pathGaps pathGaps
@@ -115,8 +117,12 @@ func (a *applier) track(t *Tracking) {
 			remove = append(remove, d)
 		}
 	}
-	gone := routeset.Bitmap(remove)
+	removed := routeset.Bitmap(remove)
 	for _, vp := range vps {
+		gone := removed
+		if t.sparing {
+			gone = roaring.AndNot(removed, vp.own())
+		}
 		for _, d := range add {
 			vp.Routes.Track(d)
 		}
@@ -173,7 +179,9 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	a.endCourses(vp, paths)
 	a.keepHistory(vp, paths)
 	a.recordPaths(vp, vp.Discovered)
-	vp.Routes.Untrack(paths)
+	if vp.Routes.Untrack(paths); vp.Own != nil {
+		vp.Own = roaring.AndNot(vp.Own, paths)
+	}
 	a.recordPaths(vp, a.now)
 	vp.replies.void(paths)
 	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {

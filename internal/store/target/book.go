@@ -64,14 +64,14 @@ func (b *Book) Save() *Saved { return &Saved{maps.Clone(b.wants), slices.Clip(b.
 func (b *Book) Wants(addr route.Addr) Wants { return b.wants[addr] }
 
 // Exceptions yields, in no set order, the addresses in which a vantage point differs from the common list, and whether it has each.
-func (b *Book) Exceptions(vp route.VP) iter.Seq2[route.Addr, bool] {
+func (s *Saved) Exceptions(vp route.VP) iter.Seq2[route.Addr, bool] {
 	return func(yield func(route.Addr, bool) bool) {
-		bit := slices.Index(b.vps, vp)
+		bit := slices.Index(s.VPs, vp)
 		if bit < 0 {
 			return
 		}
-		for addr, wants := range b.wants {
-			if s := wants.Where(); s.Listed != "" && (Scope{Listed: s.Listed}).number().Bit(bit) == 1 && !yield(addr, !s.All) {
+		for addr, wants := range s.Wants {
+			if at := wants.Where(); at.Listed != "" && (Scope{Listed: at.Listed}).number().Bit(bit) == 1 && !yield(addr, !at.All) {
 				return
 			}
 		}

@@ -127,7 +127,7 @@ func (c *change) put(addr route.Addr, w Want) {
 			w.Since, w.Where, w.Unplaced = old.Since, w.Where.with(old.Where), old.Unplaced && !asked.All
 		case w.replaces(old, addr): // it stays away from where a person removed it
 			w.Since, w.Where, asked = old.Since, old.Where, old.Where
-		case old.presumed() && w.By != Sync && asked.All:
+		case old.presumed() && asked.All && (w.By == List || w.By == Hand && !old.Recorded):
 		default:
 			old.Vague = old.Vague && (old.By != Hand || w.By != Hand)
 			next = append(next, old)
@@ -278,7 +278,7 @@ func (c *change) tellOf(r Row, addr route.Addr, taken Wants) {
 		switch {
 		case w.Vague && !r.Fixed():
 			c.warnings.Addf("%v was listed as an address, and is removed as the target of %v. Add it again to keep it.", addr, r)
-		case w.By == List && !w.Vague && c.where.All:
+		case w.By == List && (w.Recorded || !w.Vague) && c.where.All:
 			c.warnings.Addf("%v is in the configured list, and comes back when that is next changed.", r)
 		case w.By == Sync && c.where.All:
 			c.warnings.Addf("%v came from BGP, and the next sync brings it back. To keep it out, exclude it.", r)

@@ -35,6 +35,8 @@ type Want struct {
 	// An Unplaced one is wanted at some vantage points besides Where, and nothing tells which.
 	Vague    bool `cbor:"7,keyasint,omitempty"`
 	Unplaced bool `cbor:"8,keyasint,omitempty"`
+	// Recorded says that the list's record names a Vague address, so that only the form of its row is in doubt.
+	Recorded bool `cbor:"9,keyasint,omitempty"`
 }
 
 // WantOf returns what a row asks for, as yet nowhere.
@@ -60,7 +62,8 @@ func (w Want) replaces(old Want, addr route.Addr) bool {
 	return w.By == old.By && w.Chosen == old.Chosen && host(w) == host(old)
 }
 
-// presumed reports whether the want is only thought to be the list's, and gives way to any that is known.
+// presumed reports whether the want stands for a row of the list that is not known. It gives way to the list's next,
+// and unless it is Recorded to a person's.
 func (w Want) presumed() bool { return w.Vague && w.By == List }
 
 // Wants are those of one address, the latest last. They are replaced and never modified.

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package server_test
 
 import (

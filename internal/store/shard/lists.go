@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Lists says how some vantage points' destinations differ from the common list. Each address is stored once.
+type Lists struct {
+	Addrs []route.Addr       `cbor:"1,keyasint,omitempty"`
+	Of    map[route.VP]*List `cbor:"2,keyasint,omitempty"`
+
+	places map[route.Addr]uint32
+}
+
+// List holds places in Addrs.
+type List struct {
+	Has   *roaring.Bitmap `cbor:"1,keyasint"`
+	Lacks *roaring.Bitmap `cbor:"2,keyasint"`
+	// Only says that it has no more of the common list than that.
+	Only bool `cbor:"3,keyasint,omitempty"`
+}
+
+// NewLists returns lists that say nothing yet of some vantage points.
+func NewLists(vps []route.VP) *Lists {
+	l := &Lists{Of: map[route.VP]*List{}, places: map[route.Addr]uint32{}}
+	for _, name := range vps {
+		l.Of[name] = &List{Has: roaring.New(), Lacks: roaring.New()}
+	}
+	return l
+}
+
+// Set says whether one of those has a destination.
+func (l *Lists) Set(vp route.VP, dest route.Addr, has bool) {
+	place, known := l.places[dest]
+	if !known {
+		place = uint32(len(l.Addrs))
+		l.places[dest], l.Addrs = place, append(l.Addrs, dest)
+	}
+	in, out := l.Of[vp].Has, l.Of[vp].Lacks
+	if !has {
+		in, out = out, in
+	}
+	in.Add(place)
+	out.Remove(place)
+}
+
+// Lists describes vantage points with at most so many addresses, given whether each has most of the common list, which the shard must know.
+// Their parts of that list come first. A part that does not fit is left out.
+func (s *State) Lists(mostly map[route.VP]bool, most uint64) *Lists {
+	names, used := slices.Sorted(maps.Keys(mostly)), roaring.New()
+	l := NewLists(names)
+	fit := func(name route.VP, paths *roaring.Bitmap, has bool) bool {
+		if used.OrCardinality(paths) > most {
+			return false
+		}
+		used.Or(paths)
+		for d := range routeset.Dests(paths) {
+			l.Set(name, s.table.Addr(d), has)
+		}
+		return true
+	}
+	for _, name := range names {
+		if tracked := s.VP(name).Routes.Tracked(); mostly[name] {
+			fit(name, roaring.AndNot(s.origin.Common, tracked), false)
+		} else {
+			l.Of[name].Only = fit(name, roaring.And(s.origin.Common, tracked), true)
+		}
+	}
+	for _, name := range names {
+		fit(name, roaring.AndNot(s.VP(name).Routes.Tracked(), s.origin.Common), true)
+	}
+	return l
+}
+
+// relist removes no path outside the common list, since the shard's copy may know of more than the lists do.
+func (a *applier) relist(l *Lists) {
+	addrs := func(places *roaring.Bitmap) (list []route.Addr) {
+		for place := range roaring.Values(places) {
+			list = append(list, l.Addrs[place])
+		}
+		return list
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.Of)) {
+		list := l.Of[name]
+		has, unwanted := addrs(list.Has), roaring.And(a.origin.Common, a.numbersOf(addrs(list.Lacks)))
+		if a.track(&Tracking{VPs: []route.VP{name}, Add: has}); list.Only {
+			unwanted = roaring.AndNot(a.origin.Common, a.numbersOf(has))
+		}
+		a.untrack(a.VP(name), unwanted)
+	}
+}
