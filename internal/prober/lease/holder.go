@@ -45,7 +45,7 @@ func (h *Holder) Request(now Mono) probe.SyncRequest {
 	h.asked, h.awaiting = now, true
 	return probe.SyncRequest{
 		Version: probe.Version, VP: h.vp, Process: h.process, Call: h.call,
-		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.limit, Now: h.Now(now), Brief: true,
+		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.limit, Now: h.Now(now), Brief: true, Lapsed: !h.Held(now),
 	}
 }
 

@@ -13,6 +13,7 @@ type Warden struct {
 	restore uint64
 	// renewed is no earlier than the making of any request that renewed the lease.
 	renewed Mono
+	relief  relief
 }
 
 // NewWarden starts from the record as it stands once the leader has applied all of its predecessors' entries.
@@ -33,11 +34,17 @@ func (w *Warden) Ask(now Mono, at route.Time, call *probe.SyncRequest) (probe.Ep
 	case w.latest.Restore != w.restore: // the record is a backup's, and anyone may have had the lease since
 	case held != 0 && w.latest.Process == p:
 		if free = call.Epoch > held || call.Epoch == held && call.Term > w.term; !free {
+			if w.relief.due(now, call.Measuring() && !call.Lapsed && call.Epoch == held) {
+				return 0, nil
+			}
 			w.renewed = now
 			return held, nil
 		}
 	default:
 		free = held == 0 || p.Seat != "" && p.Seat == w.latest.Process.Seat // its holder is dead
+		if call.Problem == "" {
+			w.relief.offeredUntil = now + offerLasts
+		}
 	}
 	if !free && now-w.renewed < Duration+slack {
 		return 0, nil
@@ -45,6 +52,7 @@ func (w *Warden) Ask(now Mono, at route.Time, call *probe.SyncRequest) (probe.Ep
 	// Epochs follow the clock so that a spool left from an earlier cluster cannot share a name with new batches.
 	grant := Grant{VP: w.latest.VP, Epoch: max(held+1, call.Epoch+1, probe.Epoch(max(at, 0))), Process: p, Restore: w.restore}
 	w.latest, w.renewed = grant, now
+	w.relief.handOver(now)
 	return grant.Epoch, &grant
 }
 

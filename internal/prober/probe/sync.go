@@ -99,6 +99,8 @@ type SyncRequest struct {
 	About      About       `cbor:"42,keyasint,omitzero"`
 	// Brief says that the prober understands SyncReply.Amended and PolicyOutdated.
 	Brief bool `cbor:"43,keyasint,omitempty"`
+	// Lapsed says that no lease is running, as far as the prober has heard.
+	Lapsed bool `cbor:"44,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.

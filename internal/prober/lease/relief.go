@@ -1,0 +1,40 @@
+package lease
+
+import "time"
+
+const (
+	// firstPatience is how long a holder may call without measuring before a standby relieves it.
+	firstPatience = 5 * time.Second
+	// A standby may be no better, and nobody probes during a handover. So each adds to the wait for the next, until a holder has done well for a while.
+	morePatience, mostPatience, wellAfter = time.Minute, 10 * time.Minute, time.Minute
+	// offerLasts outlasts a standby's time between calls.
+	offerLasts = 2 * time.Second
+)
+
+// relief decides when a holder that still calls, but does not measure, must let its lease run out for a standby.
+type relief struct {
+	offeredUntil Mono
+	// The holder has been unfit, or not, since a moment.
+	unfit, refused bool
+	since          Mono
+	extra          time.Duration
+}
+
+// due is told of each call of the holder, and reports whether to refuse it.
+func (r *relief) due(now Mono, fit bool) bool {
+	if fit == r.unfit {
+		r.unfit, r.since = !fit, now
+	}
+	if fit && now-r.since > wellAfter {
+		r.extra = 0
+	}
+	r.refused = r.unfit && now < r.offeredUntil && now-r.since > firstPatience+r.extra
+	return r.refused
+}
+
+func (r *relief) handOver(now Mono) {
+	if r.refused {
+		r.extra = min(r.extra+morePatience, mostPatience)
+	}
+	*r = relief{since: now, extra: r.extra}
+}
