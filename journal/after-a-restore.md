@@ -19,7 +19,7 @@ what another told, and a lost catalog. The list is on the prober's disk, because
 A restored cluster already waits out the old leases before it gives any, so running probers have told their lists before a new one may send.
 
 A prober is asked only before its first lease in that cluster, or any prober could stop all probing at any time.
-Pauses and budgets are not adopted: a prober cannot tell its own pause from the cluster's, and [staying paused](bugs/k070-restore-and-running-probers.md) was itself reported as a fault. `restore` says so.
+Pauses and budgets were at first not adopted, since [staying paused](bugs/k070-restore-and-running-probers.md) had been reported as a fault. But that pause was hidden and could not be ended. [They now come back too](bugs/restore-probes-paused.md).
 
 **Left.** A prober of an earlier release tells nothing. If every prober that knew is still down, the others probe until one returns.
 

@@ -45,7 +45,6 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"import-hides-outage":         goTest("internal/store/shard", "TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort"),
 	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
-	"restore-probes-paused":       goTest("internal/server/lead", "TestARestoredClusterLeavesAPausedProberPaused"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),

@@ -38,7 +38,7 @@ func openExclusions(dir string) (*exclusionsFile, error) {
 }
 
 func (f *exclusionsFile) keep(r *probe.Remembered) error {
-	if r != f.kept && (r.At != f.kept.At || !slices.Equal(r.Excluded, f.kept.Excluded)) {
+	if r != f.kept && (r.At != f.kept.At || r.Restraints != f.kept.Restraints || !slices.Equal(r.Excluded, f.kept.Excluded)) {
 		body, _ := codec.Marshal(r) // plain data always encodes
 		if err := durable.WriteFile(f.path, spool.Frame(body)); err != nil {
 			return err

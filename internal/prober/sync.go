@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,7 +73,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	if o.wantInHand {
 		req.InHand = c.inHand()
 	}
-	if req.Remembers = len(c.remembered.Excluded) > 0; o.wantRemembered > 0 {
+	if req.Remembers = len(c.remembered.Excluded) > 0 || c.remembered.Restraints != (probe.Restraints{}); o.wantRemembered > 0 {
 		req.Remembered = c.remembered.Page(o.wantRemembered)
 	}
 	o.asked, o.more, o.failed = now, req.More, true
@@ -138,9 +139,11 @@ func (c *Core) acknowledge(ids []probe.BatchID) {
 func (c *Core) applyPolicy(now lease.Mono) {
 	policy := c.holder.Policy()
 	// A cluster that has never had an exclusion lifts none. It may have been started empty, by mistake, before a restore.
+	c.remembered = new(*c.remembered)
 	if policy.ExcludedAt != 0 || len(policy.Excluded) > 0 {
-		c.remembered = &probe.Remembered{At: policy.ExcludedAt, Excluded: policy.Excluded}
+		c.remembered.At, c.remembered.Excluded = policy.ExcludedAt, policy.Excluded
 	}
+	c.remembered.Restraints = cmp.Or(policy.Restraints, c.remembered.Restraints)
 	c.excluded = &bart.Lite{}
 	for _, prefix := range policy.Excluded {
 		c.excluded.Insert(prefix)

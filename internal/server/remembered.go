@@ -11,10 +11,10 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
-// recoveredShownFor is how long status tells of exclusions that came from probers.
+// recoveredShownFor is how long status tells of rules that came from probers.
 const recoveredShownFor = 24 * time.Hour
 
-// debriefing is how a restored cluster learns what was excluded after its backup.
+// debriefing is how a restored cluster learns what was excluded, paused or slowed after its backup.
 type debriefing struct {
 	// done has, by vantage point, the nonce of the process that has told all.
 	done sync.Map
@@ -51,32 +51,49 @@ func (s *Server) debrief(ctx context.Context, sh *shardReplica, req *probe.SyncR
 	return nil, nil
 }
 
-// adopt returns once this server's own catalog excludes what it should of a page.
+// adopt returns once this server's own catalog has what it should of a page.
 func (s *Server) adopt(ctx context.Context, from route.VP, page *probe.Remembered) error {
 	rules, _, err := s.rules(ctx)
-	if err != nil || len(rules.Lacking(page)) == 0 {
+	if err != nil || len(s.forgotten(rules, from, page)) == 0 {
 		return err
 	}
 	s.debriefing.adopting.Lock()
 	defer s.debriefing.adopting.Unlock()
 	s.replicas.Catalog(func(c *catalog.State) { rules = c.Rules() })
-	lacking := rules.Lacking(page)
-	if len(lacking) == 0 {
+	changes := s.forgotten(rules, from, page)
+	if len(changes) == 0 {
 		return nil
 	}
-	change := &catalog.RuleChange{At: s.replicas.Now(), Remembered: &probe.Remembered{At: page.At, Excluded: lacking}}
-	if _, err := s.Commit(ctx, &catalog.Entry{Rules: change}); err != nil {
-		return err
+	for _, change := range changes {
+		if _, err := s.Commit(ctx, &catalog.Entry{Rules: change}); err != nil {
+			return err
+		}
+		if list := change.Remembered; list != nil {
+			s.cfg.Log.Warn("a prober remembers exclusions that the backup lacked, and they are in force again", "vp", from, "networks", len(list.Excluded), "first", list.Excluded[0])
+		} else {
+			s.cfg.Log.Warn("a prober remembers a pause or a lower budget that the backup lacked, and it is in force again", "vp", from)
+		}
 	}
-	s.cfg.Log.Warn("a prober remembers exclusions that the backup lacked, and they are in force again", "vp", from, "networks", len(lacking), "first", lacking[0])
 	_, _, err = s.rules(ctx)
 	return err
 }
 
-// recoveredExclusions returns what status has to say of them.
-func recoveredExclusions(rules *catalog.Rules, now route.Time) []string {
-	if rules.Recovered == 0 || now.Sub(rules.RecoveredAt) > recoveredShownFor {
-		return nil
+// forgotten returns the changes that give the rules what they lack of a page.
+func (s *Server) forgotten(rules *catalog.Rules, from route.VP, page *probe.Remembered) (changes []*catalog.RuleChange) {
+	changes = rules.Restraining(from, page.Restraints, s.cfg.Budget)
+	if lacking := rules.Lacking(page); len(lacking) > 0 {
+		changes = append(changes, &catalog.RuleChange{At: s.replicas.Now(), Remembered: &probe.Remembered{At: page.At, Excluded: lacking}})
 	}
-	return []string{fmt.Sprintf("The backup lacked %d of the exclusions that the probers remember. They are in force again: check `changewatch exclusions`.", rules.Recovered)}
+	return changes
+}
+
+// recoveredRules returns what status has to say of them.
+func recoveredRules(rules *catalog.Rules, now route.Time) (problems []string) {
+	if rules.Recovered > 0 && now.Sub(rules.RecoveredAt) <= recoveredShownFor {
+		problems = append(problems, fmt.Sprintf("The backup lacked %d of the exclusions that the probers remember. They are in force again: check `changewatch exclusions`.", rules.Recovered))
+	}
+	if rules.RestrainedAt != 0 && now.Sub(rules.RestrainedAt) <= recoveredShownFor {
+		problems = append(problems, "The backup lacked pauses or lower budgets that the probers remember. They are in force again, until `changewatch resume` or `changewatch budget`.")
+	}
+	return problems
 }

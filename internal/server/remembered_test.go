@@ -94,3 +94,27 @@ func TestARestoredClusterExcludesWhatItsProbersRemember(t *testing.T) {
 		t.Errorf("status says %q", problems)
 	}
 }
+
+func TestARestoredClusterLeavesAPausedProberPaused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out a lease")
+	}
+	t.Parallel()
+	c, backup, dir := servertest.Start(t, 1, server.Config{Shards: 1}), new(bytes.Buffer), t.TempDir()
+	must(0, c.Client.TakeBackup(t.Context(), false, func(write func(io.Writer) error) error { return write(backup) }))
+	must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true}))
+	p := runProber(t, c, "vp", dir)
+	p.awaitExclusions(t, 0)
+	p.stop()
+
+	c = servertest.Plan(t, 1, server.Config{Shards: 1})
+	must(0, server.Restore(c.Config(0), backup))
+	c.Run(0)
+	p = runProber(t, c, "vp", dir)
+	servertest.Await(t, "a policy", func() bool { return p.first.Load() != nil })
+	if !p.first.Load().Paused {
+		t.Fatal("it probes again")
+	}
+	must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{}))
+	servertest.Await(t, "the end of the pause", func() bool { return p.obeyed.Load() != nil && !p.obeyed.Load().Paused })
+}

@@ -164,7 +164,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 			}
 		}
 	})
-	res.Problems = append(res.Problems, recoveredExclusions(v.rules, v.asOf)...)
+	res.Problems = append(res.Problems, recoveredRules(v.rules, v.asOf)...)
 	v.describeServers(res)
 	v.describeShards(res)
 	summarise(s.vantagePoints(v), res)

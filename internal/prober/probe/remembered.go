@@ -9,20 +9,35 @@ import (
 // rememberedPage is how many networks go in one request, so that a long list does not make it too slow to succeed.
 const rememberedPage = 10_000
 
-// Remembered is the list of exclusions that a prober last obeyed, or a page of it. A backup may lack some of them.
+// Remembered is the list of exclusions that a prober last obeyed, or a page of it, and its pauses and budgets. A backup may lack some of them.
 type Remembered struct {
 	// At is the policy's ExcludedAt.
 	At       route.Time     `cbor:"1,keyasint,omitempty"`
 	Excluded []netip.Prefix `cbor:"2,keyasint,omitempty"`
 	// Next is the number of the page that follows, or zero.
-	Next int `cbor:"3,keyasint,omitempty"`
+	Next       int        `cbor:"3,keyasint,omitempty"`
+	Restraints Restraints `cbor:"4,keyasint,omitzero"`
+}
+
+// Restraints are the settings of the whole cluster, and of one vantage point.
+type Restraints struct {
+	All Restraint `cbor:"1,keyasint,omitzero"`
+	Own Restraint `cbor:"2,keyasint,omitzero"`
+}
+
+// Restraint is a pause and a budget, with when each was last set. Before the second cluster version they have no times.
+type Restraint struct {
+	Paused   bool       `cbor:"1,keyasint,omitempty"`
+	PausedAt route.Time `cbor:"2,keyasint,omitempty"`
+	Budget   int        `cbor:"3,keyasint,omitempty"`
+	BudgetAt route.Time `cbor:"4,keyasint,omitempty"`
 }
 
 // Page returns one of the list's pages, which count from 1.
 func (r Remembered) Page(number int) *Remembered {
 	rest := r.Excluded[min((number-1)*rememberedPage, len(r.Excluded)):]
 	if len(rest) > rememberedPage {
-		return &Remembered{r.At, rest[:rememberedPage], number + 1}
+		return &Remembered{r.At, rest[:rememberedPage], number + 1, r.Restraints}
 	}
-	return &Remembered{At: r.At, Excluded: rest}
+	return &Remembered{At: r.At, Excluded: rest, Restraints: r.Restraints}
 }

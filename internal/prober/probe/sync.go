@@ -168,6 +168,8 @@ type Policy struct {
 	Excluded []netip.Prefix `cbor:"4,keyasint,omitempty"`
 	// ExcludedAt is when that list last changed, or zero if it has not since format 2.
 	ExcludedAt route.Time `cbor:"40,keyasint,omitempty"`
+	// Restraints are only for the prober to remember.
+	Restraints Restraints `cbor:"41,keyasint,omitzero"`
 }
 
 // Allowance is the budget in force at a prober whose own configuration allows limit, or sets none if that is zero.

@@ -186,7 +186,9 @@ func (s *State) do(e *Entry) Outcome {
 	}
 	s.forgetEdits(e.ForgetEdits)
 	if e.Rules != nil {
-		s.rules = s.rules.with(e.Rules)
+		if s.rules = s.rules.with(e.Rules); s.wanted != nil {
+			s.rules.date(e.Rules, s.now)
+		}
 	}
 	if e.Origins != nil {
 		s.origins = e.Origins

@@ -34,6 +34,9 @@ type Rules struct {
 	// Recovered counts the networks that came from probers since any other change of Excluded, the last of them at RecoveredAt.
 	Recovered   int        `cbor:"42,keyasint,omitempty"`
 	RecoveredAt route.Time `cbor:"43,keyasint,omitempty"`
+	// Set dates Paused and Budget. RestrainedAt is when a pause or a budget last came from a prober, unless one has been set since.
+	Set          Dates      `cbor:"44,keyasint,omitzero"`
+	RestrainedAt route.Time `cbor:"45,keyasint,omitempty"`
 
 	excluded *bart.Lite
 }
@@ -44,7 +47,8 @@ type VantagePoint struct {
 	Paused bool              `cbor:"2,keyasint,omitempty"`
 	Labels map[string]string `cbor:"3,keyasint,omitempty"`
 	// Removed keeps a prober that is still running from bringing the vantage point back.
-	Removed bool `cbor:"4,keyasint,omitempty"`
+	Removed bool  `cbor:"4,keyasint,omitempty"`
+	Set     Dates `cbor:"44,keyasint,omitzero"`
 }
 
 // RuleChange edits the rules. What is nil stays as it is.
@@ -66,13 +70,15 @@ type RuleChange struct {
 	At route.Time `cbor:"40,keyasint,omitempty"`
 	// Remembered adds, in place of Exclude, what the rules are Lacking of it.
 	Remembered *probe.Remembered `cbor:"41,keyasint,omitempty"`
+	// FirstSet is when Paused or Budget was set in a lost cluster, if it comes from a prober's memory.
+	FirstSet route.Time `cbor:"42,keyasint,omitempty"`
 }
 
 // Policy returns what applies to one vantage point, with fallback as the budget if the rules set none.
 // It always has a budget, or a prober's own cap could raise it.
 func (r *Rules) Policy(name route.VP, fallback int) probe.Policy {
 	vp := r.VPs[name]
-	p := probe.Policy{Version: r.Version, Paused: r.Pauses(name), Excluded: r.Excluded, ExcludedAt: r.ExcludedAt}
+	p := probe.Policy{Version: r.Version, Paused: r.Pauses(name), Excluded: r.Excluded, ExcludedAt: r.ExcludedAt, Restraints: r.restraints(name)}
 	for _, budget := range []int{probe.DefaultBudget, fallback, r.ServersBudget, r.Budget, vp.Budget} {
 		if budget > 0 {
 			p.Budget = budget
