@@ -31,7 +31,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load. The cause was not traced.
 
 **From the twelfth independent check**
-- Any edit of the destinations or origins makes a running sync fail, even of addresses that it does not touch. Edits that come more often than a sync takes would starve it.
 - After all servers restart, one that is not ready can date its status by its log: once, 8 s before the call.
 - `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
 

@@ -2,7 +2,7 @@
 //
 // A sync first records what it means the cluster to have, and then sends what that lacks. So one that is cut short is
 // finished by the next, one that is sent twice changes nothing more, and no part of one lands after a later one has begun,
-// or after anyone else has changed the destinations or origins.
+// or after anyone else has changed the origins.
 package bgpsync
 
 import (
@@ -138,7 +138,7 @@ func read(ctx context.Context, host Host) (c cluster, err error) {
 func Run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (*api.SyncDestinationsResponse, error) {
 	p, err := run(ctx, host, table, req)
 	if errors.Is(err, catalog.ErrOvertaken) {
-		return nil, refuse(connect.CodeUnavailable, "another sync began meanwhile, or the destinations or origins were changed: sync again")
+		return nil, refuse(connect.CodeUnavailable, "another sync began meanwhile, or the origins were changed: sync again")
 	} else if err != nil {
 		return nil, err
 	}

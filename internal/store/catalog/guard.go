@@ -25,11 +25,12 @@ func (s *State) holds(g *Guard) bool {
 }
 
 // TurnKey names the setting of a writer that works out destinations and origins from those it has read. It sets a value of its own
-// before it reads, and guards its writes by that. Anyone else's change of them clears the setting, and so is not written over.
+// before it reads, and guards its writes by that. Anyone else's change of the origins clears the setting, and so is not written over.
+// So did one of the destinations, before each source had wants of its own.
 const TurnKey = "turn/destinations"
 
 func (s *State) endTurn(e *Entry) {
-	if (e.Listing != nil || e.Origins != nil) && (e.Guard == nil || e.Guard.Key != TurnKey) {
+	if (e.Listing != nil && s.wanted == nil || e.Origins != nil) && (e.Guard == nil || e.Guard.Key != TurnKey) {
 		delete(s.settings, TurnKey)
 	}
 }

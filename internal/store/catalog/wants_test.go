@@ -207,3 +207,14 @@ func TestAfterAnUpgradeAnAdditionByHandLeavesTheListsLabels(t *testing.T) {
 		t.Errorf("its removal warns %q", said)
 	}
 }
+
+func TestASyncGoesOnBesideEditsOfDestinations(t *testing.T) {
+	s := New()
+	s.Do(&Entry{Wants: true, Swap: &Swap{Key: TurnKey, New: []byte("turn")}})
+	part := wanting(s, "sync 10.0.0.1/24 10.0.1.1/24")
+	play(t, s, "10.0.0.1; list 10.0.2.1")
+	s.Do(part)
+	if got, _ := play(t, s, "list -10.0.2.1"); got != "10.0.0.1=10.0.0.1 10.0.1.1=10.0.1.1/24" {
+		t.Error("got", got)
+	}
+}
