@@ -43,7 +43,6 @@ var issues = map[string]show{
 	"silent-customer-refused":     goTest("internal/route", "TestARefusalBeyondAGapIsAChange"),
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
-	"import-hides-outage":         goTest("internal/store/shard", "TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort"),
 	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"survivors-take-writes":       survivorsTakeWrites,

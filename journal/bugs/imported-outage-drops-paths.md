@@ -10,6 +10,6 @@
 
 **Test.** `TestAnImportThatEndsInStarsDoesNotCutAProbedRouteShort`.
 
-**Cost.** It begins at cluster version 2. A route that was itself imported is still replaced, since imports must give the same result in any order: the known issue `import-hides-outage`.
+**Cost.** It begins at cluster version 2. A route that was itself imported was at first still replaced, so that imports gave the same result in any order. Now that holds only until the vantage point's prober has reported (`TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort`). Both cannot be had: if the stars came first, the older, longer route would have to replace a newer one, against the second promise.
 
 **Attempts that failed.** None.

@@ -19,9 +19,10 @@ func (a *applier) doubtReturn(l *EventLedger, acc *account) {
 	}
 }
 
-// fallsShort reports whether an import only ends in silence, on the way that the prober has followed further.
+// fallsShort reports whether an import only ends in silence, on a way that is known to go further.
 // Nothing has put that silence to the test, and as the path's route it would hide the path from an outage there.
-func (s *State) fallsShort(imported route.Route, held *sample) bool {
-	return held != nil && held.source == routeset.Probed && imported.Stop == route.Gap && len(imported.Hops) < len(held.Route.Hops) &&
+// Until a prober has reported, no outage can be missed, and imports give the same result in any order.
+func (s *State) fallsShort(vp *VantagePoint, imported route.Route, held *sample) bool {
+	return held != nil && (held.source == routeset.Probed || vp.LastResult != 0) && imported.Stop == route.Gap && len(imported.Hops) < len(held.Route.Hops) &&
 		alike(held.Route, imported) && s.Follows(roster.SecondVersion)
 }

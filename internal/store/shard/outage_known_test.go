@@ -8,13 +8,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
-func TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort(t *testing.T) {
-	f := newFixture(t)
-	f.load("vp", "A B C x")
-	f.check("x", 4, "x", 5)
-	f.want(f.importOutage(), "4")
-}
-
 func TestAfterADetourAnUnprobedPathIsStillInQuestion(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A B C x")

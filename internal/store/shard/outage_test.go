@@ -36,3 +36,10 @@ func TestAnImportThatEndsInStarsDoesNotCutAProbedRouteShort(t *testing.T) {
 	rows := f.historyRows()
 	f.want([]int{f.importOutage(), f.historyRows() - rows}, "[4 1]")
 }
+
+func TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.check("x", 4, "x", 5)
+	f.want(f.importOutage(), "4")
+}
