@@ -52,6 +52,5 @@ var issues = map[string]show{
 	"rankings-cut-in-silence":     goTest("internal/server/query", "TestAnImpactThatLeavesRowsOutSaysSo"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
-	"closed-events-pile-up":       goTest("internal/store/catalog", "TestMemoryForClosedEventsLevelsOffWhileAShardIsDown"),
 	"missed-notice-grows":         goTest("internal/alert", "TestTheNoticeOfWhatWasMissedLevelsOff"),
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// inMemoryFor is how long a closed event stays in memory. It is twice the time in which it may happen again.
 	inMemoryFor = 2 * event.SettleAfter
+	// uncountedFor is the same for one that some shard has yet to count. Its tally is then asked of the shards at each reading.
+	uncountedFor = 12 * time.Hour
 	// sweepEvery spaces the moves to rows.
 	sweepEvery = 10 * time.Second
 	// idsPerShelf makes 30 days at 50 events a minute about 2,000 shelves.
@@ -107,10 +109,15 @@ func (s *State) shelve(rows kv.Writer, picked func(*event.Event) bool) error {
 	return nil
 }
 
-// sweep moves to rows what closed long ago. An event that some shard has yet to catch up with stays, for its next leader to find.
+// sweep moves to rows what closed long ago. An event that some shard has yet to catch up with stays longer, and in the first cluster version for good.
 func (s *State) sweep(rows kv.Writer) error {
 	s.archive.prune(rows)
-	return s.shelve(rows, func(e *event.Event) bool { return e.Counted() && s.now.Sub(e.Closed) > inMemoryFor })
+	return s.shelve(rows, func(e *event.Event) bool {
+		if e.Counted() {
+			return s.now.Sub(e.Closed) > inMemoryFor
+		}
+		return s.wanted != nil && !e.Status.Live() && s.now.Sub(e.Closed) > uncountedFor
+	})
 }
 
 // Pruned returns the time before which closed rounds are past retention, even if their event has a later one.

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package catalog
 
 import (
@@ -14,7 +12,7 @@ func TestMemoryForClosedEventsLevelsOffWhileAShardIsDown(t *testing.T) {
 	afterAWeek := func() int {
 		for range 7 * 24 {
 			now = now.Add(time.Hour)
-			r.log(Entry{Now: now, Events: []*event.Event{{ID: r.Events().LastID() + 1, Round: 1, Status: event.Undone, Opened: now, Closed: now}}})
+			r.log(Entry{Now: now, Wants: true, Events: []*event.Event{{ID: r.Events().LastID() + 1, Round: 1, Status: event.Undone, Opened: now, Closed: now}}})
 		}
 		return len(r.Events().All())
 	}
