@@ -1111,7 +1111,7 @@ type Missed struct {
 	Notices uint32                 `protobuf:"varint,1,opt,name=notices,proto3" json:"notices,omitempty"`
 	First   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// Every alert that they were about, in order. All had closed.
+	// The first 10,000 alerts that they were about, in order. All had closed.
 	AlertIds []uint64 `protobuf:"varint,4,rep,packed,name=alert_ids,json=alertIds,proto3" json:"alert_ids,omitempty"`
 	// Every maintenance window that they were about.
 	Windows []string `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`

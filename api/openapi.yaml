@@ -2415,7 +2415,7 @@ components:
               - string
             format: int64
           title: alert_ids
-          description: Every alert that they were about, in order. All had closed.
+          description: The first 10,000 alerts that they were about, in order. All had closed.
         windows:
           type: array
           items:

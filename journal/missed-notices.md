@@ -14,7 +14,7 @@ None but the last was built, and none was timed.
 |---|---|
 | No bound | Each notice holds a description. A forgotten receiver would make every write of every other alert larger, without end |
 | Move overdue notices to settings of their own | Writes stay small, but every server still holds them all in memory, and a notice is no longer stored in the same write as its decision. The receiver then gets thousands of stale pages |
-| **Fold them into one notice that names every alert** | The texts are lost, but can be read from the events while those are kept. It still grows, by a few bytes an alert |
+| **Fold them into one notice that names every alert** | The texts are lost, but can be read from the events while those are kept. It grew by a few bytes an alert, and so now names only the first 10,000, with the span of time of all (`TestTheNoticeOfWhatWasMissedLevelsOff`) |
 
 Two kinds are never folded for lack of room: the notices of an alert that still fires, and the closing of one whose opening was delivered.
 A ticket would otherwise never open, or never close. Both are bounded by the alerts that fire at one time.

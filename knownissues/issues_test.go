@@ -52,5 +52,4 @@ var issues = map[string]show{
 	"rankings-cut-in-silence":     goTest("internal/server/query", "TestAnImpactThatLeavesRowsOutSaysSo"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
-	"missed-notice-grows":         goTest("internal/alert", "TestTheNoticeOfWhatWasMissedLevelsOff"),
 }

@@ -15,6 +15,9 @@ import (
 
 // What cannot be kept whole for a receiver is folded into one notice, at a few bytes for each alert.
 
+// mostNamed bounds each of its lists, since it is written with every change of any alert. The rest are told by their span of time.
+const mostNamed = 10_000
+
 // Missed returns that notice, or nil if none is waiting.
 func (s *State) Missed(receiver string) *api.Notice {
 	for _, n := range s.Waiting(receiver) {
@@ -45,11 +48,14 @@ func (s *State) fold(cfg Config, now route.Time, receiver string, n *api.Notice)
 	if n := len(m.DegradedHops); n > 0 {
 		sum.Summary += ", and " + show.Count(n, "degraded link")
 	}
+	if max(len(m.AlertIds), len(m.Windows), len(m.DegradedHops)) >= mostNamed {
+		sum.Summary += ", or more: list the events of that time for the rest"
+	}
 	s.post(sum, fmt.Sprintf("receiver-%08x", crc32.ChecksumIEEE([]byte(receiver))), []string{receiver})
 }
 
 func including[T cmp.Ordered](sorted []T, value T) []T {
-	if i, found := slices.BinarySearch(sorted, value); !found {
+	if i, found := slices.BinarySearch(sorted, value); !found && len(sorted) < mostNamed {
 		return slices.Insert(sorted, i, value)
 	}
 	return sorted
@@ -64,7 +70,9 @@ func (s *State) mustArrive(receiver string, n *api.Notice) bool {
 		return d.GetEndedAt() != nil && !folded || slices.ContainsFunc(s.Degraded, fires)
 	}
 	id := n.GetAlert().GetId()
-	_, folded := slices.BinarySearch(s.Missed(receiver).GetMissed().GetAlertIds(), id)
+	named := s.Missed(receiver).GetMissed().GetAlertIds()
+	place, folded := slices.BinarySearch(named, id)
+	folded = folded || place >= mostNamed
 	follows := n.GetKind() == api.NoticeKind_NOTICE_KIND_UPDATED || n.GetKind() == api.NoticeKind_NOTICE_KIND_CLOSED
 	return follows && !folded || slices.ContainsFunc(s.Alerts, func(a *Alert) bool { return a.ID == id && a.Closed == 0 })
 }
