@@ -47,12 +47,13 @@ func (c *createTokenCmd) Run(ctx context.Context) error {
 	}
 	req := &api.CreateTokenRequest{Name: c.Name, Role: roles[0], Lifetime: durationpb.New(c.Lifetime), VantagePoints: c.VP, Standing: c.Standing, RequestId: rand.Text()}
 	// The file is opened first, so that no token is made that cannot be kept.
-	return writeFile(c.Output, func(w io.Writer) error {
+	made := false
+	err = writeFile(c.Output, func(w io.Writer) error {
 		res, err := c.api.CreateToken(ctx, req)
 		if err != nil {
 			return err
 		}
-		if c.JSON {
+		if made = true; c.JSON {
 			return show.JSON(w, res)
 		}
 		if expires := res.GetToken().GetExpiresAt(); expires != nil {
@@ -61,6 +62,13 @@ func (c *createTokenCmd) Run(ctx context.Context) error {
 		_, err = fmt.Fprintln(w, res.GetSecret())
 		return err
 	})
+	if err == nil || !made {
+		return err
+	}
+	if _, failed := c.api.RevokeToken(ctx, &api.RevokeRequest{Name: c.Name}); failed != nil {
+		return fmt.Errorf("%w, and the token %q is still valid, so revoke it: %w", err, c.Name, failed)
+	}
+	return fmt.Errorf("%w, so the token has been revoked", err)
 }
 
 type revokeTokenCmd struct {
