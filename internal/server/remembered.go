@@ -93,7 +93,7 @@ func recoveredRules(rules *catalog.Rules, now route.Time) (problems []string) {
 		problems = append(problems, fmt.Sprintf("The backup lacked %d of the exclusions that the probers remember. They are in force again: check `changewatch exclusions`.", rules.Recovered))
 	}
 	if rules.RestrainedAt != 0 && now.Sub(rules.RestrainedAt) <= recoveredShownFor {
-		problems = append(problems, "The backup lacked pauses or lower budgets that the probers remember. They are in force again, until `changewatch resume` or `changewatch budget`.")
+		problems = append(problems, "The backup lacked pauses or lower budgets that the probers remember. They are in force again, until you resume or set a budget: check `changewatch vantage-points`.")
 	}
 	return problems
 }

@@ -77,7 +77,8 @@ func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, de
 // point is a sample with how it is known.
 type point struct {
 	sample
-	kind rowKind
+	kind  rowKind
+	short bool
 	// tier is set by sorted.
 	tier tier
 }
@@ -181,7 +182,7 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 			if r.kind == adoptedRow {
 				adopted = r.Route
 			}
-			if lines[i] = append(slices.Grow(lines[i], 3), point{sample: r.sample, kind: r.kind}); r.beside != nil {
+			if lines[i] = append(slices.Grow(lines[i], 3), point{sample: r.sample, kind: r.kind, short: r.short}); r.beside != nil {
 				lines[i] = append(lines[i], point{sample: *r.beside, kind: witnessed})
 			}
 			return err

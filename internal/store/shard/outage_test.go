@@ -43,3 +43,14 @@ func TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort(t *testing.T) {
 	f.check("x", 4, "x", 5)
 	f.want(f.importOutage(), "4")
 }
+
+func TestRepeatingAnImportThatFellShortChangesNoPastRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A B C x", 5)
+	f.importOutage()
+	f.trace("A D x", 20)
+	f.importOutage()
+	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(15))
+	f.want([]any{len(then.Route.Hops), err}, "[4 <nil>]")
+}

@@ -47,6 +47,8 @@ type row struct {
 	sample
 	kind   rowKind
 	beside *sample
+	// short says that an import is Mixed only because it fell short of the route that its path had then.
+	short bool
 }
 
 // storedRow is an encoded row, less its fate.
@@ -64,6 +66,7 @@ const (
 	_
 	_
 	isMixed
+	isShort
 
 	besideSourceShift = 3
 	sourceShift       = 5
@@ -113,7 +116,7 @@ func (r *row) encode(table *routeset.Table, dest route.Addr) []byte {
 		flags |= isMixed
 	}
 	w := make(blob.Writer, 0, 96)
-	w.Uint(flags)
+	w.Uint(flags | bitIf(r.short, isShort))
 	if r.kind == repeatRow {
 		w.Uint(uint64(r.At))
 	}
@@ -168,7 +171,7 @@ func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	in, dest := blob.NewReader(value), s.table.Addr(destOfKey(key))
 	fate, flags := in.Uint(), in.Uint()
 	r := row{sample: sample{fate: FateKind(fate & 7), event: event.ID(fate >> 3), source: routeset.Source(flags >> sourceShift & 3)}}
-	r.Mixed = flags&isMixed != 0
+	r.Mixed, r.short = flags&isMixed != 0, flags&isShort != 0
 	if r.kind, r.At = kindAndTime(key); r.kind == repeatRow {
 		r.At = route.Time(in.Uint())
 	} else if r.kind == droppedRow {

@@ -94,6 +94,9 @@ func (t timeline) sorted() timeline {
 func merged(a, b point) point {
 	if (a.kind == asideRow) != (b.kind == asideRow) {
 		if a.kind == asideRow {
+			a, b = b, a
+		}
+		if b.short && a.kind == importedRow { // it was imported again, when the route of its time was no longer at hand
 			return b
 		}
 		return a
