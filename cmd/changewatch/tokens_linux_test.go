@@ -9,8 +9,11 @@ import (
 
 type tokenIssuer struct {
 	api.UnimplementedChangewatchHandler
+	api.UnimplementedAccessHandler
 	revoked chan string
 }
+
+var _ api.AccessHandler = tokenIssuer{}
 
 func (tokenIssuer) CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error) {
 	return &api.CreateTokenResponse{Secret: "secret"}, nil

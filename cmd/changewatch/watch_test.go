@@ -62,6 +62,9 @@ func (restored) WatchEvents(_ context.Context, req *api.WatchEventsRequest, stre
 func clientOf(t *testing.T, mock api.ChangewatchHandler) *client.Client {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewChangewatchHandler(mock))
+	if access, ok := mock.(api.AccessHandler); ok {
+		mux.Handle(api.NewAccessHandler(access))
+	}
 	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)

@@ -64,8 +64,15 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 	if shard := must(c.Client.GetStatus(ctx, &api.GetStatusRequest{})).GetShards()[lost.GetIndex()]; shard.GetLost() || shard.GetLossAcceptedAt() == nil {
 		t.Errorf("status has %v", shard)
 	}
-	if n := must(c.Client.CountPaths(ctx, &api.ListPathsRequest{})).GetPaths(); uint64(n) != paths-lost.GetPaths() || n == paths {
-		t.Errorf("%d paths are left of %d, and the shard had %d", n, paths, lost.GetPaths())
+	// The lost paths that were in the shard's roll are tracked again, with no routes.
+	all, routed := must(c.Client.ListPaths(ctx, &api.ListPathsRequest{Routes: true})).GetPaths(), uint64(0)
+	for _, p := range all {
+		if len(p.GetRoute().GetHops()) > 0 {
+			routed++
+		}
+	}
+	if routed != paths-lost.GetPaths() || routed == paths || len(all) > paths {
+		t.Errorf("%d routes are left of %d, on %d paths, and the shard had %d", routed, paths, len(all), lost.GetPaths())
 	}
 
 	_, err = c.Client.GetMembership(ctx, before)
