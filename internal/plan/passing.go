@@ -63,6 +63,6 @@ func (x *question) shifted() bool {
 	if x.hop < 2 || !x.was.At(x.hop-1).Answers() {
 		return false
 	}
-	at := slices.Index(x.v.stored(x.dests[x.member]).Hops, x.was.At(x.hop-1)) + 1
-	return at > 0 && at != x.hop-1
+	stored, before := x.v.stored(x.dests[x.member]), x.was.At(x.hop-1)
+	return stored.Crosses(before) && stored.At(x.hop-1) != before
 }

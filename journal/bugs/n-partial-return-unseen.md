@@ -16,6 +16,8 @@ It closes when three looks in four have found a path back for 12 s, which is a m
 
 **Also seen.** On 4 seeds, two or three more events followed, where one would hold the 100 that stayed. On one, the event had a second round, though nothing more had failed.
 
-**Fix.** None was tried. It is the known issue `partial-return-unseen`.
+**Fix.** Every trace of a returned path renewed its doubt. From cluster version 2, a second trace 3 s after the first lifts it. The story then passes on 20 seeds of 20.
 
-**Test.** `TestPathsThatReturnWithoutTheRestAreSeenBack`, which is expected to fail.
+**Cost.** In a flap whose lull is longer than that, and too short to close the round, such a route is current until a probe meets the next failure.
+
+**Test.** `TestPathsThatReturnWithoutTheRestAreSeenBack`.

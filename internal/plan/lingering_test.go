@@ -1,14 +1,25 @@
-//go:build knownissues
-
 package plan_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/internal/store/shard"
 )
+
+func TestRoutesStayCurrentOnADetourBehindARouterThatAnswersThreeTimes(t *testing.T) {
+	thrice := func(p path) string { return strings.Replace(fork(p), "a1", "a1 a1 a1", 1) }
+	play(t, setup{layout: thrice, dests: 120, budget: 300, shards: 2}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(everywhere, "w1", "d1 d2")
+		w.run(time.Minute)
+		for range 10 {
+			w.awaitTrueRoutes(0)
+		}
+	})
+}
 
 // While its event is open, a path counts as back only if its route is current.
 func TestPathsThatReturnWithoutTheRestAreSeenBack(t *testing.T) {
