@@ -66,6 +66,25 @@ func (v *VantagePoint) Retraces(change ChangeKey, within time.Duration) bool {
 	return false
 }
 
+// LeftHome returns when a path was found to have left the route that a change takes it back to. It is zero if the path
+// never had that route, or had it only as a detour.
+func (v *VantagePoint) LeftHome(change ChangeKey) route.Time {
+	c := v.course(change.Dest)
+	i := c.find(change.At)
+	if i < 2 || !alike(c[0].route, c[i].route) {
+		return 0
+	}
+	for j := i - 2; ; j-- {
+		if !alike(c[j].route, c[i].route) {
+			continue
+		}
+		if c[j+1].fate == Undo {
+			return 0
+		}
+		return c[j+1].began
+	}
+}
+
 // ZoneRule is what any shard needs to know of a change in order to account for the paths that cross its zones.
 type ZoneRule struct {
 	VP    route.VP
