@@ -114,6 +114,11 @@ func (a *account) lookHealed(d routeset.Dest) {
 			return member && !t.passes(i, r) && !t.forsaken(d)
 		})
 		if back || a.cutAsBefore(d, r) || !a.e.stirring(now) || !a.keptAway(d) {
+			for _, t := range a.parts {
+				if i, member := t.find(d); member && (back || !t.passes(i, r)) {
+					t.noteLook(now, d, back)
+				}
+			}
 			a.e.looked(now, back)
 		}
 	})

@@ -1,0 +1,63 @@
+package plan_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+func TestTheLoopsThatARepairBeginsWithAreNoEvent(t *testing.T) {
+	play(t, setup{dests: 600, shards: 2}, func(w *world) {
+		id, _ := w.westEvent()
+		w.run(time.Minute)
+		w.reroute(everywhere, "d3", "loop")
+		w.run(12 * second)
+		w.restoreWays()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.run(40 * second)
+		w.wantEvents(1)
+	})
+}
+
+func TestALoopOnADetourIsShownIfItLasts(t *testing.T) {
+	play(t, setup{dests: 600, shards: 2}, func(w *world) {
+		w.westEvent()
+		w.run(time.Minute)
+		w.reroute(everywhere, "d3", "loop")
+		w.awaitReach(5*second, w.awaitEvent(30*second, 2), west)
+	})
+}
+
+func TestPathsThatAnEventMissedMakeNoEventWhenTheyReturn(t *testing.T) {
+	// They are one origin's, and leave one by one, too slowly for a roll call.
+	missed := func(p path) bool { return p.origin() == 0 && fromAms(p) }
+	layout := func(p path) string {
+		if missed(p) {
+			return strings.Replace(fork(p), "w1 w2", "m1 m2", 1)
+		}
+		return fork(p)
+	}
+	play(t, setup{layout: layout, dests: 200, shards: 2}, func(w *world) {
+		w.run(warmUp)
+		w.failWest()
+		id := w.awaitEvent(5*second, 1)
+		w.run(2 * time.Minute)
+		for p := range w.paths(missed) {
+			w.reroute(func(o path) bool { return o == p }, "m1 m2", "n1 n2 n3")
+			w.run(20 * second)
+		}
+		w.wantEvents(1)
+		w.restoreWays()
+		undo := w.reroute(missed, "m1 m2", "n1 n2 n3")
+		w.awaitStatus(20*second, id, event.Undone)
+		w.run(20 * second)
+		undo()
+		w.run(time.Minute)
+		w.awaitTrueRoutes(0)
+		w.wantEvents(1)
+		w.reroute(missed, "m1 m2", "n1 n2 n3")
+		w.awaitReach(20*second, w.awaitEvent(30*second, 2), missed)
+	})
+}
