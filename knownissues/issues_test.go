@@ -24,7 +24,7 @@ var issues = map[string]show{
 	"late-hole-lacks-paths":       goTest("internal/plan", "TestEveryBlackHoleThatIsFoundLateHasAllItsPaths"),
 	"events-found-late":           score(flap, "reached_share", 1, 686),
 	"false-verified":              score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),
-	"false-events":                score("knownissues/stale.yaml", "false_events", 0, 3, 14, 213, 204, 218, 220, 226),
+	"false-events":                score("knownissues/stale.yaml", "false_events", 0, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),
 	"doubts-linger":               score(flap, "not_current_but_true", 0, 686),
 	"multipath-starves":           goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
 	"imported-on-detour":          goTest("internal/plan", "TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair"),
