@@ -27,7 +27,7 @@ var issues = map[string]show{
 	"false-events":                score("knownissues/stale.yaml", "false_events", 0, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),
 	"doubts-linger":               score(flap, "not_current_but_true", 0, 686),
 	"multipath-starves":           goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
-	"imported-on-detour":          goTest("internal/plan", "TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair"),
+	"imported-on-detour":          goTest("internal/plan", "TestImportsFromAnEarlierFailureMakeNoEventOfTheRepair"),
 	"false-stays":                 score(hole, "false_stays", 0, 70000, 70001, 70002, 70003, 70004, 70005),
 	"repair-shown-as-event":       score(hole, "repair_events", 0, 70008, 70025, 70026, 70037, 70044),
 	"wrong-old-route":             score(hole, "wrong_old_routes", 0, 70000, 70001, 70003, 70005, 70006),

@@ -163,8 +163,24 @@ func (e *dossier) foundOnDetour(c *change) bool {
 	return e.sawFirstRoute(c.path)
 }
 
-// sawFirstRoute reports whether a path's first route was measured during the round, which is over.
+// importedDetour returns the event, if any, that a change takes a path back from, whose first route was imported from its detour.
+func (p *Planner) importedDetour(now route.Time, c *change) *dossier {
+	for _, e := range slices.Concat(p.ended, p.dossiers) {
+		if e.Opened != 0 && e.offDetour(c) && e.regained(c.old, c.new) && !c.new.Stop.Broken() && e.sawFirstRoute(c.path) {
+			e.stir(now)
+			return e
+		}
+	}
+	return nil
+}
+
+// offDetour reports whether a change leaves a hop of the event's detour. A few odd paths may have joined one that most have left.
+func (e *dossier) offDetour(c *change) bool {
+	return slices.ContainsFunc(c.old.Hops, func(h route.Addr) bool { return e.joined[h] > e.left[h] && !c.new.Crosses(h) })
+}
+
+// sawFirstRoute reports whether a path's first route was measured during the round.
 func (e *dossier) sawFirstRoute(o path) bool {
 	steps, _ := e.p.state.History(o.v.VantagePoint, o.dest) // rows that cannot be read stop the server
-	return len(steps) > 0 && e.Began <= steps[0].Trace.At && steps[0].Trace.At <= e.Closed
+	return len(steps) > 0 && e.Began <= steps[0].Trace.At && (!e.over || steps[0].Trace.At <= e.Closed)
 }

@@ -18,6 +18,8 @@ func TestTheLoopsThatARepairBeginsWithAreNoEvent(t *testing.T) {
 		w.awaitStatus(30*second, id, event.Undone)
 		w.run(40 * second)
 		w.wantEvents(1)
+		w.failWest()
+		w.awaitStatus(20*second, id, event.Open)
 	})
 }
 
@@ -60,4 +62,25 @@ func TestPathsThatAnEventMissedMakeNoEventWhenTheyReturn(t *testing.T) {
 		w.reroute(missed, "m1 m2", "n1 n2 n3")
 		w.awaitReach(20*second, w.awaitEvent(30*second, 2), missed)
 	})
+}
+
+func TestABlackHoleThatIsRoutedRoundAfterSomeRefusalsIsOneEvent(t *testing.T) {
+	for name, s := range smallWorlds {
+		t.Run(name, func(t *testing.T) {
+			play(t, s, func(w *world) {
+				w.awaitTrueRoutes(time.Minute)
+				w.run(warmUp)
+				w.reroute(everywhere, "x1", "drop")
+				id := w.awaitEvent(30*second, 1)
+				w.run(35 * second)
+				w.reroute(everywhere, "w2", "deny")
+				w.run(2 * second)
+				w.restoreWays()
+				w.reroute(everywhere, "w1 w2 x1", "d1 d2 z1")
+				w.run(time.Minute)
+				w.wantEvents(1)
+				w.awaitReach(0, id, west)
+			})
+		})
+	}
 }

@@ -197,3 +197,17 @@ func TestImportsThatAreEachAloneInTheirOriginAreNoSiteAmongPathsThatStayed(t *te
 		}
 	}
 }
+
+func TestTheReverseOfAnEventThatWasNeverShownGetsARollCall(t *testing.T) {
+	d := newDesk()
+	d.sight(false, pool.Roll{Paths: 100, Count: belief.Count{Moved: 3}}, pool.Votes{})
+	d.send(0, pool.Report{Tallies: []pool.Tally{{Event: 1, Round: 1, Paths: 100, Back: 5}}})
+	d.pass(time.Second)
+	d.want(t, 1, event.Undone)
+	d.pass(time.Minute)
+	old, next := via(11, 21, 23, 24, 91), via(11, 21, 22, 24, 91)
+	back := cause.Change{Sighting: event.Sighting{VP: "ams", Dest: addr(91), At: d.now, Old: old, New: next}, Zone: route.Diff(old, next)[0]}
+	if news := d.send(0, pool.Report{Sightings: []pool.Sighting{{Change: back}}}); len(news.Calls) != 1 {
+		t.Errorf("there are %d calls", len(news.Calls))
+	}
+}

@@ -1,0 +1,65 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/formats/routepack"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// In these stories, the first route that a shard has of some paths is an open event's detour.
+
+// importMore brings the world to 500 destinations, with the routes that they have now as if measured at a time.
+func (w *world) importMore(at route.Time) {
+	known := w.cfg.dests
+	w.cfg.dests = 500
+	for _, vp := range w.vps {
+		routes, m := routepack.NewEncoder(vp, true), w.agents[vp].member
+		for p := range w.paths(func(p path) bool { return p.vp == vp && p.dest >= known }) {
+			routes.Add(p.addr(), w.truth(p), at)
+		}
+		for _, pack := range routes.Packs() {
+			m.state.Do(&shard.Entry{Now: w.moment().Time, Pack: pack}, m.rows)
+		}
+	}
+}
+
+func TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := setup{dests: 200, shards: 2, noOrigins: true}
+		s.plan.Seed = seed
+		w := newWorld(t, s)
+		id, undo := w.detourWest()
+		w.importMore(w.moment().Time)
+		w.run(5 * second)
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+		for range time.Minute / tick {
+			if w.step(); len(w.events()) > 1 {
+				w.Fatalf("the repair has made an event, %s after the undo", w.moment().Time.Sub(w.event(id).Closed))
+			}
+		}
+	}
+}
+
+// failAgainAfterImports imports routes of some age from the west's detour. The link is then mended, and fails again.
+func failAgainAfterImports(t *testing.T, age time.Duration) {
+	play(t, smallWorlds["imported"], func(w *world) {
+		id, undo := w.detourWest()
+		w.importMore(w.moment().Time.Add(-age))
+		w.run(5 * second)
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.awaitTrueRoutes(3 * time.Minute)
+		w.wantEvents(1)
+		w.reroute(everywhere, "w1", "d1 d2")
+		w.awaitStatus(20*second, id, event.Open)
+		w.awaitReach(30*second, id, west)
+	})
+}
+
+func TestAFailureAfterImportsOnItsDetourIsReported(t *testing.T) { failAgainAfterImports(t, 0) }
