@@ -28,6 +28,8 @@ type chores struct {
 	tree  *routeset.Tree
 	// stubborn holds the paths whose doubt a trace has not lifted, as at a router that has run out of replies.
 	stubborn map[routeset.Dest]retrial
+	// severed says that the site was last cut off over one IP version.
+	severed bool
 }
 
 // retrial is when to try a route again, and how long it has waited.
@@ -68,6 +70,7 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	c := &v.chores
 	c.listed, c.share, c.doubted = now, calmChores, c.doubted[:0]
 	p.findShort(now, v)
+	p.noticeSevered(v)
 	limit := v.budget * int(listEvery/time.Second)
 	// The detours of undone events are plainly wrong, so they go before the other traces.
 	for d, stack := range v.detours {

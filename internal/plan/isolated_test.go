@@ -42,3 +42,20 @@ func TestASiteThatIsCutOffIsOneEventHoweverItsRouterAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteThatIsCutOffOverTheIPVersionOfAFewPathsIsAnEvent(t *testing.T) {
+	layout := func(p path) string {
+		if overIPv6(p) {
+			return fmt.Sprintf("2001:db8::1 2001:db8::2 2001:db8::3:%d", p.origin())
+		}
+		return fmt.Sprintf("v-%s a1 w-%d x-%d", p.vp, p.origin()%500, p.origin())
+	}
+	play(t, setup{vps: 1, dests: 40_100, budget: 300, layout: layout}, func(w *world) {
+		w.run(warmUp + 20*second)
+		undo := w.reroute(overIPv6, "2001:db8::2", "drop")
+		id := w.awaitEvent(20*second, 1)
+		w.awaitReach(20*second, id, overIPv6)
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+	})
+}

@@ -22,13 +22,18 @@ type path struct {
 // Ten destinations in a row share an origin AS, and the router in front of them.
 func (p path) origin() int { return p.dest / 10 }
 
+// overIPv6 is a hundred destinations that only the largest worlds have.
+func overIPv6(p path) bool { return p.dest/100 == 400 }
+
 func (p path) addr() route.Addr {
+	if overIPv6(p) {
+		return route.AddrOf(netip.AddrFrom16([16]byte{0x3f, 0xff, byte(p.origin()), 13: byte(p.origin() >> 8), byte(p.origin()), byte(p.dest%10 + 1)}))
+	}
 	return route.AddrOf(netip.AddrFrom4([4]byte{241, byte(p.origin() >> 8), byte(p.origin()), byte(p.dest%10 + 1)}))
 }
 
 func numberOf(dest route.Addr) int {
-	b := dest.IP().As4()
-	return (int(b[1])<<8+int(b[2]))*10 + int(b[3]) - 1
+	return (int(dest[13])<<8+int(dest[14]))*10 + int(dest[15]) - 1
 }
 
 // Paths are chosen by rules such as these.

@@ -85,7 +85,7 @@ func TestASiteMayBeCutOffOverOneIPVersion(t *testing.T) {
 			found = append(found, routes...)
 		}
 	}
-	if req := w.lastRequest(); req.CutOff || !strings.Contains(req.Warning, "no IPv4 destination") {
+	if req := w.lastRequest(); req.CutOff || req.Severed != probe.IPv4 || !strings.Contains(req.Warning, "no IPv4 destination") {
 		t.Errorf("the request is %+v", req)
 	}
 	if len(found) == 0 || slices.ContainsFunc(found, func(r route.Route) bool { return !r.Equal(stopped("A", route.Dark)) }) {

@@ -74,6 +74,16 @@ func (s *sight) isolated() bool {
 	return a.stoppage.cutOff && b.gotOut < a.stoppage.since+deafAfter || b.stoppage.cutOff && a.gotOut < b.stoppage.since+deafAfter
 }
 
+// severed returns the IP versions over which the site is cut off, unless it is isolated.
+func (s *sight) severed() (versions probe.IPVersions) {
+	for i := range s.sides {
+		if s.sides[i].passage.stoppage.cutOff && !s.isolated() {
+			versions |= probe.IPv4 << i
+		}
+	}
+	return versions
+}
+
 func (s *sight) sent(now lease.Mono, o *probe.Order) {
 	if s.unanswered++; s.unanswered == 1 {
 		s.quietSince = now

@@ -69,6 +69,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.Warning, req.Blind = c.sight.verdict(now)
+	req.Severed = c.sight.severed()
 	req.CutOff, req.Idle = c.sight.isolated(), c.active == 0 || now-c.active >= probe.NoticeWithin
 	if o.wantInHand {
 		req.InHand = c.inHand()

@@ -101,6 +101,8 @@ type SyncRequest struct {
 	Brief bool `cbor:"43,keyasint,omitempty"`
 	// Lapsed says that no lease is running, as far as the prober has heard.
 	Lapsed bool `cbor:"44,keyasint,omitempty"`
+	// Severed is the IP version over which the site is cut off, while the other works.
+	Severed IPVersions `cbor:"45,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -163,7 +164,11 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	// A call may have waited long in a socket, so it vouches only for the moment when it was made,
 	// and only once the prober has set its clock by this leader's.
 	if call.Now != 0 && call.Term == l.cfg.Term {
-		e.Heard = append(e.Heard, shard.Heard{VP: call.VP, At: min(call.Now, e.Now), Doing: l.doing(call)})
+		heard := shard.Heard{VP: call.VP, At: min(call.Now, e.Now), Doing: l.doing(call)}
+		if l.state.Follows(roster.SecondVersion) {
+			heard.Severed = call.Severed
+		}
+		e.Heard = append(e.Heard, heard)
 	}
 	return epoch
 }

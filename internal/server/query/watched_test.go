@@ -182,3 +182,29 @@ func TestAServersClockDoesNotEndJustResumed(t *testing.T) {
 	got := must(query.New(restarted{w.still()}).GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp0", Destination: dest(4).String()}))
 	want(t, "staleness", api.Name(got.GetStaleness()), "just_resumed")
 }
+
+func TestASiteThatIsCutOffOverOneIPVersionWatchesOnlyTheOther(t *testing.T) {
+	w, six := newWorld(t), addr("2001:db8::1")
+	w.do(0, shard.Entry{Records: []route.Record{{VP: "vp0", Dest: six, Trace: route.Trace{Route: route.Route{Hops: []route.Addr{six}, Stop: route.Reached}, At: w.now}}}})
+	is := func(d route.Addr, why string) {
+		t.Helper()
+		got := must(query.New(w.still()).GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp0", Destination: d.String()}))
+		want(t, "staleness", api.Name(got.GetStaleness()), why)
+	}
+	w.report(watched.Watching, 20)
+	for range 30 {
+		w.do(0, shard.Entry{Heard: []shard.Heard{{VP: "vp0", At: w.now, Doing: watched.Watching, Severed: probe.IPv6}}})
+		w.advance(time.Second)
+	}
+	w.restart()
+	is(six, "cut_off")
+	is(dest(4), "")
+	w.report(watched.Watching, 1)
+	is(six, "just_resumed")
+	w.report(watched.Watching, 49)
+	is(six, "")
+	for prefix, gaps := range map[string]string{"2001:db8::/32": "0.650 of 0-100, cut_off 15-50 1", "203.0.0.0/16": "1.000 of 0-100"} {
+		req := &api.ListEventsRequest{Since: atSecond(0), Filter: &api.PathFilter{VantagePoint: "vp0", Prefix: prefix}}
+		want(t, "gaps", gapsOf(must(query.New(w.still()).ListEvents(t.Context(), req)).GetWatched()), gaps)
+	}
+}

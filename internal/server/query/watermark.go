@@ -58,6 +58,8 @@ func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
 		return api.Staleness_STALENESS_EXCLUDED
 	case vp.Stops.Begun() && vp.Stops.Doing != watched.Watching:
 		return stopped[vp.Stops.Doing]
+	case vp.Stops.Side(f.state.Table().Addr(d)).Doing == watched.CutOff:
+		return api.Staleness_STALENESS_CUT_OFF
 	case f.state.Excluded().Contains(uint32(d)) || vp.JustResumed(d):
 		return api.Staleness_STALENESS_JUST_RESUMED
 	case f.adrift:

@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/edit"
@@ -61,6 +62,8 @@ type Heard struct {
 	At route.Time `cbor:"2,keyasint"`
 	// Doing is zero before format 3, which logged no call of a prober that was blind.
 	Doing watched.Reason `cbor:"3,keyasint,omitempty"`
+	// Severed is as the prober reports it, from cluster version 2 on.
+	Severed probe.IPVersions `cbor:"4,keyasint,omitempty"`
 }
 
 // Tracking adds and removes destinations. A removed path loses its current route; its history rows age out.

@@ -75,6 +75,7 @@ func (s *State) hear(vp *VantagePoint, h Heard) {
 		const every = route.Time(discoveriesEvery / time.Millisecond)
 		due := !vp.Stops.Begun() || h.At/every > vp.Stops.Reported/every
 		vp.Stops = s.stopsOf(vp, h.At)
+		vp.Stops.ReportSides(h.At, h.Severed)
 		if vp.Stops.Report(h.At, h.Doing); due {
 			s.recordPaths(vp, vp.Discovered)
 		}
@@ -123,14 +124,15 @@ func (v *VantagePoint) forgetWatching(before route.Time) {
 
 // Watched returns the record of when a vantage point's paths were not watched, up to now.
 func (s *State) Watched(vp *VantagePoint, now route.Time) watched.Record {
-	return watched.Record{Stops: s.stopsOf(vp, now), Paths: s.pathsOf(vp, vp.Discovered), Now: now}
+	_, dests := s.table.Numbered()
+	return watched.Record{Stops: s.stopsOf(vp, now), Paths: s.pathsOf(vp, vp.Discovered), Now: now, Dests: dests}
 }
 
 // JustResumed reports whether a path went unwatched until a moment ago, and has drawn no reply since.
 // What happened meanwhile has then had no time to be found. It goes by the prober's reports, which every replica has alike.
 func (v *VantagePoint) JustResumed(d routeset.Dest) bool {
 	lately := v.Stops.Reported.Add(-UnheardAfter)
-	resumed := max(v.Stops.Resumed(), v.pathGaps.AllowedAfter(uint32(d), lately))
+	resumed := max(v.Stops.Resumed(), v.Stops.Side(v.table.Addr(d)).Resumed(), v.pathGaps.AllowedAfter(uint32(d), lately))
 	_, checked := v.Routes.Times(d)
 	return resumed > lately && checked < resumed
 }

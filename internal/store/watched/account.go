@@ -11,6 +11,8 @@ type Record struct {
 	Stops Stops
 	Paths *Paths
 	Now   route.Time
+	// Dests has the paths' addresses, by their numbers.
+	Dests []route.Addr
 }
 
 // Loss is a gap within a span of time, and how many of some paths it concerns.
@@ -44,6 +46,19 @@ func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (lo
 	barred := never.AndCardinality(excluded)
 	add(Gap{From: recorded, To: forever, Reason: Excluded, Paths: never}, barred)
 	add(Gap{From: recorded, To: forever, Reason: Undiscovered, Paths: never}, never.GetCardinality()-barred)
+	for i, side := range r.Stops.Sides {
+		var count uint64
+		for d := range roaring.Values(paths) {
+			if sideOf(r.Dests[d]) == i {
+				count++
+			}
+		}
+		for _, g := range side.upTo(r.Now) {
+			if g.Paths = paths; g.Reason == CutOff {
+				add(g, count)
+			}
+		}
+	}
 	for _, g := range stops {
 		add(g, paths.GetCardinality())
 	}

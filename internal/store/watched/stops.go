@@ -21,6 +21,8 @@ type Stops struct {
 	// Reported is when the prober last said what it was Doing.
 	Reported route.Time `cbor:"2,keyasint,omitempty"`
 	Doing    Reason     `cbor:"3,keyasint,omitempty"`
+	// Sides has the stops of IPv4 alone and of IPv6 alone. It is nil until there has been one.
+	Sides []Stops `cbor:"4,keyasint,omitempty"`
 }
 
 // Begun reports whether anything is recorded.
@@ -97,7 +99,10 @@ func (s *Stops) Forget(before route.Time) {
 			kept = append(kept, g.within(before, forever))
 		}
 	}
-	s.Gaps = kept
+	s.Gaps, s.Sides = kept, slices.Clone(s.Sides)
+	for i := range s.Sides {
+		s.Sides[i].Forget(before)
+	}
 }
 
 // Resumed returns when the latest stop ended, or zero if there has been none.
