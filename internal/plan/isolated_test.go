@@ -2,10 +2,14 @@ package plan_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 func TestASiteThatIsCutOffIsOneEventHoweverItsRouterAnswers(t *testing.T) {
@@ -46,16 +50,31 @@ func TestASiteThatIsCutOffIsOneEventHoweverItsRouterAnswers(t *testing.T) {
 func TestASiteThatIsCutOffOverTheIPVersionOfAFewPathsIsAnEvent(t *testing.T) {
 	layout := func(p path) string {
 		if overIPv6(p) {
-			return fmt.Sprintf("2001:db8::1 2001:db8::2 2001:db8::3:%d", p.origin())
+			return fmt.Sprintf("2001:db8::1 2001:db8::2 2001:db8::3:%d 2001:db8::4:%d", p.dest%8, p.dest%64)
 		}
-		return fmt.Sprintf("v-%s a1 w-%d x-%d", p.vp, p.origin()%500, p.origin())
+		return fmt.Sprintf("v-%s a1 w-%d x-%d", p.vp, p.dest%8, p.dest%64)
 	}
-	play(t, setup{vps: 1, dests: 40_100, budget: 300, layout: layout}, func(w *world) {
+	play(t, setup{vps: 1, dests: 40_100, budget: 300, noOrigins: true, layout: layout}, func(w *world) {
 		w.run(warmUp + 20*second)
 		undo := w.reroute(overIPv6, "2001:db8::2", "drop")
 		id := w.awaitEvent(20*second, 1)
 		w.awaitReach(20*second, id, overIPv6)
 		undo()
 		w.awaitStatus(30*second, id, event.Undone)
+	})
+}
+
+func TestPathsAreTracedAsSoonAsTheirIPVersionIsCutOff(t *testing.T) {
+	play(t, setup{vps: 1, dests: 40_100, budget: 300}, func(w *world) {
+		w.run(warmUp + 20*second)
+		// Dated ahead, it stands for some seconds against the prober's own reports.
+		m, now := w.agents["ams"].member, w.moment().Time
+		m.state.Do(&shard.Entry{Now: now, Heard: []shard.Heard{{VP: "ams", At: now.Add(5 * second), Doing: watched.Watching, Severed: probe.IPv6}}}, m.rows)
+		w.started = nil
+		w.run(5 * second)
+		traced := slices.DeleteFunc(w.started, func(o startedOrder) bool { return o.Kind == probe.Check || o.Dest.IP().Is4() })
+		if len(traced) < 8 {
+			w.Errorf("%d paths were traced", len(traced))
+		}
 	})
 }

@@ -27,7 +27,7 @@ func overIPv6(p path) bool { return p.dest/100 == 400 }
 
 func (p path) addr() route.Addr {
 	if overIPv6(p) {
-		return route.AddrOf(netip.AddrFrom16([16]byte{0x3f, 0xff, byte(p.origin()), 13: byte(p.origin() >> 8), byte(p.origin()), byte(p.dest%10 + 1)}))
+		return route.AddrOf(netip.AddrFrom16([16]byte{0x3f, 0xff, 13: byte(p.origin() >> 8), byte(p.origin()), byte(p.dest%10 + 1)}))
 	}
 	return route.AddrOf(netip.AddrFrom4([4]byte{241, byte(p.origin() >> 8), byte(p.origin()), byte(p.dest%10 + 1)}))
 }
