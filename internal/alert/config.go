@@ -151,6 +151,8 @@ func (r Rule) Least(tracked uint32) uint32 {
 type Extent struct {
 	Tracked, Paths, Unreachable uint32
 	Weight, UnreachableWeight   float64
+	// OnDetour says that it matches by a break of their detour, which work at the event's own place does not explain.
+	OnDetour bool
 }
 
 // Matches reports whether an event passes all the thresholds.

@@ -85,7 +85,7 @@ type Sight struct {
 	Event *api.Event
 	// Rules are those that it matches, and Piercing those of them that its unreachable paths match.
 	Rules, Piercing []string
-	// Outlasting are those of them that match the paths which it has left unreachable beyond its window's end.
+	// Outlasting are those of them that match the paths which it has left unreachable beyond its window's end or place.
 	Outlasting []string
 	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
 	Description *api.Description
@@ -93,6 +93,8 @@ type Sight struct {
 	Shards []int
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
+	// Calm holds, by rule, since when too few of an open round's paths have been cut off.
+	Calm map[string]route.Time
 	// Site is needed only while a window is open.
 	Site
 }
@@ -129,7 +131,7 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 		s.judge(cfg, look, sight)
 	}
 	for _, a := range s.Alerts {
-		a.notePostings(cfg)
+		a.notePostings(cfg, look.At)
 	}
 	if s.Through != 0 && look.At.Sub(s.Through) > longBreak {
 		s.Resumed = look.At
@@ -173,7 +175,7 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
 	s.tag(sight, now)
-	rules := s.untold(sight, s.unexcused(now, sight))
+	rules := s.untold(now, sight, s.unexcused(now, sight))
 	if a == nil || a.Closed != 0 {
 		if len(rules) == 0 || sight.Description == nil || s.stale(sight, now) {
 			return
@@ -182,16 +184,28 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	// While some of its paths cannot be read, an alert can only get worse.
 	blind := slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
+	again := s.concluded(e)
 	if a.follow(sight); !blind {
+		if again && a.CutOff > 0 && sight.CutOff == 0 && Lasted(e, now) {
+			a.Ended = now
+		}
 		a.refresh(now, sight)
 	}
 	var behind []string
 	if len(rules) > 0 && sight.Description != nil {
 		behind = s.widen(cfg, now, a, rules, sight.Description)
 	}
-	over := Lasted(e, now) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look)
+	if sight.Description != nil {
+		for _, name := range a.turnRules(cfg, look, sight, rules, blind) {
+			behind = including(behind, name)
+		}
+	}
+	over := Lasted(e, now) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	switch {
-	case over && !blind && sight.CutOff == 0:
+	case (over || a.relieved()) && !blind && sight.CutOff == 0:
+		if e.GetClosedAt() == nil {
+			a.endOutages(cfg, now)
+		}
 		s.close(cfg, now, a)
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()),
 		len(rules) > 0 && a.elsewhere(sight.Description.GetEvent()):
@@ -202,15 +216,18 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 }
 
-// untold leaves out the rules under which an event's present round has had an alert that is closed.
+// untold leaves out the rules under which an event's present round has had an alert that is closed, unless it has a new outage.
 // Those that were described without some shards get the figures that are known now.
-func (s *State) untold(sight *Sight, rules []string) []string {
+func (s *State) untold(now route.Time, sight *Sight, rules []string) []string {
 	lacks := func(d *api.Description) uint32 { return d.GetEvent().GetTally().GetShardsBehind() }
 	for _, a := range s.Alerts {
 		if a.Closed == 0 || a.Event != sight.Event.GetId() || a.Round < sight.Event.GetRound() {
 			continue
 		}
-		rules = slices.DeleteFunc(slices.Clone(rules), func(rule string) bool { return slices.Contains(a.Rules, rule) })
+		rules = slices.DeleteFunc(slices.Clone(rules), func(rule string) bool {
+			anew := a.Postings[rule].Ended != 0 && (sight.CutOff > 0 || !Lasted(sight.Event, now))
+			return slices.Contains(a.Rules, rule) && !anew
+		})
 		if d := sight.Description; d != nil && d.GetEvent().GetClosedAt() != nil && lacks(d) < lacks(a.Description.Is) {
 			a.describe(d)
 		}
@@ -261,14 +278,14 @@ func (a *Alert) describe(d *api.Description) {
 	}
 }
 
-// held reports whether an undone event has been seen to stay away for the hold. If it came back during an outage,
+// held reports whether a fault has been seen to stay away for the hold. If it came back during an outage,
 // that shows only once its paths have been probed again for a while.
-func (a *Alert) held(cfg Config, look *Look) bool {
+func (a *Alert) held(cfg Config, look *Look, since route.Time) bool {
 	watched := look.Resumed
 	for _, index := range a.Shards {
 		watched = max(watched, look.LastSilent[index])
 	}
-	return look.At.Sub(a.Ended) >= a.hold(cfg) && look.At.Sub(watched) >= min(cfg.hold(), DefaultHold)
+	return look.At.Sub(since) >= a.hold(cfg) && look.At.Sub(watched) >= min(cfg.hold(), DefaultHold)
 }
 
 // hold grows with the lulls that the event has shown, so that a slow flap becomes one alert too.

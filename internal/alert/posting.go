@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
 )
 
 // Posting is how Alertmanagers know an alert under one rule. It outlasts an edit of the rule, since an alert with
@@ -12,10 +14,20 @@ import (
 type Posting struct {
 	Labels map[string]string `cbor:"1,keyasint"`
 	To     []string          `cbor:"2,keyasint,omitempty"`
+	// From is when a rule on events first matched, and Ended when it ceased to while its round went on.
+	From  route.Time `cbor:"3,keyasint,omitempty"`
+	Ended route.Time `cbor:"4,keyasint,omitempty"`
 }
 
-func (a *Alert) notePostings(cfg Config) {
+func (a *Alert) notePostings(cfg Config, now route.Time) {
+	known := maps.Clone(a.Postings)
 	a.Postings = cfg.postings(a.Postings, cfg.InForce(), a.Rules, map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)})
+	for rule, p := range a.Postings {
+		if _, old := known[rule]; !old {
+			p.From = now
+			a.Postings[rule] = p
+		}
+	}
 }
 
 // postings fixes the labels of the rules that have newly matched, and adds the Alertmanagers that a rule now tells.

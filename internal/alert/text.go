@@ -30,7 +30,7 @@ func (a *Alert) summary() string {
 	switch {
 	case e.GetMergedInto() != 0:
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
-	case lasted && a.Mended:
+	case lasted && a.Mended, !lasted && a.relieved():
 		head += " no longer leaves enough paths unreachable for an alert. In all"
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED:
 		head += fmt.Sprintf(" has lasted %.0f minutes, and its routes now count as normal", event.SettleAfter.Minutes())
@@ -60,6 +60,9 @@ func (a *Alert) details() string {
 	d := a.Description.Is
 	e, tally := d.GetEvent(), d.GetEvent().GetTally()
 	lines := []string{"Status: " + show.Course(e)}
+	if ended := a.endedRules(); len(ended) > 0 && a.Closed == 0 {
+		lines = append(lines, "Too few paths are still unreachable for: "+strings.Join(ended, ", "))
+	}
 	if d.GetRecovery() != nil {
 		lines = append(lines, "All back: "+show.Back(d.GetRecovery(), tally.GetReported()))
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** A round had one harm, from each path's last trace, for all its length.
 
-**Fix.** Each path has [a course in time](../harm-in-time.md). It now gives 0.7. The alert still fires until the event is over: `restored-customer-alerts`.
+**Fix.** Each path has [a course in time](../harm-in-time.md). It now gives 0.7. Its alert [ends with its outage](../paging-by-outage.md).
 
-**Test.** `TestHarmHasACourseInTime`.
+**Test.** `TestHarmHasACourseInTime`, `TestARestoredCustomersAlertClosesWhileItsEventGoesOn`.
 
 **Cost.** See that entry.

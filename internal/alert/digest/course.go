@@ -46,6 +46,7 @@ type Round struct {
 	Holds map[Name][]Stretch
 	// Others are further paths of the round, which help to tell what became of those that were seldom traced.
 	Others Sample
+	Stages []Stage
 }
 
 // leastOutage is how long a path must have been cut off for that to be told once it has a detour. Routers take some seconds to converge.
@@ -79,12 +80,14 @@ func (s Sample) Follow(r Round) {
 	for _, m := range all {
 		m.witnessRound(r.Began)
 	}
-	tides := tidesOf(all)
+	tides, stages := tidesOf(all), r.stagesOf(s)
 	for i := range s {
 		m := &s[i]
 		m.course, m.holds = tides.of(m).carry(m, r.Began), r.Holds[Name{m.vp, m.dest}]
+		m.postdate(stages)
 		m.yield(r.Now)
 		m.sumUp(r.Closed)
+		m.overtaken, m.closed = tides.of(m).overtakes(m), r.Closed
 	}
 	if r.Closed != 0 {
 		s.AtWorst()
@@ -109,11 +112,13 @@ func (m *move) witness(t route.Trail) {
 	}
 	for _, stay := range t.Stays {
 		now := rerouted
+		m.traced = slices.Max(stay.Times)
 		switch reach := route.ReachOf(m.usual, stay.Route); {
 		case reach == route.Untold || len(m.usual.Hops) == 0:
 			continue
 		case reach == route.Short:
 			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
+			m.astray = stay.Route.Last().Answers() && !m.usual.Crosses(stay.Route.Last())
 		case len(route.Diff(m.usual, stay.Route)) == 0:
 			now = home
 		}
@@ -158,16 +163,45 @@ func firstLost(usual, short route.Route) route.Addr {
 	return short.Last()
 }
 
-// yield leaves an outage to the later round in which it began, whichever of the two was given its traces.
-// Such a round takes some seconds to be shown, so an outage on the detour does not count at once.
+func (m move) lastSeen() turn {
+	if len(m.seen) == 0 {
+		return turn{}
+	}
+	return m.seen[len(m.seen)-1]
+}
+
+// yield leaves an outage to the later round in which it began, whichever of the two was given its traces, for as long as that lasts.
+// Such a round takes some seconds to be shown, so a further outage does not count at once.
 func (m *move) yield(now route.Time) {
 	for i := 1; i < len(m.course); i++ {
-		t := &m.course[i]
-		fresh := now != 0 && now.Sub(t.at) < leastOutage && m.course[i-1].lot == rerouted
-		if t.lot == dark && (fresh || m.heldAt(t.at) || m.heldAt(t.at.Add(traceLag))) {
-			t.lot = m.course[i-1].lot
+		t, was := m.course[i], m.course[i-1].lot
+		if t.lot != dark {
+			continue
+		}
+		if now != 0 && now.Sub(t.at) < leastOutage && was != unknown {
+			m.course[i].lot = was
+		} else if m.heldAt(t.at) || m.heldAt(t.at.Add(traceLag)) {
+			m.course[i].lot = was
+			free, ends := m.freeFrom(t.at.Add(traceLag)), never
+			if i+1 < len(m.course) {
+				ends = m.course[i+1].at
+			}
+			// The paths of a round that is undone are traced, so some of them would show an outage that goes on.
+			if slices.ContainsFunc(m.seen, func(s turn) bool { return s.lot == dark && s.at > free && s.at < ends }) {
+				m.course[i] = turn{free, dark}
+			}
 		}
 	}
+}
+
+// freeFrom returns the first time from at on when no later round has the path.
+func (m *move) freeFrom(at route.Time) route.Time {
+	for _, h := range slices.SortedFunc(slices.Values(m.holds), func(a, b Stretch) int { return cmp.Compare(a.From, b.From) }) {
+		if h.From <= at {
+			at = max(at, cmp.Or(h.To, never))
+		}
+	}
+	return at
 }
 
 func (m *move) heldAt(at route.Time) bool {
@@ -178,17 +212,17 @@ func (m *move) heldAt(at route.Time) bool {
 func (m *move) sumUp(closed route.Time) {
 	var darkFor time.Duration
 	var healedAt route.Time
-	last := unknown
+	last, hadDetour := unknown, false
 	for i, t := range m.course {
 		if i > 0 && m.course[i-1].lot == dark {
 			darkFor, healedAt = darkFor+t.at.Sub(m.course[i-1].at), t.at
 		}
 		if t.lot != home {
-			last = t.lot
+			last, hadDetour = t.lot, hadDetour || t.lot == rerouted
 		}
 	}
 	now := m.course[len(m.course)-1].lot
-	m.outage = last == dark || darkFor >= leastOutage
+	m.outage = now == dark || last == dark && !hadDetour || darkFor >= leastOutage
 	m.healed = m.outage && now != dark && (closed == 0 || last != dark || closed.Sub(healedAt) > 3*leastOutage)
 	switch {
 	case now == home:
@@ -216,15 +250,6 @@ func (s Sample) AtWorst() {
 			m.since = cutOff
 		case m.since == through && m.lot() != unknown:
 			m.since = detoured
-		}
-	}
-}
-
-// DismissInherited dismisses the paths that were cut off already when the round began.
-func (s Sample) DismissInherited() {
-	for i := range s {
-		if s[i].inherited {
-			s.Dismiss(i)
 		}
 	}
 }

@@ -88,6 +88,23 @@ func TestHarmHasACourseInTime(t *testing.T) {
 			s.add(10, rerouted, turn{5, rerouted}, turn{60, dark}, turn{120, rerouted})
 			s.add(90, rerouted)
 		}, 100, 0, 100},
+		"the fault spreads": {func(s *story) {
+			s.add(20, dark, turn{5, dark})
+			s.add(40, dark, turn{120, dark})
+			s.add(40, dark)
+			s.Stages = []Stage{{second(124), 0.8}}
+		}, 140, 100, 100},
+		"another event's undo leads back into the hole": {func(s *story) {
+			s.add(100, dark, turn{5, dark}, turn{58, rerouted}, turn{112, dark}, turn{130, dark})
+			s.hold(60, 120)
+		}, 196.67, 100, 100},
+		"routers converge on the way back": {func(s *story) {
+			s.add(100, dark, turn{5, rerouted}, turn{160, dark}, turn{163, home})
+		}, 5, 0, 0},
+		"the traced paths have found a detour": {func(s *story) {
+			s.add(2, rerouted, turn{5, dark}, turn{60, rerouted})
+			s.add(98, dark)
+		}, 296, 98, 100},
 		"the break moves": {func(s *story) {
 			s.add(100, dark, turn{5, dark}, turn{65, dark})
 			s.hold(60, 180)

@@ -60,6 +60,13 @@ type move struct {
 	seen, course []turn
 	lostHop      route.Addr
 	holds        []Stretch
+	// traced is the time of its last trace, and astray says that the last to be cut short ended off its usual route.
+	traced route.Time
+	astray bool
+	// overtaken says that paths like it have been cut off, or have got through, since its last probe.
+	overtaken bool
+	// closed is its round's end.
+	closed route.Time
 	// outage says that it was cut off at some time, and healed that it got through again while the round went on.
 	outage, healed bool
 }

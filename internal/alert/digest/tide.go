@@ -130,7 +130,7 @@ func (t *tide) findBeginning() {
 	if t.beganDark = first != never && before >= leastFellows && before > 2*stayed; !t.beganDark {
 		return
 	}
-	healing := wave{at: first, from: dark, to: rerouted}
+	healing := wave{at: first, from: dark, to: rerouted, paths: before}
 	if i := slices.IndexFunc(t.waves, func(w wave) bool { return w.from == dark && w.to == rerouted }); i >= 0 && stayed == 0 {
 		healing.whole = t.waves[i].paths >= leastFellows
 		t.waves = slices.Delete(t.waves, i, i+1)
@@ -178,6 +178,15 @@ func (t *tide) carry(m *move, began route.Time) []turn {
 		pass(turn{never, lots}, false)
 	}
 	return course
+}
+
+// overtakes reports whether an outage has begun or ended for a path's fellows since anything was known of the path itself.
+func (t *tide) overtakes(m *move) bool {
+	last := m.lastSeen()
+	return slices.ContainsFunc(t.waves, func(w wave) bool {
+		return w.paths >= leastFellows && (w.to == dark || w.from == dark && m.outage) &&
+			(last.lot == w.from || last.lot == unknown) && max(last.at, m.traced) <= w.at.Add(traceLag)
+	})
 }
 
 // start returns the lot with which a path began, given the first that it is known to have had.

@@ -37,7 +37,7 @@ func (s Sample) trust() float64 {
 		if m.fades() {
 			continue
 		}
-		if all[m.basis]++; m.broken() {
+		if all[m.basis]++; m.broken() || m.outage && m.basis != guessed {
 			broken[m.basis]++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,6 +18,9 @@ import (
 )
 
 // An event closes when most of its paths are back, or when it has lasted long enough. A rule's own paths may be among the rest.
+
+// checksWithin is how long an alert waits for each path's own check after an outage, before others may speak for it.
+const checksWithin = 10 * time.Minute
 
 // cutOff finds whether an event that is over has left enough paths unreachable to match one of some rules still.
 func (l *looking) cutOff(s *alert.Sight, rules []string) error {
@@ -141,6 +145,9 @@ func (l *looking) stillUnreachable(ctx context.Context, round *api.Event, filter
 				}
 			case sample.IsCutOff(i):
 				found[p], wanted = untraced(round, p, now), append(wanted, p)
+				if !now.GetCurrent() && l.now.Sub(undoneAt(round)) < checksWithin {
+					found[p] = unprobed
+				}
 			}
 		}
 		withhold(paths, found)
@@ -150,7 +157,7 @@ func (l *looking) stillUnreachable(ctx context.Context, round *api.Event, filter
 			}
 		}
 		if round.GetClosedAt() != nil {
-			l.summons.call(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted)
+			l.summons.call(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted, mostSummoned)
 		}
 		return nil
 	})

@@ -28,11 +28,18 @@ func (d *Desk) follow(ctx context.Context, e *api.Event, filter *api.PathFilter,
 		return nil
 	}
 	round := digest.Round{Began: wire.Time(e.GetBeganAt()), Closed: wire.Time(e.GetClosedAt())}
-	if round.Closed == 0 {
-		if round.Now, err = d.host.ReadCatalog(ctx, func(*catalog.State) {}); err != nil {
-			return err
-		}
+	var recorded []byte
+	now, err := d.host.ReadCatalog(ctx, func(c *catalog.State) { recorded = c.Setting(progressKey(e.GetId())) })
+	if err != nil {
+		return err
+	} else if round.Closed == 0 {
+		round.Now = now
 	}
+	progress, err := decodeCourse(recorded)
+	if err != nil {
+		return err
+	}
+	round.Stages = progress.stages(e.GetRound())
 	if proto.Size(filter) > 0 {
 		res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound()})
 		if err == nil && res.GetEvent().GetTally().GetReported() > e.GetTally().GetReported() {
@@ -72,22 +79,30 @@ func (d *Desk) holdsOn(ctx context.Context, e *api.Event, filter *api.PathFilter
 	}
 	length := func(r *api.Event) uint64 { return uint64(holdOf(r).To - holdOf(r).From) } // an open one is the longest
 	slices.SortStableFunc(later, func(a, b *api.Event) int { return cmp.Compare(length(b), length(a)) })
-	var keys []*api.PathKey
-	for _, p := range paths {
-		keys = append(keys, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
-	}
 	holds := map[digest.Name][]digest.Stretch{}
 	for _, r := range later[:min(len(later), mostLaterRounds)] {
-		for some := range slices.Chunk(keys, mostNamed) {
-			err := d.eachPath(ctx, &api.ListPathsRequest{EventId: r.GetId(), Round: r.GetRound(), States: reported, Filter: filter, Only: some}, func(p *api.Path) {
-				dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
-				name := digest.Name{VP: route.VP(p.GetVantagePoint()), Dest: dest}
-				holds[name] = append(holds[name], holdOf(r))
-			})
-			if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // it may just have been merged
-				return nil, err
-			}
+		err := d.eachAlsoIn(ctx, &api.ListPathsRequest{EventId: r.GetId(), Round: r.GetRound(), Filter: filter}, paths, func(p *api.Path) {
+			dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
+			name := digest.Name{VP: route.VP(p.GetVantagePoint()), Dest: dest}
+			holds[name] = append(holds[name], holdOf(r))
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return holds, nil
+}
+
+// eachAlsoIn visits those of some paths that another round reports.
+func (d *Desk) eachAlsoIn(ctx context.Context, req *api.ListPathsRequest, paths []*api.Path, visit func(*api.Path)) error {
+	for some := range slices.Chunk(paths, mostNamed) {
+		req.States, req.Only = reported, nil
+		for _, p := range some {
+			req.Only = append(req.Only, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+		}
+		if err := d.eachPath(ctx, req, visit); err != nil && connect.CodeOf(err) != connect.CodeNotFound { // it may just have been merged
+			return err
+		}
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -85,6 +86,27 @@ func (c *course) add(now route.Time, e *api.Event) bool {
 		c.thin()
 	}
 	return true
+}
+
+// stages finds where a round grew by much after it had stood still.
+func (c course) stages(round uint32) (stages []digest.Stage) {
+	const leastLull, leastShare = 20 * time.Second, 0.1
+	points := slices.DeleteFunc(slices.Clone(c.Points), func(p point) bool { return p.Round != round })
+	if len(points) == 0 {
+		return nil
+	}
+	grew, level, all := points[0].At, uint32(0), points[len(points)-1].Reported
+	for _, p := range points {
+		if p.Reported <= level+all/50 {
+			level = min(level, p.Reported)
+			continue
+		}
+		if share := 1 - float64(level)/float64(all); p.At.Sub(grew) >= leastLull && share >= leastShare {
+			stages = append(stages, digest.Stage{At: p.At, Share: share})
+		}
+		grew, level = p.At, p.Reported
+	}
+	return stages
 }
 
 // thin drops the point whose loss changes the area under the curves least.

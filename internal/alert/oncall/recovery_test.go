@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 // movedOn is a cluster some time after an event that took paths from hop 2 to hop 3 and was undone at 20.
@@ -60,6 +61,8 @@ func (movedOn) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Lis
 func (movedOn) GetHistory(_ context.Context, req *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
 	return &api.GetHistoryResponse{Changes: afterwards[req.GetDestination()].history}, nil
 }
+
+func (movedOn) ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error) { return 0, nil }
 
 func TestALaterEventDoesNotUndoARecovery(t *testing.T) {
 	res := &api.GetEventResponse{Event: undoneEvent()}

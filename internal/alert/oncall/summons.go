@@ -18,13 +18,15 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
-// The planner stops probing for an event once it is undone. So whoever must know that paths are back has them traced.
+// The planner probes to find a round's paths and its end. So whoever must know more of them has them traced.
 
 const (
 	// summonsLife is how long a list holds that is not renewed.
 	summonsLife = 3 * describeEvery
 	// mostSummoned is more than one vantage point traces in that time.
 	mostSummoned = 256
+	// tracesAtOnce keeps up with an outage, in which each trace waits some seconds for replies.
+	tracesAtOnce = 16
 	// inquestFor is how long after its undo a round's paths are traced, if no alert or window waits for them.
 	inquestFor = 2 * time.Minute
 )
@@ -42,7 +44,7 @@ type summoned struct {
 }
 
 // call replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
-func (s *summons) call(asker string, paths []*api.Path) {
+func (s *summons) call(asker string, paths []*api.Path, most int) {
 	byVP := map[string][]string{}
 	for _, p := range paths {
 		byVP[p.GetVantagePoint()] = append(byVP[p.GetVantagePoint()], p.GetDestination())
@@ -60,7 +62,7 @@ func (s *summons) call(asker string, paths []*api.Path) {
 		if s.lists[vp] == nil {
 			s.lists[vp] = map[string]*summoned{}
 		}
-		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), mostSummoned)]), time.Now().Add(summonsLife)}
+		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now().Add(summonsLife)}
 		s.mu.Unlock()
 	}
 }
@@ -77,8 +79,8 @@ func (s *summons) unserved() (vps []string) {
 	return vps
 }
 
-// next takes a path from the shortest list, so that one customer's few do not wait for a whole event's.
-func (s *summons) next(vp string) (dest string, ok bool) {
+// next takes up to so many paths from the shortest list, so that one customer's few do not wait for a whole event's.
+func (s *summons) next(vp string, most int) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Now().After(l.expires) })
@@ -86,20 +88,29 @@ func (s *summons) next(vp string) (dest string, ok bool) {
 	if len(lists) == 0 {
 		delete(s.lists, vp)
 		delete(s.serving, vp)
-		return "", false
+		return nil
 	}
-	dest = slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) }).dests[0]
+	dests := slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) }).dests
+	dests = slices.Clone(dests[:min(len(dests), most)])
 	for _, l := range lists {
-		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return other == dest })
+		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return slices.Contains(dests, other) })
 	}
-	return dest, true
+	return dests
 }
 
-// serve traces a vantage point's paths one by one, and rests as long as each took. That leaves at least half of any budget to the planner.
+// serve traces a vantage point's paths a few at a time, and rests as long as those took. That leaves at least half of any budget to the planner.
 func (d *Desk) serve(ctx context.Context, vp string) {
-	for dest, ok := d.summons.next(vp); ok && ctx.Err() == nil; dest, ok = d.summons.next(vp) {
+	for more := true; more && ctx.Err() == nil; {
 		began := time.Now()
-		_, _ = d.host.Trace(ctx, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is still not back, and is called again
+		var traces sync.WaitGroup
+		dests := d.summons.next(vp, tracesAtOnce)
+		for _, dest := range dests {
+			traces.Go(func() {
+				_, _ = d.host.Trace(ctx, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again
+			})
+		}
+		traces.Wait()
+		more = len(dests) > 0
 		select {
 		case <-ctx.Done():
 		case <-time.After(time.Since(began)):
@@ -141,7 +152,7 @@ func (q *inquirer) step(ctx context.Context) error {
 		if len(paths) > mostSummoned { // too many to trace them all
 			paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] == presumed })
 		}
-		if q.summons.call(asker, paths); len(paths) == 0 {
+		if q.summons.call(asker, paths, mostSummoned); len(paths) == 0 {
 			q.asked[asker] = now.Add(inquestFor)
 		}
 	}

@@ -20,11 +20,7 @@ func (s *scene) undoUnseen(paths int) {
 
 // summoned takes up to so many of the paths that wait for a trace.
 func (s *scene) summoned(most int) (paths []*api.Path) {
-	for len(paths) < most {
-		dest, ok := s.watcher.summons.next("ams")
-		if !ok {
-			break
-		}
+	for _, dest := range s.watcher.summons.next("ams", most) {
 		paths = append(paths, s.paths[slices.IndexFunc(s.paths, func(p *api.Path) bool { return p.GetDestination() == dest })])
 	}
 	return paths

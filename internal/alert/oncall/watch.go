@@ -17,7 +17,6 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
-	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 const (
@@ -67,6 +66,8 @@ type question struct {
 	// earlier is another event that it is compared with, when it has cut off so many paths.
 	earlier uint64
 	paths   uint32
+	// told sums up what alerts and windows have made of its outages.
+	told string
 }
 
 type topic uint8
@@ -84,6 +85,7 @@ const (
 	leftCutOff
 	beyondEarlierEvent
 	eventsOfWindow
+	calmSince
 )
 
 type answer struct {
@@ -256,6 +258,9 @@ func (l *looking) match(rule alert.Rule) error {
 		if s.Rules = append(s.Rules, rule.Name); rule.Pierces(x) {
 			s.Piercing = append(s.Piercing, rule.Name)
 		}
+		if x.OnDetour {
+			s.Outlasting = append(s.Outlasting, rule.Name)
+		}
 	}
 	return nil
 }
@@ -294,20 +299,15 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 	if err != nil || x.Weight < rule.MinWeight || rule.MinUnreachable == 0 && !l.state.MayCover(e, l.now) {
 		return x, err
 	}
-	harm, err := remember(l, about(e, harmToPaths, rule.Name), describeEvery, func() (alert.Extent, error) {
-		var weights *catalog.Weights
-		l.peek(func(c *catalog.State) { weights = c.Weights() })
-		sample, _, err := l.sample(l.ctx, e, rule.Filter())
-		sample.AtWorst()
-		if slices.ContainsFunc(l.state.Alerts, func(a *alert.Alert) bool {
-			return a.Closed == 0 && a.Event < e.GetId() && slices.Contains(a.Rules, rule.Name)
-		}) {
-			sample.DismissInherited() // their outage has paged already
-		}
-		return alert.Extent{Unreachable: sample.Impact(x.Paths).GetUnreachable(), UnreachableWeight: x.Weight * sample.UnreachableShare(weights.Of)}, err
-	})
-	x.Unreachable, x.UnreachableWeight = harm.Unreachable, harm.UnreachableWeight
-	return x, err
+	h, err := l.harm(rule, e, x)
+	if err != nil {
+		return x, err
+	}
+	if x.Unreachable, x.UnreachableWeight = h.untold.Unreachable, h.untold.UnreachableWeight; h.calm {
+		l.noteCalm(rule, e)
+	}
+	x.OnDetour = h.onDetour
+	return x, nil
 }
 
 // followed adds the events of the alerts that fire.

@@ -120,7 +120,7 @@ func (r *reckoner) step(ctx context.Context) error {
 		aftermath, err := r.aftermath(ctx, w.Plan.Is, func(unprobed []*api.Path) {
 			if _, ends := w.Alarm(); first || now < ends {
 				awaited += len(unprobed)
-				r.summons.call("window "+name, unprobed)
+				r.summons.call("window "+name, unprobed, mostSummoned)
 			}
 		})
 		if err != nil {

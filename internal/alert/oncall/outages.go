@@ -1,0 +1,100 @@
+package oncall
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// One round may hold several outages, and one outage may be spread over several events. Each pages once. journal/paging-by-outage.md has the reasons.
+
+// harm is what a round's outages come to under a rule.
+type harm struct {
+	// untold leaves out those that have paged, or that a window has excused.
+	untold alert.Extent
+	// calm says that too few of its paths can still be cut off, and onDetour that a break of their detour matches by itself during a window.
+	calm, onDetour bool
+}
+
+func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, error) {
+	pages, settled := l.state.PagesBeside(e, rule.Name), l.state.AnsweredUntil(e, rule.Name, l.now)
+	q := about(e, harmToPaths, rule.Name)
+	q.told = fmt.Sprint(pages, settled)
+	return remember(l, q, describeEvery, func() (h harm, err error) {
+		sample, paths, err := l.sample(l.ctx, e, rule.Filter())
+		if err != nil {
+			return h, err
+		}
+		var weights *catalog.Weights
+		l.peek(func(c *catalog.State) { weights = c.Weights() })
+		measure := func(s digest.Sample) alert.Extent {
+			x.Unreachable, x.UnreachableWeight = s.Impact(x.Paths).GetUnreachable(), x.Weight*s.UnreachableShare(weights.Of)
+			return x
+		}
+		if e.GetClosedAt() == nil {
+			l.summons.call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.IsOvertaken), leastWitnesses)
+			most, healed := sample.AtMost()
+			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
+		}
+		sample.AtWorst()
+		paged, err := l.pagedBy(pages, e, rule, pick(paths, sample.IsCutOff))
+		if err != nil {
+			return h, err
+		}
+		sample = sample.Counting(func(i int, o digest.Outage) bool { return o.Outlasts(settled) && !paged(paths[i], o) })
+		h.untold = measure(sample)
+		h.onDetour = l.state.MayCover(e, l.now) && sample.DetourBroke() &&
+			rule.Pierces(measure(sample.Counting(func(_ int, o digest.Outage) bool { return o.OnDetour && o.Outlasts(o.From) })))
+		return h, nil
+	})
+}
+
+func pick(paths []*api.Path, wanted func(int) bool) (some []*api.Path) {
+	for i, p := range paths {
+		if wanted(i) {
+			some = append(some, p)
+		}
+	}
+	return some
+}
+
+// pagedBy returns a test of whether another event's alert has told of a path's outage. That alert holds while the path is cut off.
+func (l *looking) pagedBy(pages []alert.Page, e *api.Event, rule alert.Rule, paths []*api.Path) (func(*api.Path, digest.Outage) bool, error) {
+	type mention struct {
+		alert.Page
+		route *api.Route
+	}
+	mentions := map[place][]mention{}
+	for _, page := range pages[max(len(pages)-mostLaterRounds, 0):] {
+		req := &api.ListPathsRequest{EventId: page.Event, Round: page.Round, Filter: rule.Filter(), Routes: page.Overlaps}
+		err := l.eachAlsoIn(l.ctx, req, paths, func(p *api.Path) {
+			mentions[placeOf(p)] = append(mentions[placeOf(p)], mention{page, p.GetNewRoute()})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return func(p *api.Path, o digest.Outage) bool {
+		return slices.ContainsFunc(mentions[placeOf(p)], func(m mention) bool {
+			goesOn := m.Event < e.GetId() && (o.Inherited || m.Overlaps && sameBreak(m.route, p.GetNewRoute()))
+			cameFirst := rule.MinUnreachable > 0 && m.From > o.From && (o.To == 0 || m.Began < o.To)
+			return (goesOn || cameFirst) && (m.To == 0 || !o.Outlasts(m.To))
+		})
+	}, nil
+}
+
+// noteCalm says since when a rule has had too few paths cut off at every look.
+func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
+	s := l.sight(e)
+	if s.Calm == nil {
+		s.Calm = map[string]route.Time{}
+	}
+	// An answer is forgotten at the first look that does not ask for it.
+	s.Calm[rule.Name], _ = remember(l, about(e, calmSince, rule.Name), math.MaxInt64, func() (route.Time, error) { return l.now, nil })
+}

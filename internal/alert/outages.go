@@ -1,0 +1,97 @@
+package alert
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// A rule on unreachable paths fires for an outage, which may end, and come again, while its round goes on.
+
+// Page is the time for which a round's alert has fired under a rule. To is zero while it does.
+type Page struct {
+	Event uint64
+	Round uint32
+	// Overlaps says that its round was open when the other was shown.
+	Overlaps        bool
+	Began, From, To route.Time
+}
+
+// PagesBeside returns those of other events that have fired during a round, oldest first.
+func (s *State) PagesBeside(e *api.Event, rule string) (pages []Page) {
+	for _, a := range s.Alerts {
+		its, posted := a.Description.Is.GetEvent(), a.Postings[rule]
+		overlaps := its.GetClosedAt() == nil || wire.Time(its.GetClosedAt()) > wire.Time(e.GetOpenedAt())
+		p := Page{a.Event, a.Round, overlaps, wire.Time(its.GetBeganAt()), posted.From, cmp.Or(posted.Ended, a.Closed)}
+		if a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
+			pages = append(pages, p)
+		}
+	}
+	return pages
+}
+
+// AnsweredUntil returns the time up to which a round's outages are no news under a rule, since their alert or their window has ended.
+func (s *State) AnsweredUntil(e *api.Event, rule string, now route.Time) (until route.Time) {
+	for _, a := range s.Alerts {
+		for name, p := range a.Postings {
+			if a.Event == e.GetId() && (name == rule || a.Closed != 0) && p.Ended > wire.Time(e.GetBeganAt()) { // the rule may have been renamed
+				until = max(until, p.Ended)
+			}
+		}
+	}
+	for _, w := range s.Windows {
+		if w.has(e) && w.Plan.Is.GetAllowUnreachable() && !w.inForce(e, now) {
+			until = max(until, w.end().Add(5*time.Second)) // which the least outage brings to sealAfter
+		}
+	}
+	return until
+}
+
+// turnRules ends the rules that have been calm for the hold, and has those fire again that match anew. It returns the webhooks that must hear of it.
+func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []string, blind bool) (to []string) {
+	for _, rule := range cfg.InForce() {
+		p, fired := a.Postings[rule.Name]
+		switch since, calm := sight.Calm[rule.Name]; {
+		case fired && p.Ended == 0 && calm && !blind && sight.CutOff == 0 && a.held(cfg, look, since):
+			p.Ended = look.At
+		case p.Ended != 0 && slices.Contains(matching, rule.Name):
+			p.Ended = 0 // From stays, so that a mere update keeps no other event from paging
+			for _, name := range p.To {
+				a.Hearing.owe(name)
+			}
+		default:
+			continue
+		}
+		a.Postings[rule.Name] = p
+		a.describe(sight.Description)
+		to = append(to, slices.DeleteFunc(slices.Clone(a.To), func(name string) bool { return !rule.Tells(name) })...)
+	}
+	return to
+}
+
+// endOutages lets a round whose alert closes page for its next outage.
+func (a *Alert) endOutages(cfg Config, now route.Time) {
+	for _, rule := range cfg.InForce() {
+		if p, fired := a.Postings[rule.Name]; fired && rule.MinUnreachable > 0 {
+			p.Ended = cmp.Or(p.Ended, now)
+			a.Postings[rule.Name] = p
+		}
+	}
+}
+
+func (a *Alert) endedRules() []string {
+	return slices.DeleteFunc(slices.Clone(a.Rules), func(rule string) bool { return a.Postings[rule].Ended == 0 })
+}
+
+func (a *Alert) relieved() bool { return len(a.Rules) > 0 && len(a.endedRules()) == len(a.Rules) }
+
+// concluded reports whether an outage of the round has had an alert that is closed.
+func (s *State) concluded(e *api.Event) bool {
+	return slices.ContainsFunc(s.Alerts, func(a *Alert) bool {
+		return a.Closed != 0 && a.Event == e.GetId() && a.Round == e.GetRound() && len(a.endedRules()) > 0
+	})
+}
