@@ -65,7 +65,7 @@ func TestAnImportedDetourIsARoundsNewRouteAndNeverItsOld(t *testing.T) {
 			back(f)
 			f.label(ledger.Changed, "z")
 			f.undo(1, 1, 60)
-			f.want(f.served(e), "changed: A B C x > A E C x; changed: A B C y > A E C y?; changed: A B C D z > A E C D z; undone: A B C w > -")
+			f.want(f.served(e), "changed: A B C x > A E C x; changed: A B C y > A E C y?; inferred_changed: A B C D z > A E C D z; undone: A B C w > -")
 		})
 	}
 }

@@ -83,7 +83,7 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 		if l.reclaim(c) {
 			vp.setCourse(d, c)
 		}
-		p, ok := l.freshProof(vp, d, c)
+		p, ok := a.ownProof(l, vp, d, c)
 		if !ok {
 			continue
 		}

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// ownProof is freshProof for a probe that the path's own prober sent, and that was answered. Imports and silence prove nothing.
+func (s *State) ownProof(l *EventLedger, vp *VantagePoint, d routeset.Dest, c course) (proof, bool) {
+	p, ok := l.freshProof(vp, d, c)
+	if !ok || p.seen.TTL != 0 || !s.Follows(roster.SecondVersion) {
+		return p, ok
+	}
+	old, first := c.inForce(p.before), c.inForce(p.seen.At)
+	for _, g := range c[first : max(l.newLeg(c, old, p), first)+1] {
+		at := max(g.began, p.seen.At)
+		if g.how.foreign() {
+			at = g.at // the prober may have found the same since
+		}
+		if (!g.how.foreign() || at > g.began) && !onlySilent(c[old].route, g.route) {
+			return proof{before: p.before, seen: Doubt{At: at}}, true
+		}
+	}
+	p.seen = vp.dissent(d, c[old].route, max(l.began, p.before))
+	return p, p.seen.At != 0
+}
+
+// onlySilent reports whether routers that had run out of replies would make the old route look like the new.
+// They cannot silence a destination, so its silence counts if some hop answered.
+func onlySilent(old, r route.Route) bool {
+	if r.Stop != route.Dark {
+		return false
+	}
+	for i, hop := range r.Hops {
+		if was := old.At(i + 1); hop.Answers() && (old.Stop == route.Reached || was.Answers() && was != hop) {
+			return false
+		}
+	}
+	return true
+}
