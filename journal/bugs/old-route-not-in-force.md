@@ -6,8 +6,10 @@
 
 **Cause.** The stored route was taken for the route just before. It may be a later return, or older than an untraced move by another event.
 
-**Fix.** `guessOld` labels it predicted in those cases, from cluster version 2. A proof fixes the answer, so none is revised. It is a part of a fix: 56 runs still have some.
+**Fix.** `guessOld` labels it predicted in those cases, from cluster version 2. A proof fixes the answer, so none is revised. A second pass traced 25 more cases, and added four: the last round's own detour, filled in by a later trace; a break that came after the round began; another round's loop, or its detour with carried hops; and a trace of the return.
 
-**Test.** `TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute`. Two older tests now want a predicted old route, for a path that an earlier open event reports.
+**What is left** is mostly a move that no event ever listed for that path. Only a trace just before the round could rule that out.
+
+**Test.** `TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute` and `TestALastRoundsDetourThatIsFilledInIsNotTheOldRoute`. Two older tests now want a predicted old route, for a path that an earlier open event reports.
 
 **Cost.** Some true old routes are labelled predicted. [The figures](../claims-and-evidence.md) are in the journal of claims.

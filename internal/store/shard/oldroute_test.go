@@ -184,3 +184,14 @@ func TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute(t *testing.T) {
 	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 90).Change.Key, Undo, 1}}})
 	f.want(f.served(e), "inferred_changed: A E C x? > -")
 }
+
+func TestALastRoundsDetourThatIsFilledInIsNotTheOldRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A * F C x", 10)
+	f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	f.undo(1, 1, 60)
+	f.update(EventUpdate{ID: 1, Round: 2, Began: second(150), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
+	f.trace("A E F C x", 160)
+	f.want(f.served(&event.Event{ID: 1, Round: 2}), "inferred_changed: A B C x? > -")
+}
