@@ -92,6 +92,9 @@ func (a annotator) cause(c *api.Cause) {
 			ends[0].Address, ends[0].RouterOnly = exit.String(), false
 		}
 	}
+	if hasPort(c) && a.inventory.Loopback(addrOf(ends[len(ends)-1])) {
+		c.Sure = false // its router answers alike by every link, so all of them may have failed
+	}
 	for _, end := range ends {
 		p := a.inventory.Ports[addrOf(end)]
 		if end.GetRouterOnly() {

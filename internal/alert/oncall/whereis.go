@@ -93,7 +93,7 @@ func (t territory) placeAt(addr route.Addr) alert.Place {
 // routerAt is the router that answers from an address, without the link by which probes came to it.
 func (t territory) routerAt(addr route.Addr) alert.Place {
 	p, port := t.placeAt(addr), t.inventory.Ports[addr]
-	p.RouterOnly, p.Names, p.Port = true, port.RouterOnly().Names(), port.Name != "" && t.inventory.Bits[addr] != addr.IP().BitLen()
+	p.RouterOnly, p.Names, p.Port = true, port.RouterOnly().Names(), port.Name != "" && !t.inventory.Loopback(addr)
 	return p
 }
 

@@ -68,5 +68,11 @@ func (inv Inventory) OneRouter(a, b route.Addr) bool {
 	return inv.Listed(a) && strings.EqualFold(inv.Ports[a].Router, inv.Ports[b].Router)
 }
 
+// Loopback reports whether an address is listed as on no link.
+func (inv Inventory) Loopback(addr route.Addr) bool {
+	bits, given := inv.Bits[addr]
+	return given && bits == addr.IP().BitLen()
+}
+
 // Listed reports whether an address's router is known.
 func (inv Inventory) Listed(addr route.Addr) bool { return inv.Ports[addr].Router != "" }
