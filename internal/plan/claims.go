@@ -90,6 +90,8 @@ func (e *dossier) claim(c *change) int {
 	stack := c.v.detours[c.dest]
 	k, keyed := e.key(c)
 	switch {
+	case e.cutsAlike(c):
+		return 2
 	case e.cutBefore(c), e.bypassedBy(c), e.mendedBy(c):
 	case keyed && k.Sure && !k.Mark.Joined:
 		return 4
@@ -104,6 +106,18 @@ func (e *dossier) claim(c *change) int {
 		return weakClaim
 	}
 	return 0
+}
+
+// cutsAlike reports whether a change has cut a path off, for good, where a narrow event cuts off others of its origin.
+// Which prefixes are withdrawn follows no pattern, so no site need have it. A router that rations its refusals ends some routes a hop sooner.
+func (e *dossier) cutsAlike(c *change) bool {
+	if e.wide || !e.cuts() || !c.confirmed || !c.new.Stop.Broken() || c.new.Stop == route.Dark && c.old.Stop != route.Reached ||
+		c.key.At < e.Began.Add(-earlySign) || e.ebbing(c.key.At) || !e.origins[e.p.atlas.Class(c.dest).Origin] || !c.stands() {
+		return false
+	}
+	end := len(c.new.Hops)
+	lost := func(ttl int) bool { return 2*e.left[c.old.At(ttl)] > e.lessons }
+	return !lost(end-1) && (lost(end+1) || lost(end+2))
 }
 
 // weakClaim is that of an event which has only moved the same destinations.

@@ -85,3 +85,15 @@ func TestACutBehindRationedRefusalsIsOneEventThatEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestAWithdrawalHasAllItsPrefixes(t *testing.T) {
+	for _, prefixes := range []int{6, 16} {
+		t.Run(fmt.Sprint(prefixes), func(t *testing.T) {
+			s := provider
+			s.shards = 1
+			play(t, s, func(w *world) {
+				w.discoverProvider().cutAndMend(func(p path) bool { return p.dest < prefixes }, "w1", "deny1")
+			})
+		})
+	}
+}
