@@ -217,7 +217,9 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 	a.covered.Or(crossing)
 	if a.touch(); len(g.members) > 0 {
 		q.parts[v.Index] = g.part(a)
+		crossing.AndNot(routeset.Bitmap(q.parts[v.Index].dests))
 	}
+	a.unjudged.Or(crossing)
 	for _, c := range early {
 		q.take(now, c)
 	}

@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,6 +61,24 @@ func TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged(t *testing.T
 		w.run(5 * second)
 		if c := w.count(id, west); c[ledger.InferredUnchanged] > 0 {
 			w.Fatalf("%d paths that were on the detour are called unchanged, and %d are not in the event", c[ledger.InferredUnchanged], c[ledger.None])
+		}
+	})
+}
+
+// The first event has cut the paths short of the second's link, so none of them is asked about that.
+func TestAPathThatNoSampleSpeaksForIsNotCalledUnchanged(t *testing.T) {
+	line := func(p path) string { return fmt.Sprintf("v-%s u-%s t-%s a3 a4 a5 x-%d", p.vp, p.vp, p.vp, p.dest/50) }
+	ams := func(p path) bool { return p.vp == "ams" }
+	play(t, setup{layout: line, dests: 200, noOrigins: true}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(ams, "u-ams", "u-ams drop")
+		w.awaitEvent(30*second, 1)
+		w.run(10 * second)
+		w.reroute(everywhere, "a4", "a14")
+		id := w.awaitEvent(30*second, 2)
+		w.run(20 * second)
+		if counts := w.count(id, ams); counts.Total() == 0 || counts[ledger.InferredUnchanged] > 0 {
+			w.Fatalf("the paths of ams should be listed, and not as unchanged\n%s", w)
 		}
 	})
 }
