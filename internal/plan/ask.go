@@ -43,8 +43,8 @@ func (t *part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 	x := &question{part: t, member: i, aim: aim, was: t.before(i), sure: true}
 	// A route that loops has the hop more than once, and offsets count from the first.
 	x.hop = slices.Index(x.was.Hops, q.Cell.Hop) + 1
-	if d := t.dests[i]; q.Dark && aim != toReturn && t.foreign(d) {
-		// Its route is not known, but a destination that answers does so at any TTL that is high enough.
+	if d := t.dests[i]; aim != toReturn && (q.Dark && t.foreign(d) || !q.Dark && q.Scattered && t.marks[i] == unasked) {
+		// Its route is not known, or the router that would refuse it has few replies to spare. But a destination that answers does so at any TTL that is high enough.
 		if r, _ := t.v.Routes.Route(d, nil); r.Stop == route.Reached {
 			x.ttls, x.toEnd = ttls{route.MaxHops, route.MaxHops}, true
 			return x, true
@@ -137,7 +137,7 @@ func (x *question) read(now route.Time, f *shard.Finding) reading {
 	switch {
 	case r.Belies(x.was):
 		return strange
-	case x.toEnd && !reply.Answers():
+	case x.toEnd && (!reply.Answers() || !q.Dark && r.Manner == probe.Refused && reply != r.Dest):
 		return gone
 	case x.toEnd && reply == r.Dest && x.chance(x.member) < retractAt:
 		return inPlace

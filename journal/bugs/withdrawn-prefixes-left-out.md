@@ -7,6 +7,7 @@
 **Cause.** The event is a set of sites of one destination each. A path joined only by a site of its own, and the pool calls the roll for only so many sightings. Nor could the event claim it: its trace ended in silence, since the router rations its refusals.
 
 **Fix.** `cutsAlike`: a narrow event that cuts paths off claims a confirmed cut of the same origin at the same router.
+The paths of a scattered site are also asked at their destinations first. They used to queue for the refusing router's one reply a second.
 
 **Test.** `TestAWithdrawalHasAllItsPrefixes`. On the routers, five runs of five had 48 of 48.
 
