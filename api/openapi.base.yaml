@@ -13,6 +13,8 @@ components:
       type: string
       pattern: ^-?[0-9]+(\.[0-9]{1,9})?s$
       description: A number of seconds followed by "s", such as "7200s" or "0.5s".
+    connect-protocol-version: {type: integer, const: 1}
+    connect-timeout-header: {type: integer, description: In milliseconds.}
   securitySchemes:
     token:
       type: http

@@ -3979,16 +3979,11 @@ components:
       additionalProperties: false
       description: Zone is one stretch in which a new route departs from an old one.
     connect-protocol-version:
-      type: number
-      title: Connect-Protocol-Version
-      enum:
-        - 1
-      description: Define the version of the Connect protocol
+      type: integer
       const: 1
     connect-timeout-header:
-      type: number
-      title: Connect-Timeout-Ms
-      description: Define the timeout, in ms
+      type: integer
+      description: In milliseconds.
     connect.error:
       type: object
       properties:

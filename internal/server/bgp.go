@@ -53,7 +53,7 @@ func (s *Server) announced(ctx context.Context) (*asn.Table, error) {
 		}
 	}
 	if all.Len() == 0 {
-		return nil, refused("no router has sent its table by BMP, so nothing was changed: see bmp_listen")
+		return nil, refused("no router has sent its table by BMP, so nothing was changed: see bmp_listen, and monitor the Loc-RIB or Adj-RIB-In")
 	}
 	return all, nil
 }

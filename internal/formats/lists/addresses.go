@@ -69,9 +69,11 @@ func (r row) secondAddress(holds func(cell string) bool, read ...int) error {
 
 var (
 	// extentName matches the columns that say how far a range goes.
-	extentName = regexp.MustCompile(`mask|(^|_)(len|length|prefixlen|prefixlength|pfxlen|bits|cidr|prefix|subnet|slash|end_ip|last_ip|ip_end|ip_to)($|_)|^(end|to|last)$`)
+	extentName = regexp.MustCompile(`mask|(^|_)(len|length|prefixlen|prefixlength|pfxlen|plen|pfx|bits|cidr|prefix|subnet|slash|end_ip|last_ip|ip_end|ip_to)($|_)|^(end|to|last)$`)
 	// lengthName matches those of them that can only be the length of the row's own prefix.
-	lengthName = regexp.MustCompile(`^(ip(v?[46])?_)?((net_?|subnet_?)?mask|(mask|prefix|pfx|subnet|cidr)_?(len|length|bits))$`)
+	lengthName = regexp.MustCompile(`^(ip(v?[46])?_)?((net_?|subnet_?)?mask|(mask|prefix|pfx|subnet|cidr)_?(len|length|bits)|plen)$`)
+	// addressWords matches the names that speak of nothing but addresses, unlike "length_km".
+	addressWords = regexp.MustCompile(`^(_|ip|v?[46]|dst|src|dest(ination)?|source|addr(ess)?|net(work)?|subnet|mask|prefix|pfx|cidr|slash|p?len(gth)?|bits|size|end|last|to)+$`)
 	// countName matches the columns whose numbers are known to be something else.
 	countName = regexp.MustCompile(`(^|_)(id|no|nr|row|index|ticket|case|ref|as|asn|port|vlan|year|date|weight|priority|customer)($|_)`)
 	// extent matches what may follow an address to make a range of it.
@@ -82,14 +84,28 @@ var (
 
 // lengthColumn returns the column that is headed as a mask or a prefix length, or -1.
 func (r row) lengthColumn() int {
-	if i := slices.IndexFunc(r.header, lengthName.MatchString); i >= 0 {
-		return i
+	for i, name := range r.header {
+		if !absent(r.cell(i)) && lengthName.MatchString(name) { // each IP version may have its own
+			return i
+		}
 	}
 	i := r.column("cidr", "prefix")
 	if _, err := parseWhole(strings.TrimPrefix(r.cell(i), "/")); err != nil {
 		return -1
 	}
 	return i
+}
+
+// lengthUnread refuses a row that may give a length in a column that is not read. Any that is named for something else is passed over.
+func (r row) lengthUnread(read int) error {
+	r.cells = slices.Clone(r.cells)
+	for i := range r.cells {
+		if name := r.name(i); i == read || i != r.key && name != "" && !addressWords.MatchString(name) {
+			r.cells[i] = ""
+		}
+	}
+	_, err := r.onlyPrefix(false)
+	return err
 }
 
 // onlyPrefix reads the row's address or prefix. It refuses a row that may give the rest of a range in other cells.

@@ -131,3 +131,26 @@ func TestAFailedFormulaIsNoComment(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAColumnThatMayBeAPrefixLengthIsRefusedAsOne(t *testing.T) {
+	ports, err := parseInventory([]byte("address,router,length_km,subnet_id,netmask,prefix_length\n192.0.2.1,a,24,7,,\n192.0.2.5,a,1,1,255.255.255.252,\n2001:db8::1,a,1,1,,127\n"))
+	if err != nil || ports[0].PrefixLength != 0 || ports[1].PrefixLength != 30 || ports[2].PrefixLength != 127 {
+		t.Errorf("the inventory is %v, %v", ports, err)
+	}
+	for text, refused := range map[string]bool{
+		"address,bits\n192.0.2.1,24\n":                      false,
+		"address,avg_packet_length,bytes\n192.0.2.1,28,9\n": false,
+		"network,plen,bytes\n198.19.0.0,16,9\n":             true,
+		"dst_net,dst_mask,bytes\n198.19.0.0,16,9\n":         true,
+	} {
+		if _, err := parseTraffic([]byte(text)); (err != nil) != refused {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+}
+
+func TestAnIPv4AddressWithAnIPv6LengthIsNoDestination(t *testing.T) {
+	if _, err := parseDestinations([]byte("::ffff:192.0.2.1/64\n")); err == nil || !strings.Contains(err.Error(), "line 1") {
+		t.Errorf("got %v", err)
+	}
+}

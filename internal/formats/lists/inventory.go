@@ -72,7 +72,7 @@ func (r row) port() (Interface, error) {
 		site = r.column("site", "site_name", "location", "pop")
 		read = append(read, router) // which may be named by its loopback address
 	}
-	if _, err := r.onlyPrefix(false); err != nil && mask < 0 {
+	if err := r.lengthUnread(mask); err != nil && mask < 0 {
 		return Interface{}, err
 	}
 	if router < 0 || r.header == nil && (r.key != 0 || slices.ContainsFunc(r.cells[min(4, len(r.cells)):], filled)) {

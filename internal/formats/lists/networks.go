@@ -3,6 +3,7 @@ package lists
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,11 +26,12 @@ func parseNetworks(data []byte) (networks []*api.Network, err error) {
 	if err != nil {
 		return nil, err
 	}
-	byAS := map[uint32]*api.Network{}
+	byAS, last := map[uint32]*api.Network{}, row{}
 	err = s.eachRow(func(r row) error {
 		if r.column(originNames...) < 0 && relationKey.named(r.header) < 0 {
 			r.header = []string{"asn", "relation", "name", "address"}
 		}
+		last = r
 		n, err := r.network()
 		if err != nil {
 			return err
@@ -45,16 +47,27 @@ func parseNetworks(data []byte) (networks []*api.Network, err error) {
 		}
 		return nil
 	})
+	if err == nil && last.column(originNames...) > 0 { // "#64500,peer" can only be a comment
+		err = s.rowsAmongRemarks(last.key)
+	}
 	return whole(networks, err)
 }
 
+var (
+	relationNames = []string{"relation", "relationship", "role", "type"}
+	nameNames     = []string{"name", "as_name", "description"}
+	addressNames  = []string{"address", "addresses", "ip", "ip_address"}
+	meantAsASN    = regexp.MustCompile(`^(?i:asn?\W*)?\d[\d\W]*$`)
+)
+
 var relationKey = keyKind{
-	what:  "row of asn,relation,name,address",
-	names: []string{"relation", "relationship", "role", "type"},
-	is:    isRelation,
+	what:    "row of asn,relation,name,address",
+	names:   relationNames,
+	columns: slices.Concat(originNames, relationNames, nameNames, addressNames),
+	is:      isRelation,
 	// A title may have a word such as "transit", or a number, but does not begin with an AS number.
 	inRow: func(cells []string) bool {
-		return isASN(row{cells: cells}.cell(0)) || slices.ContainsFunc(cells, isPrefix) ||
+		return meantAsASN.MatchString(row{cells: cells}.cell(0)) || slices.ContainsFunc(cells, isPrefix) ||
 			slices.ContainsFunc(cells, isRelation) && (slices.ContainsFunc(cells, isASN) || slices.IndexFunc(cells, isRelation) == 1)
 	},
 }
@@ -74,8 +87,8 @@ func (r row) network() (*api.Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: each row is asn,relation,name,address, and a relation is own, customer, peer or transit", err)
 	}
-	relation, addresses := r.cell(relationKey.named(r.header)), r.column("address", "addresses", "ip", "ip_address")
-	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column("name", "as_name", "description"))}
+	relation, addresses := r.cell(relationKey.named(r.header)), r.column(addressNames...)
+	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column(nameNames...))}
 	if n.Relation == 0 {
 		return nil, fmt.Errorf("the relation %.80q is none of own, customer, peer, transit", relation)
 	}

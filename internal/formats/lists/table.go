@@ -161,7 +161,8 @@ func (s *sheet) remarkedHeader(line int, first []string) heading {
 		}
 		cells := split(r.text, s.separator)
 		names := row{header: columnNames(cells)}
-		if len(cells) < max(2, width) || s.key.inRow(cells) {
+		unread := func(name string) bool { return s.key.columns != nil && !slices.Contains(s.key.columns, name) }
+		if len(cells) < max(2, width) || s.key.inRow(cells) || slices.ContainsFunc(names.header, unread) {
 			continue
 		}
 		if s.key.is(row{cells: first}.cell(s.key.named(names.header))) ||
@@ -179,7 +180,7 @@ func (s *sheet) rowsAmongRemarks(key int) error {
 		if key < 0 {
 			key = slices.IndexFunc(cells, isPrefix)
 		}
-		if key > 0 && !strings.HasPrefix(r.text, " ") && isPrefix(row{cells: cells}.cell(key)) {
+		if key > 0 && !strings.HasPrefix(r.text, " ") && s.key.is(row{cells: cells}.cell(key)) {
 			return fmt.Errorf("line %d: this may be a row or a comment: put its first cell in quotes, or a space after the comment's mark", r.line)
 		}
 	}

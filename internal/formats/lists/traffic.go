@@ -3,7 +3,6 @@ package lists
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -26,12 +25,7 @@ func parseTraffic(data []byte) (all []*api.Traffic, err error) {
 		if r.cell(column) == "" {
 			return errors.New(`cannot tell its amount: give each row a number, in a column headed "traffic"`)
 		}
-		rest := r
-		if r.name(column) == "" { // a small amount is no length
-			rest.cells = slices.Clone(r.cells)
-			rest.cells[column] = ""
-		}
-		if _, err := rest.onlyPrefix(false); err != nil {
+		if err := r.lengthUnread(column); err != nil {
 			return err
 		}
 		text, err := parseWeight(r.cell(column), r.separator)

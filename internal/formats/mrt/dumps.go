@@ -1,14 +1,20 @@
 package mrt
 
 import (
+	"net/netip"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
-const mostTables = 1000
+const (
+	mostTables = 1000
+	// mostVotes is how many of a prefix's routes choose its origin.
+	mostVotes = 4096
+)
 
 // tableDump is the records from one peer index to the next.
 type tableDump struct {
@@ -17,6 +23,11 @@ type tableDump struct {
 	// families says whether it has IPv4, and IPv6.
 	families [2]bool
 	table    asn.Table
+
+	// prefix is the last record's, with the origins of its routes so far. BIRD and FRR may go on with it in the next.
+	prefix    netip.Prefix
+	origins   []route.ASN
+	otherwise route.ASN
 }
 
 func (d *tableDump) readName(index cryptobyte.String) bool {

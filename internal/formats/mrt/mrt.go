@@ -14,7 +14,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"changewatch.dev/changewatch/internal/formats/input"
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
@@ -75,7 +74,7 @@ func parse(r io.Reader) (*asn.Table, error) {
 			ok = current.readName(body)
 		} else if rib, unicast := ribs[subtype]; unicast {
 			current.families[rib.addressSize/16] = true
-			ok = addRoutes(&current.table, body, rib.addressSize, rib.pathIDSize)
+			ok = current.addRoutes(body, rib.addressSize, rib.pathIDSize)
 		}
 		if !ok {
 			return nil, fmt.Errorf("byte %d: the record is damaged", at)
@@ -84,7 +83,7 @@ func parse(r io.Reader) (*asn.Table, error) {
 }
 
 // addRoutes gives a prefix its commonest origin. Routes with no AS path, such as static ones, count only if there are no others.
-func addRoutes(table *asn.Table, record cryptobyte.String, addressSize, pathIDSize int) bool {
+func (d *tableDump) addRoutes(record cryptobyte.String, addressSize, pathIDSize int) bool {
 	const sequence, peerAndTime = 4, 6
 	var bits uint8
 	var routes uint16
@@ -92,34 +91,25 @@ func addRoutes(table *asn.Table, record cryptobyte.String, addressSize, pathIDSi
 	if !record.Skip(sequence) || !record.ReadUint8(&bits) || int(bits) > 8*addressSize || !record.CopyBytes(raw[:(bits+7)/8]) || !record.ReadUint16(&routes) {
 		return false
 	}
-	origins, otherwise := make([]route.ASN, 0, 64), asn.Unread
+	addr, _ := netip.AddrFromSlice(raw[:addressSize])
+	if prefix := netip.PrefixFrom(addr, int(bits)); prefix != d.prefix {
+		d.prefix, d.origins, d.otherwise = prefix, d.origins[:0], asn.Unread
+	}
 	for range routes {
 		var attributes cryptobyte.String
 		if !record.Skip(peerAndTime+pathIDSize) || !record.ReadUint16LengthPrefixed(&attributes) {
 			return false
 		}
 		if path, found, ok := pathIn(attributes); ok && !found {
-			otherwise = 0
-		} else if as := asn.OriginOf(path, 4); ok && as != asn.Unread {
-			origins = append(origins, as)
+			d.otherwise = 0
+		} else if as := asn.OriginOf(path, 4); ok && as != asn.Unread && len(d.origins) < mostVotes {
+			d.origins = append(d.origins, as)
 		}
 	}
-	if addr, _ := netip.AddrFromSlice(raw[:addressSize]); routes > 0 {
-		table.Add(netip.PrefixFrom(addr, int(bits)), commonest(origins, otherwise))
+	if routes > 0 {
+		d.table.Add(d.prefix, asn.Commonest(d.origins, d.otherwise))
 	}
 	return record.Empty()
-}
-
-// commonest takes the lowest of equals, so that the order of the peers does not matter.
-func commonest(origins []route.ASN, otherwise route.ASN) route.ASN {
-	slices.Sort(origins)
-	best, most := otherwise, 0
-	for i, as := range origins {
-		if origins[i-most] == as {
-			best, most = as, most+1
-		}
-	}
-	return best
 }
 
 // pathIn returns the value of the AS_PATH attribute. It is not ok if the attributes break off before that.

@@ -62,6 +62,7 @@ func TestEveryTableCountsWithItsCommonestOrigins(t *testing.T) {
 		"an empty view":          {slices.Concat(index('4'), four, index('6'), six, index('6')), one},
 		"a family that has gone": {slices.Concat(index('a'), old, six, index('a'), four), one},
 		"no majority":            {record(2, "198.18.0.0/16", 4, 4, 4, 4, 2, 2, 2, 1, 5), one},
+		"two records":            {slices.Concat(record(2, "198.18.0.0/16", 4, 4), record(2, "198.18.0.0/16", 1)), one},
 		"paths that hide it":     {record(2, "198.18.0.0/16", 0, 0, 23456, 23456, 4), one},
 	} {
 		table, err := parse(bytes.NewReader(c.data))

@@ -19,8 +19,9 @@ const shortest = 8
 var hosts = [...]byte{1, 254, 2, 129}
 
 var (
-	reserved4 = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("240.0.0.0/4")}
-	global6   = netip.MustParsePrefix("2000::/3")
+	reserved4  = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("240.0.0.0/4")}
+	protocols4 = netip.MustParsePrefix("192.0.0.0/24")
+	global6    = netip.MustParsePrefix("2000::/3")
 )
 
 // public reports whether a prefix means the same in every network.
@@ -37,7 +38,7 @@ func longest(p netip.Prefix) int {
 }
 
 // fit reports whether a prefix can be tracked.
-func fit(p netip.Prefix) bool { return public(p) && p.Bits() <= longest(p) }
+func fit(p netip.Prefix) bool { return public(p) && p.Bits() <= longest(p) && p != protocols4 }
 
 // space knows which addresses can stand for a prefix.
 type space struct {

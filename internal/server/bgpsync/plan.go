@@ -133,7 +133,7 @@ func (p *plan) weigh() error {
 		var takers []netip.Prefix
 		if holder, held := p.holder(prefix); held {
 			takers = append(takers, holder)
-		} else {
+		} else if prefix.Bits() > 0 { // exporters write the default route for traffic of no known prefix
 			takers = slices.DeleteFunc(slices.Collect(maps.Keys(maps.Collect(p.routes.Subnets(prefix)))), func(part netip.Prefix) bool { return !fit(part) })
 		}
 		s := sums[prefix]

@@ -11,13 +11,14 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
-func TestRowsForTheDefaultRouteAreSummedAndWorkEndsWithItsCaller(t *testing.T) {
+func TestRowsForAWidePrefixAreSummedAndWorkEndsWithItsCaller(t *testing.T) {
 	table := &asn.Table{}
 	for n := range byte(250) {
 		table.Add(netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 19, n, 0}), 24), 1)
 	}
 	const rows = 1000
-	req := &api.SyncDestinationsRequest{DryRun: true, Traffic: slices.Repeat([]*api.Traffic{{Prefix: "0.0.0.0/0", Amount: 1}}, rows)}
+	req := &api.SyncDestinationsRequest{DryRun: true, Traffic: slices.Repeat([]*api.Traffic{{Prefix: "128.0.0.0/1", Amount: 1}}, rows)}
+	req.Traffic = append(req.Traffic, &api.Traffic{Prefix: "0.0.0.0/0", Amount: 1e6}) // which is nobody's
 	p, err := run(t.Context(), newHost(t), table, req)
 	if err != nil {
 		t.Fatal(err)

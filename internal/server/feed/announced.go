@@ -146,7 +146,7 @@ func (a *announced) drop(s *session) {
 	}
 }
 
-// Announced returns the prefixes that the connected routers have. Of several origins, the one that was heard first counts.
+// Announced returns the prefixes that the connected routers have. Of several origins, the commonest counts.
 // Routes from before policy count only for a router that sends no others of their family.
 func (f *Feeds) Announced() (*asn.Table, error) {
 	a := &f.announced
@@ -182,8 +182,23 @@ func (f *Feeds) Announced() (*asn.Table, error) {
 	held, table := roaring.FastOr(counted...), &asn.Table{}
 	for prefix, known := range a.numbers {
 		if i := slices.IndexFunc(known, func(k announcement) bool { return held.Contains(k.number) }); i >= 0 {
-			table.Add(prefix, known[i].origin)
+			table.Add(prefix, asn.Commonest(rivalOrigins(known, counted), known[i].origin))
 		}
 	}
 	return table, nil
+}
+
+// rivalOrigins returns the known origins of a prefix's routes in some tables, if it has had more than one.
+func rivalOrigins(known []announcement, tables []*roaring.Bitmap) (origins []route.ASN) {
+	if len(known) == 1 {
+		return nil
+	}
+	for _, k := range known {
+		for _, table := range tables {
+			if k.origin != asn.Unread && table.Contains(k.number) {
+				origins = append(origins, k.origin)
+			}
+		}
+	}
+	return origins
 }

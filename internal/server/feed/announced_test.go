@@ -37,8 +37,9 @@ func TestAPrefixIsAnnouncedWhileAnyTableHasIt(t *testing.T) {
 	const p = "198.18.1.0/24"
 	update(peer, 1, 0, p)
 	update(other, 2, 1, p)
-	update(other, 2, 2, p)
 	expect(p + ":1")
+	update(other, 2, 2, p)
+	expect(p + ":2")
 	update(peer, 0, 0, p)
 	update(other, 0, 1, p)
 	expect(p + ":2")
@@ -89,5 +90,15 @@ func TestASyncReadsRoutesAsTheirSessionWritesThem(t *testing.T) {
 		if got := fmt.Sprint(maps.Collect(table.All()), err); !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
+	}
+}
+
+func TestNeighboursWithOneLinkLocalAddressAreToldApart(t *testing.T) {
+	a, b := peer, peer
+	if b.PeerAS++; keyOf(a) != keyOf(b) {
+		t.Error("a global address does not name its peer")
+	}
+	if a.PeerAddress, b.PeerAddress = ip("fe80::1"), ip("fe80::1"); keyOf(a) == keyOf(b) {
+		t.Error("they share a table")
 	}
 }

@@ -41,13 +41,18 @@ type peerKey struct {
 	kind          uint8
 	distinguisher uint64
 	address, id   netip.Addr
+	as            uint32
 }
 
 func keyOf(h bmp.BMPPeerHeader) peerKey {
 	if h.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB {
 		return peerKey{kind: h.PeerType, distinguisher: h.PeerDistinguisher, id: h.PeerBGPID}
 	}
-	return peerKey{kind: h.PeerType, distinguisher: h.PeerDistinguisher, address: h.PeerAddress}
+	key := peerKey{kind: h.PeerType, distinguisher: h.PeerDistinguisher, address: h.PeerAddress}
+	if h.PeerAddress.IsLinkLocalUnicast() { // it may be on several links
+		key.id, key.as = h.PeerBGPID, h.PeerAS
+	}
+	return key
 }
 
 func (f *Feeds) newSession(router netip.Addr) *session {

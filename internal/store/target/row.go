@@ -30,6 +30,8 @@ func NewRow(prefix netip.Prefix) (Row, error) {
 	r := Row{Prefix: prefix}
 	if ip := r.First().IP(); prefix.Bits() == 0 || !r.First().Answers() || ip.IsUnspecified() || ip.IsMulticast() {
 		return Row{}, fmt.Errorf("%s has no address that can be traced to", prefix)
+	} else if ip.Is4() != prefix.Addr().Is4() {
+		return Row{}, fmt.Errorf("%s is an IPv4 address with the length of an IPv6 prefix", prefix)
 	}
 	return r, nil
 }

@@ -53,7 +53,8 @@ func (w Want) Prefix(addr route.Addr) netip.Prefix {
 	if w.Bits == 0 {
 		return netip.Prefix{}
 	}
-	return netip.PrefixFrom(addr.IP(), int(w.Bits)).Masked()
+	// Release 0.3.0 stored an IPv4 address with an IPv6 length, if it was written as ::ffff:192.0.2.1/64.
+	return netip.PrefixFrom(addr.IP(), min(int(w.Bits), addr.IP().BitLen())).Masked()
 }
 
 // replaces reports whether two wants of an address are versions of one row.
