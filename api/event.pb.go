@@ -161,6 +161,57 @@ func (PathState) EnumDescriptor() ([]byte, []int) {
 	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{1}
 }
 
+// Presence says whether a fault is at a place.
+type Presence int32
+
+const (
+	Presence_PRESENCE_UNSPECIFIED Presence = 0
+	// The place is the best guess, or another suspect.
+	Presence_PRESENCE_PERHAPS Presence = 1
+	Presence_PRESENCE_SURELY  Presence = 2
+)
+
+// Enum value maps for Presence.
+var (
+	Presence_name = map[int32]string{
+		0: "PRESENCE_UNSPECIFIED",
+		1: "PRESENCE_PERHAPS",
+		2: "PRESENCE_SURELY",
+	}
+	Presence_value = map[string]int32{
+		"PRESENCE_UNSPECIFIED": 0,
+		"PRESENCE_PERHAPS":     1,
+		"PRESENCE_SURELY":      2,
+	}
+)
+
+func (x Presence) Enum() *Presence {
+	p := new(Presence)
+	*p = x
+	return p
+}
+
+func (x Presence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Presence) Descriptor() protoreflect.EnumDescriptor {
+	return file_changewatch_v1_event_proto_enumTypes[2].Descriptor()
+}
+
+func (Presence) Type() protoreflect.EnumType {
+	return &file_changewatch_v1_event_proto_enumTypes[2]
+}
+
+func (x Presence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Presence.Descriptor instead.
+func (Presence) EnumDescriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{2}
+}
+
 type CauseKind int32
 
 const (
@@ -206,11 +257,11 @@ func (x CauseKind) String() string {
 }
 
 func (CauseKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_changewatch_v1_event_proto_enumTypes[2].Descriptor()
+	return file_changewatch_v1_event_proto_enumTypes[3].Descriptor()
 }
 
 func (CauseKind) Type() protoreflect.EnumType {
-	return &file_changewatch_v1_event_proto_enumTypes[2]
+	return &file_changewatch_v1_event_proto_enumTypes[3]
 }
 
 func (x CauseKind) Number() protoreflect.EnumNumber {
@@ -219,7 +270,7 @@ func (x CauseKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CauseKind.Descriptor instead.
 func (CauseKind) EnumDescriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{2}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{3}
 }
 
 // Harm is the worst that an event did to its paths.
@@ -261,11 +312,11 @@ func (x Harm) String() string {
 }
 
 func (Harm) Descriptor() protoreflect.EnumDescriptor {
-	return file_changewatch_v1_event_proto_enumTypes[3].Descriptor()
+	return file_changewatch_v1_event_proto_enumTypes[4].Descriptor()
 }
 
 func (Harm) Type() protoreflect.EnumType {
-	return &file_changewatch_v1_event_proto_enumTypes[3]
+	return &file_changewatch_v1_event_proto_enumTypes[4]
 }
 
 func (x Harm) Number() protoreflect.EnumNumber {
@@ -274,7 +325,7 @@ func (x Harm) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Harm.Descriptor instead.
 func (Harm) EnumDescriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{3}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
 }
 
 // Event is one routing event. The counts are those of its latest round.
@@ -493,7 +544,9 @@ type Round struct {
 	// What it did to them, without who was hit. Set by GetEvent with effect, for the latest 10 rounds of a flap.
 	Effect *Effect `protobuf:"bytes,5,opt,name=effect,proto3" json:"effect,omitempty"`
 	// Where this round was. A later round does not change it.
-	Cause         *Cause `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause *Cause `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Set by ListEvents with hop or or_at_asn, if this round may have been there.
+	Presence      *Presence `protobuf:"varint,7,opt,name=presence,proto3,enum=changewatch.v1.Presence,oneof" json:"presence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +628,13 @@ func (x *Round) GetCause() *Cause {
 		return x.Cause
 	}
 	return nil
+}
+
+func (x *Round) GetPresence() Presence {
+	if x != nil && x.Presence != nil {
+		return *x.Presence
+	}
+	return Presence_PRESENCE_UNSPECIFIED
 }
 
 // Cause is the one happening that best explains an event's changes.
@@ -1270,6 +1330,8 @@ type ListEventsRequest struct {
 	Effects bool `protobuf:"varint,10,opt,name=effects,proto3" json:"effects,omitempty"`
 	// With filter.asn: also the events that are in that AS or at its border, whatever their paths' origins.
 	OrAtAsn bool `protobuf:"varint,15,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
+	// Only events that may be at this address, prefix, router or port, read as in a maintenance window. It does not go with or_at_asn.
+	Hop string `protobuf:"bytes,16,opt,name=hop,proto3" json:"hop,omitempty"`
 	// Leave out watched, which needs every shard that the filter concerns.
 	NoWatched bool `protobuf:"varint,30,opt,name=no_watched,json=noWatched,proto3" json:"no_watched,omitempty"`
 	// Only events with a round on one of these sides, or at this neighbour. A page may then be short without being the last.
@@ -1384,6 +1446,13 @@ func (x *ListEventsRequest) GetOrAtAsn() bool {
 		return x.OrAtAsn
 	}
 	return false
+}
+
+func (x *ListEventsRequest) GetHop() string {
+	if x != nil {
+		return x.Hop
+	}
+	return ""
 }
 
 func (x *ListEventsRequest) GetNoWatched() bool {
@@ -1674,7 +1743,7 @@ type GetEventResponse struct {
 	TopVantagePoints []*Share `protobuf:"bytes,5,rep,name=top_vantage_points,json=topVantagePoints,proto3" json:"top_vantage_points,omitempty"`
 	// Named like "AS64500".
 	TopOrigins []*Share `protobuf:"bytes,6,rep,name=top_origins,json=topOrigins,proto3" json:"top_origins,omitempty"`
-	// Named like "customer=acme".
+	// Named like "customer=acme". Labels that differ only in case are one, as they are to a filter.
 	TopLabels []*Share  `protobuf:"bytes,7,rep,name=top_labels,json=topLabels,proto3" json:"top_labels,omitempty"`
 	Recovery  *Recovery `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The id that was asked for, if that event was merged into this one.
@@ -1683,6 +1752,7 @@ type GetEventResponse struct {
 	Weight float64 `protobuf:"fixed64,10,opt,name=weight,proto3" json:"weight,omitempty"`
 	// If asked for. It is about all the paths that pass the filter, moved or not.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
+	LeftOut       *LeftOut `protobuf:"bytes,11,opt,name=left_out,json=leftOut,proto3,oneof" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1794,6 +1864,74 @@ func (x *GetEventResponse) GetWatched() *Watched {
 	return nil
 }
 
+func (x *GetEventResponse) GetLeftOut() *LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+// LeftOut counts the rows of rankings that a larger top would add. It is unset if they are whole.
+type LeftOut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        uint32                 `protobuf:"varint,1,opt,name=labels,proto3" json:"labels,omitempty"`
+	Origins       uint32                 `protobuf:"varint,2,opt,name=origins,proto3" json:"origins,omitempty"`
+	VantagePoints uint32                 `protobuf:"varint,3,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftOut) Reset() {
+	*x = LeftOut{}
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftOut) ProtoMessage() {}
+
+func (x *LeftOut) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
+func (*LeftOut) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LeftOut) GetLabels() uint32 {
+	if x != nil {
+		return x.Labels
+	}
+	return 0
+}
+
+func (x *LeftOut) GetOrigins() uint32 {
+	if x != nil {
+		return x.Origins
+	}
+	return 0
+}
+
+func (x *LeftOut) GetVantagePoints() uint32 {
+	if x != nil {
+		return x.VantagePoints
+	}
+	return 0
+}
+
 // Share is a number of reported paths that have something in common. Shares are ranked by weight.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1807,7 +1945,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1957,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[14]
+	mi := &file_changewatch_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1970,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Share) GetName() string {
@@ -1868,7 +2006,7 @@ type ChangeKey struct {
 
 func (x *ChangeKey) Reset() {
 	*x = ChangeKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2018,7 @@ func (x *ChangeKey) String() string {
 func (*ChangeKey) ProtoMessage() {}
 
 func (x *ChangeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[15]
+	mi := &file_changewatch_v1_event_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2031,7 @@ func (x *ChangeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKey.ProtoReflect.Descriptor instead.
 func (*ChangeKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeKey) GetVantagePoint() string {
@@ -1940,7 +2078,7 @@ type ListPathsRequest struct {
 	// 1,000 by default and 10,000 at most.
 	PageSize  uint32 `protobuf:"varint,10,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,11,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Only these paths; 10,000 at most.
+	// Only these paths, by the addresses that are probed; 10,000 at most.
 	Only []*PathKey `protobuf:"bytes,12,rep,name=only,proto3" json:"only,omitempty"`
 	// For CountPaths, with filter.vantage_point: also return the paths as sets, numbered as in GetMembership.
 	Sets bool `protobuf:"varint,13,opt,name=sets,proto3" json:"sets,omitempty"`
@@ -1958,7 +2096,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2108,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[16]
+	mi := &file_changewatch_v1_event_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2121,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPathsRequest) GetEventId() uint64 {
@@ -2115,7 +2253,7 @@ type PathKey struct {
 
 func (x *PathKey) Reset() {
 	*x = PathKey{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2265,7 @@ func (x *PathKey) String() string {
 func (*PathKey) ProtoMessage() {}
 
 func (x *PathKey) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[17]
+	mi := &file_changewatch_v1_event_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2278,7 @@ func (x *PathKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathKey.ProtoReflect.Descriptor instead.
 func (*PathKey) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PathKey) GetVantagePoint() string {
@@ -2176,7 +2314,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2326,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[18]
+	mi := &file_changewatch_v1_event_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2339,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2281,7 +2419,7 @@ type Path struct {
 
 func (x *Path) Reset() {
 	*x = Path{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2431,7 @@ func (x *Path) String() string {
 func (*Path) ProtoMessage() {}
 
 func (x *Path) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[19]
+	mi := &file_changewatch_v1_event_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2444,7 @@ func (x *Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Path.ProtoReflect.Descriptor instead.
 func (*Path) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Path) GetVantagePoint() string {
@@ -2427,7 +2565,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2577,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[20]
+	mi := &file_changewatch_v1_event_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2590,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proof) GetAt() *timestamppb.Timestamp {
@@ -2492,7 +2630,7 @@ type CountPathsResponse struct {
 
 func (x *CountPathsResponse) Reset() {
 	*x = CountPathsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2642,7 @@ func (x *CountPathsResponse) String() string {
 func (*CountPathsResponse) ProtoMessage() {}
 
 func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[21]
+	mi := &file_changewatch_v1_event_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2655,7 @@ func (x *CountPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountPathsResponse.ProtoReflect.Descriptor instead.
 func (*CountPathsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountPathsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2571,7 +2709,7 @@ type MembershipRequest struct {
 
 func (x *MembershipRequest) Reset() {
 	*x = MembershipRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2721,7 @@ func (x *MembershipRequest) String() string {
 func (*MembershipRequest) ProtoMessage() {}
 
 func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[22]
+	mi := &file_changewatch_v1_event_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2734,7 @@ func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRequest.ProtoReflect.Descriptor instead.
 func (*MembershipRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipRequest) GetEventId() uint64 {
@@ -2644,7 +2782,7 @@ type MembershipUpdate struct {
 
 func (x *MembershipUpdate) Reset() {
 	*x = MembershipUpdate{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2794,7 @@ func (x *MembershipUpdate) String() string {
 func (*MembershipUpdate) ProtoMessage() {}
 
 func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[23]
+	mi := &file_changewatch_v1_event_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2807,7 @@ func (x *MembershipUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipUpdate.ProtoReflect.Descriptor instead.
 func (*MembershipUpdate) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MembershipUpdate) GetAsOf() *timestamppb.Timestamp {
@@ -2727,7 +2865,7 @@ type Numbering struct {
 
 func (x *Numbering) Reset() {
 	*x = Numbering{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2877,7 @@ func (x *Numbering) String() string {
 func (*Numbering) ProtoMessage() {}
 
 func (x *Numbering) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[24]
+	mi := &file_changewatch_v1_event_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2890,7 @@ func (x *Numbering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbering.ProtoReflect.Descriptor instead.
 func (*Numbering) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{24}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Numbering) GetShard() uint32 {
@@ -2793,7 +2931,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2943,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[25]
+	mi := &file_changewatch_v1_event_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2956,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{25}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Account) GetEventId() uint64 {
@@ -2875,7 +3013,7 @@ type PathSet struct {
 
 func (x *PathSet) Reset() {
 	*x = PathSet{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3025,7 @@ func (x *PathSet) String() string {
 func (*PathSet) ProtoMessage() {}
 
 func (x *PathSet) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[26]
+	mi := &file_changewatch_v1_event_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3038,7 @@ func (x *PathSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathSet.ProtoReflect.Descriptor instead.
 func (*PathSet) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{26}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PathSet) GetState() PathState {
@@ -2931,7 +3069,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3081,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[27]
+	mi := &file_changewatch_v1_event_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3094,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{27}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchEventsRequest) GetCursor() string {
@@ -2994,7 +3132,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3144,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[28]
+	mi := &file_changewatch_v1_event_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3157,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{28}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchEventsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -3055,7 +3193,7 @@ type ExplainPathRequest struct {
 
 func (x *ExplainPathRequest) Reset() {
 	*x = ExplainPathRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3205,7 @@ func (x *ExplainPathRequest) String() string {
 func (*ExplainPathRequest) ProtoMessage() {}
 
 func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[29]
+	mi := &file_changewatch_v1_event_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3218,7 @@ func (x *ExplainPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathRequest.ProtoReflect.Descriptor instead.
 func (*ExplainPathRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{29}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainPathRequest) GetVantagePoint() string {
@@ -3119,7 +3257,7 @@ type ExplainPathResponse struct {
 
 func (x *ExplainPathResponse) Reset() {
 	*x = ExplainPathResponse{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3269,7 @@ func (x *ExplainPathResponse) String() string {
 func (*ExplainPathResponse) ProtoMessage() {}
 
 func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[30]
+	mi := &file_changewatch_v1_event_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3282,7 @@ func (x *ExplainPathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainPathResponse.ProtoReflect.Descriptor instead.
 func (*ExplainPathResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{30}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExplainPathResponse) GetAsOf() *timestamppb.Timestamp {
@@ -3195,7 +3333,7 @@ type EarlierMove struct {
 
 func (x *EarlierMove) Reset() {
 	*x = EarlierMove{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3345,7 @@ func (x *EarlierMove) String() string {
 func (*EarlierMove) ProtoMessage() {}
 
 func (x *EarlierMove) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[31]
+	mi := &file_changewatch_v1_event_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3358,7 @@ func (x *EarlierMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierMove.ProtoReflect.Descriptor instead.
 func (*EarlierMove) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{31}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EarlierMove) GetEventId() uint64 {
@@ -3257,7 +3395,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[32]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3407,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[32]
+	mi := &file_changewatch_v1_event_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3420,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{32}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Standing) GetEventId() uint64 {
@@ -3319,7 +3457,7 @@ type HintRequest struct {
 
 func (x *HintRequest) Reset() {
 	*x = HintRequest{}
-	mi := &file_changewatch_v1_event_proto_msgTypes[33]
+	mi := &file_changewatch_v1_event_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3469,7 @@ func (x *HintRequest) String() string {
 func (*HintRequest) ProtoMessage() {}
 
 func (x *HintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_event_proto_msgTypes[33]
+	mi := &file_changewatch_v1_event_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3482,7 @@ func (x *HintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
 func (*HintRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{33}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HintRequest) GetHops() []string {
@@ -3397,7 +3535,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"background\x12.\n" +
 	"\x06effect\x18\x18 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12\x1a\n" +
 	"\bheadline\x18\x19 \x01(\tR\bheadline\x12\x15\n" +
-	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\"\xc7\x02\n" +
+	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\"\x8f\x03\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x125\n" +
 	"\bbegan_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
@@ -3405,8 +3543,10 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x01(\rH\x00R\x05paths\x88\x01\x01\x124\n" +
 	"\blocality\x18( \x01(\v2\x18.changewatch.v1.LocalityR\blocality\x12.\n" +
 	"\x06effect\x18\x05 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12+\n" +
-	"\x05cause\x18\x06 \x01(\v2\x15.changewatch.v1.CauseR\x05causeB\b\n" +
-	"\x06_paths\"\xc7\x01\n" +
+	"\x05cause\x18\x06 \x01(\v2\x15.changewatch.v1.CauseR\x05cause\x129\n" +
+	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01B\b\n" +
+	"\x06_pathsB\v\n" +
+	"\t_presence\"\xc7\x01\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
@@ -3473,7 +3613,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\asampled\x18\x03 \x01(\rR\asampled\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\rR\x05moved\x12\x1c\n" +
 	"\tunsampled\x18\x05 \x01(\rR\tunsampled\x12\x1a\n" +
-	"\bunrouted\x18\x06 \x01(\rR\bunrouted\"\xa4\x04\n" +
+	"\bunrouted\x18\x06 \x01(\rR\bunrouted\"\xb6\x04\n" +
 	"\x11ListEventsRequest\x127\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1b.changewatch.v1.EventStatusR\bstatuses\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
@@ -3487,7 +3627,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\rno_background\x18\t \x01(\bR\fnoBackground\x12\x18\n" +
 	"\aeffects\x18\n" +
 	" \x01(\bR\aeffects\x12\x1a\n" +
-	"\tor_at_asn\x18\x0f \x01(\bR\aorAtAsn\x12\x1d\n" +
+	"\tor_at_asn\x18\x0f \x01(\bR\aorAtAsn\x12\x10\n" +
+	"\x03hop\x18\x10 \x01(\tR\x03hop\x12\x1d\n" +
 	"\n" +
 	"no_watched\x18\x1e \x01(\bR\tnoWatched\x12*\n" +
 	"\x05sides\x18( \x03(\x0e2\x14.changewatch.v1.SideR\x05sides\x12#\n" +
@@ -3511,7 +3652,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x06effect\x18\x03 \x01(\bR\x06effect\x122\n" +
 	"\x06filter\x18\x04 \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x14\n" +
 	"\x05round\x18\x0f \x01(\rR\x05round\x12\x18\n" +
-	"\awatched\x18\x1e \x01(\bR\awatched\"\x8d\x04\n" +
+	"\awatched\x18\x1e \x01(\bR\awatched\"\xd3\x04\n" +
 	"\x10GetEventResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x14\n" +
@@ -3527,7 +3668,13 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"mergedFrom\x12\x16\n" +
 	"\x06weight\x18\n" +
 	" \x01(\x01R\x06weight\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"I\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\x127\n" +
+	"\bleft_out\x18\v \x01(\v2\x17.changewatch.v1.LeftOutH\x00R\aleftOut\x88\x01\x01B\v\n" +
+	"\t_left_out\"b\n" +
+	"\aLeftOut\x12\x16\n" +
+	"\x06labels\x18\x01 \x01(\rR\x06labels\x12\x18\n" +
+	"\aorigins\x18\x02 \x01(\rR\aorigins\x12%\n" +
+	"\x0evantage_points\x18\x03 \x01(\rR\rvantagePoints\"I\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12\x16\n" +
@@ -3681,7 +3828,11 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x13PATH_STATE_EXCLUDED\x10\n" +
 	"\x12\x19\n" +
 	"\x15PATH_STATE_SUPERSEDED\x10\v\x12\x15\n" +
-	"\x11PATH_STATE_UNDONE\x10\f*\x9a\x01\n" +
+	"\x11PATH_STATE_UNDONE\x10\f*O\n" +
+	"\bPresence\x12\x18\n" +
+	"\x14PRESENCE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10PRESENCE_PERHAPS\x10\x01\x12\x13\n" +
+	"\x0fPRESENCE_SURELY\x10\x02*\x9a\x01\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_KIND_LINK\x10\x01\x12\x15\n" +
@@ -3707,149 +3858,153 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_event_proto_rawDescData
 }
 
-var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
-	(CauseKind)(0),                // 2: changewatch.v1.CauseKind
-	(Harm)(0),                     // 3: changewatch.v1.Harm
-	(*Event)(nil),                 // 4: changewatch.v1.Event
-	(*Round)(nil),                 // 5: changewatch.v1.Round
-	(*Cause)(nil),                 // 6: changewatch.v1.Cause
-	(*Effect)(nil),                // 7: changewatch.v1.Effect
-	(*Slowdown)(nil),              // 8: changewatch.v1.Slowdown
-	(*Recovery)(nil),              // 9: changewatch.v1.Recovery
-	(*Suspect)(nil),               // 10: changewatch.v1.Suspect
-	(*Tally)(nil),                 // 11: changewatch.v1.Tally
-	(*Audit)(nil),                 // 12: changewatch.v1.Audit
-	(*ListEventsRequest)(nil),     // 13: changewatch.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 14: changewatch.v1.ListEventsResponse
-	(*Coverage)(nil),              // 15: changewatch.v1.Coverage
-	(*GetEventRequest)(nil),       // 16: changewatch.v1.GetEventRequest
-	(*GetEventResponse)(nil),      // 17: changewatch.v1.GetEventResponse
-	(*Share)(nil),                 // 18: changewatch.v1.Share
-	(*ChangeKey)(nil),             // 19: changewatch.v1.ChangeKey
-	(*ListPathsRequest)(nil),      // 20: changewatch.v1.ListPathsRequest
-	(*PathKey)(nil),               // 21: changewatch.v1.PathKey
-	(*ListPathsResponse)(nil),     // 22: changewatch.v1.ListPathsResponse
-	(*Path)(nil),                  // 23: changewatch.v1.Path
-	(*Proof)(nil),                 // 24: changewatch.v1.Proof
-	(*CountPathsResponse)(nil),    // 25: changewatch.v1.CountPathsResponse
-	(*MembershipRequest)(nil),     // 26: changewatch.v1.MembershipRequest
-	(*MembershipUpdate)(nil),      // 27: changewatch.v1.MembershipUpdate
-	(*Numbering)(nil),             // 28: changewatch.v1.Numbering
-	(*Account)(nil),               // 29: changewatch.v1.Account
-	(*PathSet)(nil),               // 30: changewatch.v1.PathSet
-	(*WatchEventsRequest)(nil),    // 31: changewatch.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 32: changewatch.v1.WatchEventsResponse
-	(*ExplainPathRequest)(nil),    // 33: changewatch.v1.ExplainPathRequest
-	(*ExplainPathResponse)(nil),   // 34: changewatch.v1.ExplainPathResponse
-	(*EarlierMove)(nil),           // 35: changewatch.v1.EarlierMove
-	(*Standing)(nil),              // 36: changewatch.v1.Standing
-	(*HintRequest)(nil),           // 37: changewatch.v1.HintRequest
-	nil,                           // 38: changewatch.v1.Tally.StatesEntry
-	nil,                           // 39: changewatch.v1.Path.LabelsEntry
-	nil,                           // 40: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
-	(*Locality)(nil),              // 42: changewatch.v1.Locality
-	(*RouterMessage)(nil),         // 43: changewatch.v1.RouterMessage
-	(*PathFilter)(nil),            // 44: changewatch.v1.PathFilter
-	(Side)(0),                     // 45: changewatch.v1.Side
-	(*Watched)(nil),               // 46: changewatch.v1.Watched
-	(*Change)(nil),                // 47: changewatch.v1.Change
-	(*Route)(nil),                 // 48: changewatch.v1.Route
-	(Staleness)(0),                // 49: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 50: changewatch.v1.GetRouteResponse
+	(Presence)(0),                 // 2: changewatch.v1.Presence
+	(CauseKind)(0),                // 3: changewatch.v1.CauseKind
+	(Harm)(0),                     // 4: changewatch.v1.Harm
+	(*Event)(nil),                 // 5: changewatch.v1.Event
+	(*Round)(nil),                 // 6: changewatch.v1.Round
+	(*Cause)(nil),                 // 7: changewatch.v1.Cause
+	(*Effect)(nil),                // 8: changewatch.v1.Effect
+	(*Slowdown)(nil),              // 9: changewatch.v1.Slowdown
+	(*Recovery)(nil),              // 10: changewatch.v1.Recovery
+	(*Suspect)(nil),               // 11: changewatch.v1.Suspect
+	(*Tally)(nil),                 // 12: changewatch.v1.Tally
+	(*Audit)(nil),                 // 13: changewatch.v1.Audit
+	(*ListEventsRequest)(nil),     // 14: changewatch.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),    // 15: changewatch.v1.ListEventsResponse
+	(*Coverage)(nil),              // 16: changewatch.v1.Coverage
+	(*GetEventRequest)(nil),       // 17: changewatch.v1.GetEventRequest
+	(*GetEventResponse)(nil),      // 18: changewatch.v1.GetEventResponse
+	(*LeftOut)(nil),               // 19: changewatch.v1.LeftOut
+	(*Share)(nil),                 // 20: changewatch.v1.Share
+	(*ChangeKey)(nil),             // 21: changewatch.v1.ChangeKey
+	(*ListPathsRequest)(nil),      // 22: changewatch.v1.ListPathsRequest
+	(*PathKey)(nil),               // 23: changewatch.v1.PathKey
+	(*ListPathsResponse)(nil),     // 24: changewatch.v1.ListPathsResponse
+	(*Path)(nil),                  // 25: changewatch.v1.Path
+	(*Proof)(nil),                 // 26: changewatch.v1.Proof
+	(*CountPathsResponse)(nil),    // 27: changewatch.v1.CountPathsResponse
+	(*MembershipRequest)(nil),     // 28: changewatch.v1.MembershipRequest
+	(*MembershipUpdate)(nil),      // 29: changewatch.v1.MembershipUpdate
+	(*Numbering)(nil),             // 30: changewatch.v1.Numbering
+	(*Account)(nil),               // 31: changewatch.v1.Account
+	(*PathSet)(nil),               // 32: changewatch.v1.PathSet
+	(*WatchEventsRequest)(nil),    // 33: changewatch.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 34: changewatch.v1.WatchEventsResponse
+	(*ExplainPathRequest)(nil),    // 35: changewatch.v1.ExplainPathRequest
+	(*ExplainPathResponse)(nil),   // 36: changewatch.v1.ExplainPathResponse
+	(*EarlierMove)(nil),           // 37: changewatch.v1.EarlierMove
+	(*Standing)(nil),              // 38: changewatch.v1.Standing
+	(*HintRequest)(nil),           // 39: changewatch.v1.HintRequest
+	nil,                           // 40: changewatch.v1.Tally.StatesEntry
+	nil,                           // 41: changewatch.v1.Path.LabelsEntry
+	nil,                           // 42: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
+	(*Locality)(nil),              // 44: changewatch.v1.Locality
+	(*RouterMessage)(nil),         // 45: changewatch.v1.RouterMessage
+	(*PathFilter)(nil),            // 46: changewatch.v1.PathFilter
+	(Side)(0),                     // 47: changewatch.v1.Side
+	(*Watched)(nil),               // 48: changewatch.v1.Watched
+	(*Change)(nil),                // 49: changewatch.v1.Change
+	(*Route)(nil),                 // 50: changewatch.v1.Route
+	(Staleness)(0),                // 51: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 52: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	41, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	41, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	41, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	41, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
-	10, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
-	11, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
-	5,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
-	6,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
-	42, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
-	43, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
-	7,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	41, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	41, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
-	42, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
-	7,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
-	6,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
-	2,  // 17: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
-	10, // 18: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
-	3,  // 19: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	18, // 20: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
-	8,  // 21: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
-	38, // 22: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	41, // 23: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	12, // 24: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
-	0,  // 25: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	41, // 26: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	41, // 27: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	44, // 28: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	45, // 29: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
-	41, // 30: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 31: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	15, // 32: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	46, // 33: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	41, // 34: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	44, // 35: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	41, // 36: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 37: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	47, // 38: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	18, // 39: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	18, // 40: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	18, // 41: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	9,  // 42: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	46, // 43: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	41, // 44: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	19, // 45: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	41, // 46: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 47: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	44, // 48: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	21, // 49: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	41, // 50: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	23, // 51: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	46, // 52: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 53: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	48, // 54: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	48, // 55: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	48, // 56: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	49, // 57: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	41, // 58: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	24, // 59: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	39, // 60: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
-	41, // 61: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	41, // 62: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	40, // 63: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	29, // 64: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	46, // 65: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 66: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	41, // 67: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 68: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	28, // 69: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	29, // 70: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	30, // 71: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 72: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	41, // 73: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 74: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	41, // 75: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	50, // 76: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	36, // 77: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	35, // 78: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	5,  // 79: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 80: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 81: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	43, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	43, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	43, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	43, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	11, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
+	12, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
+	6,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
+	7,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
+	44, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
+	45, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
+	8,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
+	43, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	43, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	44, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
+	8,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
+	7,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
+	2,  // 17: changewatch.v1.Round.presence:type_name -> changewatch.v1.Presence
+	3,  // 18: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
+	11, // 19: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
+	4,  // 20: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
+	20, // 21: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	9,  // 22: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
+	40, // 23: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	43, // 24: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	13, // 25: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
+	0,  // 26: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	43, // 27: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	43, // 28: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	46, // 29: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	47, // 30: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
+	43, // 31: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 32: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	16, // 33: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	48, // 34: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	43, // 35: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	46, // 36: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	43, // 37: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 38: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	49, // 39: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	20, // 40: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	20, // 41: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	20, // 42: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	10, // 43: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	48, // 44: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	19, // 45: changewatch.v1.GetEventResponse.left_out:type_name -> changewatch.v1.LeftOut
+	43, // 46: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	21, // 47: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	43, // 48: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 49: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	46, // 50: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	23, // 51: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	43, // 52: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 53: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	48, // 54: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 55: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	50, // 56: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	50, // 57: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	50, // 58: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	51, // 59: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	43, // 60: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	26, // 61: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	41, // 62: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
+	43, // 63: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	43, // 64: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	42, // 65: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	31, // 66: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	48, // 67: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 68: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	43, // 69: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 70: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	30, // 71: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	31, // 72: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	32, // 73: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 74: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	43, // 75: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 76: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	43, // 77: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	52, // 78: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	38, // 79: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	37, // 80: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	6,  // 81: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 82: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 83: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -3862,14 +4017,15 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[3].OneofWrappers = []any{}
-	file_changewatch_v1_event_proto_msgTypes[19].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[13].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   37,
+			NumEnums:      5,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

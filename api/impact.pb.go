@@ -124,7 +124,10 @@ type GetImpactResponse struct {
 	// How many paths' past was read. If that is fewer than all, those counts and the detours' are estimates.
 	Sampled uint32 `protobuf:"varint,12,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	// Why the answer may fall short, as sentences for a person.
-	Warnings      []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// What a larger top would add.
+	LeftOut       *LeftOut `protobuf:"bytes,14,opt,name=left_out,json=leftOut,proto3,oneof" json:"left_out,omitempty"`
+	MoreDetours   uint32   `protobuf:"varint,15,opt,name=more_detours,json=moreDetours,proto3" json:"more_detours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +253,20 @@ func (x *GetImpactResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *GetImpactResponse) GetLeftOut() *LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *GetImpactResponse) GetMoreDetours() uint32 {
+	if x != nil {
+		return x.MoreDetours
+	}
+	return 0
+}
+
 // Detour is one way that paths have taken around a place.
 type Detour struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +374,7 @@ const file_changewatch_v1_impact_proto_rawDesc = "" +
 	"\x04link\x18\x02 \x03(\tR\x04link\x12#\n" +
 	"\rneighbour_asn\x18\x03 \x01(\rR\fneighbourAsn\x122\n" +
 	"\x06filter\x18\x04 \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x10\n" +
-	"\x03top\x18\x05 \x01(\rR\x03top\"\xf0\x03\n" +
+	"\x03top\x18\x05 \x01(\rR\x03top\"\xd9\x04\n" +
 	"\x11GetImpactResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12\x16\n" +
@@ -374,7 +391,10 @@ const file_changewatch_v1_impact_proto_rawDesc = "" +
 	" \x01(\rR\x06cutOff\x12\x18\n" +
 	"\aunknown\x18\v \x01(\rR\aunknown\x12\x18\n" +
 	"\asampled\x18\f \x01(\rR\asampled\x12\x1a\n" +
-	"\bwarnings\x18\r \x03(\tR\bwarnings\"\xfb\x01\n" +
+	"\bwarnings\x18\r \x03(\tR\bwarnings\x127\n" +
+	"\bleft_out\x18\x0e \x01(\v2\x17.changewatch.v1.LeftOutH\x00R\aleftOut\x88\x01\x01\x12!\n" +
+	"\fmore_detours\x18\x0f \x01(\rR\vmoreDetoursB\v\n" +
+	"\t_left_out\"\xfb\x01\n" +
 	"\x06Detour\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12+\n" +
 	"\x04from\x18\x02 \x01(\v2\x17.changewatch.v1.SuspectR\x04from\x12)\n" +
@@ -404,23 +424,25 @@ var file_changewatch_v1_impact_proto_goTypes = []any{
 	(*PathFilter)(nil),            // 3: changewatch.v1.PathFilter
 	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
 	(*Share)(nil),                 // 5: changewatch.v1.Share
-	(*Suspect)(nil),               // 6: changewatch.v1.Suspect
+	(*LeftOut)(nil),               // 6: changewatch.v1.LeftOut
+	(*Suspect)(nil),               // 7: changewatch.v1.Suspect
 }
 var file_changewatch_v1_impact_proto_depIdxs = []int32{
-	3, // 0: changewatch.v1.GetImpactRequest.filter:type_name -> changewatch.v1.PathFilter
-	4, // 1: changewatch.v1.GetImpactResponse.as_of:type_name -> google.protobuf.Timestamp
-	5, // 2: changewatch.v1.GetImpactResponse.top_labels:type_name -> changewatch.v1.Share
-	5, // 3: changewatch.v1.GetImpactResponse.top_origins:type_name -> changewatch.v1.Share
-	5, // 4: changewatch.v1.GetImpactResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	2, // 5: changewatch.v1.GetImpactResponse.detours:type_name -> changewatch.v1.Detour
-	6, // 6: changewatch.v1.Detour.from:type_name -> changewatch.v1.Suspect
-	6, // 7: changewatch.v1.Detour.via:type_name -> changewatch.v1.Suspect
-	4, // 8: changewatch.v1.Detour.seen_at:type_name -> google.protobuf.Timestamp
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: changewatch.v1.GetImpactRequest.filter:type_name -> changewatch.v1.PathFilter
+	4,  // 1: changewatch.v1.GetImpactResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 2: changewatch.v1.GetImpactResponse.top_labels:type_name -> changewatch.v1.Share
+	5,  // 3: changewatch.v1.GetImpactResponse.top_origins:type_name -> changewatch.v1.Share
+	5,  // 4: changewatch.v1.GetImpactResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	2,  // 5: changewatch.v1.GetImpactResponse.detours:type_name -> changewatch.v1.Detour
+	6,  // 6: changewatch.v1.GetImpactResponse.left_out:type_name -> changewatch.v1.LeftOut
+	7,  // 7: changewatch.v1.Detour.from:type_name -> changewatch.v1.Suspect
+	7,  // 8: changewatch.v1.Detour.via:type_name -> changewatch.v1.Suspect
+	4,  // 9: changewatch.v1.Detour.seen_at:type_name -> google.protobuf.Timestamp
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_impact_proto_init() }
@@ -430,6 +452,7 @@ func file_changewatch_v1_impact_proto_init() {
 	}
 	file_changewatch_v1_event_proto_init()
 	file_changewatch_v1_route_proto_init()
+	file_changewatch_v1_impact_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

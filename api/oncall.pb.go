@@ -282,6 +282,7 @@ type Description struct {
 	MergedFrom uint64    `protobuf:"varint,13,opt,name=merged_from,json=mergedFrom,proto3" json:"merged_from,omitempty"`
 	// Only in a post-mortem: how much of the round was watched.
 	Watched       *Watched `protobuf:"bytes,14,opt,name=watched,proto3,oneof" json:"watched,omitempty"`
+	LeftOut       *LeftOut `protobuf:"bytes,15,opt,name=left_out,json=leftOut,proto3,oneof" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +411,13 @@ func (x *Description) GetMergedFrom() uint64 {
 func (x *Description) GetWatched() *Watched {
 	if x != nil {
 		return x.Watched
+	}
+	return nil
+}
+
+func (x *Description) GetLeftOut() *LeftOut {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -1242,7 +1250,9 @@ type ListAlertsResponse struct {
 	// Set if alerts may be missing: events since then have not been judged on all their paths, as while a shard is down.
 	PartialSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=partial_since,json=partialSince,proto3" json:"partial_since,omitempty"`
 	// The alerts about delay and loss that fire or closed in the last hour, newest first.
-	Degraded      []*Degradation `protobuf:"bytes,7,rep,name=degraded,proto3" json:"degraded,omitempty"`
+	Degraded []*Degradation `protobuf:"bytes,7,rep,name=degraded,proto3" json:"degraded,omitempty"`
+	// The windows that left not_back in the last hour, because their paths came back or 15 minutes passed.
+	NotBackClosed []*Window `protobuf:"bytes,8,rep,name=not_back_closed,json=notBackClosed,proto3" json:"not_back_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1336,13 @@ func (x *ListAlertsResponse) GetDegraded() []*Degradation {
 	return nil
 }
 
+func (x *ListAlertsResponse) GetNotBackClosed() []*Window {
+	if x != nil {
+		return x.NotBackClosed
+	}
+	return nil
+}
+
 // Backlog is the notices that a webhook, or the alerts that an Alertmanager, has not accepted yet.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1387,8 +1404,8 @@ func (x *Backlog) GetOldest() *timestamppb.Timestamp {
 	return nil
 }
 
-// Window is planned maintenance. It covers the events that begin during it and have a suspect among its hops or ASes,
-// move most of their paths off or onto them, or move paths at its vantage points alone. They are measured, but raise no alert.
+// Window is planned maintenance. It covers the events that begin during it and that its hops or ASes explain (docs/alerts.md),
+// or that move paths at its vantage points alone. They are measured, but raise no alert.
 type Window struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2121,7 +2138,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x1bchangewatch/v1/oncall.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/event.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
 	"\x14DescribeEventRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\rR\x05round\"\xb7\x05\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"\xfd\x05\n" +
 	"\vDescription\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.changewatch.v1.EventR\x05event\x12\x18\n" +
@@ -2138,9 +2155,11 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\brecovery\x18\f \x01(\v2\x18.changewatch.v1.RecoveryR\brecovery\x12\x1f\n" +
 	"\vmerged_from\x18\r \x01(\x04R\n" +
 	"mergedFrom\x126\n" +
-	"\awatched\x18\x0e \x01(\v2\x17.changewatch.v1.WatchedH\x00R\awatched\x88\x01\x01B\n" +
+	"\awatched\x18\x0e \x01(\v2\x17.changewatch.v1.WatchedH\x00R\awatched\x88\x01\x01\x127\n" +
+	"\bleft_out\x18\x0f \x01(\v2\x17.changewatch.v1.LeftOutH\x01R\aleftOut\x88\x01\x01B\n" +
 	"\n" +
-	"\b_watched\"\xb0\x02\n" +
+	"\b_watchedB\v\n" +
+	"\t_left_out\"\xb0\x02\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12 \n" +
@@ -2205,7 +2224,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\talert_ids\x18\x04 \x03(\x04R\balertIds\x12\x18\n" +
 	"\awindows\x18\x05 \x03(\tR\awindows\x12#\n" +
 	"\rdegraded_hops\x18\x06 \x03(\tR\fdegradedHops\"\x13\n" +
-	"\x11ListAlertsRequest\"\x8a\x03\n" +
+	"\x11ListAlertsRequest\"\xca\x03\n" +
 	"\x12ListAlertsResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12-\n" +
 	"\x06alerts\x18\x02 \x03(\v2\x15.changewatch.v1.AlertR\x06alerts\x123\n" +
@@ -2213,7 +2232,8 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\bnot_back\x18\x04 \x03(\v2\x16.changewatch.v1.WindowR\anotBack\x122\n" +
 	"\bgiven_up\x18\x05 \x03(\v2\x17.changewatch.v1.BacklogR\agivenUp\x12?\n" +
 	"\rpartial_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fpartialSince\x127\n" +
-	"\bdegraded\x18\a \x03(\v2\x1b.changewatch.v1.DegradationR\bdegraded\"s\n" +
+	"\bdegraded\x18\a \x03(\v2\x1b.changewatch.v1.DegradationR\bdegraded\x12>\n" +
+	"\x0fnot_back_closed\x18\b \x03(\v2\x16.changewatch.v1.WindowR\rnotBackClosed\"s\n" +
 	"\aBacklog\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x18\n" +
 	"\anotices\x18\x02 \x01(\rR\anotices\x122\n" +
@@ -2345,11 +2365,12 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*Change)(nil),                // 30: changewatch.v1.Change
 	(*Recovery)(nil),              // 31: changewatch.v1.Recovery
 	(*Watched)(nil),               // 32: changewatch.v1.Watched
-	(*Slowdown)(nil),              // 33: changewatch.v1.Slowdown
-	(*Degradation)(nil),           // 34: changewatch.v1.Degradation
-	(*PathKey)(nil),               // 35: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
-	(*PathFilter)(nil),            // 37: changewatch.v1.PathFilter
+	(*LeftOut)(nil),               // 33: changewatch.v1.LeftOut
+	(*Slowdown)(nil),              // 34: changewatch.v1.Slowdown
+	(*Degradation)(nil),           // 35: changewatch.v1.Degradation
+	(*PathKey)(nil),               // 36: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
+	(*PathFilter)(nil),            // 38: changewatch.v1.PathFilter
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	28, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
@@ -2364,50 +2385,52 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	30, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
 	31, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
 	32, // 11: changewatch.v1.Description.watched:type_name -> changewatch.v1.Watched
-	33, // 12: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
-	7,  // 13: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
-	8,  // 14: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
-	0,  // 15: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
-	1,  // 16: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
-	28, // 17: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
-	28, // 18: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
-	28, // 19: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
-	28, // 20: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
-	4,  // 21: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
-	2,  // 22: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
-	28, // 23: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
-	11, // 24: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
-	17, // 25: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
-	13, // 26: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
-	34, // 27: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
-	28, // 28: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
-	28, // 29: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
-	28, // 30: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 31: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	16, // 32: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	17, // 33: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
-	16, // 34: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
-	28, // 35: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
-	34, // 36: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
-	28, // 37: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	28, // 38: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	28, // 39: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	18, // 40: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	28, // 41: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	35, // 42: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	17, // 43: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	36, // 44: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	28, // 45: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 46: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	37, // 47: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
-	25, // 48: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	28, // 49: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 50: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	33, // 12: changewatch.v1.Description.left_out:type_name -> changewatch.v1.LeftOut
+	34, // 13: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
+	7,  // 14: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
+	8,  // 15: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
+	0,  // 16: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
+	1,  // 17: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
+	28, // 18: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
+	28, // 19: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
+	28, // 20: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
+	28, // 21: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
+	4,  // 22: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
+	2,  // 23: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
+	28, // 24: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
+	11, // 25: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
+	17, // 26: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
+	13, // 27: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
+	35, // 28: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
+	28, // 29: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
+	28, // 30: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
+	28, // 31: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 32: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	16, // 33: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	17, // 34: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
+	16, // 35: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
+	28, // 36: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
+	35, // 37: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
+	17, // 38: changewatch.v1.ListAlertsResponse.not_back_closed:type_name -> changewatch.v1.Window
+	28, // 39: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	28, // 40: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	28, // 41: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	18, // 42: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	28, // 43: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	36, // 44: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	17, // 45: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	37, // 46: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	28, // 47: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 48: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	38, // 49: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
+	25, // 50: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	28, // 51: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 52: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }

@@ -561,6 +561,11 @@ components:
             - type: "null"
           title: watched
           description: 'Only in a post-mortem: how much of the round was watched.'
+        left_out:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.LeftOut'
+            - type: "null"
+          title: left_out
       title: Description
       additionalProperties: false
       description: Description is an event summed up for a person. Its size does not grow with the event's.
@@ -661,6 +666,12 @@ components:
           items:
             $ref: '#/components/schemas/changewatch.v1.Zone'
           title: zones
+        destination:
+          type:
+            - string
+            - "null"
+          title: destination
+          description: As in GetHistoryResponse.
         watched:
           title: watched
           description: Between the two times. With no from, the span begins when the old route was measured.
@@ -1050,7 +1061,7 @@ components:
           items:
             $ref: '#/components/schemas/changewatch.v1.Share'
           title: top_labels
-          description: Named like "customer=acme".
+          description: Named like "customer=acme". Labels that differ only in case are one, as they are to a filter.
         recovery:
           title: recovery
           $ref: '#/components/schemas/changewatch.v1.Recovery'
@@ -1070,6 +1081,11 @@ components:
           title: watched
           description: If asked for. It is about all the paths that pass the filter, moved or not.
           $ref: '#/components/schemas/changewatch.v1.Watched'
+        left_out:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.LeftOut'
+            - type: "null"
+          title: left_out
       title: GetEventResponse
       additionalProperties: false
     changewatch.v1.GetHistoryRequest:
@@ -1123,6 +1139,12 @@ components:
             format: int64
           title: event_ids
           description: The latest 100 events that moved the path in that span. Most moves are never traced, and so have no row.
+        destination:
+          type:
+            - string
+            - "null"
+          title: destination
+          description: 'Set if the answer is about another address than was asked for: the one that is probed for its prefix.'
         watched:
           title: watched
           description: With no since, the span begins at the path's first row.
@@ -1217,6 +1239,15 @@ components:
             type: string
           title: warnings
           description: Why the answer may fall short, as sentences for a person.
+        left_out:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.LeftOut'
+            - type: "null"
+          title: left_out
+          description: What a larger top would add.
+        more_detours:
+          type: integer
+          title: more_detours
       title: GetImpactResponse
       additionalProperties: false
       description: The paths that cross a place now, by their latest measured routes.
@@ -1474,6 +1505,10 @@ components:
           type: integer
           title: top
           description: How many rows; 20 by default and 1,000 at most.
+        or_at_asn:
+          type: boolean
+          title: or_at_asn
+          description: 'With filter.asn: a round that was surely in that AS or at its border counts with its paths to any origin.'
       title: GetSummaryRequest
       additionalProperties: false
       description: A long span may be refused with RESOURCE_EXHAUSTED at first. The server keeps what it has worked out, so ask again.
@@ -1754,6 +1789,21 @@ components:
           description: That of its subnet, if known. It says which address is at the other end of the link.
       title: Interface
       additionalProperties: false
+    changewatch.v1.LeftOut:
+      type: object
+      properties:
+        labels:
+          type: integer
+          title: labels
+        origins:
+          type: integer
+          title: origins
+        vantage_points:
+          type: integer
+          title: vantage_points
+      title: LeftOut
+      additionalProperties: false
+      description: LeftOut counts the rows of rankings that a larger top would add. It is unset if they are whole.
     changewatch.v1.Level:
       type: string
       title: Level
@@ -1815,6 +1865,12 @@ components:
             $ref: '#/components/schemas/changewatch.v1.Degradation'
           title: degraded
           description: The alerts about delay and loss that fire or closed in the last hour, newest first.
+        not_back_closed:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.Window'
+          title: not_back_closed
+          description: The windows that left not_back in the last hour, because their paths came back or 15 minutes passed.
       title: ListAlertsResponse
       additionalProperties: false
     changewatch.v1.ListChangesRequest:
@@ -1983,6 +2039,10 @@ components:
           type: boolean
           title: or_at_asn
           description: 'With filter.asn: also the events that are in that AS or at its border, whatever their paths'' origins.'
+        hop:
+          type: string
+          title: hop
+          description: Only events that may be at this address, prefix, router or port, read as in a maintenance window. It does not go with or_at_asn.
         no_watched:
           type: boolean
           title: no_watched
@@ -2165,7 +2225,7 @@ components:
           items:
             $ref: '#/components/schemas/changewatch.v1.PathKey'
           title: only
-          description: Only these paths; 10,000 at most.
+          description: Only these paths, by the addresses that are probed; 10,000 at most.
         sets:
           type: boolean
           title: sets
@@ -2625,7 +2685,7 @@ components:
         prefix:
           type: string
           title: prefix
-          description: A destination, or a range of them in CIDR form.
+          description: A destination, or a range of them in CIDR form. One that has none, but lies in a listed prefix, stands for that prefix's target.
         asn:
           type: integer
           title: asn
@@ -2714,6 +2774,14 @@ components:
       description: |-
         PathState is what is known of one path in one event. CHANGED and UNCHANGED rest on a probe of
          that very path. All the later ones are deferrals, each named after its reason.
+    changewatch.v1.Presence:
+      type: string
+      title: Presence
+      enum:
+        - PRESENCE_UNSPECIFIED
+        - PRESENCE_PERHAPS
+        - PRESENCE_SURELY
+      description: Presence says whether a fault is at a place.
     changewatch.v1.Progress:
       type: object
       properties:
@@ -2956,6 +3024,12 @@ components:
           title: cause
           description: Where this round was. A later round does not change it.
           $ref: '#/components/schemas/changewatch.v1.Cause'
+        presence:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.Presence'
+            - type: "null"
+          title: presence
+          description: Set by ListEvents with hop or or_at_asn, if this round may have been there.
       title: Round
       additionalProperties: false
       description: Round is one time that an event happened.
@@ -3945,8 +4019,8 @@ components:
       title: Window
       additionalProperties: false
       description: |-
-        Window is planned maintenance. It covers the events that begin during it and have a suspect among its hops or ASes,
-         move most of their paths off or onto them, or move paths at its vantage points alone. They are measured, but raise no alert.
+        Window is planned maintenance. It covers the events that begin during it and that its hops or ASes explain (docs/alerts.md),
+         or that move paths at its vantage points alone. They are measured, but raise no alert.
     changewatch.v1.Zone:
       type: object
       properties:

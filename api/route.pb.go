@@ -1081,6 +1081,8 @@ type GetHistoryResponse struct {
 	Truncated bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// The latest 100 events that moved the path in that span. Most moves are never traced, and so have no row.
 	EventIds []uint64 `protobuf:"varint,5,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
+	// Set if the answer is about another address than was asked for: the one that is probed for its prefix.
+	Destination *string `protobuf:"bytes,6,opt,name=destination,proto3,oneof" json:"destination,omitempty"`
 	// With no since, the span begins at the path's first row.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1150,6 +1152,13 @@ func (x *GetHistoryResponse) GetEventIds() []uint64 {
 		return x.EventIds
 	}
 	return nil
+}
+
+func (x *GetHistoryResponse) GetDestination() string {
+	if x != nil && x.Destination != nil {
+		return *x.Destination
+	}
+	return ""
 }
 
 func (x *GetHistoryResponse) GetWatched() *Watched {
@@ -1235,6 +1244,8 @@ type DiffRoutesResponse struct {
 	OldRoute *Route                 `protobuf:"bytes,2,opt,name=old_route,json=oldRoute,proto3" json:"old_route,omitempty"`
 	NewRoute *Route                 `protobuf:"bytes,3,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
 	Zones    []*Zone                `protobuf:"bytes,4,rep,name=zones,proto3" json:"zones,omitempty"`
+	// As in GetHistoryResponse.
+	Destination *string `protobuf:"bytes,5,opt,name=destination,proto3,oneof" json:"destination,omitempty"`
 	// Between the two times. With no from, the span begins when the old route was measured.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1299,6 +1310,13 @@ func (x *DiffRoutesResponse) GetZones() []*Zone {
 	return nil
 }
 
+func (x *DiffRoutesResponse) GetDestination() string {
+	if x != nil && x.Destination != nil {
+		return *x.Destination
+	}
+	return ""
+}
+
 func (x *DiffRoutesResponse) GetWatched() *Watched {
 	if x != nil {
 		return x.Watched
@@ -1310,7 +1328,7 @@ func (x *DiffRoutesResponse) GetWatched() *Watched {
 type PathFilter struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
-	// A destination, or a range of them in CIDR form.
+	// A destination, or a range of them in CIDR form. One that has none, but lies in a listed prefix, stands for that prefix's target.
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The destination's origin AS.
 	Asn uint32 `protobuf:"varint,3,opt,name=asn,proto3" json:"asn,omitempty"`
@@ -1896,26 +1914,30 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x120\n" +
 	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xa0\x02\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xd7\x02\n" +
 	"\x12GetHistoryResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.changewatch.v1.ChangeR\achanges\x129\n" +
 	"\n" +
 	"checked_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tcheckedAt\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12\x1b\n" +
-	"\tevent_ids\x18\x05 \x03(\x04R\beventIds\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xb6\x01\n" +
+	"\tevent_ids\x18\x05 \x03(\x04R\beventIds\x12%\n" +
+	"\vdestination\x18\x06 \x01(\tH\x00R\vdestination\x88\x01\x01\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatchedB\x0e\n" +
+	"\f_destination\"\xb6\x01\n" +
 	"\x11DiffRoutesRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12.\n" +
 	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
-	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\x8c\x02\n" +
+	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\xc3\x02\n" +
 	"\x12DiffRoutesResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x122\n" +
 	"\told_route\x18\x02 \x01(\v2\x15.changewatch.v1.RouteR\boldRoute\x122\n" +
 	"\tnew_route\x18\x03 \x01(\v2\x15.changewatch.v1.RouteR\bnewRoute\x12*\n" +
-	"\x05zones\x18\x04 \x03(\v2\x14.changewatch.v1.ZoneR\x05zones\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\x83\x03\n" +
+	"\x05zones\x18\x04 \x03(\v2\x14.changewatch.v1.ZoneR\x05zones\x12%\n" +
+	"\vdestination\x18\x05 \x01(\tH\x00R\vdestination\x88\x01\x01\x121\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatchedB\x0e\n" +
+	"\f_destination\"\x83\x03\n" +
 	"\n" +
 	"PathFilter\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12\x16\n" +
@@ -2102,6 +2124,8 @@ func file_changewatch_v1_route_proto_init() {
 		return
 	}
 	file_changewatch_v1_watched_proto_init()
+	file_changewatch_v1_route_proto_msgTypes[8].OneofWrappers = []any{}
+	file_changewatch_v1_route_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

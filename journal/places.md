@@ -6,7 +6,7 @@ Windows, rules, the search by AS, the page's search, `impact` and `quality` each
 
 ## The choice
 
-What an operator names is an `alert.Area`, and a cause is a list of `alert.Place`. `Area.Has` alone compares the two. `faultIn` answers no, maybe or surely for a cause.
+What an operator names is an `alert.Area`, and a cause is a list of `alert.Place`. `Area.Has` alone compares the two. `faultIn` asks it of a cause and its suspects, for rules, searches, `impact`, `report` and `quality`. The page has no test of its own, and asks with `ListEventsRequest.hop`.
 Windows ask `Area.Has` of the same places, and also of the hops that sampled paths left, since they must decide on a guess.
 
 ## A window and a guess

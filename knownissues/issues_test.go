@@ -16,7 +16,6 @@ var issues = map[string]show{
 	"old-edit-taken-for-list":     goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
 	"security-limits":             goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),
-	"not-back-alert-vanishes":     goTest("internal/alert/oncall", "TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded"),
 	"work-pages-on-a-guess":       goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
 	"two-causes-one-event":        goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),
 	"undone-by-another":           score(hole, "false_undone", 0, 33, 71, 3017, 3221),
@@ -46,8 +45,6 @@ var issues = map[string]show{
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),
-	"search-says-no":              goTest("internal/server/query", "TestAnAddressInsideATrackedPrefixGetsThatPrefixsAnswer"),
-	"rankings-cut-in-silence":     goTest("internal/server/query", "TestAnImpactThatLeavesRowsOutSaysSo"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

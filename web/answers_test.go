@@ -220,8 +220,8 @@ func TestTwoFiltersAtOnceAreRefused(t *testing.T) {
 	b.counts(7)
 	b.filter("ams tier=gold\r")
 	b.see(`the label "ams tier"`, "one thing at a time")
-	b.open("#/search?q=customer=acme+tier=gold")
-	b.see(`the value "acme tier=gold"`, "one thing at a time")
+	b.open("#/search?q=customer=acme+customer=gold")
+	b.see(`the value "acme customer=gold"`, "one thing at a time")
 	b.await(`!document.body.innerText.includes("0 paths")`)
 }
 

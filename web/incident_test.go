@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strconv"
 	"time"
@@ -72,6 +73,9 @@ func (in incident) ListEvents(_ context.Context, req *api.ListEventsRequest) (*a
 	res := &api.ListEventsResponse{AsOf: minute(290)}
 	id, _ := strconv.ParseUint(cmp.Or(req.GetPageToken(), strconv.Itoa(incidentEvents)), 10, 64)
 	for ; id > 0 && len(res.Events) < int(req.GetPageSize()); id-- {
+		if hop, _ := netip.ParseAddr(req.GetHop()); req.GetHop() != "" && !slices.Contains(hopTable[:2], hop.String()) {
+			continue
+		}
 		if e := in.event(id, 0); !e.GetBackground() || !req.GetNoBackground() {
 			res.Events = append(res.Events, e)
 		}

@@ -2,7 +2,6 @@ package web_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"changewatch.dev/changewatch/api"
@@ -24,21 +23,16 @@ func TestAProvidersQuestions(t *testing.T) {
 		t.Fatal(err)
 	}
 	b := newBrowser(t, "http://"+c.Addresses[0]+"/#/impact?of=AS64510")
-	visit := func(view string, texts ...string) {
-		t.Helper()
-		b.eval(fmt.Sprintf("location.hash = %q", view))
-		b.see(texts...)
-	}
 	b.see("200", "No detour is known.")
-	visit("#/destinations?only=203.0.113.7", "203.0.113.7", "answers")
-	visit("#/cluster", "<b>Northwind")
-	visit("#/trace?to=203.0.113.251")
+	b.visit("#/destinations?only=203.0.113.7", "203.0.113.7", "answers")
+	b.visit("#/cluster", "<b>Northwind")
+	b.visit("#/trace?to=203.0.113.251")
 	b.await(`document.querySelector("select[name=from]")?.value === "ams"`)
 	b.click("main form button", 0)
 	b.see(servertest.West, "not stored")
 
 	network.WestDown.Store(true)
-	visit("#/events?where=border", "at our border", "peer AS64510 (<b>Northwind)")
-	visit("#/report?by=neighbour&range=1h", "at our border with peer AS64510")
+	b.visit("#/events?where=border", "at our border", "peer AS64510 (<b>Northwind)")
+	b.visit("#/report?by=neighbour&range=1h", "at our border with peer AS64510")
 	b.await(`[...document.querySelectorAll("main svg rect")].some((bar) => bar.getBBox().height > 100)`)
 }

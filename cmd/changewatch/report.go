@@ -30,10 +30,14 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	}
 	req := &api.GetSummaryRequest{
 		Since: c.Since.stamp, Until: c.Until.stamp, By: by[0], LabelKey: c.Key, Filter: c.message(), Background: c.Background || c.picksDestinations(), Top: c.Top,
+		OrAtAsn: c.message().GetAsn() != 0,
 	}
 	return answer(ctx, &c.remote, c.api.GetSummary, req, func(w io.Writer, res *api.GetSummaryResponse) {
 		if show.Summary(w, res); !req.GetBackground() {
 			fmt.Fprintln(w, "Background changes are left out: --background counts them.")
+		}
+		if req.GetOrAtAsn() {
+			fmt.Fprintln(w, "An event that was surely in that AS, or at its border, counts with all its paths. Any other counts with those to that AS.")
 		}
 	})
 }

@@ -135,6 +135,8 @@ func (s *State) List(now route.Time) *api.ListAlertsResponse {
 	for _, w := range s.Windows {
 		if _, ends := w.Alarm(); now < ends {
 			res.NotBack = append(res.NotBack, w.Plan.Is)
+		} else if now.Sub(ends) <= keepAlerts && ends != 0 {
+			res.NotBackClosed = append(res.NotBackClosed, w.Plan.Is)
 		}
 	}
 	return res

@@ -11,11 +11,11 @@ import (
 // state is read before and after them. If it keeps moving, the reasons are left out rather than let them contradict it.
 func (s *Server) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (*api.ExplainPathResponse, error) {
 	const tries = 3
-	path, err := s.FindPath(ctx, req.GetVantagePoint(), req.GetDestination())
+	res, err := s.Service.ExplainPath(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	res, err := s.Service.ExplainPath(ctx, req)
+	path, err := s.FindPath(ctx, req.GetVantagePoint(), res.GetRoute().GetDestination())
 	for try := 0; try < tries && err == nil; try++ {
 		before := res
 		reasons, failed := s.askPlanner(ctx, &plannerQuestion{Path: path})

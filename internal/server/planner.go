@@ -80,7 +80,8 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 	progress := &lead.Progress{}
 	for start := time.Now(); time.Since(start) < traceWait; {
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
-		if connect.CodeOf(err) == connect.CodeNotFound && !strings.Contains(req.GetDestination(), "/") {
+		standIn := err == nil && res.GetDestination() != path.Dest.String()
+		if standIn || connect.CodeOf(err) == connect.CodeNotFound && !strings.Contains(req.GetDestination(), "/") {
 			return s.traceOnce(ctx, path)
 		} else if err != nil {
 			return nil, err

@@ -8,6 +8,6 @@
 
 **Fix.** The addresses that the table gives an AS count too. An exchange's address counts only if it is listed there.
 
-**Test.** `TestAnASHasTheAddressesThatTheTableOfNetworksGivesIt`.
+**Test.** `TestASearchKnowsAPlaceByAllItsNames`.
 
 **Cost.** None that was measured. No change of format.

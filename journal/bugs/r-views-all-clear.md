@@ -8,6 +8,6 @@
 
 **Fix.** Search reads the changes of up to 2,000 paths, the post-mortem has the gaps, and `destinations` takes an open event's prediction. The other three say what their figure is.
 
-**Test.** None yet, and they were not repeated in a browser.
+**Test.** `TestADestinationThatAnEventHasCutOffDoesNotAnswer`, `TestAnImpactWarnsOfARecentRepair` and, in a browser, `TestThePageIsAsSureAsTheAPI`. The first two have `TestASearchFindsAChangeThatMadeNoEvent` and `TestAPostMortemSaysWhatWasNotWatched`.
 
 **Cost.** Not measured.

@@ -6,6 +6,8 @@ import { link, pathLink, searchLink } from "./router";
 
 export const isAddress = (text: string) => /^(\d+\.\d+\.\d+\.\d+|[\da-f]*:[\da-f]*:[\da-f:.]*)$/i.test(text);
 
+export const isNumber = (text: string) => /^\d+$/.test(text);
+
 /** One spelling for each address. */
 export function canonical(address: string): string {
   try {
@@ -48,13 +50,21 @@ export const hopNamed = (ports: Interface[], text: string) =>
 
 export const mostPorts = 1000;
 
-/** A label may hold spaces, so only the lack of such a label shows that several things were meant. */
-export async function refuseSeveral(filter: Filter, call: CallOptions) {
+/** Reads text with the cluster's help: a bare number or name may be a label's value, and a label may hold spaces or be several. */
+export async function readFilter(text: string, call: CallOptions): Promise<Filter> {
+  const [filter, label] = [filterOf(text), filterOf(labelText(text))];
+  const picksAny = async (filter: Filter) => (await api.countPaths({ filter }, call)).paths > 0;
+  const isName = !!text && filter.vantagePoint === text;
+  const vantagePoint = isName && findNamed((await api.listVantagePoints({}, call)).vantagePoints, text)?.name;
+  if (vantagePoint) return { vantagePoint };
+  if (isName || isNumber(text)) return (await picksAny(label)) ? label : filter;
   const [key = "", value = ""] = Object.entries(filter.labels ?? {})[0] ?? [];
-  if (/\s/.test(key + value) && !(await api.countPaths({ filter }, call)).paths) {
-    const lack = `no path leads to the label "${key}" with the value "${value}"`;
-    throw new ConnectError(`${lack}. If you meant several things, give one thing at a time`, Code.InvalidArgument);
-  }
+  if (!/\s|,.*=/.test(key + value) || (await picksAny(filter))) return filter;
+  const parts = text.split(/[\s,]+(?=[^\s,=]+=)/);
+  const labels: Record<string, string> = Object.assign({}, ...parts.map((part) => filterOf(part).labels));
+  if (parts.length > 1 && Object.keys(labels).length === parts.length) return { labels };
+  const lack = `no path leads to the label "${key}" with the value "${value}"`;
+  throw new ConnectError(`${lack}. If you meant several things, give one thing at a time`, Code.InvalidArgument);
 }
 
 /** Where a search leads: straight to an event or a path if it names one. */
@@ -82,9 +92,8 @@ export async function narrowing(
   call: CallOptions,
 ): Promise<Narrowing> {
   if (text.startsWith(hopMark) && text !== hopMark) return { through: text.slice(hopMark.length) };
-  const filter = filterOf(text);
-  if (text && filter.vantagePoint === text) return byName(text, call);
-  await refuseSeveral(filter, call);
+  if (text && !isNumber(text) && filterOf(text).vantagePoint === text) return byName(text, call);
+  const filter = await readFilter(text, call);
   const isHop = isAddress(text) && !(await api.countPaths({ ...among, filter }, call)).paths;
   return isHop ? { through: text } : { filter };
 }

@@ -5,6 +5,7 @@ package digest
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -23,7 +24,7 @@ type Directory struct {
 func (dir Directory) labelsOf(m move) (names []string) {
 	for key, value := range dir.Labels(m.dest) {
 		if key != catalog.WeightLabel {
-			names = append(names, key+"="+value)
+			names = append(names, wire.FoldLabel(key+"="+value))
 		}
 	}
 	return names
@@ -102,7 +103,7 @@ func (s Sample) Describe(res *api.GetEventResponse, dir Directory) *api.Descript
 	all := s.Impact(e.GetTally().GetReported())
 	all.Weight = res.GetWeight()
 	return &api.Description{
-		AsOf: res.GetAsOf(), Event: e, Sampled: uint32(len(s)), All: all,
+		AsOf: res.GetAsOf(), Event: e, Sampled: uint32(len(s)), All: all, LeftOut: res.GetLeftOut(),
 		VantagePoints: s.impacts(res.GetTopVantagePoints(), vantagePointOf),
 		Origins:       s.impacts(res.GetTopOrigins(), dir.originOf),
 		Labels:        s.ByLabel(res.GetTopLabels(), dir),
@@ -131,7 +132,11 @@ func (s Sample) groups(namesOf func(move) []string) map[string]Sample {
 func (s Sample) impacts(shares []*api.Share, namesOf func(move) []string) []*api.Impact {
 	groups, out := s.groups(namesOf), make([]*api.Impact, len(shares))
 	for i, share := range shares {
-		out[i] = groups[share.GetName()].Impact(share.GetPaths())
+		group, exact := groups[share.GetName()]
+		if !exact && strings.Contains(share.GetName(), "=") {
+			group = groups[wire.FoldLabel(share.GetName())]
+		}
+		out[i] = group.Impact(share.GetPaths())
 		out[i].Name, out[i].Weight = share.GetName(), share.GetWeight()
 	}
 	return out

@@ -7,6 +7,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -42,8 +43,15 @@ func TestWhoWasHitIsWorkedOutAgainOnceTheirNamesChange(t *testing.T) {
 	list(2)
 }
 
+// busyHost has a path through any place.
+type busyHost struct{ *loneHost }
+
+func (busyHost) Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error) {
+	return &api.GetImpactResponse{Paths: 1}, nil
+}
+
 func TestARoutersPrivateAddressesAreNotLeftOut(t *testing.T) {
-	d := New(&loneHost{catalog: catalog.New()}, nil, nil)
+	d := New(busyHost{&loneHost{catalog: catalog.New()}}, nil, nil)
 	ports := []*api.Interface{{Address: "10.0.0.1", Router: "core1"}, {Address: "192.0.2.1", Router: "core1"}}
 	if _, err := d.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package oncall
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,10 +11,13 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
+
+const usualDetours = 10
 
 // GetImpact says what work on a link, port, router or neighbour would move.
 func (d *Desk) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*api.GetImpactResponse, error) {
@@ -28,7 +32,11 @@ func (d *Desk) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*api.G
 	if err != nil {
 		return nil, err
 	}
-	res, err := d.host.Crossing(ctx, place, req)
+	private := slices.IndexFunc(place.Hops, route.Addr.Local)
+	if private >= 0 && req.GetFilter().GetVantagePoint() == "" && !slices.ContainsFunc(place.Hops, notes.inventory.Listed) {
+		return nil, refuse(connect.CodeInvalidArgument, "%s is a private address, and may be another router at each vantage point: name one", place.Hops[private])
+	}
+	res, err := d.host.Crossing(ctx, place, notes.atWork(place, req), req)
 	if err != nil {
 		return nil, err
 	}
@@ -41,10 +49,31 @@ func (d *Desk) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*api.G
 		}
 	}
 	res.Detours = byRouter(res.GetDetours())
+	if top := int(cmp.Or(req.GetTop(), usualDetours)); len(res.Detours) > top {
+		res.Detours, res.MoreDetours = res.Detours[:top], uint32(len(res.Detours)-top)
+	}
+	if private >= 0 && req.GetFilter().GetVantagePoint() == "" {
+		res.Warnings = append(res.Warnings, fmt.Sprintf("Its private addresses, such as %s, are taken to be its own at every vantage point.", place.Hops[private]))
+	}
 	if res.GetPaths() == 0 {
 		res.Warnings = append(res.Warnings, "No route shows it. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
 	}
 	return res, nil
+}
+
+// atWork returns a test of whether a cause is at the place of some work.
+func (t territory) atWork(place border.Place, req *api.GetImpactRequest) func(*api.Cause) bool {
+	if as := req.GetNeighbourAsn(); as != 0 {
+		return func(c *api.Cause) bool {
+			return t.faultIn(alert.Area{ASNs: []uint32{as}}, c) && t.locality(c).GetSide() == api.Side_SIDE_BORDER
+		}
+	}
+	hops := wire.Addrs(place.Hops)
+	if t.inventory.Own(req.GetHop()) != nil { // a router is more than its ports
+		hops = []string{req.GetHop()}
+	}
+	area := t.inventory.area(hops...)
+	return func(c *api.Cause) bool { return t.faultIn(area, c) }
 }
 
 // byRouter joins the detours that differ only in the port by which their paths came to the last router that they kept.

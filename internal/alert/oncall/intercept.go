@@ -35,8 +35,8 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		if e, ok := res.Any().(*api.GetEventResponse); ok && e.GetEvent().GetEffect() != nil {
-			for _, shares := range []*[]*api.Share{&e.TopVantagePoints, &e.TopOrigins, &e.TopLabels} {
-				*shares = (*shares)[:min(top, len(*shares))]
+			if wire.CutRankings(e, top); top == 0 {
+				e.LeftOut = nil
 			}
 		}
 		return res, nil

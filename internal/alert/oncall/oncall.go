@@ -43,7 +43,7 @@ type Host interface {
 
 	// Trails returns the traces that paths had between two times, of which the second may be zero. It has none while an upgrade rolls.
 	Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error)
-	Crossing(context.Context, border.Place, *api.GetImpactRequest) (*api.GetImpactResponse, error)
+	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
 	Silent(context.Context) []int
 	Without(shards []int) Host

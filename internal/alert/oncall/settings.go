@@ -15,7 +15,7 @@ const (
 	alertsKey    = "alerts"
 	inventoryKey = "inventory"
 	progressKeys = "progress/"
-	networksKey  = catalog.NetworksKey
+	networksKey  = "networks"
 	qualityKey   = "quality"
 	heardKeys    = "heard/"
 	saidKeys     = "said/"

@@ -165,3 +165,23 @@ func TestOfTwoLinksInARowAWindowCoversTheGuessOrTheOneThatItsRouterSpokeOf(t *te
 		})
 	}
 }
+
+func TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded(t *testing.T) {
+	s := newScene(t)
+	if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}}); err != nil {
+		t.Fatal(err)
+	}
+	s.skip(time.Hour)
+	s.run(time.Minute)
+	state := s.state()
+	state.Conclude(alert.Config{}, "work", &api.Aftermath{At: wire.Stamp(s.now), Paths: 9})
+	if list := state.List(s.now.Add(16 * time.Minute)); len(list.GetNotBack()) != 0 || len(list.GetNotBackClosed()) != 1 {
+		t.Error("it has vanished from the alerts of the last hour")
+	}
+	for after, want := range map[time.Duration]string{time.Minute: "firing", 16 * time.Minute: "closed", 76 * time.Minute: "No alerts"} {
+		var out strings.Builder
+		if show.Alerts(&out, state.List(s.now.Add(after))); !strings.Contains(out.String(), want) {
+			t.Errorf("after %v the list reads %s", after, &out)
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
@@ -81,6 +82,9 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 		return nil, err
 	}
 	rounds, err := d.roundsOfSpan(ctx, search)
+	if err == nil && req.GetOrAtAsn() && req.GetFilter().GetAsn() != 0 {
+		rounds, err = d.withRoundsAtAS(ctx, search, rounds)
+	}
 	if err == nil {
 		err = d.addHarms(ctx, rounds, req, now, deadline)
 	}
@@ -140,6 +144,18 @@ func (d *Desk) roundsOfSpan(ctx context.Context, search *api.ListEventsRequest) 
 	return rounds, nil
 }
 
+// withRoundsAtAS counts whole the rounds that were surely at the filter's AS.
+func (d *Desk) withRoundsAtAS(ctx context.Context, search *api.ListEventsRequest, rounds []pastRound) ([]pastRound, error) {
+	search.OrAtAsn = true
+	there, err := d.roundsOfSpan(ctx, search)
+	there = slices.DeleteFunc(there, func(r pastRound) bool { return r.GetPresence() != api.Presence_PRESENCE_SURELY })
+	whole := map[harmKey]bool{}
+	for _, r := range there {
+		whole[harmKey{event: r.event.GetId(), round: r.GetNumber()}] = true
+	}
+	return append(slices.DeleteFunc(rounds, func(r pastRound) bool { return whole[harmKey{event: r.event.GetId(), round: r.GetNumber()}] }), there...), err
+}
+
 // addHarms starts on no further round after the deadline.
 func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSummaryRequest, now route.Time, deadline time.Time) error {
 	asked, err := d.keyOf(ctx, nil, req.GetFilter())
@@ -185,6 +201,10 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 }
 
 func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.GetSummaryRequest) (h roundHarm, err error) {
+	if r.Presence != nil {
+		req = proto.CloneOf(req)
+		req.Filter.Asn = 0
+	}
 	e := inRound(key.event, r)
 	sample, paths, err := d.sampleOf(ctx, e, req.GetFilter(), sampleSize, false)
 	if err == nil {
@@ -200,7 +220,7 @@ func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.G
 		groups := sample.OfLabels(d.directory())
 		for _, x := range res.GetTopLabels() {
 			if name, _, _ := strings.Cut(x.GetName(), "="); req.GetLabelKey() == "" || wire.LabelName(name) == wire.LabelName(req.GetLabelKey()) {
-				h.labels[x.GetName()] = spellOf(groups[x.GetName()], x.GetPaths())
+				h.labels[x.GetName()] = spellOf(groups[wire.FoldLabel(x.GetName())], x.GetPaths())
 			}
 		}
 	}
@@ -212,7 +232,7 @@ func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.G
 
 func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []*api.Toll) {
 	var all []digest.Spell
-	groups := map[string][]digest.Spell{}
+	groups, spelt := map[string][]digest.Spell{}, wire.Spellings{}
 	for _, r := range rounds {
 		spell := r.all
 		spell.Event, spell.From, spell.To = r.event.GetId(), wire.Time(r.GetBeganAt()), wire.Time(r.GetClosedAt())
@@ -230,7 +250,8 @@ func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []
 		case api.Grouping_GROUPING_LABEL:
 			for name, harm := range r.labels {
 				spell.Paths, spell.Phases, spell.Estimated = harm.Paths, harm.Phases, harm.Estimated
-				add(name)
+				spelt.Note(wire.FoldLabel(name), name)
+				add(wire.FoldLabel(name))
 			}
 		case api.Grouping_GROUPING_NEIGHBOUR:
 			spell.Unsure = !r.GetLocality().GetSure()
@@ -242,7 +263,7 @@ func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []
 	}
 	var rows []*api.Toll
 	for name, spells := range groups {
-		rows = append(rows, span.Toll(name, spells))
+		rows = append(rows, span.Toll(cmp.Or(spelt[name], name), spells))
 	}
 	moved := func(t *api.Toll) float64 { return t.GetReroutedPathMinutes() + t.GetUnknownPathMinutes() }
 	slices.SortFunc(rows, func(a, b *api.Toll) int {

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -29,7 +30,33 @@ func (r *resolver) through(req *api.ListPathsRequest) {
 		}
 		hops = append(hops, far...)
 	}
+	if req.GetFilter().GetVantagePoint() == "" && req.GetEventId() == 0 && req.GetAt() == nil {
+		hops = r.withoutIdleLoopbacks(hops)
+	}
 	req.Through = strings.Join(wire.Addrs(hops), ",")
+}
+
+// withoutIdleLoopbacks leaves out a router's private addresses, for which a vantage point would have to be named, if they are on no link and no route.
+func (r *resolver) withoutIdleLoopbacks(hops []route.Addr) []route.Addr {
+	var public, private []route.Addr
+	for _, hop := range hops {
+		switch name := strings.ToLower(r.inventory.Ports[hop].Name); {
+		case !hop.Local():
+			public = append(public, hop)
+		case name == "" || strings.HasPrefix(name, "lo") || r.inventory.Bits[hop] == hop.IP().BitLen():
+			private = append(private, hop)
+		default:
+			return hops
+		}
+	}
+	if len(public) == 0 || len(private) == 0 || r.err != nil {
+		return hops
+	}
+	var res *api.GetImpactResponse
+	if res, r.err = r.desk.host.Crossing(r.ctx, border.Place{Hops: private}, func(*api.Cause) bool { return false }, nil); res.GetPaths() > 0 {
+		return hops
+	}
+	return public
 }
 
 // farEnds returns those of a port's addresses. A guess counts if the inventory or the networks have it too, or routes reach it from the port's router.

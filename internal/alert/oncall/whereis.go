@@ -2,7 +2,10 @@ package oncall
 
 import (
 	"cmp"
+	"context"
 	"slices"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
@@ -18,6 +21,44 @@ func (t territory) faultIn(area alert.Area, c *api.Cause, suspects ...*api.Suspe
 	return !c.GetSure() && slices.ContainsFunc(suspects, func(s *api.Suspect) bool {
 		return slices.ContainsFunc(t.linkInto(route.Silent, addrOf(s)), area.Has)
 	})
+}
+
+// Presence returns a test of whether a cause is at a hop or, if that is empty, in an AS or at its border.
+func (d *Desk) Presence(ctx context.Context, hop string, as route.ASN) (func(*api.Cause, ...*api.Suspect) api.Presence, error) {
+	inv, _, err := d.readInventory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t, area := d.annotator().territory, alert.Area{ASNs: []uint32{uint32(as)}}
+	if hop != "" {
+		if _, err := wire.ParsePrefix(hop); err != nil && inv.Own(hop) == nil {
+			return nil, refuse(connect.CodeInvalidArgument, "%q is not an address, a prefix or a name in the inventory", hop)
+		}
+		area = inv.area(hop)
+	}
+	return func(c *api.Cause, suspects ...*api.Suspect) api.Presence {
+		switch {
+		case !t.faultIn(area, c, suspects...):
+			return api.Presence_PRESENCE_UNSPECIFIED
+		case !slices.ContainsFunc(t.surePlacesOf(c), area.Has):
+			return api.Presence_PRESENCE_PERHAPS
+		}
+		return api.Presence_PRESENCE_SURELY
+	}, nil
+}
+
+// surePlacesOf leaves out the owners that are guessed, and the ends of a change in the routes to an origin, which are only where it shows.
+func (t territory) surePlacesOf(c *api.Cause) (places []alert.Place) {
+	if !c.GetSure() {
+		return nil
+	} else if c.GetKind() == api.CauseKind_CAUSE_KIND_ORIGIN {
+		return t.networksOf(c)
+	}
+	near, far := t.sidesOf(c)
+	return append(t.placesOf(c), slices.DeleteFunc(t.networksOf(c), func(p alert.Place) bool {
+		known := owner{as: route.ASN(p.AS)}
+		return !slices.Contains(c.GetAsns(), p.AS) && near != known && far != known
+	})...)
 }
 
 // concerns reports whether a fault is where a rule looks. One that cannot be placed may be, and must not go untold.

@@ -193,9 +193,9 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 		t.row("First seen", c.GetVantagePoint()+" to "+c.GetDestination()+", "+difference(c))
 	}
 	t.Flush()
-	shares(w, "LABEL", r.GetTopLabels())
-	shares(w, "ORIGIN", r.GetTopOrigins())
-	shares(w, "VANTAGE POINT", r.GetTopVantagePoints())
+	shares(w, "LABEL", r.GetTopLabels(), r.GetLeftOut().GetLabels())
+	shares(w, "ORIGIN", r.GetTopOrigins(), r.GetLeftOut().GetOrigins())
+	shares(w, "VANTAGE POINT", r.GetTopVantagePoints(), r.GetLeftOut().GetVantagePoints())
 	fmt.Fprintln(w)
 	States(w, tally.GetStates(), tally.GetTotal())
 	if r.GetWatched().GetPaths() > 0 {
@@ -217,7 +217,7 @@ func States(w io.Writer, counts map[string]uint32, total uint32) {
 	t.Flush()
 }
 
-func shares(w io.Writer, heading string, top []*api.Share) {
+func shares(w io.Writer, heading string, top []*api.Share, more uint32) {
 	if len(top) == 0 {
 		return
 	}
@@ -231,4 +231,11 @@ func shares(w io.Writer, heading string, top []*api.Share) {
 		t.row([]any{s.GetName(), Number(s.GetPaths()), strconv.FormatFloat(s.GetWeight(), 'f', -1, 32)}[:columns]...)
 	}
 	t.Flush()
+	leftOut(w, more)
+}
+
+func leftOut(w io.Writer, rows uint32) {
+	if rows > 0 {
+		fmt.Fprintf(w, "Rows left out: %s. Use --top.\n", Number(rows))
+	}
 }

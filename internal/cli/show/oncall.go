@@ -11,12 +11,15 @@ import (
 
 // Alerts writes the alerts, and the receivers that are behind.
 func Alerts(w io.Writer, list *api.ListAlertsResponse) {
-	if len(list.GetAlerts())+len(list.GetNotBack())+len(list.GetDegraded()) == 0 {
+	if len(list.GetAlerts())+len(list.GetNotBack())+len(list.GetNotBackClosed())+len(list.GetDegraded()) == 0 {
 		fmt.Fprintln(w, "No alerts in the last hour.")
 	} else {
 		t := newTable(w, "STATE", "OPENED", "RULES", "SUMMARY")
 		for _, window := range list.GetNotBack() {
 			t.row("firing", When(window.GetEnd()), "PathsNotBack", Aftermath(window))
+		}
+		for _, window := range list.GetNotBackClosed() {
+			t.row("closed", When(window.GetEnd()), "PathsNotBack", Aftermath(window))
 		}
 		for _, d := range list.GetDegraded() {
 			t.row(either(d.GetEndedAt() == nil, "firing", "closed"), When(d.GetAlertedAt()), strings.Join(d.GetRules(), ","), d.GetSummary())

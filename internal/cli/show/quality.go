@@ -56,9 +56,7 @@ func Quality(w io.Writer, r *api.GetQualityResponse) {
 	}
 	t.Flush()
 	fmt.Fprintln(w, "\n\"Here\" marks the link at which it arises, and \"raised\" one whose probes met it somewhere. A dash is too little evidence.")
-	if n := r.GetMoreRows(); n > 0 {
-		fmt.Fprintf(w, "Rows left out: %s. Use --top.\n", Number(n))
-	}
+	leftOut(w, r.GetMoreRows())
 	if r.GetPartialMinutes() > 0 {
 		fmt.Fprintln(w, "A minute marked (part) lacks some probes, since a shard changed its leader or did not answer.")
 	}

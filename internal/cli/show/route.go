@@ -171,6 +171,7 @@ func difference(c *api.Change) string {
 
 // History writes a path's first route, and then how each later one differs.
 func History(w io.Writer, h *api.GetHistoryResponse) {
+	standIn(w, h.GetDestination())
 	t, changes := newTable(w, "MEASURED", "CAUSE", "ROUTE OR CHANGE"), 0
 	for _, c := range h.GetChanges() {
 		t.row(When(c.GetRoute().GetMeasuredAt()), cause(c), difference(c))
@@ -202,6 +203,7 @@ func Change(w io.Writer, c *api.Change) {
 
 // Diff writes two routes side by side, lined up at the hops that they share.
 func Diff(w io.Writer, d *api.DiffRoutesResponse) {
+	standIn(w, d.GetDestination())
 	t := newTable(w, " ", When(d.GetOldRoute().GetMeasuredAt()), When(d.GetNewRoute().GetMeasuredAt()))
 	before, after := namedHops(d.GetOldRoute()), namedHops(d.GetNewRoute())
 	i, j := 0, 0
@@ -253,4 +255,10 @@ func Why(w io.Writer, e *api.ExplainPathResponse) {
 		fmt.Fprintln(w, reason)
 	}
 	footer(w, e.GetAsOf())
+}
+
+func standIn(w io.Writer, destination string) {
+	if destination != "" {
+		fmt.Fprintf(w, "This is the path to %s, which is probed for that address's prefix.\n\n", destination)
+	}
 }

@@ -54,16 +54,14 @@ func Summary(w io.Writer, r *api.GetSummaryResponse) {
 		t.Flush()
 		fmt.Fprintln(w)
 	}
-	if n := r.GetMoreRows(); n > 0 {
-		fmt.Fprintf(w, "Rows left out: %s. Use --top.\n", Number(n))
-	}
+	leftOut(w, r.GetMoreRows())
 	if n := all.GetNotUndone(); n > 0 {
 		fmt.Fprintf(w, "Events that ended without being undone, and count only until then: %s.\n", Number(n))
 	}
 	if all.GetEstimated() {
 		fmt.Fprintln(w, "These are estimates: paths that were not traced in every stage are taken to have fared like those that were.")
 	}
-	if Watched(w, r.GetWatched()); r.GetWatched().GetPaths() == 0 {
+	if Watched(w, r.GetWatched()); r.GetWatched().GetPaths() == 0 && all.GetEvents() == 0 {
 		fmt.Fprintln(w, "No tracked path matches, so nothing could have been seen.")
 	}
 	footer(w, r.GetAsOf())

@@ -35,9 +35,10 @@ func Work(w io.Writer, r *api.GetImpactResponse) {
 				dash(address(d.GetFrom())), either(d.GetCutOff(), "none: cut off", cmp.Or(strings.Join(via, ", "), "by hops that do not show")))
 		}
 		t.Flush()
+		leftOut(w, r.GetMoreDetours())
 	}
-	shares(w, "LABEL", r.GetTopLabels())
-	shares(w, "ORIGIN", r.GetTopOrigins())
-	shares(w, "VANTAGE POINT", r.GetTopVantagePoints())
+	shares(w, "LABEL", r.GetTopLabels(), r.GetLeftOut().GetLabels())
+	shares(w, "ORIGIN", r.GetTopOrigins(), r.GetLeftOut().GetOrigins())
+	shares(w, "VANTAGE POINT", r.GetTopVantagePoints(), r.GetLeftOut().GetVantagePoints())
 	footer(w, r.GetAsOf())
 }

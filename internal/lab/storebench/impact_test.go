@@ -57,7 +57,7 @@ func BenchmarkImpact(b *testing.B) {
 	busiest := slices.MaxFunc(slices.Collect(maps.Keys(borders)), func(a, b [2]route.ASN) int { return borders[a] - borders[b] })
 	for name, place := range map[string]border.Place{"hops": router, "neighbour": {Neighbour: busiest[1], Owners: border.Owners{Own: busiest[:1]}}} {
 		began := time.Now()
-		res := must(query.New(still).Crossing(b.Context(), place, &api.GetImpactRequest{}))
+		res := must(query.New(still).Crossing(b.Context(), place, func(*api.Cause) bool { return false }, &api.GetImpactRequest{}))
 		f.reportTime(name+"-s", time.Since(began))
 		b.ReportMetric(float64(res.GetPaths()), name+"-paths")
 	}

@@ -33,7 +33,8 @@ type changesQuestion struct {
 
 // ListChanges returns a page of the changes in a span of time.
 func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) (*api.ListChangesResponse, error) {
-	f, err := parseFilter(req.GetFilter())
+	a, res := s.begin(ctx), &api.ListChangesResponse{}
+	f, err := a.parseFilter(req.GetFilter())
 	vp := cmp.Or(route.VP(req.GetVantagePoint()), f.VP)
 	if f.VP = cmp.Or(f.VP, vp); err != nil || f.VP != vp {
 		return nil, cmp.Or(err, invalid("the request and its filter name different vantage points"))
@@ -43,7 +44,6 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 		Labels: req.GetLabels(),
 	}
 	q.Resume, _ = wire.ParsePlace(req.GetPageToken())
-	a, res := s.begin(ctx), &api.ListChangesResponse{}
 	next, err := a.turnPage(req, a.shardsOf(f.VP), func(page pageQuestion) (int, string, error) {
 		q.Page = page
 		part, err := changesOp.ask(a, page.From.Shard, &q)

@@ -49,7 +49,7 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	case len(req.GetOnly()) > largestPage:
 		return c, invalid("at most %d paths can be named, not %d", largestPage, len(req.GetOnly()))
 	}
-	if c.Filter, err = parseFilter(req.GetFilter()); err != nil {
+	if c.Filter, err = a.parseFilter(req.GetFilter()); err != nil {
 		return c, err
 	}
 	if c.States, err = parseStates(req.GetStates()); err != nil {
@@ -67,7 +67,7 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 		c.Event = new(*e)
 		c.Event.Evidence = nil // only the pool reads it, and a choice may be forwarded
 	case req.GetZonesOf() != nil:
-		c.Zones, err = askPath(a, ruleOp, req.GetZonesOf(), pathQuestion{To: instant(req.GetZonesOf().GetAt())})
+		c.Zones, err = askPath(a, ruleOp, req.GetZonesOf(), &pathQuestion{To: instant(req.GetZonesOf().GetAt())})
 	}
 	if err == nil && req.GetThrough() != "" {
 		c.Through, err = parseHops(req.GetThrough(), c.Filter.VP)

@@ -153,8 +153,9 @@ func (s *Service) ListDestinations(ctx context.Context, req *api.ListDestination
 
 func (s *Service) readDestinations(ctx context.Context, req *api.ListDestinationsRequest) (*api.ListDestinationsResponse, error) {
 	size, errSize := pageSize(req.GetPageSize(), usualPage, largestPage)
-	f, errFilter := parseFilter(req.GetFilter())
-	a, q := s.begin(ctx), &destinationsQuestion{Filter: f, Size: size + 1}
+	a := s.begin(ctx)
+	f, errFilter := a.parseFilter(req.GetFilter())
+	q := &destinationsQuestion{Filter: f, Size: size + 1}
 	if q.From, _ = route.ParseAddr(req.GetPageToken()); req.GetPageToken() != "" && !q.From.Answers() {
 		return nil, errToken
 	} else if err := cmp.Or(errSize, errFilter); err != nil {

@@ -105,18 +105,9 @@ func (r *read) recall(place *border.Place, sets map[route.VP]*roaring.Bitmap) (s
 	return sample, err
 }
 
-// causeAt reports whether a cause is at a place.
-func causeAt(place *border.Place, c event.Cause) bool {
-	if c.Kind == event.RouterCause || c.Port().Answers() && len(place.Hops) > 0 {
-		return len(c.Ends) > 0 && slices.Contains(place.Hops, c.Ends[len(c.Ends)-1])
-	}
-	return place.Neighbour != 0 && (place.Owners.Of(c.Port()) == place.Neighbour || slices.Contains(c.ASes, place.Neighbour)) &&
-		slices.ContainsFunc(c.Ends, func(end route.Addr) bool { return place.SideOf(end) == border.Near })
-}
-
 // roundsAt returns the latest rounds whose cause is at a place or else beside it, or whose paths left it, and an event that is going on anywhere, if there is one.
-func (a *answer) roundsAt(place *border.Place) (rounds []*event.Event, open event.ID, err error) {
-	next := event.ID(math.MaxUint64)
+func (a *answer) roundsAt(place *border.Place, at func(*api.Cause) bool) (rounds []*event.Event, open event.ID, err error) {
+	next, origins := event.ID(math.MaxUint64), place.Owners.Origins
 	touches := func(end route.Addr) bool { return slices.Contains(place.Hops, end) }
 	var beside []*event.Event
 	for scanned := 0; next != 0 && scanned < mostEventsScanned; {
@@ -130,8 +121,8 @@ func (a *answer) roundsAt(place *border.Place) (rounds []*event.Event, open even
 			}
 			// A cause may be a wrong guess, such as the link that the paths went to.
 			left := slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return touches(l.Hop) })
-			for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
-				if then := inRound(e, number); then != nil && causeAt(place, then.Cause) {
+			for _, r := range eventMessage(e, origins).GetRounds() {
+				if then := inRound(e, int(r.GetNumber())); then != nil && at(r.GetCause()) {
 					rounds = append(rounds, then)
 				} else if then != nil && (left || slices.ContainsFunc(then.Cause.Ends, touches)) {
 					beside = append(beside, then)
@@ -148,10 +139,10 @@ func (a *answer) roundsAt(place *border.Place) (rounds []*event.Event, open even
 }
 
 // recallRounds adds what rounds know of a sample. Most paths of a large one are never traced, so their histories lack it.
-func (a *answer) recallRounds(place *border.Place, rounds []*event.Event, only route.VP, sample []recalled) error {
+func (a *answer) recallRounds(place *border.Place, at func(*api.Cause) bool, rounds []*event.Event, only route.VP, sample []recalled) error {
 	for _, e := range rounds {
 		req := &api.ListPathsRequest{EventId: uint64(e.ID), Round: uint32(e.Round), Routes: true, PageSize: largestPage, Filter: &api.PathFilter{VantagePoint: string(only)}}
-		asked := map[Path]*recalled{}
+		asked, there := map[Path]*recalled{}, at(eventMessage(e, place.Owners.Origins).GetCause())
 		for i, p := range sample {
 			if p.Seen < e.Began && len(asked) < largestPage {
 				asked[p.Path], req.Only = &sample[i], append(req.Only, &api.PathKey{VantagePoint: string(p.VP), Destination: p.Dest.String()})
@@ -166,7 +157,7 @@ func (a *answer) recallRounds(place *border.Place, rounds []*event.Event, only r
 				name, _ := ParsePath(moved.GetVantagePoint(), moved.GetDestination()) // all three have just been spelt
 				old, _ := wire.ParseTrace(moved.GetOldRoute())
 				next, _ := wire.ParseTrace(moved.GetNewRoute())
-				if p := asked[name]; (!next.Route.Stop.Broken() || causeAt(place, e.Cause)) && p.take(place, old.Route, next.Route) {
+				if p := asked[name]; (!next.Route.Stop.Broken() || there) && p.take(place, old.Route, next.Route) {
 					p.Seen, p.Event, p.Measured = e.Began, e.ID, !moved.GetNewRoute().GetPredicted()
 				}
 			}
@@ -177,7 +168,7 @@ func (a *answer) recallRounds(place *border.Place, rounds []*event.Event, only r
 }
 
 // sumDetours scales a sample up to the answer's paths.
-func sumDetours(res *api.GetImpactResponse, sample []recalled, origins *asn.Table, top int) {
+func sumDetours(res *api.GetImpactResponse, sample []recalled, origins *asn.Table) {
 	type way struct {
 		latest          recalled
 		paths, measured float64
@@ -210,5 +201,4 @@ func sumDetours(res *api.GetImpactResponse, sample []recalled, origins *asn.Tabl
 		res.Detours = append(res.Detours, d)
 	}
 	slices.SortStableFunc(res.Detours, func(a, b *api.Detour) int { return cmp.Compare(b.GetPaths(), a.GetPaths()) })
-	res.Detours = res.Detours[:min(len(res.Detours), top)]
 }

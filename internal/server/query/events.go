@@ -92,7 +92,7 @@ func suspects(addrs []route.Addr, origins *asn.Table) (out []*api.Suspect) {
 // GetEvent returns one event.
 func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.GetEventResponse, error) {
 	a := s.begin(ctx)
-	f, err := parseFilter(req.GetFilter())
+	f, err := a.parseFilter(req.GetFilter())
 	if err != nil {
 		return nil, err
 	}

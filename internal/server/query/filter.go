@@ -26,13 +26,15 @@ type filter struct {
 	VPLabels map[string]string
 }
 
-func parseFilter(f *api.PathFilter) (filter, error) {
+func (a *answer) parseFilter(f *api.PathFilter) (filter, error) {
 	out := filter{VP: route.VP(f.GetVantagePoint()), AS: route.ASN(f.GetAsn()), Labels: f.GetLabels(), VPLabels: f.GetVantagePointLabels()}
 	if f.GetPrefix() != "" {
 		var err error
 		if out.Prefix, err = wire.ParsePrefix(f.GetPrefix()); err != nil {
 			return out, invalid("%w", err)
 		}
+		out.Prefix, err = a.standIn(out.VP, out.Prefix)
+		return out, err
 	}
 	return out, nil
 }

@@ -20,11 +20,12 @@ func (s *Service) GetHistory(ctx context.Context, req *api.GetHistoryRequest) (*
 		return nil, err
 	}
 	a := s.begin(ctx)
-	res, err := askPath(a, historyOp, req, pathQuestion{From: instant(req.GetSince()), To: instant(req.GetUntil()), Limit: limit})
+	q := &pathQuestion{From: instant(req.GetSince()), To: instant(req.GetUntil()), Limit: limit}
+	res, err := askPath(a, historyOp, req, q)
 	if err != nil {
 		return nil, err
 	}
-	res.AsOf = a.asOf()
+	res.AsOf, res.Destination = a.asOf(), q.standIn
 	return res, nil
 }
 
@@ -89,11 +90,12 @@ func (s *Service) change(path Path, step shard.Step) (*api.Change, error) {
 // DiffRoutes compares a path's routes at two times.
 func (s *Service) DiffRoutes(ctx context.Context, req *api.DiffRoutesRequest) (*api.DiffRoutesResponse, error) {
 	a := s.begin(ctx)
-	res, err := askPath(a, diffOp, req, pathQuestion{From: instant(req.GetFrom()), To: instant(req.GetTo())})
+	q := &pathQuestion{From: instant(req.GetFrom()), To: instant(req.GetTo())}
+	res, err := askPath(a, diffOp, req, q)
 	if err != nil {
 		return nil, err
 	}
-	res.AsOf = a.asOf()
+	res.AsOf, res.Destination = a.asOf(), q.standIn
 	return res, nil
 }
 

@@ -34,19 +34,14 @@ type impactPart struct {
 	Unrouted uint64
 }
 
-// Crossing returns the paths that cross a place, with the ways around it that they have been seen to take.
-func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.GetImpactRequest) (*api.GetImpactResponse, error) {
+// Crossing returns the paths that cross a place, with the ways around it that they have been seen to take. at says whether a cause is there.
+func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api.Cause) bool, req *api.GetImpactRequest) (*api.GetImpactResponse, error) {
 	top, errTop := pageSize(req.GetTop(), 10, 1000)
-	f, err := parseFilter(req.GetFilter())
+	a := s.begin(ctx)
+	f, err := a.parseFilter(req.GetFilter())
 	if err = cmp.Or(errTop, err); err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(place.Hops, route.Addr.Local); i >= 0 {
-		if _, err := parseHops(place.Hops[i].String(), f.VP); err != nil {
-			return nil, err
-		}
-	}
-	a := s.begin(ctx)
 	done, err := a.roomToRank(math.MaxInt)
 	if err != nil {
 		return nil, err
@@ -68,15 +63,15 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, req *api.Get
 	}
 	rankAll(all, top, ranks)
 	res.Weight, res.TopLabels, res.TopOrigins, res.TopVantagePoints = ranks.Weight, ranks.TopLabels, ranks.TopOrigins, ranks.TopVantagePoints
-	place.Owners.Origins = a.origins()
-	rounds, open, err := a.roundsAt(&place)
+	res.LeftOut, place.Owners.Origins = ranks.LeftOut, a.origins()
+	rounds, open, err := a.roundsAt(&place, at)
 	if err == nil {
-		err = a.recallRounds(&place, rounds, f.VP, sample)
+		err = a.recallRounds(&place, at, rounds, f.VP, sample)
 	}
 	if err != nil {
 		return nil, err
 	}
-	sumDetours(res, sample, place.Owners.Origins, top)
+	sumDetours(res, sample, place.Owners.Origins)
 	if unrouted > 0 {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Paths that have no route yet, and are not counted: %d.", unrouted))
 	}

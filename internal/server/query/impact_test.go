@@ -28,11 +28,11 @@ func TestImpactCountsWhatCrossesAPlaceAndRecallsItsDetours(t *testing.T) {
 		away(4, via(east, 4))
 		away(4, via(bypass, 4))
 		away(6, route.Route{Hops: []route.Addr{gateway}, Stop: route.Unreachable})
-		res := must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{west}}, &api.GetImpactRequest{Filter: &api.PathFilter{VantagePoint: "vp0"}}))
+		res := must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{west}}, nowhere, &api.GetImpactRequest{Filter: &api.PathFilter{VantagePoint: "vp0"}}))
 		want(t, "paths, rerouted, cut off, unknown", fmt.Sprint(res.Paths, res.Rerouted, res.CutOff, res.Unknown), "200 2 0 198")
 		want(t, "detour", res.Detours[0].Via[0].Address, bypass.String())
 
-		res = must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{edge}}, &api.GetImpactRequest{}))
+		res = must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{edge}}, nowhere, &api.GetImpactRequest{}))
 		want(t, "all", fmt.Sprint(res.Paths, res.Unknown, len(res.Detours), res.TopLabels[0].Paths), "2000 2000 0 5")
 	})
 }
@@ -69,7 +69,7 @@ func TestTheIndexFindsThePathsWhoseRoutesCrossABorder(t *testing.T) {
 				crossing++
 			}
 		}
-		want(t, fmt.Sprint(place.Owners.Told), must(s.Crossing(t.Context(), place, &api.GetImpactRequest{})).GetPaths(), crossing)
+		want(t, fmt.Sprint(place.Owners.Told), must(s.Crossing(t.Context(), place, nowhere, &api.GetImpactRequest{})).GetPaths(), crossing)
 	}
 }
 
@@ -79,9 +79,12 @@ func TestImpactRecallsARoundWhoseCauseWasGuessedWrong(t *testing.T) {
 	rerouted := func(guess route.Addr) uint32 {
 		e.Cause = event.Cause{Kind: event.LinkCause, Ends: []route.Addr{gateway, guess}}
 		w.put(e)
-		return must(query.New(w.still()).Crossing(t.Context(), border.Place{Hops: []route.Addr{west}}, &api.GetImpactRequest{})).GetRerouted()
+		at := func(*api.Cause) bool { return guess == west }
+		return must(query.New(w.still()).Crossing(t.Context(), border.Place{Hops: []route.Addr{west}}, at, &api.GetImpactRequest{})).GetRerouted()
 	}
 	if right, wrong := rerouted(west), rerouted(bypass); right == 0 || wrong != right {
 		t.Errorf("%d paths have a detour after a wrong guess, and %d after a right one", wrong, right)
 	}
 }
+
+func nowhere(*api.Cause) bool { return false }

@@ -38,7 +38,7 @@ func TestCallersRankingsWaitForRoomAndTheServersOwnDoNot(t *testing.T) {
 		s := query.New(w.still())
 		rank := func(ctx context.Context) [2]error {
 			_, errEvent := s.GetEvent(ctx, &api.GetEventRequest{Id: 1, Top: 5})
-			_, errImpact := s.Crossing(ctx, border.Place{Hops: []route.Addr{west}}, &api.GetImpactRequest{})
+			_, errImpact := s.Crossing(ctx, border.Place{Hops: []route.Addr{west}}, nowhere, &api.GetImpactRequest{})
 			return [2]error{errEvent, errImpact}
 		}
 		room.New().Wrap(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -51,7 +51,9 @@ type Store interface {
 
 // Service has the reading methods of the public API. It is safe for concurrent use.
 type Service struct {
-	store Store
+	// Places must be set before events are listed by their place.
+	Places Places
+	store  Store
 	// slots bounds the cores that long answers take, which leaves the rest to probers and short answers.
 	slots chan struct{}
 	// updateBytes is smaller in tests.

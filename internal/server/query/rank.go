@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/room"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -86,28 +87,31 @@ func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventRespon
 }
 
 func rankAll(parts []*victims, top int, res *api.GetEventResponse) {
-	ranked := func(of func(*victims) loads[string]) (shares []*api.Share) {
-		sum := loads[string]{}
+	ranked := func(of func(*victims) loads[string], fold func(string) string) (shares []*api.Share) {
+		sum, spelt := loads[string]{}, wire.Spellings{}
 		for _, part := range parts {
 			for name, l := range of(part) {
-				sum.add(name, l)
+				key := fold(name)
+				sum.add(key, l)
+				spelt.Note(key, name)
 			}
 		}
 		for _, name := range slices.SortedFunc(maps.Keys(sum), func(a, b string) int {
 			return cmp.Or(cmp.Compare(sum[b].Weight, sum[a].Weight), cmp.Compare(sum[b].Paths, sum[a].Paths), cmp.Compare(a, b))
 		}) {
-			shares = append(shares, &api.Share{Name: name, Paths: sum[name].Paths, Weight: sum[name].Weight})
+			shares = append(shares, &api.Share{Name: spelt[name], Paths: sum[name].Paths, Weight: sum[name].Weight})
 		}
 		return shares
 	}
-	first := func(shares []*api.Share) []*api.Share { return shares[:min(top, len(shares))] }
-	vps := ranked(func(v *victims) loads[string] { return v.VPs })
+	exactly := func(name string) string { return name }
+	vps := ranked(func(v *victims) loads[string] { return v.VPs }, exactly)
 	for _, vp := range vps {
 		res.Weight += vp.GetWeight()
 	}
-	res.TopVantagePoints = first(vps)
-	res.TopOrigins = first(ranked(func(v *victims) loads[string] { return v.Origins }))
-	res.TopLabels = first(ranked(func(v *victims) loads[string] { return v.Labels }))
+	origins := ranked(func(v *victims) loads[string] { return v.Origins }, exactly)
+	labels := ranked(func(v *victims) loads[string] { return v.Labels }, wire.FoldLabel)
+	res.TopVantagePoints, res.TopOrigins, res.TopLabels = vps, origins, labels
+	wire.CutRankings(res, top)
 }
 
 // victimsOp takes time for the event's paths alone, however many destinations the shard has.

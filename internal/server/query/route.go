@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
@@ -45,6 +47,8 @@ type pathQuestion struct {
 	Path
 	From, To route.Time
 	Limit    int
+	// standIn spells the destination, if that is not the one that was asked for.
+	standIn *string
 }
 
 type pathRequest interface {
@@ -52,12 +56,20 @@ type pathRequest interface {
 	GetDestination() string
 }
 
-// askPath puts a question to the shard of the path that req names.
-func askPath[Res any](a *answer, o op[pathQuestion, Res], req pathRequest, q pathQuestion) (_ *Res, err error) {
+// askPath puts a question to the shard of the path that req names, or that stands in for it. It fills in the question's path.
+func askPath[Res any](a *answer, o op[pathQuestion, Res], req pathRequest, q *pathQuestion) (res *Res, err error) {
 	if q.Path, err = a.FindPath(a.ctx, req.GetVantagePoint(), req.GetDestination()); err != nil {
 		return nil, err
 	}
-	return o.ask(a, a.shardOf(q.VP), &q)
+	if res, err = o.ask(a, a.shardOf(q.VP), q); connect.CodeOf(err) != connect.CodeNotFound {
+		return res, err
+	}
+	probed, failed := a.standIn(q.VP, target.BareRow(q.Dest).Prefix)
+	if probed.Addr() == q.Dest.IP() {
+		return nil, cmp.Or(failed, err)
+	}
+	q.Dest, q.standIn = route.AddrOf(probed.Addr()), new(probed.Addr().String())
+	return o.ask(a, a.shardOf(q.VP), q)
 }
 
 // heldPath is a path of a shard that is being held still.
@@ -99,7 +111,7 @@ func (p heldPath) tracked() bool { return p.vp.Routes.Tracked().Contains(uint32(
 // GetRoute returns a path's route, now or at a past time.
 func (s *Service) GetRoute(ctx context.Context, req *api.GetRouteRequest) (*api.GetRouteResponse, error) {
 	a := s.begin(ctx)
-	res, err := askPath(a, routeOp, req, pathQuestion{To: instant(req.GetAt())})
+	res, err := askPath(a, routeOp, req, &pathQuestion{To: instant(req.GetAt())})
 	if err != nil {
 		return nil, err
 	}
@@ -220,7 +232,7 @@ func predictedDetails(guess shard.Served, before route.Route, origins *asn.Table
 // ExplainPath returns a path's route and its place in each open event. Only a shard's leader can add the reasons.
 func (s *Service) ExplainPath(ctx context.Context, req *api.ExplainPathRequest) (*api.ExplainPathResponse, error) {
 	a := s.begin(ctx)
-	res, err := askPath(a, explainOp, req, pathQuestion{})
+	res, err := askPath(a, explainOp, req, &pathQuestion{})
 	if err != nil {
 		return nil, err
 	}

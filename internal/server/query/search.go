@@ -36,20 +36,20 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 		return nil, err
 	}
 	q := search{since: instant(req.GetSince()), until: instant(req.GetUntil()), least: req.GetMinPaths()}
-	if q.filter, err = parseFilter(req.GetFilter()); err != nil {
+	a, res := s.begin(ctx), &api.ListEventsResponse{}
+	if q.filter, err = a.parseFilter(req.GetFilter()); err != nil {
 		return nil, err
 	}
 	if !q.filter.empty() {
 		q.least = max(q.least, 1)
 	}
-	a, res := s.begin(ctx), &api.ListEventsResponse{}
 	next := event.ID(math.MaxUint64)
 	if err := parseToken(req.GetPageToken(), &next); err != nil {
 		return nil, err
 	}
-	find := a.hits
-	if req.GetOrAtAsn() && q.filter.AS != 0 {
-		find = a.hitsOrAtAS
+	find, err := a.finderFor(req)
+	if err != nil {
+		return nil, err
 	}
 	var rest []*event.Event
 	// It looks one hit past the page, so that a list which is whole does not seem cut.

@@ -49,6 +49,24 @@ func (a *answer) targetsOf(rows ...target.Row) (dests []route.Addr, err error) {
 	return dests, nil
 }
 
+// standIn returns the target of the listed prefix around some addresses, if none of them has been a destination, and otherwise those addresses.
+// The vantage point may be empty.
+func (a *answer) standIn(vp route.VP, asked netip.Prefix) (netip.Prefix, error) {
+	if err := a.freshCatalog(); err != nil {
+		return asked, err
+	}
+	var probed route.Addr
+	a.store.Catalog(func(c *catalog.State) { _, probed = c.Targets().Around(route.AddrOf(asked.Addr())) })
+	if !probed.Answers() || asked.Contains(probed.IP()) {
+		return asked, nil
+	}
+	own, err := a.watched(filter{VP: vp, Prefix: asked}, 0, 0)
+	if err != nil || own.GetPaths() > 0 {
+		return asked, err
+	}
+	return target.BareRow(probed).Prefix, nil
+}
+
 // nearest returns a tracked destination that may stand for an address. That is the target of the listed prefix around it,
 // or else a close one that is not known to be in another prefix.
 func (r *read) nearest(s *shard.State, vp *shard.VantagePoint, addr route.Addr) (near route.Addr, found bool) {

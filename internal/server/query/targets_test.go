@@ -22,8 +22,13 @@ func TestOnlyItsOwnPrefixStandsForAnAddress(t *testing.T) {
 		}
 		w.follow(w.cat.Do(&catalog.Entry{Listing: listing}).Edit)
 		for address, nearest := range map[string]string{"203.0.1.250": "203.0.1.129", "203.0.1.200": "", "203.0.200.1": ""} {
+			found := ""
+			for _, p := range listAll(s, &api.ListPathsRequest{Filter: &api.PathFilter{VantagePoint: "vp0", Prefix: address}}) {
+				found += p.GetDestination()
+			}
+			want(t, address, found, nearest)
 			none := must(s.ListEvents(t.Context(), &api.ListEventsRequest{Filter: &api.PathFilter{Prefix: address}}))
-			want(t, address, none.GetCoverage().GetNearest(), nearest)
+			want(t, address, none.GetCoverage().GetNearest(), "")
 		}
 		want(t, "a prefix's path", must(s.FindPath(t.Context(), "vp0", "198.18.0.0/16")).Dest.String(), "198.18.1.1")
 	})

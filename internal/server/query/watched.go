@@ -163,13 +163,21 @@ func watchedMessage(since, until route.Time, vps []watchedVP) *api.Watched {
 }
 
 // startWithHistory returns when the first of some vantage points' histories begins, and cuts their losses to that.
+// Shards begin theirs moments apart, so of those that begin with the first, the last counts.
 func startWithHistory(vps []watchedVP, until route.Time) route.Time {
-	since := until
+	var starts []route.Time
 	for _, vp := range vps {
 		for _, l := range vp.Losses {
 			if l.Reason == watched.BeforeHistory {
-				since = min(since, l.To)
+				starts = append(starts, min(l.To, until))
 			}
+		}
+	}
+	slices.Sort(starts)
+	since := until
+	for _, start := range starts {
+		if start.Sub(starts[0]) <= sameGap {
+			since = start
 		}
 	}
 	for i := range vps {

@@ -101,13 +101,13 @@ export function Harmed({ effect: e }: { effect?: Effect }) {
 
 export const roughly = (estimate: boolean, n: number) => (estimate && n ? "≈" : "") + number(n);
 
-export function Headline({ d, prefix, hrefOf }: { d: Description; prefix: string; hrefOf?: HrefOf }) {
+export function Headline({ d, prefix, rounds, hrefOf }: { d: Description; prefix: string; rounds?: number; hrefOf?: HrefOf }) {
   const e = d.event!;
   const others = e.suspects.filter((s, i) => (e.cause ? !e.cause.ends.some((end) => end.address === s.address) : i > 0));
   return (
     <div>
       <h1>
-        {prefix} {String(e.id)} <EventBadges event={e} />
+        {prefix} {String(e.id)} <EventBadges event={e} rounds={rounds} />
       </h1>
       <p class="headline">{e.headline}</p>
       <p class="sub spaced">
@@ -237,7 +237,8 @@ export function Impacts({
   if (!rows.length) return <Empty>None is known.</Empty>;
   const ms = (i: Impact, value: number) =>
     i.timed ? <span title={`median of ${count(i.timed, "path")}`}>{value.toFixed(1)}</span> : "–";
-  return (
+  const more = d.leftOut?.[rows === d.labels ? "labels" : rows === d.origins ? "origins" : "vantagePoints"];
+  const table = (
     <Table
       rows={rows}
       keyOf={(i) => i.name}
@@ -270,6 +271,17 @@ export function Impacts({
         { head: "ms after", cell: (i) => ms(i, i.rttAfterMs), class: "num" },
       ]}
     />
+  );
+  return (
+    <>
+      {table}
+      {!!more && (
+        <p class="note">
+          Rows left out: {number(more)}. For all:{" "}
+          <code>{`changewatch event ${d.event!.id} --round ${d.event!.round} --top ${rows.length + more}`}</code>
+        </p>
+      )}
+    </>
   );
 }
 

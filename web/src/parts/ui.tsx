@@ -47,12 +47,17 @@ export function Badge({ tone, title, children }: Children & { tone: Tone; title?
 
 export const statusName = (e: Event) => words(EventStatus[e.status]);
 
-export function EventBadges({ event }: { event: Event }) {
+/** An event as it was in an earlier round may not know how many it has had since. */
+export function EventBadges({ event, rounds = event.rounds.at(-1)?.number ?? 0 }: { event: Event; rounds?: number }) {
   const tones: Partial<Record<EventStatus, Tone>> = { [EventStatus.OPEN]: "bad", [EventStatus.UNDONE]: "good" };
   return (
     <span class="badges">
       <Badge tone={tones[event.status] ?? "plain"}>{statusName(event)}</Badge>
-      {event.round > 1 && <Badge tone="warn">{event.round} times</Badge>}
+      {rounds > event.round ? (
+        <Badge tone="warn">{`round ${event.round} of ${rounds}`}</Badge>
+      ) : (
+        event.round > 1 && <Badge tone="warn">{event.round} times</Badge>
+      )}
       {event.background && <Badge tone="plain">background</Badge>}
       {event.maintenance && <Badge tone="info">maintenance: {event.maintenance}</Badge>}
     </span>

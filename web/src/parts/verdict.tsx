@@ -1,22 +1,37 @@
 // The line with which a search begins: yes or no, with the times, or with what the no is worth.
-import { ago, count, millis, number, period, roundsHit } from "../format";
-import type { Change, Event, ListEventsResponse } from "../messages";
+import { ago, count, millis, number, period, roundsHit, when } from "../format";
+import { Presence, type Change, type Event, type ListEventsResponse, type Watched } from "../messages";
 import { pathLink, searchLink } from "../router";
 
 /** What is known of the thing searched for as a place on the way, rather than as an end of paths. */
 export interface OnTheWay {
   /** Those in which it is a suspect, and those whose paths cross it. */
   events: Event[];
-  suspectIn: Event[];
   crossing: number;
 }
 
+/** An event's rounds may be at different places. */
+const roundsThere = (e: Event) => roundsHit(e).filter((round) => round.presence || !e.rounds.some((r) => r.presence));
+
+/** Since when all has been watched, if the only gaps are those with which any history begins, and the lesser part of it. */
+function wholeSince({ since, until, gaps, moreGaps }: Watched) {
+  let from = since;
+  for (const gap of gaps) {
+    if (millis(gap.since) > millis(from) + startUp) return undefined;
+    if (millis(gap.until) > millis(from)) from = gap.until;
+  }
+  return !moreGaps && 2 * millis(from) < millis(since) + millis(until) ? from : undefined;
+}
+
+/** A cluster's parts start within so many milliseconds of each other. */
+const startUp = 3000;
+
 /** The round that goes on, or else the last. */
 function latestOf(events: Event[]) {
-  const hits = events.flatMap((event) => roundsHit(event).map((round) => ({ event, round })));
+  const hits = events.flatMap((event) => roundsThere(event).map((round) => ({ event, round })));
   hits.sort((a, b) => millis(a.round.beganAt) - millis(b.round.beganAt));
   const latest = hits.findLast((hit) => !hit.round.closedAt) ?? hits.at(-1);
-  return latest && { ...latest, times: hits.length };
+  return latest && { ...latest, times: hits.length, unsure: hits.some((hit) => hit.round.presence === Presence.PERHAPS) };
 }
 
 type Props = { q: string; way: "to" | "from"; list: ListEventsResponse; onTheWay?: OnTheWay; change?: Change };
@@ -24,19 +39,24 @@ type Props = { q: string; way: "to" | "from"; list: ListEventsResponse; onTheWay
 export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, watched, asOf }, onTheWay, change }: Props) {
   const latest = latestOf(events) ?? latestOf(onTheWay?.events ?? []);
   if (latest) {
-    const { event, round, times } = latest;
+    const { event, round, times, unsure } = latest;
     const lost = event.effect?.round === round.number && event.effect.unreachable;
-    const passed = onTheWay?.suspectIn.includes(event)
-      ? `${q} is a suspect in event ${event.id}`
+    const guess = round.presence === Presence.PERHAPS;
+    const passed = round.presence
+      ? guess
+        ? `${q} is a suspect in event ${event.id}`
+        : `Event ${event.id} is placed at ${q}`
       : `Event ${event.id} moved paths that cross ${q} before or after`;
-    const moved = `Event ${event.id} moved ${count(round.paths ?? 0, "path")} ${event.atAsn ? "at" : way} ${q}`;
+    const where = event.atAsn ? (guess ? ", and may be at" : " at") : ` ${way}`;
+    const moved = `Event ${event.id} moved ${count(round.paths ?? 0, "path")}${where} ${q}`;
     return (
       <p class={`banner verdict ${round.closedAt ? "warn" : "bad"}`}>
-        <b>{round.closedAt ? "Yes, earlier." : "Yes, now."}</b> {events.length ? moved : passed}
+        <b>{`${guess ? "Perhaps" : "Yes"}, ${round.closedAt ? "earlier" : "now"}.`}</b> {events.length ? moved : passed}
         {lost ? ` and cut off ${event.effect!.sampled < event.effect!.paths ? "about " : ""}${number(lost)}` : ""},{" "}
         {round.closedAt && "from "}
         {period(round)} UTC.{" "}
-        {(times > 1 || nextPageToken) && `It has been hit ${nextPageToken ? "at least " : ""}${count(times, "time")}.`}
+        {(times > 1 || nextPageToken) &&
+          `It ${unsure ? "may have" : "has"} been hit ${nextPageToken ? "at least " : ""}${count(times, "time")}.`}
       </p>
     );
   }
@@ -70,12 +90,14 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
       </p>
     );
   }
-  const whole = !watched?.gaps.length;
+  const since = watched?.gaps.length ? wholeSince(watched) : undefined;
+  const whole = since || !watched?.gaps.length;
   return (
     <p class={`banner verdict ${whole ? "good" : "plain"}`}>
-      <b>{whole ? "No." : "Not while it was watched."}</b> No event has moved a path {way} {q}. Of its {count(c.paths, "path")},{" "}
-      {number(c.checkedLastMinute)} were checked in the last minute, {number(c.checkedLastHour)} in the last hour and{" "}
-      {number(c.checkedLastDay)} in the last day. Oldest check: {ago(c.oldestCheck, asOf)}.
+      <b>{whole ? "No." : "Not while it was watched."}</b> No event has moved a path {way} {q}
+      {since && ` since ${when(since)} UTC`}. Of its {count(c.paths, "path")}, {number(c.checkedLastMinute)} were checked in the
+      last minute, {number(c.checkedLastHour)} in the last hour and {number(c.checkedLastDay)} in the last day. Oldest check:{" "}
+      {ago(c.oldestCheck, asOf)}.
     </p>
   );
 }

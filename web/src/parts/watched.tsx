@@ -27,7 +27,10 @@ function describe(gap: Gap): string {
 export function Gaps({ watched: w, open }: { watched?: Watched; open?: boolean }) {
   if (!w) return null;
   const span = `${period({ beganAt: w.since, closedAt: w.until })} UTC`;
-  if (!w.gaps.length) return <p class="note">{w.paths ? `Watched for all of ${span}.` : `No path was watched in ${span}.`}</p>;
+  if (!w.gaps.length)
+    return (
+      <p class="note">{w.paths ? `Watched for all of ${span}.` : "No tracked path matches, so nothing could have been seen."}</p>
+    );
   return (
     <details class="gaps" open={open}>
       <summary class="warn">

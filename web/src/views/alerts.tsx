@@ -34,9 +34,10 @@ export function AlertsView() {
         <Await
           live={alerts}
           show={(list) =>
-            list.alerts.length + list.notBack.length + list.degraded.length ? (
+            list.alerts.length + list.notBack.length + list.notBackClosed.length + list.degraded.length ? (
               [
                 ...list.notBack.map((w) => <NotBack key={w.name} w={w} />),
+                ...list.notBackClosed.map((w) => <NotBack key={w.name} w={w} closed />),
                 ...list.degraded.map((d) => <Degraded key={d.id} d={d} />),
                 ...list.alerts.map((a) => <OneAlert key={`${a.id} ${a.openedAt?.seconds}`} a={a} />),
               ]
@@ -77,13 +78,14 @@ function OneAlert({ a }: { a: Alert }) {
   );
 }
 
-function NotBack({ w }: { w: Window }) {
+function NotBack({ w, closed }: { w: Window; closed?: boolean }) {
   return (
     <article class="alert">
       <h3>
-        <Badge tone="bad">firing</Badge>{" "}
+        <Badge tone={!closed ? "bad" : w.aftermath?.paths ? "warn" : "good"}>{closed ? "closed" : "firing"}</Badge>{" "}
         <a href={link(["window", w.name])}>
-          {count(w.aftermath?.paths ?? 0, "path")} not known to be back after maintenance {w.name}
+          {w.aftermath?.paths ? `${count(w.aftermath.paths, "path")} not known to be back` : "Every path is back"} after
+          maintenance {w.name}
         </a>
       </h3>
     </article>
@@ -127,7 +129,7 @@ export function WindowView({ name, params }: { name: string; params: Params }) {
       {w && (
         <Card
           title="Window"
-          note={w.eventIds.slice(0, 100).map((id) => (
+          note={w.eventIds.map((id) => (
             <>
               <a href={eventLink(id)}>Event {String(id)}</a>{" "}
             </>

@@ -1,5 +1,5 @@
 import { api } from "../api";
-import { filterOf } from "../filter";
+import { readFilter } from "../filter";
 import { asName, number } from "../format";
 import { useLive } from "../live";
 import type { TrackedDestination } from "../messages";
@@ -14,8 +14,8 @@ function Answers({ d }: { d: TrackedDestination }) {
 }
 
 export function DestinationsView({ params }: { params: Params }) {
-  const live = useLive(JSON.stringify(params), 6000, (call) =>
-    api.listDestinations({ filter: filterOf(params.only ?? ""), pageSize: 100, pageToken: params.page }, call),
+  const live = useLive(JSON.stringify(params), 6000, async (call) =>
+    api.listDestinations({ filter: await readFilter(params.only ?? "", call), pageSize: 100, pageToken: params.page }, call),
   );
   return (
     <>

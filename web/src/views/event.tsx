@@ -73,7 +73,7 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
   return (
     <>
       <div class="top">
-        <Headline d={d} prefix="Event" hrefOf={searchLink} />
+        <Headline d={d} prefix="Event" rounds={rounds} hrefOf={searchLink} />
         <div class="tools">
           <button type="button" onClick={showPaths}>
             Paths

@@ -5,6 +5,7 @@ import { useLive } from "../live";
 import type { GetImpactResponse, Share, Suspect } from "../messages";
 import { Ask } from "../parts/ask";
 import { Await } from "../parts/loading";
+import { MoreRows, rowsAsked } from "../parts/more";
 import { roughly } from "../parts/summary";
 import { Badge, Card, Empty, Meter, Stat, Table } from "../parts/ui";
 import { eventLink, type Params } from "../router";
@@ -24,19 +25,19 @@ export function ImpactView({ params }: { params: Params }) {
         tools={<Ask fields={{ of: "Router, port, link or AS" }} params={params} action="Show" />}
         note="Name a router (core1), a port (core1:et-0/0/1), a link (core1,core2) or a neighbour (AS64510)."
       />
-      {params.of && <Asked of={params.of} />}
+      {params.of && <Asked of={params.of} params={params} />}
     </>
   );
 }
 
-function Asked({ of }: { of: string }) {
-  const live = useLive(of, 6000, (call) => api.getImpact({ ...placeOf(of), top: 20 }, call));
-  return <Await live={live} show={(r) => <Answer r={r} />} />;
+function Asked({ of, params }: { of: string; params: Params }) {
+  const live = useLive(of + params.rows, 6000, (call) => api.getImpact({ ...placeOf(of), top: rowsAsked(params) }, call));
+  return <Await live={live} show={(r) => <Answer r={r} params={params} />} />;
 }
 
 const hop = (s?: Suspect) => (s ? s.name || `${s.address} ${asName(s.asn)}`.trim() : "–");
 
-function Answer({ r }: { r: GetImpactResponse }) {
+function Answer({ r, params }: { r: GetImpactResponse; params: Params }) {
   const some = (n: number) => roughly(r.sampled < r.paths, n);
   return (
     <>
@@ -88,17 +89,18 @@ function Answer({ r }: { r: GetImpactResponse }) {
         ) : (
           <Empty>No detour is known.</Empty>
         )}
+        <MoreRows rows={r.moreDetours} params={params} />
       </Card>
       <div class="columns">
-        <Shares head="Label" rows={r.topLabels} />
-        <Shares head="Origin" rows={r.topOrigins} />
-        <Shares head="Vantage point" rows={r.topVantagePoints} />
+        <Shares head="Label" rows={r.topLabels} more={r.leftOut?.labels} params={params} />
+        <Shares head="Origin" rows={r.topOrigins} more={r.leftOut?.origins} params={params} />
+        <Shares head="Vantage point" rows={r.topVantagePoints} more={r.leftOut?.vantagePoints} params={params} />
       </div>
     </>
   );
 }
 
-function Shares({ head, rows }: { head: string; rows: Share[] }) {
+function Shares({ head, rows, more, params }: { head: string; rows: Share[]; more?: number; params: Params }) {
   if (!rows.length) return null;
   return (
     <Card title={`By ${head.toLowerCase()}`}>
@@ -112,6 +114,7 @@ function Shares({ head, rows }: { head: string; rows: Share[] }) {
           { head: "", cell: (s) => <Meter part={s.weight} whole={rows[0]!.weight} />, class: "wide" },
         ]}
       />
+      <MoreRows rows={more} params={params} />
     </Card>
   );
 }

@@ -25,11 +25,13 @@ import { eventLink, go, searchLink, varied, type Params } from "../router";
 
 type Key = { vantagePoint: string; destination: string };
 
-export function PathView({ path, params }: { path: Key; params: Params }) {
-  const id = JSON.stringify(path);
-  const why = useLive(id, 2000, (call) => api.explainPath({ ...path, earlier: true }, call));
-  const history = useLive(id, 2000, (call) => api.getHistory({ ...path, limit: 200 }, call));
+export function PathView({ path: asked, params }: { path: Key; params: Params }) {
+  const id = JSON.stringify(asked);
+  const why = useLive(id, 2000, (call) => api.explainPath({ ...asked, earlier: true }, call));
+  const history = useLive(id, 2000, (call) => api.getHistory({ ...asked, limit: 200 }, call));
   const now = why.data?.route;
+  const standIn = history.data?.destination;
+  const path = { ...asked, destination: standIn ?? asked.destination };
   const { event, round } = eventOf(params, why.data, history.data);
   const comparing = history.data && history.data.changes.length > 1 && (!event || params.a);
   return (
@@ -44,7 +46,12 @@ export function PathView({ path, params }: { path: Key; params: Params }) {
         </div>
         <TraceNow path={path} current={now?.current} />
       </div>
-      {event && <InEvent path={path} id={event} round={round} now={now} />}
+      {standIn && (
+        <p class="banner info">
+          {standIn} is probed for the prefix that holds {asked.destination}.
+        </p>
+      )}
+      {event && (history.data || history.error) && <InEvent path={path} id={event} round={round} now={now} />}
       <div class="columns">
         <Card
           title="Latest route"
@@ -104,7 +111,7 @@ function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: numbe
             <p class="lead">
               <a href={eventLink(event.id, { round: round ? String(round) : "" })}>Event {String(event.id)}</a>
               {event.rounds.length > 1 || event.round > 1 ? `, round ${event.round}` : ""}, {period(event)} UTC.{" "}
-              {found ? outcome(event, found, movedOn, now) : "This path was no part of it."} {found && proof(found)}
+              {found ? outcome(event, found, movedOn, now) : "This path was no part of it."} {found && proof(event, found, now)}
             </p>
             {found?.oldRoute && found.newRoute && (
               <Routes
@@ -122,8 +129,13 @@ function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: numbe
   );
 }
 
-function proof({ state, proof }: Path): string {
-  if (state === PathState.INFERRED_CHANGED) return "The move was inferred from paths like it, and not verified.";
+function proof(event: Event, { state, proof, oldRoute, newRoute }: Path, now?: GetRouteResponse): string {
+  if (state === PathState.INFERRED_CHANGED) {
+    const inRound = (r: Route) =>
+      millis(r.measuredAt) >= millis(event.beganAt) && millis(r.measuredAt) <= (millis(event.closedAt) || Infinity);
+    const traced = [newRoute, now?.route].find((r) => r && !r.predicted && inRound(r) && oldRoute && differ(oldRoute, r));
+    return `The move was inferred from paths like it, and ${traced ? `a trace showed another route at ${when(traced.measuredAt)} UTC` : "not verified"}.`;
+  }
   return state === PathState.CHANGED ? `A probe verified the move${proof ? ` at ${when(proof.at)} UTC` : ""}.` : "";
 }
 

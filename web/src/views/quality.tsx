@@ -7,6 +7,7 @@ import { Level, type Degradation, type GetQualityResponse, type Quality } from "
 import { Ask } from "../parts/ask";
 import { Rule, scale, TimeAxis } from "../parts/axis";
 import { Await } from "../parts/loading";
+import { MoreRows, rowsAsked } from "../parts/more";
 import { Badge, Card, Choice, Empty, Sized, Table } from "../parts/ui";
 import { go, link, varied, type Params } from "../router";
 
@@ -18,14 +19,15 @@ const hours = new Map([
 const options = (names: string[]) => names.map((name): [string, string] => [name, name]);
 const historyLink = (q?: Quality) => link(["quality"], { of: q?.hop || q?.name });
 const minuteOf = (q?: Quality) => when(q?.minute).slice(0, 16);
-/** How many of a history's rows are listed below its plots. */
-const listed = 60;
 
 export function QualityView({ params }: { params: Params }) {
   const { by = "link", range = "1h", of = "" } = params;
-  const live = useLive(JSON.stringify([by, range, of]), 5000, (call) => {
+  const live = useLive(JSON.stringify([by, range, of, params.rows]), 5000, (call) => {
     const since = timestampFromMs(clusterNow() - (hours.get(range) ?? 1) * 3_600_000);
-    return api.getQuality(of ? { [of.includes("=") ? "label" : "hop"]: of, since } : { byLabel: by === "label", top: 50 }, call);
+    return api.getQuality(
+      of ? { [of.includes("=") ? "label" : "hop"]: of, since } : { byLabel: by === "label", top: rowsAsked(params) },
+      call,
+    );
   });
   const r = live.data;
   return (
@@ -42,7 +44,6 @@ export function QualityView({ params }: { params: Params }) {
         title={of || "The last minute, worst first"}
         note={[
           "“Here” marks the link at which it arises, and “raised” one whose probes met it somewhere. A dash is too little evidence.",
-          r?.moreRows && `Rows left out: ${number(r.moreRows)}.`,
           r?.partialMinutes && "A minute marked “part” lacks some probes, since a shard changed its leader or did not answer.",
           of && r?.emptyMinutes && `No figures for ${count(r.emptyMinutes, "minute")}.`,
         ]
@@ -62,8 +63,11 @@ export function QualityView({ params }: { params: Params }) {
       >
         <Await
           live={live}
-          show={(r) => (!r.rows.length ? <Empty>No figures.</Empty> : of ? <History r={r} /> : <Rows rows={r.rows} />)}
+          show={(r) =>
+            !r.rows.length ? <Empty>No figures.</Empty> : of ? <History r={r} params={params} /> : <Rows rows={r.rows} />
+          }
         />
+        <MoreRows rows={r?.moreRows} params={params} />
       </Card>
     </>
   );
@@ -85,13 +89,15 @@ export function Degraded({ d }: { d: Degradation }) {
   );
 }
 
-function History({ r }: { r: GetQualityResponse }) {
+function History({ r, params }: { r: GetQualityResponse; params: Params }) {
+  const listed = r.rows.slice(-rowsAsked(params)).reverse();
   return (
     <>
       <Plot r={r} title="Round trip, ms" least={1} value={(q) => q.rttMs} level={(q) => q.delay} />
       <Plot r={r} title="Added delay, ms" least={10} value={(q) => q.addedMs} level={(q) => q.delay} />
       <Plot r={r} title="Loss, %" least={5} value={(q) => q.lossPercent} level={(q) => q.loss} />
-      <Rows rows={r.rows.slice(-listed).reverse()} />
+      <Rows rows={listed} />
+      <MoreRows rows={r.rows.length - listed.length} params={params} />
     </>
   );
 }

@@ -1,9 +1,20 @@
 import { Code, ConnectError, type CallOptions } from "@connectrpc/connect";
 import { api, type Filter } from "../api";
-import { canonical, filterOf, findNamed, hopNamed, isAddress, labelText, mostPorts, refuseSeveral, vantageText } from "../filter";
+import {
+  canonical,
+  filterOf,
+  findNamed,
+  hopNamed,
+  isAddress,
+  isNumber,
+  labelText,
+  mostPorts,
+  readFilter,
+  vantageText,
+} from "../filter";
 import { movedStates, number } from "../format";
 import { useLive, type Live } from "../live";
-import type { Event, Interface, ListEventsResponse, ListPathsResponse, Path, Suspect } from "../messages";
+import type { Event, ListEventsResponse, ListPathsResponse, Path } from "../messages";
 import { Fate } from "../messages";
 import { EventTable, lastHit } from "../parts/eventlist";
 import { roundOf } from "../parts/eventpaths";
@@ -33,30 +44,62 @@ export function SearchView({ params }: { params: Params }) {
         <Empty>Search by address, prefix, AS, label (acme, or customer=acme), vantage point, router or port.</Empty>
       ) : filter.vantagePoint ? (
         <ByName name={filter.vantagePoint} params={params} />
-      ) : filter.asn || isAddress(q) ? (
+      ) : (filter.asn && !isNumber(q)) || filter.prefix ? (
         <EndOrOnTheWay q={q} filter={filter} params={params} />
       ) : (
-        <Matching q={q} filter={filter} params={params} way={filter.vantagePointLabels ? "from" : "to"} />
+        <ByLabel q={q} params={params} />
       )}
     </>
   );
 }
 
-/** An address or an AS may be where paths end, or lie on their way, or both. */
+/** A number is an AS unless some label has it for its value. */
+function ByLabel({ q, params }: { q: string; params: Params }) {
+  const live = useLive(q, 4000, async (call) => ({ asOf: undefined, filter: await readFilter(q, call) }));
+  const show = ({ filter }: { filter: Filter }) =>
+    filter.asn ? (
+      <EndOrOnTheWay q={q} filter={filter} params={params} />
+    ) : (
+      <>
+        {isNumber(q) && (
+          <p class="banner info">
+            {q} is a label's value. <a href={searchLink("AS" + q)}>Search for AS{q}</a>
+          </p>
+        )}
+        <Matching q={q} filter={filter} params={params} way={filter.vantagePointLabels ? "from" : "to"} />
+      </>
+    );
+  return <Await live={live} show={show} />;
+}
+
+/** An address, a prefix or an AS may be where paths end, or lie on their way, or both. */
 function EndOrOnTheWay({ q, filter, params }: { q: string; filter: Filter; params: Params }) {
-  const test = (s: Suspect) => (filter.asn ? s.asn === filter.asn : canonical(s.address) === canonical(q));
+  const address = [q.replace(q.includes(":") ? /\/128$/ : /\/32$/, "")].find(isAddress);
   const live = useLive(q, 4000, async (call) => {
     // A private address is refused as a hop, which the table of paths through it explains.
-    const through = isAddress(q) ? await api.countPaths({ through: q }, call).catch(unlessRefused) : undefined;
-    return { ...(await listSuspected(test, through && q, call)), crossing: through?.paths ?? 0 };
+    const through = address ? await api.countPaths({ through: address }, call).catch(unlessRefused) : undefined;
+    const found = await listSuspected({ hop: filter.prefix, through: through && address, asn: filter.asn }, call);
+    return { ...found, crossing: through?.paths ?? 0 };
   });
   return (
     <>
+      {filter.prefix && <StandIn prefix={filter.prefix} />}
       <Matching q={q} filter={filter} params={params} way="to" onTheWay={live} />
       <Suspected live={live} />
-      {isAddress(q) && <Through hop={q} params={params} />}
+      {address && <Through hop={address} params={params} />}
     </>
   );
+}
+
+/** Says which address is probed for the one that was asked about, if that is another. */
+function StandIn({ prefix }: { prefix: string }) {
+  const { data } = useLive(prefix, 4000, (call) => api.listDestinations({ filter: { prefix }, pageSize: 2 }, call));
+  const [only, second] = data?.destinations ?? [];
+  return only?.prefix && !second && only.address !== canonical(prefix.split("/")[0]!) ? (
+    <p class="banner info">
+      {only.prefix} is probed at <code>{only.address}</code>.
+    </p>
+  ) : null;
 }
 
 function unlessRefused(thrown: unknown): undefined {
@@ -88,7 +131,6 @@ interface Search {
 
 /** Lists a page of events. With their effects, a server may send a short one before the last. */
 async function listHits(filter: Filter, pageToken: string, call: CallOptions) {
-  await refuseSeveral(filter, call);
   const req = { filter, effects: true, coverage: true, orAtAsn: !!filter.asn, pageSize: eventsShown };
   const list = await api.listEvents({ ...req, pageToken }, call);
   while (!list.events.length && list.nextPageToken) {
@@ -182,34 +224,34 @@ function Marked({ page, events }: { page: ListPathsResponse; events: Event[] }) 
   return <Latest page={page} further={events.length ? [column] : []} from={(p) => movers(p)[0]} />;
 }
 
-/** How many of the newest incidents are looked through for a suspect. */
+/** How many events at a place are listed. */
 const recent = 1000;
 
-/** How many of the newest are also sampled for paths that cross a hop, and how many paths of each. */
+/** How many of the newest incidents are sampled for paths that cross a hop, and how many paths of each. */
 const [sampledEvents, sampledPaths] = [10, 200];
 
-/** An event names few suspects, and maybe none of this hop's family, so its paths are asked too. */
-async function listSuspected(test: (s: Suspect) => boolean, through: string | undefined, call: CallOptions) {
-  const { asOf, events, nextPageToken } = await api.listEvents({ pageSize: recent, noBackground: true }, call);
-  const suspects = (e: Event) => [...e.suspects, ...[e, ...e.rounds].flatMap(({ cause }) => cause?.ends ?? [])].some(test);
+/** An event names few suspects, so its paths are asked too whether they cross an address or an AS. */
+async function listSuspected({ hop, through, asn }: { hop?: string; through?: string; asn?: number }, call: CallOptions) {
+  const [placed, newest] = await Promise.all([
+    hop ? api.listEvents({ hop, pageSize: recent }, call).catch(unlessRefused) : undefined,
+    api.listEvents({ pageSize: sampledEvents, noBackground: true }, call),
+  ]);
+  const inAS = (p: Path) => [p.oldRoute, p.newRoute].some((r) => r?.details.some((hop) => hop.asn === asn));
   const crosses = async ({ id, tally }: Event) => {
-    const req = {
-      eventId: id,
-      through,
-      states: movedStates,
-      oneIn: Math.ceil((tally?.reported ?? 0) / sampledPaths),
-      pageSize: 1,
-    };
-    return through && (await api.listPaths(req, call).catch(unlessRefused))?.paths.length;
+    const req = { eventId: id, states: movedStates, oneIn: Math.ceil((tally?.reported ?? 0) / sampledPaths) };
+    const ask = asn ? { routes: true, details: true, pageSize: 2 * sampledPaths } : through && { through, pageSize: 1 };
+    const page = ask ? await api.listPaths({ ...req, ...ask }, call).catch(unlessRefused) : undefined;
+    return page?.paths.some((p) => !asn || inAS(p));
   };
-  const crossed = await Promise.all(events.slice(0, sampledEvents).map(crosses));
-  return { asOf, nextPageToken, suspectIn: events.filter(suspects), events: events.filter((e, i) => suspects(e) || crossed[i]) };
+  const suspectIn = placed?.events ?? [];
+  const others = newest.events.filter((e) => !suspectIn.some(({ id }) => id === e.id));
+  const crossed = await Promise.all(others.map(crosses));
+  const events = [...suspectIn, ...others.filter((_, i) => crossed[i])].sort((a, b) => Number(b.id - a.id));
+  return { asOf: newest.asOf, cut: !!placed?.nextPageToken, events };
 }
 
-function SuspectedPorts({ ports, hop }: { ports: Interface[]; hop?: string }) {
-  const addresses = new Set(ports.map((p) => p.address));
-  const live = useLive([...addresses].join(), 4000, (call) => listSuspected((s) => addresses.has(s.address), hop, call));
-  return <Suspected live={live} />;
+function SuspectedPorts({ hop }: { hop: string }) {
+  return <Suspected live={useLive(hop, 4000, (call) => listSuspected({ hop, through: hop }, call))} />;
 }
 
 function Suspected({ live }: { live: Live<Awaited<ReturnType<typeof listSuspected>>> }) {
@@ -218,7 +260,7 @@ function Suspected({ live }: { live: Live<Awaited<ReturnType<typeof listSuspecte
   return events?.length ? (
     <Card
       title="Events in which it is a suspect, or whose paths cross it"
-      note={`Suspects are those of the newest ${number(recent)} incidents. Paths are a sample of the newest ${sampledEvents}.`}
+      note={`Paths are a sample of the newest ${sampledEvents} incidents.${data?.cut ? " It may be a suspect in older events too." : ""}`}
     >
       <div class="capped">
         <EventTable events={events} asOf={data?.asOf} />
@@ -266,7 +308,7 @@ function ByName({ name, params }: { name: string; params: Params }) {
       {ports.length > 0 && (
         <Card
           title="Inventory"
-          note={cut && `Only the first ${number(mostPorts)} interfaces are shown and looked for in events.`}
+          note={`${cut ? `Only the first ${number(mostPorts)} interfaces are shown. ` : ""}${hop ? "" : "For events, name a whole router or port."}`}
         >
           <Table
             rows={ports}
@@ -287,7 +329,7 @@ function ByName({ name, params }: { name: string; params: Params }) {
           />
         </Card>
       )}
-      {ports.length > 0 && <SuspectedPorts hop={hop} ports={ports} />}
+      {hop && <SuspectedPorts hop={hop} />}
       {hop && <Through hop={hop} params={params} />}
       {like.length + ports.length === 0 && !isLabel ? (
         <Await

@@ -1,13 +1,14 @@
 // What the events of a week, or of another span, did: ranked, and over time.
 import { durationMs, timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { api } from "../api";
-import { filterOf } from "../filter";
+import { readFilter } from "../filter";
 import { count, iso, millis, number, short, span } from "../format";
 import { clusterNow, useLive } from "../live";
 import { Grouping, type GetSummaryResponse, type Toll } from "../messages";
 import { Ask } from "../parts/ask";
 import { Rule, scale, TimeAxis } from "../parts/axis";
 import { Await } from "../parts/loading";
+import { MoreRows, rowsAsked } from "../parts/more";
 import { Badge, Card, Choice, Empty, Sized, Table } from "../parts/ui";
 import { Gaps } from "../parts/watched";
 import { eventLink, go, varied, type Params } from "../router";
@@ -27,31 +28,25 @@ const options = (all: Map<string, unknown>) => [...all.keys()].map((key): [strin
 
 export function SummaryView({ params }: { params: Params }) {
   const { by = "link", range = "7d", only = "" } = params;
-  const filter = filterOf(only);
-  const background = !!(filter.prefix || filter.asn || filter.labels);
-  const live = useLive(JSON.stringify([by, range, only]), 5000, (call) =>
-    api.getSummary(
-      {
-        since: timestampFromMs(clusterNow() - (hours.get(range) ?? 168) * 3_600_000),
-        by: groupings.get(by),
-        filter,
-        background,
-        top: 50,
-      },
-      call,
-    ),
-  );
+  const live = useLive(JSON.stringify([by, range, only, params.rows]), 5000, async (call) => {
+    const filter = await readFilter(only, call);
+    const background = !!(filter.prefix || filter.asn || filter.labels);
+    const since = timestampFromMs(clusterNow() - (hours.get(range) ?? 168) * 3_600_000);
+    const req = { since, by: groupings.get(by), filter, background, orAtAsn: !!filter.asn, top: rowsAsked(params) };
+    return { ...(await api.getSummary(req, call)), background, atAsn: req.orAtAsn };
+  });
+  const all = only ? `Events of ${only}` : "All events";
   const set = (name: string) => (value: string) => go(varied({ [name]: value, row: "" }));
   const picked = live.data?.rows.find((row) => row.name === params.row);
   return (
     <>
       <h1>Report</h1>
       <Card
-        title={picked?.name ?? "All events"}
+        title={picked?.name ?? all}
         note={live.data?.step && `Path-minutes in each ${span(durationMs(live.data.step))}: red is dark, and blue rerouted.`}
         tools={
           <>
-            {picked && <a href={varied({ row: "" })}>All events</a>}
+            {picked && <a href={varied({ row: "" })}>{all}</a>}
             <Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />
             <Choice label="Group by" value={by} options={options(groupings)} pick={set("by")} />
             <Choice label="Span" value={range} options={options(hours)} pick={set("range")} />
@@ -59,15 +54,17 @@ export function SummaryView({ params }: { params: Params }) {
         }
       >
         <Await live={live} show={(r) => <Plot r={r} toll={picked ?? r.all!} />} />
-        <Gaps watched={live.data?.watched} open={live.data?.all?.events === 0} />
+        {(!live.data?.all?.events || !!live.data.watched?.paths) && (
+          <Gaps watched={live.data?.watched} open={live.data?.all?.events === 0} />
+        )}
       </Card>
       {live.data && (
         <Card
           title="Worst first"
           note={[
             "A minute counts if at least one path was dark, or rerouted.",
-            !background && "Background changes are left out.",
-            live.data.moreRows && `Rows left out: ${number(live.data.moreRows)}.`,
+            !live.data.background && "Background changes are left out.",
+            live.data.atAsn && "An event that was surely in that AS, or at its border, counts with all its paths.",
             live.data.all?.notUndone &&
               `${count(live.data.all.notUndone, "event")} ended without being undone, and counted only until then.`,
           ]
@@ -75,6 +72,7 @@ export function SummaryView({ params }: { params: Params }) {
             .join(" ")}
         >
           {live.data.rows.length ? <Ranking rows={live.data.rows} /> : <Empty>Nothing to rank.</Empty>}
+          <MoreRows rows={live.data.moreRows} params={params} />
         </Card>
       )}
     </>
