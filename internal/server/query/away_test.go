@@ -61,3 +61,31 @@ func TestANewWatchStartsWithOpenEventsAlone(t *testing.T) {
 		want(t, "the event", events[0].GetId(), uint64(open.ID))
 	})
 }
+
+func TestAReaderThatWasAwayGetsItsEventsInParts(t *testing.T) {
+	w := newWorld(t)
+	s := query.New(w.still())
+	s.LimitUpdates(10_000)
+	w.westFails()
+	watch, follow := must(s.EventNews(t.Context(), &api.WatchEventsRequest{})), must(s.GetMembership(t.Context(), &api.MembershipRequest{}))
+	for range 7 {
+		e := w.sight(via(east, 1), via(bypass, 1), 0)
+		w.pass(2 * time.Second)
+		w.end(e)
+		w.pass(7 * time.Hour)
+	}
+	var watched, followed roaring.Bitmap
+	for range 4 {
+		watch = must(s.EventNews(t.Context(), &api.WatchEventsRequest{Cursor: watch.GetCursor()}))
+		follow = must(s.GetMembership(t.Context(), &api.MembershipRequest{Cursor: follow.GetCursor()}))
+		for heard, events := range map[*roaring.Bitmap][]*api.Event{&watched: watch.GetEvents(), &followed: follow.GetEvents()} {
+			want(t, "a part is small", len(events) <= 3, true)
+			for _, e := range events {
+				if e.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN {
+					heard.Add(uint32(e.GetId()))
+				}
+			}
+		}
+	}
+	want(t, "closed events", fmt.Sprint(watched.GetCardinality(), followed.GetCardinality()), "7 7")
+}

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -71,46 +71,6 @@ type midway struct {
 	Then shardMark
 }
 
-// news returns the events that a reader has not heard the latest of, and where that leaves it.
-// A new reader gets those that are open, or the one that it asked for.
-func (a *answer) news(text string, id event.ID) (from cursor, events []*event.Event, to bookMark, err error) {
-	from = cursor{Event: id}
-	if err := parseToken(text, &from); err != nil {
-		return from, nil, to, err
-	}
-	if err := a.catalog(func(c *catalog.State) { to = markOf(c) }); err != nil {
-		return from, nil, to, err
-	}
-	if id == 0 {
-		events, err = a.changedSince(catalog.Sieve{After: from.Book.Version, Live: text == ""})
-	} else if e, failed := a.anyEvent(id); e != nil && e.Version > from.Book.Version {
-		events = append(events, e)
-	} else {
-		err = failed
-	}
-	if err == nil && (from.Event != id || len(from.Shards) > a.countShards() || text != "" && len(from.Shards) < a.store.FirstShards() || from.Book.Version > to.Version) {
-		err = errToken
-	}
-	// A reader has had nothing of the shards that were added since, and is owed all that they have had meanwhile.
-	// A new reader is owed all from now, however many updates pass before a shard's accounts have their turn.
-	for len(from.Shards) < a.countShards() {
-		from.Shards = append(from.Shards, shardMark{Book: bookMark{Version: from.Book.Version, Now: cmp.Or(from.Book.Now, to.Now)}})
-	}
-	events = slices.DeleteFunc(events, func(e *event.Event) bool { return !shown(e) || text == "" && id == 0 && e.Status != event.Open })
-	return from, events, to, err
-}
-
-// changedSince returns all that a sieve picks, oldest first. It reads rows only for a reader that has been away for long.
-func (a *answer) changedSince(q catalog.Sieve) (all []*event.Event, err error) {
-	for next := event.ID(math.MaxUint64); next != 0 && err == nil; {
-		var some []*event.Event
-		a.store.Catalog(func(c *catalog.State) { some, next, err = c.List(q, next) })
-		all, err = append(all, some...), cmp.Or(err, a.ctx.Err())
-	}
-	slices.Reverse(all)
-	return all, err
-}
-
 type membersQuestion struct {
 	Event  event.ID
 	States []ledger.State
@@ -133,15 +93,19 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 		return nil, err
 	}
 	a, id := s.begin(ctx), event.ID(req.GetEventId())
-	text, unfinished, _ := strings.Cut(req.GetCursor(), ".")
+	head, tail := cutBacklog(req.GetCursor())
+	text, unfinished, _ := strings.Cut(head, ".")
 	midways := map[int]*midway{}
 	if parseToken(unfinished, &midways) != nil || midways == nil {
 		return nil, errToken
 	}
-	from, events, book, err := a.news(text, id)
+	n, err := a.news(text, tail, id)
 	if err != nil {
 		return nil, err
+	} else if n.rest != nil {
+		return a.eventsAlone(n, head), nil
 	}
+	from, events, book := n.from, n.events, n.to
 	if e, err := s.anyEvent(id); id != 0 && !shown(e) && lastShown(e) == nil {
 		return nil, cmp.Or(err, notFound("there is no event %d", id))
 	}
@@ -160,7 +124,7 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 	if err != nil {
 		return nil, err
 	}
-	res, origins := &api.MembershipUpdate{AsOf: a.asOf()}, s.origins()
+	res, origins := &api.MembershipUpdate{AsOf: a.asOf(), More: n.behind}, s.origins()
 	to, size := cursor{Event: id, Book: book, Shards: from.Shards}, 0
 	for i, part := range parts {
 		// A shard sends at least one account, however large.
@@ -194,6 +158,20 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 		res.More, err = a.overtaken(id, book)
 	}
 	return res, err
+}
+
+// eventsAlone is an update from a backlog. The accounts wait for its end, and so does a merge that a shard may not have done yet.
+func (a *answer) eventsAlone(n news, head string) *api.MembershipUpdate {
+	res, origins := &api.MembershipUpdate{AsOf: a.asOf(), More: true}, a.origins()
+	for _, e := range n.events {
+		if e.Status == event.Merged && n.to.Now.Sub(e.Closed) < time.Minute {
+			n.rest.Merged = append(n.rest.Merged, e.ID)
+		} else {
+			res.Events = append(res.Events, eventMessage(e, origins))
+		}
+	}
+	res.Cursor = n.rest.after(head)
+	return res
 }
 
 // overtaken reports whether an event has been merged or has happened again since a mark. The shards that were asked
@@ -346,21 +324,26 @@ type stirredAnswer struct {
 // EventNews returns the events that opened, closed or were recounted since a cursor.
 func (s *Service) EventNews(ctx context.Context, req *api.WatchEventsRequest) (*api.WatchEventsResponse, error) {
 	a := s.begin(ctx)
-	from, events, book, err := a.news(req.GetCursor(), 0)
+	head, tail := cutBacklog(req.GetCursor())
+	n, err := a.news(head, tail, 0)
 	if err != nil {
 		return nil, err
 	}
-	recounted, marks, err := a.recounted(from)
-	if err != nil {
-		return nil, err
+	res, events, byID := &api.WatchEventsResponse{}, n.events, map[event.ID]*event.Event{}
+	if n.rest != nil {
+		res.Cursor = n.rest.after(head)
+	} else {
+		recounted, marks, err := a.recounted(n.from)
+		if err != nil {
+			return nil, err
+		}
+		res.Cursor, events = token(cursor{Book: n.to, Shards: marks}), append(events, recounted...)
 	}
-	to, byID := cursor{Book: book, Shards: marks}, map[event.ID]*event.Event{}
-	for _, e := range slices.Concat(events, recounted) {
+	for _, e := range events {
 		if shown(e) {
 			byID[e.ID] = e
 		}
 	}
-	res := &api.WatchEventsResponse{Cursor: token(to)}
 	if len(byID) > 0 {
 		events = nil
 		for _, id := range slices.Sorted(maps.Keys(byID)) {
