@@ -28,7 +28,8 @@ Imports go straight to the shards, and 0.3.0 kept no record of a bare address th
 |---|---|
 | A want for each imported path | 100 million paths would pass through the catalog's log, and it would still lack those from before the upgrade |
 | The shard marks every imported path as its own | Most users configure a list and then import its routes. No row could ever leave that list |
-| **The shard marks the paths that it already has when their address joins the common list** | Built. One rule covers both cases, and stored data needs no conversion |
+| The shard marks the paths that it already has when their address joins the common list | Built first. It also marked a prefix's target that had been added with `--vp`, which then outlived both the prefix and the list's row. The model of random edits had not used a real shard, and now does |
+| **The shard marks the paths outside the common list, at the upgrade and as imports begin them** | Built. Stored data needs no conversion |
 
 A shard must then know the common list as it was before the edits that it lacks, since a list that waited for the upgrade lands in its very first moment. So each edit says which of its addresses are fresh.
 

@@ -149,6 +149,11 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	}
 	if !l.state.KnowsCommon() {
 		e.FirstCommon = &shard.Tracking{Add: catalog.CommonBefore(n.common, lacking)}
+	} else if len(lacking) == 0 && !n.compared {
+		// A salvaged catalog may have lost a part of its list. That must not pass for a removal at a later loss.
+		if n.compared = true; l.state.CommonSize() != len(n.common) {
+			e.ListsCommon, e.Common = true, n.common
+		}
 	}
 	n.exceptions = nil
 	return math.MaxUint64, nil

@@ -70,7 +70,7 @@ func (l *Leader) partOf(e *edit.Edit) *edit.Edit {
 			return !l.holds(&l.tray.news, name)
 		})
 	}
-	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed), Except: ours(e.Except), Withdrawn: e.Withdrawn}
+	part := &edit.Edit{Number: e.Number, AddVPs: ours(e.AddVPs), RemoveVPs: ours(e.RemoveVPs), VPs: ours(e.VPs), Removed: ours(e.Removed), Except: ours(e.Except), Wanted: e.Wanted, Withdrawn: e.Withdrawn}
 	if len(e.VPs) == 0 || len(part.VPs) > 0 {
 		part.Add, part.Remove = e.Add, e.Remove
 	}

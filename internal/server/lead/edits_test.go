@@ -190,8 +190,7 @@ func TestAShardThatHasGoneBackEndsWithTodaysCommonList(t *testing.T) {
 		{false, false, []byte{2, 3, 4, 10}, []byte{4, 11}},
 		{false, true, []byte{2, 3, 4, 10}, []byte{4, 11}},
 	} {
-		f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
-		f.State, f.rows = shard.NewInMemory()
+		f := newFollower(t)
 		var last uint64
 		commit := func(e edit.Edit) {
 			last = f.catalog.Do(&catalog.Entry{Now: start, Edit: &e}).Edit
@@ -254,8 +253,7 @@ func (f *follower) wantAt(vp route.VP, hosts ...byte) {
 }
 
 func TestAListLeavesThePathsThatWereThereBeforeIt(t *testing.T) {
-	f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
-	f.State, f.rows = shard.NewInMemory()
+	f := newFollower(t)
 	f.list(catalog.Entry{}, []route.VP{"a"}, 1)
 	f.list(catalog.Entry{}, nil, 2)
 	f.Do(&shard.Entry{Now: start, Version: roster.FirstVersion, Edits: f.catalog.Edits()}, f.rows)
@@ -274,8 +272,7 @@ func TestAListLeavesThePathsThatWereThereBeforeIt(t *testing.T) {
 
 func TestAnEmptiedShardGivesEachVantagePointTheListThatItHad(t *testing.T) {
 	for _, forgotten := range []bool{false, true} {
-		f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
-		f.State, f.rows = shard.NewInMemory()
+		f := newFollower(t)
 		f.list(byHand, nil, 1, 2, 3, 4, 5)
 		f.round(new(lease.NewHolder("a", probe.Process{Nonce: 1}, 0).Request(0)))
 		f.imports("c", 10)
@@ -291,4 +288,45 @@ func TestAnEmptiedShardGivesEachVantagePointTheListThatItHad(t *testing.T) {
 		f.wantAt("a", 3, 4, 5, 6, 7)
 		f.wantAt("c", 6, 7, 10)
 	}
+}
+
+// newFollower returns the shard that has the vantage points a and c.
+func newFollower(t *testing.T) *follower {
+	f := &follower{t: t, catalog: catalog.New(), index: shard.Of("a", 2)}
+	f.State, f.rows = shard.NewInMemory()
+	return f
+}
+
+func TestAListThatRepeatsARowGivesItToNobodyNew(t *testing.T) {
+	f := newFollower(t)
+	f.list(byList, nil, 1)
+	f.list(byHand, []route.VP{"a"}, 2)
+	f.list(byList, nil, 1)
+	f.catchUp()
+	f.wantAt("a", 2)
+}
+
+func TestAListTakesBackARowThatOneVantagePointHadBeforeTheUpgrade(t *testing.T) {
+	f, row := newFollower(t), target.BareRow(host(9, 1))
+	row.Labels = map[string]string{"customer": "acme"}
+	f.catalog.Do(&catalog.Entry{Now: start, Listing: &catalog.Listing{VPs: []route.VP{"a"}, Add: []target.Row{row}}})
+	f.list(byHand, []route.VP{"c"}, 2)
+	f.list(byList, nil, 1)
+	f.list(byList, nil, -1)
+	f.catchUp()
+	f.wantAt("a", 1)
+	f.wantAt("c", 2)
+}
+
+func TestAListThatWasLostWithTheCatalogIsNotRemovedAtALaterLoss(t *testing.T) {
+	f := newFollower(t)
+	f.list(byHand, nil, 1)
+	f.round(new(lease.NewHolder("a", probe.Process{Nonce: 1}, 0).Request(0)))
+	f.catalog = catalog.New()
+	f.catalog.Do(&catalog.Entry{Now: start + 1000})
+	f.round()
+	f.list(byHand, nil, 2)
+	f.catalog.Do(&catalog.Entry{ForgetEdits: f.catalog.LastEdit()})
+	f.round()
+	f.wantAt("a", 1, 2)
 }

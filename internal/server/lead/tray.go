@@ -48,6 +48,8 @@ type news struct {
 	// wants says that the catalog records those. exceptions is a copy of them, while a shard that has gone back needs it.
 	wants      bool
 	exceptions *target.Saved
+	// compared says that the shard's common list has been checked against this one.
+	compared bool
 	// events holds those that the planner has not had.
 	events []*event.Event
 	// briefed says that with those it has had all.

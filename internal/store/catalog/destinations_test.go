@@ -12,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/seeded"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/target"
 )
@@ -40,11 +41,12 @@ func listing(text string) *Entry {
 
 // trackedAt does a vantage point's edits as its shard would.
 func trackedAt(s *State, vp route.VP) (dests []route.Addr) {
-	for _, e := range s.Edits() {
-		if len(e.VPs) == 0 && !slices.Contains(e.Except, vp) || slices.Contains(e.VPs, vp) {
-			dests = merge(without(dests, e.Remove), e.Add)
-		}
+	state, rows := shard.NewInMemory()
+	state.Do(&shard.Entry{AddVPs: []route.VP{vp}, FirstCommon: &shard.Tracking{}, Edits: s.Edits()}, rows)
+	for d := range routeset.Dests(state.VP(vp).Routes.Tracked()) {
+		dests = append(dests, state.Table().Addr(d))
 	}
+	slices.SortFunc(dests, route.Addr.Compare)
 	return dests
 }
 

@@ -32,7 +32,7 @@ func (s *State) changeWants(by target.Source, l *Listing) (number uint64, warnin
 	byScope := map[target.Scope]*edit.Edit{{}: {}} // what is for no vantage point is dropped
 	at := func(where target.Scope) *edit.Edit {
 		if byScope[where] == nil {
-			e := &edit.Edit{VPs: s.wanted.Listed(where), Withdrawn: by != target.Hand || len(l.Remove) == 0}
+			e := &edit.Edit{VPs: s.wanted.Listed(where), Wanted: true, Withdrawn: target.Withdraws(by, l.Remove)}
 			if where.All {
 				e.VPs, e.Except = nil, e.VPs
 			}

@@ -67,6 +67,7 @@ func TestADestinationStaysWhileAnyoneWantsIt(t *testing.T) {
 		{"@ams 10.0.0.0/24; @ams -10.0.0.0/24; 10.0.0.0/16", "10.0.0.1=10.0.0.0/16", ""},
 		{"list 10.0.0.0/24; list 10.0.0.0/22 -10.0.0.0/24", "10.0.0.1=10.0.0.0/22", ""},
 		{"-10.0.0.9", "", "10.0.0.9 is not listed"},
+		{"@ams 10.0.0.0/24; list 10.0.0.1; -10.0.0.0/24; list -10.0.0.1", "", "10.0.0.1 stays"},
 	} {
 		if got, said := play(t, New(), c.calls); got != c.want || !strings.Contains(said, c.warning) || c.warning == "" && said != "" {
 			t.Errorf("%s: got %v, and the warnings %q", c.calls, got, said)

@@ -20,9 +20,11 @@ type Edit struct {
 	Removed []route.VP `cbor:"7,keyasint,omitempty"`
 	// Except are left as they are by an edit for everywhere. It begins with the second cluster version.
 	Except []route.VP `cbor:"20,keyasint,omitempty"`
-	// Fresh counts those at the start of Add that the common list lacked. It begins with the second cluster version, as does Withdrawn.
+	// Fresh counts those at the start of Add that the common list lacked. It begins with the second cluster version, as do the next two.
 	Fresh int `cbor:"21,keyasint,omitempty"`
-	// Withdrawn says that Remove is no person's order, and so spares the paths that were there before the common list had them.
+	// Wanted says that the catalog has recorded who wants Add, and where.
+	Wanted bool `cbor:"23,keyasint,omitempty"`
+	// Withdrawn says that Remove is no person's order, and so spares the paths of which the catalog has no record.
 	Withdrawn bool `cbor:"22,keyasint,omitempty"`
 }
 

@@ -33,6 +33,9 @@ func (s *State) LostPartOf(l *EventLedger, closed route.Time) bool {
 // KnowsCommon reports whether an entry has had FirstCommon or ListsCommon.
 func (s *State) KnowsCommon() bool { return s.origin.Common != nil }
 
+// CommonSize counts the common list, which the shard must know.
+func (s *State) CommonSize() int { return int(s.origin.Common.GetCardinality()) }
+
 // CompareCommon returns what a sorted list has gained and lost against the common list as the shard knows it.
 func (s *State) CompareCommon(list []route.Addr) (added, removed []route.Addr) {
 	if !s.KnowsCommon() {
@@ -68,41 +71,36 @@ func (s *State) number(list []route.Addr) *roaring.Bitmap {
 	return numbers
 }
 
-// joinCommon must come before any vantage point is given those destinations. The paths that it has to them by then are its own.
-func (s *State) joinCommon(dests []route.Addr) {
-	if !s.KnowsCommon() || len(dests) == 0 {
-		return
+func (s *State) changeCommon(add, remove []route.Addr) {
+	if s.KnowsCommon() && len(add)+len(remove) > 0 {
+		s.origin.Common = roaring.AndNot(roaring.Or(s.origin.Common, s.number(add)), s.numbersOf(remove))
 	}
-	fresh := roaring.AndNot(s.number(dests), s.origin.Common)
-	for _, vp := range s.vps {
-		if had := roaring.And(fresh, vp.Routes.Tracked()); !had.IsEmpty() {
-			vp.Own = roaring.Or(vp.own(), had)
-		}
-	}
-	s.origin.Common = roaring.Or(s.origin.Common, fresh)
 }
 
-func (s *State) leaveCommon(dests []route.Addr) {
-	if s.KnowsCommon() && len(dests) > 0 {
-		s.origin.Common = roaring.AndNot(s.origin.Common, s.numbersOf(dests))
+// setCommon replaces the list. No want accounts for the paths that this leaves outside it.
+func (s *State) setCommon(list []route.Addr) {
+	before := s.origin.Common
+	s.origin.Common = s.number(list)
+	for _, vp := range s.vps {
+		s.noteOwn(vp, roaring.And(vp.Routes.Tracked(), cmp.Or(before, vp.Routes.Tracked())))
+	}
+}
+
+// noteOwn is told of paths that no want began. Those to the common list's destinations are left to that list all the same.
+func (s *State) noteOwn(vp *VantagePoint, paths *roaring.Bitmap) {
+	if !s.KnowsCommon() {
+		return
+	}
+	if paths = roaring.AndNot(paths, s.origin.Common); !paths.IsEmpty() {
+		vp.Own = roaring.Or(vp.own(), paths)
 	}
 }
 
 func (v *VantagePoint) own() *roaring.Bitmap { return cmp.Or(v.Own, roaring.New()) }
 
-// learnCommon comes before an entry gives anyone a destination.
-func (s *State) learnCommon(e *Entry) {
-	if e.FirstCommon != nil && !s.KnowsCommon() {
-		s.origin.Common = s.number(e.FirstCommon.Add)
-	}
-	if e.ListsCommon {
-		s.joinCommon(e.Common)
-	}
-}
-
 // noteOrigin comes after an entry's edits.
 func (a *applier) noteOrigin(e *Entry) {
 	if a.origin.Lost = max(a.origin.Lost, e.Lost); e.ListsCommon && !a.out.Unfinished {
-		a.origin.Common = a.number(e.Common)
+		a.setCommon(e.Common)
 	}
 }

@@ -30,7 +30,7 @@ func (a *applier) follow(edits []*edit.Edit, common []route.Addr) {
 			return
 		}
 		if a.edited = e.Number; len(e.VPs) == 0 {
-			a.leaveCommon(e.Remove)
+			a.changeCommon(e.Add, e.Remove)
 		}
 	}
 }
@@ -43,13 +43,9 @@ func (a *applier) edit(e *edit.Edit, common []route.Addr) {
 			welcome = append(welcome, name)
 		}
 	}
-	if len(welcome) > 0 {
-		a.joinCommon(common)
+	if a.trackAt(Tracking{VPs: welcome, Add: common}); len(welcome) > 0 {
+		a.changeCommon(common, nil)
 	}
-	if len(e.VPs) == 0 {
-		a.joinCommon(e.Add)
-	}
-	a.trackAt(Tracking{VPs: welcome, Add: common})
 	a.manage(&Entry{RemoveVPs: e.RemoveVPs})
 
 	adding, removing := e.VPs, []route.VP(nil)
@@ -61,7 +57,11 @@ func (a *applier) edit(e *edit.Edit, common []route.Addr) {
 			adding = append(adding, vp.Name)
 		}
 	}
-	a.trackAt(Tracking{VPs: adding, Add: e.Add})
+	if a.trackAt(Tracking{VPs: adding, Add: e.Add}); !e.Wanted && len(e.Add) > 0 {
+		for _, name := range e.VPs {
+			a.noteOwn(a.VP(name), a.numbersOf(e.Add))
+		}
+	}
 	a.trackAt(Tracking{VPs: removing, Remove: e.Remove, sparing: e.Withdrawn})
 }
 

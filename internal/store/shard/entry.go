@@ -188,9 +188,12 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 		}
 	}
 	a.noteLastRoutes(e.LastRoutes)
-	if a.learnCommon(e); e.Newcomers != nil {
-		a.joinCommon(e.Newcomers.Add)
+	if e.FirstCommon != nil && !s.KnowsCommon() {
+		s.setCommon(e.FirstCommon.Add)
+	}
+	if e.Newcomers != nil {
 		a.trackAt(*e.Newcomers)
+		a.changeCommon(e.Newcomers.Add, nil)
 	}
 	a.saveAll(e.Saves)
 	a.manage(e)

@@ -14,18 +14,20 @@ import (
 // importRecords stores each record as it is, with no hop carried over, so that their order makes no difference.
 func (a *applier) importRecords(records []route.Record) {
 	var touched []*VantagePoint
+	var had []*roaring.Bitmap
 	for _, r := range records {
 		if why := a.objection(r); why != "" {
 			a.out.skip(why)
 			continue
 		}
 		vp := a.addVP(r.VP)
-		if a.importRecord(vp, r); !slices.Contains(touched, vp) {
-			touched = append(touched, vp)
+		if !slices.Contains(touched, vp) {
+			touched, had = append(touched, vp), append(had, vp.Routes.Tracked().Clone())
 		}
+		a.importRecord(vp, r)
 	}
-	for _, vp := range touched {
-		a.finishImport(vp)
+	for i, vp := range touched {
+		a.finishImport(vp, had[i])
 	}
 }
 
@@ -100,7 +102,8 @@ func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t stored
 }
 
 // finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
-func (a *applier) finishImport(vp *VantagePoint) {
+func (a *applier) finishImport(vp *VantagePoint, had *roaring.Bitmap) {
+	a.noteOwn(vp, roaring.AndNot(vp.Routes.Tracked(), had))
 	if !a.format1 {
 		vp.Discovered = max(vp.Discovered, a.now)
 	}
@@ -126,6 +129,7 @@ func (a *applier) importPack(data []byte) error {
 		return why != ""
 	})
 	vp := a.addVP(pack.VP)
+	had := vp.Routes.Tracked().Clone()
 	a.freezeAny(vp, roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths)))))
 	var singly []routepack.Path
 	pack.Paths = slices.DeleteFunc(pack.Paths, func(p routepack.Path) bool {
@@ -140,7 +144,7 @@ func (a *applier) importPack(data []byte) error {
 	for _, p := range append(rest, singly...) {
 		a.importRecord(vp, pack.Record(p))
 	}
-	a.finishImport(vp)
+	a.finishImport(vp, had)
 	return nil
 }
 

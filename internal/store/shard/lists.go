@@ -93,5 +93,6 @@ func (a *applier) relist(l *Lists) {
 			unwanted = roaring.AndNot(a.origin.Common, a.numbersOf(has))
 		}
 		a.untrack(a.VP(name), unwanted)
+		a.noteOwn(a.VP(name), a.numbersOf(has))
 	}
 }

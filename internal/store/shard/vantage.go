@@ -27,7 +27,7 @@ type VantagePoint struct {
 	Discovered route.Time `cbor:"52,keyasint,omitempty"`
 	// Removed vantage points have no paths. They keep their lease, so that old batches are still known.
 	Removed bool `cbor:"5,keyasint,omitempty"`
-	// Own holds the paths that it had, as by an import, when their destinations joined the common list. It may be nil, and is never modified.
+	// Own holds the paths that began outside the common list, by an import or before the catalog recorded wants. It may be nil, and is never modified.
 	Own *roaring.Bitmap `cbor:"73,keyasint,omitzero"`
 	// Stops says when its prober was not watching, and what it is doing now.
 	Stops    watched.Stops `cbor:"60,keyasint,omitzero"`

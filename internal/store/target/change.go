@@ -17,12 +17,16 @@ type Effect struct {
 // change is one call's work on a Book. Only its net effect reaches the shards, so an address that changes hands keeps its routes.
 type change struct {
 	*Book
-	by       Source
-	where    Scope
-	warnings *Warnings
-	effects  []Effect
-	places   map[route.Addr]int
+	by        Source
+	withdraws bool
+	where     Scope
+	warnings  *Warnings
+	effects   []Effect
+	places    map[route.Addr]int
 }
+
+// Withdraws reports whether a call's removals are no person's order. Shards then spare the paths that no want began.
+func Withdraws(by Source, remove []Row) bool { return by != Hand || len(remove) == 0 }
 
 // Change adds and removes a source's rows at some vantage points, or with none at all.
 //
@@ -30,7 +34,7 @@ type change struct {
 // it wins over an addition, and takes the row from whoever gave it.
 func (b *Book) Change(by Source, vps []route.VP, add, remove []Row, w *Warnings) []Effect {
 	b.calls++
-	c := &change{Book: b, by: by, where: b.scope(vps), warnings: w, places: make(map[route.Addr]int, len(add)+len(remove))}
+	c := &change{Book: b, by: by, withdraws: Withdraws(by, remove), where: b.scope(vps), warnings: w, places: make(map[route.Addr]int, len(add)+len(remove))}
 	if by == Hand {
 		c.add(add)
 		c.remove(remove)
@@ -96,7 +100,7 @@ func (c *change) take(addr route.Addr, where Scope, picks func(Want) bool) (take
 	for _, w := range c.wants[addr] {
 		if picks(w) {
 			w.Where, w.Unplaced = w.Where.without(where), w.Unplaced && !where.All
-		} else if w.Unplaced { // any of those vantage points may be its own
+		} else if w.Unplaced && (!c.withdraws || !vacated.All) { // any of those vantage points may be its own, and the shards would not spare it
 			w.Where, unsure = w.Where.with(vacated), true
 		}
 		if w.Where != (Scope{}) || w.Unplaced {
@@ -125,8 +129,8 @@ func (c *change) put(addr route.Addr, w Want) {
 		switch {
 		case w.replaces(old, addr) && w.By == Hand:
 			w.Since, w.Where, w.Unplaced = old.Since, w.Where.with(old.Where), old.Unplaced && !asked.All
-		case w.replaces(old, addr): // it stays away from where a person removed it
-			w.Since, w.Where, asked = old.Since, old.Where, old.Where
+		case w.replaces(old, addr): // it stays away from where a person removed it, and from lists that never had it
+			w.Since, w.Where, asked = old.Since, old.Where, Scope{}
 		case old.presumed() && asked.All && (w.By == List || w.By == Hand && !old.Recorded):
 		default:
 			old.Vague = old.Vague && (old.By != Hand || w.By != Hand)
