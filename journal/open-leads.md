@@ -49,5 +49,3 @@ Faults that independent models saw while testing format 3, and that have neither
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5.
 - With routers that answer from loopbacks, a dead router is surely placed at one link.
 - `sync --max 2000000 --traffic` took 3.2 GiB, and a server died once. A removed destination leaves about 380 bytes.
-
-[unlanded/](unlanded) also has fixes that were written but have not passed CI: BGP tables and lists.
