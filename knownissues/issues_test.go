@@ -42,6 +42,7 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
+	"standby-hides-pause":         goTest("internal/server", "TestAPauseComesBackThoughAStandbyCameFirst"),
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),

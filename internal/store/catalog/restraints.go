@@ -53,15 +53,18 @@ func (r *Rules) restraints(name route.VP) probe.Restraints {
 // No prober can end a pause, or raise a budget. fallback is as for Policy.
 func (r *Rules) Restraining(name route.VP, theirs probe.Restraints, fallback int) (changes []*RuleChange) {
 	take := func(c *RuleChange) { changes, r = append(changes, c), r.with(c) }
-	weigh := func(vps []route.VP, ours, theirs probe.Restraint, inForce int) {
-		if theirs.Paused && !ours.Paused && theirs.PausedAt > ours.PausedAt {
-			take(&RuleChange{VPs: vps, Paused: new(true), FirstSet: theirs.PausedAt})
+	weigh := func(of route.VP, vps []route.VP, ours, theirs probe.Restraint) {
+		// What was set before there were dates goes before all that has one, and after what has none.
+		if at := max(theirs.PausedAt, 1); theirs.Paused && !ours.Paused && at > ours.PausedAt {
+			take(&RuleChange{VPs: vps, Paused: new(true), FirstSet: at})
 		}
-		if theirs.Budget > 0 && theirs.Budget < inForce && theirs.BudgetAt > ours.BudgetAt {
-			take(&RuleChange{VPs: vps, Budget: &theirs.Budget, FirstSet: theirs.BudgetAt})
+		budget := &RuleChange{VPs: vps, Budget: &theirs.Budget, FirstSet: max(theirs.BudgetAt, 1)}
+		set := theirs.Budget > 0 || theirs.Budget == 0 && theirs.BudgetAt > 0
+		if set && budget.FirstSet > ours.BudgetAt && r.with(budget).Policy(of, fallback).Budget < r.Policy(of, fallback).Budget {
+			take(budget)
 		}
 	}
-	weigh(nil, r.restraints(name).All, theirs.All, r.Policy("", fallback).Budget)
-	weigh([]route.VP{name}, r.restraints(name).Own, theirs.Own, r.Policy(name, fallback).Budget)
+	weigh("", nil, r.restraints(name).All, theirs.All)
+	weigh(name, []route.VP{name}, r.restraints(name).Own, theirs.Own)
 	return changes
 }
