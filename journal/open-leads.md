@@ -4,7 +4,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
-- A gateway that answers nothing at all, or the host's own link being down, is a problem in `status`, but no event or alert.
+- A gateway that answers nothing at all, or the host's own link being down, is a problem in `status`, but no event. Only the Prometheus rule on `vp_troubled` alerts, after five minutes.
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
 
 **Events, in simulation**
@@ -35,17 +35,14 @@ Faults that independent models saw while testing format 3, and that have neither
 - `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
 
 **From the thirteenth independent check**
-- One slow link can have two degradations: one "on or near" the link before it, from a minute with few probes, and then its own. The first stays open. Seen in 2 of 6 runs.
 - Five answers had an `as_of` 1.3 s early, at a server that had just restarted with one peer dead and the other's clock wrong.
 - One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.
 
 **Outages and their reports**
-- `paths --unreachable` and an event's graph go by each path's last route in the round, while the headline follows its course in time. They differ once an outage has ended in a detour, or some paths have come home first.
-- A closed event's round trips drifted for five minutes, and then vanished from its headline. A repeated trace may replace the times. It was seen on the web page, and not reproduced.
 - The web page marks no lost hop where a predicted route ends in `gap` in a black hole.
 
 ## Around cluster version 2
 
-- Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5.
+- Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5. That may be right: a report stops counting a path that is home before its round closes.
 - With routers that answer from loopbacks, a dead router is surely placed at one link.
 - `sync --max 2000000 --traffic` took 3.2 GiB, and a server died once. A removed destination leaves about 380 bytes.

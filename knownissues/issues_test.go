@@ -37,6 +37,8 @@ var issues = map[string]show{
 	"slow-across-failover":        goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"healthy-link-blamed":         goTest("internal/quality", "TestManyRationingRoutersThatAreEachSeldomAskedAreNoLoss"),
 	"unreachable-by-sample":       goTest("internal/alert/oncall", "TestAFewDarkPathsInALargeEventPage"),
+	"round-trips-vanish":          goTest("internal/server/query", "TestAClosedRoundKeepsItsRoundTrips"),
+	"unreachable-list-differs":    goTest("internal/server/query", "TestAClosedRoundListsThePathsWhoseOutageEndedInADetour"),
 	"silent-customer-refused":     goTest("internal/route", "TestARefusalBeyondAGapIsAChange"),
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),

@@ -121,14 +121,17 @@ func (e *evidence) fitsAsWell(s Symptom, x *suspect, other *Crossing, rival *sus
 }
 
 // blame returns the links at which a symptom arises, each with whether no other explains it nearly as well, and the next minute's leads.
-// A culprit accounts for all the probes that crossed it, and the next suspect must stand on those that are left.
-func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) (culprits map[uint32]bool, leads []Lead) {
+// A culprit accounts for all the probes that crossed it, and the next suspect must stand on those that are left. A degraded link with too few left is displaced.
+func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) (culprits map[uint32]bool, displaced []Link, leads []Lead) {
 	ranked, byLink := e.suspects(s, open, earlier)
 	culprits, explained := map[uint32]bool{}, make([]bool, len(e.witnesses))
 	for _, x := range ranked {
 		c := &e.links[x.link]
 		later, places := e.unexplained(s, x, explained)
 		if places < fewestWitnesses || e.verdict(s, later) != Raised {
+			if x.incumbent && slices.ContainsFunc(x.witnesses, func(i int) bool { return explained[i] }) {
+				displaced = append(displaced, c.Link)
+			}
 			continue
 		}
 		if sum := x.lead + support(later, later.Share(), e.background(s, c.all(s))); sum < proof && !x.incumbent {
@@ -150,5 +153,5 @@ func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) 
 			culprits[x.link] = sure
 		}
 	}
-	return culprits, leads
+	return culprits, displaced, leads
 }

@@ -100,13 +100,13 @@ func (e *evidence) linkFigures(open map[Link]*Degradation, leads *[Symptoms][]Le
 		rows[i].Probes += c.own(Loss).Of
 	}
 	for s := range Symptoms {
-		var culprits map[uint32]bool
-		culprits, leads[s] = e.blame(s, open, leads[s])
+		culprits, displaced, next := e.blame(s, open, leads[s])
+		leads[s] = next
 		for i, sure := range culprits {
 			rows[i].Verdicts[s], rows[i].Sure = Here, rows[i].Sure || sure
 		}
 		for i := range e.links {
-			if c, f := &e.links[i], &rows[i]; f.Verdicts[s] != Here && open[c.Link] == nil && e.cleared(s, c) {
+			if c, f := &e.links[i], &rows[i]; f.Verdicts[s] != Here && (open[c.Link] == nil || slices.Contains(displaced, c.Link)) && e.cleared(s, c) {
 				f.set(s, Usual, c.own(s), &c.At)
 			}
 		}
