@@ -208,3 +208,13 @@ func TestASiteThatIsCutOffOverOneIPVersionWatchesOnlyTheOther(t *testing.T) {
 		want(t, "gaps", gapsOf(must(query.New(w.still()).ListEvents(t.Context(), req)).GetWatched()), gaps)
 	}
 }
+
+func TestAnImportDoesNotEndJustResumed(t *testing.T) {
+	w := newWorld(t)
+	w.report(watched.Watching, 1)
+	w.advance(30 * time.Second)
+	w.report(watched.Watching, 4)
+	w.do(0, shard.Entry{Records: []route.Record{importOf(4, bypass, w.now)}})
+	got := must(query.New(w.still()).GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp0", Destination: dest(4).String()}))
+	want(t, "staleness", api.Name(got.GetStaleness()), "just_resumed")
+}

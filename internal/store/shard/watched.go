@@ -133,6 +133,7 @@ func (s *State) Watched(vp *VantagePoint, now route.Time) watched.Record {
 func (v *VantagePoint) JustResumed(d routeset.Dest) bool {
 	lately := v.Stops.Reported.Add(-UnheardAfter)
 	resumed := max(v.Stops.Resumed(), v.Stops.Side(v.table.Addr(d)).Resumed(), v.pathGaps.AllowedAfter(uint32(d), lately))
-	_, checked := v.Routes.Times(d)
-	return resumed > lately && checked < resumed
+	measured, checked := v.Routes.Times(d)
+	onlyImported := checked <= measured && v.Routes.Source(d) != routeset.Probed
+	return resumed > lately && (checked < resumed || onlyImported)
 }
