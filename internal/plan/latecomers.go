@@ -33,6 +33,9 @@ func (p *Planner) readImports(now route.Time, v *vantage) {
 		return
 	}
 	v.imports = imports{v.Imports(), now}
+	for _, a := range v.accounts { // their last paths may have been removed, or added again
+		a.e.untold = a.e.untold || !a.reported.IsEmpty()
+	}
 	for _, e := range p.ended {
 		e.noteImportedDetours(v)
 	}

@@ -31,7 +31,7 @@ func (p *Planner) endEarlierRounds(now route.Time, e *event.Event) {
 		p.end(now, was, event.Undone)
 	}
 	for number := first; number < e.Round; number++ {
-		if missed := earlierRound(e, number); p.state.Owes(missed) {
+		if missed := earlierRound(e, number); p.owes(missed) {
 			p.catchUp(now, missed)
 		}
 	}
@@ -48,4 +48,11 @@ func earlierRound(e *event.Event, number int) *event.Event {
 		ID: e.ID, Round: number, Status: event.Undone, Revised: e.Revised, Example: e.Example, Origin: e.Origin, Background: e.Background,
 		FirstSeen: e.FirstSeen, Began: r.Began, Opened: r.Opened, Closed: r.Closed, Leads: r.Leads,
 	}
+}
+
+// owes reports whether the shard has yet to close its account of a round that has ended.
+// It begins none for a round from before a loss, since the account that was lost may have said otherwise.
+func (p *Planner) owes(e *event.Event) bool {
+	l := p.state.Event(e.ID)
+	return p.state.Owes(e) && (e.Closed >= p.cfg.Lost || l != nil && l.Round == e.Round)
 }

@@ -28,6 +28,8 @@ const DefaultHopCap = 500
 
 // Config sets up a planner.
 type Config struct {
+	// Lost is when the shard last went on without some of its data, which it may not have logged yet.
+	Lost          route.Time
 	Seed          uint64
 	Shard, Shards int
 	// FirstOrder is the first order id that this planner may use.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/kv"
@@ -31,5 +32,27 @@ func TestASalvageNamesTheShardThatLacksAForgottenEdit(t *testing.T) {
 	}))
 	if strings.Count(said.String(), "too far behind") != 1 || !strings.Contains(said.String(), replica.Shard(0).String()) {
 		t.Errorf("it said: %s", &said)
+	}
+}
+
+func TestASalvageMarksTheShardsThatAreOlderThanTheRest(t *testing.T) {
+	x := &examiner{log: slog.New(slog.DiscardHandler)}
+	for i, e := range []*shard.Entry{{Now: 1000, AddVPs: []route.VP{"a"}}, {Now: 8000, AddVPs: []route.VP{"b"}}, {Now: 1000}} {
+		_ = x.Examine(replica.Shard(i), soundCopy(func(m kv.Machine) { m.(*shard.State).Do(e, shard.NewMemRows()) }))
+	}
+	var c *catalog.State
+	_ = x.Examine(replica.Catalog, soundCopy(func(m kv.Machine) {
+		c = m.(*catalog.State)
+		c.Do(&catalog.Entry{Now: 9000, Swap: &catalog.Swap{Key: salvagedKey(replica.Shard(0)), New: []byte("500")}})
+	}))
+	for _, entry := range x.Amend(3, 3) {
+		if _, err := c.Apply(entry, shard.NewMemRows()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, want := range []string{"9001", "", ""} {
+		if got := string(c.Setting(salvagedKey(replica.Shard(i)))); got != want {
+			t.Errorf("shard %d is marked %q, want %q", i, got, want)
+		}
 	}
 }

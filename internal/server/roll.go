@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strconv"
 	"time"
 
 	"changewatch.dev/changewatch/internal/replica"
@@ -23,12 +24,16 @@ func (o *office) keepRoll() {
 	}
 }
 
-// lostAt returns when a shard's loss was last accepted, or zero.
-func (r *replicas) lostAt(index int) route.Time {
+// lostAt returns when a shard's loss was last accepted or it was salvaged from an old copy, or zero.
+func (r *replicas) lostAt(index int) (at route.Time) {
+	r.Catalog(func(c *catalog.State) {
+		salvaged, _ := strconv.ParseInt(string(c.Setting(salvagedKey(replica.Shard(index)))), 10, 64) // it is zero if there is none
+		at = route.Time(salvaged)
+	})
 	for _, loss := range r.node.Losses() {
 		if loss.Group == replica.Shard(index) {
-			return loss.At
+			at = max(at, loss.At)
 		}
 	}
-	return 0
+	return at
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -36,7 +37,16 @@ type examined struct {
 	id     replica.GroupID
 	edited uint64
 	now    route.Time
+	// inUse says that it has a vantage point. mark is its salvagedKey in the catalog.
+	inUse bool
+	mark  []byte
 }
+
+// salvagedKey is the setting that says when a salvage last took a shard from a copy that was older than the rest.
+func salvagedKey(id replica.GroupID) string { return fmt.Sprint("salvaged/", int(id-replica.Shard(0))) }
+
+// copySkew is how far apart the last entries of one moment's copies may be.
+const copySkew = 1500 * time.Millisecond
 
 func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if id == replica.Catalog {
@@ -53,7 +63,8 @@ func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if err := cmp.Or(from.Check(), s.CheckRows1()); err != nil {
 		return err
 	}
-	x.shards = append(x.shards, examined{id, s.Edited(), s.Now()})
+	inUse := slices.ContainsFunc(s.VPs(), func(vp *shard.VantagePoint) bool { return !vp.Removed })
+	x.shards = append(x.shards, examined{id: id, edited: s.Edited(), now: s.Now(), inUse: inUse})
 	for _, vp := range s.VPs() {
 		x.found.Put(vp.Name, int(id-replica.Shard(0)))
 	}
@@ -66,8 +77,9 @@ func (x *examiner) examineCatalog(from replica.Copy) error {
 	if err := cmp.Or(from.Check(), from.Replay(c)); err != nil {
 		return err
 	}
-	x.logged = c.Placement()
-	for _, s := range x.shards {
+	x.logged, x.now = c.Placement(), max(x.now, c.Now())
+	for i, s := range x.shards {
+		x.shards[i].mark = c.Setting(salvagedKey(s.id))
 		if s.edited < c.ForgottenEdits() {
 			x.log.Warn("a shard is too far behind to catch up with changes of destinations and vantage points; make those since then again, or try another survivor",
 				"group", s.id, "since", s.now.Std().UTC())
@@ -77,6 +89,7 @@ func (x *examiner) examineCatalog(from replica.Copy) error {
 }
 
 // Amend puts right a catalog that is lost, or is older or newer than the shards, about where the vantage points are.
+// It also marks the shards that are old.
 func (x *examiner) Amend(shards, firstShards int) [][]byte {
 	var right catalog.Placement
 	for vp, index := range x.logged.Shards {
@@ -92,10 +105,21 @@ func (x *examiner) Amend(shards, firstShards int) [][]byte {
 		}
 	}
 	if maps.Equal(right.Shards, x.logged.Shards) {
-		return nil
+		return x.markOld()
 	}
 	entry, _ := codec.Marshal(&catalog.Entry{Placement: &right}) // plain data always encodes
-	return [][]byte{entry}
+	return append(x.markOld(), entry)
+}
+
+func (x *examiner) markOld() (entries [][]byte) {
+	for _, s := range x.shards {
+		if s.inUse && x.now.Sub(s.now) > copySkew {
+			swap := &catalog.Swap{Key: salvagedKey(s.id), Old: s.mark, New: strconv.AppendInt(nil, int64(x.now+1), 10)}
+			entry, _ := codec.Marshal(&catalog.Entry{Swap: swap}) // plain data always encodes
+			entries = append(entries, entry)
+		}
+	}
+	return entries
 }
 
 // StandIn probes nothing, since the exclusions are lost, and deletes no history that the shards would have kept.

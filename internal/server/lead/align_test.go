@@ -46,3 +46,25 @@ func TestANewShardTakesNoPartInRoundsThatClosedBeforeIt(t *testing.T) {
 		t.Errorf("it has the ledger %+v (%v)", l, err)
 	}
 }
+
+func TestAnOldCopyBeginsNoAccountOfARoundThatClosedBeforeTheLoss(t *testing.T) {
+	c, p := newCluster(t), newCaller(1, "a")
+	p.syncFor(c, time.Second)
+	then, leads := c.now().Time.Add(time.Second), []event.Lead{{Hop: host(1, 0)}}
+	c.mono += time.Minute
+	c.catalog.Do(&catalog.Entry{Now: c.now().Time, Events: []*event.Event{{
+		ID: 1, Round: 2, Status: event.Undone, Began: then + 2, Opened: then + 2, Closed: then + 3, Leads: leads,
+		Rounds: []event.Round{{Began: then, Opened: then, Closed: then + 1, Leads: leads}},
+	}}})
+	c.elect()
+	c.leader.cfg.Lost = c.now().Time
+	c.leader.StartPlanner(c.now(), nil)
+	c.leader.Brief(c.catalog)
+	c.leader.Plan(c.now()) // before the loss is logged
+	p.syncFor(c, time.Second)
+	for round := 1; round <= 2; round++ {
+		if l, err := c.state.Summary(1, round); l != nil || err != nil || !c.state.LostPartOf(l, then+3) {
+			t.Errorf("round %d has the ledger %+v (%v)", round, l, err)
+		}
+	}
+}

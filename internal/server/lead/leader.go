@@ -63,7 +63,7 @@ type Config struct {
 	Term probe.Term
 	// Restore is the cluster's id if it began from a backup, and otherwise zero.
 	Restore uint64
-	// Lost is when the shard's loss was last accepted, or zero. Version is the cluster version, which an empty shard does not know.
+	// Lost is when the shard last went on from an old copy or none, or zero. Version is the cluster version, which an empty shard does not know.
 	Lost    route.Time
 	Version int
 	// Budget applies where the catalog sets none. Zero means probe.DefaultBudget.

@@ -48,7 +48,7 @@ func (l *Leader) StartPlanner(now Now, drawing *plan.Drawing) (started bool) {
 		return false
 	}
 	cfg := l.cfg.Plan
-	cfg.Drawing = drawing
+	cfg.Drawing, cfg.Lost = drawing, max(l.cfg.Lost, l.state.LostAt())
 	cfg.FirstOrder, l.nextOrder = l.nextOrder, l.nextOrder+1
 	l.planning = planning{decided: now.Mono, reported: now.Mono}
 	if l.cfg.Strategy != nil {

@@ -15,6 +15,8 @@ type origin struct {
 	// Born is the time of the first entry. The shard has no part in the rounds that closed before.
 	Born route.Time `cbor:"1,keyasint,omitempty"`
 	Lost route.Time `cbor:"2,keyasint,omitempty"`
+	// Spanning has the bits of the closed rounds that were live at that loss or an earlier one. Their rows do not say when they began.
+	Spanning []uint64 `cbor:"4,keyasint,omitempty"`
 	// Common holds those of its destinations that are in the common list. It is replaced and never modified.
 	Common *roaring.Bitmap `cbor:"3,keyasint,omitzero"`
 }
@@ -27,7 +29,19 @@ func (s *State) LostPartOf(l *EventLedger, closed route.Time) bool {
 	if l == nil {
 		return closed != 0 && closed < s.origin.Lost
 	}
-	return l.began != 0 && l.began < s.origin.Lost && (!l.Closed || l.ClosedAt >= s.origin.Lost)
+	return s.origin.spannedBy(l) || slices.Contains(s.origin.Spanning, l.roundID().bit())
+}
+
+func (o *origin) spannedBy(l *EventLedger) bool {
+	return l.began != 0 && l.began < o.Lost && (!l.Closed || l.ClosedAt >= o.Lost)
+}
+
+func (o *origin) noteClosed(ledgers ...*EventLedger) {
+	for _, l := range ledgers {
+		if o.spannedBy(l) {
+			o.Spanning = append(o.Spanning, l.roundID().bit())
+		}
+	}
 }
 
 // KnowsCommon reports whether an entry has had FirstCommon or ListsCommon.
@@ -100,7 +114,11 @@ func (v *VantagePoint) own() *roaring.Bitmap { return cmp.Or(v.Own, roaring.New(
 
 // noteOrigin comes after an entry's edits.
 func (a *applier) noteOrigin(e *Entry) {
-	if a.origin.Lost = max(a.origin.Lost, e.Lost); e.ListsCommon && !a.out.Unfinished {
+	if e.Lost > a.origin.Lost {
+		a.origin.Lost = e.Lost
+		a.origin.noteClosed(a.closed...)
+	}
+	if e.ListsCommon && !a.out.Unfinished {
 		a.setCommon(e.Common)
 	}
 }

@@ -57,6 +57,7 @@ func (a *applier) closeLedger(l *EventLedger, status event.Status) {
 	}
 	l.pin()
 	a.finish(l, status)
+	a.origin.noteClosed(l)
 	if a.ended.add(l.roundID()); status == event.Merged {
 		a.unlist(l)
 	}

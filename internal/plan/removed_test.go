@@ -1,0 +1,36 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+func TestAnEventEndsOnceAllItsPathsAreRemoved(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*world)
+		want event.Status
+	}{
+		"all go":              {func(w *world) { w.track(west, false) }, event.Settled},
+		"and leaders change":  {func(w *world) { w.track(west, false); w.run(5 * second); w.outage(second) }, event.Settled},
+		"one site keeps its":  {func(w *world) { w.track(func(p path) bool { return west(p) && p.vp != "cpt" }, false) }, event.Open},
+		"they are added back": {func(w *world) { w.track(west, false); w.run(5 * second); w.track(west, true) }, event.Open},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, small, func(w *world) {
+				w.warmedUp()
+				undo := w.reroute(everywhere, "w1 w2", "w1 deny")
+				id := w.awaitEvent(30*second, 1)
+				w.run(time.Minute)
+				c.then(w)
+				if w.run(time.Minute); w.event(id).Status != c.want {
+					w.Fatalf("the event is not %s\n%s", c.want, w)
+				}
+				if undo(); c.want == event.Open {
+					w.awaitStatus(time.Minute, id, event.Undone)
+				}
+			})
+		})
+	}
+}
