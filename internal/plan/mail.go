@@ -56,6 +56,8 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 	for _, v := range p.vantages {
 		if !v.offline && v.budget > 0 {
 			r.Vantages, r.Paths, r.Budget = r.Vantages+1, r.Paths+int(v.Routes.Tracked().GetCardinality()), r.Budget+v.budget
+		} else if v.Heard != 0 {
+			r.Resting += int(v.Routes.Tracked().GetCardinality())
 		}
 	}
 	p.rolls = slices.DeleteFunc(p.rolls, func(roll *roll) bool {
