@@ -91,6 +91,8 @@ type Sight struct {
 	Description *api.Description
 	// Shards come with it. They hold the paths that its rules count.
 	Shards []int
+	// LostAndAway says that a shard has lost some of its paths, and nothing shows that they are back.
+	LostAndAway bool
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
 	// Calm holds, by rule, since when too few of an open round's paths have been cut off.
@@ -183,7 +185,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		a = s.open(now, e, a)
 	}
 	// While some of its paths cannot be read, an alert can only get worse.
-	blind := slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
+	blind := sight.LostAndAway || slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
 	again := s.concluded(e)
 	if a.follow(sight); !blind {
 		if again && a.CutOff > 0 && sight.CutOff == 0 && Lasted(e, now) {

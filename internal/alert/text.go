@@ -32,6 +32,8 @@ func (a *Alert) summary() string {
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
 	case lasted && a.Mended, !lasted && a.relieved():
 		head += " no longer leaves enough paths unreachable for an alert. In all"
+	case show.GivenUp(e):
+		head += " has no paths left to show whether it is over. In all"
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED:
 		head += fmt.Sprintf(" has lasted %.0f minutes, and its routes now count as normal", event.SettleAfter.Minutes())
 	case lasted:
@@ -42,10 +44,14 @@ func (a *Alert) summary() string {
 	if a.Round > 1 {
 		head += fmt.Sprintf(" (it has happened %d times)", a.Round)
 	}
-	if a.CutOff > 0 {
-		return fmt.Sprintf("Event %d has left %s unreachable, or not seen to be back. In all: %s", a.ID, show.Count(a.CutOff, "path"), show.Happened(withEffect(d)))
+	happened := show.Happened(withEffect(d))
+	if n := e.GetTally().GetShardsLost(); n > 0 {
+		happened += "; paths that were lost with the data of " + show.Count(n, "shard") + " are not counted"
 	}
-	return head + ": " + show.Happened(withEffect(d))
+	if a.CutOff > 0 {
+		return fmt.Sprintf("Event %d has left %s unreachable, or not seen to be back. In all: %s", a.ID, show.Count(a.CutOff, "path"), happened)
+	}
+	return head + ": " + happened
 }
 
 // withEffect gives an effect to the event of an alert that was stored in format 1.

@@ -7,6 +7,8 @@ type Trail struct {
 	// Usual is its last route before that time that was whole, or had lasted.
 	Usual Route  `cbor:"3,keyasint"`
 	Stays []Stay `cbor:"4,keyasint,omitempty"`
+	// Removals are the times at which it ceased to be tracked.
+	Removals []Time `cbor:"5,keyasint,omitempty"`
 }
 
 // Stay is a route with the times of some traces in a row that found it, of which the first and last are never left out.

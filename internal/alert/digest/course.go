@@ -75,6 +75,7 @@ func (s Sample) Follow(r Round) {
 	for _, t := range r.Trails {
 		if m := byName[Name{t.VP, t.Dest}]; m != nil {
 			m.witness(t)
+			m.untracked = untracked(t)
 		}
 	}
 	for _, m := range all {
@@ -87,7 +88,8 @@ func (s Sample) Follow(r Round) {
 		m.postdate(stages)
 		m.yield(r.Now)
 		m.sumUp(r.Closed)
-		m.overtaken, m.closed = tides.of(m).overtakes(m), r.Closed
+		m.overtaken, m.closed = !m.removed() && tides.of(m).overtakes(m), r.Closed
+		m.leaveOffUntracked()
 	}
 	if r.Closed != 0 {
 		s.AtWorst()

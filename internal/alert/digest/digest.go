@@ -67,7 +67,8 @@ type move struct {
 	// overtaken says that paths like it have been cut off, or have got through, since its last probe.
 	overtaken bool
 	// closed is its round's end.
-	closed route.Time
+	closed    route.Time
+	untracked []Stretch
 	// outage says that it was cut off at some time, and healed that it got through again while the round went on.
 	outage, healed bool
 }

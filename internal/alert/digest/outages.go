@@ -58,15 +58,15 @@ func (s Sample) DetourBroke() bool {
 // IsOvertaken reports whether only a new trace can tell if a path is cut off.
 func (s Sample) IsOvertaken(i int) bool { return s[i].overtaken }
 
-// AtMost returns the sample with every path unreachable that may be so now. It reports whether any has got through after an outage.
+// AtMost returns the sample with every path unreachable that may be so now. It reports whether any has got through, or been removed, after an outage.
 func (s Sample) AtMost() (_ Sample, healed bool) {
 	s = slices.Clone(s)
 	for i, m := range s {
 		last := m.lastSeen().lot
-		if m.overtaken || last == dark || m.outage && last == unknown {
+		if !m.removed() && (m.overtaken || last == dark || m.outage && last == unknown) {
 			s[i].since = cutOff
 		}
-		healed = healed || m.healed
+		healed = healed || m.healed || m.outage && m.removed()
 	}
 	return s, healed
 }

@@ -82,6 +82,7 @@ const (
 	scopeOfHops
 	namesOfVantagePoints
 	description
+	exampleAway
 	leftCutOff
 	beyondEarlierEvent
 	eventsOfWindow
@@ -394,6 +395,9 @@ func (l *looking) sumUp(s *alert.Sight, rules []string) error {
 	}
 	names, err := l.vantagePoints(e)
 	if err != nil {
+		return err
+	}
+	if s.LostAndAway, err = l.lostAndAway(e, rules); err != nil {
 		return err
 	}
 	for _, vp := range names {

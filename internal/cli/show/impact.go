@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // The words for an event's impact are made here alone, so that the terminal, alerts, the page and reports agree.
@@ -106,6 +107,9 @@ func Course(e *api.Event) string {
 		text = fmt.Sprintf("over after %s, at %s", span(lasted(e)), When(e.GetClosedAt()))
 	case api.EventStatus_EVENT_STATUS_SETTLED:
 		text = "not undone since " + When(e.GetBeganAt()) + ", and now taken as normal"
+		if GivenUp(e) {
+			text = "began at " + When(e.GetBeganAt()) + ", and had no paths of its own left at " + When(e.GetClosedAt())
+		}
 	default:
 		text = "going on since " + When(e.GetBeganAt())
 	}
@@ -113,6 +117,11 @@ func Course(e *api.Event) string {
 		return fmt.Sprintf("round %d %s", e.GetRound(), text)
 	}
 	return text
+}
+
+// GivenUp reports whether an event settled before its time, since its paths were removed, lost or another event's.
+func GivenUp(e *api.Event) bool {
+	return e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED && lasted(e) < event.SettleAfter
 }
 
 func lasted(e *api.Event) time.Duration { return e.GetClosedAt().AsTime().Sub(e.GetBeganAt().AsTime()) }

@@ -147,6 +147,19 @@ func (s *State) removedPaths(vp *VantagePoint) *roaring.Bitmap {
 	return &vp.past.removed
 }
 
+// removalsOf returns when a path was removed between two times. until may be zero.
+func (p *past) removalsOf(d routeset.Dest, since, until route.Time) (times []route.Time) {
+	if !p.removed.Contains(uint32(d)) {
+		return nil
+	}
+	for _, t := range p.turns {
+		if !t.back && t.at >= since && (until == 0 || t.at <= until) && t.paths.Contains(uint32(d)) {
+			times = append(times, t.at)
+		}
+	}
+	return times
+}
+
 // WasRemoved reports whether a path had been removed by t, given when the latest of its routes by then was measured.
 func (v *VantagePoint) WasRemoved(d routeset.Dest, measured, t route.Time) bool {
 	if !v.past.removed.Contains(uint32(d)) {

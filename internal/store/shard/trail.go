@@ -30,6 +30,7 @@ func (s *State) Trails(vp *VantagePoint, dests []routeset.Dest, since, until rou
 				t.Usual = p.Route.Clone()
 			}
 		}
+		t.Removals = vp.past.removalsOf(d, since, until)
 		visit(t)
 	})
 }

@@ -1,0 +1,57 @@
+package oncall
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+)
+
+// emptied is a scene whose event has lost its paths, of which the example is still tracked.
+type emptied struct {
+	*scene
+	example *api.Path
+}
+
+func (s emptied) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.GetEventResponse, error) {
+	res, err := s.scene.GetEvent(ctx, req)
+	p := s.example
+	res.Example = &api.Change{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Previous: p.GetOldRoute(), Route: p.GetNewRoute()}
+	res.Event.Tally.ShardsLost = 1
+	return res, err
+}
+
+func (emptied) ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	return &api.ListEventsResponse{}, nil
+}
+
+func (s emptied) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	if req.GetEventId() != 0 {
+		return &api.ListPathsResponse{}, nil
+	}
+	return &api.ListPathsResponse{Paths: []*api.Path{s.example}}, nil
+}
+
+func TestAnAlertWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(alert.DefaultWait)
+	example := s.paths[0]
+	s.paths, s.watcher.host = nil, emptied{s, example}
+	s.run(time.Minute)
+	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
+	fading := s.way(2)
+	fading.Stop = api.Stop_STOP_GAP
+	for _, example.Route = range []*api.Route{nil, example.GetOldRoute(), fading, s.way(2)} {
+		s.run(10 * time.Minute)
+		s.expect("opened")
+	}
+	s.mend([]*api.Path{example})
+	s.run(describeEvery)
+	if summary := s.expect("opened closed")[1].GetSummary(); strings.Contains(summary, "30 minutes") || !strings.Contains(summary, "lost") {
+		t.Errorf("the closing says: %s", summary)
+	}
+}
