@@ -202,7 +202,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 			behind = including(behind, name)
 		}
 	}
-	over := Lasted(e, now) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
+	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	switch {
 	case (over || a.relieved()) && !blind && sight.CutOff == 0:
 		if e.GetClosedAt() == nil {
@@ -288,6 +288,15 @@ func (a *Alert) held(cfg Config, look *Look, since route.Time) bool {
 		watched = max(watched, look.LastSilent[index])
 	}
 	return look.At.Sub(since) >= a.hold(cfg) && look.At.Sub(watched) >= min(cfg.hold(), DefaultHold)
+}
+
+// justSilent reports whether one of its shards has come back too lately to have said what it lost.
+func (a *Alert) justSilent(look *Look) bool {
+	const realigning = 20 * time.Second
+	return slices.ContainsFunc(a.Shards, func(index int) bool {
+		at, was := look.LastSilent[index]
+		return was && look.At.Sub(at) < realigning
+	})
 }
 
 // hold grows with the lulls that the event has shown, so that a slow flap becomes one alert too.

@@ -6,10 +6,10 @@
 
 **Cause.** The emptied shard had no paths in the event, so the pool settled it after 35 s. Alerts took no paths for no harm, and worded every settling as 30 minutes.
 
-**Fix.** While an event has `shards_lost`, its example stands in for the lost paths. It is traced every 10 s, and the alert is held as for a silent shard until it is back. An early settling has words of its own, and notices name the loss.
+**Fix.** While an event has `shards_lost`, its example stands in for the lost paths. It is traced every 10 s, and the alert is held as for a silent shard until it is back. A shard that has just come back may not have logged its loss, so no alert of its closes by age for 20 s. An early settling has words of its own, and notices name the loss.
 
 **Options judged by reading.** Keeping the event open only puts the false closing off for 30 minutes. Counting the routes that now end at the break holds the alert for good wherever some always ended there, since a first trace cannot tell a hole from a firewall.
 
-**Test.** `TestAnAlertWhosePathsAreLostWaitsForTheEventsExample`.
+**Test.** `TestAnAlertWhosePathsAreLostWaitsForTheEventsExample` and `TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty`.
 
 **What is left.** One path speaks for all. If it alone is mended or removed, the alert closes, and says that lost paths are not counted. The event itself still settles, and `report` lacks the lost paths.

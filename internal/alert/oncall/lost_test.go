@@ -55,3 +55,15 @@ func TestAnAlertWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
 		t.Errorf("the closing says: %s", summary)
 	}
 }
+
+func TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(alert.DefaultWait)
+	s.skip(40 * time.Minute)
+	s.silent = []int{0}
+	s.run(10 * time.Second)
+	s.paths, s.silent = nil, nil
+	s.run(5 * time.Second)
+	s.expect("opened")
+}
