@@ -33,6 +33,8 @@ type Copy interface {
 	CanSpare(lo, hi []byte, what string)
 	// Check reads all the rest.
 	Check() error
+	// Behind reports whether the copy lacks entries that the cluster had acknowledged.
+	Behind() bool
 }
 
 // Salvage makes a backup from the directories of stopped servers, cfg.Dir and any others, for when a majority is lost for good.
@@ -106,6 +108,10 @@ func (s *salvage) choose(id GroupID) (best *candidate, faults error) {
 	})
 	for _, c := range all {
 		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool { return !c.mayBorrow(other) })
+		c.behind = slices.ContainsFunc(s.used, func(from *survivor) bool {
+			committed, _ := store.ReadCommitted(from.view, id) // a record that cannot be read shows nothing
+			return c.Last.Before(committed)
+		})
 		err := s.examine(id, c)
 		if err == nil {
 			for _, other := range all {
@@ -133,10 +139,7 @@ func (s *salvage) report(id GroupID, c *candidate, faults error) {
 	if faults != nil {
 		log.Warn("another copy cannot be used, and may have had later data", "cause", faults)
 	}
-	if slices.ContainsFunc(s.used, func(from *survivor) bool {
-		committed, _ := store.ReadCommitted(from.view, id) // a record that cannot be read shows nothing
-		return c.Last.Before(committed)
-	}) {
+	if c.behind {
 		log.Warn("this copy is behind what the cluster had acknowledged; another survivor may have the rest")
 	}
 	if c.LogOnly {
@@ -157,7 +160,10 @@ type candidate struct {
 	dir     string
 	donors  []*candidate
 	patches []patch
+	behind  bool
 }
+
+func (c *candidate) Behind() bool { return c.behind }
 
 // patch is a part that could not be read. It is lost if it has no donor.
 type patch struct {

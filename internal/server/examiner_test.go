@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/internal/replica"
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/kv"
@@ -18,6 +17,11 @@ type soundCopy func(kv.Machine)
 func (c soundCopy) Replay(m kv.Machine) error    { c(m); return nil }
 func (soundCopy) CanSpare(_, _ []byte, _ string) {}
 func (soundCopy) Check() error                   { return nil }
+func (soundCopy) Behind() bool                   { return false }
+
+type oldCopy struct{ soundCopy }
+
+func (oldCopy) Behind() bool { return true }
 
 func TestASalvageNamesTheShardThatLacksAForgottenEdit(t *testing.T) {
 	var said strings.Builder
@@ -35,22 +39,22 @@ func TestASalvageNamesTheShardThatLacksAForgottenEdit(t *testing.T) {
 	}
 }
 
-func TestASalvageMarksTheShardsThatAreOlderThanTheRest(t *testing.T) {
+func TestASalvageMarksTheShardsThatAreBehind(t *testing.T) {
 	x := &examiner{log: slog.New(slog.DiscardHandler)}
-	for i, e := range []*shard.Entry{{Now: 1000, AddVPs: []route.VP{"a"}}, {Now: 8000, AddVPs: []route.VP{"b"}}, {Now: 1000}} {
-		_ = x.Examine(replica.Shard(i), soundCopy(func(m kv.Machine) { m.(*shard.State).Do(e, shard.NewMemRows()) }))
-	}
+	idle := soundCopy(func(m kv.Machine) { m.(*shard.State).Do(&shard.Entry{Now: 1000}, shard.NewMemRows()) })
+	_ = x.Examine(replica.Shard(0), oldCopy{idle})
+	_ = x.Examine(replica.Shard(1), idle)
 	var c *catalog.State
 	_ = x.Examine(replica.Catalog, soundCopy(func(m kv.Machine) {
 		c = m.(*catalog.State)
 		c.Do(&catalog.Entry{Now: 9000, Swap: &catalog.Swap{Key: salvagedKey(replica.Shard(0)), New: []byte("500")}})
 	}))
-	for _, entry := range x.Amend(3, 3) {
+	for _, entry := range x.Amend(2, 2) {
 		if _, err := c.Apply(entry, shard.NewMemRows()); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for i, want := range []string{"9001", "", ""} {
+	for i, want := range []string{"9001", ""} {
 		if got := string(c.Setting(salvagedKey(replica.Shard(i)))); got != want {
 			t.Errorf("shard %d is marked %q, want %q", i, got, want)
 		}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"slices"
 	"strconv"
 	"time"
 
@@ -37,16 +36,13 @@ type examined struct {
 	id     replica.GroupID
 	edited uint64
 	now    route.Time
-	// inUse says that it has a vantage point. mark is its salvagedKey in the catalog.
-	inUse bool
-	mark  []byte
+	behind bool
+	// mark is its salvagedKey in the catalog.
+	mark []byte
 }
 
-// salvagedKey is the setting that says when a salvage last took a shard from a copy that was older than the rest.
+// salvagedKey is the setting that says when a salvage last took a shard from a copy that was behind.
 func salvagedKey(id replica.GroupID) string { return fmt.Sprint("salvaged/", int(id-replica.Shard(0))) }
-
-// copySkew is how far apart the last entries of one moment's copies may be.
-const copySkew = 1500 * time.Millisecond
 
 func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if id == replica.Catalog {
@@ -63,8 +59,7 @@ func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if err := cmp.Or(from.Check(), s.CheckRows1()); err != nil {
 		return err
 	}
-	inUse := slices.ContainsFunc(s.VPs(), func(vp *shard.VantagePoint) bool { return !vp.Removed })
-	x.shards = append(x.shards, examined{id: id, edited: s.Edited(), now: s.Now(), inUse: inUse})
+	x.shards = append(x.shards, examined{id: id, edited: s.Edited(), now: s.Now(), behind: from.Behind()})
 	for _, vp := range s.VPs() {
 		x.found.Put(vp.Name, int(id-replica.Shard(0)))
 	}
@@ -113,7 +108,7 @@ func (x *examiner) Amend(shards, firstShards int) [][]byte {
 
 func (x *examiner) markOld() (entries [][]byte) {
 	for _, s := range x.shards {
-		if s.inUse && x.now.Sub(s.now) > copySkew {
+		if s.behind {
 			swap := &catalog.Swap{Key: salvagedKey(s.id), Old: s.mark, New: strconv.AppendInt(nil, int64(x.now+1), 10)}
 			entry, _ := codec.Marshal(&catalog.Entry{Swap: swap}) // plain data always encodes
 			entries = append(entries, entry)

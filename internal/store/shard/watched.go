@@ -134,6 +134,8 @@ func (v *VantagePoint) JustResumed(d routeset.Dest) bool {
 	lately := v.Stops.Reported.Add(-UnheardAfter)
 	resumed := max(v.Stops.Resumed(), v.Stops.Side(v.table.Addr(d)).Resumed(), v.pathGaps.AllowedAfter(uint32(d), lately))
 	measured, checked := v.Routes.Times(d)
-	onlyImported := checked <= measured && v.Routes.Source(d) != routeset.Probed
-	return resumed > lately && (checked < resumed || onlyImported)
+	if checked <= measured && v.Routes.Source(d) != routeset.Probed { // it is only an import's date
+		checked = 0
+	}
+	return resumed > lately && checked < resumed
 }
