@@ -23,9 +23,26 @@ func untracked(t route.Trail) (gaps []Stretch) {
 
 // leaveOffUntracked has a path count for nothing while nobody asks about it.
 func (m *move) leaveOffUntracked() {
-	if m.holds = append(slices.Clip(m.holds), m.untracked...); m.removed() && m.outage {
+	for _, gap := range m.untracked {
+		before, after := slices.Clone(m.course[:m.turnsBy(gap.From)]), []turn(nil)
+		if gap.To != 0 {
+			after = m.course[m.turnsBy(gap.To)-1:]
+			after[0].at = gap.To
+		}
+		m.course = slices.Concat(before, []turn{{gap.From, home}}, after)
+	}
+	if m.removed() && m.outage {
 		m.since = through
 	}
+}
+
+// turnsBy counts the turns of a path's course up to a time. The first always counts.
+func (m move) turnsBy(at route.Time) int {
+	n := 1
+	for n < len(m.course) && m.course[n].at <= at {
+		n++
+	}
+	return n
 }
 
 func (m move) removed() bool { return len(m.untracked) > 0 && m.untracked[len(m.untracked)-1].To == 0 }

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 // emptied is a scene whose event has lost its paths, of which the example is still tracked.
@@ -66,4 +67,16 @@ func TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty(t *testing.T) {
 	s.paths, s.silent = nil, nil
 	s.run(5 * time.Second)
 	s.expect("opened")
+}
+
+func TestRemovingMostOfAnOutagesPathsClosesItsAlertOnce(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(alert.DefaultWait)
+	for _, p := range s.paths[1:] {
+		dest, _ := route.ParseAddr(p.GetDestination())
+		s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Removals: []route.Time{s.now}})
+	}
+	s.run(3 * alert.DefaultHold)
+	s.expect("opened closed")
 }
