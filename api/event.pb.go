@@ -29,7 +29,8 @@ const (
 	EventStatus_EVENT_STATUS_OPEN        EventStatus = 1
 	// Its paths have returned. If it happens again it is opened again, in a new round.
 	EventStatus_EVENT_STATUS_UNDONE EventStatus = 2
-	// It lasted 30 minutes, or most of its paths were only on their way back from another event. Its routes are the new normal.
+	// It lasted so long that its routes are the new normal. If it closed within 30 minutes, then most of its paths were
+	// only on their way back from another event, or all were removed or lost.
 	EventStatus_EVENT_STATUS_SETTLED EventStatus = 3
 	// It proved to be part of Event.merged_into. Only streams show this, to withdraw what they said before.
 	EventStatus_EVENT_STATUS_MERGED EventStatus = 4
