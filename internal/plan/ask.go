@@ -130,8 +130,16 @@ const (
 	strange
 )
 
-// read judges the result.
+// read judges the result, and lets the site know how late a path was still away.
 func (x *question) read(now route.Time, f *shard.Finding) reading {
+	found := x.judge(now, f)
+	if found == gone {
+		x.q.seenAway = max(x.q.seenAway, f.Result.At)
+	}
+	return found
+}
+
+func (x *question) judge(now route.Time, f *shard.Finding) reading {
 	q, p, r := x.q, x.e.p, &f.Result
 	ttl, reply, d := int(r.TTL), r.Hop, x.dests[x.member]
 	switch {

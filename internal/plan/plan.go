@@ -151,6 +151,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 			}
 		case p.noteDiscovery(v, f):
 			p.traced(now, v, f, j)
+			v.noteAway(f.Dest, f.Result.Trace)
 		}
 		switch {
 		case j.done != nil:

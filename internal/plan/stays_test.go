@@ -82,3 +82,32 @@ func TestAPathThatNoSampleSpeaksForIsNotCalledUnchanged(t *testing.T) {
 		}
 	})
 }
+
+// The first probes after a repair find paths in place. Then results stall, before the panel has seen the undo.
+func TestAnUndoThatIsSeenSlowlyTakesBackNoReport(t *testing.T) {
+	for _, stall := range []time.Duration{4 * second, 20 * second} {
+		for ticks := 2; ticks <= 8; ticks += 2 {
+			t.Run(fmt.Sprint(stall, " after ", ticks), func(t *testing.T) {
+				play(t, setup{dests: 400, shards: 3, budget: 100}, func(w *world) {
+					w.run(warmUp)
+					undo := w.failWest()
+					id := w.awaitEvent(20*second, 1)
+					w.awaitReach(20*second, id, west)
+					undo()
+					w.run(time.Duration(ticks) * tick)
+					for _, away := range []bool{true, false} {
+						for _, a := range w.agents {
+							a.away = away
+						}
+						w.run(stall)
+					}
+					w.awaitStatus(40*second, id, event.Undone)
+					w.run(2 * second)
+					if counts := w.count(id, west); counts.Reported() != counts.Total() {
+						w.Fatalf("reports were taken back\n%s", w)
+					}
+				})
+			})
+		}
+	}
+}
