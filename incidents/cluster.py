@@ -13,6 +13,7 @@ Json = dict[str, Any]
 Round = tuple[str, str]  # an event's id, and a round's number
 
 BUDGET = 100
+LEAST_UNREACHABLE = 10
 CONFIG = f"""
 server:
   data: data
@@ -22,6 +23,11 @@ server:
   bmp_sources: [10.99.0.0/24]
   syslog_listen: {SERVER}:{network.SYSLOG_PORT}
   syslog_sources: [10.99.0.0/24]
+"""
+ALERTS = f"""
+alerts:
+  hold: 20s
+  rules: [{{name: cut-off, min_unreachable: {LEAST_UNREACHABLE}}}]
 """
 _servers: list[subprocess.Popen[bytes]] = []
 
@@ -37,9 +43,9 @@ def crash_server() -> None:
     _run_server()
 
 
-def start_server() -> None:
+def start_server(alerts: bool = False) -> None:
     sh("changewatch", "init", "secrets")
-    Path("server.yaml").write_text(CONFIG)
+    Path("server.yaml").write_text(CONFIG + ALERTS * alerts)
     os.environ.update(CHANGEWATCH_SERVERS=f"{SERVER}:7400", CHANGEWATCH_TOKEN_FILE="secrets/admin.token")
     _run_server()
     ports = [f"{address},{a},to-{b}" for (a, b), address in ADDRESS.items() if a in network.OURS]
@@ -49,9 +55,13 @@ def start_server() -> None:
     sh("changewatch", "origins", "-", stdin="\n".join(origins))
 
 
+def add_destinations(destinations: list[str]) -> None:
+    sh("changewatch", "destinations", "add", "-", stdin="\n".join(destinations))
+
+
 def start_probers(protocol: str) -> None:
     """Returns when they have discovered every route."""
-    sh("changewatch", "destinations", "add", "-", stdin="\n".join(f"198.19.{n}.0/24" for n in network.NETS))
+    add_destinations([f"198.19.{n}.0/24" for n in network.NETS])
     sh("changewatch", "tokens", "create", "probers", "--role", "join", "-o", "join.token")
     for vp in network.VPS:
         spawn(vp, "ip", "netns", "exec", vp, "changewatch", "prober", "--name", vp, "--data", vp, "--raw",

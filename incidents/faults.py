@@ -60,10 +60,10 @@ class Filter(Fault):
 
     def begin(self) -> None:
         rules = "".join(f'oifname "to-{n}" drop; ' for n in self.towards)
-        network.on(self.router, "nft", f"table ip acl {{ chain out {{ type filter hook forward priority 0; {rules}}}; }}")
+        network.on(self.router, "nft", f"add table inet acl; flush table inet acl; table inet acl {{ chain out {{ type filter hook forward priority 0; {rules}}}; }}")
 
     def mend(self) -> None:
-        network.on(self.router, "nft", "delete table ip acl")
+        network.on(self.router, "nft", "delete table inet acl")
 
     def may_be_at_router(self, router: str) -> bool:
         return router == self.router

@@ -5,8 +5,10 @@ import traceback
 from pathlib import Path
 
 import cluster
+import ipv6
 import network
 import sandbox
+import stages
 from faults import Depreference, Down, Drain, Fault, Filter, Overload, Ration, Static
 from judge import Judge
 
@@ -45,21 +47,37 @@ def play(fault: Fault, times: int, crash: bool) -> int:
     cluster.start_probers(fault.protocol)
     if fault.window:
         cluster.add_window(fault.window)
-    wrong = Judge(fault, crash).play(times)
+    return verdict(Judge(fault, crash).play(times))
+
+
+def play_stages(story: stages.Story) -> int:
+    network.cable()
+    ipv6.cable()
+    cluster.start_server(alerts=True)
+    network.start()
+    cluster.start_probers("icmp")
+    return verdict(stages.play(story))
+
+
+def verdict(wrong: list[str]) -> int:
     if wrong:
-        print(network.evidence(), cluster.text("events", "--background"), cluster.text("status"), *wrong, sep="\n")
+        print(network.evidence(), cluster.text("events", "--background"), cluster.text("alerts"), cluster.text("status"), *wrong, sep="\n")
     return 1 if wrong else 0
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a build of changewatch")
-    parser.add_argument("incident", choices=INCIDENTS)
+    parser.add_argument("incident", choices=[*INCIDENTS, *stages.STORIES])
     parser.add_argument("--times", type=int, default=1, help="how often the fault comes and goes")
     parser.add_argument("--crash", action="store_true", help="kill and restart the server after each fault and each repair")
     args = parser.parse_args()
+    if args.incident in stages.STORIES and (args.times != 1 or args.crash):
+        parser.error("an incident of several stages takes neither --times nor --crash")
     sandbox.enter(args.program)
     try:
+        if args.incident in stages.STORIES:
+            return play_stages(stages.STORIES[args.incident])
         return play(INCIDENTS[args.incident], args.times, args.crash)
     except Exception:
         for log in Path().glob("*.log"):

@@ -55,3 +55,14 @@ Not chosen: a judge that allows a few unreachable paths, or a second event. It w
 The judge still sleeps until 35 s and 60 s. Polling until an answer is right would pass one that is right only for a moment, and an event that closes too soon.
 
 With ten to twelve labs side by side on two cores, a run takes 160 to 221 s. CI's five passed all of 38 such runs, on four builds.
+
+## Several stages, judged by ping
+
+The judge had passed 30 runs of 30 while reports and alerts were wrong, since it read neither. Two incidents now have stages, IPv6 and ping as their truth.
+
+| Incident | Passed, on a busy machine | In CI |
+|---|---|---|
+| `hole-then-detour` | 6 of 6 | Yes |
+| `filter-shrinks` | 2 of 3. In the other, one filter made two events 9 s apart, which both paged. That looks like `one-cause-two-events` | No |
+
+A filter that took the customer, and a minute later the peering, paged twice in 3 of 3. That story was dropped as wrong: it has two outages of different paths, and the judge allows one page.
