@@ -15,7 +15,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
-- Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. Neither was run again.
+- Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
@@ -45,4 +45,4 @@ Faults that independent models saw while testing format 3, and that have neither
 
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5. That may be right: a report stops counting a path that is home before its round closes.
 - With routers that answer from loopbacks, a dead router is surely placed at one link.
-- `sync --max 2000000 --traffic` took 3.2 GiB, and a server died once. A removed destination leaves about 380 bytes.
+- A removed destination leaves about 380 bytes.

@@ -49,5 +49,7 @@ var issues = map[string]show{
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
+	"second-change-missed":        goTest("internal/prober", "TestARemapSeesASecondChangeOfTheSameLength"),
+	"large-sync-memory":           goTest("internal/server/bgpsync", "TestTheLargestSyncKeepsToTheMemoryForUploads"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

@@ -46,6 +46,10 @@ func (r *raw) sourceTowards(dest netip.Addr) route.Addr {
 		return route.Silent
 	}
 	defer func() { _ = s.Close() }()
+	if dest.Is6() { // a temporary address would soon expire, and the next would take other branches
+		const preferPublic = 0x0002                                                               // IPV6_PREFER_SRC_PUBLIC
+		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_ADDR_PREFERENCES, preferPublic) // every kernel that Go runs on has it
+	}
 	if unix.Connect(s.fd, sa) != nil {
 		return route.Silent
 	}
