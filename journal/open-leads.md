@@ -46,3 +46,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5. That may be right: a report stops counting a path that is home before its round closes.
 - With routers that answer from loopbacks, a dead router is surely placed at one link.
 - A removed destination leaves about 380 bytes.
+- Paths that were imported at a removed vantage point do not come back after `accept-loss`.
+- While a server of 0.3.0 remains, a count can still be torn by an edit.
+- A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.

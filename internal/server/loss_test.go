@@ -14,6 +14,9 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
@@ -32,6 +35,15 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 			lost = shard
 		}
 	}
+	servertest.Await(t, "the shard's roll", func() bool {
+		var roll struct {
+			Lists shard.Lists `cbor:"3,keyasint"`
+		}
+		_, err := c.Latest.ReadCatalog(ctx, func(cat *catalog.State) {
+			_ = codec.Unmarshal(cat.Setting(fmt.Sprint("roll/", lost.GetIndex())), &roll)
+		})
+		return err == nil && uint64(len(roll.Lists.Of)) == lost.GetPaths()
+	})
 	accept := &api.AcceptLossRequest{Shards: []uint32{lost.GetIndex()}}
 	_, err := c.Client.AcceptLoss(ctx, accept)
 	refusedWith(t, err, connect.CodeFailedPrecondition, "is not lost")
@@ -64,14 +76,14 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 	if shard := must(c.Client.GetStatus(ctx, &api.GetStatusRequest{})).GetShards()[lost.GetIndex()]; shard.GetLost() || shard.GetLossAcceptedAt() == nil {
 		t.Errorf("status has %v", shard)
 	}
-	// The lost paths that were in the shard's roll are tracked again, with no routes.
+	// The lost paths are tracked again, with no routes.
 	all, routed := must(c.Client.ListPaths(ctx, &api.ListPathsRequest{Routes: true})).GetPaths(), uint64(0)
 	for _, p := range all {
 		if len(p.GetRoute().GetHops()) > 0 {
 			routed++
 		}
 	}
-	if routed != paths-lost.GetPaths() || routed == paths || len(all) > paths {
+	if routed != paths-lost.GetPaths() || routed == paths || len(all) != paths {
 		t.Errorf("%d routes are left of %d, on %d paths, and the shard had %d", routed, paths, len(all), lost.GetPaths())
 	}
 

@@ -10,6 +10,6 @@
 
 **Test.** `TestAnImportThatEndsInStarsDoesNotCutAProbedRouteShort`.
 
-**Cost.** It begins at cluster version 2. A route that was itself imported was at first still replaced, so that imports gave the same result in any order. Now that holds only until the vantage point's prober has reported (`TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort`). Both cannot be had: if the stars came first, the older, longer route would have to replace a newer one, against the second promise.
+**Cost.** It begins at cluster version 2. A route that was itself imported was at first still replaced, so that imports gave the same result in any order. Setting them aside once the prober had reported at all made the order of two records decide a new path's route, as an independent model showed. Now order is free until a probe has checked the route, or an outage holds the path (`TestAnImportThatEndsInStarsDoesNotCutAnImportedRouteShort`). Both cannot be had: if the stars came first, the older, longer route would have to replace a newer one, against the second promise.
 
 **Attempts that failed.** None.

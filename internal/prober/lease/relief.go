@@ -5,8 +5,8 @@ import "time"
 const (
 	// firstPatience is how long a holder may call without measuring before a standby relieves it.
 	firstPatience = 5 * time.Second
-	// A standby may be no better, and nobody probes during a handover. So each adds to the wait for the next, until a holder has done well for a while.
-	morePatience, mostPatience, wellAfter = time.Minute, 10 * time.Minute, time.Minute
+	// A standby may be no better, and nobody probes during a handover. So after the first and its return, each adds to the wait, until a holder has done well for a while.
+	morePatience, mostPatience, wellAfter = 2 * time.Minute, 10 * time.Minute, time.Minute
 	// offerLasts outlasts a standby's time between calls.
 	offerLasts = 2 * time.Second
 )
@@ -17,7 +17,7 @@ type relief struct {
 	// The holder has been unfit, or not, since a moment.
 	unfit, refused bool
 	since          Mono
-	extra          time.Duration
+	handovers      int
 }
 
 // due is told of each call of the holder, and reports whether to refuse it.
@@ -26,15 +26,15 @@ func (r *relief) due(now Mono, fit bool) bool {
 		r.unfit, r.since = !fit, now
 	}
 	if fit && now-r.since > wellAfter {
-		r.extra = 0
+		r.handovers = 0
 	}
-	r.refused = r.unfit && now < r.offeredUntil && now-r.since > firstPatience+r.extra
+	r.refused = r.unfit && now < r.offeredUntil && now-r.since > firstPatience+min(time.Duration(max(r.handovers-1, 0))*morePatience, mostPatience)
 	return r.refused
 }
 
 func (r *relief) handOver(now Mono) {
 	if r.refused {
-		r.extra = min(r.extra+morePatience, mostPatience)
+		r.handovers++
 	}
-	*r = relief{since: now, extra: r.extra}
+	*r = relief{since: now, handovers: r.handovers}
 }

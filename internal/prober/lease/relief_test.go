@@ -60,3 +60,10 @@ func TestAStandbyThatIsNoBetterCostsLittleProbing(t *testing.T) {
 		t.Error("two blind ones may send for", got)
 	}
 }
+
+func TestAHolderThatWasBrieflyBlindSoonRelievesABlindStandby(t *testing.T) {
+	blip := func(r *probe.SyncRequest) bool { r.Blind = r.Call < 160; return false }
+	if got := sending(t, blip, blind); got[0] < 270*time.Second {
+		t.Error("they may send for", got)
+	}
+}

@@ -143,16 +143,17 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	if lost > l.state.LostAt() {
 		e.Lost = lost
 	}
+	if !l.state.KnowsCommon() {
+		e.FirstCommon = &shard.Tracking{Add: catalog.CommonBefore(n.common, lacking)}
+	}
 	if behind {
 		e.ListsCommon, e.Common = true, n.common
 		return upTo, n.listsOf(names)
 	}
-	if !l.state.KnowsCommon() {
-		e.FirstCommon = &shard.Tracking{Add: catalog.CommonBefore(n.common, lacking)}
-	} else if len(lacking) == 0 && !n.compared {
+	if l.state.KnowsCommon() && len(lacking) == 0 && !n.compared {
 		// A salvaged catalog may have lost a part of its list. That must not pass for a removal at a later loss.
 		if n.compared = true; l.state.CommonSize() != len(n.common) {
-			e.ListsCommon, e.Common = true, n.common
+			e.FirstCommon = &shard.Tracking{Add: n.common}
 		}
 	}
 	n.exceptions = nil
@@ -181,13 +182,13 @@ func (n *news) listsOf(names []route.VP) *shard.Lists {
 			lists.Of[name].Only = list.Only
 			for place, dest := range rolled.Addrs {
 				if has := list.Has.ContainsInt(place); has || list.Lacks.ContainsInt(place) {
-					lists.Set(name, dest, has)
+					lists.Set(name, dest, has, list.Owns(place))
 				}
 			}
 		}
 		if n.exceptions != nil {
 			for dest, has := range n.exceptions.Exceptions(name) {
-				lists.Set(name, dest, has)
+				lists.Set(name, dest, has, false)
 			}
 		}
 	}
@@ -207,7 +208,7 @@ func (l *Leader) alignLists(e *shard.Entry, names []route.VP) {
 	if l.state.Edited() >= n.forgotten {
 		return
 	}
-	forgotten := &edit.Edit{Number: n.forgotten, Remove: removed}
+	forgotten := &edit.Edit{Number: n.forgotten, Remove: removed, Withdrawn: true} // nothing tells any more who removed them
 	for _, vp := range l.state.VPs() {
 		if !vp.Removed && n.rules.VPs[vp.Name].Removed {
 			forgotten.RemoveVPs = append(forgotten.RemoveVPs, vp.Name)

@@ -330,3 +330,31 @@ func TestAListThatWasLostWithTheCatalogIsNotRemovedAtALaterLoss(t *testing.T) {
 	f.round()
 	f.wantAt("a", 1, 2)
 }
+
+func TestAShardThatHasGoneBackKeepsJustThePathsThatAListDidNotAdd(t *testing.T) {
+	for _, c := range []struct{ emptied, forgotten bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		f, old := newFollower(t), newFollower(t)
+		for _, f := range []*follower{f, old} {
+			f.list(byList, nil, 1, 2, 3)
+			f.round(new(lease.NewHolder("a", probe.Process{Nonce: 1}, 0).Request(0)))
+			f.imports("a", 3, 4, 5)
+			f.list(byHand, []route.VP{"a"}, 3)
+			f.list(byList, nil, 4, 5)
+			f.catchUp()
+		}
+		f.list(byList, nil, -3, -4)
+		if f.catchUp(); c.forgotten {
+			f.catalog.Do(&catalog.Entry{ForgetEdits: f.Edited()})
+		}
+		f.list(byList, nil, -2)
+		if f.State, f.rows = old.State, old.rows; c.emptied {
+			f.State, f.rows = shard.NewInMemory()
+		}
+		f.catchUp()
+		f.list(byList, nil, -5)
+		f.catchUp()
+		if f.wantAt("a", 1, 3, 4, 5); !c.emptied && f.VP("a").Routes.Unrouted().GetCardinality() != 1 {
+			t.Errorf("%+v: it has dropped routes that its copy had", c)
+		}
+	}
+}

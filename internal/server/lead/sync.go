@@ -70,7 +70,7 @@ func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
 	}
 	l.follow(e)
 	// Even a call that changes nothing waits for an entry: its commit shows that this leader still leads.
-	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil || e.AddVPs != nil || e.Lost != 0 || e.FirstCommon != nil || e.ListsCommon || e.Excluded != nil {
+	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil || e.AddVPs != nil || e.Lost != 0 || e.FirstCommon != nil || e.Excluded != nil {
 		r.Entry = e
 	}
 	return r

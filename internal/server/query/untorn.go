@@ -51,7 +51,7 @@ var errOvertaken = connect.NewError(connect.CodeAborted, errors.New("the destina
 // atOneEdition makes an answer again until no edit has come between its shards.
 func atOneEdition[Req, Res any](ctx context.Context, answer func(context.Context, Req) (*Res, error), req Req) (*Res, error) {
 	const attempts = 20
-	for range attempts {
+	for n, began := 0, time.Now(); n < attempts || time.Since(began) < editPolls*editPoll; n++ {
 		if res, err := answer(ctx, req); connect.CodeOf(err) != connect.CodeAborted {
 			return res, err
 		}

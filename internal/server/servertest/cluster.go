@@ -33,6 +33,8 @@ type Cluster struct {
 	Addresses []string
 	// Client knows all the servers that founded the cluster.
 	Client *client.Client
+	// Latest is the server that was started last.
+	Latest *server.Server
 
 	t       TB
 	configs []server.Config
@@ -107,7 +109,7 @@ func (c *Cluster) Configure(i int, change func(*server.Config)) { change(&c.conf
 func (c *Cluster) Run(i int) {
 	s, err := server.Open(c.configs[i])
 	c.check(err)
-	c.configs[i].Listener = nil
+	c.configs[i].Listener, c.Latest = nil, s
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() { done <- s.Run(ctx) }()

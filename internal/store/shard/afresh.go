@@ -119,6 +119,6 @@ func (a *applier) noteOrigin(e *Entry) {
 		a.origin.noteClosed(a.closed...)
 	}
 	if e.ListsCommon && !a.out.Unfinished {
-		a.setCommon(e.Common)
+		a.origin.Common = a.number(e.Common)
 	}
 }

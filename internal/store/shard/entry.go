@@ -30,7 +30,7 @@ type Entry struct {
 	Heard     []Heard       `cbor:"4,keyasint,omitempty"`
 	// LastRoutes are those that format 1 removed from paths of which the entry has a trace.
 	LastRoutes []LastRoute `cbor:"47,keyasint,omitempty"`
-	// FirstCommon adds the common list as it was before the edits that the shard lacks, if it knows none.
+	// FirstCommon adds the common list as it was before the edits that the shard lacks, if it knows none, or another catalog's.
 	FirstCommon *Tracking `cbor:"73,keyasint,omitzero"`
 	// Newcomers get the common list, before their results are judged by what they track.
 	Newcomers *Tracking `cbor:"33,keyasint,omitempty"`
@@ -72,7 +72,7 @@ type Tracking struct {
 	VPs    []route.VP   `cbor:"1,keyasint,omitempty"`
 	Add    []route.Addr `cbor:"2,keyasint,omitempty"`
 	Remove []route.Addr `cbor:"3,keyasint,omitempty"`
-	// sparing leaves each vantage point its Own.
+	// sparing leaves each vantage point its Own, and what the entry's Lists give it.
 	sparing bool
 }
 
@@ -145,6 +145,8 @@ type applier struct {
 	*State
 	out   Outcome
 	write kv.Writer
+	// lists are the entry's, or nil.
+	lists *Lists
 	// rebuilt counts the paths of the trees that the entry has rebuilt, and frozen the moves that it has fixed and the pages that it has written.
 	rebuilt, frozen int
 }
@@ -171,7 +173,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	if s.advance(e.Now); s.version == 1 && s.Follows(roster.SecondVersion) {
 		s.origin.Born = s.now
 	}
-	a := applier{State: s, write: rows}
+	a := applier{State: s, write: rows, lists: e.Lists}
 	if e.Excluded != nil {
 		s.exclude(e.Excluded)
 	}
@@ -188,7 +190,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 		}
 	}
 	a.noteLastRoutes(e.LastRoutes)
-	if e.FirstCommon != nil && !s.KnowsCommon() {
+	if e.FirstCommon != nil {
 		s.setCommon(e.FirstCommon.Add)
 	}
 	if e.Newcomers != nil {

@@ -69,7 +69,7 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		r.source = routeset.ImportedInPart
 	}
 	held, bare := t.held, len(r.Details) == 0
-	r.short = !r.Mixed && a.fallsShort(vp, r.Route, held) && r.follows(held)
+	r.short = !r.Mixed && a.fallsShort(vp, d, r.Route, held) && r.follows(held)
 	r.Mixed = r.Mixed || r.short
 	switch r.kind = importedRow; {
 	case r.Mixed:

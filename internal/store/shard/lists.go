@@ -22,6 +22,8 @@ type Lists struct {
 type List struct {
 	Has   *roaring.Bitmap `cbor:"1,keyasint"`
 	Lacks *roaring.Bitmap `cbor:"2,keyasint"`
+	// Own are those of Has that are in the vantage point's Own.
+	Own *roaring.Bitmap `cbor:"4,keyasint"`
 	// Only says that it has no more of the common list than that.
 	Only bool `cbor:"3,keyasint,omitempty"`
 }
@@ -30,13 +32,13 @@ type List struct {
 func NewLists(vps []route.VP) *Lists {
 	l := &Lists{Of: map[route.VP]*List{}, places: map[route.Addr]uint32{}}
 	for _, name := range vps {
-		l.Of[name] = &List{Has: roaring.New(), Lacks: roaring.New()}
+		l.Of[name] = &List{Has: roaring.New(), Lacks: roaring.New(), Own: roaring.New()}
 	}
 	return l
 }
 
-// Set says whether one of those has a destination.
-func (l *Lists) Set(vp route.VP, dest route.Addr, has bool) {
+// Set says whether one of those has a destination, and may add that it is its own.
+func (l *Lists) Set(vp route.VP, dest route.Addr, has, own bool) {
 	place, known := l.places[dest]
 	if !known {
 		place = uint32(len(l.Addrs))
@@ -47,8 +49,28 @@ func (l *Lists) Set(vp route.VP, dest route.Addr, has bool) {
 		in, out = out, in
 	}
 	in.Add(place)
-	out.Remove(place)
+	if out.Remove(place); own {
+		l.Of[vp].Own.Add(place)
+	}
 }
+
+func (l *Lists) addrs(places *roaring.Bitmap) (list []route.Addr) {
+	for place := range roaring.Values(places) {
+		list = append(list, l.Addrs[place])
+	}
+	return list
+}
+
+// has may be asked of nil.
+func (l *Lists) has(vp route.VP) []route.Addr {
+	if l == nil || l.Of[vp] == nil {
+		return nil
+	}
+	return l.addrs(l.Of[vp].Has)
+}
+
+// Owns reports whether a place is in Own.
+func (l *List) Owns(place int) bool { return l.Own != nil && l.Own.ContainsInt(place) }
 
 // Lists describes vantage points with at most so many addresses, given whether each has most of the common list, which the shard must know.
 // Their parts of that list come first. A part that does not fit is left out.
@@ -61,7 +83,7 @@ func (s *State) Lists(mostly map[route.VP]bool, most uint64) *Lists {
 		}
 		used.Or(paths)
 		for d := range routeset.Dests(paths) {
-			l.Set(name, s.table.Addr(d), has)
+			l.Set(name, s.table.Addr(d), has, s.VP(name).own().Contains(uint32(d)))
 		}
 		return true
 	}
@@ -75,24 +97,23 @@ func (s *State) Lists(mostly map[route.VP]bool, most uint64) *Lists {
 	for _, name := range names {
 		fit(name, roaring.AndNot(s.VP(name).Routes.Tracked(), s.origin.Common), true)
 	}
+	for _, name := range names {
+		fit(name, s.VP(name).own(), true)
+	}
 	return l
 }
 
 // relist removes no path outside the common list, since the shard's copy may know of more than the lists do.
 func (a *applier) relist(l *Lists) {
-	addrs := func(places *roaring.Bitmap) (list []route.Addr) {
-		for place := range roaring.Values(places) {
-			list = append(list, l.Addrs[place])
-		}
-		return list
-	}
 	for _, name := range slices.Sorted(maps.Keys(l.Of)) {
 		list := l.Of[name]
-		has, unwanted := addrs(list.Has), roaring.And(a.origin.Common, a.numbersOf(addrs(list.Lacks)))
+		has, unwanted := l.addrs(list.Has), roaring.And(a.origin.Common, a.numbersOf(l.addrs(list.Lacks)))
 		if a.track(&Tracking{VPs: []route.VP{name}, Add: has}); list.Only {
 			unwanted = roaring.AndNot(a.origin.Common, a.numbersOf(has))
 		}
 		a.untrack(a.VP(name), unwanted)
-		a.noteOwn(a.VP(name), a.numbersOf(has))
+		if vp := a.VP(name); list.Own != nil && !list.Own.IsEmpty() {
+			vp.Own = roaring.Or(vp.own(), roaring.And(vp.Routes.Tracked(), a.numbersOf(l.addrs(list.Own))))
+		}
 	}
 }

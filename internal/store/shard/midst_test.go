@@ -111,7 +111,7 @@ func TestWhatWasTracedWhileAnEventFormedIsInDoubtOnceItIsShown(t *testing.T) {
 func TestAnImportFromJustBeforeARoundsFirstSignIsInDoubtAfterItsUndo(t *testing.T) {
 	for _, savedLate := range []bool{false, true} {
 		f, _ := failB(t)
-		cut := route.Record{VP: "vp", Dest: addr("w"), Trace: route.Trace{Route: routetest.Ending("A Q", route.Gap), At: second(7)}}
+		cut := route.Record{VP: "vp", Dest: addr("w"), Trace: route.Trace{Route: routetest.Ending("A", route.Gap), At: second(7)}}
 		story := []func(){func() { f.apply(Entry{Records: []route.Record{cut}}) }, func() { f.undo(1, 1, 60) }}
 		if savedLate {
 			slices.Reverse(story)

@@ -21,8 +21,18 @@ func (a *applier) doubtReturn(l *EventLedger, acc *account) {
 
 // fallsShort reports whether an import only ends in silence, on a way that is known to go further.
 // Nothing has put that silence to the test, and as the path's route it would hide the path from an outage there.
-// Until a prober has reported, no outage can be missed, and imports give the same result in any order.
-func (s *State) fallsShort(vp *VantagePoint, imported route.Route, held *sample) bool {
-	return held != nil && (held.source == routeset.Probed || vp.LastResult != 0) && imported.Stop == route.Gap && len(imported.Hops) < len(held.Route.Hops) &&
-		alike(held.Route, imported) && s.Follows(roster.SecondVersion)
+func (s *State) fallsShort(vp *VantagePoint, d routeset.Dest, imported route.Route, held *sample) bool {
+	return held != nil && imported.Stop == route.Gap && len(imported.Hops) < len(held.Route.Hops) &&
+		alike(held.Route, imported) && s.Follows(roster.SecondVersion) && vp.reliesOn(d, held)
+}
+
+// reliesOn reports whether probes or an open outage go by a path's route. Until then imports give the same result in any order.
+func (v *VantagePoint) reliesOn(d routeset.Dest, held *sample) bool {
+	for l := range v.ledgersOf(d) {
+		if len(l.sites.holes) > 0 {
+			return true
+		}
+	}
+	_, checked := v.Routes.Times(d)
+	return held.source == routeset.Probed || checked > held.At
 }

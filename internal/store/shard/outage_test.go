@@ -54,3 +54,14 @@ func TestRepeatingAnImportThatFellShortChangesNoPastRoute(t *testing.T) {
 	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(15))
 	f.want([]any{len(then.Route.Hops), err}, "[4 <nil>]")
 }
+
+func TestAnUnprobedRouteOutlastsAnImportOfStarsOnlyWhileAnEventHoldsIt(t *testing.T) {
+	for held, hops := range map[bool]string{false: "2", true: "4"} {
+		f := newFixture(t)
+		f.load("vp", "A B C x", "A B C y")
+		if f.check("y", 4, "y", 5); held {
+			f.update(EventUpdate{ID: 1, Round: 1, Holes: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
+		}
+		f.want(f.importOutage(), hops)
+	}
+}

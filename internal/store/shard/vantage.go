@@ -121,7 +121,7 @@ func (a *applier) track(t *Tracking) {
 	for _, vp := range vps {
 		gone := removed
 		if t.sparing {
-			gone = roaring.AndNot(removed, vp.own())
+			gone = roaring.AndNot(removed, roaring.Or(vp.own(), a.numbersOf(a.lists.has(vp.Name))))
 		}
 		for _, d := range add {
 			vp.Routes.Track(d)
