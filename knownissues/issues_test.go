@@ -18,6 +18,7 @@ var issues = map[string]show{
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),
 	"work-pages-on-a-guess":       goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
 	"two-causes-one-event":        goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),
+	"lost-paths-one-witness":      goTest("internal/alert/oncall", "TestLostPathsThatStayDarkHoldTheirAlertThoughTheExampleIsBack"),
 	"undone-by-another":           score(hole, "false_undone", 0, 33, 71, 3017, 3221),
 	"relapse-lacks-paths":         goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),
 	"late-hole-lacks-paths":       goTest("internal/plan", "TestEveryBlackHoleThatIsFoundLateHasAllItsPaths"),

@@ -6,11 +6,11 @@
 
 **Causes.** A salvage was taken for a loss only if a whole vantage point was absent. And a round that spanned a loss was known by its beginning, which is not in its rows, and by the latest loss alone: so the mark went when the round left memory, or at the next loss.
 
-**Fix.** `salvage` notes in the catalog each shard whose copy is behind the servers' record of what was committed. Its leader takes that as an accepted loss. A shard lists the closed rounds that spanned a loss.
+**Fix.** `salvage` notes in the catalog each shard whose copy is behind the servers' record of what was committed. Its leader takes that as an accepted loss. A shard lists the closed rounds that spanned a loss. `GetEvent` asks the shards about an event that was counted before one, and so needs them all.
 
 **Options judged by reading.** The backup's header has the accepted losses, but is written before any copy is read. Marking every shard of every salvage would take the audits of events that lack nothing.
 
-**Test.** `TestASalvageMarksTheShardsThatAreBehind` and `TestTheMarkOfALossOutlastsItsRoundsFilingAndASecondLoss`.
+**Test.** `TestASalvageMarksTheShardsThatAreBehind`, `TestAnEventThatWasCountedBeforeALossSaysThatItLacksPaths` and `TestTheMarkOfALossOutlastsItsRoundsFilingAndASecondLoss`.
 
 **An attempt that failed.** Marking a shard whose last entry was 1.5 s older than the others'. That took the audits from a whole directory of 0.3.0.
 

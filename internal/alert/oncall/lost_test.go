@@ -11,15 +11,15 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// emptied is a scene whose event has lost its paths, of which the example is still tracked.
+// emptied is a scene whose event has lost its paths. They are still tracked, and the first is its example.
 type emptied struct {
 	*scene
-	example *api.Path
+	tracked []*api.Path
 }
 
 func (s emptied) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.GetEventResponse, error) {
 	res, err := s.scene.GetEvent(ctx, req)
-	p := s.example
+	p := s.tracked[0]
 	res.Example = &api.Change{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), Previous: p.GetOldRoute(), Route: p.GetNewRoute()}
 	res.Event.Tally.ShardsLost = 1
 	return res, err
@@ -33,7 +33,7 @@ func (s emptied) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.L
 	if req.GetEventId() != 0 {
 		return &api.ListPathsResponse{}, nil
 	}
-	return &api.ListPathsResponse{Paths: []*api.Path{s.example}}, nil
+	return &api.ListPathsResponse{Paths: s.tracked}, nil
 }
 
 func TestAnAlertWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
@@ -41,7 +41,7 @@ func TestAnAlertWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
 	example := s.paths[0]
-	s.paths, s.watcher.host = nil, emptied{s, example}
+	s.paths, s.watcher.host = nil, emptied{s, s.paths}
 	s.run(time.Minute)
 	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
 	fading := s.way(2)

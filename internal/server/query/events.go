@@ -101,7 +101,8 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 		return nil, err
 	}
 	count := a.sums
-	if req.GetTop() > 0 { // totals that were pushed a moment ago would not agree with the ranking
+	// Totals that were pushed a moment ago would not agree with the ranking, nor those from before a loss with the paths.
+	if req.GetTop() > 0 || e.Counted() && a.lostSince(e.Closed) {
 		count = a.gather
 	}
 	sums, err := count([]*event.Event{e}, f)

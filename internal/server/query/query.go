@@ -38,6 +38,8 @@ type Store interface {
 	FreshShard(ctx context.Context, index int) (route.Time, error)
 	// CatalogAge is how long ago the replica of the catalog was last known to be up to date.
 	CatalogAge() time.Duration
+	// LostAt returns when a shard last went on from an old copy or none, or zero. The shard need not be held here.
+	LostAt(index int) route.Time
 	// Catalog and Shard call read with the replica held still.
 	Catalog(read func(*catalog.State))
 	Shard(index int, read func(*shard.State) error) error
@@ -86,6 +88,9 @@ func (s Still) Now() route.Time { return s.Clock() }
 
 // Judged implements Store.
 func (s Still) Judged(int) route.Time { return s.Clock() }
+
+// LostAt implements Store.
+func (Still) LostAt(int) route.Time { return 0 }
 
 // FreshCatalog implements Store.
 func (s Still) FreshCatalog(context.Context) (route.Time, error) { return s.Clock(), nil }

@@ -110,6 +110,15 @@ func (a *answer) sums(events []*event.Event, f filter) ([]tally, error) {
 	return sums, err
 }
 
+func (a *answer) lostSince(t route.Time) bool {
+	for index := range a.store.Shards() {
+		if a.store.LostAt(index) > t {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *answer) gather(events []*event.Event, f filter) ([]tally, error) {
 	q := &tallyQuestion{Filter: f}
 	for _, e := range events {
