@@ -8,6 +8,6 @@
 
 **Fix.** The outward ones of one router are twins, and their paths are counted together. An inward one that began within a minute shares their alert. `quality` asks `faultIn`.
 
-**Test.** `TestALinkWithASilentFarEndAlertsOnce`, `TestARouterIsNotGivenItsNeighboursSilentLink`.
+**Test.** `TestALinkWithASilentFarEndAlertsOnce`, `TestARouterIsNotGivenItsNeighboursSilentLink`. The scenario that showed it, played again against a real server, had the same seven degradations and one alert.
 
 **Cost.** Two silent links of one router that are slow at once raise one alert under a rule. A router's history reads all 64 pages of each minute. Without an inventory, ports cannot be joined.
