@@ -15,3 +15,14 @@ func (p *Planner) stillFailed(now route.Time, z route.Zone, ending *dossier) boo
 		})
 	})
 }
+
+// barredOnly reports whether a route has left the event's detour for a part of the old way, and keeps off its sites only because a later failure has taken those.
+func (e *dossier) barredOnly(r route.Route) bool {
+	mostLeft := func(o *dossier, h route.Addr) bool { return 2*o.left[h] > o.lessons }
+	if r.Stop.Broken() || e.onDetour(r) || !slices.ContainsFunc(r.Hops, func(h route.Addr) bool { return mostLeft(e, h) }) {
+		return false
+	}
+	return slices.ContainsFunc(e.p.dossiers, func(o *dossier) bool {
+		return o.Began > e.Began && o.Opened != 0 && o.wide && slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return mostLeft(o, q.Cell.Hop) })
+	})
+}

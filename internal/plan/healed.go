@@ -75,7 +75,7 @@ func (x *question) mayBeBack(f *shard.Finding) bool {
 	d := x.dests[x.member]
 	stored := x.v.stored(d)
 	if x.traced.Contains(uint32(d)) {
-		return f.Verdict == shard.Mismatch || x.passes(x.member, stored)
+		return f.Verdict == shard.Mismatch || x.passes(x.member, stored) || x.e.barredOnly(stored)
 	}
 	return stored.At(x.hop) != x.q.Cell.Hop && x.q.Cell.Holds(stored)
 }
@@ -109,7 +109,7 @@ func (a *account) cutAsBefore(d routeset.Dest, r route.Route) bool {
 // lookHealed has a path traced for the panel. It is back if it gets through, and has left none of its sites.
 func (a *account) lookHealed(d routeset.Dest) {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
-		back := !r.Stop.Broken() && !a.onlyPasses(d, r) && !slices.ContainsFunc(a.parts, func(t *part) bool {
+		back := a.e.barredOnly(r) || !r.Stop.Broken() && !a.onlyPasses(d, r) && !slices.ContainsFunc(a.parts, func(t *part) bool {
 			i, member := t.find(d)
 			return member && !t.passes(i, r) && !t.forsaken(d)
 		})

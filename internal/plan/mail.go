@@ -74,7 +74,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 				r.Bulletin.Detours = append(r.Bulletin.Detours, pool.Detour{Site: e.inquiries[0].ID, Way: way})
 			}
 		}
-		if e.Status == event.Forming && e.stalled(now) {
+		if (e.Status == event.Forming || e.stirring(now)) && e.stalled(now) {
 			r.Stalled = append(r.Stalled, e.ID)
 		}
 		if e.stirring(now) && e.unanswerable() {

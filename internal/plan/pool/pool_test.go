@@ -211,3 +211,17 @@ func TestTheReverseOfAnEventThatWasNeverShownGetsARollCall(t *testing.T) {
 		t.Errorf("there are %d calls", len(news.Calls))
 	}
 }
+
+func TestAShardWithNothingToSayKeepsNoEventOpenUnlessItCannotProbe(t *testing.T) {
+	for want, quiet := range map[event.Status]pool.Report{event.Undone: {}, event.Open: {Stalled: []event.ID{1}}} {
+		d := newDesk()
+		d.sight(false, emptied, pool.Votes{})
+		d.look(0, 4, 0, 1)
+		for range 40 {
+			d.send(0, pool.Report{Tallies: []pool.Tally{{Event: 1, Round: 1, Paths: 10_000, Back: 1}}})
+			d.send(1, quiet)
+			d.pass(time.Second / 2)
+		}
+		d.want(t, 1, want)
+	}
+}

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -14,6 +15,9 @@ type returns struct {
 	// ebbed is since when most have been back.
 	ebbed route.Time
 	spell spell
+	// run counts the latest looks that all found their paths back, and ran is the time of the first.
+	run int
+	ran route.Time
 }
 
 // spell is the latest time in which paths kept being found back.
@@ -41,6 +45,12 @@ const (
 func (r *returns) add(now route.Time, shard, back, away int) {
 	if back > 0 && !r.stirring(now) {
 		r.spell = spell{from: now}
+	}
+	if r.run == 0 {
+		r.ran = now
+	}
+	if r.run += back; away > 0 {
+		r.run = 0
 	}
 	r.back, r.all = r.back+back, r.all+back+away
 	for i := range back + away {
@@ -80,6 +90,14 @@ func (r *returns) stirring(now route.Time) bool {
 func (r *returns) refuted(now route.Time) bool {
 	back, all := r.count(now)
 	return back >= 4 && 8*back >= 7*all
+}
+
+// backFor returns how long most paths have been back, if they are.
+func (r *returns) backFor(now route.Time) time.Duration { return now.Sub(cmp.Or(r.ebbed, r.ran)) }
+
+// unopposed reports whether every look has long found its path back. There are few if other events have taken most paths elsewhere.
+func (r *returns) unopposed(now route.Time) bool {
+	return r.run >= enough/2 && now.Sub(r.ran) >= lull && r.stirring(now)
 }
 
 // over reports whether the paths have returned, as seen by shards that hold most of them.
