@@ -225,3 +225,31 @@ func TestAShardWithNothingToSayKeepsNoEventOpenUnlessItCannotProbe(t *testing.T)
 		d.want(t, 1, want)
 	}
 }
+
+func TestAShownEventIsNoEchoOfOneThatGoesOnOrIsFarSmaller(t *testing.T) {
+	for name, c := range map[string]struct {
+		source event.Status
+		paths  int
+		want   event.Status
+	}{
+		"undone":  {event.Undone, 1000, event.Settled},
+		"goes on": {event.Open, 1000, event.Open},
+		"small":   {event.Undone, 100, event.Open},
+	} {
+		d := newDesk()
+		at := d.now.Add(-5 * time.Minute)
+		source := &event.Event{ID: 1, Round: 1, FirstSeen: at, Began: at, Opened: at, Paths: c.paths}
+		if source.Status = c.source; c.source == event.Undone {
+			source.Closed = d.now
+		}
+		d.Pool = pool.New(config, []*event.Event{source}, 1, d.now)
+		d.sight(false, pool.Roll{Paths: 500, Count: emptied.Count}, pool.Votes{})
+		for _, echoes := range []int{0, 0, 0, 30} {
+			d.send(0, pool.Report{Tallies: []pool.Tally{{Event: 2, Round: 1, Paths: 1000, Away: 10, Own: 1, Echoes: echoes, EchoesOf: source.FirstSeen}}})
+			d.pass(time.Second)
+		}
+		if e := d.log[2]; e.Opened == 0 || e.Status != c.want {
+			t.Errorf("%s: it is %s, shown at %v; want %s", name, e.Status, e.Opened, c.want)
+		}
+	}
+}
