@@ -59,7 +59,8 @@ func TestAFaultThatOutlastsItsNeighbourIsNeverWithoutAnOpenEvent(t *testing.T) {
 				}
 				w.wantEvents(2)
 				w.awaitStatus(0, w.events()[0].ID, event.Undone)
-				rest := w.events()[1].ID
+				first, rest := w.events()[0].ID, w.events()[1].ID
+				w.awaitPaths(0, first, func(p path) bool { return !west(p) || w.state(first, p).Reported() })
 				w.awaitReach(0, rest, lesser)
 				for p := range w.paths(lesser) {
 					if old := w.served(rest, p).Old.Route; !old.Crosses(w.hop("w8")) {

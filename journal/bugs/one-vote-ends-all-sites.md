@@ -9,6 +9,8 @@
 **Fix.** Looks are counted by site. An emptied site that no path has returned to holds the closing up for 4 s if it cuts paths, and for 12 s once a look has found one away. After eight such looks it is stuck, and no longer votes.
 When the rest have been back for 20 s, the event is undone, and its stuck sites open as another in the same edit. If they are the greater part, the event stays theirs. Shards count so from cluster version 2.
 
+**A fault of the first fix.** During those 20 s the stuck site showed the event going on, so up to 11 of 900 returned paths were taken back as `inferred_unchanged`. Nothing is taken back now while an emptied site is being found mended.
+
 **Not built.** Handing the paths over with their first `began_at`. The second event begins at the parting, with the routes from before the first as its old routes.
 
 **Tests.** `TestAFaultThatOutlastsItsNeighbourIsNeverWithoutAnOpenEvent` and `TestALinkThatFailsWithItsNeighbourOutlastsIt`.
