@@ -11,7 +11,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.
 - On seed 2 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, one path's return is taken for a move, and its true route is still not current 100 s later.
 - A partial return can make two or three events where one would do, or a second round though nothing failed.
-- Several stories of `internal/plan` pass only on the suite's two seeds. One fails on 12 of 40, and another on 5 of 120. Any change to the planner's random stream can bring that out.
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.

@@ -31,6 +31,7 @@ var issues = map[string]show{
 	"false-stays":                 score(hole, "false_stays", 0, 70000, 70001, 70002, 70003, 70004, 70005),
 	"repair-shown-as-event":       score(hole, "repair_events", 0, 80007, 80051, 80083, 80195, 70008, 70025, 70026, 70037, 70044),
 	"wrong-old-route":             score(hole, "wrong_old_routes", 0, 70000, 70001, 70003, 70005, 70006),
+	"stories-on-lucky-seeds":      goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":           score(hole, "late_closings", 0, 80047, 80063, 80227, 80363, 70001, 70005, 70018),
 	"changed-never-moved":         score(hole, "false_changed", 0, 70031, 70050, 70057),
 	"cold-start-wrong-current":    score("knownissues/cold-start.yaml", "wrong_current", 0, 3035, 1, 2, 3),

@@ -1,0 +1,14 @@
+//go:build knownissues
+
+package plan_test
+
+import "testing"
+
+func TestStoriesHoldOnTwentySeeds(t *testing.T) {
+	usual := *seeds
+	*seeds = 20
+	t.Cleanup(func() { *seeds = usual })
+	t.Run("relapse", TestALinkThatFailsAgainSlowlyAfterItsDetourHadFailedIsReportedWhole)
+	t.Run("pause", TestPathsThatWereTracedJustBeforeProbingStoppedAreInTheEventThatFollows)
+	t.Run("balancer", TestRoutersThatDisagreeForAMomentAreNoBalancer)
+}
