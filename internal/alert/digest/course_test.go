@@ -105,6 +105,13 @@ func TestHarmHasACourseInTime(t *testing.T) {
 			s.add(2, rerouted, turn{5, dark}, turn{60, rerouted})
 			s.add(98, dark)
 		}, 296, 98, 100},
+		"most have no predicted route": {func(s *story) {
+			s.add(80, dark)
+			for _, p := range s.paths {
+				p.NewRoute = nil
+			}
+			s.add(20, dark, turn{5, dark})
+		}, 300, 100, 100},
 		"the break moves": {func(s *story) {
 			s.add(100, dark, turn{5, dark}, turn{65, dark})
 			s.hold(60, 180)

@@ -32,7 +32,9 @@ type wave struct {
 type tide struct {
 	fellows   []*move
 	beganDark bool
-	waves     []wave
+	// allDark says that many were probed, and nearly all first found cut off.
+	allDark bool
+	waves   []wave
 }
 
 // tides are by the first hop that paths lost.
@@ -53,6 +55,7 @@ func tidesOf(all []*move) tides {
 	for _, t := range ts {
 		t.findWaves()
 		t.findBeginning()
+		t.findAllDark()
 	}
 	return ts
 }
@@ -139,9 +142,21 @@ func (t *tide) findBeginning() {
 	t.waves = slices.Insert(t.waves, i, healing)
 }
 
+func (t *tide) findAllDark() {
+	const least, odds = 16, 20
+	var first [lots]int
+	for _, m := range t.fellows {
+		first[m.seen[0].lot]++
+	}
+	t.allDark = first[dark] >= least && first[dark] > odds*first[rerouted]
+}
+
 // carry returns a path's course: what it was seen to do, and between those times what the tide did.
 func (t *tide) carry(m *move, began route.Time) []turn {
 	seen, first := m.seen, turn{never, m.lot()}
+	if t.allDark && !m.known && m.basis == guessed { // the round has no route to predict for it
+		first.lot = dark
+	}
 	if len(seen) > 0 && seen[0].lot == unknown {
 		seen = seen[1:]
 	}
