@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
@@ -194,4 +195,11 @@ func TestALastRoundsDetourThatIsFilledInIsNotTheOldRoute(t *testing.T) {
 	f.update(EventUpdate{ID: 1, Round: 2, Began: second(150), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
 	f.trace("A E F C x", 160)
 	f.want(f.served(&event.Event{ID: 1, Round: 2}), "inferred_changed: A B C x? > -")
+}
+
+func TestADetourThatFormat1SawUndoneIsNoMeasuredOldRoute(t *testing.T) {
+	f := movedByFormat1(t, ledger.Changed, event.Undone)
+	f.apply(Entry{Version: roster.SecondVersion})
+	f.update(EventUpdate{ID: 7, Round: 2, Began: second(100), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
+	f.want(f.served(&event.Event{ID: 7, Round: 2}), "inferred_changed: A C x? > -")
 }
