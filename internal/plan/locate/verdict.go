@@ -17,7 +17,7 @@ const sureFrom, sureUntil = 0.93, 0.85
 const sureAfter = 16 * time.Second
 
 // mostMoves is the share that a sure name must explain. With less, it may be only one part of what has happened.
-const mostMoves = 0.95
+const mostMoves = 0.75
 
 // verdict weighs names against the theories, which are in order of chance.
 type verdict struct {
