@@ -20,7 +20,6 @@ const (
 
 // establish lets an event's inferences through if it has moved many destinations, or cuts paths off, which is slow to prove.
 // Otherwise it needs two of three things: some destinations, an emptied link that was in use, and samples from after convergence.
-// One that stale imports could have made always needs the link.
 func (e *dossier) establish(now route.Time) {
 	if e.established {
 		return
@@ -29,7 +28,7 @@ func (e *dossier) establish(now route.Time) {
 	some, aged := dests >= fewDests, now.Sub(e.Began) >= converging
 	emptied := slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Held != 0 && q.failed() })
 	many := func(a *account) bool { return !a.shown.IsEmpty() && dests >= quickSeconds*a.v.budget }
-	e.established = e.cuts() || emptied && aged || some && (emptied || aged && !e.mayBePatch() || slices.ContainsFunc(e.accounts, many))
+	e.established = e.cuts() || emptied && aged || some && (emptied || aged || slices.ContainsFunc(e.accounts, many))
 	for i := 0; e.established && i < len(e.accounts); i++ {
 		e.accounts[i].stale = true
 	}
