@@ -1,4 +1,80 @@
 # Claims and their evidence
 
-[The scorer](bugs/scorer-missed-wrong-answers.md) was taught to see the planner's commonest wrong answers. Each change that followed was measured against the build before it, on the same seeds:
-`eval --draw N` for every fourth N from 70003 (30 vantage points), and `bugs/n-healed-black-hole.yaml` and `second-look/flap.yaml` with seeds from 70000.
+[The scorer](bugs/scorer-missed-wrong-answers.md) was taught to see the planner's commonest wrong answers. These are the fixes to what it says of paths and causes.
+They were measured with `eval --draw N`, for every fourth N from 80003 (30 vantage points). A run takes a minute of a core, so they were measured in two batches, and not one by one.
+
+## The figures
+
+A cell has the runs with a wrong answer, and in brackets the cases. The lower rows are shares, which guard against saying nothing.
+
+| 100 runs | Before | First batch | Second batch |
+|---|---|---|---|
+| false_events | 5 (6) | 2 (2) | 3 (4) |
+| repair_events | 48 (81) | 44 (84) | 21 (27) |
+| false_undone | 5 (5) | 6 (7) | 6 (6) |
+| false_settled | 1 (1) | 2 (2) | 0 (0) |
+| late_closings | 33 (49) | 35 (56) | 31 (48) |
+| wrong_places | 23 (25) | 10 (10) | 7 (7) |
+| false_complete | 1 (1) | 3 (3) | 0 (0) |
+| false_verified | 18 (348) | 16 (351) | 2 (166) |
+| false_changed | 23 (1668) | 23 (488) | 18 (882) |
+| false_unchanged | 0 (0) | 0 (0) | 0 (0) |
+| false_stays | 86 (26359) | 86 (21243) | 50 (10973) |
+| wrong_current | 1 (1) | 0 (0) | 0 (0) |
+| wrong_old_routes | 68 (1569) | 55 (1008) | 36 (618) |
+| revised_answers | 0 (0) | 0 (0) | 0 (0) |
+| unaccounted_paths | 0 (0) | 0 (0) | 0 (0) |
+| detected | 0.975 | 0.983 | 0.981 |
+| reached | 0.617 | 0.641 | 0.620 |
+| recall_120 | 0.915 | 0.918 | 0.912 |
+| verified_120 | 0.540 | 0.544 | 0.531 |
+| routes_120 | 0.696 | 0.698 | 0.695 |
+| undo in 20 s | 0.622 | 0.642 | 0.625 |
+| placed | 0.651 | 0.501 | 0.464 |
+| true, not current | 0.221 | 0.221 | 0.225 |
+
+The **first batch** has [old routes](bugs/old-route-not-in-force.md), [sure causes](bugs/sure-of-a-drop.md), [stays](bugs/stay-after-the-repair.md), [newcomers](bugs/newcomers-called-unchanged.md) and [balancers](bugs/way-lost-for-all.md). These seeds were fresh for it.
+
+The **second** has [proofs](bugs/import-or-silence-as-proof.md), more old routes, [unjudged paths](bugs/unjudged-called-unchanged.md), [withdrawals](bugs/withdrawn-prefixes-left-out.md) and [slow undos](bugs/slow-undo-takes-back-reports.md).
+It was written from cases on these seeds, mostly the first 40. Its column also has the fixes to undos and repairs that were made meanwhile, which are what lowered `repair_events`, and the first two trials below, which were taken out afterwards.
+Proofs, old routes and unjudged paths by themselves gave this.
+
+| 40 runs | First batch | With those three |
+|---|---|---|
+| false_verified | 5 (67) | 0 (0) |
+| false_changed | 5 (24) | 4 (5) |
+| false_stays | 32 (9179) | 19 (5836) |
+| wrong_old_routes | 21 (230) | 12 (89) |
+| reached | 0.645 | 0.649 |
+| verified_120 | 0.537 | 0.526 |
+| placed | 0.482 | 0.493 |
+
+## What failed
+
+- **A sure cause must explain 95% of the moves,** and not 75%. Two wrong ones had explained 86% and 90%. Both stayed wrong, and the share placed fell from 0.50 to 0.46. It was taken out after 70 seeds, which had 7 wrong places against 6. The last 30 had none against 4, so it may be worth another trial. Without it, expect the first batch's figures for places.
+- **No inference in a small event that stale imports could have made.** On the 50 seeds of `stale.yaml` that suggested it, false events fell from 3 to 1. On 24 fresh ones there were 3 with it and without.
+- Two earlier trials are kept as patches: [waiting out a repair's echo](claims-and-evidence/echo-wait.patch), and [more samples before an inference](claims-and-evidence/inference.patch).
+
+## What is left
+
+| Wrong answer | Cause, in the cases that were traced | What it would take |
+|---|---|---|
+| `wrong_old_routes` | An earlier fault had moved the path, and no event listed it | Calling every old route predicted, or finding every event whole |
+| `false_stays` | The samples like it stayed, or the site lies before the place at which it moved | A probe of every path |
+| `false_changed` | One reply from a per-packet balancer's other way, before that is known | Several probes for each proof |
+| `false_verified` | Two causes share an event | Splitting it |
+| `wrong_places` | A fragment of a larger cause is placed by itself, or two causes give the same traces | Grouping, or routers' own messages |
+
+Fifteen stories that had failed on some seed were played on 20, and the others were not. The two about balancers' ways now pass. Thirteen still fail, most on one to three seeds of a variant.
+
+| Story | What goes wrong |
+|---|---|
+| `TestACutBehindRationedRefusalsIsOneEventThatEnds` | It is shown, or closed, late |
+| `TestPathsThatWereTracedJustBeforeProbingStoppedAreInTheEventThatFollows`, `TestALinkThatFailsAgainSlowlyAfterItsDetourHadFailedIsReportedWhole` | A second event |
+| `TestAHoleThatADetourBroughtPathsToEndsWhenItHeals`, `TestHopsThatARationHidFromADiscoveryAreAskedAgain` | A few routes are not right in time |
+| `TestPathsOfAProberThatMissedAnUndoAreReportedIfTheyAreStillAway` | A wrong old route |
+| `TestALinkIsNotMendedByALaterDetourThroughItsSite`, `TestStaleImportsThatShareADetourAreNoEvent`, `TestStaleImportsThatTheirSiblingsContradictAreNoEvent` | `changed`, though no probe met a change |
+| `TestTheFirstPathsOfABlackHoleAreInItsEventHoweverLateThatIsFound` | It lacks paths |
+| `TestPathsThatComeBackToAnotherFailureAreReportedInThatOne` | It closes late |
+| `TestRoutersThatDisagreeForAMomentAreNoBalancer` | A steady hop is taken for a balancer |
+| `TestAnElectionTakesBackNoVerifiedStay` | On 12 seeds no path is verified as unchanged to begin with |

@@ -7,6 +7,7 @@
 **Cause.** The stored route was taken for the route just before. It may be a later return, or older than an untraced move by another event.
 
 **Fix.** `guessOld` labels it predicted in those cases, from cluster version 2. A proof fixes the answer, so none is revised. A second pass traced 25 more cases, and added four: the last round's own detour, filled in by a later trace; a break that came after the round began; another round's loop, or its detour with carried hops; and a trace of the return.
+So is a route of format 1 that avoids the round's sites, since it may be an undone detour.
 
 **What is left** is mostly a move that no event ever listed for that path. Only a trace just before the round could rule that out.
 

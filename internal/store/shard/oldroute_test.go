@@ -3,8 +3,8 @@ package shard
 import (
 	"testing"
 
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/store/event"
