@@ -32,8 +32,10 @@ The wait for loops alone took ghosts from 55 to 35 in 60 runs. Of the five that 
 | `n-healed-black-hole.yaml`, 400 events: before | 16, 17 | 6, 6 | 2, 2 | 378 | 227 | 0.844 | 232 | 23.4% |
 | Loops, missed paths, sites, second trace | 7, 7 | 4, 4 | 4, 4 | 377 | 228 | 0.844 | 235 | 23.1% |
 | All | 6, 6 | 4, 4 | 3, 3 | 378 | 223 | 0.751 | 228 | 23.1% |
+| Drawn, only 41 runs, 288 events: before | 20, 32 | 15, 26 | 4, 5 | 283 | 193 | 0.530 | 178 | 22.2% |
+| All | 7, 9 | 9, 12 | 3, 3 | 282 | 192 | 0.529 | 184 | 22.3% |
 
-Rows after the second of each kind also hold [other fixes](claims-and-evidence.md) that landed meanwhile, such as stricter proofs. So they do not show these changes alone.
+The last two scaled rows, and those named All, also hold [other fixes](claims-and-evidence.md) that landed meanwhile, such as stricter proofs. So they do not show these changes alone.
 
 ## What failed
 
@@ -45,7 +47,7 @@ Rows after the second of each kind also hold [other fixes](claims-and-evidence.m
 
 - The repair of a failure that was never shown. In the cases that were read, its paths were few and imported, and it was dropped while forming. A stale import that later comes true looks the same.
 - Third ways and refusals during a slow repair.
-- Late rounds. Their rate has not moved. In many, another event holds the paths on the same detour. In others a third of the looks stay away at a site that is in use again.
+- Late rounds. They halved in the drawn runs, and hardly moved in the scaled. In many, another event holds the paths on the same detour. In others a third of the looks stay away at a site that is in use again.
 - False undos. Three of the four that were read were black holes on a detour whose paths had gone home. That needs a status of its own.
 - Of the 14 stories that failed within 12 seeds, 12 failed within 20 after the first of these fixes, each on at most three seeds of a variant. [One was traced and fixed](bugs/later-event-keeps-first-open.md). The other stories were not played on 20 seeds.
 - A route that loops or is refused is never current while its event is open. That errs on the safe side, and no change was tried.
