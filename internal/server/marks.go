@@ -17,8 +17,15 @@ import (
 // which a restored or refounded cluster uses again for other things, and so does a shard after a loss.
 type marks struct{ replicas *replicas }
 
-// markSign is in no token.
+// markSign is in no mark, though it may be in a token.
 const markSign = "~"
+
+func cutMark(marked string) (token, mark string) {
+	if i := strings.LastIndex(marked, markSign); i >= 0 {
+		return marked[:i], marked[i+1:]
+	}
+	return marked, ""
+}
 
 func (m marks) own() string {
 	id, _ := m.replicas.node.Cluster()
@@ -54,7 +61,7 @@ func (m marks) take(ctx context.Context, request any) (begun string, err error) 
 	if marked == "" {
 		return m.own(), nil
 	}
-	token, mark, _ := strings.Cut(marked, markSign)
+	token, mark := cutMark(marked)
 	if mark == "" || mark != m.own() {
 		// This server may not have found its cluster yet, or be left over from another.
 		if _, err := m.replicas.FreshCatalog(ctx); err != nil {

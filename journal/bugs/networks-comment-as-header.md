@@ -13,3 +13,4 @@
 **Cost.** Nothing.
 
 **Attempts that failed.** None.
+The next tester found that `# id,relation,asn` then loaded the ids as AS numbers. A comment that puts the AS number in a later column is now always the header.

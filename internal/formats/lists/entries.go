@@ -23,8 +23,9 @@ func Destinations(path string) ([]target.Row, error) { return load(path, parseDe
 
 func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 	err = eachRow(data, func(r row) error {
-		if _, err := parsePrefix(r.cell(r.key)); err != nil {
-			return err
+		_, errForm := parsePrefix(r.cell(r.key))
+		if _, err := wire.ParsePrefix(r.cell(r.key)); err != nil {
+			return cmp.Or(errForm, err)
 		}
 		prefix, err := r.onlyPrefix(true)
 		prefixes = append(prefixes, asn.Canonical(prefix))

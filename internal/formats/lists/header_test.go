@@ -154,3 +154,9 @@ func TestAnIPv4AddressWithAnIPv6LengthIsNoDestination(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAMappedAddressWithAnIPv4LengthIsNoExclusion(t *testing.T) {
+	if _, err := parseExclusions([]byte("::ffff:198.18.0.0/24\n")); err == nil || !strings.Contains(err.Error(), "line 1") {
+		t.Errorf("got %v", err)
+	}
+}

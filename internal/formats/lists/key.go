@@ -11,8 +11,8 @@ type keyKind struct {
 	is    func(cell string) bool
 	// inRow also holds for a row with a mistake, which must be refused and not passed over.
 	inRow func(cells []string) bool
-	// columns, if set, are all the names that are read. A comment with any other only describes the table.
-	columns []string
+	// describes, if set, tells a comment that only describes the table from a header.
+	describes func(names row) bool
 }
 
 var addressKey = keyKind{

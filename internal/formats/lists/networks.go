@@ -61,15 +61,21 @@ var (
 )
 
 var relationKey = keyKind{
-	what:    "row of asn,relation,name,address",
-	names:   relationNames,
-	columns: slices.Concat(originNames, relationNames, nameNames, addressNames),
-	is:      isRelation,
+	what:      "row of asn,relation,name,address",
+	names:     relationNames,
+	describes: describesNetworks,
+	is:        isRelation,
 	// A title may have a word such as "transit", or a number, but does not begin with an AS number.
 	inRow: func(cells []string) bool {
 		return meantAsASN.MatchString(row{cells: cells}.cell(0)) || slices.ContainsFunc(cells, isPrefix) ||
 			slices.ContainsFunc(cells, isRelation) && (slices.ContainsFunc(cells, isASN) || slices.IndexFunc(cells, isRelation) == 1)
 	},
+}
+
+// describesNetworks holds if some name is not read, unless the AS number is put in another column than the first.
+func describesNetworks(names row) bool {
+	read := slices.Concat(originNames, relationNames, nameNames, addressNames)
+	return names.column(originNames...) <= 0 && slices.ContainsFunc(names.header, func(name string) bool { return !slices.Contains(read, name) })
 }
 
 func isRelation(cell string) bool { return relations[strings.ToLower(cell)] != 0 }

@@ -21,13 +21,14 @@ func TestNetworksAreReadAsPeopleSaveThem(t *testing.T) {
 		"# Format: asn,relation,name,address\n1,own\n2,transit,Acme,192.0.2.1 2001:db8::1\n":                        both,
 		"ticket,asn,relation\n#1042,3,peer\n7,1,own\n":                                                              "line 2: this may be a row or a comment",
 		"AS 64505,client,Acme\n1,own\n":                                                                             "line 1",
-		"x1,own\n2,peer\n":                                                                                          "is not an AS number",
-		"2,peer,x,192.0.2.0/30\n":                                                                                   "is not an IP address",
-		"1 own\n2 friend\n":                                                                                         `line 2: the relation "friend"`,
-		"1,own\n1,peer\n":                                                                                           "line 2: AS1 is already listed",
-		"1,own\n2,peer,192.0.2.1\n":                                                                                 "line 2: 192.0.2.1 is not in the column",
-		"1,own\n2,peer,x,192.0.2\n":                                                                                 "line 2",
-		"1,own\n4294967296,peer\n":                                                                                  "is not an AS number",
+		"# id,relation,asn,name,address\n7,own,1\n8,transit,2,Acme,192.0.2.1 2001:db8::1\n":                         both,
+		"x1,own\n2,peer\n":          "is not an AS number",
+		"2,peer,x,192.0.2.0/30\n":   "is not an IP address",
+		"1 own\n2 friend\n":         `line 2: the relation "friend"`,
+		"1,own\n1,peer\n":           "line 2: AS1 is already listed",
+		"1,own\n2,peer,192.0.2.1\n": "line 2: 192.0.2.1 is not in the column",
+		"1,own\n2,peer,x,192.0.2\n": "line 2",
+		"1,own\n4294967296,peer\n":  "is not an AS number",
 	} {
 		networks, err := parseNetworks([]byte(text))
 		got := ""

@@ -161,8 +161,7 @@ func (s *sheet) remarkedHeader(line int, first []string) heading {
 		}
 		cells := split(r.text, s.separator)
 		names := row{header: columnNames(cells)}
-		unread := func(name string) bool { return s.key.columns != nil && !slices.Contains(s.key.columns, name) }
-		if len(cells) < max(2, width) || s.key.inRow(cells) || slices.ContainsFunc(names.header, unread) {
+		if len(cells) < max(2, width) || s.key.inRow(cells) || s.key.describes != nil && s.key.describes(names) {
 			continue
 		}
 		if s.key.is(row{cells: first}.cell(s.key.named(names.header))) ||

@@ -95,6 +95,9 @@ func ParsePrefix(s string) (netip.Prefix, error) {
 	if err != nil {
 		return p, fmt.Errorf("%q is neither an IP address nor a prefix", s)
 	}
+	if p.Addr().Is4In6() && p.Bits() < 96 {
+		return p, fmt.Errorf("%s may be an IPv4 or an IPv6 prefix: write it without ::ffff", s)
+	}
 	return asn.Canonical(p), nil
 }
 
