@@ -28,3 +28,12 @@ To size them, the scorer was patched to print the cause at each poll. These are 
 | Probe the two ports | Not built. A drained port, and one whose session has failed, both still answer |
 
 A missed page was ranked worse than a needless one that names the window. Against that: during a window, the work is far likelier than a fault next to it, so most pages of this kind will be needless.
+
+## A guess on the detour, or against a router's word
+
+A detour that is shorter than what paths left is often the guess. It then favours none of the links left, so a window needs all that are suspects, or a router's word. An event names five suspects at most, so a full list clears no link.
+A router that speaks of another link that the same paths left outweighs a guess at the window's. Words about the detour do not, since the work itself sends routes there.
+
+**Cost.** Without feeds, work on one of several links in a row now pages whenever the guess is on the detour. So does work that no router logs, if the next link was spoken of in the two minutes before. Neither rate was measured.
+
+**Left.** With no router's word, a fault that is guessed to be on the window's link is covered. Its traces are those of the work itself, so paging for it would page for all work on such links.

@@ -17,6 +17,7 @@ var issues = map[string]show{
 	"security-limits":             goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),
 	"work-pages-on-a-guess":       goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
+	"fault-taken-for-work":        goTest("internal/alert/oncall", "TestAFaultThatIsTakenForTheWindowsLinkPages"),
 	"two-causes-one-event":        goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),
 	"lost-paths-one-witness":      goTest("internal/alert/oncall", "TestLostPathsThatStayDarkHoldTheirAlertThoughTheExampleIsBack"),
 	"undone-by-another":           score(hole, "false_undone", 0, 33, 71, 3017, 3221),

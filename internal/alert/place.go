@@ -38,14 +38,25 @@ type Site struct {
 	// Places are those of its cause. Shifts has, for some of its paths, the hops that each left or took.
 	Places []Place
 	Shifts [][]Place
-	// Backed are the places for which more speaks than that paths have left them: the best guess, and the suspects that routers have spoken of.
-	Backed []Place
+	// Guessed are the places of the best guess, and Spoken those of the suspects that routers have spoken of.
+	Guessed, Spoken []Place
+	// Disputed says that a router has spoken of a link that the paths left, and that the guess is another.
+	Disputed bool
+	// Stretches are what paths left, if the guess is on none of it.
+	Stretches []Stretch
 	// AtRouter says that the cause is surely a router. One of its links may carry most of the paths, and not be to blame.
 	AtRouter bool
 	// VantagePoints are those at which it shows. They are needed only while a window names some.
 	VantagePoints []string
 	// Scopes are by the name of the window.
 	Scopes map[string]Scope
+}
+
+// Stretch is links in a row, of which any may be at fault.
+type Stretch [][]Place
+
+func (s Stretch) wholly(own func(Place) bool) bool {
+	return len(s) > 0 && !slices.ContainsFunc(s, func(link []Place) bool { return !slices.ContainsFunc(link, own) })
 }
 
 // Scope is what the inventory says of an area's hops.
@@ -70,10 +81,17 @@ func (w *Window) explains(site Site) bool {
 		// Any fault may send paths to a port that is being worked on. That is the work's own doing only if it had moved them off for good.
 		return (!p.Detour || w.Settled) && area.Has(p)
 	}
-	if within && !scope.Private || slices.ContainsFunc(site.Places, own) {
+	spoken := slices.ContainsFunc(site.Spoken, own)
+	switch {
+	case within && !scope.Private:
+		return true
+	case site.Disputed && !spoken:
+		return false
+	case slices.ContainsFunc(site.Places, own):
 		return true
 	}
-	backed, shifted := slices.ContainsFunc(site.Backed, own), 0
+	backed := spoken || slices.ContainsFunc(site.Guessed, own) || slices.ContainsFunc(site.Stretches, func(s Stretch) bool { return s.wholly(own) })
+	shifted := 0
 	for _, hops := range site.Shifts {
 		if slices.ContainsFunc(hops, func(p Place) bool { return (backed || !p.Bystander) && own(p) }) {
 			shifted++

@@ -10,6 +10,8 @@ import (
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/heard"
 )
 
 // situate finds where an event is, as far as a window can ask. No window names more than so many vantage points.
@@ -38,16 +40,24 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 		})
 	}
 	t.addCause(&s.Site, e, m)
-	t.addShifts(&s.Site, e.GetCause(), m)
+	t.addShifts(&s.Site, e, m)
 	said, failed := l.messagesOf(t, e)
+	t.addSpoken(&s.Site, e.GetCause(), m, said)
+	return cmp.Or(err, failed)
+}
+
+// addSpoken sets routers' words against a guess. A link that only other paths left may be the guess in another direction or IP version.
+func (t territory) addSpoken(site *alert.Site, c *api.Cause, m movement, said []heard.Message) {
+	guess := lastEnd(c)
 	for _, message := range said {
+		site.Spoken = append(site.Spoken, alert.Place{AS: uint32(message.AS)})
 		for _, addr := range message.About {
-			for _, end := range inv.bothEnds(addr) {
-				s.Backed = append(s.Backed, t.placeAt(end))
+			for _, end := range t.inventory.bothEnds(addr) {
+				site.Spoken = append(site.Spoken, t.placeAt(end))
+				site.Disputed = site.Disputed || !c.GetSure() && end != guess && m.left[end] && !m.apart(guess, end)
 			}
 		}
 	}
-	return cmp.Or(err, failed)
 }
 
 // movement is what some of an event's paths did.
@@ -85,6 +95,12 @@ func (m movement) apart(a, b route.Addr) bool {
 	return m.left[a] && m.left[b] && !slices.ContainsFunc(m.shifts, func(s digest.Shift) bool { return slices.Contains(s.Left, a) && slices.Contains(s.Left, b) })
 }
 
+// misses reports whether a cause is at a hop that no path left, such as one of the detour, and is not the router at which they turned off.
+func (m movement) misses(c *api.Cause) bool {
+	hop := lastEnd(c)
+	return hop.Answers() && !m.left[hop] && (hasPort(c) || !m.forks[hop])
+}
+
 // addCause weighs an event's cause and suspects against what its paths did.
 func (t territory) addCause(site *alert.Site, e *api.Event, m movement) {
 	c, last := e.GetCause(), lastEnd(e.GetCause())
@@ -95,6 +111,11 @@ func (t territory) addCause(site *alert.Site, e *api.Event, m movement) {
 		site.Places = t.placesOf(c)
 	}
 	site.Places = append(site.Places, t.networksOf(c)...)
+	if !c.GetSure() && m.taken[last] && c.GetKind() != api.CauseKind_CAUSE_KIND_ORIGIN {
+		for i, p := range site.Places {
+			site.Places[i].Detour = !p.Addr.Answers() || !m.forks[p.Addr]
+		}
+	}
 	for _, suspect := range e.GetSuspects() {
 		hop := addrOf(suspect)
 		// With no inventory to tell, this may be the cause as it shows in the other direction or IP version.
@@ -111,10 +132,14 @@ func (t territory) addCause(site *alert.Site, e *api.Event, m movement) {
 
 // addShifts leaves out the hops that paths left for a fault that is surely on one link, since they leave every hop on the way to it.
 // Beside a guess such hops are bystanders. On a path that shows the guess in another direction or IP version, all but the first are.
-func (t territory) addShifts(site *alert.Site, c *api.Cause, m movement) {
-	pinned, guess := c.GetSure() && hasPort(c), lastEnd(c)
-	site.Backed = t.placesOf(c)
+func (t territory) addShifts(site *alert.Site, e *api.Event, m movement) {
+	c := e.GetCause()
+	pinned, guess, missed := c.GetSure() && hasPort(c), lastEnd(c), m.misses(c)
+	site.Guessed = t.placesOf(c)
 	for _, shift := range m.shifts {
+		if missed {
+			site.Stretches = append(site.Stretches, t.stretch(shift.Left, e.GetSuspects()))
+		}
 		var places []alert.Place
 		first := slices.Index(shift.Left, guess)
 		last := first
@@ -126,13 +151,28 @@ func (t territory) addShifts(site *alert.Site, c *api.Cause, m movement) {
 				places = append(places, t.detour(c, hop)...)
 			} else if !pinned {
 				for _, p := range t.linkInto(route.Silent, hop) {
-					p.Bystander = c.GetKind() != api.CauseKind_CAUSE_KIND_UNSPECIFIED && (i < first || i > max(last, 0))
+					p.Bystander = c.GetKind() != api.CauseKind_CAUSE_KIND_UNSPECIFIED && (missed || i < first || i > max(last, 0))
 					places = append(places, p)
 				}
 			}
 		}
 		site.Shifts = append(site.Shifts, places)
 	}
+}
+
+// stretch returns the links into those of some hops that are suspects, or into all if the suspects clear none.
+func (t territory) stretch(hops []route.Addr, suspects []*api.Suspect) alert.Stretch {
+	var all, suspected alert.Stretch
+	for _, hop := range hops {
+		link := t.linkInto(route.Silent, hop)
+		if all = append(all, link); slices.ContainsFunc(suspects, func(s *api.Suspect) bool { return addrOf(s) == hop }) {
+			suspected = append(suspected, link)
+		}
+	}
+	if len(suspected) > 0 && len(suspects) < event.MostSuspects {
+		return suspected
+	}
+	return all
 }
 
 // lastEnd is silent for a cause that has none.

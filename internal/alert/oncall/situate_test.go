@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -150,19 +151,59 @@ func TestOfTwoLinksInARowAWindowCoversTheGuessOrTheOneThatItsRouterSpokeOf(t *te
 			}
 			s.blame("6", "10")
 			s.locate(map[string]string{"10": "LINK r6 p10", "14": "LINK r10 p14"}[c.guess], false, "10", "14")
-			s.catalog.Do(&catalog.Entry{Events: []*event.Event{{
-				ID: 1, Round: 1, Status: event.Open, Began: s.now, Opened: s.now, Suspects: []route.Addr{hopAt("192.0.2.10"), hopAt("192.0.2.14")},
-				Cause: event.Cause{Kind: event.LinkCause, Ends: []route.Addr{route.Silent, hopAt("192.0.2." + c.guess)}},
-			}}})
-			if c.spokenOf != "" {
-				said := []heard.Message{{At: s.now, Text: "link down", About: []route.Addr{hopAt("192.0.2." + c.spokenOf)}}}
-				if err := s.watcher.swapEach(t.Context(), (&clerk{Desk: s.watcher.Desk}).filings(said)); err != nil {
-					t.Fatal(err)
-				}
-			}
+			s.speakOf(strings.Fields(c.spokenOf)...)
 			s.run(20 * time.Second)
 			s.expect(c.want)
 		})
+	}
+}
+
+// Paths leave a-b-c-d for a-e-d. The guess is a-b or, since the detour is shorter, a-e.
+func TestAWindowHidesNoFaultFurtherAlongTheStretchThatPathsLeft(t *testing.T) {
+	const all = "34 38 6 10 14"
+	for _, c := range []struct{ window, guess, suspects, spokenOf, want string }{
+		{"a:b", "34", all, "9", "opened"}, {"a:b", "34", all, "13", "opened"}, {"a:b", "34", all, "", "opened"},
+		{"a:b", "34", "34", "", "opened"}, {"a:e", "34", all, "", "opened"}, {"a:b", "6", all, "9", "opened"}, {"a", "6", all, "13", "opened"},
+		{"a:b", "34", "34 38 6 2 50", "", "opened"},
+		{"a:b", "34", all, "5", ""}, {"b:c", "34", all, "9", ""}, {"a:b", "34", "34 6", "", ""}, {"b c", "34", all, "", ""}, {"a", "34", all, "", ""},
+		{"a:b", "6", all, "", ""}, {"a:b", "6", all, "5 9", ""}, {"a:b", "6", all, "33", ""}, {"b", "6", all, "9", ""},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})
+			var ports []*api.Interface
+			for host, name := range map[int]string{2: "a:in", 5: "a:b", 6: "b:a", 9: "b:c", 10: "c:b", 13: "c:d", 14: "d:c", 33: "a:e", 34: "e:a", 37: "e:d", 38: "d:e"} {
+				router, port, _ := strings.Cut(name, ":")
+				ports = append(ports, &api.Interface{Address: fmt.Sprint("192.0.2.", host), Router: router, Name: port, PrefixLength: 30})
+			}
+			_, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports})
+			if err := errors.Join(err, s.plan(&api.Window{Hops: strings.Fields(c.window)})); err != nil {
+				t.Fatal(err)
+			}
+			s.move("ams", 20, s.way(2, 6, 10, 14, 50, 99), s.way(2, 34, 38, 50, 99))
+			s.locate("LINK r2 p"+c.guess, false, strings.Fields(c.suspects)...)
+			s.speakOf(strings.Fields(c.spokenOf)...)
+			s.run(20 * time.Second)
+			s.expect(c.want)
+		})
+	}
+}
+
+// speakOf has routers say that some ports are down, during an event that is guessed to be on a link.
+func (s *scene) speakOf(hosts ...string) {
+	e := &event.Event{
+		ID: 1, Round: 1, Status: event.Open, Began: s.now, Opened: s.now,
+		Cause: event.Cause{Kind: event.LinkCause, Ends: []route.Addr{route.Silent, lastEnd(s.event.GetCause())}},
+	}
+	for _, suspect := range s.event.GetSuspects() {
+		e.Suspects = append(e.Suspects, addrOf(suspect))
+	}
+	s.catalog.Do(&catalog.Entry{Events: []*event.Event{e}})
+	var said []heard.Message
+	for _, host := range hosts {
+		said = append(said, heard.Message{At: s.now, Text: "link down", About: []route.Addr{hopAt("192.0.2." + host)}})
+	}
+	if err := s.watcher.swapEach(s.t.Context(), (&clerk{Desk: s.watcher.Desk}).filings(said)); err != nil {
+		s.t.Fatal(err)
 	}
 }
 

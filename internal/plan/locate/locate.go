@@ -16,8 +16,7 @@ type Finding struct {
 }
 
 const (
-	mostSuspects = 5
-	mostAsked    = 64
+	mostAsked = 64
 )
 
 // Locate returns where the evidence points, and the hops that it wants to know about next time.
@@ -38,7 +37,7 @@ func Locate(e Evidence, was Finding) (found Finding, ask []route.Addr) {
 	found.Suspects = v.suspects(found.Cause)
 	likeliest := min(2, len(found.Suspects))
 	twins := v.twins(all)
-	found.Suspects = distinct(slices.Insert(found.Suspects, likeliest, twins...), mostSuspects)
+	found.Suspects = distinct(slices.Insert(found.Suspects, likeliest, twins...), event.MostSuspects)
 	fresh := func(hop route.Addr) bool { return !slices.Contains(was.Suspects, hop) }
 	if found.Cause.Equal(was.Cause) && !slices.ContainsFunc(found.Suspects[:min(likeliest+len(twins), len(found.Suspects))], fresh) {
 		found.Suspects = was.Suspects
@@ -83,7 +82,7 @@ func (v verdict) suspects(c event.Cause) []route.Addr {
 			hops = append(hops, near)
 		}
 	}
-	return distinct(hops, mostSuspects)
+	return distinct(hops, event.MostSuspects)
 }
 
 // twins returns the emptied hops that explain moves which the likeliest theory does not: its other direction, family or links.

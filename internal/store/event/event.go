@@ -58,6 +58,9 @@ type Mark struct {
 	Hop    route.Addr `cbor:"2,keyasint"`
 }
 
+// MostSuspects bounds the hops that an event names. A list of this length may lack some.
+const MostSuspects = 5
+
 // Event is a snapshot of one routing event. It is never modified once a Book has handed it out.
 // Format 1 used the numbers that are missing below 24, and 6 to 15 in a Sighting, so they must not be used again.
 type Event struct {
