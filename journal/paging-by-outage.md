@@ -25,7 +25,7 @@ Each is one run, on a busy machine. The changes were not measured one by one.
 **Cost.** When paths change their lot, a rule has up to 32 more of its sample traced at each vantage point every 10 s, 16 at a time, for half of the time at most. For an event of 3 million paths at 400 vantage points that is 5 traces each.
 Each rule also lists its sample's dark paths in up to 64 other alerts' rounds, every 10 s. That was not timed at full size. After an undo, paths whose end has not answered hold an alert for up to 10 minutes.
 
-An alert stores two more times for each rule, which 0.3.0 ignores. A rule ends early only on the evidence of trails, which begin at cluster version 2.
+From cluster version 2, an alert stores two more times for each rule. Until then no rule ends early. An outage that two events share can page twice if the first alert is older than that version.
 
 **Left.** Growth is recorded only for events of 50 paths or more, and for the 2,000 largest closed ones. Others count each path from the round's start.
 Paths that an undo leaves dark count again only once they have their own event.

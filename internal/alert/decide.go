@@ -78,6 +78,8 @@ type Look struct {
 	LastSilent map[int]route.Time
 	// Tracked is as in State.
 	Tracked map[string]uint32
+	// Upgrading says that the cluster is not yet at its second version, so no Posting may be given times.
+	Upgrading bool
 }
 
 // Sight is one event in a Look.
@@ -133,7 +135,7 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 		s.judge(cfg, look, sight)
 	}
 	for _, a := range s.Alerts {
-		a.notePostings(cfg, look.At)
+		a.notePostings(cfg, look)
 	}
 	if s.Through != 0 && look.At.Sub(s.Through) > longBreak {
 		s.Resumed = look.At
@@ -205,7 +207,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	switch {
 	case (over || a.relieved()) && !blind && sight.CutOff == 0:
-		if e.GetClosedAt() == nil {
+		if e.GetClosedAt() == nil && !look.Upgrading {
 			a.endOutages(cfg, now)
 		}
 		s.close(cfg, now, a)

@@ -56,7 +56,7 @@ func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []strin
 	for _, rule := range cfg.InForce() {
 		p, fired := a.Postings[rule.Name]
 		switch since, calm := sight.Calm[rule.Name]; {
-		case fired && p.Ended == 0 && calm && !blind && sight.CutOff == 0 && a.held(cfg, look, since):
+		case fired && p.Ended == 0 && calm && !look.Upgrading && !blind && sight.CutOff == 0 && a.held(cfg, look, since):
 			p.Ended = look.At
 		case p.Ended != 0 && slices.Contains(matching, rule.Name):
 			p.Ended = 0 // From stays, so that a mere update keeps no other event from paging

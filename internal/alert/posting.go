@@ -14,17 +14,17 @@ import (
 type Posting struct {
 	Labels map[string]string `cbor:"1,keyasint"`
 	To     []string          `cbor:"2,keyasint,omitempty"`
-	// From is when a rule on events first matched, and Ended when it ceased to while its round went on.
+	// From is when a rule on events first matched, and Ended when it ceased to while its round went on. Both begin at cluster version 2.
 	From  route.Time `cbor:"3,keyasint,omitempty"`
 	Ended route.Time `cbor:"4,keyasint,omitempty"`
 }
 
-func (a *Alert) notePostings(cfg Config, now route.Time) {
+func (a *Alert) notePostings(cfg Config, look *Look) {
 	known := maps.Clone(a.Postings)
 	a.Postings = cfg.postings(a.Postings, cfg.InForce(), a.Rules, map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)})
 	for rule, p := range a.Postings {
-		if _, old := known[rule]; !old {
-			p.From = now
+		if _, old := known[rule]; !old && !look.Upgrading {
+			p.From = look.At
 			a.Postings[rule] = p
 		}
 	}

@@ -17,9 +17,12 @@ func (s *Server) Without(shards []int) oncall.Host {
 	}{s, s.Omitting(shards)}
 }
 
+// Upgrading implements oncall.Host.
+func (s *Server) Upgrading() bool { return s.replicas.node.Version() < roster.SecondVersion }
+
 // Trails implements oncall.Host.
 func (s *Server) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {
-	if s.replicas.node.Version() < roster.SecondVersion {
+	if s.Upgrading() {
 		return nil, nil
 	}
 	return s.ReadTrails(ctx, paths, since, until)

@@ -49,6 +49,8 @@ type Host interface {
 	Without(shards []int) Host
 	ShardOf(route.VP) int
 
+	// Upgrading reports whether the cluster has yet to reach its second version.
+	Upgrading() bool
 	LeadsCatalog() bool
 	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
 	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)

@@ -41,7 +41,8 @@ type stage struct {
 	earlier      *api.Event
 	earlierPaths []*api.Path
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
-	silent []int
+	silent    []int
+	upgrading bool
 	// committing puts entries in an order, as a log does.
 	committing sync.Mutex
 }
@@ -51,6 +52,8 @@ var vantagePoints = []route.VP{"ams", "fra"}
 func (*scene) ShardOf(vp route.VP) int { return slices.Index(vantagePoints, vp) }
 
 func (s *scene) Silent(context.Context) []int { return s.silent }
+
+func (s *scene) Upgrading() bool { return s.upgrading }
 
 func (s *scene) Without(shards []int) Host { return &scene{s.stage, shards} }
 

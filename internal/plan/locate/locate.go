@@ -15,9 +15,7 @@ type Finding struct {
 	Suspects []route.Addr
 }
 
-const (
-	mostAsked = 64
-)
+const mostAsked = 64
 
 // Locate returns where the evidence points, and the hops that it wants to know about next time.
 // What was found before stands until the evidence is clearly for something else.
