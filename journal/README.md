@@ -83,6 +83,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Coming back with an old or empty disk](recovery.md)
 - [When empty servers may found a cluster](founding.md)
 - [A shard that loses all its copies](lost-shards.md)
+- [A shard that starts afresh](afresh.md)
+- [Losses that no server can notice](what-cannot-be-noticed.md)
+- [Who wants a destination](who-wants-a-destination.md)
 - [Damage, wrong directories and upgrades](damage.md)
 - [Salvage from several damaged directories](salvage.md)
 - [What a restored cluster must not repeat or forget](after-a-restore.md)
@@ -142,5 +145,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [An independent check of the promises](independent-check.md)
 - [What the flaky tests were](flaky-tests.md)
 - [A CI of ten minutes](quick-ci.md)
+- [Checking that an upgrade rolls](guarding-upgrades.md)
+- [What the fixes since 0.3.0 cost at full size](cost-of-the-fixes.md)
 - [Open leads](open-leads.md)
 - [A simulator that replied late](late-simulator.md)

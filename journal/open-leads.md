@@ -49,8 +49,14 @@ Faults that independent models saw while testing format 3, and that have neither
 ## Around cluster version 2
 
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5. That may be right: a report stops counting a path that is home before its round closes.
-- With routers that answer from loopbacks, a dead router is surely placed at one link.
+- With routers that answer from loopbacks which the inventory lacks, a dead router is surely placed at one link.
 - A removed destination leaves about 380 bytes.
 - Paths that were imported at a removed vantage point do not come back after `accept-loss`.
 - While a server of 0.3.0 remains, a count can still be torn by an edit.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
+- A prober that is cut off from its shard's leader alone stayed offline for 60 s, though it reached the other servers. From reading, one whose calls take over 1 s never accepts a lease.
+- From reading: a notice for which a template makes nothing counts as accepted, so a page that has waited three days could be folded into one that `pagerduty.tmpl` drops. That template also ignores a rule's `severity`.
+- A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
+- Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
+- Routes that loop, or that a router refuses, can stay "not current" though they are true.
+- The page's report says that routes "now count as normal" of an event that settled early.

@@ -1,0 +1,23 @@
+# What the fixes since 0.3.0 cost at full size
+
+Most fixes were measured only in simulation, or not at all. So `changewatch bench scenarios/failover.yaml` ran three times at `acafab4` and at `03b8e27`, in turn, on one idle machine of 32 cores.
+That machine also carries the simulator and 400 probers, and was nearly full. Each commit used its own scorer.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `reach_s` | 2.8, 4.7, 4.6 | 4.2, 5.2, 4.2 |
+| `undo_s` | 3.3, 7.3, 3.7 | 6.7, 12.8, 4.3 |
+| Cores of the busiest server | 3.9, 3.7, 3.8 | 4.3, 4.4, 4.0 |
+| Its peak memory, GiB | 8.4, 8.2, 8.6 | 8.3, 8.6, 8.2 |
+| p99 of reads, ms | 92, 54, 52 | 1,133, 137, 112 |
+| p99 of acknowledgements, ms | 107, 68, 66 | 206, 94, 91 |
+| `false_events` | 3, 2, 3 | 3, 4, 2 |
+| `false_changed` | not scored | 6,415, 9,242, 9,682 |
+| `reissued_probes` | 0, by order ids alone | 3, 6, 6 |
+
+No run lost, misordered or left out anything, exceeded a budget, or gave a stale answer.
+
+The fixes cost about 13% more CPU, and doubled the slowest reads. Neither was profiled. The new scorer also works harder on the same machine, which may be a part of the latency.
+Undoing an event site by site is the likeliest cause of the later `undo_s`.
+
+The fixes did nothing for false events at this size. Whether 0.3.0 had as many `false_changed` is not known.
