@@ -42,7 +42,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.
 
 **Outages and their reports**
-- A shared router that drops 150 of one site's 180 paths, and passes the other site's, paged after 68 s or not within 120 s, at a budget of 100. At 300 it took 25 s. The first changes seem to be ruled `not_spreading`.
 - A second hole at another router can join the first one's round. Webhooks then get `updated`, and no alert of its own, and the place may stay the first one's.
 - The web page marks no lost hop where a predicted route ends in `gap` in a black hole.
 

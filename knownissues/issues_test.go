@@ -48,6 +48,7 @@ var issues = map[string]show{
 	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"standby-hides-pause":         goTest("internal/server", "TestAPauseComesBackThoughAStandbyCameFirst"),
+	"one-site-hole-late":          goTest("internal/plan", "TestAHoleForOneSiteAtASharedRouterIsShownWithinAMinute"),
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),
