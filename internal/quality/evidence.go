@@ -3,6 +3,7 @@ package quality
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 // Verdict is what a minute's probes say of one symptom. The values are stored.
@@ -35,11 +36,17 @@ type evidence struct {
 	links     []Crossing
 	index     map[Link]uint32
 	witnesses []Witness
-	labels    map[string]*Tally
+	// labels are keyed in lower case, since filters take all spellings for one.
+	labels map[string]*labelTally
+}
+
+type labelTally struct {
+	Tally
+	spelling string
 }
 
 func gather(reports []*Report) *evidence {
-	e := &evidence{index: map[Link]uint32{}, labels: map[string]*Tally{}}
+	e := &evidence{index: map[Link]uint32{}, labels: map[string]*labelTally{}}
 	for _, r := range reports {
 		if r != nil {
 			e.add(r)
@@ -70,10 +77,13 @@ func (e *evidence) add(r *Report) {
 		e.witnesses = append(e.witnesses, w)
 	}
 	for name, t := range r.Labels {
-		if e.labels[name] == nil {
-			e.labels[name] = &Tally{}
+		key := strings.ToLower(name)
+		if e.labels[key] == nil {
+			e.labels[key] = &labelTally{spelling: name}
 		}
-		e.labels[name].Add(t)
+		l := e.labels[key]
+		l.spelling = min(l.spelling, name)
+		l.Add(t)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 type (
@@ -50,6 +51,18 @@ func TestTwoLinksAreToldApartAndEachLabelHasItsOwnFigures(t *testing.T) {
 		w.near("the loss of "+way, f.Loss, map[string]float32{"mnpq": 0.6, "mnpr": 0.6, "mst": 0.01, "msu": 0.13}[way], 0.05)
 		w.near("the round trip of "+way, f.RTT, float32(2*len(way)+6), 0.5)
 	}
+}
+
+func TestALabelHasOneRowForAllItsSpellings(t *testing.T) {
+	w, respelt := newWorld(t), &catalog.Entry{}
+	for i := range dests {
+		respelt.Labels = append(respelt.Labels, catalog.Labelled{Dest: dest(i), Labels: map[string]string{"way": []string{"west", "WEST"}[i%2]}})
+	}
+	w.catalog.Do(respelt)
+	if w.run(1); len(w.sheet.Labels) != 1 || w.sheet.Labels[0].Label != "way=WEST" {
+		t.Fatalf("the labels are %+v", w.sheet.Labels)
+	}
+	w.near("the number of probes", float32(w.sheet.Labels[0].Probes), float32(len(vps)*w.checks), 100)
 }
 
 func TestABatchThatComesTwiceCountsOnce(t *testing.T) {

@@ -83,8 +83,9 @@ func (s *State) Advance(m Minute, reports []*Report) *Sheet {
 	}
 	sheet.Links = e.linkFigures(open, &s.Leads)
 	for _, name := range slices.Sorted(maps.Keys(e.labels)) {
-		f := e.figures(e.labels[name], e.labels[name])
-		f.Label = name
+		l := e.labels[name]
+		f := e.figures(&l.Tally, &l.Tally)
+		f.Label = l.spelling
 		sheet.Labels = append(sheet.Labels, f)
 	}
 	for _, rows := range [][]Figures{sheet.Links, sheet.Labels} {
