@@ -6,7 +6,7 @@
 
 **Cause.** Filters and paths went by the probed address alone.
 
-**Fix.** `standIn` gives the target of the most specific listed prefix, unless the address is or was a destination itself. Every filter and every question about one path uses it. A trace still goes to the address.
+**Fix.** `standIn` gives the target of the most specific listed prefix, unless the address is or was a destination itself. Every filter and every question about one path uses it. A trace still goes to the address. It is now `withStandIn`, which mends two faults: [other networks](other-network-stands-in.md) and [rules](address-rule-misses-outage.md).
 
 **Test.** `TestAnAddressInsideATrackedPrefixGetsThatPrefixsAnswer`, `TestThePageReadsAQuestionAsItWasMeant`.
 

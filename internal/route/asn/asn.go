@@ -35,6 +35,15 @@ func (t *Table) Of(a route.Addr) route.ASN {
 	return origin
 }
 
+// Separates reports whether two addresses differ in the longest prefix that holds them, and so are routed separately.
+func (t *Table) Separates(a, b route.Addr) bool {
+	longest := func(ip netip.Addr) netip.Prefix {
+		prefix, _, _ := t.origins.LookupPrefixLPM(netip.PrefixFrom(ip, ip.BitLen()))
+		return prefix
+	}
+	return t != nil && longest(a.IP()) != longest(b.IP())
+}
+
 // Len returns the number of prefixes.
 func (t *Table) Len() int {
 	if t == nil {

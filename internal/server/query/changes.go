@@ -79,7 +79,7 @@ type changesPage struct {
 	q      *changesQuestion
 	res    api.ListChangesResponse
 	atOnce int
-	dests  destSet
+	dests  destSets
 	from   func(route.VP) bool
 	// steps counts those that were read, listed or not.
 	steps  int
@@ -95,7 +95,7 @@ func (p *changesPage) candidates(vp int, _ routeset.Dest, _ int) (dests *roaring
 	}
 	err = p.step(func(s *shard.State) error {
 		if dests = roaring.New(); p.from(s.VPs()[vp].Name) {
-			dests = p.dests.narrow(s.TracedSince(s.VPs()[vp], p.q.Since))
+			dests = p.dests.at(s.VPs()[vp]).narrow(s.TracedSince(s.VPs()[vp], p.q.Since))
 		}
 		return nil
 	})

@@ -123,7 +123,7 @@ var ruleOp = pathOp("rule", func(p heldPath, q *pathQuestion) (*shard.ZoneRule, 
 type chooser struct {
 	*read
 	*choice
-	dests destSet
+	dests destSets
 	from  func(route.VP) bool
 	// patient is set for work that should give way to all else.
 	patient bool
@@ -197,10 +197,11 @@ func (c *chooser) choose(index int) (*roaring.Bitmap, error) {
 // chooseFrom is choose for the paths from first on. It reads the past only until it has enough, or has read much in vain.
 // If it stops short, it returns the first path that it has left out, which is never zero.
 func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths *roaring.Bitmap, rest routeset.Dest, err error) {
-	var named destSet
+	var named, dests destSet
 	var past rewind
 	err = c.step(func(s *shard.State) error {
 		vp := s.VPs()[index]
+		dests = c.dests.at(vp)
 		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() || !c.from(vp.Name) {
 			paths = roaring.New()
 			return nil
@@ -215,7 +216,7 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 		if paths.RemoveRange(0, uint64(first)); rest != 0 {
 			paths.RemoveRange(uint64(rest), roaring.MaxRange)
 		}
-		return c.sample(index, named.narrow(c.dests.narrow(paths)))
+		return c.sample(index, named.narrow(dests.narrow(paths)))
 	}
 	if paths = narrow(paths); past.unsure == nil {
 		return paths, 0, nil

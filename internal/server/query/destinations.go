@@ -78,12 +78,12 @@ func (q *destinationsQuestion) answer(r *read) (*[]trackedDest, error) {
 	}
 	err = r.step(func(s *shard.State) error {
 		for _, vp := range vps(s) {
-			tracked.Or(vp.Routes.Tracked())
+			tracked.Or(matching.at(vp).among(vp.Routes.Tracked()))
 		}
 		_, addrs = s.Table().Numbered()
 		return nil
 	})
-	dests := slices.DeleteFunc(slices.Collect(routeset.Dests(matching.narrow(tracked))), func(d routeset.Dest) bool { return addrs[d].Compare(q.From) < 0 })
+	dests := slices.DeleteFunc(slices.Collect(routeset.Dests(tracked)), func(d routeset.Dest) bool { return addrs[d].Compare(q.From) < 0 })
 	if len(dests) > q.Size {
 		slices.SortFunc(dests, func(a, b routeset.Dest) int { return addrs[a].Compare(addrs[b]) })
 	}

@@ -24,6 +24,8 @@ type filter struct {
 	Labels map[string]string
 	// VPLabels are those that the vantage point must have.
 	VPLabels map[string]string
+	// StandIn counts as a part of Prefix at the vantage points that track nothing in that.
+	StandIn *netip.Prefix `cbor:",omitempty"`
 }
 
 func (a *answer) parseFilter(f *api.PathFilter) (filter, error) {
@@ -33,8 +35,7 @@ func (a *answer) parseFilter(f *api.PathFilter) (filter, error) {
 		if out.Prefix, err = wire.ParsePrefix(f.GetPrefix()); err != nil {
 			return out, invalid("%w", err)
 		}
-		out.Prefix, err = a.standIn(out.VP, out.Prefix)
-		return out, err
+		return a.withStandIn(out)
 	}
 	return out, nil
 }
@@ -54,6 +55,7 @@ func (s *Service) sources(f filter) func(route.VP) bool {
 	}
 }
 
+// matches leaves StandIn out, which depends on the vantage point.
 func (f filter) matches(c *catalog.State, dest route.Addr) bool {
 	if f.Prefix.IsValid() && !f.Prefix.Contains(dest.IP()) || f.AS != 0 && c.Origins().Of(dest) != f.AS {
 		return false
@@ -71,6 +73,22 @@ func (s destSet) narrow(paths *roaring.Bitmap) *roaring.Bitmap {
 	}
 	return paths
 }
+
+// among is narrow for paths that must not be changed. The result is read-only.
+func (s destSet) among(paths *roaring.Bitmap) *roaring.Bitmap {
+	if s.Bitmap == nil {
+		return paths
+	}
+	return roaring.And(paths, s.Bitmap)
+}
+
+// destSets is a filter's destSet for each vantage point.
+type destSets struct {
+	usual       destSet
+	withStandIn map[route.VP]destSet
+}
+
+func (s destSets) at(vp *shard.VantagePoint) destSet { return cmp.Or(s.withStandIn[vp.Name], s.usual) }
 
 // destsAtOnce is how many destinations are looked up in one hold of the catalog.
 const destsAtOnce = 8192

@@ -106,8 +106,8 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 			for _, hop := range place.Hops {
 				paths.Or(vp.Routes.Through(hop))
 			}
-			sets[vp.Name] = dests.narrow(paths)
-			part.Unrouted += dests.narrow(vp.Routes.Unrouted().Clone()).GetCardinality()
+			sets[vp.Name] = dests.at(vp).narrow(paths)
+			part.Unrouted += dests.at(vp).narrow(vp.Routes.Unrouted().Clone()).GetCardinality()
 			_, addrs = s.Table().Numbered()
 			return nil
 		})

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"weak"
@@ -41,7 +42,31 @@ func newMatchCache() *matchCache {
 }
 
 // matching returns the destinations that a filter lets through. The result is read-only.
-func (r *read) matching(f filter) (destSet, error) {
+func (r *read) matching(f filter) (destSets, error) {
+	usual, err := r.matchingEverywhere(f)
+	if err != nil || f.StandIn == nil {
+		return destSets{usual: usual}, err
+	}
+	own, errOwn := r.matchingEverywhere(filter{Prefix: f.Prefix})
+	f.Prefix = *f.StandIn
+	standIn, err := r.matchingEverywhere(f)
+	if err = cmp.Or(errOwn, err); err != nil {
+		return destSets{}, err
+	}
+	sets, both := destSets{usual, map[route.VP]destSet{}}, destSet{roaring.Or(usual.Bitmap, standIn.Bitmap)}
+	err = r.hold(func(s *shard.State) error {
+		for _, vp := range s.VPs() {
+			if !vp.Routes.Tracked().Intersects(own.Bitmap) {
+				sets.withStandIn[vp.Name] = both
+			}
+		}
+		return nil
+	})
+	return sets, err
+}
+
+// matchingEverywhere is matching without the filter's StandIn.
+func (r *read) matchingEverywhere(f filter) (destSet, error) {
 	if f.anyDest() {
 		return destSet{}, nil
 	}

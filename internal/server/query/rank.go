@@ -118,11 +118,20 @@ func rankAll(parts []*victims, top int, res *api.GetEventResponse) {
 var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, error) {
 	sets, from := map[route.VP]*roaring.Bitmap{}, r.sources(q.Filter)
 	var addrs []route.Addr
-	err := r.step(func(s *shard.State) error {
+	var dests destSets
+	var err error
+	rest := q.Filter
+	if rest.StandIn != nil { // a destination alone does not tell whether it passes
+		if dests, err = r.matching(rest); err != nil {
+			return nil, err
+		}
+		rest = filter{}
+	}
+	err = r.step(func(s *shard.State) error {
 		l, err := ledgerOf(s, q.Round, s.Ledger)
 		for vp, account := range l.Accounts() {
 			if account.Counts().Reported() > 0 && from(vp.Name) {
-				sets[vp.Name] = account.In(ledger.Changed, ledger.InferredChanged)
+				sets[vp.Name] = dests.at(vp).narrow(account.In(ledger.Changed, ledger.InferredChanged))
 			}
 		}
 		_, addrs = s.Table().Numbered()
@@ -131,7 +140,7 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 	if err != nil {
 		return nil, err
 	}
-	return r.victimsAmong(sets, addrs, q.Filter, &q.known)
+	return r.victimsAmong(sets, addrs, rest, &q.known)
 })
 
 // victimsAmong adds up those of some paths that pass a filter. addrs are the shard's destinations.

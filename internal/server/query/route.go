@@ -64,11 +64,12 @@ func askPath[Res any](a *answer, o op[pathQuestion, Res], req pathRequest, q *pa
 	if res, err = o.ask(a, a.shardOf(q.VP), q); connect.CodeOf(err) != connect.CodeNotFound {
 		return res, err
 	}
-	probed, failed := a.standIn(q.VP, target.BareRow(q.Dest).Prefix)
-	if probed.Addr() == q.Dest.IP() {
+	f, failed := a.withStandIn(filter{VP: q.VP, Prefix: target.BareRow(q.Dest).Prefix})
+	probed := f.Prefix.Addr()
+	if probed == q.Dest.IP() {
 		return nil, cmp.Or(failed, err)
 	}
-	q.Dest, q.standIn = route.AddrOf(probed.Addr()), new(probed.Addr().String())
+	q.Dest, q.standIn = route.AddrOf(probed), new(probed.String())
 	return o.ask(a, a.shardOf(q.VP), q)
 }
 

@@ -216,7 +216,7 @@ func progress(s *shard.State, of round, l *shard.EventLedger) tally {
 }
 
 // filteredTally has no estimate or audit of missing paths, since nobody knows where those lead.
-func filteredTally(s *shard.State, of round, from func(route.VP) bool, dests destSet) (t tally, err error) {
+func filteredTally(s *shard.State, of round, from func(route.VP) bool, sets destSets) (t tally, err error) {
 	l, err := ledgerOf(s, of, s.Ledger)
 	t = progress(s, of, l)
 	t.Audit = ledger.Audit{Shards: 1, Blind: 1}
@@ -224,7 +224,7 @@ func filteredTally(s *shard.State, of round, from func(route.VP) bool, dests des
 		if !from(vp.Name) {
 			continue
 		}
-		counts := account.Counts()
+		counts, dests := account.Counts(), sets.at(vp)
 		for state, n := range counts {
 			if n > 0 && dests.Bitmap != nil {
 				counts[state] = int(dests.AndCardinality(account.Paths(ledger.State(state))))

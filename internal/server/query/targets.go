@@ -49,22 +49,28 @@ func (a *answer) targetsOf(rows ...target.Row) (dests []route.Addr, err error) {
 	return dests, nil
 }
 
-// standIn returns the target of the listed prefix around some addresses, if none of them has been a destination, and otherwise those addresses.
-// The vantage point may be empty.
-func (a *answer) standIn(vp route.VP, asked netip.Prefix) (netip.Prefix, error) {
+// withStandIn has the target of the listed prefix around a filter's addresses answer for them, unless it is routed separately.
+// It takes their place if none of them has been a destination, and otherwise joins them as the filter's StandIn.
+func (a *answer) withStandIn(f filter) (filter, error) {
 	if err := a.freshCatalog(); err != nil {
-		return asked, err
+		return f, err
 	}
+	asked := route.AddrOf(f.Prefix.Addr())
 	var probed route.Addr
-	a.store.Catalog(func(c *catalog.State) { _, probed = c.Targets().Around(route.AddrOf(asked.Addr())) })
-	if !probed.Answers() || asked.Contains(probed.IP()) {
-		return asked, nil
+	a.store.Catalog(func(c *catalog.State) { _, probed = c.Targets().Around(asked) })
+	if !probed.Answers() || f.Prefix.Contains(probed.IP()) || a.origins().Separates(asked, probed) {
+		return f, nil
 	}
-	own, err := a.watched(filter{VP: vp, Prefix: asked}, 0, 0)
-	if err != nil || own.GetPaths() > 0 {
-		return asked, err
+	own, err := a.watched(filter{VP: f.VP, Prefix: f.Prefix}, 0, 0)
+	if err != nil {
+		return f, err
 	}
-	return target.BareRow(probed).Prefix, nil
+	if standIn := target.BareRow(probed).Prefix; own.GetPaths() > 0 {
+		f.StandIn = &standIn
+	} else {
+		f.Prefix = standIn
+	}
+	return f, nil
 }
 
 // nearest returns a tracked destination that may stand for an address. That is the target of the listed prefix around it,
@@ -76,7 +82,7 @@ func (r *read) nearest(s *shard.State, vp *shard.VantagePoint, addr route.Addr) 
 			if d, known := s.Table().DestOf(guess); !known || !vp.Routes.Tracked().Contains(uint32(d)) {
 				continue
 			}
-			if its, _ := c.Targets().Around(guess); its == own {
+			if its, _ := c.Targets().Around(guess); its == own && !c.Origins().Separates(addr, guess) {
 				near, found = guess, true
 				return
 			}

@@ -108,7 +108,7 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 		err = r.hold(func(s *shard.State) error {
 			vp := s.VPs()[index]
 			record := s.Watched(vp, max(r.store.Judged(r.index), q.Until))
-			if paths := dests.narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
+			if paths := dests.at(vp).narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
 				res = append(res, watchedVP{vp.Name, paths.GetCardinality(), record.Losses(q.Since, q.Until, paths, s.Excluded())})
 			}
 			return nil
