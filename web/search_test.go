@@ -25,6 +25,7 @@ func TestThePageReadsAQuestionAsItWasMeant(t *testing.T) {
 	for i := 1; i < 120; i += 2 {
 		list.Add = append(list.Add, &api.Destination{Address: fmt.Sprint("203.0.113.", i), Labels: map[string]string{"customer": fmt.Sprint("c", i), "tier": "gold"}})
 	}
+	list.Add[1].Labels["weight"], list.Add[2].Labels["customer"] = "64520", "64500"
 	_, errList := c.Client.UpdateDestinations(ctx, list)
 	_, errOrigins := c.Client.SetOrigins(ctx, &api.SetOriginsRequest{Origins: []*api.Origin{{Prefix: "198.51.100.0/24", Asn: 64500}, {Prefix: "192.0.2.3", Asn: 64520}}})
 	if err := errors.Join(errList, errOrigins); err != nil {
@@ -39,6 +40,9 @@ func TestThePageReadsAQuestionAsItWasMeant(t *testing.T) {
 	b.visit("#/search?q=203.0.113.222", "203.0.113.0/24 is probed at 203.0.113.199", "Yes, now. Event 1 moved 2 paths to 203.0.113.222")
 	b.visit("#/path/ams/203.0.113.222", "203.0.113.199 is probed for the prefix that holds 203.0.113.222", "It moved this path")
 	b.visit("#/search?q=4711", "Yes, now. Event 1 moved 2 paths to 4711", "Search for AS4711")
+	b.visit("#/search?q=64520", "Event 1 moved paths that cross 64520")
+	b.visit("#/search?q=64500", " at 64500, since", "64500 is read as an AS, and is also a label's value")
+	b.visit("#/report?only=4711", "Events of 4711", "Search for AS4711")
 	b.visit("#/search?q=AS64520", "Event 1 moved paths that cross AS64520")
 	for _, length := range []string{"/32", "/24"} {
 		b.visit("#/search?q="+servertest.West+length, "Search "+servertest.West+length)
@@ -61,8 +65,8 @@ func (h *hedged) ListEvents(_ context.Context, req *api.ListEventsRequest) (*api
 	res := &api.ListEventsResponse{AsOf: minute(290), Coverage: &api.Coverage{Paths: 5000}, Watched: &api.Watched{
 		Since: minute(0), Until: minute(290), Paths: 5000, Gaps: []*api.Gap{{Since: minute(0), Until: minute(1), Reason: api.GapReason_GAP_REASON_UNDISCOVERED}},
 	}}
-	if e := h.event(3, 0); req.GetOrAtAsn() {
-		e.AtAsn, e.Rounds[0].Presence, res.Events = true, api.Presence_PRESENCE_PERHAPS.Enum(), []*api.Event{e}
+	if e := h.event(3, 0); req.GetOrAtAsn() || req.GetHop() != "" {
+		e.AtAsn, e.Rounds[0].Presence, res.Events = req.GetOrAtAsn(), api.Presence_PRESENCE_PERHAPS.Enum(), []*api.Event{e}
 	}
 	return res, nil
 }
@@ -91,6 +95,7 @@ func TestThePageIsAsSureAsTheAPI(t *testing.T) {
 	h := &hedged{}
 	b := visitOf(t, h, "#/search?q=AS64500")
 	b.see("Perhaps, earlier. Event 3 moved 2,000,000 paths, and may be at AS64500")
+	b.visit("#/search?q=198.51.100.0/24", "Perhaps, earlier. 198.51.100.0/24 is a suspect in event 3")
 	b.visit("#/search?q=customer%3Dacme", "No. No event has moved a path to customer=acme since 2027-01-01 03:01:00 UTC.")
 	b.visit("#/path/ams/192.0.2.1?event=3", "a trace showed another route at 2027-01-01 03:31:00 UTC")
 	b.visit("#/alerts", "firing 9 paths not known to be back after maintenance drain", "closed 9 paths not known to be back after maintenance reboot",

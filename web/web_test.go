@@ -184,16 +184,14 @@ func TestPage(t *testing.T) {
 		for query, want := range map[string]string{
 			"AS64501": "Yes, now. Event 1 moved 200 paths to AS64501, since", "203.0.113.250": "Not tracked.", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
 			servertest.Dest(1): "No event has moved a path to " + servertest.Dest(1) + ". Of its 2 paths", "onerror": servertest.West, "nowhere": "No vantage point or router",
-			"globex": "Yes, now. Event 1 moved 2 paths to globex", "AMS": "Events that moved paths from it", "bypass:to-west": "Paths through it", "AS64500": " at AS64500, since",
-			"192.0.2.3": "Event 1 moved paths that cross 192.0.2.3",
+			"globex": "Yes, now. Event 1 moved 2 paths to globex", "AMS": "Events that moved paths from it", "bypass:to-west": "Paths through it", "AS64500": "Yes, now. Event 1 moved 200 paths at AS64500, since",
+			servertest.West: "Yes, now. Event 1 is placed at " + servertest.West, "192.0.2.3": "Event 1 moved paths that cross 192.0.2.3",
 			"192.0.2.2": "A hop. 192.0.2.2 is on 40 paths",
 			"#99":       "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
 		} {
 			b.search(query)
 			b.see(want)
 		}
-		b.search(servertest.West)
-		b.await(`/Perhaps, now. \S+ is a suspect in event 1|Yes, now. Event 1 is placed at/.test(document.body.innerText)`)
 	})
 	step("from a customer to the event", "#/search?q=203.0.113.0/30", func(_ *testing.T, b *browser) {
 		b.see("ams "+servertest.Dest(0)+" moved in event 1 5", "ams "+servertest.Dest(1)+" 5 reaches")

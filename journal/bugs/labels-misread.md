@@ -10,4 +10,4 @@
 
 **Test.** `TestALabelsRowCountsWhatItsFilterPicks`, `TestThePageReadsAQuestionAsItWasMeant`.
 
-**Cost.** One more count when a bare number or name is typed. `quality --by label` still has a row for each spelling.
+**Cost.** One more count when a bare number or name is typed. Later fixes: [numbers](as-read-as-weight.md) and [`quality`](quality-splits-spellings.md).

@@ -50,6 +50,11 @@ export const hopNamed = (ports: Interface[], text: string) =>
 
 export const mostPorts = 1000;
 
+async function neverHit(filter: Filter, call: CallOptions) {
+  const { events, nextPageToken } = await api.listEvents({ filter, orAtAsn: true, pageSize: 1 }, call);
+  return !events.length && !nextPageToken;
+}
+
 /** Reads text with the cluster's help: a bare number or name may be a label's value, and a label may hold spaces or be several. */
 export async function readFilter(text: string, call: CallOptions): Promise<Filter> {
   const [filter, label] = [filterOf(text), filterOf(labelText(text))];
@@ -57,7 +62,9 @@ export async function readFilter(text: string, call: CallOptions): Promise<Filte
   const isName = !!text && filter.vantagePoint === text;
   const vantagePoint = isName && findNamed((await api.listVantagePoints({}, call)).vantagePoints, text)?.name;
   if (vantagePoint) return { vantagePoint };
-  if (isName || isNumber(text)) return (await picksAny(label)) ? label : filter;
+  if (isName) return (await picksAny(label)) ? label : filter;
+  if (isNumber(text))
+    return (await picksAny(label)) && !(await picksAny(filter)) && (await neverHit(filter, call)) ? label : filter;
   const [key = "", value = ""] = Object.entries(filter.labels ?? {})[0] ?? [];
   if (!/\s|,.*=/.test(key + value) || (await picksAny(filter))) return filter;
   const parts = text.split(/[\s,]+(?=[^\s,=]+=)/);

@@ -33,7 +33,7 @@ func LabelName(name string) string {
 }
 
 // HasLabels reports whether labels holds all the wanted ones, however their names are spelt and in any case.
-// An empty value asks for the label to be absent, and an empty name for the value under any name.
+// An empty value asks for the label to be absent, and an empty name for the value under any name but that of the weight.
 func HasLabels(labels, wanted map[string]string) bool {
 	for name, value := range wanted {
 		if !strings.EqualFold(labelValue(labels, name), value) && (name != "" || !hasValue(labels, value)) {
@@ -44,8 +44,8 @@ func HasLabels(labels, wanted map[string]string) bool {
 }
 
 func hasValue(labels map[string]string, wanted string) bool {
-	for _, value := range labels {
-		if strings.EqualFold(value, wanted) {
+	for name, value := range labels {
+		if name != target.WeightLabel && strings.EqualFold(value, wanted) {
 			return true
 		}
 	}

@@ -7,10 +7,11 @@ import (
 	"strconv"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // WeightLabel is the label that holds a destination's weight.
-const WeightLabel = "weight"
+const WeightLabel = target.WeightLabel
 
 // Weights says how much each destination matters. It is never modified, and nil gives every destination a weight of 1.
 type Weights struct{ unusual map[route.Addr]float64 }

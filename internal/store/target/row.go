@@ -13,6 +13,9 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
+// WeightLabel is the label that holds a destination's weight.
+const WeightLabel = "weight"
+
 // Row is a destination as an operator gave it.
 type Row struct {
 	// Prefix keeps any host bits.

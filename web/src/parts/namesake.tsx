@@ -1,10 +1,34 @@
 import { api } from "../api";
-import { vantageText } from "../filter";
+import { filterOf, isNumber, labelText, readFilter, vantageText } from "../filter";
 import { useLive } from "../live";
 
-/** Says so if text that was read as an AS, an address or a label is also the name of a vantage point. */
-export function Namesake({ text, hrefOf }: { text: string; hrefOf: (text: string) => string }) {
-  return text && vantageText(text) !== text ? <Found name={text} href={hrefOf(vantageText(text))} /> : null;
+type Props = { text: string; hrefOf: (text: string) => string };
+
+/** Says so if text could have been read in another way. */
+export function Namesake({ text, hrefOf }: Props) {
+  return (
+    <>
+      {isNumber(text) && filterOf(text).asn && <ASOrLabel text={text} hrefOf={hrefOf} />}
+      {text && vantageText(text) !== text && <Found name={text} href={hrefOf(vantageText(text))} />}
+    </>
+  );
+}
+
+function ASOrLabel({ text, hrefOf }: Props) {
+  const { data } = useLive(text, 4000, async (call) => {
+    const { asOf, paths } = await api.countPaths({ filter: filterOf(labelText(text)) }, call);
+    return { asOf, read: paths ? await readFilter(text, call) : undefined };
+  });
+  if (!data?.read) return null;
+  return data.read.asn ? (
+    <p class="banner info">
+      {text} is read as an AS, and is also a label's value. <a href={hrefOf(labelText(text))}>Search for that</a>
+    </p>
+  ) : (
+    <p class="banner info">
+      {text} is a label's value. <a href={hrefOf("AS" + text)}>Search for AS{text}</a>
+    </p>
+  );
 }
 
 function Found({ name, href }: { name: string; href: string }) {

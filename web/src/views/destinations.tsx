@@ -5,6 +5,7 @@ import { useLive } from "../live";
 import type { TrackedDestination } from "../messages";
 import { Ask } from "../parts/ask";
 import { Await } from "../parts/loading";
+import { Namesake } from "../parts/namesake";
 import { Badge, Card, Empty, Table } from "../parts/ui";
 import { searchLink, varied, type Params } from "../router";
 
@@ -20,6 +21,7 @@ export function DestinationsView({ params }: { params: Params }) {
   return (
     <>
       <h1>Destinations</h1>
+      <Namesake text={params.only ?? ""} hrefOf={(only) => varied({ only, page: "" })} />
       <Card
         title="By address"
         tools={<Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />}

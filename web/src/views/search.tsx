@@ -53,21 +53,14 @@ export function SearchView({ params }: { params: Params }) {
   );
 }
 
-/** A number is an AS unless some label has it for its value. */
+/** A number may be an AS or a label's value. */
 function ByLabel({ q, params }: { q: string; params: Params }) {
   const live = useLive(q, 4000, async (call) => ({ asOf: undefined, filter: await readFilter(q, call) }));
   const show = ({ filter }: { filter: Filter }) =>
     filter.asn ? (
       <EndOrOnTheWay q={q} filter={filter} params={params} />
     ) : (
-      <>
-        {isNumber(q) && (
-          <p class="banner info">
-            {q} is a label's value. <a href={searchLink("AS" + q)}>Search for AS{q}</a>
-          </p>
-        )}
-        <Matching q={q} filter={filter} params={params} way={filter.vantagePointLabels ? "from" : "to"} />
-      </>
+      <Matching q={q} filter={filter} params={params} way={filter.vantagePointLabels ? "from" : "to"} />
     );
   return <Await live={live} show={show} />;
 }

@@ -9,6 +9,7 @@ import { Ask } from "../parts/ask";
 import { Rule, scale, TimeAxis } from "../parts/axis";
 import { Await } from "../parts/loading";
 import { MoreRows, rowsAsked } from "../parts/more";
+import { Namesake } from "../parts/namesake";
 import { Badge, Card, Choice, Empty, Sized, Table } from "../parts/ui";
 import { Gaps } from "../parts/watched";
 import { eventLink, go, varied, type Params } from "../router";
@@ -41,6 +42,7 @@ export function SummaryView({ params }: { params: Params }) {
   return (
     <>
       <h1>Report</h1>
+      <Namesake text={only} hrefOf={(only) => varied({ only, row: "" })} />
       <Card
         title={picked?.name ?? all}
         note={live.data?.step && `Path-minutes in each ${span(durationMs(live.data.step))}: red is dark, and blue rerouted.`}
