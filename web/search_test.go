@@ -45,8 +45,7 @@ func TestThePageReadsAQuestionAsItWasMeant(t *testing.T) {
 	b.visit("#/report?only=4711", "Events of 4711", "Search for AS4711")
 	b.visit("#/search?q=AS64520", "Event 1 moved paths that cross AS64520")
 	for _, length := range []string{"/32", "/24"} {
-		b.visit("#/search?q="+servertest.West+length, "Search "+servertest.West+length)
-		b.await(`/is a suspect in event 1|Event 1 is placed at/.test(document.body.innerText)`)
+		b.visit("#/search?q="+servertest.West+length, "Search "+servertest.West+length, "Perhaps, now. "+servertest.West+length+" is a suspect in event 1")
 	}
 	b.visit("#/event/1", "Rows left out: 47. For all: changewatch event 1 --round 1 --top 62")
 	b.visit("#/report?only=customer%3DAcmee", "No tracked path matches")

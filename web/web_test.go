@@ -184,8 +184,8 @@ func TestPage(t *testing.T) {
 		for query, want := range map[string]string{
 			"AS64501": "Yes, now. Event 1 moved 200 paths to AS64501, since", "203.0.113.250": "Not tracked.", "203.0.113.0/30": "6 paths", servertest.Bypass: "Paths through it", "ams": "Events that moved paths from it",
 			servertest.Dest(1): "No event has moved a path to " + servertest.Dest(1) + ". Of its 2 paths", "onerror": servertest.West, "nowhere": "No vantage point or router",
-			"globex": "Yes, now. Event 1 moved 2 paths to globex", "AMS": "Events that moved paths from it", "bypass:to-west": "Paths through it", "AS64500": "Yes, now. Event 1 moved 200 paths at AS64500, since",
-			servertest.West: "Yes, now. Event 1 is placed at " + servertest.West, "192.0.2.3": "Event 1 moved paths that cross 192.0.2.3",
+			"globex": "Yes, now. Event 1 moved 2 paths to globex", "AMS": "Events that moved paths from it", "bypass:to-west": "Paths through it", "AS64500": "Perhaps, now. Event 1 moved 200 paths, and may be at AS64500, since",
+			servertest.West: "Perhaps, now. " + servertest.West + " is a suspect in event 1", "192.0.2.3": "Event 1 moved paths that cross 192.0.2.3",
 			"192.0.2.2": "A hop. 192.0.2.2 is on 40 paths",
 			"#99":       "There is no event 99", "300.1.1.1/8": "is neither an IP address nor a prefix",
 		} {

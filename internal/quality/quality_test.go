@@ -58,11 +58,15 @@ func TestALabelHasOneRowForAllItsSpellings(t *testing.T) {
 	for i := range dests {
 		respelt.Labels = append(respelt.Labels, catalog.Labelled{Dest: dest(i), Labels: map[string]string{"way": []string{"west", "WEST"}[i%2]}})
 	}
+	var usual float32
+	for _, f := range w.sheet.Labels {
+		usual += float32(f.Probes)
+	}
 	w.catalog.Do(respelt)
 	if w.run(1); len(w.sheet.Labels) != 1 || w.sheet.Labels[0].Label != "way=WEST" {
 		t.Fatalf("the labels are %+v", w.sheet.Labels)
 	}
-	w.near("the number of probes", float32(w.sheet.Labels[0].Probes), float32(len(vps)*w.checks), 100)
+	w.near("the number of probes", float32(w.sheet.Labels[0].Probes), usual, usual/10)
 }
 
 func TestABatchThatComesTwiceCountsOnce(t *testing.T) {
