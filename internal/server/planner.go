@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -9,7 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -45,6 +49,8 @@ type traceQuestion struct {
 	Since probe.OrderID `cbor:"2,keyasint,omitempty"`
 	// Caller is set for a one-off trace.
 	Caller string `cbor:"40,keyasint,omitempty"`
+	// After is set if any route that was measured after it will do.
+	After route.Time `cbor:"41,keyasint,omitempty"`
 }
 
 func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Progress, error) {
@@ -53,7 +59,11 @@ func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Prog
 	}
 	var progress lead.Progress
 	return &progress, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
-		progress = ld.Trace(s.replicas.Now(), vp, d, q.Since)
+		if q.After != 0 {
+			progress = ld.Refresh(s.replicas.Now(), vp, d, q.Since, q.After)
+		} else {
+			progress = ld.Trace(s.replicas.Now(), vp, d, q.Since)
+		}
 	})
 }
 
@@ -78,6 +88,8 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		return nil, err
 	}
 	progress := &lead.Progress{}
+	since, summoned := oncall.WantedSince(ctx)
+	var after route.Time
 	for start := time.Now(); time.Since(start) < traceWait; {
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
 		standIn := err == nil && res.GetDestination() != path.Dest.String()
@@ -86,10 +98,19 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		} else if err != nil {
 			return nil, err
 		}
+		measured := wire.Time(res.GetRoute().GetMeasuredAt())
+		if summoned && s.Node().Version() >= roster.SecondVersion {
+			after = cmp.Or(after, wire.Time(res.GetAsOf()).Add(-time.Since(since)))
+			if res.GetImported() {
+				after = max(after, measured)
+			}
+		}
 		switch {
+		case after != 0 && measured > after:
+			return res, nil
 		case progress.Unsent:
 			return nil, refused("the prober of %q cannot send probes to %s", path.VP, path.Dest)
-		case progress.Ended != 0 && wire.Time(res.GetRoute().GetMeasuredAt()) == progress.Ended && !res.GetImported():
+		case progress.Ended != 0 && measured == progress.Ended && !res.GetImported():
 			return res, nil
 		case progress.Ended != 0:
 			progress.Since = 0 // the trace did not become the route, or another has replaced it already
@@ -97,7 +118,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		if err := untraceable(path, rules, res); err != nil {
 			return nil, err
 		}
-		m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Since: progress.Since}
+		m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Since: progress.Since, After: after}
 		if progress, err = callLeader(ctx, s, m, askTrace, s.askTraceHere, q); err != nil {
 			return nil, err
 		}

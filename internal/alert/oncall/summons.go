@@ -29,7 +29,18 @@ const (
 	tracesAtOnce = 16
 	// inquestFor is how long after its undo a round's paths are traced, if no alert or window waits for them.
 	inquestFor = 2 * time.Minute
+	// listLag is how long before a list was made a trace may have ended, and not have been read for it.
+	listLag = 2 * time.Second
 )
+
+type wantedSinceKey struct{}
+
+// WantedSince reports whether a call of Host.Trace is a Desk's. Any trace of the path since that moment answers it,
+// so that a new leader, of the shard or the catalog, repeats none.
+func WantedSince(ctx context.Context) (time.Time, bool) {
+	since, ok := ctx.Value(wantedSinceKey{}).(time.Time)
+	return since, ok
+}
 
 // summons holds the paths that are to be traced, by vantage point and by who asked.
 type summons struct {
@@ -39,8 +50,8 @@ type summons struct {
 }
 
 type summoned struct {
-	dests   []string
-	expires time.Time
+	dests  []string
+	listed time.Time
 }
 
 // call replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
@@ -62,7 +73,7 @@ func (s *summons) call(asker string, paths []*api.Path, most int) {
 		if s.lists[vp] == nil {
 			s.lists[vp] = map[string]*summoned{}
 		}
-		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now().Add(summonsLife)}
+		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now()}
 		s.mu.Unlock()
 	}
 }
@@ -80,22 +91,22 @@ func (s *summons) unserved() (vps []string) {
 }
 
 // next takes up to so many paths from the shortest list, so that one customer's few do not wait for a whole event's.
-func (s *summons) next(vp string, most int) []string {
+func (s *summons) next(vp string, most int) (dests []string, listed time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Now().After(l.expires) })
+	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Since(l.listed) > summonsLife })
 	lists := slices.Collect(maps.Values(s.lists[vp]))
 	if len(lists) == 0 {
 		delete(s.lists, vp)
 		delete(s.serving, vp)
-		return nil
+		return nil, listed
 	}
-	dests := slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) }).dests
-	dests = slices.Clone(dests[:min(len(dests), most)])
+	shortest := slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) })
+	dests = slices.Clone(shortest.dests[:min(len(shortest.dests), most)])
 	for _, l := range lists {
 		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return slices.Contains(dests, other) })
 	}
-	return dests
+	return dests, shortest.listed
 }
 
 // serve traces a vantage point's paths a few at a time, and rests as long as those took. That leaves at least half of any budget to the planner.
@@ -103,10 +114,11 @@ func (d *Desk) serve(ctx context.Context, vp string) {
 	for more := true; more && ctx.Err() == nil; {
 		began := time.Now()
 		var traces sync.WaitGroup
-		dests := d.summons.next(vp, tracesAtOnce)
+		dests, listed := d.summons.next(vp, tracesAtOnce)
+		wanting := context.WithValue(ctx, wantedSinceKey{}, listed.Add(-listLag))
 		for _, dest := range dests {
 			traces.Go(func() {
-				_, _ = d.host.Trace(ctx, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again
+				_, _ = d.host.Trace(wanting, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again
 			})
 		}
 		traces.Wait()

@@ -20,7 +20,8 @@ func (s *scene) undoUnseen(paths int) {
 
 // summoned takes up to so many of the paths that wait for a trace.
 func (s *scene) summoned(most int) (paths []*api.Path) {
-	for _, dest := range s.watcher.summons.next("ams", most) {
+	dests, _ := s.watcher.summons.next("ams", most)
+	for _, dest := range dests {
 		paths = append(paths, s.paths[slices.IndexFunc(s.paths, func(p *api.Path) bool { return p.GetDestination() == dest })])
 	}
 	return paths

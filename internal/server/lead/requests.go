@@ -17,6 +17,9 @@ import (
 // requestsKept is how long a path's request is remembered once nobody asks after it.
 const requestsKept = time.Minute
 
+// inheritedFor is how long an earlier leader's request may take to end. A prober serves requests first.
+const inheritedFor = 4 * time.Second
+
 // Progress is how far a request for a trace has come.
 type Progress struct {
 	// Since is the lowest order that can answer it.
@@ -66,6 +69,20 @@ func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 		l.planning.Request(now, vp, d)
 	}
 	return Progress{Since: since}
+}
+
+// Refresh is Trace for a caller who needs only a route that was measured after some time, and watches for that itself.
+// An earlier leader's trace will do, so none is ordered while that may be in hand, or once it is stored.
+func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID, after route.Time) Progress {
+	var inHand bool
+	l.tray.with(func() {
+		p := l.tray.probers[vp.Name]
+		inHand = p == nil || !p.adopted || now.Sub(p.adoptedAt) < inheritedFor && slices.Contains(p.inherited, l.state.Table().Addr(d))
+	})
+	if measured, _ := vp.Routes.Times(d); inHand || measured > after {
+		return Progress{Since: since}
+	}
+	return l.Trace(now, vp, d, since)
 }
 
 func (rs *requests) of(now route.Time, p requestedPath) *request {

@@ -70,3 +70,38 @@ func TestARequestBeginsAgainUnderANewLeader(t *testing.T) {
 		t.Errorf("it had come to %+v, and then to %+v", again, c.ask(again.Since))
 	}
 }
+
+func TestANewLeaderRefreshesOnlyWhatTheLastOnesTraceDidNot(t *testing.T) {
+	for fate, want := range map[string]int{"stored": 0, "in hand": 0, "lost": 1} {
+		c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+		c.p.orders(c.cluster)
+		d, _ := c.state.Table().DestOf(host(9, 0))
+		after, since := c.now().Time, probe.OrderID(0)
+		poll := func() { since = c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, since, after).Since }
+		poll()
+		first := c.order()
+		if fate == "stored" {
+			c.finish(first)
+		}
+		c.elect()
+		again, elected := 0, c.mono
+		for c.mono-elected < probe.OrderLife {
+			poll()
+			req := c.p.request(c.cluster)
+			if req.InHand != nil && fate != "stored" {
+				req.InHand.Dests = []route.Addr{host(9, 0)}
+			}
+			for _, o := range c.p.accept(c.cluster, c.round(req)[0]).Orders {
+				if o.Purpose == probe.Request {
+					again++
+				}
+			}
+			if fate == "in hand" && c.seq == 0 && c.mono-elected > inheritedFor*3/4 {
+				c.finish(first)
+			}
+		}
+		if again != want {
+			t.Errorf("the first trace was %s, and %d more were ordered", fate, again)
+		}
+	}
+}

@@ -26,6 +26,9 @@ type Prober struct {
 
 	warden  *lease.Warden
 	adopted bool
+	// inherited is what it had in hand for earlier leaders at adoptedAt.
+	inherited []route.Addr
+	adoptedAt route.Time
 	// call is the holder's latest. It takes orders only from the reply to that one.
 	call uint64
 	// want and inHand wait for the planner, and orders for a reply.
@@ -205,6 +208,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	// Having seen this term, it takes no more orders from an earlier leader.
 	if !p.adopted && call.Term == l.cfg.Term && call.InHand != nil && !call.More {
 		p.adopted, p.inHand = true, call.InHand.Dests
+		p.inherited, p.adoptedAt = p.inHand, now.Time
 	}
 	r.WantInHand = !p.adopted
 	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
