@@ -188,7 +188,11 @@ func (n *news) listsOf(names []route.VP) *shard.Lists {
 		}
 		if n.exceptions != nil {
 			for dest, has := range n.exceptions.Exceptions(name) {
-				lists.Set(name, dest, has, false)
+				if has {
+					lists.Set(name, dest, true, false)
+				} else {
+					lists.Remove(name, dest)
+				}
 			}
 		}
 	}

@@ -24,6 +24,8 @@ type List struct {
 	Lacks *roaring.Bitmap `cbor:"2,keyasint"`
 	// Own are those of Has that are in the vantage point's Own.
 	Own *roaring.Bitmap `cbor:"4,keyasint"`
+	// Removed were taken from it, but may have been imported since. Those that have a route stay.
+	Removed *roaring.Bitmap `cbor:"5,keyasint,omitempty"`
 	// Only says that it has no more of the common list than that.
 	Only bool `cbor:"3,keyasint,omitempty"`
 }
@@ -37,13 +39,26 @@ func NewLists(vps []route.VP) *Lists {
 	return l
 }
 
-// Set says whether one of those has a destination, and may add that it is its own.
-func (l *Lists) Set(vp route.VP, dest route.Addr, has, own bool) {
+func (l *Lists) place(dest route.Addr) uint32 {
 	place, known := l.places[dest]
 	if !known {
 		place = uint32(len(l.Addrs))
 		l.places[dest], l.Addrs = place, append(l.Addrs, dest)
 	}
+	return place
+}
+
+// Remove says that a destination was once taken from one of those.
+func (l *Lists) Remove(vp route.VP, dest route.Addr) {
+	if l.Of[vp].Removed == nil {
+		l.Of[vp].Removed = roaring.New()
+	}
+	l.Of[vp].Removed.Add(l.place(dest))
+}
+
+// Set says whether one of those has a destination, and may add that it is its own.
+func (l *Lists) Set(vp route.VP, dest route.Addr, has, own bool) {
+	place := l.place(dest)
 	in, out := l.Of[vp].Has, l.Of[vp].Lacks
 	if !has {
 		in, out = out, in
@@ -110,6 +125,9 @@ func (a *applier) relist(l *Lists) {
 		has, unwanted := l.addrs(list.Has), roaring.And(a.origin.Common, a.numbersOf(l.addrs(list.Lacks)))
 		if a.track(&Tracking{VPs: []route.VP{name}, Add: has}); list.Only {
 			unwanted = roaring.AndNot(a.origin.Common, a.numbersOf(has))
+		}
+		if list.Removed != nil {
+			unwanted.Or(roaring.FastAnd(a.origin.Common, a.numbersOf(l.addrs(list.Removed)), a.VP(name).Routes.Unrouted()))
 		}
 		a.untrack(a.VP(name), unwanted)
 		if vp := a.VP(name); list.Own != nil && !list.Own.IsEmpty() {
