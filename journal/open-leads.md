@@ -60,3 +60,5 @@ Faults that independent models saw while testing format 3, and that have neither
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - Routes that loop, or that a router refuses, can stay "not current" though they are true.
 - The page's report says that routes "now count as normal" of an event that settled early.
+- Removing an outage's destinations and adding them again closed it as `undone` while all were dark, in 3 runs of 6, and in 1 of 5 with 0.3.0. The alert stayed open, but the report had half the minutes.
+- `events` and `report` do not name the target that stands in for an address, and choose it by what is tracked now.

@@ -50,6 +50,7 @@ var issues = map[string]show{
 	"trace-repeated":              goTest("internal/server/lead", "TestAnOperatorsTraceIsNotRepeatedByANewLeader"),
 	"standby-hides-pause":         goTest("internal/server", "TestAPauseComesBackThoughAStandbyCameFirst"),
 	"one-site-hole-late":          goTest("internal/plan", "TestAHoleForOneSiteAtASharedRouterIsShownWithinAMinute"),
+	"import-hides-outage":         goTest("internal/store/shard", "TestACheckedRouteOutlastsAWholeImportAndThenOneOfStars"),
 	"survivors-take-writes":       survivorsTakeWrites,
 	"all-go-back-unnoticed":       goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-ahead-for-good":        goTest("internal/server/clock", "TestAClockThatWentAheadComesBack"),

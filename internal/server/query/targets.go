@@ -57,7 +57,11 @@ func (a *answer) withStandIn(f filter) (filter, error) {
 	}
 	asked := route.AddrOf(f.Prefix.Addr())
 	var probed route.Addr
-	a.store.Catalog(func(c *catalog.State) { _, probed = c.Targets().Around(asked) })
+	var upgraded bool // a server of the first cluster version knows no StandIn
+	a.store.Catalog(func(c *catalog.State) {
+		_, probed = c.Targets().Around(asked)
+		upgraded = c.Wanted() != nil
+	})
 	if !probed.Answers() || f.Prefix.Contains(probed.IP()) || a.origins().Separates(asked, probed) {
 		return f, nil
 	}
@@ -65,10 +69,10 @@ func (a *answer) withStandIn(f filter) (filter, error) {
 	if err != nil {
 		return f, err
 	}
-	if standIn := target.BareRow(probed).Prefix; own.GetPaths() > 0 {
-		f.StandIn = &standIn
-	} else {
+	if standIn := target.BareRow(probed).Prefix; own.GetPaths() == 0 {
 		f.Prefix = standIn
+	} else if upgraded {
+		f.StandIn = &standIn
 	}
 	return f, nil
 }
