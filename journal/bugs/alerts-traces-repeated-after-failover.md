@@ -12,8 +12,12 @@
 
 **Cost.** One field in a call between servers, and that wait. If the earlier trace does not settle the matter, the path waits 10 s for the next list.
 
-**Still open.** With the fix, 4 of 56 runs failed, eight at once. No pair was under 3 s apart: they were 3 to 12 s apart, and on much the same paths in each run.
-So a later list seems to name paths again that were traced for an earlier one. Why they stay overtaken is not known.
+**A second cause.** With the fix, 4 of 56 runs failed, eight at once. No pair was under 3 s apart: they were 3 to 12 s apart, and on much the same paths in each run.
+A trace within 5 s of its fellows' change leaves a path overtaken, yet alerts asked for it at once, and so again later.
+They now ask only when it would count (`TestNoTraceIsAskedForWhileItWouldNotCount`). That can delay a closing by one list, or 10 s.
+
+**Still open.** With both, 1 of the first 20 runs failed, with 13 pairs 7 to 14 s apart. So a later list still names some paths again, and why is not known.
+A path may rightly need another trace, after a further change. The check cannot tell: it takes any two requests within 30 s, under two leaders, for one hint.
 An operator's own request still begins again (`trace-repeated`).
 
 **Wrong guesses.** Hints: `bench` gives none. The planner's own traces: 40 simulated runs of nine elections repeated none.

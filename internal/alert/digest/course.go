@@ -89,6 +89,9 @@ func (s Sample) Follow(r Round) {
 		m.yield(r.Now)
 		m.sumUp(r.Closed)
 		m.overtaken, m.closed = !m.removed() && tides.of(m).overtakes(m), r.Closed
+		retraced := *m
+		retraced.traced = r.Now
+		m.wantsTrace = m.overtaken && !tides.of(m).overtakes(&retraced)
 		m.leaveOffUntracked()
 	}
 	if r.Closed != 0 {

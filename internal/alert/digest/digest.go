@@ -66,6 +66,8 @@ type move struct {
 	astray bool
 	// overtaken says that paths like it have been cut off, or have got through, since its last probe.
 	overtaken bool
+	// wantsTrace says that a trace made now would end that. One within traceLag of the change would not.
+	wantsTrace bool
 	// closed is its round's end.
 	closed    route.Time
 	untracked []Stretch

@@ -55,8 +55,8 @@ func (s Sample) DetourBroke() bool {
 	return votes[true] > votes[false]
 }
 
-// IsOvertaken reports whether only a new trace can tell if a path is cut off.
-func (s Sample) IsOvertaken(i int) bool { return s[i].overtaken }
+// WantsTrace reports whether only a new trace can tell if a path is cut off, and it is not too soon for one.
+func (s Sample) WantsTrace(i int) bool { return s[i].wantsTrace }
 
 // AtMost returns the sample with every path unreachable that may be so now. It reports whether any has got through, or been removed, after an outage.
 func (s Sample) AtMost() (_ Sample, healed bool) {

@@ -38,7 +38,7 @@ func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, err
 			return x
 		}
 		if e.GetClosedAt() == nil {
-			l.summons.call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.IsOvertaken), leastWitnesses)
+			l.summons.call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), leastWitnesses)
 			most, healed := sample.AtMost()
 			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
 		}
