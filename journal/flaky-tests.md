@@ -42,3 +42,8 @@ An event of a few seconds could guess that the new link was its cause, and `impa
 `TestShardsAreAddedDuringAnEvent` failed in 2 of 20 copies on four cores under the race detector: the closed round had 112 or 355 of its 400 paths. That too was the product's fault.
 Paths that are back look like paths that never moved, and a shard took its reports back after 15 s at the latest. We infer that a starved pool took longer than that to close the round.
 A story that cuts the pool off for 15 s at the undo failed on 12 of 12 seeds. A shard now takes nothing back while nine in ten of its looks find paths back, and the story fails on 1 of 40.
+
+## An open event's audit in the data of format 3
+
+Three tests of released data each failed once on a busy machine, for want of `tally.audit` in the one open round. A new leader audits an open round afresh, so the test raced with the planner.
+It already left out `completeness`, which is worked out from the audit, and now leaves out both. Closed rounds' audits are still compared. The cause was read, and not reproduced at will.

@@ -96,11 +96,12 @@ func unpackReleased(t *testing.T, format int) *released {
 	return r
 }
 
-// dropEstimates takes out an open event's cause and completeness, which whoever leads works out again.
+// dropEstimates takes out an open event's cause, audit and completeness, which whoever leads works out again.
 func dropEstimates(response map[string]any) {
 	for _, e := range openEvents(response) {
 		delete(e, "suspects")
 		delete(e["tally"].(map[string]any), "missing")
+		delete(e["tally"].(map[string]any), "audit")
 		delete(e["tally"].(map[string]any), "completeness")
 	}
 	alerts, _ := response["alerts"].([]any)
