@@ -45,5 +45,7 @@ A story that cuts the pool off for 15 s at the undo failed on 12 of 12 seeds. A 
 
 ## An open event's audit in the data of format 3
 
-Three tests of released data each failed once on a busy machine, for want of `tally.audit` in the one open round. A new leader audits an open round afresh, so the test raced with the planner.
-It already left out `completeness`, which is worked out from the audit, and now leaves out both. Closed rounds' audits are still compared. The cause was read, and not reproduced at will.
+Three tests of released data each failed once on a busy machine, for want of `tally.audit` in the one open round. A leader withholds it, on purpose, once the pool has been silent for 2.5 s.
+The test now waits while that audit is absent, and then compares it as before.
+
+The first guess was that a new leader audits afresh, and the first change left the audit out. An independent model showed both to be wrong: stopping the process for 2.7 s took the audit away in 6 runs of 6, and it came back the same.

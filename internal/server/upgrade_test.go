@@ -96,12 +96,11 @@ func unpackReleased(t *testing.T, format int) *released {
 	return r
 }
 
-// dropEstimates takes out an open event's cause, audit and completeness, which whoever leads works out again.
+// dropEstimates takes out an open event's cause and completeness, which whoever leads works out again.
 func dropEstimates(response map[string]any) {
 	for _, e := range openEvents(response) {
 		delete(e, "suspects")
 		delete(e["tally"].(map[string]any), "missing")
-		delete(e["tally"].(map[string]any), "audit")
 		delete(e["tally"].(map[string]any), "completeness")
 	}
 	alerts, _ := response["alerts"].([]any)
@@ -113,6 +112,8 @@ func dropEstimates(response map[string]any) {
 		}
 	}
 }
+
+func unaudited(e map[string]any) bool { return e["tally"].(map[string]any)["audit"] == nil }
 
 func openEvents(response map[string]any) (open []map[string]any) {
 	events, _ := response["events"].([]any)
@@ -241,8 +242,15 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 	c.AwaitReady()
 	for _, a := range r.answers {
 		ask := func(address string) map[string]any {
-			response := a.askAgain(r.t, address)
-			if where := lacks(response, a.Response, ""); where != "" {
+			var response map[string]any
+			var where string
+			// A leader withholds an open round's audit while the pool has been silent for some seconds.
+			servertest.Await(r.t, "an open round's audit", func() bool {
+				response = a.askAgain(r.t, address)
+				where = lacks(response, a.Response, "")
+				return !strings.Contains(where, ".tally.audit.") || !slices.ContainsFunc(openEvents(response), unaudited)
+			})
+			if where != "" {
 				r.t.Fatalf("%s %s at %s: %s, in %.300s", a.Method, a.Request, address, where, must(json.Marshal(response)))
 			}
 			if watched, _ := response["watched"].(map[string]any); r.format < 3 && watched != nil && watched["share"] != 0.0 {
