@@ -3,6 +3,7 @@ package oncall
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -91,17 +92,27 @@ func TestANoticeThatFailsHoldsBackOnlyItsOwnSubject(t *testing.T) {
 
 // deliverTo starts a Desk that owes a webhook some notices.
 func deliverTo(t *testing.T, address string, notices ...*api.Notice) (stop func()) {
+	return deliverToAll(t, []string{address}, notices...)
+}
+
+func deliverToAll(t *testing.T, addresses []string, notices ...*api.Notice) (stop func()) {
 	secret := filepath.Join(t.TempDir(), "secret")
 	if err := os.WriteFile(secret, []byte(base64.StdEncoding.EncodeToString(make([]byte, 32))), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	d := New(&loneHost{catalog: catalog.New()}, nil, slog.New(slog.DiscardHandler))
-	if err := d.SetAlerts(alert.Config{Receivers: []alert.Receiver{{Name: "hook", Webhook: address, SecretFile: secret}}}); err != nil {
+	var receivers []alert.Receiver
+	var names []string
+	for i, address := range addresses {
+		names = append(names, fmt.Sprint("hook", i))
+		receivers = append(receivers, alert.Receiver{Name: names[i], Webhook: address, SecretFile: secret})
+	}
+	if err := d.SetAlerts(alert.Config{Receivers: receivers}); err != nil {
 		t.Fatal(err)
 	}
 	_, err := d.changeAlerts(t.Context(), func(_ route.Time, s *alert.State) error {
 		for _, n := range notices {
-			s.Outbox = append(s.Outbox, &alert.Letter{Notice: alert.Stored[*api.Notice]{Is: n}, To: []string{"hook"}})
+			s.Outbox = append(s.Outbox, &alert.Letter{Notice: alert.Stored[*api.Notice]{Is: n}, To: slices.Clone(names)})
 		}
 		return nil
 	})
@@ -112,4 +123,32 @@ func deliverTo(t *testing.T, address string, notices ...*api.Notice) (stop func(
 	var running sync.WaitGroup
 	running.Go(func() { d.deliver(ctx, d.setup.Load()) })
 	return func() { cancel(); running.Wait() }
+}
+
+func TestARetryHasTheSameContentsAndWaitsForNoOtherReceiver(t *testing.T) {
+	t.Parallel()
+	stalled := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}))
+	defer stalled.Close()
+	bodies := make(chan string, 100)
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- r.Header.Get("Webhook-Id") + string(body)
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer refusing.Close()
+	defer deliverToAll(t, []string{stalled.URL, refusing.URL}, &api.Notice{Id: "1 opened", Alert: &api.Alert{Id: 1}})()
+	var got [2]string
+	for i := range got {
+		select {
+		case got[i] = <-bodies:
+		case <-time.After(time.Minute):
+			t.Fatalf("try %d did not come while another receiver stalled", i+1)
+		}
+	}
+	if got[0] != got[1] {
+		t.Errorf("the notice changed between tries: %q", got)
+	}
 }
