@@ -93,6 +93,7 @@ func TestTheTemplatesMakeWhatSlackAndPagerDutyTake(t *testing.T) {
 		{"slack.tmpl", &api.Notice{Summary: `"a" <!channel>`, Url: "u"}, `text:"a" &lt;!channel&gt;\nu`},
 		{"pagerduty.tmpl", &api.Notice{Kind: api.NoticeKind_NOTICE_KIND_OPENED, Alert: cutOff}, "dedup_key:changewatch-12 event_action:trigger .*severity:critical"},
 		{"pagerduty.tmpl", &api.Notice{Kind: api.NoticeKind_NOTICE_KIND_CLOSED, Alert: cutOff}, "dedup_key:changewatch-12 event_action:resolve"},
+		{"pagerduty.tmpl", &api.Notice{Id: "m", Summary: "9 notices", Missed: &api.Missed{}}, "dedup_key:changewatch-m event_action:trigger .*summary:9 notices"},
 		{"pagerduty.tmpl", &api.Notice{Window: &api.Window{}}, "^$"},
 	} {
 		receivers, err := load(c.file)

@@ -17,7 +17,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Answers**, from reading the code
-- `quality --by label` has a row for each spelling of a label, though filters and other rankings join them.
 - Without an inventory, a slow link with a silent far end still alerts for each port into its router.
 
 **Tests**
@@ -55,11 +54,10 @@ Faults that independent models saw while testing format 3, and that have neither
 - While a server of 0.3.0 remains, a count can still be torn by an edit.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
 - A prober that is cut off from its shard's leader alone stayed offline for 60 s, though it reached the other servers. From reading, one whose calls take over 1 s never accepts a lease.
-- From reading: a notice for which a template makes nothing counts as accepted, so a page that has waited three days could be folded into one that `pagerduty.tmpl` drops. That template also ignores a rule's `severity`.
+- `pagerduty.tmpl` takes its severity from whether paths are cut off, since a notice does not carry a rule's `severity`.
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - Routes that loop, or that a router refuses, can stay "not current" though they are true.
-- The page's report says that routes "now count as normal" of an event that settled early.
 - Removing an outage's destinations and adding them again closed it as `undone` while all were dark, in 3 runs of 6, and in 1 of 5 with 0.3.0. The alert stayed open, but the report had half the minutes.
 - `events` and `report` do not name the target that stands in for an address, and choose it by what is tracked now.
 - After a loss, excluding the event's first destination kept a mended outage's alert firing, in 2 runs of 2. `lostAndAway` waits for that one path, with no limit of age.
