@@ -138,7 +138,7 @@ export function WindowView({ name, params }: { name: string; params: Params }) {
           <Windows rows={[w]} asOf={data?.asOf} />
         </Card>
       )}
-      <Card id="paths" title="Paths that have not come back">
+      <Card id="paths" title="Paths not known to be back">
         <PagedPaths
           id={name}
           params={params}
