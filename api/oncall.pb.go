@@ -1405,7 +1405,7 @@ func (x *Backlog) GetOldest() *timestamppb.Timestamp {
 }
 
 // Window is planned maintenance. It covers the events that begin during it and that its hops or ASes explain (docs/alerts.md),
-// or that move paths at its vantage points alone. They are measured, but raise no alert.
+// or that move paths at its vantage points alone. They are measured, and page only if they outlast it or cut paths off.
 type Window struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1518,7 +1518,7 @@ func (x *Window) GetAllowUnreachable() bool {
 	return false
 }
 
-// Aftermath is the paths that have not come back since a window ended. They are counted again until all have.
+// Aftermath is the paths that are not known to be back since a window ended. They are counted again until all are.
 type Aftermath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When they were found to be so many.

@@ -92,7 +92,7 @@ components:
           description: The first 20. ListUnreturned gives them all.
       title: Aftermath
       additionalProperties: false
-      description: Aftermath is the paths that have not come back since a window ended. They are counted again until all have.
+      description: Aftermath is the paths that are not known to be back since a window ended. They are counted again until all are.
     changewatch.v1.Alert:
       type: object
       properties:
@@ -4020,7 +4020,7 @@ components:
       additionalProperties: false
       description: |-
         Window is planned maintenance. It covers the events that begin during it and that its hops or ASes explain (docs/alerts.md),
-         or that move paths at its vantage points alone. They are measured, but raise no alert.
+         or that move paths at its vantage points alone. They are measured, and page only if they outlast it or cut paths off.
     changewatch.v1.Zone:
       type: object
       properties:
