@@ -21,7 +21,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
-- `TestARollingRestartBreaksNoPromise` fails in about one run of 20, as [alerts have some paths traced again](bugs/alerts-traces-repeated-after-failover.md).
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
   Its port cannot have been given to another test or an outgoing connection: `loopback.Claim` holds it, below the kernel's range. A reading of the links and the handshake found no state that would last.

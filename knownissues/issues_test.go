@@ -47,7 +47,6 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"trace-repeated":              goTest("internal/server/lead", "TestAnOperatorsTraceIsNotRepeatedByANewLeader"),
 	"standby-hides-pause":         goTest("internal/server", "TestAPauseComesBackThoughAStandbyCameFirst"),
 	"one-site-hole-late":          goTest("internal/plan", "TestAHoleForOneSiteAtASharedRouterIsShownWithinAMinute"),
 	"import-hides-outage":         goTest("internal/store/shard", "TestACheckedRouteOutlastsAWholeImportAndThenOneOfStars"),

@@ -225,6 +225,9 @@ func (c *Core) finish(j *job, r probe.Result) {
 		c.outbox.results = append(c.outbox.results, j.news...)
 	}
 	r.Order, r.Dest, r.At = j.order.ID, j.order.Dest, j.at
+	if j.order.AnswersRequest() {
+		c.noteRequested(&r)
+	}
 	c.outbox.results = append(c.outbox.results, r)
 	c.outbox.urgent = c.outbox.urgent || j.order.Purpose != probe.Watch
 	c.end(j)

@@ -72,7 +72,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Severed = c.sight.severed()
 	req.CutOff, req.Idle = c.sight.isolated(), c.active == 0 || now-c.active >= probe.NoticeWithin
 	if o.wantInHand {
-		req.InHand = c.inHand()
+		req.InHand = c.inHand(req.Now)
 	}
 	if req.Remembers = len(c.remembered.Excluded) > 0 || c.remembered.Restraints != (probe.Restraints{}); o.wantRemembered > 0 {
 		req.Remembered = c.remembered.Page(o.wantRemembered)
@@ -80,19 +80,6 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	o.asked, o.more, o.failed = now, req.More, true
 	o.urgent, o.hurry = false, false
 	return req
-}
-
-func (c *Core) inHand() *probe.InHand {
-	var h probe.InHand
-	for _, j := range c.jobs {
-		h.Dests = append(h.Dests, j.order.Dest)
-	}
-	for p := range c.waiting {
-		for i := range c.waiting[p].len() {
-			h.Dests = append(h.Dests, c.waiting[p].at(i).Dest)
-		}
-	}
-	return &h
 }
 
 // Accept takes in the answer to a Request, even a late or repeated one.

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	traceWait = 20 * time.Second
+	traceWait = probe.RequestWait
 	tracePoll = 100 * time.Millisecond
 )
 

@@ -16,8 +16,11 @@
 A trace within 5 s of its fellows' change leaves a path overtaken, yet alerts asked for it at once, and so again later.
 They now ask only when it would count (`TestNoTraceIsAskedForWhileItWouldNotCount`). That can delay a closing by one list, or 10 s.
 
-**Still open.** With both, 1 of the first 20 runs failed, with 13 pairs 7 to 14 s apart. So a later list still names some paths again, and why is not known.
-A path may rightly need another trace, after a further change. The check cannot tell: it takes any two requests within 30 s, under two leaders, for one hint.
-An operator's own request still begins again (`trace-repeated`).
+**A third cause.** With both, 1 of the first 20 runs failed, with 13 pairs 7 to 14 s apart. Nothing changes in that network after its second second, so the check was right: those traces were waste.
+The failure cuts most paths off for good, and a few have a detour. The first sign of a detour is taken for a time at which all may have found one, and dark paths are traced to see.
+That sign could be a check, which the round forgets once the path is traced. The time then moved on, by 3 to 4 s in 2 of 5 logged runs, and overtook the traces that had answered it.
+No election is needed for that, but the check counts only across one. Now only a trace dates the detour (`TestNoPathIsWantedTwiceWhileNothingChanges`). Until there is one, dark paths count as dark.
 
-**Wrong guesses.** Hints: `bench` gives none. The planner's own traces: 40 simulated runs of nine elections repeated none.
+**The check is unchanged,** and still errs on the strict side: it takes any two requests within 30 s, under two leaders, for one. A scenario with an undo beside a failover could trip it rightly or not.
+
+**Wrong guesses.** Hints: `bench` gives none. The planner's own traces: 40 simulated runs of nine elections repeated none, and all 42 logged pairs were requests. Routers that converge late: this scenario has none.

@@ -121,11 +121,12 @@ func (t *tide) count(l lot, at route.Time) (before, stayed int) {
 }
 
 // findBeginning finds whether the paths were cut off until the first was seen on a detour. In a large event few are traced twice,
-// so that shows only in what the early traces and the late ones found.
+// so that shows only in what the early traces and the late ones found. A check does not date the detour: it is forgotten at the path's
+// next probe, so the time would move on, and overtake the traces that had answered it.
 func (t *tide) findBeginning() {
 	first := never
 	for _, m := range t.fellows {
-		if i := slices.IndexFunc(m.seen, func(s turn) bool { return s.lot == rerouted }); i >= 0 {
+		if i := slices.IndexFunc(m.seen, func(s turn) bool { return s.lot == rerouted }); i >= 0 && (m.traced != 0 || m.basis == traced) {
 			first = min(first, m.seen[i].at)
 		}
 	}

@@ -118,6 +118,20 @@ func (r *SyncRequest) Measuring() bool { return r.Problem == "" && !r.Blind }
 // InHand lists the destinations of the orders that are queued or under way, or whose results are in no batch yet.
 type InHand struct {
 	Dests []route.Addr `cbor:"1,keyasint,omitempty"`
+	// Requested also has those that ended within RequestWait, since the log does not say which request a trace was for.
+	Requested []Requested `cbor:"2,keyasint,omitempty"`
+}
+
+// RequestWait is how long a caller waits for a trace.
+const RequestWait = 20 * time.Second
+
+// Requested is what has become of an order that AnswersRequest.
+type Requested struct {
+	Order OrderID    `cbor:"1,keyasint"`
+	Dest  route.Addr `cbor:"2,keyasint"`
+	// Ended and Unsent are its result's, once it has one.
+	Ended  route.Time `cbor:"3,keyasint,omitempty"`
+	Unsent bool       `cbor:"4,keyasint,omitempty"`
 }
 
 // SyncReply is sent only after a majority has synced the request's effects.

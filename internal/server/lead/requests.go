@@ -17,9 +17,6 @@ import (
 // requestsKept is how long a path's request is remembered once nobody asks after it.
 const requestsKept = time.Minute
 
-// inheritedFor is how long an earlier leader's request may take to end. A prober serves requests first.
-const inheritedFor = 4 * time.Second
-
 // Progress is how far a request for a trace has come.
 type Progress struct {
 	// Since is the lowest order that can answer it.
@@ -55,11 +52,15 @@ type requests struct {
 // Trace has a path traced, unless that is in hand or done. It is called until the trace has Ended: at first with no order,
 // and then with the last Since. It belongs to the planner's loop.
 func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID) Progress {
-	// Another leader may have been deposed unawares, so its numbers prove nothing.
+	path := requestedPath{vp.Name, l.state.Table().Addr(d)}
+	if progress, inherited := l.inheritedProgress(now, path, since); inherited {
+		return progress
+	}
+	// Another leader may have been deposed unawares, so its numbers prove nothing of this one's.
 	if since < l.cfg.Term.FirstOrder() || since > l.nextOrder {
 		since = l.nextOrder
 	}
-	r := l.planning.requests.of(now, requestedPath{vp.Name, l.state.Table().Addr(d)})
+	r := l.planning.requests.of(now, path)
 	if r.latest.Since >= since {
 		return Progress{Since: since, Ended: r.latest.Ended, Unsent: r.latest.Unsent}
 	}
@@ -77,7 +78,7 @@ func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest
 	var inHand bool
 	l.tray.with(func() {
 		p := l.tray.probers[vp.Name]
-		inHand = p == nil || !p.adopted || now.Sub(p.adoptedAt) < inheritedFor && slices.Contains(p.inherited, l.state.Table().Addr(d))
+		inHand = p == nil || !p.adopted || p.inherited.holds(now, l.state.Table().Addr(d))
 	})
 	if measured, _ := vp.Routes.Times(d); inHand || measured > after {
 		return Progress{Since: since}
@@ -103,7 +104,7 @@ func (rs *requests) of(now route.Time, p requestedPath) *request {
 // ordered notes an order that the planner has made.
 func (rs *requests) ordered(vp route.VP, o probe.Order) {
 	const mostOrders = 8
-	if o.Purpose != probe.Request || o.Kind != probe.Trace {
+	if !o.AnswersRequest() {
 		return
 	}
 	if r := rs.byPath[requestedPath{vp, o.Dest}]; r != nil {

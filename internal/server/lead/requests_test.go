@@ -105,3 +105,35 @@ func TestANewLeaderRefreshesOnlyWhatTheLastOnesTraceDidNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOperatorsTraceIsNotRepeatedByANewLeader(t *testing.T) {
+	for fate, want := range map[string]int{"stored": 0, "in hand": 0, "lost": 1, "ordered before the request": 1} {
+		c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+		c.p.orders(c.cluster)
+		progress := c.ask(0)
+		first := probe.Requested{Order: c.order(), Dest: host(9, 0)}
+		if fate == "ordered before the request" {
+			progress = c.ask(0)
+		}
+		if fate != "in hand" && fate != "lost" {
+			first.Ended = c.finish(first.Order)
+		}
+		c.elect()
+		c.elect()
+		again, elected := 0, c.mono
+		for c.mono-elected < probe.OrderLife {
+			progress = c.ask(progress.Since)
+			req := c.p.request(c.cluster)
+			if req.InHand != nil {
+				*req.InHand = probe.InHand{Dests: []route.Addr{first.Dest}, Requested: []probe.Requested{first}}
+			}
+			again += len(slices.DeleteFunc(c.p.accept(c.cluster, c.round(req)[0]).Orders, func(o probe.Order) bool { return !o.AnswersRequest() }))
+			if fate == "in hand" && first.Ended == 0 && c.mono-elected > inheritedFor*3/4 {
+				first.Ended = c.finish(first.Order)
+			}
+		}
+		if answered := progress.Ended != 0; again != want || answered != (want == 0) || answered && progress.Ended != first.Ended {
+			t.Errorf("the first trace was %s: %d more were ordered, and the request came to %+v", fate, again, progress)
+		}
+	}
+}

@@ -26,9 +26,8 @@ type Prober struct {
 
 	warden  *lease.Warden
 	adopted bool
-	// inherited is what it had in hand for earlier leaders at adoptedAt.
-	inherited []route.Addr
-	adoptedAt route.Time
+	// inherited is set once it is adopted.
+	inherited inheritance
 	// call is the holder's latest. It takes orders only from the reply to that one.
 	call uint64
 	// want and inHand wait for the planner, and orders for a reply.
@@ -196,6 +195,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	r.Unwatched = l.unwatched(vp)
 	p := l.tray.probers[call.VP]
 	r.List, r.Unplanned = l.state.Edited()+1, !p.adopted || p.want != nil && now.Mono-p.ordered > probe.UnplannedAfter/2
+	p.inherited.observe(now.Time, call.Batches)
 	if p.oneOffs.observe(call.Batches); call.Call < p.call {
 		return r, false
 	}
@@ -208,7 +208,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	// Having seen this term, it takes no more orders from an earlier leader.
 	if !p.adopted && call.Term == l.cfg.Term && call.InHand != nil && !call.More {
 		p.adopted, p.inHand = true, call.InHand.Dests
-		p.inherited, p.adoptedAt = p.inHand, now.Time
+		p.inherited = inherit(now.Time, call.InHand)
 	}
 	r.WantInHand = !p.adopted
 	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
