@@ -52,6 +52,8 @@ type Alert struct {
 	Shards []int  `cbor:"15,keyasint,omitempty"`
 	// Mended says that CutOff has fallen to zero.
 	Mended bool `cbor:"16,keyasint,omitempty"`
+	// Witnesses are by rule, and are kept while it fires. They begin at cluster version 2.
+	Witnesses map[string]Witnesses `cbor:"17,keyasint,omitempty"`
 }
 
 type told struct {
@@ -97,6 +99,8 @@ type Sight struct {
 	LostAndAway bool
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
+	// Witnesses has, by rule, some of the paths that it has cut off.
+	Witnesses map[string]Witnesses
 	// Calm holds, by rule, since when too few of an open round's paths have been cut off.
 	Calm map[string]route.Time
 	// Site is needed only while a window is open.
@@ -198,6 +202,9 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	var behind []string
 	if len(rules) > 0 && sight.Description != nil {
 		behind = s.widen(cfg, now, a, rules, sight.Description)
+	}
+	if !look.Upgrading {
+		a.keepWitnesses(sight)
 	}
 	if sight.Description != nil {
 		for _, name := range a.turnRules(cfg, look, sight, rules, blind) {
@@ -377,7 +384,7 @@ func blamed(e *api.Event) []*api.Suspect {
 }
 
 func (s *State) close(cfg Config, now route.Time, a *Alert) {
-	a.Closed = now
+	a.Closed, a.Witnesses = now, nil
 	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
 }
 

@@ -10,6 +10,11 @@
 
 **Options judged by reading.** Keeping the event open only puts the false closing off for 30 minutes. Counting the routes that now end at the break holds the alert for good wherever some always ended there, since a first trace cannot tell a hole from a firewall.
 
-**Test.** `TestAnAlertWhosePathsAreLostWaitsForTheEventsExample` and `TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty`.
+**Test.** `TestAnAlertWithoutWitnessesWhosePathsAreLostWaitsForTheEventsExample` and `TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty`.
 
-**What is left.** One path speaks for all. If it alone is mended or removed, the alert closes, and says that lost paths are not counted. The event itself still settles, and `report` lacks the lost paths.
+**One path was too few.** Another independent model excluded the example, and a mended outage's alert fired for good. Mending the example alone closed it with the rest dark.
+So from cluster version 2 an alert keeps, for each rule on outages, an even draw of up to 128 cut-off paths with the ends of their usual routes. After a loss it holds while their share that is away would match the rule. Excluded paths are left out of that share.
+That costs some 3 KB of the catalog for each firing rule. The example still serves rules on moved paths, and alerts from before the upgrade.
+`TestLostPathsThatStayDarkHoldTheirAlertThoughTheExampleIsBack` and `TestAnExcludedPathHoldsNoAlertAfterALoss` show it.
+
+**What is left.** Under one in 128 of a lost outage's paths can stay dark unseen. The event itself still settles, and `report` lacks the lost paths.

@@ -2,7 +2,6 @@ package digest
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -81,8 +80,13 @@ func (s Sample) Follow(r Round) {
 	for _, m := range all {
 		m.witnessRound(r.Began)
 	}
-	tides, stages := tidesOf(all), r.stagesOf(s)
+	// Paths that were picked for being cut off must not speak for the rest.
+	even := len(s.Even())
+	tides, stages := tidesOf(slices.DeleteFunc(slices.Clone(all), func(m *move) bool { return m.added })), r.stagesOf(s[:even])
 	for i := range s {
+		if i == even {
+			tides = tidesOf(all)
+		}
 		m := &s[i]
 		m.course, m.holds = tides.of(m).carry(m, r.Began), r.Holds[Name{m.vp, m.dest}]
 		m.postdate(stages)
@@ -275,8 +279,8 @@ func (s Sample) Phases(paths uint32) []Phase {
 		by float64
 	}
 	var changes []change
-	trust := s.trust()
-	for _, m := range s {
+	trust, share := s.trust(), s.shares(paths)
+	for i, m := range s {
 		times := make([]route.Time, 0, len(m.course)+2*len(m.holds))
 		for _, t := range m.course {
 			times = append(times, t.at)
@@ -300,22 +304,21 @@ func (s Sample) Phases(paths uint32) []Phase {
 			if next > 0 && !m.heldAt(at) {
 				now = m.course[next-1].lot
 			}
-			add(turn{at, was}, -1)
-			add(turn{at, now}, 1)
+			add(turn{at, was}, -share(&s[i]))
+			add(turn{at, now}, share(&s[i]))
 			was = now
 		}
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	var phases []Phase
 	var n [lots]float64
-	scale := func(n float64) uint32 { return s.scaleShare(math.Abs(n), paths) }
 	for _, c := range changes {
 		if len(phases) == 0 || c.at.Sub(phases[len(phases)-1].From) >= time.Second {
 			phases = append(phases, Phase{From: c.at})
 		}
 		n[c.lot] += c.by
 		p := &phases[len(phases)-1]
-		p.Rerouted, p.Dark, p.Unknown = scale(n[rerouted]), scale(n[dark]), scale(n[unknown])
+		p.Rerouted, p.Dark, p.Unknown = whole(n[rerouted]), whole(n[dark]), whole(n[unknown])
 	}
 	return phases
 }

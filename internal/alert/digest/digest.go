@@ -4,7 +4,6 @@ package digest
 
 import (
 	"fmt"
-	"math"
 	"strings"
 
 	"changewatch.dev/changewatch/api"
@@ -39,7 +38,7 @@ func (dir Directory) originOf(m move) []string {
 
 func vantagePointOf(m move) []string { return []string{string(m.vp)} }
 
-// Sample is some of an event's reported paths, each as likely to be in it as any other.
+// Sample is some of an event's reported paths, each as likely to be in it as any other until WithCutShort adds more.
 type Sample []move
 
 // move is one path's change. Unless it is known, it has no new route and no zones.
@@ -56,6 +55,9 @@ type move struct {
 	// usual is the old route, unless the path's outage is inherited from before the round.
 	usual     route.Route
 	inherited bool
+	// standsFor is set if it was read among those that were traced as cut off, and added if the even draw lacked it.
+	standsFor float64
+	added     bool
 
 	// The rest is set by Follow. seen is what its own probes found, and lostHop where they first found it cut off.
 	seen, course []turn
@@ -110,8 +112,8 @@ func (s Sample) Describe(res *api.GetEventResponse, dir Directory) *api.Descript
 		VantagePoints: s.impacts(res.GetTopVantagePoints(), vantagePointOf),
 		Origins:       s.impacts(res.GetTopOrigins(), dir.originOf),
 		Labels:        s.ByLabel(res.GetTopLabels(), dir),
-		Routers:       s.graph(res, dir, api.NodeKind_NODE_KIND_HOP),
-		Networks:      s.graph(res, dir, api.NodeKind_NODE_KIND_NETWORK),
+		Routers:       s.Even().graph(res, dir, api.NodeKind_NODE_KIND_HOP),
+		Networks:      s.Even().graph(res, dir, api.NodeKind_NODE_KIND_NETWORK),
 	}
 }
 
@@ -150,29 +152,24 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 	if len(s) == 0 {
 		return &api.Impact{Paths: paths, Unknown: paths}
 	}
-	var broken float64
+	var broken, through, measured float64
 	var arriving Sample
-	trust, measured := s.trust(), 0
-	for _, m := range s {
+	trust, share := s.trust(), s.shares(paths)
+	for i := range s {
+		m := &s[i]
 		if m.basis == traced {
-			measured++
+			measured += share(m)
 		}
 		if m.since == cutOff || m.since != detoured && m.lot() != rerouted {
-			broken += m.lost(trust)
+			broken += m.lost(trust) * share(m)
 		} else {
-			arriving = append(arriving, m)
+			arriving, through = append(arriving, *m), through+share(m)
 		}
 	}
-	out := &api.Impact{Paths: paths, Unreachable: s.scaleShare(broken, paths), Measured: s.scale(measured, paths)}
-	out.Unknown = s.scale(len(s)-len(arriving), paths) - out.Unreachable
-	arriving.addDelays(out)
+	out := &api.Impact{Paths: paths, Unreachable: whole(broken), Measured: whole(measured)}
+	out.Unknown = whole(max(float64(paths)-through, broken)) - out.Unreachable
+	arriving.Even().addDelays(out)
 	return out
-}
-
-func (s Sample) scale(n int, paths uint32) uint32 { return s.scaleShare(float64(n), paths) }
-
-func (s Sample) scaleShare(n float64, paths uint32) uint32 {
-	return uint32(math.Round(n * float64(paths) / float64(len(s))))
 }
 
 func (m move) broken() bool {

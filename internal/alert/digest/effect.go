@@ -38,14 +38,14 @@ func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Sh
 func (s Sample) EffectOf(res *api.GetEventResponse) *api.Effect {
 	e := res.GetEvent()
 	x := Effect(e.GetRound(), s.Impact(e.GetTally().GetReported()), uint32(len(s)), res.GetTopLabels(), res.GetTopOrigins(), res.GetTopVantagePoints())
-	healed := 0
-	for _, m := range s {
-		if m.healed {
-			healed++
+	healed, share := 0.0, s.shares(x.Paths)
+	for i := range s {
+		if s[i].healed {
+			healed += share(&s[i])
 		}
 	}
 	if healed > 0 {
-		x.Healed = new(s.scale(healed, x.Paths))
+		x.Healed = new(whole(healed))
 	}
 	return x
 }
@@ -53,15 +53,17 @@ func (s Sample) EffectOf(res *api.GetEventResponse) *api.Effect {
 // CutOff ranks the labels or, failing those, the origins or vantage points by their unreachable paths.
 // Those with the most moved paths may have lost none. The sample stands for so many paths.
 func (s Sample) CutOff(paths uint32, dir Directory) (hit []*api.Share) {
+	share := s.shares(paths)
 	for _, namesOf := range []func(move) []string{dir.labelsOf, dir.originOf, vantagePointOf} {
 		for name, group := range s.groups(namesOf) {
 			var lost, weight float64
 			trust := group.trust()
-			for _, m := range group {
-				lost, weight = lost+m.lost(trust), weight+m.lost(trust)*dir.Weight(m.dest)
+			for i, m := range group {
+				n := m.lost(trust) * share(&group[i])
+				lost, weight = lost+n, weight+n*dir.Weight(m.dest)
 			}
-			if n := s.scaleShare(lost, paths); n > 0 {
-				hit = append(hit, &api.Share{Name: name, Paths: n, Weight: weight * float64(paths) / float64(len(s))})
+			if n := whole(lost); n > 0 {
+				hit = append(hit, &api.Share{Name: name, Paths: n, Weight: weight})
 			}
 		}
 		if len(hit) > 0 {
@@ -74,12 +76,12 @@ func (s Sample) CutOff(paths uint32, dir Directory) (hit []*api.Share) {
 	return hit[:min(mostHit, len(hit))]
 }
 
-// UnreachableShare returns how much of the sample's weight no longer arrives.
-func (s Sample) UnreachableShare(weight func(route.Addr) float64) float64 {
+// UnreachableShare returns how much of the weight of so many paths no longer arrives.
+func (s Sample) UnreachableShare(paths uint32, weight func(route.Addr) float64) float64 {
 	var all, broken float64
-	trust := s.trust()
-	for _, m := range s {
-		w := weight(m.dest)
+	trust, share := s.trust(), s.shares(paths)
+	for i, m := range s {
+		w := weight(m.dest) * share(&s[i])
 		all, broken = all+w, broken+w*m.lost(trust)
 	}
 	if broken == 0 {

@@ -53,7 +53,9 @@ func (s Sample) graph(res *api.GetEventResponse, dir Directory, level api.NodeKi
 			d.add(m)
 		}
 	}
-	return d.finish(res.GetEvent(), func(n int) uint32 { return s.scale(n, res.GetEvent().GetTally().GetReported()) })
+	return d.finish(res.GetEvent(), func(n int) uint32 {
+		return whole(float64(n) * float64(res.GetEvent().GetTally().GetReported()) / float64(len(s)))
+	})
 }
 
 // nodeOf returns false for a hop that has no place at the drawing's level.

@@ -36,3 +36,6 @@ const (
 	// detoured paths get through, and not by their old routes.
 	detoured
 )
+
+// Usual returns the route by which a path's reach is judged.
+func (s Sample) Usual(i int) route.Route { return s[i].usual }

@@ -33,7 +33,7 @@ func (m move) basisOf(p *api.Path) basis {
 // counts than was found cut off among its own traced ones or, failing any, its checked ones.
 func (s Sample) trust() float64 {
 	var all, broken [traced + 1]float64
-	for _, m := range s {
+	for _, m := range s.Even() {
 		if m.fades() {
 			continue
 		}

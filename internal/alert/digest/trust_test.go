@@ -43,7 +43,7 @@ func TestAPredictedBreakCountsOnlyAsFarAsTheSamplesOwnProbesBearItOut(t *testing
 		"none was probed":          {sampleOf(t, guessedCut), 90, 0},
 	} {
 		n := len(c.sample)
-		x, share := c.sample.Impact(uint32(n)), c.sample.UnreachableShare(func(route.Addr) float64 { return 1 })
+		x, share := c.sample.Impact(uint32(n)), c.sample.UnreachableShare(uint32(n), func(route.Addr) float64 { return 1 })
 		if x.Unreachable != c.unreachable || x.Unknown != c.unknown || share != float64(c.unreachable)/float64(n) {
 			t.Errorf("%s: %d unreachable, %d unknown, and a share of %v", name, x.Unreachable, x.Unknown, share)
 		}

@@ -179,7 +179,7 @@ func (d *Desk) unreachableOf(ctx context.Context, round *api.Event, filter *api.
 	var weights *catalog.Weights
 	d.peek(func(c *catalog.State) { weights = c.Weights() })
 	x.Paths, x.Weight = res.GetEvent().GetTally().GetReported(), res.GetWeight()
-	x.Unreachable, x.UnreachableWeight = sample.Impact(x.Paths).GetUnreachable(), x.Weight*sample.UnreachableShare(weights.Of)
+	x.Unreachable, x.UnreachableWeight = sample.Impact(x.Paths).GetUnreachable(), x.Weight*sample.UnreachableShare(x.Paths, weights.Of)
 	return x, nil
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// sampleSize puts a share within about two points of the truth, 19 times in 20.
 	sampleSize = 2000
+	// enoughHits put a count within a fifth of the truth as often.
+	enoughHits = 100
 	// ranked is how many vantage points, origins and labels a description lists.
 	ranked = 15
 )
@@ -87,19 +89,45 @@ func (d *Desk) directory() (dir digest.Directory) {
 
 // sample reads about sampleSize of an event's reported paths, with their course in time. The event's tally must count those that pass the filter.
 func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter) (digest.Sample, []*api.Path, error) {
-	sample, paths, err := d.sampleOf(ctx, e, filter, sampleSize, true)
+	return d.sampleInTime(ctx, e, filter, true)
+}
+
+func (d *Desk) sampleInTime(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (digest.Sample, []*api.Path, error) {
+	sample, paths, err := d.sampleOf(ctx, e, filter, sampleSize, timed)
+	if err == nil {
+		sample, paths, err = d.addCutShort(ctx, e, filter, sample, paths)
+	}
 	if err == nil {
 		err = d.follow(ctx, e, filter, sample, paths)
 	}
 	return sample, paths, err
 }
 
+// addCutShort reads a round's paths that were traced as cut off, if an even sample has too few of them to go by.
+func (d *Desk) addCutShort(ctx context.Context, e *api.Event, filter *api.PathFilter, sample digest.Sample, paths []*api.Path) (digest.Sample, []*api.Path, error) {
+	drawn, hits := oneIn(e, sampleSize), sample.CutShort()
+	if drawn <= 1 || hits >= enoughHits || d.host.Upgrading() {
+		return sample, paths, nil
+	}
+	var short []*api.Path
+	// A hit or two may be all that there are.
+	req := &api.ListPathsRequest{
+		EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: filter, Routes: true, OneIn: max((max(hits, 2)-2)*drawn/sampleSize, 1),
+	}
+	if err := eachListed(ctx, d.host.ListCutShort, req, func(p *api.Path) { short = append(short, p) }); err != nil {
+		return nil, nil, err
+	}
+	return sample.WithCutShort(paths, short, req.GetOneIn())
+}
+
+func oneIn(e *api.Event, size uint32) uint32 { return (e.GetTally().GetReported() + size/2) / size }
+
 // sampleOf reads round trips only if it is timed, since they are in the paths' histories.
 func (d *Desk) sampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (digest.Sample, []*api.Path, error) {
 	var paths []*api.Path
 	err := d.eachPath(ctx, &api.ListPathsRequest{
 		EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: filter, Routes: true, Details: timed,
-		OneIn: (e.GetTally().GetReported() + size/2) / size,
+		OneIn: oneIn(e, size),
 	}, func(p *api.Path) { paths = append(paths, p) })
 	if err != nil {
 		return nil, nil, err

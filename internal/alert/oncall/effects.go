@@ -213,6 +213,7 @@ func (d *Desk) assess(ctx context.Context, res *api.GetEventResponse, filter *ap
 	if err != nil {
 		return nil, err
 	}
+	paths = paths[:len(sample.Even())]
 	if e.Effect = d.effectOf(sample, res); e.GetClosedAt() != nil && len(paths) > 0 {
 		if res.Recovery, err = d.recovery(ctx, e, paths); err != nil {
 			return nil, err

@@ -34,8 +34,12 @@ func (d *Desk) eventsOf(ctx context.Context, filter *api.PathFilter, since, unti
 
 // eachPath visits every path of a listing.
 func (d *Desk) eachPath(ctx context.Context, req *api.ListPathsRequest, visit func(*api.Path)) error {
+	return eachListed(ctx, d.host.ListPaths, req, visit)
+}
+
+func eachListed(ctx context.Context, list func(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error), req *api.ListPathsRequest, visit func(*api.Path)) error {
 	for req.PageSize = 5000; ; {
-		page, err := d.host.ListPaths(ctx, req)
+		page, err := list(ctx, req)
 		if err != nil {
 			return err
 		}

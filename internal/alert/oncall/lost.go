@@ -2,28 +2,102 @@ package oncall
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
-// A shard that has lost its data knows neither an event's paths nor their usual routes. The catalog still has one of each,
-// in the event's example, so that path stands in for those that were lost.
+// A shard that has lost its data knows neither an event's paths nor their usual routes. The catalog still has some of each:
+// an alert's witnesses or, failing those, the event's example. They stand in for the paths that were lost.
+
+func witnessesOf(sample digest.Sample, paths []*api.Path, unreachable uint32) alert.Witnesses {
+	w := alert.Witnesses{Of: unreachable}
+	for i, p := range paths {
+		if sample.IsCutOff(i) {
+			dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
+			w.Paths = append(w.Paths, alert.NewWitness(route.VP(p.GetVantagePoint()), dest, sample.Usual(i)))
+		}
+	}
+	return alert.Witnesses{}.With(w)
+}
+
+func (l *looking) noteWitnesses(rule alert.Rule, e *api.Event, w alert.Witnesses) {
+	s := l.sight(e)
+	if s.Witnesses == nil {
+		s.Witnesses = map[string]alert.Witnesses{}
+	}
+	s.Witnesses[rule.Name] = w
+}
 
 // lostAndAway reports whether an event has lost paths that may still matter to some rules.
-func (l *looking) lostAndAway(e *api.Event, rules []string) (bool, error) {
-	aboutOutages := slices.ContainsFunc(l.cfg.InForce(), func(r alert.Rule) bool { return r.MinUnreachable > 0 && slices.Contains(rules, r.Name) })
-	age := l.now.Sub(wire.Time(e.GetBeganAt()))
-	if e.GetTally().GetShardsLost() == 0 || !aboutOutages && age >= event.SettleAfter {
+func (l *looking) lostAndAway(e *api.Event, rules []string) (away bool, err error) {
+	if e.GetTally().GetShardsLost() == 0 {
 		return false, nil
 	}
-	return remember(l, about(e, exampleAway, ""), describeEvery, func() (away bool, err error) {
+	for _, rule := range l.cfg.InForce() {
+		switch w := l.state.WitnessesOf(e.GetId(), rule.Name); {
+		case !slices.Contains(rules, rule.Name):
+		case len(w.Paths) > 0:
+			away, err = l.witnessesAway(e, rule, w)
+		case rule.MinUnreachable > 0 || l.now.Sub(wire.Time(e.GetBeganAt())) < event.SettleAfter:
+			away, err = l.exampleAway(e)
+		}
+		if away || err != nil {
+			break
+		}
+	}
+	return away, err
+}
+
+// witnessesAway reports whether enough of them to match a rule have yet to be traced as far as they used to get.
+func (l *looking) witnessesAway(e *api.Event, rule alert.Rule, w alert.Witnesses) (bool, error) {
+	tracked, err := l.tracked(rule)
+	if err != nil {
+		return false, err
+	}
+	return remember(l, about(e, lostPathsAway, rule.Name), describeEvery, func() (bool, error) {
+		var paths, away []*api.Path
+		usual, asked := map[*api.Path]route.Route{}, len(w.Paths)
+		for _, x := range w.Paths {
+			p := &api.Path{VantagePoint: string(x.VP), Destination: x.Dest.String()}
+			paths, usual[p] = append(paths, p), x.Usual
+		}
+		err := l.eachAsItIs(l.ctx, paths, func(p, now *api.Path) {
+			if excluded(now) {
+				asked--
+			} else if !getsAsFar(e, usual[p], now) {
+				away = append(away, p)
+			}
+		})
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // their vantage point may be gone
+			return false, err
+		}
+		l.summons.call(fmt.Sprint("witnesses ", e.GetId(), rule.Name), away, mostSummoned)
+		// Their weights are not kept, and in doubt the alert holds.
+		x := alert.Extent{Tracked: tracked, Paths: math.MaxUint32, UnreachableWeight: math.Inf(1)}
+		x.Unreachable = uint32(math.Ceil(float64(w.Of) * float64(len(away)) / float64(max(asked, 1))))
+		return rule.Matches(x), nil
+	})
+}
+
+// excluded paths can never be traced, so waiting for one would hold an alert for good.
+func excluded(now *api.Path) bool { return now.GetStaleness() == api.Staleness_STALENESS_EXCLUDED }
+
+func getsAsFar(e *api.Event, usual route.Route, now *api.Path) bool {
+	return wire.Time(now.GetRoute().GetMeasuredAt()) > wire.Time(e.GetBeganAt()) && route.ReachOf(usual, hopsOf(now.GetRoute())) == route.AsFar
+}
+
+func (l *looking) exampleAway(e *api.Event) (bool, error) {
+	age := l.now.Sub(wire.Time(e.GetBeganAt()))
+	return remember(l, about(e, lostPathsAway, ""), describeEvery, func() (away bool, err error) {
 		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId()})
 		if err != nil {
 			return false, err
@@ -34,9 +108,7 @@ func (l *looking) lostAndAway(e *api.Event, rules []string) (bool, error) {
 		mustReturn := route.ReachOf(usual, hopsOf(example.GetRoute())) == route.AsFar && undoneAt(e) == 0 && age < event.HomeKeptFor
 		paths := []*api.Path{{VantagePoint: example.GetVantagePoint(), Destination: example.GetDestination()}}
 		err = l.eachAsItIs(l.ctx, paths, func(_, now *api.Path) {
-			r := hopsOf(now.GetRoute())
-			away = wire.Time(now.GetRoute().GetMeasuredAt()) <= wire.Time(e.GetBeganAt()) ||
-				route.ReachOf(usual, r) != route.AsFar || mustReturn && len(route.Diff(usual, r)) > 0
+			away = !excluded(now) && (!getsAsFar(e, usual, now) || mustReturn && len(route.Diff(usual, hopsOf(now.GetRoute()))) > 0)
 		})
 		if away {
 			l.summons.call(fmt.Sprint("example ", e.GetId()), paths, 1)

@@ -36,12 +36,13 @@ func (s emptied) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.L
 	return &api.ListPathsResponse{Paths: s.tracked}, nil
 }
 
-func TestAnAlertWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
+func TestAnAlertWithoutWitnessesWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
 	s := newScene(t, cut)
+	s.upgrading = true
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
 	example := s.paths[0]
-	s.paths, s.watcher.host = nil, emptied{s, s.paths}
+	s.paths, s.watcher.host, s.upgrading = nil, emptied{s, s.paths}, false
 	s.run(time.Minute)
 	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
 	fading := s.way(2)
@@ -78,5 +79,37 @@ func TestRemovingMostOfAnOutagesPathsClosesItsAlertOnce(t *testing.T) {
 		s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Removals: []route.Time{s.now}})
 	}
 	s.run(3 * alert.DefaultHold)
+	s.expect("opened closed")
+}
+
+// lostOutage has an alert fire for 30 paths, whose shard then loses its data. It returns them.
+func lostOutage(t *testing.T) (*scene, []*api.Path) {
+	s := newScene(t, cut)
+	s.refuse("ams", 30)
+	s.run(alert.DefaultWait)
+	tracked := s.paths
+	s.paths, s.watcher.host = nil, emptied{s, tracked}
+	s.run(time.Minute)
+	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
+	return s, tracked
+}
+
+func TestLostPathsThatStayDarkHoldTheirAlertThoughTheExampleIsBack(t *testing.T) {
+	s, tracked := lostOutage(t)
+	s.mend(tracked[:1])
+	s.run(time.Minute)
+	s.expect("opened")
+	s.mend(tracked[:29])
+	s.run(describeEvery)
+	s.expect("opened closed")
+}
+
+func TestAnExcludedPathHoldsNoAlertAfterALoss(t *testing.T) {
+	s, tracked := lostOutage(t)
+	tracked[0].Staleness = api.Staleness_STALENESS_EXCLUDED
+	s.run(time.Minute)
+	s.expect("opened")
+	s.mend(tracked[1:])
+	s.run(describeEvery)
 	s.expect("opened closed")
 }

@@ -37,6 +37,8 @@ type Host interface {
 	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
 	GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error)
 	ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
+	// ListCutShort lists only those of an event's paths that were traced as cut off. It must wait for an upgrade's end.
+	ListCutShort(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
 	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
 	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)

@@ -20,6 +20,7 @@ type harm struct {
 	untold alert.Extent
 	// calm says that too few of its paths can still be cut off, and onDetour that a break of their detour matches by itself during a window.
 	calm, onDetour bool
+	witnesses      alert.Witnesses
 }
 
 func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, error) {
@@ -34,15 +35,18 @@ func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, err
 		var weights *catalog.Weights
 		l.peek(func(c *catalog.State) { weights = c.Weights() })
 		measure := func(s digest.Sample) alert.Extent {
-			x.Unreachable, x.UnreachableWeight = s.Impact(x.Paths).GetUnreachable(), x.Weight*s.UnreachableShare(weights.Of)
+			x.Unreachable, x.UnreachableWeight = s.Impact(x.Paths).GetUnreachable(), x.Weight*s.UnreachableShare(x.Paths, weights.Of)
 			return x
 		}
 		if e.GetClosedAt() == nil {
 			l.summons.call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), leastWitnesses)
 			most, healed := sample.AtMost()
+			healed = healed || oneIn(e, sampleSize) > 1 // a few that have found a detour are in no sample
 			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
 		}
-		sample.AtWorst()
+		if sample.AtWorst(); rule.MinUnreachable > 0 {
+			h.witnesses = witnessesOf(sample, paths, measure(sample).Unreachable)
+		}
 		paged, err := l.pagedBy(pages, e, rule, pick(paths, sample.IsCutOff))
 		if err != nil {
 			return h, err

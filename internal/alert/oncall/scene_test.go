@@ -213,3 +213,9 @@ func (*scene) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHisto
 func (s *scene) Trails(context.Context, map[route.VP][]route.Addr, route.Time, route.Time) ([]route.Trail, error) {
 	return s.trails, nil
 }
+
+func (s *scene) ListCutShort(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	res, err := s.ListPaths(ctx, req)
+	res.Paths = slices.DeleteFunc(res.Paths, func(p *api.Path) bool { return !wire.Broken(p.GetNewRoute()) || p.GetNewRoute().GetPredicted() })
+	return res, err
+}

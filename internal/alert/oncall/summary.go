@@ -206,10 +206,7 @@ func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.G
 		req.Filter.Asn = 0
 	}
 	e := inRound(key.event, r)
-	sample, paths, err := d.sampleOf(ctx, e, req.GetFilter(), sampleSize, false)
-	if err == nil {
-		err = d.follow(ctx, e, req.GetFilter(), sample, paths)
-	}
+	sample, _, err := d.sampleInTime(ctx, e, req.GetFilter(), false)
 	spellOf := func(s digest.Sample, n uint32) digest.Spell {
 		return digest.Spell{Paths: n, Phases: s.Phases(n), Estimated: !s.Traced(n)}
 	}

@@ -82,7 +82,7 @@ const (
 	scopeOfHops
 	namesOfVantagePoints
 	description
-	exampleAway
+	lostPathsAway
 	leftCutOff
 	beyondEarlierEvent
 	eventsOfWindow
@@ -307,7 +307,9 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 	if x.Unreachable, x.UnreachableWeight = h.untold.Unreachable, h.untold.UnreachableWeight; h.calm {
 		l.noteCalm(rule, e)
 	}
-	x.OnDetour = h.onDetour
+	if x.OnDetour = h.onDetour; len(h.witnesses.Paths) > 0 {
+		l.noteWitnesses(rule, e, h.witnesses)
+	}
 	return x, nil
 }
 

@@ -31,13 +31,15 @@ type choice struct {
 	OneIn   uint32
 	// Edition, if set, is the last edit of the destinations that the answer must show, since other shards answer too.
 	Edition *uint64 `cbor:",omitempty"`
+	// CutShort keeps only those of an event's paths that were traced as cut off.
+	CutShort bool `cbor:",omitempty"`
 }
 
 // accounted reports whether the paths have states.
 func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
 
 func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
-	c.At, c.OneIn = instant(req.GetAt()), req.GetOneIn()
+	c.At, c.OneIn, c.CutShort = instant(req.GetAt()), req.GetOneIn(), a.cutShort
 	accounted := req.GetEventId() != 0 || req.GetZonesOf() != nil
 	switch {
 	case req.GetZonesOf() != nil && (req.GetEventId() != 0 || req.GetThrough() != ""), accounted && c.At != 0:
@@ -218,7 +220,9 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 		}
 		return c.sample(index, named.narrow(dests.narrow(paths)))
 	}
-	if paths = narrow(paths); past.unsure == nil {
+	if paths = narrow(paths); c.CutShort {
+		return paths, 0, c.keepCutShort(index, paths)
+	} else if past.unsure == nil {
 		return paths, 0, nil
 	}
 	past.unsure = narrow(past.unsure)
@@ -277,7 +281,10 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 	switch {
 	case c.Event != nil:
 		account, err := c.account(s, vp)
-		return account.In(c.States...), past, err
+		if paths = account.In(c.States...); c.CutShort {
+			paths.And(vp.EverCut())
+		}
+		return paths, past, err
 	case c.Zones != nil:
 		past = rewind{at: c.Zones.At - 1, hops: c.Zones.Hops(vp)}
 	case len(c.Through) > 0 && c.At != 0:

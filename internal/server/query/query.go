@@ -63,6 +63,8 @@ type Service struct {
 	matches     *matchCache
 	// omitted are the shards that answers do without.
 	omitted []int
+	// cutShort is set for ListCutShort.
+	cutShort bool
 }
 
 // New returns a Service that reads from store.

@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/formats/routepack"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -93,7 +94,9 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 }
 
 func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t storedTrace) {
-	r.beside = t.held
+	if r.beside = t.held; t.held != nil && a.Follows(roster.SecondVersion) && vp.everChecked(d, t.held) {
+		vp.overImported.add(d)
+	}
 	a.adopt(vp, d, r)
 	t.imported, t.adopted = true, &r.Trace
 	if a.heedTrace(vp, d, t); !a.format1 {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -33,6 +35,34 @@ func (v *VantagePoint) reliesOn(d routeset.Dest, held *sample) bool {
 			return true
 		}
 	}
+	return v.everChecked(d, held)
+}
+
+func (v *VantagePoint) everChecked(d routeset.Dest, held *sample) bool {
 	_, checked := v.Routes.Times(d)
-	return held.source == routeset.Probed || checked > held.At
+	return held.source == routeset.Probed || checked > held.At || v.overImported.has(d)
+}
+
+func (s *State) noteCut(vp *VantagePoint, d routeset.Dest, old, next route.Route) {
+	if next.Stop.Broken() && s.Follows(roster.SecondVersion) && route.ReachOf(old, next) != route.AsFar {
+		vp.everCut.add(d)
+	}
+}
+
+// EverCut returns the paths that some trace has found cut off. It is read-only.
+func (v *VantagePoint) EverCut() *roaring.Bitmap { return &v.everCut.paths }
+
+// NotCutShort visits those of a round's paths, which must be in order, that have no traced new route which stops short.
+func (s *State) NotCutShort(l *EventLedger, vp *VantagePoint, dests []routeset.Dest, visit func(routeset.Dest)) error {
+	if l.format1 {
+		for _, d := range dests {
+			visit(d)
+		}
+		return nil
+	}
+	return s.moves(l, vp, dests, func(d routeset.Dest, m move) {
+		if m.next.At == 0 || route.ReachOf(m.old.Route, m.next.Route) != route.Short {
+			visit(d)
+		}
+	})
 }

@@ -65,3 +65,15 @@ func TestAnUnprobedRouteOutlastsAnImportOfStarsOnlyWhileAnEventHoldsIt(t *testin
 		f.want(f.importOutage(), hops)
 	}
 }
+
+func TestACheckedRouteOutlastsAWholeImportAndThenOneOfStars(t *testing.T) {
+	for _, way := range []string{"A B C x", "A B D x"} {
+		f := newFixture(t)
+		f.load("vp", "A B C x")
+		f.check("x", 4, "x", 5)
+		whole := route.Trace{Route: reached(way), At: second(8)}
+		f.apply(Entry{Now: second(9), Records: []route.Record{{VP: "vp", Dest: reached("x").Hops[0], Trace: whole}}})
+		f.restart()
+		f.want(f.importOutage(), "4")
+	}
+}

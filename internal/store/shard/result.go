@@ -269,6 +269,7 @@ func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	vp.Routes.Put(d, r.Route, r.At, r.source)
 	if r.beside != nil {
 		vp.departures.note(r.beside.Route, r.Route, r.At)
+		a.noteCut(vp, d, r.beside.Route, r.Route)
 	}
 	return a.writeRow(vp, d, r)
 }

@@ -49,6 +49,10 @@ type VantagePoint struct {
 	departures departures
 	past       past
 	imports    uint64
+
+	// These begin at cluster version 2. overImported has the paths whose checked route an import has replaced,
+	// and everCut those that have had a route which stops short of the one before.
+	overImported, everCut pathSet
 }
 
 // notes hold the replies that contradict routes.
@@ -184,6 +188,7 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	}
 	a.recordPaths(vp, a.now)
 	vp.replies.void(paths)
+	vp.overImported.drop(paths)
 	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {
 		vp.settleDoubts(d, func(Doubt) bool { return true })
 		vp.suspicions.set(d, nil)

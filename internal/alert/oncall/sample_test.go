@@ -1,11 +1,12 @@
-//go:build knownissues
-
 package oncall
 
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
@@ -36,5 +37,17 @@ func TestAFewDarkPathsInALargeEventPage(t *testing.T) {
 		}
 	}
 	s.run(alert.DefaultWait)
+	if summary := s.expect("opened")[0].GetSummary(); !strings.Contains(summary, "10 of 4,000") {
+		t.Errorf("the alert says: %s", summary)
+	}
+	s.skip(time.Minute)
+	s.end(undone)
+	dark := slices.DeleteFunc(slices.Clone(s.paths), func(p *api.Path) bool { return !wire.Broken(p.GetRoute()) })
+	s.mend(slices.DeleteFunc(slices.Clone(s.paths), func(p *api.Path) bool { return wire.Broken(p.GetRoute()) }))
+	s.skip(2 * alert.DefaultHold)
+	s.run(2 * time.Second)
 	s.expect("opened")
+	s.mend(dark)
+	s.run(describeEvery)
+	s.expect("opened closed")
 }

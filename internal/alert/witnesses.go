@@ -1,0 +1,76 @@
+package alert
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// mostWitnesses take some 3 KB, in a state that is written whole at each change.
+const mostWitnesses = 128
+
+// Witness is a path that an outage has cut off.
+type Witness struct {
+	_     struct{} `cbor:",toarray"`
+	VP    route.VP
+	Dest  route.Addr
+	Usual route.Route
+}
+
+// NewWitness keeps of a usual route only as much as shows whether another gets as far.
+func NewWitness(vp route.VP, dest route.Addr, usual route.Route) Witness {
+	if usual.Stop == route.Reached {
+		usual.Hops = []route.Addr{usual.Last()}
+	}
+	return Witness{VP: vp, Dest: dest, Usual: usual}
+}
+
+// Witnesses show whether an outage is over if a shard's record of it is lost. They are an even draw from Of paths.
+type Witnesses struct {
+	Of    uint32    `cbor:"1,keyasint"`
+	Paths []Witness `cbor:"2,keyasint"`
+}
+
+// With draws from both. Those with the lowest hashes stay, so that the draw seldom changes.
+func (w Witnesses) With(more Witnesses) Witnesses {
+	type ranked struct {
+		Witness
+		rank uint32
+	}
+	var all []ranked
+	for _, x := range slices.Concat(w.Paths, more.Paths) {
+		all = append(all, ranked{x, crc32.ChecksumIEEE([]byte(x.Dest.String() + string(x.VP)))})
+	}
+	order := func(a, b ranked) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), a.Dest.Compare(b.Dest), cmp.Compare(a.VP, b.VP))
+	}
+	slices.SortStableFunc(all, order)
+	all = slices.CompactFunc(all, func(a, b ranked) bool { return order(a, b) == 0 })
+	both := Witnesses{Of: max(w.Of, more.Of, uint32(len(all)))}
+	for _, x := range all[:min(len(all), mostWitnesses)] {
+		both.Paths = append(both.Paths, x.Witness)
+	}
+	return both
+}
+
+// keepWitnesses never drops one for being out of sight, since a shard that has lost its data takes a while to say so.
+func (a *Alert) keepWitnesses(sight *Sight) {
+	for rule, more := range sight.Witnesses {
+		if slices.Contains(a.Rules, rule) {
+			if a.Witnesses == nil {
+				a.Witnesses = map[string]Witnesses{}
+			}
+			a.Witnesses[rule] = a.Witnesses[rule].With(more)
+		}
+	}
+}
+
+// WitnessesOf returns those that an event's alert has kept for a rule.
+func (s *State) WitnessesOf(id uint64, rule string) Witnesses {
+	if a := s.following(id); a != nil {
+		return a.Witnesses[rule]
+	}
+	return Witnesses{}
+}
