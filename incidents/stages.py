@@ -32,6 +32,7 @@ def _come_back() -> None:
 
 STORIES: dict[str, Story] = {
     "hole-then-detour": [_hole.begin, _go_round, _come_back],
+    "filter-spreads": [_customer.begin, _border.begin, _border.mend],
     "filter-shrinks": [_border.begin, _customer.begin, _customer.mend],
 }
 

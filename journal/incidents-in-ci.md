@@ -65,4 +65,4 @@ The judge had passed 30 runs of 30 while reports and alerts were wrong, since it
 | `hole-then-detour` | 6 of 6 | Yes |
 | `filter-shrinks` | 2 of 3. In the other, one filter made two events 9 s apart, which both paged. That looks like `one-cause-two-events` | No |
 
-A filter that took the customer, and a minute later the peering, paged twice in 3 of 3. That story was dropped as wrong: it has two outages of different paths, and the judge allows one page.
+A filter that took the customer, and a minute later the peering, paged twice in 3 of 3. That story, `filter-spreads`, was at first dropped as wrong. It is back with the same judge, and [the system was mended](bugs/spreading-outage-pages-again.md).

@@ -60,12 +60,13 @@ func (s *State) abandonLetters(cfg Config, now route.Time) (abandoned []*Letter)
 	return abandoned
 }
 
-// forgetAlerts drops those that closed long ago, unless an Alertmanager has yet to hear of them.
+// forgetAlerts drops those that closed long ago, unless an Alertmanager has yet to hear of them, or of their end.
 func (s *State) forgetAlerts(cfg Config, now route.Time) {
 	overdue, forgotten := 0, map[*Alert]bool{}
 	for _, a := range slices.Backward(s.Alerts) {
+		owed := a.Hearing.owedToAny() || len(unresolved(a.Closed, a.Postings, a.Resolved)) > 0
 		// An event that is to be judged again would raise a second alert if its first were forgotten.
-		if a.Closed == 0 || cmp.Or(s.Whole, s.Through).Sub(a.Closed) <= keepAlerts || a.Hearing.owedToAny() && !s.triedEnough(a.Closed) {
+		if a.Closed == 0 || cmp.Or(s.Whole, s.Through).Sub(a.Closed) <= keepAlerts || owed && !s.triedEnough(a.Closed) {
 			continue
 		}
 		if slices.ContainsFunc(cfg.alertmanagers(), a.Hearing.Owed) {

@@ -54,6 +54,10 @@ type Alert struct {
 	Mended bool `cbor:"16,keyasint,omitempty"`
 	// Witnesses are by rule, and are kept while it fires. They begin at cluster version 2.
 	Witnesses map[string]Witnesses `cbor:"17,keyasint,omitempty"`
+	// Spread is set while it is told only as part of another alert. It begins at cluster version 2.
+	Spread *Spread `cbor:"18,keyasint,omitempty"`
+	// Resolved are the Alertmanagers that have accepted its closing.
+	Resolved []string `cbor:"19,keyasint,omitempty"`
 }
 
 type told struct {
@@ -101,6 +105,7 @@ type Sight struct {
 	CutOff uint32
 	// Witnesses has, by rule, some of the paths that it has cut off.
 	Witnesses map[string]Witnesses
+	Breaks    Breaks
 	// Calm holds, by rule, since when too few of an open round's paths have been cut off.
 	Calm map[string]route.Time
 	// Site is needed only while a window is open.
@@ -173,7 +178,7 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 		e.Status, e.MergedInto = api.EventStatus_EVENT_STATUS_MERGED, into
 		a.CutOff = 0
 		s.close(cfg, now, a)
-		other.spread(a.Shards)
+		other.addShards(a.Shards)
 		other.Told.At = min(other.Told.At, now.Add(-updateEvery)) // or the closing would be the last word on those paths for a while
 		return
 	}
@@ -189,6 +194,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 			return
 		}
 		a = s.open(now, e, a)
+		a.Spread = s.spreadTo(look, sight)
 	}
 	// While some of its paths cannot be read, an alert can only get worse.
 	blind := sight.LostAndAway || slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
@@ -201,19 +207,21 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	var behind []string
 	if len(rules) > 0 && sight.Description != nil {
+		s.detach(look, a, sight, rules)
 		behind = s.widen(cfg, now, a, rules, sight.Description)
 	}
+	mayGoOn := blind || s.partFires(a)
 	if !look.Upgrading {
 		a.keepWitnesses(sight)
 	}
 	if sight.Description != nil {
-		for _, name := range a.turnRules(cfg, look, sight, rules, blind) {
+		for _, name := range a.turnRules(cfg, look, sight, rules, mayGoOn) {
 			behind = including(behind, name)
 		}
 	}
 	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	switch {
-	case (over || a.relieved()) && !blind && sight.CutOff == 0:
+	case (over || a.relieved()) && !mayGoOn && sight.CutOff == 0:
 		if e.GetClosedAt() == nil && !look.Upgrading {
 			a.endOutages(cfg, now)
 		}
@@ -263,10 +271,10 @@ func (a *Alert) follow(sight *Sight) {
 		a.Lull = max(a.Lull, wire.Time(e.GetBeganAt()).Sub(a.Ended)/time.Duration(rounds))
 	}
 	a.Round, a.Ended = e.GetRound(), max(a.Ended, wire.Time(e.GetClosedAt()))
-	a.spread(sight.Shards)
+	a.addShards(sight.Shards)
 }
 
-func (a *Alert) spread(shards []int) {
+func (a *Alert) addShards(shards []int) {
 	a.Shards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Shards, shards))))
 }
 
@@ -316,6 +324,9 @@ func (a *Alert) hold(cfg Config) time.Duration {
 // widen adds the rules that match now, and announces the alert to the webhooks that they bring in.
 // It returns those that knew of the alert already, and must hear of a further rule.
 func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *api.Description) (behind []string) {
+	if a.Spread != nil {
+		cfg.Receivers = nil
+	}
 	var newcomers []string
 	knew := slices.Clone(a.To)
 	for _, rule := range cfg.InForce() {
@@ -396,6 +407,9 @@ func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, 
 		for _, s := range blamed(e) {
 			a.Told.Hops = including(a.Told.Hops, s.GetAddress())
 		}
+	}
+	if whole := s.whole(a); whole != nil && kind != api.NoticeKind_NOTICE_KIND_CLOSED {
+		s.tell(cfg, now, whole, api.NoticeKind_NOTICE_KIND_UPDATED, whole.To)
 	}
 	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: m.GetSummary(), Url: a.Link(cfg), Alert: m}, fmt.Sprint("event-", a.ID), to)
 }

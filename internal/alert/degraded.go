@@ -16,11 +16,12 @@ import (
 // Degraded is the alert about one degradation of a link.
 type Degraded struct {
 	Message Stored[*api.Degradation] `cbor:"1,keyasint"`
-	// Closed, To, Hearing and Postings are as in Alert.
+	// The rest is as in Alert.
 	Closed   route.Time         `cbor:"2,keyasint,omitempty"`
 	To       []string           `cbor:"3,keyasint,omitempty"`
 	Hearing  Hearing            `cbor:"4,keyasint,omitempty"`
 	Postings map[string]Posting `cbor:"5,keyasint,omitempty"`
+	Resolved []string           `cbor:"6,keyasint,omitempty"`
 }
 
 // Opened returns when a rule first matched.
@@ -76,7 +77,7 @@ func (s *State) FollowDegradations(cfg Config, now, minute route.Time, sights []
 			d.EndedAt, d.Summary = wire.Stamp(now), "Ended: "+d.GetSummary()
 			s.followDegradation(cfg, now, a, d)
 		}
-		old := a.Closed != 0 && now.Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() || s.triedEnough(a.Closed))
+		old := a.Closed != 0 && now.Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() && len(unresolved(a.Closed, a.Postings, a.Resolved)) == 0 || s.triedEnough(a.Closed))
 		if old {
 			s.letGo(cfg, now, a.Hearing, &api.Notice{At: wire.Stamp(a.Opened()), Degradation: a.Message.Is})
 		}

@@ -20,6 +20,9 @@ type Posting struct {
 }
 
 func (a *Alert) notePostings(cfg Config, look *Look) {
+	if a.Spread != nil {
+		cfg.Receivers = nil
+	}
 	known := maps.Clone(a.Postings)
 	a.Postings = cfg.postings(a.Postings, cfg.InForce(), a.Rules, map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)})
 	for rule, p := range a.Postings {

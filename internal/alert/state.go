@@ -127,7 +127,9 @@ func (s *State) List(now route.Time) *api.ListAlertsResponse {
 		res.PartialSince = wire.Stamp(s.Through)
 	}
 	for _, a := range slices.Backward(s.Alerts) {
-		res.Alerts = append(res.Alerts, s.Message(a))
+		if a.Spread == nil {
+			res.Alerts = append(res.Alerts, s.Message(a))
+		}
 	}
 	for _, a := range slices.Backward(s.Degraded) {
 		res.Degraded = append(res.Degraded, a.Message.Is)
@@ -163,6 +165,11 @@ func (s *State) backlogs() (all []*api.Backlog) {
 			}
 		}
 	}
+	firing := func(names []string, h Hearing, closed route.Time) {
+		for _, name := range slices.DeleteFunc(names, h.Owed) {
+			owe(name, closed)
+		}
+	}
 	for _, l := range s.Outbox {
 		for _, name := range l.To {
 			owe(name, wire.Time(l.Notice.Is.GetAt()))
@@ -170,9 +177,11 @@ func (s *State) backlogs() (all []*api.Backlog) {
 	}
 	for _, a := range s.Alerts {
 		unheard(a.Hearing, a.Opened)
+		firing(unresolved(a.Closed, a.Postings, a.Resolved), a.Hearing, a.Closed)
 	}
 	for _, a := range s.Degraded {
 		unheard(a.Hearing, a.Opened())
+		firing(unresolved(a.Closed, a.Postings, a.Resolved), a.Hearing, a.Closed)
 	}
 	for _, w := range s.Windows {
 		unheard(w.Hearing, w.Raised)

@@ -203,6 +203,7 @@ func (s *State) NeedsShifts(sight *Sight) bool {
 func (s *State) Message(a *Alert) *api.Alert {
 	const most = 5
 	m, e := a.Message(), a.Description.Is.GetEvent()
+	s.addParts(m, a)
 	var names []string
 	for _, w := range s.Windows {
 		if w.spans(wire.Time(e.GetBeganAt())) && !w.has(e) && len(names) < most {

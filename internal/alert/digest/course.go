@@ -127,6 +127,7 @@ func (m *move) witness(t route.Trail) {
 			continue
 		case reach == route.Short:
 			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
+			m.cut = &stay.Route
 			m.astray = stay.Route.Last().Answers() && !m.usual.Crosses(stay.Route.Last())
 		case len(route.Diff(m.usual, stay.Route)) == 0:
 			now = home

@@ -62,7 +62,9 @@ type move struct {
 	// The rest is set by Follow. seen is what its own probes found, and lostHop where they first found it cut off.
 	seen, course []turn
 	lostHop      route.Addr
-	holds        []Stretch
+	// cut is the last of its traces to stop short.
+	cut   *route.Route
+	holds []Stretch
 	// traced is the time of its last trace, and astray says that the last to be cut short ended off its usual route.
 	traced route.Time
 	astray bool

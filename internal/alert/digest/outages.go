@@ -1,6 +1,8 @@
 package digest
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -69,4 +71,23 @@ func (s Sample) AtMost() (_ Sample, healed bool) {
 		healed = healed || m.healed || m.outage && m.removed()
 	}
 	return s, healed
+}
+
+// Breaks counts the unreachable paths that were traced so, by the hop after which they vanish. Any other end counts under "".
+func (s Sample) Breaks() map[string]int {
+	breaks := map[string]int{}
+	for i, m := range s {
+		if !s.IsCutOff(i) || m.cut == nil && m.basis != traced {
+			continue
+		}
+		switch r := cmp.Or(m.cut, &m.new.Route); {
+		case r.Stop != route.Dark || !r.Last().Answers():
+			breaks[""]++
+		case r.Last().Local():
+			breaks[fmt.Sprint(r.Last(), " at ", m.vp)]++
+		default:
+			breaks[r.Last().String()]++
+		}
+	}
+	return breaks
 }

@@ -29,14 +29,6 @@ func witnessesOf(sample digest.Sample, paths []*api.Path, unreachable uint32) al
 	return alert.Witnesses{}.With(w)
 }
 
-func (l *looking) noteWitnesses(rule alert.Rule, e *api.Event, w alert.Witnesses) {
-	s := l.sight(e)
-	if s.Witnesses == nil {
-		s.Witnesses = map[string]alert.Witnesses{}
-	}
-	s.Witnesses[rule.Name] = w
-}
-
 // lostAndAway reports whether an event has lost paths that may still matter to some rules.
 func (l *looking) lostAndAway(e *api.Event, rules []string) (away bool, err error) {
 	if e.GetTally().GetShardsLost() == 0 {

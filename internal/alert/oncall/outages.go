@@ -21,6 +21,7 @@ type harm struct {
 	// calm says that too few of its paths can still be cut off, and onDetour that a break of their detour matches by itself during a window.
 	calm, onDetour bool
 	witnesses      alert.Witnesses
+	breaks         alert.Breaks
 }
 
 func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, error) {
@@ -44,6 +45,7 @@ func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, err
 			healed = healed || oneIn(e, sampleSize) > 1 // a few that have found a detour are in no sample
 			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
 		}
+		h.breaks = sample.Breaks()
 		if sample.AtWorst(); rule.MinUnreachable > 0 {
 			h.witnesses = witnessesOf(sample, paths, measure(sample).Unreachable)
 		}
@@ -101,4 +103,15 @@ func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
 	}
 	// An answer is forgotten at the first look that does not ask for it.
 	s.Calm[rule.Name], _ = remember(l, about(e, calmSince, rule.Name), math.MaxInt64, func() (route.Time, error) { return l.now, nil })
+}
+
+func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) {
+	s := l.sight(e)
+	if s.Witnesses == nil {
+		s.Witnesses, s.Breaks = map[string]alert.Witnesses{}, alert.Breaks{}
+	}
+	s.Witnesses[rule.Name] = h.witnesses
+	for hop, n := range h.breaks {
+		s.Breaks[hop] = max(s.Breaks[hop], n)
+	}
 }

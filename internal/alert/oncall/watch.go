@@ -308,7 +308,7 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 		l.noteCalm(rule, e)
 	}
 	if x.OnDetour = h.onDetour; len(h.witnesses.Paths) > 0 {
-		l.noteWitnesses(rule, e, h.witnesses)
+		l.noteOutage(rule, e, h)
 	}
 	return x, nil
 }

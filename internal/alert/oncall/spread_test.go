@@ -1,0 +1,87 @@
+package oncall
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// drop has a router take ten paths' packets without a word, in an event of their own. An open event stays beside it.
+func (s *scene) drop(router, next int) {
+	if s.event != nil {
+		s.earlier, s.earlierPaths, s.event, s.paths = s.event, s.paths, nil, nil
+	}
+	dark := s.way(1, router)
+	dark.Stop = api.Stop_STOP_DARK
+	s.move("ams", 10, s.way(1, router, next, 99), dark)
+	for i, p := range s.paths {
+		p.Destination = fmt.Sprintf("240.0.%d.%d", next, i)
+	}
+	s.event.Id += s.earlier.GetId()
+}
+
+// twoEvents is a scene that lists its earlier event too.
+type twoEvents struct{ *scene }
+
+func (s twoEvents) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	res, err := s.scene.ListEvents(ctx, req)
+	if s.earlier != nil {
+		first, _ := s.GetEvent(ctx, &api.GetEventRequest{Id: s.earlier.GetId()})
+		res.Events = append(res.Events, first.GetEvent())
+	}
+	return res, err
+}
+
+func (s twoEvents) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	res, err := s.scene.ListPaths(ctx, req)
+	if req.GetEventId() == 0 {
+		res.Paths = append(res.Paths, s.earlierPaths...)
+	}
+	return res, err
+}
+
+func secondHole(t *testing.T, router int, rules ...alert.Rule) *scene {
+	s := newScene(t, rules...)
+	s.watcher.host = twoEvents{s}
+	s.drop(2, 3)
+	s.run(time.Minute)
+	s.drop(router, 4)
+	s.run(2 * alert.DefaultWait)
+	return s
+}
+
+func TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart(t *testing.T) {
+	s := secondHole(t, 2, cut)
+	if summary := s.expect("opened updated")[1].GetSummary(); !strings.Contains(summary, "Event 2: 10 paths unreachable") {
+		t.Errorf("the update says: %s", summary)
+	}
+	s.mend(s.earlierPaths)
+	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
+	s.run(2 * alert.DefaultHold)
+	s.expect("opened updated")
+	s.mend(s.paths)
+	s.end(undone)
+	s.run(2 * alert.DefaultHold)
+	s.expect("opened updated closed")
+	if listed := s.state().List(s.now).GetAlerts(); len(listed) != 1 {
+		t.Errorf("%d alerts are listed", len(listed))
+	}
+}
+
+func TestAHoleAtAnotherRouterPagesByItself(t *testing.T) {
+	secondHole(t, 5, cut).expect("opened opened")
+}
+
+func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
+	s := secondHole(t, 2, cut, alert.Rule{Name: "large", MinUnreachable: 15})
+	s.expect("opened updated")
+	s.move("fra", 10, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
+	s.run(2 * describeEvery)
+	s.expect("opened updated opened")
+}
