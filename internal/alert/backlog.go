@@ -64,7 +64,7 @@ func (s *State) abandonLetters(cfg Config, now route.Time) (abandoned []*Letter)
 func (s *State) forgetAlerts(cfg Config, now route.Time) {
 	overdue, forgotten := 0, map[*Alert]bool{}
 	for _, a := range slices.Backward(s.Alerts) {
-		owed := a.Hearing.owedToAny() || len(unresolved(a.Closed, a.Postings, a.Resolved)) > 0
+		owed := a.Hearing.owedToAny() || len(a.Unresolved) > 0
 		// An event that is to be judged again would raise a second alert if its first were forgotten.
 		if a.Closed == 0 || cmp.Or(s.Whole, s.Through).Sub(a.Closed) <= keepAlerts || owed && !s.triedEnough(a.Closed) {
 			continue

@@ -56,8 +56,8 @@ type Alert struct {
 	Witnesses map[string]Witnesses `cbor:"17,keyasint,omitempty"`
 	// Spread is set while it is told only as part of another alert. It begins at cluster version 2.
 	Spread *Spread `cbor:"18,keyasint,omitempty"`
-	// Resolved are the Alertmanagers that have accepted its closing.
-	Resolved []string `cbor:"19,keyasint,omitempty"`
+	// Unresolved are the Alertmanagers that have yet to accept its closing. It fires there for days if they never do.
+	Unresolved []string `cbor:"19,keyasint,omitempty"`
 }
 
 type told struct {
@@ -343,7 +343,7 @@ func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *a
 			}
 			for _, name := range cfg.alertmanagers() {
 				if rule.Tells(name) {
-					a.Hearing.owe(name)
+					a.owe(name, now)
 				}
 			}
 		}
@@ -395,7 +395,7 @@ func blamed(e *api.Event) []*api.Suspect {
 }
 
 func (s *State) close(cfg Config, now route.Time, a *Alert) {
-	a.Closed, a.Witnesses = now, nil
+	a.Closed, a.Witnesses, a.Unresolved = now, nil, postedTo(a.Postings)
 	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
 }
 

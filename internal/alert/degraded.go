@@ -17,11 +17,11 @@ import (
 type Degraded struct {
 	Message Stored[*api.Degradation] `cbor:"1,keyasint"`
 	// The rest is as in Alert.
-	Closed   route.Time         `cbor:"2,keyasint,omitempty"`
-	To       []string           `cbor:"3,keyasint,omitempty"`
-	Hearing  Hearing            `cbor:"4,keyasint,omitempty"`
-	Postings map[string]Posting `cbor:"5,keyasint,omitempty"`
-	Resolved []string           `cbor:"6,keyasint,omitempty"`
+	Closed     route.Time         `cbor:"2,keyasint,omitempty"`
+	To         []string           `cbor:"3,keyasint,omitempty"`
+	Hearing    Hearing            `cbor:"4,keyasint,omitempty"`
+	Postings   map[string]Posting `cbor:"5,keyasint,omitempty"`
+	Unresolved []string           `cbor:"6,keyasint,omitempty"`
 }
 
 // Opened returns when a rule first matched.
@@ -77,7 +77,7 @@ func (s *State) FollowDegradations(cfg Config, now, minute route.Time, sights []
 			d.EndedAt, d.Summary = wire.Stamp(now), "Ended: "+d.GetSummary()
 			s.followDegradation(cfg, now, a, d)
 		}
-		old := a.Closed != 0 && now.Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() && len(unresolved(a.Closed, a.Postings, a.Resolved)) == 0 || s.triedEnough(a.Closed))
+		old := a.Closed != 0 && now.Sub(a.Closed) > keepAlerts && (!a.Hearing.owedToAny() && len(a.Unresolved) == 0 || s.triedEnough(a.Closed))
 		if old {
 			s.letGo(cfg, now, a.Hearing, &api.Notice{At: wire.Stamp(a.Opened()), Degradation: a.Message.Is})
 		}
@@ -108,6 +108,7 @@ func (s *State) followDegradation(cfg Config, now route.Time, a *Degraded, seen 
 	kind := api.NoticeKind_NOTICE_KIND_DEGRADED
 	if d.GetEndedAt() != nil {
 		a.Closed, kind, news = now, api.NoticeKind_NOTICE_KIND_DEGRADATION_ENDED, a.To
+		a.Unresolved = postedTo(a.Postings)
 	}
 	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: d.GetSummary(), Url: a.Link(cfg), Degradation: proto.CloneOf(d)}, "link-"+d.GetId(), news)
 }

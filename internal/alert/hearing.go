@@ -63,30 +63,18 @@ func (h Hearing) accept(receiver string, opened, closed, at route.Time) {
 	}
 }
 
-// unresolved returns the Alertmanagers that have yet to accept an alert's closing. It fires there for days if they never do.
-func unresolved(closed route.Time, postings map[string]Posting, resolved []string) (names []string) {
-	for _, p := range postings {
-		for _, name := range p.To {
-			if closed != 0 && !slices.Contains(resolved, name) {
-				names = including(names, name)
-			}
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
 // Posted notes that an Alertmanager has accepted all that an earlier state held for it at a time.
 func (s *State) Posted(receiver string, earlier *State, at route.Time) {
 	if n := earlier.Missed(receiver); n != nil {
 		s.Accepted(receiver, n.GetId())
 	}
+	isIt := func(name string) bool { return name == receiver }
 	for _, old := range earlier.Alerts {
 		for _, a := range s.Alerts {
 			if a.ID == old.ID && a.Opened == old.Opened && len(a.Rules) == len(old.Rules) {
 				a.Hearing.accept(receiver, a.Opened, old.Closed, at)
-				if slices.Contains(unresolved(old.Closed, old.Postings, old.Resolved), receiver) {
-					a.Resolved = including(a.Resolved, receiver)
+				if old.Closed != 0 {
+					a.Unresolved = slices.DeleteFunc(a.Unresolved, isIt)
 				}
 			}
 		}
@@ -95,8 +83,8 @@ func (s *State) Posted(receiver string, earlier *State, at route.Time) {
 		for _, a := range s.Degraded {
 			if was, is := old.Message.Is, a.Message.Is; is.GetId() == was.GetId() && len(is.GetRules()) == len(was.GetRules()) {
 				a.Hearing.accept(receiver, a.Opened(), old.Closed, at)
-				if slices.Contains(unresolved(old.Closed, old.Postings, old.Resolved), receiver) {
-					a.Resolved = including(a.Resolved, receiver)
+				if old.Closed != 0 {
+					a.Unresolved = slices.DeleteFunc(a.Unresolved, isIt)
 				}
 			}
 		}

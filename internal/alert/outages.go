@@ -2,6 +2,7 @@ package alert
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,9 +60,9 @@ func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []strin
 		case fired && p.Ended == 0 && calm && !look.Upgrading && !mayGoOn && sight.CutOff == 0 && a.held(cfg, look, since):
 			p.Ended = look.At
 		case p.Ended != 0 && slices.Contains(matching, rule.Name):
-			p.Ended = 0 // From stays, so that a mere update keeps no other event from paging
+			p.Ended, p.Past = 0, nil // From stays, so that a mere update keeps no other event from paging
 			for _, name := range p.To {
-				a.Hearing.owe(name)
+				a.owe(name, look.At)
 			}
 		default:
 			continue
@@ -70,7 +71,27 @@ func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []strin
 		a.describe(sight.Description)
 		to = append(to, slices.DeleteFunc(slices.Clone(a.To), func(name string) bool { return !rule.Tells(name) })...)
 	}
+	a.endRenamed(cfg, look.At)
 	return to
+}
+
+// endRenamed ends the rules that are no longer in force once the alert's rules on outages have, since any of those may be it.
+func (a *Alert) endRenamed(cfg Config, now route.Time) {
+	gone, ended := maps.Clone(a.Postings), false
+	for _, rule := range cfg.InForce() {
+		if rule.MinUnreachable > 0 && slices.Contains(a.Rules, rule.Name) {
+			if ended = gone[rule.Name].Ended != 0; !ended {
+				return
+			}
+		}
+		delete(gone, rule.Name)
+	}
+	for name, p := range gone {
+		if ended && p.Ended == 0 {
+			p.Ended = now
+			a.Postings[name] = p
+		}
+	}
 }
 
 // endOutages lets a round whose alert closes page for its next outage.

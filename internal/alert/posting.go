@@ -17,6 +17,28 @@ type Posting struct {
 	// From is when a rule on events first matched, and Ended when it ceased to while its round went on. Both begin at cluster version 2.
 	From  route.Time `cbor:"3,keyasint,omitempty"`
 	Ended route.Time `cbor:"4,keyasint,omitempty"`
+	// Past are the Alertmanagers to which it had ended before they were owed word of another rule.
+	Past []string `cbor:"5,keyasint,omitempty"`
+}
+
+// owe has an Alertmanager hear of a rule that has come to fire. Those that have ended there must not fire with it.
+func (a *Alert) owe(receiver string, now route.Time) {
+	for rule, p := range a.Postings {
+		if p.Ended != 0 && a.End(rule, receiver, now) <= now {
+			p.Past = including(p.Past, receiver)
+			a.Postings[rule] = p
+		}
+	}
+	a.Hearing.owe(receiver)
+}
+
+// End returns when an Alertmanager should take a rule's alert to have ended, or zero.
+func (a *Alert) End(rule, receiver string, now route.Time) route.Time {
+	p := a.Postings[rule]
+	if slices.Contains(p.Past, receiver) {
+		return p.Ended
+	}
+	return a.Hearing.End(receiver, cmp.Or(p.Ended, a.Closed), now)
 }
 
 func (a *Alert) notePostings(cfg Config, look *Look) {
@@ -56,4 +78,12 @@ func (c Config) postings(postings map[string]Posting, rules []Rule, matched []st
 		postings[rule.Name] = p
 	}
 	return postings
+}
+
+func postedTo(postings map[string]Posting) (names []string) {
+	for _, p := range postings {
+		names = append(names, p.To...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

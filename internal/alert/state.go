@@ -166,7 +166,7 @@ func (s *State) backlogs() (all []*api.Backlog) {
 		}
 	}
 	firing := func(names []string, h Hearing, closed route.Time) {
-		for _, name := range slices.DeleteFunc(names, h.Owed) {
+		for _, name := range slices.DeleteFunc(slices.Clone(names), h.Owed) {
 			owe(name, closed)
 		}
 	}
@@ -177,11 +177,11 @@ func (s *State) backlogs() (all []*api.Backlog) {
 	}
 	for _, a := range s.Alerts {
 		unheard(a.Hearing, a.Opened)
-		firing(unresolved(a.Closed, a.Postings, a.Resolved), a.Hearing, a.Closed)
+		firing(a.Unresolved, a.Hearing, a.Closed)
 	}
 	for _, a := range s.Degraded {
 		unheard(a.Hearing, a.Opened())
-		firing(unresolved(a.Closed, a.Postings, a.Resolved), a.Hearing, a.Closed)
+		firing(a.Unresolved, a.Hearing, a.Closed)
 	}
 	for _, w := range s.Windows {
 		unheard(w.Hearing, w.Raised)

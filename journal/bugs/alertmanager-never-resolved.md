@@ -6,10 +6,10 @@
 
 **Cause.** Only openings were owed, and a closed alert was forgotten after an hour. That did no harm while alerts were valid for minutes.
 
-**Fix.** An alert notes the Alertmanagers that have accepted its closing. It is owed to the others, and kept, until it would have expired there. Alerts on degraded links had the same fault.
+**Fix.** An alert notes the Alertmanagers that have yet to accept its closing. It is owed to them, and kept, until it would have expired there. Alerts on degraded links had the same fault.
 
 **Test.** `TestAnAlertIsKeptUntilAnAlertmanagerHasItsClosing`.
 
-**Cost.** One more write for each closing. A server of 0.3.0 drops the note, and the closing is then sent again.
+**Cost.** One more write for each closing. A server of 0.3.0 drops the note, if it leads meanwhile.
 
-**Attempts that failed.** None.
+**Attempts that failed.** Noting those that had accepted it made every closed alert of an earlier release owed again.

@@ -6,11 +6,13 @@
 
 **Cause.** The later paths make an event of their own, and alerts knew one outage in two events only by the paths that both had.
 
-**Fix.** If most of an event's traced dark paths vanish after a hop at which a firing alert's do, its alert is a part of that one (`alert/spread.go`).
+**Fix.** If most of an event's dark paths vanish after a hop at which a firing alert's do, its alert is a part of that one (`alert/spread.go`).
 It runs its usual course, but is not listed or sent. The first is updated at once, names it, and stays open until both are over.
 A part pages after all if it matches a further rule, comes to break elsewhere, or loses the first. Refusals and loops never join: two customers whose ports fail are refused by the same routers.
 
 **Options judged by reading.** Merging the events would have to reach over hours, and gives up each one's own start and end. Merely skipping the second event lets the alert close with its paths dark.
+
+**What failed.** Going by traced paths alone passed 2 runs of 3. In the third, probably, most of the first traces were of IPv6, which the first event lacked. With predicted routes too, it passed 5 of 5.
 
 **Test.** `TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart`, with two guards beside it, and the incident.
 

@@ -64,10 +64,10 @@ func (s Sample) Paths() map[route.VP][]route.Addr {
 func (s Sample) Follow(r Round) {
 	byName := map[Name]*move{}
 	var all []*move
-	for _, some := range []Sample{s, r.Others} {
+	for n, some := range []Sample{s, r.Others} {
 		for i := range some {
 			if name := (Name{some[i].vp, some[i].dest}); byName[name] == nil {
-				byName[name], all = &some[i], append(all, &some[i])
+				byName[name], all, some[i].other = &some[i], append(all, &some[i]), n > 0
 			}
 		}
 	}

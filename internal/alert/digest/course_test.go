@@ -112,6 +112,14 @@ func TestHarmHasACourseInTime(t *testing.T) {
 			}
 			s.add(20, dark, turn{5, dark})
 		}, 300, 100, 100},
+		"others had a detour all along": {func(s *story) {
+			s.add(10, rerouted, turn{5, dark}, turn{30, dark}, turn{60, rerouted})
+			s.add(22, rerouted, turn{90, rerouted})
+			s.add(10, rerouted, turn{2, rerouted})
+			s.add(22, rerouted, turn{90, rerouted})
+			s.add(6, rerouted, turn{2, rerouted})
+			s.add(30, rerouted)
+		}, 32, 0, 32},
 		"the break moves": {func(s *story) {
 			s.add(100, dark, turn{5, dark}, turn{65, dark})
 			s.hold(60, 180)

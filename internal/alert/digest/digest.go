@@ -58,6 +58,8 @@ type move struct {
 	// standsFor is set if it was read among those that were traced as cut off, and added if the even draw lacked it.
 	standsFor float64
 	added     bool
+	// other says that it is one of a Round's Others.
+	other bool
 
 	// The rest is set by Follow. seen is what its own probes found, and lostHop where they first found it cut off.
 	seen, course []turn
@@ -95,7 +97,7 @@ func Read(paths []*api.Path) (Sample, error) {
 			if m.new, err = wire.ParseTrace(p.GetNewRoute()); err != nil {
 				return nil, err
 			}
-			m.zones = route.Diff(m.old.Route, m.new.Route)
+			m.zones = route.Moves(m.old.Route, m.new.Route)
 		}
 		m.usual, m.proved = m.old.Route, wire.Time(p.GetProof().GetAt())
 		m.basis = m.basisOf(p)

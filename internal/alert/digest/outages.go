@@ -73,11 +73,11 @@ func (s Sample) AtMost() (_ Sample, healed bool) {
 	return s, healed
 }
 
-// Breaks counts the unreachable paths that were traced so, by the hop after which they vanish. Any other end counts under "".
+// Breaks counts the unreachable paths by the hop after which they vanish. Any other end counts under "".
 func (s Sample) Breaks() map[string]int {
 	breaks := map[string]int{}
 	for i, m := range s {
-		if !s.IsCutOff(i) || m.cut == nil && m.basis != traced {
+		if !s.IsCutOff(i) || m.cut == nil && !m.broken() {
 			continue
 		}
 		switch r := cmp.Or(m.cut, &m.new.Route); {

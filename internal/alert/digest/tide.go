@@ -2,6 +2,7 @@ package digest
 
 import (
 	"cmp"
+	"crypto/subtle"
 	"math"
 	"slices"
 	"time"
@@ -35,6 +36,11 @@ type tide struct {
 	// allDark says that many were probed, and nearly all first found cut off.
 	allDark bool
 	waves   []wave
+	// opening is the first whole wave, or nil. mixed says that some paths had its new lot before it,
+	// and early has, by destination, the sample's own paths that were seen by then.
+	opening *wave
+	mixed   bool
+	early   []*move
 }
 
 // tides are by the first hop that paths lost.
@@ -56,6 +62,7 @@ func tidesOf(all []*move) tides {
 		t.findWaves()
 		t.findBeginning()
 		t.findAllDark()
+		t.findOpening()
 	}
 	return ts
 }
@@ -166,7 +173,7 @@ func (t *tide) carry(m *move, began route.Time) []turn {
 	} else if len(seen) > 0 {
 		first = seen[0]
 	}
-	course := []turn{{began, t.start(first)}}
+	course := []turn{{began, t.start(m, first)}}
 	since := began
 	pass := func(next turn, certain bool) {
 		now := func() lot { return course[len(course)-1].lot }
@@ -206,12 +213,48 @@ func (t *tide) overtakes(m *move) bool {
 }
 
 // start returns the lot with which a path began, given the first that it is known to have had.
-func (t *tide) start(first turn) lot {
+func (t *tide) start(m *move, first turn) lot {
 	if t.beganDark && first.lot != home {
 		return dark
 	}
-	if i := slices.IndexFunc(t.waves, func(w wave) bool { return w.whole }); i >= 0 && t.waves[i].to == first.lot && t.waves[i].at.Add(-traceLag) <= first.at {
-		return t.waves[i].from
+	if w := t.opening; w != nil && w.to == first.lot && w.at.Add(-traceLag) <= first.at && (!t.mixed || t.beganNear(m.dest) == w.from) {
+		return w.from
 	}
 	return first.lot
+}
+
+func (t *tide) findOpening() {
+	i := slices.IndexFunc(t.waves, func(w wave) bool { return w.whole })
+	if i < 0 {
+		return
+	}
+	t.opening = &t.waves[i]
+	already := 0
+	for _, m := range t.fellows {
+		first := m.seen[0]
+		if first.lot == unknown || first.at >= t.opening.at.Add(-traceLag) {
+			continue
+		}
+		if first.lot == t.opening.to {
+			already++
+		}
+		if !m.other {
+			t.early = append(t.early, m)
+		}
+	}
+	t.mixed = already >= leastFellows
+	slices.SortStableFunc(t.early, func(a, b *move) int { return a.dest.Compare(b.dest) })
+}
+
+// beganNear returns the first lot of the early path whose destination shares the longest prefix with one.
+func (t *tide) beganNear(dest route.Addr) lot {
+	if len(t.early) == 0 {
+		return unknown
+	}
+	apart := func(m *move) (bits route.Addr) {
+		subtle.XORBytes(bits[:], m.dest[:], dest[:])
+		return bits
+	}
+	i, _ := slices.BinarySearchFunc(t.early, dest, func(m *move, dest route.Addr) int { return m.dest.Compare(dest) })
+	return slices.MinFunc(t.early[max(i-1, 0):min(i+1, len(t.early))], func(a, b *move) int { return apart(a).Compare(apart(b)) }).seen[0].lot
 }

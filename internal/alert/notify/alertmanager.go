@@ -57,8 +57,8 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 			}
 			// To Alertmanager an empty label is none, so it must be no part of how we know an alert there.
 			maps.DeleteFunc(p.Labels, func(_, value string) bool { return value == "" })
-			if ended := cmp.Or(a.Postings[rule].Ended, a.Closed); ended != 0 {
-				p.EndsAt = a.Hearing.End(r.Name, ended, now).Std()
+			if ended := a.End(rule, r.Name, now); ended != 0 {
+				p.EndsAt = ended.Std()
 			}
 			// A slow flap's alerts are one to Alertmanager, and the end of the first must not resolve the second.
 			out = append(slices.DeleteFunc(out, func(earlier Posted) bool { return maps.Equal(earlier.Labels, p.Labels) }), p)
