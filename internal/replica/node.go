@@ -393,6 +393,14 @@ func (n *Node) FirstShards() int { return n.roster.Load().FirstShards() }
 // Losses returns the latest accepted loss of each shard that has had one. It covers all that the catalog here has applied, and is read-only.
 func (n *Node) Losses() []roster.Loss { return n.roster.Load().Losses }
 
+// Names returns those of the cluster's members.
+func (n *Node) Names() (names []string) {
+	for _, s := range n.roster.Load().Servers {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
 	s := Status{Name: n.cfg.Name, Advice: "This server is stopping.", Groups: core.WaitingGroups(n.Shards())}

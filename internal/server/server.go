@@ -153,7 +153,7 @@ func (s *Server) routes() {
 	s.mux.HandleFunc("GET "+gate.ProfilesPath+"profile", pprof.Profile)
 	s.mux.HandleFunc("GET "+gate.ProfilesPath+"trace", pprof.Trace)
 	s.mux.Handle(replica.Path, s.replicas.node.Handler())
-	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), s.gate.OwnOnly(s.sync)))
+	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), s.gate.OwnOnly(s.serveProber)))
 	// Every call between servers has its protocol's version in its path.
 	for _, path := range []string{"/replica/", "/peer/"} {
 		s.mux.Handle(path, health(func(context.Context) error {

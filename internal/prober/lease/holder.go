@@ -7,7 +7,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// MaxAnchorDelay is the slowest round trip from which a prober first sets its clock, and so the most it can lag.
+// MaxAnchorDelay is the slowest round trip from which alone a prober first sets its clock. A slower one needs a second reply.
 const MaxAnchorDelay = time.Second
 
 // MaxAhead is how far past the cluster's clock a prober's may be, and still be taken for the same.
@@ -32,6 +32,9 @@ type Holder struct {
 	offset   time.Duration
 	anchored bool
 	shown    route.Time
+	// slow is the epoch that a slow reply offered, and slowOffset the least offset that this proved.
+	slow       probe.Epoch
+	slowOffset time.Duration
 }
 
 // NewHolder starts without a lease. limit is the prober's own cap on probes a second, or zero.
@@ -63,10 +66,13 @@ func (h *Holder) Accept(now Mono, r *probe.SyncReply) bool {
 	case r.Epoch < h.epoch, r.Epoch == h.epoch && r.Term < h.term:
 		return false
 	case r.Epoch > h.epoch:
-		if now-h.asked > MaxAnchorDelay {
+		// The clock lags by the time that the reply took to come back. A slow call has mostly waited for a disk, before that.
+		if now-h.asked > MaxAnchorDelay && r.Epoch != h.slow {
+			h.slow, h.slowOffset = r.Epoch, r.Now.Sub(0)-now
 			return false
 		}
-		h.epoch, h.from, h.anchored = r.Epoch, now+Quiet, false
+		h.epoch, h.from = r.Epoch, now+Quiet
+		h.offset, h.anchored = h.slowOffset, r.Epoch == h.slow
 		h.policy = probe.Policy{}
 		if h.shown.Sub(r.Now) > MaxAhead { // that was another cluster's time, as before a restore
 			h.shown = 0

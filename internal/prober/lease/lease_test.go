@@ -193,6 +193,25 @@ func TestSlowAnchorIsRefused(t *testing.T) {
 	}
 }
 
+func TestAProberWhoseEveryCallIsSlowGetsALease(t *testing.T) {
+	for _, back := range [][]time.Duration{{0, 2 * time.Second}, {2 * time.Second, 0}} {
+		w := newWorld()
+		p := w.launch("a")
+		var exact Mono
+		for _, returning := range back {
+			call := p.Request(w.now)
+			w.now += 2*time.Second - returning
+			reply := w.serve(call)
+			exact = reply.Now.Sub(0) - w.now
+			w.now += returning
+			p.Accept(w.now, &reply)
+		}
+		if p.MaySend(w.now) || !p.MaySend(w.now+Quiet) || p.Now(w.now).Sub(0) != w.now+exact {
+			t.Errorf("after replies that took %v, it holds %v and its clock is off by %v", back, p.Held(w.now), p.Now(w.now).Sub(0)-w.now-exact)
+		}
+	}
+}
+
 func TestProberClockFollowsTheLeadersDespiteDrift(t *testing.T) {
 	for _, rate := range []float64{0.99, 1.01} {
 		w := newWorld()

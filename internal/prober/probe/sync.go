@@ -103,6 +103,10 @@ type SyncRequest struct {
 	Lapsed bool `cbor:"44,keyasint,omitempty"`
 	// Severed is the IP version over which the site is cut off, while the other works.
 	Severed IPVersions `cbor:"45,keyasint,omitempty"`
+	// Unreached are the servers that have given it no answer for longer than an election takes. If one leads, the call is passed on.
+	Unreached []string `cbor:"46,keyasint,omitempty"`
+	// WantServers asks for SyncReply.Servers.
+	WantServers bool `cbor:"47,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.
@@ -163,6 +167,10 @@ type SyncReply struct {
 	PolicyOutdated bool `cbor:"13,keyasint,omitempty"`
 	// WantRemembered asks for a page of what the prober remembers. Such a reply says nothing else.
 	WantRemembered int `cbor:"40,keyasint,omitempty"`
+	// RelayedTo names the leader, if another server passed the call on.
+	RelayedTo string `cbor:"41,keyasint,omitempty"`
+	// Servers names the cluster's members.
+	Servers []string `cbor:"42,keyasint,omitempty"`
 }
 
 // IPVersions is a set of IP versions.

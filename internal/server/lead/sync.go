@@ -168,7 +168,7 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	if call.Now != 0 && call.Term == l.cfg.Term {
 		heard := shard.Heard{VP: call.VP, At: min(call.Now, e.Now), Doing: l.doing(call)}
 		if l.state.Follows(roster.SecondVersion) {
-			heard.Severed = call.Severed
+			heard.Severed, heard.Sourceless = call.Severed, l.sourceless(call)
 		}
 		e.Heard = append(e.Heard, heard)
 	}
@@ -199,7 +199,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if p.oneOffs.observe(call.Batches); call.Call < p.call {
 		return r, false
 	}
-	p.Limit, p.Sent, p.About, p.Problem = call.Limit, call.Sent, call.About, cmp.Or(call.Problem, call.Warning)
+	p.Limit, p.Sent, p.About, p.Problem = call.Limit, call.Sent, call.About, cmp.Or(call.Problem, call.Warning, noSource[l.sourceless(call)])
 	if policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
 		p.Excused = now.Time
 	}

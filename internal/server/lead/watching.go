@@ -70,3 +70,24 @@ func (l *Leader) unwatched(vp *shard.VantagePoint) (versions probe.IPVersions) {
 	}
 	return versions
 }
+
+// sourceless returns the IP version, if any, over which a vantage point has routes to watch but its prober has no address. The tray must be locked.
+func (l *Leader) sourceless(call *probe.SyncRequest) probe.IPVersions {
+	vp := l.state.VP(call.VP)
+	if vp == nil || call.About.V4.Answers() == call.About.V6.Answers() { // one that names neither is not bound to an address
+		return 0
+	}
+	version, dests := probe.IPv4, &l.tray.excluded.allowed[0]
+	if call.About.V4.Answers() {
+		version, dests = probe.IPv6, &l.tray.excluded.allowed[1]
+	}
+	if dests.AndCardinality(vp.Routes.Tracked()) == dests.AndCardinality(vp.Routes.Unrouted()) {
+		return 0
+	}
+	return version
+}
+
+var noSource = map[probe.IPVersions]string{
+	probe.IPv4: "it has no IPv4 source address, so its IPv4 paths are not watched",
+	probe.IPv6: "it has no IPv6 source address, so its IPv6 paths are not watched",
+}

@@ -40,12 +40,16 @@ type Prober struct {
 	// silent is the last server that gave no answer at all. It is not tried again unless another names it, or a call succeeds.
 	silent string
 	// took is how long the last reply took.
-	took time.Duration
+	took      time.Duration
+	unreached unreached
+	// members are as a server last named them. They may have replaced the configured servers.
+	members []string
+	listed  time.Time
 }
 
 // NewProber starts with the first of servers, of which there must be at least one.
 func NewProber(servers []string, n *Net) *Prober {
-	return &Prober{net: n, servers: servers, server: servers[0]}
+	return &Prober{net: n, servers: servers, server: servers[0], unreached: unreached{servers: map[string]failures{}}}
 }
 
 // Sync makes one attempt. After an error, the next one goes to the leader that was named, or else the next server.
@@ -55,18 +59,28 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	silence := time.AfterFunc(syncTimeout, func() { giveUp(context.DeadlineExceeded) })
 	defer silence.Stop()
 	asked, vp, began := p.server, req.VP, time.Now()
+	unreached := p.unreached.lasting(relayAfter)
+	req.Unreached, req.WantServers = unreached, time.Since(p.listed) >= retryEvery
+	neighbours := p.neighbours(asked)
 	// A leader that is known to be slow is not doubted for being so again, until it could have been replaced.
 	doubt := time.AfterFunc(min(max(doubtAfter, 2*p.took), doubtAtLast), func() {
 		leader := asked
 		for leader == asked && ctx.Err() == nil {
-			leader = p.poll(ctx, asked, vp)
+			leader = p.poll(ctx, asked, neighbours, unreached, vp)
 		}
 		giveUp(NotLeader(leader))
 	})
 	defer doubt.Stop()
 	reply, err := Sync.Call(onProgress(ctx, func() { silence.Reset(syncTimeout) }), p.net, asked, req)
+	p.unreached.note(asked, began, err == nil || connect.IsWireError(err))
 	if p.took = 0; err == nil {
 		p.took, p.silent = time.Since(began), ""
+		if reply.Servers != nil {
+			p.members, p.listed = reply.Servers, began
+		}
+		if reply.RelayedTo != "" {
+			p.unreached.retry(ctx, p.net, reply.RelayedTo, vp)
+		}
 		return reply, nil
 	}
 	if ctx.Err() != nil {
@@ -91,11 +105,11 @@ func (p *Prober) neighbours(server string) []string {
 // poll asks the neighbours who leads, and returns "" if those that answer know of nobody. It takes doubtAfter unless the
 // leader has changed. A timeout alone cannot tell a paused leader from a busy one, and giving up on a busy one
 // loses its reply and sends it the same results again. So silence is no reason to.
-func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) string {
+func (p *Prober) poll(ctx context.Context, leader string, neighbours, unreached []string, vp route.VP) string {
 	round, cancel := context.WithTimeout(ctx, doubtAfter)
 	defer cancel()
 	answers := make(chan string, polled)
-	for _, server := range p.neighbours(leader) {
+	for _, server := range neighbours {
 		go func() {
 			if name, err := Leader.Call(round, p.net, server, &vp); err == nil {
 				answers <- *name
@@ -105,6 +119,9 @@ func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) string {
 	for answered, confirmed := false, false; ; {
 		select {
 		case named := <-answers:
+			if slices.Contains(unreached, named) {
+				named = leader // which passes the call on
+			}
 			if named != leader && named != "" {
 				return named
 			}
@@ -118,8 +135,16 @@ func (p *Prober) poll(ctx context.Context, leader string, vp route.VP) string {
 	}
 }
 
-// after takes the configured servers in turn, passing over the one that has just failed.
+// after takes the configured servers in turn, passing over the one that has just failed. Once none answers, the members join them.
 func (p *Prober) after(failed string) string {
+	unreached := p.unreached.lasting(0)
+	if !slices.ContainsFunc(p.servers, func(s string) bool { return !slices.Contains(unreached, s) }) {
+		for _, member := range p.members {
+			if !slices.Contains(p.servers, member) {
+				p.servers = append(slices.Clip(p.servers), member)
+			}
+		}
+	}
 	for range p.servers {
 		if p.turn = (p.turn + 1) % len(p.servers); p.servers[p.turn] != failed && (p.servers[p.turn] != p.silent || len(p.servers) < 3) {
 			break

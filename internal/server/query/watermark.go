@@ -49,7 +49,7 @@ var stopped = map[watched.Reason]api.Staleness{
 
 // of returns why a path's route is not current, or zero if it is.
 func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
-	switch stale := vp.Staleness(d, f.now); {
+	switch stale, side := vp.Staleness(d, f.now), vp.Stops.Side(f.state.Table().Addr(d)).Doing; {
 	case stale != shard.Fresh:
 		return staleness[stale]
 	case f.rules.Pauses(vp.Name):
@@ -58,8 +58,8 @@ func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
 		return api.Staleness_STALENESS_EXCLUDED
 	case vp.Stops.Begun() && vp.Stops.Doing != watched.Watching:
 		return stopped[vp.Stops.Doing]
-	case vp.Stops.Side(f.state.Table().Addr(d)).Doing == watched.CutOff:
-		return api.Staleness_STALENESS_CUT_OFF
+	case side != 0 && side != watched.Watching:
+		return stopped[side]
 	case f.state.Excluded().Contains(uint32(d)) || vp.JustResumed(d):
 		return api.Staleness_STALENESS_JUST_RESUMED
 	case f.adrift:

@@ -64,6 +64,8 @@ type Heard struct {
 	Doing watched.Reason `cbor:"3,keyasint,omitempty"`
 	// Severed is as the prober reports it, from cluster version 2 on.
 	Severed probe.IPVersions `cbor:"4,keyasint,omitempty"`
+	// Sourceless has the IP versions that have routes, and for which the prober has no address. It begins with that version too.
+	Sourceless probe.IPVersions `cbor:"5,keyasint,omitempty"`
 }
 
 // Tracking adds and removes destinations. A removed path loses its current route; its history rows age out.

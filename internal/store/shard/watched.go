@@ -75,7 +75,7 @@ func (s *State) hear(vp *VantagePoint, h Heard) {
 		const every = route.Time(discoveriesEvery / time.Millisecond)
 		due := !vp.Stops.Begun() || h.At/every > vp.Stops.Reported/every
 		vp.Stops = s.stopsOf(vp, h.At)
-		vp.Stops.ReportSides(h.At, h.Severed)
+		vp.Stops.ReportSides(h.At, h.Severed, h.Sourceless)
 		if vp.Stops.Report(h.At, h.Doing); due {
 			s.recordPaths(vp, vp.Discovered)
 		}

@@ -54,7 +54,7 @@ func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (lo
 			}
 		}
 		for _, g := range side.upTo(r.Now) {
-			if g.Paths = paths; g.Reason == CutOff {
+			if g.Paths = paths; g.Reason == CutOff || g.Reason == Blind {
 				add(g, count)
 			}
 		}

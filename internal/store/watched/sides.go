@@ -7,9 +7,9 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// ReportSides notes the IP versions over which the site was cut off at a time, while the other worked.
-func (s *Stops) ReportSides(at route.Time, cutOff probe.IPVersions) {
-	if s.Sides == nil && cutOff != 0 {
+// ReportSides notes the IP versions over which the site was cut off at a time, while the other worked, and those that its prober could not use.
+func (s *Stops) ReportSides(at route.Time, cutOff, blind probe.IPVersions) {
+	if s.Sides == nil && cutOff|blind != 0 {
 		always := Stops{Gaps: []Gap{{Reason: BeforeHistory}}, Reported: at, Doing: Watching}
 		s.Sides = []Stops{always, always}
 	}
@@ -18,6 +18,8 @@ func (s *Stops) ReportSides(at route.Time, cutOff probe.IPVersions) {
 		side, doing := &s.Sides[i], Watching
 		if cutOff&(probe.IPv4<<i) != 0 {
 			doing = CutOff
+		} else if blind&(probe.IPv4<<i) != 0 {
+			doing = Blind
 		}
 		if at.Sub(side.Reported) >= UnheardAfter { // that gap is the whole vantage point's
 			side.Reported = at

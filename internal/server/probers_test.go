@@ -1,0 +1,54 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/server"
+	"changewatch.dev/changewatch/internal/server/link"
+	"changewatch.dev/changewatch/internal/server/servertest"
+)
+
+func awaitLease(t *testing.T, line *link.Prober, relayedTo string) {
+	t.Helper()
+	servertest.Await(t, "a lease by way of "+relayedTo, func() bool {
+		reply, err := line.Sync(t.Context(), &probe.SyncRequest{Version: probe.Version, VP: "vp", Process: probe.Process{Nonce: 1}})
+		return err == nil && reply.Epoch != 0 && reply.RelayedTo == relayedTo
+	})
+}
+
+func TestAProberThatIsCutOffFromItsLeaderAloneIsServed(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Shards: 1, Replicas: 1})
+	leader := must(c.Client.GetStatus(t.Context(), &api.GetStatusRequest{})).GetShards()[0].GetReplicas()[0]
+	var mended atomic.Bool
+	line := link.NewProber(c.Addresses, link.New(nil, func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == leader && !mended.Load() {
+			return nil, errors.New("no route to host")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}))
+	awaitLease(t, line, leader)
+	mended.Store(true)
+	awaitLease(t, line, "")
+}
+
+func TestAProberOutlivesTheServersThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Shards: 1})
+	var leader string
+	servertest.Await(t, "a leader", func() bool {
+		leader = must(c.Client.GetStatus(t.Context(), &api.GetStatusRequest{})).GetShards()[0].GetLeader()
+		return leader != ""
+	})
+	line := link.NewProber([]string{leader}, link.New(nil, nil))
+	awaitLease(t, line, "")
+	c.Stop(slices.Index(c.Addresses, leader))
+	awaitLease(t, line, "")
+}
