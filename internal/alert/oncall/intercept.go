@@ -58,8 +58,8 @@ type stream struct {
 	ctx     context.Context
 	desk    *Desk
 	request any
-	// cursor is the last that a watch has been sent.
-	cursor string
+	// effects is set for a watch that wants them.
+	effects *effectsLine
 }
 
 func (s *stream) Receive(m any) error {
@@ -67,22 +67,21 @@ func (s *stream) Receive(m any) error {
 		return err
 	}
 	s.request = m
-	if watch, ok := m.(*api.WatchEventsRequest); ok {
-		s.cursor = watch.GetCursor()
+	if watch, ok := m.(*api.WatchEventsRequest); ok && watch.GetEffects() {
+		s.effects = &effectsLine{cursor: watch.GetCursor(), complete: func(m *api.WatchEventsResponse, effects bool) error {
+			return s.desk.complete(s.ctx, &api.WatchEventsRequest{Effects: effects, NoBackground: watch.GetNoBackground()}, m)
+		}}
 	}
 	return s.desk.resolve(s.ctx, m)
 }
 
-func (s *stream) Send(m any) error {
-	if news, ok := m.(*api.WatchEventsResponse); ok {
-		watch, before := s.request.(*api.WatchEventsRequest), s.cursor
-		if s.cursor = news.GetCursor(); watch.GetEffects() && len(news.GetEvents()) > 0 {
-			return sendWithEffects(news, before, func(m *api.WatchEventsResponse, effects bool) error {
-				return s.desk.complete(s.ctx, &api.WatchEventsRequest{Effects: effects, NoBackground: watch.GetNoBackground()}, m)
-			}, s.StreamingHandlerConn.Send)
-		}
+func (s *stream) Send(m any) (err error) {
+	if s.effects != nil {
+		m, err = s.effects.next(m.(*api.WatchEventsResponse))
+	} else {
+		err = s.desk.complete(s.ctx, s.request, m)
 	}
-	if err := s.desk.complete(s.ctx, s.request, m); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.StreamingHandlerConn.Send(m)

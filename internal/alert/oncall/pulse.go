@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -8,30 +9,58 @@ import (
 	"changewatch.dev/changewatch/api"
 )
 
-// pulseEvery, with the half second between a watch's looks, keeps to a message each second.
-const pulseEvery = 400 * time.Millisecond
+// effectsWait, with the half second between a watch's looks, keeps to a message each second.
+const effectsWait = 400 * time.Millisecond
 
-// sendWithEffects sends news once complete has added its effects. If that is slow the events go ahead without them,
-// and empty messages show that the stream lives. Those have the cursor from before, so a reader that leaves misses nothing.
-func sendWithEffects(news *api.WatchEventsResponse, before string, complete func(m *api.WatchEventsResponse, effects bool) error, send func(any) error) error {
-	meanwhile, done := proto.CloneOf(news), make(chan error, 1)
-	meanwhile.Cursor = before
-	go func() { done <- complete(news, true) }()
-	for {
+// effectsLine adds effects to a watch, and holds up no news for them. If they are slow, events go ahead without, and come again.
+type effectsLine struct {
+	complete func(m *api.WatchEventsResponse, effects bool) error
+	// cursor is from before all that is owed an effect, so a reader that leaves misses none.
+	cursor string
+	// working is being completed until done says so. owed has the events that have changed since it was begun.
+	working *api.WatchEventsResponse
+	done    chan error
+	owed    []*api.Event
+}
+
+// next returns what to send for the watch's next message.
+func (l *effectsLine) next(news *api.WatchEventsResponse) (*api.WatchEventsResponse, error) {
+	l.owed = append(except(l.owed, news.Events), proto.CloneOf(news).Events...)
+	var ready []*api.Event
+	collect := func(err error) error {
+		ready, l.cursor, l.working = append(ready, except(l.working.Events, l.owed)...), l.working.Cursor, nil
+		return err
+	}
+	if len(l.done) > 0 {
+		if err := collect(<-l.done); err != nil {
+			return nil, err
+		}
+	}
+	if l.working == nil && len(l.owed) > 0 {
+		work, done := &api.WatchEventsResponse{AsOf: news.AsOf, Events: l.owed, Cursor: news.Cursor}, make(chan error, 1)
+		l.working, l.done, l.owed = work, done, nil
+		go func() { done <- l.complete(work, true) }()
 		select {
 		case err := <-done:
-			if err != nil {
-				return err
+			if err := collect(err); err != nil {
+				return nil, err
 			}
-			return send(news)
-		case <-time.After(pulseEvery):
+		case <-time.After(effectsWait):
 		}
-		if err := complete(meanwhile, false); err != nil {
-			return err
-		}
-		if err := send(meanwhile); err != nil {
-			return err
-		}
-		meanwhile = &api.WatchEventsResponse{AsOf: meanwhile.GetAsOf(), Cursor: before}
 	}
+	if l.working == nil {
+		l.cursor = news.Cursor
+	}
+	out := &api.WatchEventsResponse{AsOf: news.AsOf, Events: except(news.Events, ready), Cursor: l.cursor}
+	err := l.complete(out, false)
+	out.Events = append(ready, out.Events...)
+	return out, err
+}
+
+func except(events, others []*api.Event) []*api.Event {
+	ids := make(map[uint64]bool, len(others))
+	for _, e := range others {
+		ids[e.GetId()] = true
+	}
+	return slices.DeleteFunc(slices.Clone(events), func(e *api.Event) bool { return ids[e.GetId()] })
 }
