@@ -58,6 +58,8 @@ type Alert struct {
 	Spread *Spread `cbor:"18,keyasint,omitempty"`
 	// Unresolved are the Alertmanagers that have yet to accept its closing. It fires there for days if they never do.
 	Unresolved []string `cbor:"19,keyasint,omitempty"`
+	// Breaks are the hops after which its paths vanished when it first told of an outage.
+	Breaks []string `cbor:"20,keyasint,omitempty"`
 }
 
 type told struct {
@@ -212,7 +214,9 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	mayGoOn := blind || s.partFires(a)
 	if !look.Upgrading {
-		a.keepWitnesses(sight)
+		if a.keepWitnesses(sight); len(a.Breaks) == 0 && len(a.Witnesses) > 0 {
+			a.Breaks = sight.Breaks.hops()
+		}
 	}
 	if sight.Description != nil {
 		for _, name := range a.turnRules(cfg, look, sight, rules, mayGoOn) {

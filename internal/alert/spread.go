@@ -44,8 +44,13 @@ type Spread struct {
 // spreadTo finds the alert, if any, whose outage goes on where an event's paths vanish.
 func (s *State) spreadTo(look *Look, sight *Sight) *Spread {
 	for _, other := range look.Events {
-		a, hops := s.following(other.Event.GetId()), other.Breaks.hops()
-		if look.Upgrading || other == sight || a == nil || a.Closed != 0 || other.Event.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN || !sight.Breaks.mostlyAt(hops) {
+		a := s.following(other.Event.GetId())
+		if look.Upgrading || other == sight || a == nil || a.Closed != 0 || other.Event.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN {
+			continue
+		}
+		// A new hole before an old one takes that one's paths too, so where they vanish now is not enough.
+		hops := slices.DeleteFunc(other.Breaks.hops(), func(hop string) bool { return !slices.Contains(a.Breaks, hop) })
+		if !sight.Breaks.mostlyAt(hops) {
 			continue
 		}
 		if a.Spread != nil {

@@ -13,6 +13,7 @@ A part pages after all if it matches a further rule, comes to break elsewhere, o
 **Options judged by reading.** Merging the events would have to reach over hours, and gives up each one's own start and end. Merely skipping the second event lets the alert close with its paths dark.
 
 **What failed.** Going by traced paths alone passed 2 runs of 3. In the third, probably, most of the first traces were of IPv6, which the first event lacked. With predicted routes too, it passed 5 of 5.
+Going only by where the first alert's paths vanish now took a new hole in the core, which hid a customer's own, for its spreading. They must have vanished there when it paged, too.
 
 **Test.** `TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart`, with two guards beside it, and the incident.
 

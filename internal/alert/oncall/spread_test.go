@@ -3,6 +3,7 @@ package oncall
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,4 +85,17 @@ func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
 	s.move("fra", 10, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
 	s.run(2 * describeEvery)
 	s.expect("opened updated opened")
+}
+
+func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T) {
+	s := newScene(t, cut)
+	s.watcher.host = twoEvents{s}
+	s.drop(2, 3)
+	s.run(time.Minute)
+	s.drop(2, 4)
+	for _, p := range slices.Concat(s.earlierPaths, s.paths) {
+		p.NewRoute.Hops = p.GetNewRoute().GetHops()[:1]
+	}
+	s.run(2 * alert.DefaultWait)
+	s.expect("opened opened")
 }
