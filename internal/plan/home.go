@@ -48,6 +48,9 @@ func (e *dossier) deserted(now route.Time) bool {
 // lookHome asks a path whether it has gone home. It reports whether the path has one, and whether it could be asked.
 // That takes a trace, since the same cause may keep it off its home at a hop that is no site.
 func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
+	if a.visit(now, d) {
+		return true, true
+	}
 	e := a.e
 	home, has := a.home(d)
 	if !has || !e.deserted(now) || !e.p.mayProbe(a.v, d) || !a.affords(now) {

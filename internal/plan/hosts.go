@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// A repair moves an event's paths again, by loops, breaks and third ways, and at first that looks like a failure of their detour.
+// What tells the two apart is where the paths end up. So those of a new event that an earlier one has moved, its host, are traced.
+
+// hosting is what a shard knows of that, as of polled.
+type hosting struct {
+	pool.Hosting
+	polled route.Time
+}
+
+// hosts returns the open events that had long had a path elsewhere when this one began.
+func (a *account) hosts(d routeset.Dest) (hosts []*dossier) {
+	for _, id := range a.v.Reporting(d) {
+		if o := a.e.p.dossier(id); o != nil && o.Opened != 0 && a.e.Began.Sub(o.Began) > converging/2 && o.ledger() != nil {
+			hosts = append(hosts, o)
+		}
+	}
+	return hosts
+}
+
+// routesBefore returns a path's routes from before its hosts, and from before those that have been undone since the event began.
+func (a *account) routesBefore(d routeset.Dest) []route.Route {
+	state := a.e.p.state
+	homes := state.Homes(a.e.ledger(), a.v.VantagePoint, d)
+	for _, o := range a.hosts(d) {
+		homes = append(homes, state.Before(o.ledger(), a.v.VantagePoint, d))
+	}
+	return slices.DeleteFunc(homes, func(r route.Route) bool { return len(r.Hops) == 0 })
+}
+
+// pollHosts finds out whether nearly all of a forming event's paths have one.
+func (e *dossier) pollHosts(now route.Time) {
+	const sample = 20
+	h := &e.hosting
+	if e.Status != event.Forming || e.reported == 0 || now.Sub(h.polled) < time.Second || !e.p.state.Follows(roster.SecondVersion) {
+		return
+	}
+	var largest *dossier
+	hosted, slow := 0, 0
+	for range sample {
+		a, d := e.somePath()
+		homes, hosts := a.routesBefore(d), a.hosts(d)
+		if len(homes) > 0 {
+			hosted++
+		}
+		if slices.ContainsFunc(hosts, (*dossier).endsSlowly) && slices.ContainsFunc(homes, func(r route.Route) bool { return !a.holds(d, r) }) {
+			slow++
+		}
+		for _, o := range hosts {
+			if largest == nil || o.size() > largest.size() {
+				largest = o
+			}
+		}
+	}
+	was := h.Hosting
+	h.polled, h.Hosted, h.Slow = now, 10*hosted >= 8*sample, 2*slow > sample
+	if largest != nil {
+		h.Host = largest.ID
+	}
+	e.untold = e.untold || h.Hosting != was
+}
+
+// endsSlowly reports whether other ASes must agree on the event's undo. They need not if it only emptied a link or two, at once.
+func (e *dossier) endsSlowly() bool {
+	const linkEnds = 4 // both directions, in both families
+	return e.betweenASes() && (len(e.inquiries) > linkEnds || !e.settledAtOnce() ||
+		slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.First.Stayed > 0 }))
+}
+
+// visit traces a path of a forming event to see whether it has gone home from its host, if it is time for that.
+func (a *account) visit(now route.Time, d routeset.Dest) bool {
+	const oneIn = 3 // of the looks
+	e := a.e
+	if e.Status != event.Forming || !e.hosting.Hosted || e.p.rng.IntN(oneIn) > 0 {
+		return false
+	}
+	homes, hosts := a.routesBefore(d), a.hosts(d)
+	if len(homes) == 0 || !e.p.mayProbe(a.v, d) || !a.affords(now) {
+		return false
+	}
+	a.lookByTrace(d, func(now route.Time, r route.Route) {
+		spared := slices.ContainsFunc(hosts, func(o *dossier) bool { return o.spared(r) })
+		// Something else may have changed its home since. But if that crosses a site, only the site's own hop shows that all is well.
+		if slices.ContainsFunc(homes, func(home route.Route) bool { return len(e.p.zones(now, a.v, home, r)) == 0 || spared && !a.holds(d, home) }) {
+			e.hosting.Home++
+		} else if e.hosting.Abroad++; !a.holds(d, r) {
+			e.looked(now, false)
+		}
+		e.untold = true
+	})
+	return true
+}

@@ -1,0 +1,66 @@
+package pool
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// Hosting is a shard's word on the earlier events that had moved an event's paths. If they have all, it may be only their repair.
+type Hosting struct {
+	// Hosted says that they have nearly all, and Host is the largest of them.
+	Hosted bool     `cbor:"1,keyasint,omitempty"`
+	Host   event.ID `cbor:"2,keyasint,omitempty"`
+	// Slow says that the event is on the detour of one whose repair would take other ASes some time.
+	Slow bool `cbor:"3,keyasint,omitempty"`
+	// Home counts the traces that found a path on its route from before those events, and Abroad those that did not.
+	Home   int `cbor:"4,keyasint,omitempty"`
+	Abroad int `cbor:"5,keyasint,omitempty"`
+}
+
+func (f *file) hearHosting(now route.Time, shard int, h Hosting) {
+	if f.hosting == nil && h.Hosted {
+		f.hosting = make([]Hosting, len(f.paths))
+	}
+	if f.hosting != nil {
+		f.hosting[shard] = h
+	}
+	f.homing.add(now, shard, h.Home, h.Abroad)
+}
+
+// hosted reports whether earlier events have nearly all the paths, and whether most are on a slow one's detour.
+func (f *file) hosted() (hosted, slow bool) {
+	guests, slowly := 0, 0
+	for shard, h := range f.hosting {
+		if h.Hosted {
+			guests += f.paths[shard]
+		}
+		if h.Slow {
+			slowly += f.paths[shard]
+		}
+	}
+	return 5*guests > 4*sum(f.paths), 2*slowly > sum(f.paths)
+}
+
+// wentHome reports whether an event was only its hosts' paths on their way there.
+func (f *file) wentHome(now route.Time) bool {
+	hosted, _ := f.hosted()
+	return hosted && f.homing.refuted(now)
+}
+
+// mayGoHome reports whether it is too soon to say that an event's paths are not on their way home from its hosts.
+func (p *Pool) mayGoHome(now route.Time, f *file) bool {
+	const traces, slowly, most = 4, 20 * time.Second, 30 * time.Second
+	hosted, slow := f.hosted()
+	waited := now.Sub(f.founded)
+	if !hosted && !slow || waited >= most {
+		return false
+	}
+	for _, h := range f.hosting {
+		if o := p.byID[h.Host]; slow && o != nil && o.Status.Live() && o.returns.stirring(now) {
+			return true
+		}
+	}
+	return f.homing.stirring(now) || waited < slowly && (slow || f.homing.all < traces)
+}
