@@ -69,6 +69,11 @@ func (x *question) mayHaveHealed(r *probe.Result) bool {
 	return stored.Stop.Broken() || x.passes(x.member, stored)
 }
 
+// stillCut reports whether a look that drew no reply shows the path still away. Refusals are rationed, and a destination's replies are not.
+func (x *question) stillCut(r *probe.Result) bool {
+	return !r.Hop.Answers() && r.Unanswered >= 2 && x.was.Stop == route.Reached && !x.foreign(x.dests[x.member])
+}
+
 // mayBeBack reports whether a look that missed the site's hop leaves it open that the path passes there.
 // The hop may have ceased to answer, or another event's undo may have brought it to another TTL.
 func (x *question) mayBeBack(f *shard.Finding) bool {
@@ -114,9 +119,11 @@ func (a *account) lookHealed(d routeset.Dest) {
 			return member && !t.passes(i, r) && !t.forsaken(d)
 		})
 		if back || a.cutAsBefore(d, r) || !a.e.stirring(now) || !a.keptAway(d) {
+			uncounted := r.Stop.Broken()
 			for _, t := range a.parts {
 				if i, member := t.find(d); member && (back || !t.passes(i, r)) {
-					t.noteLook(now, d, back)
+					t.noteLook(now, d, back, uncounted && t.before(i).Stop == route.Reached)
+					uncounted = false
 				}
 			}
 			a.e.looked(now, back)

@@ -93,7 +93,9 @@ func (a *account) visit(now route.Time, d routeset.Dest) bool {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
 		spared := slices.ContainsFunc(hosts, func(o *dossier) bool { return o.spared(r) })
 		// Something else may have changed its home since. But if that crosses a site, only the site's own hop shows that all is well.
-		if slices.ContainsFunc(homes, func(home route.Route) bool { return len(e.p.zones(now, a.v, home, r)) == 0 || spared && !a.holds(d, home) }) {
+		if slices.ContainsFunc(homes, func(home route.Route) bool {
+			return len(e.p.zones(now, a.v, home, r)) == 0 || spared && !a.holds(d, home)
+		}) {
 			e.hosting.Home++
 		} else if e.hosting.Abroad++; !a.holds(d, r) {
 			e.looked(now, false)

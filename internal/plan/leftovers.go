@@ -92,7 +92,7 @@ func (p *Planner) leftOver(now route.Time, o path, r route.Route, at route.Time)
 // That takes two traces: the path may have come back unseen, and be meeting the first moments of another failure.
 func (e *dossier) leftBehind(o path, from, r route.Route, at route.Time) bool {
 	age, wait, l := at.Sub(e.Closed), converging, &e.leftovers
-	if e.Status != event.Undone || e.Opened == 0 || age < 0 || age > event.SettleAfter || from.Stop.Broken() {
+	if e.Status != event.Undone || !e.mayLeavePaths() || age < 0 || age > event.SettleAfter || from.Stop.Broken() {
 		return false
 	}
 	if r.Stop.Broken() {
@@ -106,6 +106,9 @@ func (e *dossier) leftBehind(o path, from, r route.Route, at route.Time) bool {
 	l.traced[o] = cmp.Or(l.traced[o], at)
 	return age >= wait && at.Sub(l.traced[o]) >= doubtPatience
 }
+
+// mayLeavePaths reports whether the event was shown, or was held back for another's repair, which may not explain all its paths.
+func (e *dossier) mayLeavePaths() bool { return e.Opened != 0 || e.hosting.Host != 0 }
 
 // adoptLeftover gives a path to a site that has been found since an event was undone, and reports whether there is one for it.
 func (p *Planner) adoptLeftover(now route.Time, c *change, left *dossier) bool {
@@ -128,7 +131,7 @@ func (p *Planner) adoptLeftover(now route.Time, c *change, left *dossier) bool {
 func (e *dossier) noteUntraced() {
 	e.leftovers.untraced = map[*vantage]*roaring.Bitmap{}
 	for _, a := range e.accounts {
-		if untraced := roaring.AndNot(&a.reported, &a.traced); e.Opened != 0 && !untraced.IsEmpty() {
+		if untraced := roaring.AndNot(&a.reported, &a.traced); e.mayLeavePaths() && !untraced.IsEmpty() {
 			e.leftovers.untraced[a.v] = untraced
 		}
 	}

@@ -84,3 +84,24 @@ func TestABlackHoleThatIsRoutedRoundAfterSomeRefusalsIsOneEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageIsNotUndoneWhileAFairPartOfItLasts(t *testing.T) {
+	for _, way := range []string{"drop", "deny"} {
+		t.Run(way, func(t *testing.T) {
+			play(t, setup{dests: 400, shards: 2}, func(w *world) {
+				w.run(warmUp)
+				mend := w.reroute(everywhere, "w2", way)
+				id := w.awaitEvent(30*second, 1)
+				w.run(30 * second)
+				mend()
+				mend = w.reroute(func(p path) bool { return (p.dest+p.origin()/2)%4 == 0 }, "w2", way)
+				w.run(time.Minute)
+				if e := w.event(id); e.Status != event.Open || e.Round > 1 {
+					w.Fatalf("the outage was closed\n%s", w)
+				}
+				mend()
+				w.awaitStatus(25*second, id, event.Undone)
+			})
+		})
+	}
+}

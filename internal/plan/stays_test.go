@@ -29,7 +29,13 @@ func TestAProberThatReturnsAtTheRepairHasNoMovedPathCalledUnchanged(t *testing.T
 }
 
 func TestAnElectionTakesBackNoVerifiedStay(t *testing.T) {
-	play(t, setup{dests: 400}, func(w *world) {
+	t.Parallel()
+	s := setup{dests: 400}
+	for tested := uint64(0); tested < *seeds; s.plan.Seed++ {
+		if s.plan.Seed > 10**seeds {
+			t.Fatalf("only %d plays have verified a stay", tested)
+		}
+		w := newWorld(t, s)
 		w.run(warmUp)
 		spared := func(p path) bool { return p.dest%100 == 0 }
 		w.reroute(func(p path) bool { return !spared(p) }, "w1 w2", "d1 d2 d3")
@@ -40,12 +46,16 @@ func TestAnElectionTakesBackNoVerifiedStay(t *testing.T) {
 		}
 		w.run(10 * second)
 		verified := w.count(id, spared)[ledger.Unchanged]
+		if verified == 0 {
+			continue // a path that was once inferred to have moved is never verified to have stayed
+		}
+		tested++
 		w.elect()
 		w.run(5 * second)
-		if n := w.count(id, spared)[ledger.Unchanged]; verified == 0 || n < verified {
+		if n := w.count(id, spared)[ledger.Unchanged]; n < verified {
 			w.Fatalf("%d paths were unchanged, and %d are", verified, n)
 		}
-	})
+	}
 }
 
 func TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged(t *testing.T) {

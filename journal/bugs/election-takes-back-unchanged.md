@@ -8,6 +8,6 @@
 
 **Fix.** Only a path's own probe takes that back.
 
-**Test.** `TestAnElectionTakesBackNoVerifiedStay`. On 12 of the first 20 seeds its story verifies no path to begin with, and so fails before it tests anything.
+**Test.** `TestAnElectionTakesBackNoVerifiedStay`. On 12 seeds of 20 its story verifies no path, since all were once inferred to have moved. So it plays seeds until enough have one.
 
 **Cost.** None known. [The figures](../claims-and-evidence.md) are in the journal of claims.

@@ -129,10 +129,10 @@ func (p *Place) failedBeside(o *Place) bool {
 }
 
 // outlived reports whether two links have lost all their paths, and this one still answered well after the other had.
-// A link's two ends, or a router's links, fall silent together.
+// A link's two ends, or a router's links, fall silent together. One that still had paths at its first sign has no such time.
 func (p *Place) outlived(o *Place) bool {
 	const clearly = time.Second / 2 // for replies that were on their way
-	return o.Cell.Wide() && o.Empty() && p.Held.Sub(o.Seen) > clearly
+	return o.Cell.Wide() && o.Empty() && 4*o.First.Stayed <= o.First.Moved && p.Held.Sub(o.Seen) > clearly
 }
 
 // sharesKey returns a mark that best explains both places, though each has only shown it for its own origin.

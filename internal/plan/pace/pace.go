@@ -94,7 +94,8 @@ func (p *Pacer) Book(now route.Time, id routeset.HopID, probes, rate float64) {
 	if r.rate = float32(rate); r.ration > 0 {
 		rate = min(rate, float64(r.ration))
 	}
-	r.booked = max(r.booked, p.second(now)) + probes/rate
+	// Some work books without asking. A router does not hold against us what it has dropped seconds ago.
+	r.booked = min(max(r.booked, p.second(now)), p.second(now)+window) + probes/rate
 }
 
 // Rations reports whether a router has been leaving probes unanswered.

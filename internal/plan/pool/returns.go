@@ -23,6 +23,7 @@ type returns struct {
 // spell is the latest time in which paths kept being found back.
 type spell struct {
 	from, to route.Time
+	looks    int
 	// broad says that a third were at once, which is more than a balancer or a wrong inference brings back.
 	broad bool
 }
@@ -52,7 +53,7 @@ func (r *returns) add(now route.Time, shard, back, away int) {
 	if r.run += back; away > 0 {
 		r.run = 0
 	}
-	r.back, r.all = r.back+back, r.all+back+away
+	r.back, r.all, r.spell.looks = r.back+back, r.all+back+away, r.spell.looks+back+away
 	for i := range back + away {
 		r.looks = append(r.looks, look{now, shard, i < back})
 	}
