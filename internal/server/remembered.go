@@ -14,41 +14,71 @@ import (
 // recoveredShownFor is how long status tells of rules that came from probers.
 const recoveredShownFor = 24 * time.Hour
 
+// standbysAskedFor is how long after a restore the later probers of a vantage point are asked too.
+const standbysAskedFor = 24 * time.Hour
+
+type debriefed struct {
+	vp    route.VP
+	nonce uint64
+}
+
 // debriefing is how a restored cluster learns what was excluded, paused or slowed after its backup.
 type debriefing struct {
-	// done has, by vantage point, the nonce of the process that has told all.
+	// done has the processes that have told all.
 	done sync.Map
 	// adopting lets the first of many probers with one list spare the rest their entries.
 	adopting sync.Mutex
 }
 
 // debrief returns a reply that asks for more, until a prober that has had no lease since the restore has told what it remembers.
+// After a vantage point's first, it hears only of what dates from before the restore. Otherwise any could stop all probing at will.
 func (s *Server) debrief(ctx context.Context, sh *shardReplica, req *probe.SyncRequest) (*probe.SyncReply, error) {
 	restore := s.replicas.restore()
-	if restore == 0 || !req.Remembers {
+	if restore == 0 {
 		return nil, nil
 	}
-	nonce, _ := s.debriefing.done.Load(req.VP)
-	done := nonce == req.Process.Nonce
+	var late, holds bool
 	sh.read(func() {
 		vp := sh.state.VP(req.VP)
-		done = done || vp != nil && vp.Lease.Restore == restore
+		late = vp != nil && vp.Lease.Restore == restore
+		holds = late && vp.Lease.HeldBy(req.Process)
 	})
-	if done {
+	if _, done := s.debriefing.done.Load(debriefed{req.VP, req.Process.Nonce}); done || holds {
 		return nil, nil
 	}
-	ask := &probe.SyncReply{Nonce: req.Process.Nonce, Call: req.Call, WantRemembered: 1}
-	if req.Remembered == nil {
-		return ask, nil
-	}
-	if err := s.adopt(ctx, req.VP, req.Remembered); err != nil {
+	restored, err := s.restoredAt(ctx, restore)
+	if err != nil || !req.Remembers || late && s.replicas.Now().Sub(restored) > standbysAskedFor {
 		return nil, err
 	}
-	if ask.WantRemembered = req.Remembered.Next; ask.WantRemembered > 0 {
+	ask, page := &probe.SyncReply{Nonce: req.Process.Nonce, Call: req.Call, WantRemembered: 1}, req.Remembered
+	if page == nil {
 		return ask, nil
 	}
-	s.debriefing.done.Store(req.VP, req.Process.Nonce)
+	if late {
+		page = page.Until(restored)
+	}
+	if err := s.adopt(ctx, req.VP, page); err != nil {
+		return nil, err
+	}
+	if ask.WantRemembered = page.Next; ask.WantRemembered > 0 {
+		return ask, nil
+	}
+	s.debriefing.done.Store(debriefed{req.VP, req.Process.Nonce}, true)
 	return nil, nil
+}
+
+// restoredAt returns when a prober first called the restored cluster, which may be now.
+func (s *Server) restoredAt(ctx context.Context, restore uint64) (at route.Time, err error) {
+	const key, form = "restored", "%d %d"
+	var noted []byte
+	s.replicas.Catalog(func(c *catalog.State) { noted = c.Setting(key) })
+	var of uint64
+	if _, err := fmt.Sscanf(string(noted), form, &of, &at); err == nil && of == restore {
+		return at, nil
+	}
+	at = s.replicas.Now()
+	_, err = s.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: key, Old: noted, New: fmt.Appendf(nil, form, restore, at)}})
+	return at, err
 }
 
 // adopt returns once this server's own catalog has what it should of a page.

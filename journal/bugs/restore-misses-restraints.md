@@ -7,9 +7,11 @@
 **Cause.** Settings were compared, and not the budgets in force. What was set before cluster version 2 has no date, so it was never later. A vantage point is asked only until its first lease.
 
 **Fix.** A remembered setting is taken if it lowers the budget in force. One with no date counts against another with none.
+The catalog notes when a prober first calls a restored cluster. For a day every prober without the lease is asked, but only for what is dated before that. A `resume` is dated later, so no prober can undo it.
 
-**Test.** `TestAReturnToTheDefaultBudgetAndAnUndatedPauseComeBack`. The third way is the known issue `standby-hides-pause`.
+**Test.** `TestAReturnToTheDefaultBudgetAndAnUndatedPauseComeBack`. `TestAPauseComesBackThoughAStandbyCameFirst`, `TestOnlyWhatIsDatedBeforeARestoreIsKept`.
 
-**Cost.** A pause that was set and lifted during the upgrade can come back from a prober that was away. `status` says so.
+**Cost.** A pause that was set and lifted during the upgrade can come back from a prober that was away. So can one that a standby last saw, and that was lifted after the backup. `status` says so.
+If the lost cluster's clock was ahead, its last settings come only from the first prober.
 
-**Attempts that failed.** Asking every new process would mend the third. But any prober could then pause the whole cluster by restarting, for as long as that cluster lives. A limit in time needs the time of the restore, which is not stored.
+**Attempts that failed.** Asking every new process, with no limit, would let any prober pause the whole cluster by restarting, for as long as that cluster lives.

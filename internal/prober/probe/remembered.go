@@ -41,3 +41,17 @@ func (r Remembered) Page(number int) *Remembered {
 	}
 	return &Remembered{At: r.At, Excluded: rest, Restraints: r.Restraints}
 }
+
+// Until returns what is known to have been set by a time.
+func (r Remembered) Until(t route.Time) *Remembered {
+	later := func(at route.Time) bool { return at == 0 || at > t }
+	if later(r.At) {
+		r.Excluded, r.Next = nil, 0
+	}
+	for _, set := range []*Restraint{&r.Restraints.All, &r.Restraints.Own} {
+		if set.Paused = set.Paused && !later(set.PausedAt); later(set.BudgetAt) {
+			set.Budget, set.BudgetAt = 0, 0
+		}
+	}
+	return &r
+}

@@ -27,6 +27,14 @@ type roll struct {
 	Edited uint64            `cbor:"2,keyasint,omitempty"`
 	// Lists has the rest, as far as rollAddrs go. It begins with the second cluster version.
 	Lists *shard.Lists `cbor:"3,keyasint,omitempty"`
+	// Refilled dates the removal of each vantage point at which paths have been imported since. It begins with that version too.
+	Refilled map[route.VP]route.Time `cbor:"4,keyasint,omitempty"`
+}
+
+// emptied reports whether a vantage point has been removed, and has had no path since.
+func (n *news) emptied(name route.VP) bool {
+	removal, refilled := n.roll.Refilled[name]
+	return n.rules.VPs[name].Removed && (!refilled || removal != n.rules.VPs[name].Set.Paused)
 }
 
 // rollAddrs keeps a roll to some 100 kB for IPv4. It is logged whole at each change.
@@ -66,10 +74,13 @@ func (l *Leader) Roll() *catalog.Swap {
 	if now == l.rolled || len(l.absentees(&n)) > 0 {
 		return nil
 	}
-	next := roll{Common: map[route.VP]bool{}, Edited: n.roll.Edited}
+	next := roll{Common: map[route.VP]bool{}, Refilled: map[route.VP]route.Time{}, Edited: n.roll.Edited}
 	for _, vp := range l.state.VPs() {
-		if !vp.Removed && !n.rules.VPs[vp.Name].Removed {
+		switch settings := n.rules.VPs[vp.Name]; {
+		case !vp.Removed && !settings.Removed:
 			next.Common[vp.Name] = l.hasMostOf(vp, n.common)
+		case l.state.KnowsCommon() && !vp.Routes.Tracked().IsEmpty():
+			next.Common[vp.Name], next.Refilled[vp.Name] = false, settings.Set.Paused
 		}
 	}
 	if len(next.Common)+len(n.roll.Common) == 0 {
@@ -103,7 +114,7 @@ func (l *Leader) hasMostOf(vp *shard.VantagePoint, list []route.Addr) bool {
 // absentees returns the vantage points that the shard once had, and should have, but has lost.
 func (l *Leader) absentees(n *news) (names []route.VP) {
 	for name := range n.roll.Common {
-		if l.state.VP(name) == nil && !n.rules.VPs[name].Removed && l.holds(n, name) {
+		if l.state.VP(name) == nil && !n.emptied(name) && l.holds(n, name) {
 			names = append(names, name)
 		}
 	}
@@ -148,7 +159,7 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	}
 	if behind {
 		e.ListsCommon, e.Common = true, n.common
-		return upTo, n.listsOf(names)
+		return upTo, n.listsOf(names, !l.knewCommon)
 	}
 	if l.state.KnowsCommon() && len(lacking) == 0 && !n.compared {
 		// A salvaged catalog may have lost a part of its list. That must not pass for a removal at a later loss.
@@ -162,7 +173,7 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 
 // enrolled returns the vantage points that the shard once had, and should have.
 func (l *Leader) enrolled(n *news) []route.VP {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.roll.Common)), func(name route.VP) bool { return n.rules.VPs[name].Removed || !l.holds(n, name) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.roll.Common)), func(name route.VP) bool { return n.emptied(name) || !l.holds(n, name) })
 }
 
 // noteExceptions keeps the catalog's wants, if the shard had gone back when the term began. The tray must be locked.
@@ -175,11 +186,13 @@ func (l *Leader) noteExceptions(cat *catalog.State) {
 }
 
 // listsOf joins what the roll and the wants say of some vantage points. The wants are later, and have no limit, but know of no import.
-func (n *news) listsOf(names []route.VP) *shard.Lists {
+// A copy from before the upgrade cannot tell what has left the common list, but is surely older than the roll.
+func (n *news) listsOf(names []route.VP, beforeUpgrade bool) *shard.Lists {
 	lists, rolled := shard.NewLists(names), cmp.Or(n.roll.Lists, &shard.Lists{})
 	for _, name := range names {
+		var lacking uint64
 		if list := rolled.Of[name]; list != nil {
-			lists.Of[name].Only = list.Only
+			lists.Of[name].Only, lists.Of[name].NoOthers, lacking = list.Only, list.NoOthers && beforeUpgrade, list.Lacking
 			for place, dest := range rolled.Addrs {
 				if has := list.Has.ContainsInt(place); has || list.Lacks.ContainsInt(place) {
 					lists.Set(name, dest, has, list.Owns(place))
@@ -187,23 +200,37 @@ func (n *news) listsOf(names []route.VP) *shard.Lists {
 			}
 		}
 		if n.exceptions != nil {
-			for dest, has := range n.exceptions.Exceptions(name) {
-				if has {
-					lists.Set(name, dest, true, false)
-				} else {
-					lists.Remove(name, dest)
-				}
-			}
+			n.addExceptions(lists, name, lacking)
 		}
 	}
 	return lists
+}
+
+// addExceptions knows that no removed path has been imported since, if the roll counted just as many lacking.
+func (n *news) addExceptions(lists *shard.Lists, name route.VP, lacking uint64) {
+	var removed []route.Addr
+	for dest, has := range n.exceptions.Exceptions(name) {
+		if has {
+			lists.Set(name, dest, true, false)
+		} else {
+			removed = append(removed, dest)
+		}
+	}
+	for _, dest := range removed {
+		if uint64(len(removed)) == lacking {
+			lists.Set(name, dest, false, false)
+		} else {
+			lists.Remove(name, dest)
+		}
+	}
 }
 
 func (l *Leader) alignLists(e *shard.Entry, names []route.VP) {
 	n := &l.tray.news
 	added, removed := l.state.CompareCommon(n.common)
 	takers := slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool { return !n.roll.Common[name] })
-	if slices.ContainsFunc(takers, func(name route.VP) bool { vp := l.state.VP(name); return vp == nil || vp.Routes.Tracked().IsEmpty() }) {
+	// The copy may lack some that have been given back since. The lists then take what is still not wanted.
+	if n.roll.Lists != nil || slices.ContainsFunc(takers, func(name route.VP) bool { vp := l.state.VP(name); return vp == nil || vp.Routes.Tracked().IsEmpty() }) {
 		added = n.common
 	}
 	if len(takers) > 0 && len(added) > 0 {
@@ -214,7 +241,7 @@ func (l *Leader) alignLists(e *shard.Entry, names []route.VP) {
 	}
 	forgotten := &edit.Edit{Number: n.forgotten, Remove: removed, Withdrawn: true} // nothing tells any more who removed them
 	for _, vp := range l.state.VPs() {
-		if !vp.Removed && n.rules.VPs[vp.Name].Removed {
+		if !vp.Removed && n.emptied(vp.Name) {
 			forgotten.RemoveVPs = append(forgotten.RemoveVPs, vp.Name)
 		}
 	}

@@ -58,7 +58,7 @@ func (l *List) sendExclusions(ctx context.Context, r *record, m memory, last see
 	now := l.asSeen(&next)
 	now.Members = l.members
 	if !l.begun {
-		add, lift := l.exclusionsChange(&next, last, excluded)
+		add, lift := l.exclusionsChange(&next, last, without(excluded, networks(r.unclaimed)))
 		if changed = len(add)+len(lift) > 0; changed {
 			next = next.replacedBy(l.digest, union(without(next.Members, lift), add))
 			if last.Digest != (digest{}) { // a server with no memory saw no edit, so it outdates no other copy

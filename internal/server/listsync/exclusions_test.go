@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -161,5 +162,16 @@ func TestOldExclusionsThatAreReloadedDoNotOvertakeAnEdit(t *testing.T) {
 	got = append(got, edit, old.run(t, "exclusions", dirB, to))
 	if !slices.Equal(got, []string{"+1- ", " ", " ", "+12- ", "unsure"}) || len(to.catalog.Rules().Excluded) != 2 {
 		t.Errorf("got %q, and %v are excluded", got, to.catalog.Rules().Excluded)
+	}
+}
+
+func TestAListedNetworkThatAProberBroughtBackCanLeaveTheList(t *testing.T) {
+	to, dir := &cluster{catalog: catalog.New()}, t.TempDir()
+	start{file: "1"}.run(t, "exclusions", t.TempDir(), to)
+	brought := &probe.Remembered{Excluded: prefixes(listOf(t, "exclusions", "23", 0).members)}
+	to.catalog.Do(&catalog.Entry{Wants: true, Rules: &catalog.RuleChange{Remembered: brought}})
+	start{file: "123", minute: 1, restored: true, byHand: "3"}.run(t, "exclusions", dir, to)
+	if got := (start{file: "1", minute: 2, reload: true}).run(t, "exclusions", dir, to); got != "+1-2 " {
+		t.Errorf("got %q", got)
 	}
 }

@@ -111,8 +111,8 @@ type record struct {
 	loaded
 	// progress is a setting of its own, since the record may be long.
 	progress []byte
-	// excluded are all the networks that are, by hand too.
-	excluded []netip.Prefix
+	// excluded are all the networks that are, by hand too. unclaimed are those that only a prober brought back after a restore.
+	excluded, unclaimed []netip.Prefix
 	// inherited are the destinations, sorted, while they are as release 0.1.0 left them.
 	inherited []route.Addr
 }
@@ -122,7 +122,7 @@ func (r *record) progressKey() string { return r.key + "/progress" }
 func (r *record) read(ctx context.Context) error {
 	_, err := r.host.ReadCatalog(ctx, func(c *catalog.State) {
 		r.stored, r.progress, r.excluded = c.Setting(r.key), c.Setting(r.progressKey()), c.Rules().Excluded
-		if c.CommonIsOfFormat1() {
+		if r.unclaimed = c.Rules().Unclaimed; c.CommonIsOfFormat1() {
 			r.inherited = c.Common()
 		}
 	})

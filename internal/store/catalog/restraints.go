@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -33,6 +34,11 @@ func (r *Rules) date(c *RuleChange, now route.Time) {
 		vp := r.VPs[name]
 		vp.Set = vp.Set.after(c, now)
 		r.VPs[name] = vp
+	}
+	if c.Remembered != nil {
+		r.Unclaimed = editPrefixes(r.Unclaimed, c.Remembered.Excluded, nil)
+	} else if len(r.Unclaimed) > 0 && len(c.Exclude)+len(c.Allow) > 0 {
+		r.Unclaimed = editPrefixes(r.Unclaimed, nil, slices.Concat(c.Exclude, c.Allow))
 	}
 	if c.FirstSet != 0 {
 		r.RestrainedAt = now

@@ -37,6 +37,8 @@ type Rules struct {
 	// Set dates Paused and Budget. RestrainedAt is when a pause or a budget last came from a prober, unless one has been set since.
 	Set          Dates      `cbor:"44,keyasint,omitzero"`
 	RestrainedAt route.Time `cbor:"45,keyasint,omitempty"`
+	// Unclaimed are those of Excluded that came from probers, and that nobody has asked for since. It begins with the second cluster version.
+	Unclaimed []netip.Prefix `cbor:"46,keyasint,omitempty"`
 
 	excluded *bart.Lite
 }

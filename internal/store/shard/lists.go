@@ -28,6 +28,10 @@ type List struct {
 	Removed *roaring.Bitmap `cbor:"5,keyasint,omitempty"`
 	// Only says that it has no more of the common list than that.
 	Only bool `cbor:"3,keyasint,omitempty"`
+	// NoOthers says that it has no more outside the common list than that.
+	NoOthers bool `cbor:"6,keyasint,omitempty"`
+	// Lacking counts what it lacks of the common list, if that did not fit.
+	Lacking uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // NewLists returns lists that say nothing yet of some vantage points.
@@ -103,28 +107,31 @@ func (s *State) Lists(mostly map[route.VP]bool, most uint64) *Lists {
 		return true
 	}
 	for _, name := range names {
-		if tracked := s.VP(name).Routes.Tracked(); mostly[name] {
-			fit(name, roaring.AndNot(s.origin.Common, tracked), false)
-		} else {
+		if tracked := s.VP(name).Routes.Tracked(); !mostly[name] {
 			l.Of[name].Only = fit(name, roaring.And(s.origin.Common, tracked), true)
+		} else if lacks := roaring.AndNot(s.origin.Common, tracked); !fit(name, lacks, false) {
+			l.Of[name].Lacking = lacks.GetCardinality()
 		}
 	}
 	for _, name := range names {
-		fit(name, roaring.AndNot(s.VP(name).Routes.Tracked(), s.origin.Common), true)
+		l.Of[name].NoOthers = fit(name, roaring.AndNot(s.VP(name).Routes.Tracked(), s.origin.Common), true)
 	}
 	for _, name := range names {
-		fit(name, s.VP(name).own(), true)
+		l.Of[name].NoOthers = fit(name, s.VP(name).own(), true) && l.Of[name].NoOthers
 	}
 	return l
 }
 
-// relist removes no path outside the common list, since the shard's copy may know of more than the lists do.
+// relist removes no path outside the common list without NoOthers, since the shard's copy may know of more than the lists do.
 func (a *applier) relist(l *Lists) {
 	for _, name := range slices.Sorted(maps.Keys(l.Of)) {
 		list := l.Of[name]
 		has, unwanted := l.addrs(list.Has), roaring.And(a.origin.Common, a.numbersOf(l.addrs(list.Lacks)))
 		if a.track(&Tracking{VPs: []route.VP{name}, Add: has}); list.Only {
 			unwanted = roaring.AndNot(a.origin.Common, a.numbersOf(has))
+		}
+		if list.NoOthers {
+			unwanted.Or(roaring.AndNot(a.VP(name).Routes.Tracked(), roaring.Or(a.origin.Common, a.numbersOf(has))))
 		}
 		if list.Removed != nil {
 			unwanted.Or(roaring.FastAnd(a.origin.Common, a.numbersOf(l.addrs(list.Removed)), a.VP(name).Routes.Unrouted()))

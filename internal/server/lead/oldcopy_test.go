@@ -1,0 +1,96 @@
+package lead
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/edit"
+	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
+)
+
+// goneBack returns a shard that has gone on from a copy made between two stories, once their edits were forgotten.
+func goneBack(t *testing.T, before, since func(*follower)) *follower {
+	f, old := newFollower(t), newFollower(t)
+	before(f)
+	before(old)
+	since(f)
+	f.catchUp()
+	f.round()
+	f.catalog.Do(&catalog.Entry{ForgetEdits: f.Edited()})
+	f.State, f.rows = old.State, old.rows
+	for f.round(); f.Edited() < f.catalog.ForgottenEdits(); {
+		f.round()
+	}
+	return f
+}
+
+func (f *follower) meet(vp route.VP) {
+	f.round(new(lease.NewHolder(vp, probe.Process{Nonce: 1}, 0).Request(0)))
+	f.catchUp()
+}
+
+func TestAnOldCopyGetsWhatWasGivenBackSince(t *testing.T) {
+	goneBack(t, func(f *follower) {
+		f.list(byHand, nil, 1, 2, 3, 4)
+		f.meet("a")
+		f.list(byHand, []route.VP{"a"}, -1, -2)
+		f.catchUp()
+	}, func(f *follower) { f.list(byHand, nil, 1) }).wantAt("a", 1, 3, 4)
+}
+
+func TestACopyFromBeforeTheUpgradeLosesWhatWasRemovedSince(t *testing.T) {
+	goneBack(t, func(f *follower) {
+		f.list(catalog.Entry{}, []route.VP{"a"}, 1)
+		f.list(catalog.Entry{}, nil, 2, 3)
+		f.Do(&shard.Entry{Now: start, Version: roster.FirstVersion, Edits: f.catalog.Edits()}, f.rows)
+	}, func(f *follower) { f.list(byHand, nil, -2) }).wantAt("a", 1, 3)
+}
+
+func TestAnOldCopyLosesMoreRemovedPathsThanARollHolds(t *testing.T) {
+	all := make([]target.Row, 3*rollAddrs)
+	for i := range all {
+		all[i] = target.BareRow(host(byte(i>>8), byte(i)))
+	}
+	commit := func(f *follower, l catalog.Listing) {
+		e := byHand
+		e.Listing = &l
+		f.catalog.Do(&e)
+	}
+	f := goneBack(t, func(f *follower) {
+		commit(f, catalog.Listing{Add: all})
+		f.meet("a")
+		f.imports("a", 1, 2)
+	}, func(f *follower) { commit(f, catalog.Listing{VPs: []route.VP{"a"}, Remove: all[:rollAddrs+1]}) })
+	if n := f.VP("a").Routes.Tracked().GetCardinality(); n != 2*rollAddrs-1 {
+		t.Errorf("it tracks %d paths", n)
+	}
+}
+
+func TestPathsImportedAtARemovedVantagePointOutlastALoss(t *testing.T) {
+	remove := func(f *follower) {
+		vps := []route.VP{"a"}
+		f.catalog.Do(&catalog.Entry{Now: start, Wants: true, Rules: &catalog.RuleChange{VPs: vps, Removed: new(true)}, Edit: &edit.Edit{RemoveVPs: vps}})
+	}
+	f := goneBack(t, func(f *follower) {
+		f.list(byHand, nil, 1, 2)
+		f.meet("a")
+		remove(f)
+		f.catchUp()
+		f.imports("a", 2, 3)
+	}, func(f *follower) { f.list(byHand, nil, 4) })
+	if f.wantAt("a", 2, 3); !f.VP("a").Routes.Unrouted().IsEmpty() {
+		t.Error("it has dropped routes that its copy had")
+	}
+	f.State, f.rows = shard.NewInMemory()
+	f.round()
+	f.wantAt("a", 2, 3)
+	remove(f)
+	f.catalog.Do(&catalog.Entry{ForgetEdits: f.catalog.LastEdit()})
+	f.round()
+	f.wantAt("a")
+}
