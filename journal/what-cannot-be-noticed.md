@@ -24,10 +24,10 @@ Likewise, a count over all shards is refused while one is down, since any other 
 
 ## A clock that went ahead
 
-This can be noticed. It is the way back that is missing.
+This can be noticed. It is the way back that is hard.
 
 | Option | Verdict |
 |---|---|
 | Step back | Every new trace would be filed before the stored ones, and no route would change until the time came round again |
-| Run slow until the wall clocks catch up | Leases allow rates to differ by 1%. At half of that, an hour takes 8 days and a day takes 200. Probers' clocks would stand still for a moment at each reply |
-| Keep the inner clock, and subtract a logged offset at every interface | It works at once, but every time in every request, answer, export and alert must pass through it, and two stored moments get one name. This is the one to build |
+| **Run slow until the wall clocks catch up** | [Built](bugs/clock-stays-ahead.md), at 2%. A minute takes 50 minutes, and an hour two days. A year is out of reach |
+| Keep the inner clock, and subtract a logged offset at every interface | It works at once, but every time in every request, answer, export and alert must pass through it, and two stored moments get one name. It is the only cure for a clock that is days ahead, and is not built |

@@ -115,6 +115,9 @@ type Config struct {
 // Clock is a server's part in agreeing on the time.
 type Clock interface {
 	Wall() route.Time
+	// Reached is the cluster's time here, or zero. Witness takes that of another member.
+	Reached() route.Time
+	Witness(route.Time)
 	// Hear takes the Wall of another server. The members are nil while they are not known.
 	Hear(from, self roster.ID, wall route.Time, members []roster.ID)
 	// Found says that this server has founded a cluster of these members, all of whom it has heard.

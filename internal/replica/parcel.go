@@ -19,6 +19,8 @@ type parcel struct {
 	Beacon *reach.Beacon `cbor:"2,keyasint,omitempty"`
 	// Wall is the sender's wall clock. It comes with each report, since a server needs those in order to take part.
 	Wall route.Time `cbor:"3,keyasint,omitempty"`
+	// Reached is its reading of the cluster's. After a time without a quorum, that is later than any log.
+	Reached route.Time `cbor:"4,keyasint,omitempty"`
 }
 
 // onlyMessages begins a frame that holds a packet with nothing but Raft's messages. Thousands go by each second,

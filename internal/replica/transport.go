@@ -95,7 +95,9 @@ func (n *Node) serve(receive func(*bufio.Reader) error) http.HandlerFunc {
 func (n *Node) dispatch(c *core.Node, packet *core.Packet) {
 	p := &parcel{Packet: packet}
 	if packet.Report != nil && n.cfg.Clock != nil {
-		p.Wall = n.cfg.Clock.Wall()
+		if p.Wall = n.cfg.Clock.Wall(); n.Version() >= roster.SecondVersion {
+			p.Reached = n.cfg.Clock.Reached()
+		}
 	}
 	n.linkFor(packet, n.way(c.Name(packet.To)).Via).send(p)
 }
@@ -136,6 +138,8 @@ func (n *Node) receive(c *core.Node, p *parcel) {
 		if members := c.Roster().Staying(); slices.Contains(members, p.Packet.From) {
 			if !c.Joined(p.Packet.Cluster) { // otherwise its report has brought the roster up to date
 				members = nil
+			} else {
+				n.cfg.Clock.Witness(p.Reached)
 			}
 			n.cfg.Clock.Hear(p.Packet.From, p.Packet.To, p.Wall, members)
 		}

@@ -83,3 +83,23 @@ func TestALoneServerDatesNothingBeforeItsFirstCaller(t *testing.T) {
 	time.Sleep(2 * time.Second) // it elects itself meanwhile
 	wantRightTime(t, c)
 }
+
+func TestAServerThatRestartsWithAWrongClockTakesTheTimeFromOneThatRan(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 2, server.Config{Shards: 1})
+	servertest.Await(t, "the second version", func() bool {
+		return must(c.Dial(c.Addresses[1]).GetStatus(t.Context(), &api.GetStatusRequest{})).GetClusterVersion() == 2
+	})
+	c.Stop(0)
+	time.Sleep(3 * time.Second)
+	c.Configure(0, offBy(-tenDays))
+	c.Run(0)
+	servertest.Await(t, "an answer", func() bool {
+		asked := time.Now()
+		res, err := c.Latest.ListExclusions(t.Context(), &api.ListExclusionsRequest{})
+		if early := asked.Sub(res.GetAsOf().AsTime()); err == nil && early > 2*time.Second {
+			t.Errorf("it is dated %v before the call", early)
+		}
+		return err == nil
+	})
+}

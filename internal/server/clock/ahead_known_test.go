@@ -9,11 +9,11 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-func TestAClockThatWentAheadComesBack(t *testing.T) {
+func TestAClockThatWentFarAheadComesBack(t *testing.T) {
 	now := new(time.Duration)
 	all := []*machine{start(now, 0), start(now, 0), start(now, 0)}
 	for _, m := range all {
-		m.Witness(route.TimeOf(dawn.Add(time.Hour)))
+		m.Witness(route.TimeOf(dawn.Add(365 * day)))
 	}
 	for ; *now < 30*day; *now += time.Minute {
 		exchange(all)

@@ -1,4 +1,4 @@
-// Package clock is one server's reading of the cluster clock. That never steps back, so a step ahead lasts for ever,
+// Package clock is one server's reading of the cluster clock. That never steps back, so a step ahead takes long to lose,
 // while lagging is put right by the next step. So it follows the logs, and beyond them only times that several wall clocks have reached.
 package clock
 
@@ -21,6 +21,8 @@ const (
 	loneWait = 10 * time.Second
 	// wrongBy is how far a wall clock may be from the cluster's without a warning.
 	wrongBy = 10 * time.Second
+	// slowBeyond is how far the cluster's may be ahead of the wall clock at its full rate.
+	slowBeyond = time.Second
 )
 
 // offset is how far a wall clock is ahead of this server's monotonic clock.
@@ -44,7 +46,9 @@ type Clock struct {
 	// own is never above first, the offset at the start, since one bad time source can set all wall clocks ahead at once.
 	// A wall clock that is set back takes first with it, as far as the cluster's: that much was wrong, or was never believed.
 	own, first offset
-	others     map[roster.ID]reading
+	// peak is the most that the cluster's has been, so that what it loses while wall clocks are wrongly behind is made up again.
+	peak   offset
+	others map[roster.ID]reading
 	// called means that a caller has told the time, and waited that a lone server has given up on one.
 	called, waited bool
 	// unproven means that this server has yet to lead, so it may only seem to be alone. Meanwhile agreed holds what its callers confirmed.
@@ -82,7 +86,15 @@ func (c *Clock) Now(now lease.Mono) route.Time {
 // Set reports whether a log or a second clock stands behind Now. Until then it is a guess, which nothing should store unasked.
 func (c *Clock) Set() bool { return c.set.Load() }
 
-// Witness makes sure that the clock has reached t, the time of a committed entry or zero.
+// Reached returns the cluster's time for another member to Witness, or zero while it is a guess.
+func (c *Clock) Reached() route.Time {
+	if !c.set.Load() {
+		return 0
+	}
+	return c.cluster.Now(c.mono())
+}
+
+// Witness makes sure that the clock has reached t, the time of a committed entry or of another member, or zero.
 func (c *Clock) Witness(t route.Time) {
 	if t != 0 {
 		c.cluster.Witness(c.mono(), t)
@@ -198,10 +210,11 @@ func (c *Clock) Tend(lone bool) {
 	defer c.mu.Unlock()
 	wall := route.TimeOf(c.wall())
 	r := c.read(wall)
+	c.peak = max(c.peak, c.cluster.Now(r.at).Sub(0)-r.at)
 	// The difference between two readings of a right clock is only rounding and delay.
 	if c.own = c.first; r.offset < c.first-wrongBy/10 {
 		c.own = r.offset
-		c.first = min(c.first, max(r.offset, c.cluster.Now(r.at).Sub(0)-r.at))
+		c.first = min(c.first, max(r.offset, c.peak))
 	}
 	if c.lone.Store(lone); lone && !c.unproven && !c.called && r.at >= loneWait {
 		c.believe(c.own)
@@ -211,6 +224,8 @@ func (c *Clock) Tend(lone bool) {
 		return
 	}
 	off := wall.Sub(c.cluster.Now(r.at))
+	// Any member whose wall clock disagrees pulls the rest along. So the cluster's runs slow only while all find it ahead.
+	c.cluster.Slow(c.mono(), off < -slowBeyond)
 	wrong := c.set.Load() && off.Abs() > wrongBy
 	if wrong && !c.wrong {
 		c.log.Warn("this server's wall clock differs from the cluster's, and is not followed", "ahead", off.Round(time.Second))

@@ -176,3 +176,41 @@ func BenchmarkUptime(b *testing.B) {
 		Uptime()
 	}
 }
+
+func TestAClockThatWentAheadComesBack(t *testing.T) {
+	now := new(time.Duration)
+	all := []*machine{start(now, 0), start(now, 0), start(now, 0)}
+	for _, m := range all {
+		m.Witness(route.TimeOf(dawn.Add(time.Hour)))
+	}
+	for ; *now < 30*day; *now += time.Minute {
+		exchange(all)
+	}
+	if ahead := all[0].error(); ahead > time.Second {
+		t.Errorf("after a month of right wall clocks it is %v ahead", ahead)
+	}
+}
+
+func TestItRunsSlowOnlyWhileEveryWallClockIsBehind(t *testing.T) {
+	for behind, want := range []time.Duration{0, 0, 0, -time.Minute} {
+		now := new(time.Duration)
+		all := []*machine{start(now, 0), start(now, 0), start(now, 0)}
+		exchange(all)
+		for _, m := range all[:behind] {
+			m.off = -time.Minute
+		}
+		for last := all[0].Reached(); *now < time.Hour; last = all[0].Reached() {
+			*now += time.Second
+			exchange(all)
+			for i, m := range all {
+				m.Witness(all[(i+1)%len(all)].Reached())
+			}
+			if took := all[0].Reached().Sub(last); took < 950*time.Millisecond {
+				t.Fatalf("a second took %v", took)
+			}
+		}
+		if got := all[0].error(); (got - want).Abs() > slowBeyond {
+			t.Errorf("with %d wall clocks behind, it is off by %v", behind, got)
+		}
+	}
+}
