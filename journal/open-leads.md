@@ -33,12 +33,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load. The cause was not traced.
 
 **From the twelfth independent check**
-- After all servers restart, one that is not ready can date its status by its log: once, 8 s before the call.
 - `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
-
-**From the thirteenth independent check**
-- Five answers had an `as_of` 1.3 s early, at a server that had just restarted with one peer dead and the other's clock wrong.
-- One answer's `as_of` was 0.1 s before its call, at a server with a wrong wall clock during a rolling restart. The cause was not traced.
 
 **Outages and their reports**
 - A second hole at another router can join the first one's round. Webhooks then get `updated`, and no alert of its own, and the place may stay the first one's.
@@ -49,10 +44,8 @@ Faults that independent models saw while testing format 3, and that have neither
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5. That may be right: a report stops counting a path that is home before its round closes.
 - With routers that answer from loopbacks which the inventory lacks, a dead router is surely placed at one link.
 - A removed destination leaves about 380 bytes.
-- Paths that were imported at a removed vantage point do not come back after `accept-loss`.
 - While a server of 0.3.0 remains, a count can still be torn by an edit.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
-- A prober that is cut off from its shard's leader alone stayed offline for 60 s, though it reached the other servers. From reading, one whose calls take over 1 s never accepts a lease.
 - `pagerduty.tmpl` takes its severity from whether paths are cut off, since a notice does not carry a rule's `severity`.
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
