@@ -46,7 +46,7 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, round *api.Event) 
 		case home:
 			p.NewRoute, found[p] = now.GetRoute(), back
 		default:
-			p.NewRoute, found[p] = now.GetRoute(), away
+			p.NewRoute, p.Current, found[p] = now.GetRoute(), now.Current, away
 		}
 	})
 	return found, err
@@ -187,6 +187,11 @@ func (d *Desk) afterEvent(ctx context.Context, e *api.Event, paths []*api.Path) 
 		}
 	}
 	withhold(paths, found)
+	for _, p := range paths {
+		if found[p] == away && !p.GetCurrent() {
+			found[p] = unsure // it may have been traced in a later fault, which is over too
+		}
+	}
 	return found, err
 }
 

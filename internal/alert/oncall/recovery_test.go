@@ -167,6 +167,27 @@ func TestATraceInALaterRoundDoesNotShowAPathAway(t *testing.T) {
 	}
 }
 
+// mendedAgain is movedOn, where a later undo has cast doubt on every stored route.
+type mendedAgain struct{ movedOn }
+
+func (m mendedAgain) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	res, err := m.movedOn.ListPaths(ctx, req)
+	for _, p := range res.GetPaths() {
+		p.Current, p.Staleness = new(false), api.Staleness_STALENESS_SUSPECTED
+	}
+	return res, err
+}
+
+func TestARouteThatIsNotCurrentDoesNotShowAPathAway(t *testing.T) {
+	for dest, want := range map[string]whereabouts{"203.0.113.5": unsure, "203.0.113.3": back} {
+		p := &api.Path{Destination: dest, OldRoute: via("2", 1), NewRoute: via("3", 11)}
+		found, err := (&Desk{host: mendedAgain{}}).afterEvent(t.Context(), undoneEvent(), []*api.Path{p})
+		if err != nil || found[p] != want {
+			t.Errorf("%s: got %v and %v, want %v", dest, found[p], err, want)
+		}
+	}
+}
+
 func (movedOn) Trails(context.Context, map[route.VP][]route.Addr, route.Time, route.Time) ([]route.Trail, error) {
 	return nil, nil
 }
