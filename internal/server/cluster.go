@@ -31,6 +31,9 @@ func (s *Server) AddServer(ctx context.Context, req *api.AddServerRequest) (*api
 	if err := errors.Join(checkAddress(req.GetAddress()), s.cfg.mayServe(req.GetAddress())); err != nil {
 		return nil, invalid("%w", err)
 	}
+	if name := s.serverAt(ctx, req.GetAddress()); name != req.GetAddress() {
+		return nil, invalid("the server at %s is called %s: a server is added once, under the address that it advertises", req.GetAddress(), name)
+	}
 	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress()})
 }
 

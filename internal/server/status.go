@@ -44,12 +44,14 @@ type leadership struct {
 	Removed       []string   `cbor:"16,keyasint,omitempty"`
 	Started       route.Time `cbor:"15,keyasint,omitempty"`
 	Advice        string     `cbor:"18,keyasint,omitempty"`
+	// Name is the address that it advertises. Servers of 0.3.0 do not say.
+	Name string `cbor:"19,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	node := s.Node().Status()
 	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
-	res.LatestVersion, res.Started, res.Advice = node.LatestVersion, s.started, node.Advice
+	res.LatestVersion, res.Started, res.Advice, res.Name = node.LatestVersion, s.started, node.Advice, s.cfg.Advertise
 	for _, l := range s.leaders.All() {
 		if ld := l.current.Load(); ld != nil {
 			res.Work[l.shard.index] = ld.Work()
