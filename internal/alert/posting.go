@@ -63,9 +63,7 @@ func (c Config) postings(postings map[string]Posting, rules []Rule, matched []st
 		}
 		p, known := postings[rule.Name]
 		if !known {
-			p.Labels = map[string]string{"rule": rule.Name, "severity": cmp.Or(rule.Severity, "warning")}
-			maps.Copy(p.Labels, identity)
-			maps.Copy(p.Labels, rule.AlertLabels)
+			p.Labels = rule.labelsWith(identity)
 		}
 		for _, name := range c.alertmanagers() {
 			if rule.Tells(name) && !slices.Contains(p.To, name) {
@@ -78,6 +76,25 @@ func (c Config) postings(postings map[string]Posting, rules []Rule, matched []st
 		postings[rule.Name] = p
 	}
 	return postings
+}
+
+func (r Rule) labelsWith(identity map[string]string) map[string]string {
+	labels := map[string]string{"rule": r.Name, "severity": cmp.Or(r.Severity, "warning")}
+	maps.Copy(labels, identity)
+	maps.Copy(labels, r.AlertLabels)
+	return labels
+}
+
+// Gives reports whether an alert at an Alertmanager has all the labels of some rule.
+func (c Config) Gives(labels map[string]string) bool {
+	return slices.ContainsFunc(slices.Concat(c.InForce(), c.DegradationRules()), func(r Rule) bool {
+		for name, value := range r.labelsWith(nil) {
+			if labels[name] != value {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func postedTo(postings map[string]Posting) (names []string) {

@@ -23,10 +23,7 @@ const (
 // Prolong keeps those of some alerts firing that an Alertmanager still holds, and that nobody has posted lately.
 // It is for a server whose state may be old, so it starts no alert and revives none that the others have resolved.
 func (r *Receiver) Prolong(ctx context.Context, wall time.Time, alerts []Posted) error {
-	var held []Posted
-	err := r.call(ctx, http.MethodGet, r.alertsAddress()+"?filter="+url.QueryEscape(`alertname=~"RoutingEvent|LinkDegraded"`), http.Header{}, nil, func(body io.Reader) error {
-		return json.NewDecoder(io.LimitReader(body, longestList)).Decode(&held)
-	})
+	held, err := r.held(ctx)
 	if err != nil {
 		return err
 	}
@@ -43,4 +40,13 @@ func (r *Receiver) Prolong(ctx context.Context, wall time.Time, alerts []Posted)
 		held[i].EndsAt = time.Time{}
 	}
 	return r.Post(ctx, route.TimeOf(wall), wall, held)
+}
+
+// held returns the alerts that fire at an Alertmanager, of the kinds that are posted with no end of their own.
+func (r *Receiver) held(ctx context.Context) ([]Posted, error) {
+	var held []Posted
+	err := r.call(ctx, http.MethodGet, r.alertsAddress()+"?filter="+url.QueryEscape(`alertname=~"RoutingEvent|LinkDegraded"`), http.Header{}, nil, func(body io.Reader) error {
+		return json.NewDecoder(io.LimitReader(body, longestList)).Decode(&held)
+	})
+	return held, err
 }

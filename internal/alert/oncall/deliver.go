@@ -20,6 +20,9 @@ func (d *Desk) deliver(ctx context.Context, cfg *setup) {
 		couriers.Go(func() {
 			if r.Alertmanager != "" {
 				couriers.Go(func() { d.standIn(ctx, cfg, r) })
+				couriers.Go(func() {
+					d.repeat(ctx, tellingOf(r)+" of a restore", (&heir{Desk: d, cfg: cfg.Config, to: r}).step)
+				})
 				d.repeat(ctx, tellingOf(r), (&courier{Desk: d, cfg: cfg.Config, to: r}).toAlertmanager)
 				return
 			}

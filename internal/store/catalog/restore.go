@@ -33,3 +33,8 @@ func (s *State) noteRestore(e *Entry) {
 	s.events.SkipTo(next)
 	s.restore, s.inherited = e.Restore, s.events.LastID()
 }
+
+// RestoredBy returns when the cluster began from a backup, or zero. It is later than that if the IDs had to leap by chance.
+func (s *State) RestoredBy() route.Time {
+	return route.Time(s.inherited) * route.Time(0).Add(idEvery)
+}
