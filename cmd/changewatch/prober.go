@@ -103,12 +103,14 @@ func (c *proberCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		o.Audit = file
 	}
-	identity, err := c.enrol(ctx, o.Log)
+	members := link.OpenMembers(filepath.Join(c.Data, "members.json"), c.Servers, o.Log)
+	identity, err := c.enrol(ctx, members, o.Log)
 	if err != nil {
 		return err
 	}
 	go identity.Keep(ctx)
 	leader, about := link.NewProber(c.Servers, identity.Net), probe.About{Release: server.Version(), V4: o.Source.V4, V6: o.Source.V6}
+	leader.Members = members
 	o.Sync = func(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
 		req.About = about
 		return leader.Sync(ctx, req)
@@ -116,14 +118,14 @@ func (c *proberCmd) Run(ctx context.Context) error {
 	return prober.Run(ctx, o)
 }
 
-func (c *proberCmd) enrol(ctx context.Context, log *slog.Logger) (*enrol.Identity, error) {
+func (c *proberCmd) enrol(ctx context.Context, members *link.Members, log *slog.Logger) (*enrol.Identity, error) {
 	file := cmp.Or(c.Identity, filepath.Join(c.Data, "identity.pem"))
 	token, err := readToken(c.JoinTokenFile, "CHANGEWATCH_JOIN_TOKEN")
 	// A token that has been used may be deleted.
 	if _, missing := os.Stat(file); err != nil && (missing != nil || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, fmt.Errorf("the join token: %w", err)
 	}
-	return enrol.Open(ctx, enrol.Config{VP: route.VP(c.Name), File: file, JoinToken: token, Servers: c.Servers, Dial: c.dial, Log: log})
+	return enrol.Open(ctx, enrol.Config{VP: route.VP(c.Name), File: file, JoinToken: token, Servers: c.Servers, Members: members, Dial: c.dial, Log: log})
 }
 
 func (c *proberCmd) source() (packet.Source, error) {

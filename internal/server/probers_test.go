@@ -3,7 +3,9 @@ package server_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -51,4 +53,21 @@ func TestAProberOutlivesTheServersThatItWasGiven(t *testing.T) {
 	awaitLease(t, line, "")
 	c.Stop(slices.Index(c.Addresses, leader))
 	awaitLease(t, line, "")
+}
+
+func TestARestartedProberStillKnowsTheMembers(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Shards: 1})
+	file, given, log := filepath.Join(t.TempDir(), "members.json"), c.Addresses[:1], slog.New(slog.DiscardHandler)
+	run := func() {
+		line := link.NewProber(given, link.New(nil, nil))
+		line.Members = link.OpenMembers(file, given, log)
+		awaitLease(t, line, "")
+	}
+	run()
+	c.Stop(0)
+	run()
+	if kept := link.OpenMembers(file, []string{"other.invalid:1"}, log).After(nil); kept != nil {
+		t.Errorf("a prober that was given other servers keeps %v", kept)
+	}
 }

@@ -33,6 +33,9 @@ const (
 
 // Prober is a prober's line to whichever server leads its shard. It is not safe for concurrent use.
 type Prober struct {
+	// Members may be replaced before the first call.
+	Members *Members
+
 	net     *Net
 	servers []string
 	turn    int
@@ -42,14 +45,13 @@ type Prober struct {
 	// took is how long the last reply took.
 	took      time.Duration
 	unreached unreached
-	// members are as a server last named them. They may have replaced the configured servers.
-	members []string
-	listed  time.Time
+	// listed is when a server last named the members.
+	listed time.Time
 }
 
 // NewProber starts with the first of servers, of which there must be at least one.
 func NewProber(servers []string, n *Net) *Prober {
-	return &Prober{net: n, servers: servers, server: servers[0], unreached: unreached{servers: map[string]failures{}}}
+	return &Prober{Members: &Members{}, net: n, servers: servers, server: servers[0], unreached: unreached{servers: map[string]failures{}}}
 }
 
 // Sync makes one attempt. After an error, the next one goes to the leader that was named, or else the next server.
@@ -76,7 +78,8 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	if p.took = 0; err == nil {
 		p.took, p.silent = time.Since(began), ""
 		if reply.Servers != nil {
-			p.members, p.listed = reply.Servers, began
+			p.listed = began
+			p.Members.set(reply.Servers)
 		}
 		if reply.RelayedTo != "" {
 			p.unreached.retry(ctx, p.net, reply.RelayedTo, vp)
@@ -139,11 +142,7 @@ func (p *Prober) poll(ctx context.Context, leader string, neighbours, unreached 
 func (p *Prober) after(failed string) string {
 	unreached := p.unreached.lasting(0)
 	if !slices.ContainsFunc(p.servers, func(s string) bool { return !slices.Contains(unreached, s) }) {
-		for _, member := range p.members {
-			if !slices.Contains(p.servers, member) {
-				p.servers = append(slices.Clip(p.servers), member)
-			}
-		}
+		p.servers = p.Members.After(p.servers)
 	}
 	for range p.servers {
 		if p.turn = (p.turn + 1) % len(p.servers); p.servers[p.turn] != failed && (p.servers[p.turn] != p.silent || len(p.servers) < 3) {

@@ -54,8 +54,10 @@ type Config struct {
 	// JoinToken is needed only while File holds no certificate that the cluster accepts.
 	JoinToken string
 	Servers   []string
-	Dial      link.DialFunc
-	Log       *slog.Logger
+	// Members are asked after those. It may be nil.
+	Members *link.Members
+	Dial    link.DialFunc
+	Log     *slog.Logger
 }
 
 // Identity is a prober's standing with its cluster.
@@ -204,7 +206,7 @@ func (id *Identity) renew(ctx context.Context) error {
 func persist[Req any](ctx context.Context, id *Identity, net *link.Net, method link.Method[Req, Reply], req *Req) (*Reply, error) {
 	for {
 		var failures error
-		for _, server := range id.Servers {
+		for _, server := range id.Members.After(id.Servers) {
 			call, cancel := context.WithTimeout(ctx, callTimeout)
 			reply, err := method.Call(call, net, server, req)
 			cancel()
