@@ -29,5 +29,5 @@ Those changes founded sites of their own. Some split the event, and with others 
 | And a refusal confirms a silence, and a dark site takes dark paths in an event of refused ones | 10 of 10 | 8 of 10 |
 | And nothing is inferred where a roll call finds few of an origin's paths cut | 19 of 20 | 18 of 20 |
 
-The two changes of the third row were not tried apart. In the three runs that fail, the event is shown or closed over 30 s late. That is the known issue `rationed-cuts-late`.
+The two changes of the third row were not tried apart. In the three runs that fail, the event is shown or closed over 30 s late. That was [fixed later](bugs/rationed-cuts-late.md).
 Having the prober keep the known end was not chosen: it would store a refusal that nobody had heard.

@@ -48,7 +48,7 @@ func (p *Planner) discovering(now route.Time) bool { return now.Sub(p.watchCap.d
 // uncapped returns the tasks of a queue. New routes bring many tests of balancers, so during a discovery a check waits for the cap.
 // It then goes to the back, and the oldest of too many are dropped.
 func (p *Planner) uncapped(now route.Time, v *vantage, queue *tasks) func() (task, bool) {
-	if !p.discovering(now) {
+	if queue.dropLapsed(now); !p.discovering(now) {
 		return queue.next
 	}
 	// A roll call needs its samples within seconds, however small the shard's part of the cap.

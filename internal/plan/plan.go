@@ -145,11 +145,13 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 			f = nil // as if the order were lost: its silence shows nothing
 		case f.Result.Trace == nil:
 			p.hear(f.Result.Hop, f.Result.At)
+			v.retries.note(&f.Result)
 			p.regainWay(now, v, f)
 			if f.Result.Hop.Answers() {
 				v.noteAnswer(f.Dest)
 			}
 		case p.noteDiscovery(v, f):
+			v.askAfterRepair(f)
 			p.traced(now, v, f, j)
 			v.noteAway(f.Dest, f.Result.Trace)
 		}

@@ -59,9 +59,10 @@ func (p *Planner) callRoll(now route.Time, call *pool.Call) {
 			continue
 		}
 		got := &r.answer.Rolls[i]
-		r.cells[i].unasked, got.Paths = p.drawCell(cell, c, d)
+		var doubted int
+		r.cells[i].unasked, got.Paths, doubted = p.drawCell(cell, c, d)
 		got.Heard = p.heard(cell.Hop)
-		p.countTraced(r, i)
+		p.countTraced(r, i, doubted)
 		first := 1
 		if own := p.state.VP(c.VP) != nil; own && cell.Wide() && got.Paths >= manyPaths/10 {
 			first = 4
@@ -69,6 +70,11 @@ func (p *Planner) callRoll(now route.Time, call *pool.Call) {
 			first = 2
 		}
 		firsts[i] = first
+		// Silent samples are slow, so a call has no time to work up to as many as one vantage point's cell needs.
+		if cell.Only != "" && !cell.Hop.Local() && c.Breaks() {
+			p.askRoll(now, r, i, rollDraw/2)
+			firsts[i] = 0
+		}
 		p.pause()
 	}
 	for round := range 4 {
@@ -98,7 +104,8 @@ func (p *Planner) judges(cell cause.Cell, c *cause.Change, v *vantage, d routese
 }
 
 // countTraced adds the paths that have been traced off the cell already, if they are too many to leave out.
-func (p *Planner) countTraced(r *roll, i int) {
+// The paths that another site has in doubt are not sampled, but may well have stayed.
+func (p *Planner) countTraced(r *roll, i, doubted int) {
 	cell, c, got := r.call.Cells[i], &r.call.Change, &r.answer.Rolls[i]
 	var traced []*change
 	for _, o := range p.triage.news {
@@ -107,7 +114,7 @@ func (p *Planner) countTraced(r *roll, i int) {
 		}
 	}
 	n := len(traced)
-	if 4*n <= got.Paths {
+	if 4*n <= got.Paths+doubted {
 		return
 	}
 	got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, rollDraw))
@@ -122,8 +129,8 @@ func (p *Planner) countTraced(r *roll, i int) {
 	}
 }
 
-// drawCell returns an even draw of the paths by which a cell is judged, and about how many there are.
-func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) (drawn []path, size int) {
+// drawCell returns an even draw of the paths by which a cell is judged, about how many there are, and how many more another site has in doubt.
+func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) (drawn []path, size, doubted int) {
 	const tries = 4 * rollDraw
 	var buf [route.MaxHops + 1]route.Addr
 	population, at := p.population(cell, own)
@@ -134,11 +141,13 @@ func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) 
 			n = p.rng.IntN(population)
 		}
 		o := at(n)
-		if tried++; o.v.absent || !p.judges(cell, c, o.v, o.dest) || o.v.claimed(o.dest) > o.v.liveDetours(o.dest) || p.expected(o.v, o.dest) {
+		if tried++; o.v.absent || !p.judges(cell, c, o.v, o.dest) || o.v.claimed(o.dest) > o.v.liveDetours(o.dest) {
 			continue
 		}
 		r := o.v.believed(o.dest, buf[:0])
-		if ttl := telling(cell, r); ttl > 0 {
+		if ttl := telling(cell, r); ttl > 0 && p.expected(o.v, o.dest) {
+			doubted++
+		} else if ttl > 0 {
 			if found++; (r.Stop == route.Reached || !c.Dark()) && !p.barred().Contains(uint32(o.dest)) && !slices.Contains(drawn, o) {
 				drawn = append(drawn, o)
 			}
@@ -146,7 +155,7 @@ func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) 
 	}
 	p.rng.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
 	p.work += uint64(10 * tried)
-	return drawn, population * found / max(tried, 1)
+	return drawn, population * found / max(tried, 1), population * doubted / max(tried, 1)
 }
 
 // population numbers some paths among which are all of a cell's.
@@ -216,13 +225,13 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 		was := o.v.believed(o.dest, nil)
 		ttl := telling(cell, was)
 		// A cell that one vantage point has to itself must not take all its probes.
-		if ttl == 0 || len(o.v.urgent) > o.v.budget || o.v.Index >= len(r.spent) || r.spent[o.v.Index] > o.v.budget && count.Total()+state.waiting >= 2 {
+		if ttl == 0 || len(o.v.urgent) > o.v.budget && !r.atCut(i) || o.v.Index >= len(r.spent) || r.spent[o.v.Index] > o.v.budget && count.Total()+state.waiting >= 2 {
 			continue
 		}
 		r.spent[o.v.Index]++
 		state.waiting++
 		p.pacer.Book(now, p.router(was.At(ttl)), 1, p.evenRate())
-		o.v.urgent = append(o.v.urgent, checkTask(o.dest, onward(was, ttl), probe.Triage, func(now route.Time, f *shard.Finding) {
+		r.send(i, o.v, checkTask(o.dest, onward(was, ttl), probe.Triage, func(now route.Time, f *shard.Finding) {
 			switch state.waiting--; {
 			case f == nil:
 			case f.Result.Hop != was.Expect(int(f.Result.TTL)) && (p.excused(o, was, was.At(ttl), f.Result.Hop) || cell.Past && p.excused(o, was, cell.Hop, f.Result.Hop)):
@@ -231,6 +240,9 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 				c.New.Stop.Broken() && p.differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached):
 				if p.lone(o, was.At(ttl)) {
 					r.answer.Rolls[i].Lone++
+				}
+				if !f.Result.Hop.Answers() {
+					r.answer.Rolls[i].Silent++
 				}
 				// In a black hole, a path that goes on by another way has been moved by something else.
 				if count.Add(!cell.Past || !c.Dark() || !f.Result.Hop.Answers() || f.Result.Hop == cell.Hop); r.call.MayWaver && (count.Moved <= 2 || count.Moved <= repeated && count.Stayed > 0) {
@@ -289,7 +301,7 @@ func (p *Planner) askAgain(r *roll, i int, o path, was route.Route, ttl int, nex
 		at[1] = at[0]
 	}
 	r.cells[i].repeating++
-	o.v.urgent = append(o.v.urgent, checkTask(o.dest, at, probe.Triage, func(_ route.Time, f *shard.Finding) {
+	r.send(i, o.v, checkTask(o.dest, at, probe.Triage, func(_ route.Time, f *shard.Finding) {
 		switch r.cells[i].repeating--; {
 		case f == nil:
 		case f.Result.Hop == next:
@@ -299,6 +311,21 @@ func (p *Planner) askAgain(r *roll, i int, o path, was route.Route, ttl int, nex
 		}
 		r.check()
 	}))
+}
+
+// send queues a check for a cell, for as long as its result would come in time.
+// In a black hole there may be probes for only a few, so those of the place where the path was cut go first.
+func (r *roll) send(i int, v *vantage, t task) {
+	if t.lapses, t.ahead = r.began.Add(pool.CallLife), r.atCut(i); r.call.Change.Breaks() {
+		t.lapses = t.lapses.Add(-darkWait)
+	}
+	v.urgent.queue(t)
+}
+
+// atCut reports whether a cell has all the paths of the hop at which the change broke off.
+func (r *roll) atCut(i int) bool {
+	cell := r.call.Cells[i]
+	return r.call.Change.Breaks() && cell.Wide() && (cell.Past || cell.Hop == r.call.Cells[0].Hop)
 }
 
 func (r *roll) check() {

@@ -26,7 +26,6 @@ func (w *world) wantLateHoleWhole(after, down time.Duration) {
 	}
 }
 
-// At so low a budget the roll calls queue behind the checks of silent paths, and the event is found over a minute late.
 func TestTheFirstPathsOfABlackHoleAreInItsEventHoweverLateThatIsFound(t *testing.T) {
 	for _, after := range []time.Duration{4 * second, 5 * second, 6 * second} {
 		for _, down := range []time.Duration{5 * second, 20 * second} {
@@ -34,5 +33,15 @@ func TestTheFirstPathsOfABlackHoleAreInItsEventHoweverLateThatIsFound(t *testing
 				play(t, lateHole, func(w *world) { w.wantLateHoleWhole(after, down) })
 			})
 		}
+	}
+}
+
+func TestEveryBlackHoleThatIsFoundLateHasAllItsPaths(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it plays 200 stories")
+	}
+	for s := lateHole; s.plan.Seed < 100; s.plan.Seed++ {
+		newWorld(t, s).wantLateHoleWhole(4*second, 20*second)
+		newWorld(t, s).wantLateHoleWhole(5*second, 20*second)
 	}
 }

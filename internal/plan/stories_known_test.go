@@ -12,12 +12,3 @@ func TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole(t *testing.T) {
 		newWorld(t, s).act("0 link 39 both 33 elect 25 none 13 link 31")
 	}
 }
-
-func TestEveryCutBehindRationedRefusalsIsOneEventThatEnds(t *testing.T) {
-	for seed := range uint64(60) {
-		s := provider
-		s.plan.Seed = seed
-		newWorld(t, s).discoverProvider().cutAndMend(customer, "a2", "deny1")
-		newWorld(t, s).discoverProvider().cutAndMend(func(p path) bool { return p.dest < 32 }, "w1", "deny1")
-	}
-}

@@ -117,3 +117,18 @@ func (p *Planner) askUnheard(now route.Time, v *vantage, d routeset.Dest, hops [
 	}
 	return task{}, false
 }
+
+// askAfterRepair has the hop at which a path was cut off asked again, if the trace that got through lacks it.
+// The repair may have come just after that hop's last probe.
+func (v *vantage) askAfterRepair(f *shard.Finding) {
+	c, stack := f.Change, v.detours[f.Dest]
+	if c == nil || len(stack) == 0 || !c.Old.Stop.Broken() || c.New.Stop.Broken() {
+		return
+	}
+	for _, ttl := range []int{max(len(c.Old.Hops), 1), len(c.Old.Hops) + 1} {
+		if f.Result.Missed.Has(ttl) && !c.New.At(ttl).Answers() && stack[len(stack)-1].from.At(ttl).Answers() {
+			v.chores.add(suspect{dest: f.Dest, ttl: ttl})
+			return
+		}
+	}
+}

@@ -9,7 +9,7 @@
 **Fix.** When a wide dark site is gathered, the paths that went dark there in the three minutes before are traced again and ruled on anew, as after an outage. The hop that they left must not have answered since.
 
 **Test.** `TestTheFirstPathsOfABlackHoleAreInItsEventHoweverLateThatIsFound`. Over more timings and seeds, 21 runs of 90 lacked paths before, and 2 of 180 do now.
-In the one that was read, a smaller event of the same hole had taken the path first. The other had two shown events. That is the known issue `late-hole-lacks-paths`.
+In the one that was read, a smaller event of the same hole had taken the path first. The other had two shown events. That was the known issue `late-hole-lacks-paths`.
 
 **Cost.** A trace for each such path. On 66 fresh seeds of `n-healed-black-hole.yaml` and 28 of `flap.yaml` no count of wrong answers rose; 3 of 264 events of the first fell under a precision of 0.99. The event is still found as late.
 
@@ -17,3 +17,5 @@ In the one that was read, a smaller event of the same hole had taken the path fi
 
 **Later.** On 20 seeds of the test's six timings, 7 of 120 stories failed at `1fb2b1e`, and 8 once other work had changed the random stream. In three, a small event held the first paths
 while the wide site was gathered, and was then dropped. The same step now runs again when such an event ends, which leaves 5. In those the hole is shown as two events, which only recomputed events can mend.
+
+**The cause, mended.** That last guess was wrong. The hole was two events because [its roll calls starved](../silent-samples.md). It is now shown 10 to 19 s after the restart, and whole in all 200 stories of `TestEveryBlackHoleThatIsFoundLateHasAllItsPaths`.

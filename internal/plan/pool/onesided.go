@@ -38,7 +38,7 @@ func (c *rollCall) oneSided(best estimate, found bool) (estimate, bool) {
 		}
 		own.Only, worth = "", own.worth()
 		best, found = c.estimate(slices.Index(c.Cells, own.Cell)), true
-		best.moved, best.paths = max(best.moved, own.moved), max(best.paths, own.paths)
+		best.moved, best.paths, best.apart = max(best.moved, own.moved), max(best.paths, own.paths), own.count.Moved
 		if best.count.Total() == 0 {
 			best.count = own.count // the hop has no paths but those of the change's origin
 		}
