@@ -12,6 +12,7 @@ var issues = map[string]show{
 	"founder-alone-again":         founderAloneAgain,
 	"sure-but-wrong":              goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
 	"other-cause-next-round":      goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
+	"rationed-cuts-split":         goTest("internal/plan", "TestEveryCutBehindRationedRefusalsIsOneEventThatEnds"),
 	"old-edit-taken-for-list":     goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
 	"security-limits":             goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":        goTest("internal/lab/eval", "TestOneLinksFailureIsOneEventOnASmallBudget"),
