@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/formats/routepack"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -91,6 +92,9 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		}
 		a.writeRow(vp, d, r)
 	}
+	if held == nil && !r.Mixed && a.Follows(roster.SecondVersion) {
+		a.listLate(vp, d, r.Route, r.At)
+	}
 }
 
 func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t storedTrace) {
@@ -133,7 +137,8 @@ func (a *applier) importPack(data []byte) error {
 	})
 	vp := a.addVP(pack.VP)
 	had := vp.Routes.Tracked().Clone()
-	a.freezeAny(vp, roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths)))))
+	unrouted := roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths))))
+	a.freezeAny(vp, unrouted)
 	var singly []routepack.Path
 	pack.Paths = slices.DeleteFunc(pack.Paths, func(p routepack.Path) bool {
 		plain := a.format1 || a.mayGraft(vp, p) && !a.importedInMidst(p.At)
@@ -144,11 +149,30 @@ func (a *applier) importPack(data []byte) error {
 	})
 	rest := vp.Routes.Graft(pack)
 	a.out.Stored += len(pack.Paths) - len(rest)
+	if a.Follows(roster.SecondVersion) {
+		a.listGrafted(vp, unrouted)
+	}
 	for _, p := range append(rest, singly...) {
 		a.importRecord(vp, pack.Record(p))
 	}
 	a.finishImport(vp, had)
 	return nil
+}
+
+// listGrafted is listLate for those of some paths that a pack has just given their first routes.
+func (a *applier) listGrafted(vp *VantagePoint, unrouted *roaring.Bitmap) {
+	for _, l := range a.ledgers {
+		if l.Closed {
+			continue
+		}
+		paths := roaring.New()
+		for _, site := range slices.Concat(l.sites.left, l.sites.holes) {
+			paths.Or(vp.Routes.Through(site))
+		}
+		if paths.And(unrouted); !paths.IsEmpty() {
+			a.move(l, vp, roaring.AndNot(paths, l.Account(vp).In()), ledger.Superseded)
+		}
+	}
 }
 
 // mayGraft reports whether a pack's route can be taken as it is, if its path has none. The others are weighed like records.
