@@ -43,7 +43,7 @@ func awaitAdvice(t *testing.T, c *servertest.Cluster, advice string) {
 
 func TestTheFirstServerWaitsForTheRestThoughItsDirectoryHasForgottenThem(t *testing.T) {
 	t.Parallel()
-	for name, advice := range map[string]string{"empty": "was a member of a cluster", "old": "cannot tell whether its disk is up to date"} {
+	for name, advice := range map[string]string{"empty": "has known a cluster", "old": "cannot tell whether its disk is up to date"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, old := grownAndStopped(t)

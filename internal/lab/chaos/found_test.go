@@ -73,3 +73,37 @@ func TestADiskThatHasSeenOnlyAFoundingAsksAllTheFounders(t *testing.T) {
 		t.Error("it founded a second cluster")
 	}
 }
+
+func TestNewcomersThatHaveMetAClusterFoundNoOther(t *testing.T) {
+	s := newSim(Plain, 1, 1, nil)
+	founders := []*server{s.addServer(), s.addServer(), s.addServer()}
+	for _, server := range founders {
+		server.start()
+	}
+	s.runFor(6 * time.Second)
+	newcomers := []*server{s.addServer(), s.addServer()}
+	for _, newcomer := range newcomers {
+		newcomer.start()
+		var saved *store.Server
+		for ; saved == nil || saved.Genesis == nil; saved, _ = store.ReadServer(newcomer.disk) {
+			s.enrol()
+			s.runFor(time.Millisecond)
+		}
+		newcomer.crash()
+		newcomer.disk = newDisk() // it keeps the founding, and nothing that came after
+		batch := newcomer.disk.Batch()
+		saved.Write(batch)
+		check(batch.Commit(true))
+	}
+	for _, founder := range founders {
+		founder.crash()
+	}
+	s.runFor(time.Second) // for their last packets to arrive
+	for _, newcomer := range newcomers {
+		newcomer.peers = newcomers
+		newcomer.start()
+	}
+	if s.runFor(10 * time.Second); newcomers[0].life.node.Cluster() != 0 {
+		t.Error("they founded a second cluster")
+	}
+}

@@ -90,3 +90,14 @@ func TestAHungDiskShowsAndIsNoWitness(t *testing.T) {
 	other.start()
 	s.await("the other is back", func() bool { return other.life.node.Status().Ready })
 }
+
+func TestASlowDiskIsNotCalledHung(t *testing.T) {
+	s := busy(t, 3, 0)
+	slow := s.servers[2]
+	slow.drag = 2 * time.Second
+	for range 200 {
+		if s.runFor(100 * time.Millisecond); strings.Contains(slow.life.node.Status().Advice, "has not finished a write") {
+			t.Fatalf("it finishes one every 2 s, and says %q", slow.life.node.Status().Advice)
+		}
+	}
+}

@@ -99,6 +99,7 @@ type Node struct {
 	invited  *roster.Group // the one that it last asked to lead
 	writing  []int         // when each unfinished write was issued
 	wrote    int           // how many ticks the last finished one took
+	wroteAt  int           // when it finished
 	work     Work
 }
 

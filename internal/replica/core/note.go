@@ -35,10 +35,10 @@ func (n *Node) noteFounders(genesis *roster.Genesis) {
 	}
 }
 
-// noteIsAhead reports whether this server was a member of a cluster that its disk knows less of, or nothing.
+// noteIsAhead reports whether this server has known a cluster that its disk knows less of, or nothing.
 func (n *Node) noteIsAhead() bool {
 	note, own := n.cfg.Note, n.catalog()
-	return note.Members != nil && note.Members.Roster.Has(n.id) && (own == nil || note.Cluster == n.Cluster() && note.Members.Index > own.Index)
+	return note.Members != nil && (own == nil || note.Cluster == n.Cluster() && note.Members.Index > own.Index)
 }
 
 // noted reports whether only the note may know that a server is a member.

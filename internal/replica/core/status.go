@@ -223,7 +223,7 @@ func (n *Node) advice(s Status) string {
 	case n.hold != nil:
 		return n.holdAdvice()
 	case n.genesis == nil && slices.ContainsFunc(n.unanswered(), n.noted):
-		return fmt.Sprintf("This server has no data, but was a member of a cluster with %s, and waits to hear from them. Start or reconnect them. "+
+		return fmt.Sprintf("This server has no data, but has known a cluster with %s, and waits to hear from them. Start or reconnect them. "+
 			"To found a new cluster instead, delete %s and restart this server.", waiting, n.cfg.NoteFile)
 	case n.genesis == nil && waiting != "":
 		return fmt.Sprintf("This server has no data, and has not heard from %s. A new cluster starts once all its servers are up. To join a running one, add this server to it.", waiting)
@@ -241,8 +241,8 @@ func (n *Node) advice(s Status) string {
 			"If they are lost for good, and this disk is surely the one this server last ran with, restart it with --trust-disk, then remove them from the cluster.", waiting)
 	case !slices.Contains(n.Roster().Staying(), n.id):
 		return "This server was removed from the cluster. It can be stopped once no group is moving."
-	case n.stalled(n.writing):
-		return fmt.Sprintf("This server's disk has not finished a write for %v. Restart no other server until it is mended or stopped.", (time.Duration(n.writeTicks()) * TickEvery).Round(time.Second))
+	case n.hung():
+		return fmt.Sprintf("This server's disk has not finished a write for %v. Restart no other server until it is mended or stopped.", (time.Duration(n.now-max(n.writing[0], n.wroteAt)) * TickEvery).Round(time.Second))
 	case leaderless > 0:
 		return fmt.Sprintf("%d of %d groups have no leader. They need a majority of their servers up and in touch.%s", leaderless, len(s.Groups), n.deadHolders(s))
 	case behind > 0:

@@ -46,7 +46,7 @@ func Save(disk store.Disk, writes []*Write) error {
 // Written tells the node that writes are on the disk.
 func (n *Node) Written(writes []*Write) {
 	if len(writes) > 0 {
-		n.wrote, n.writing = n.now-n.writing[0], n.writing[len(writes):]
+		n.wrote, n.wroteAt, n.writing = n.now-n.writing[0], n.now, n.writing[len(writes):]
 	}
 	for _, w := range writes {
 		if w.then != nil {
@@ -62,6 +62,9 @@ func (n *Node) writeTicks() int {
 	}
 	return max(n.wrote, n.now-n.writing[0])
 }
+
+// hung reports whether the disk has stopped finishing writes. On one that is only slow, a write may wait as long behind others.
+func (n *Node) hung() bool { return n.stalled(n.writing) && n.stalled([]int{n.wroteAt}) }
 
 // writeTicksOf returns what another server lately said of that, or zero.
 func (n *Node) writeTicksOf(id roster.ID) int {
