@@ -38,7 +38,10 @@ function milestones(d: Description): [Timestamp, string][] {
     [reached((p) => p.reported, 0.99), `99% of its ${number(paths)} paths are found.`],
     [reached((p) => p.verified, 0.5), "Half of them are verified by a probe."],
     [reached((p) => p.verified, 0.99), "99% of them are verified by a probe."],
-    [e.closedAt, e.status === EventStatus.UNDONE ? "Its paths have returned." : "It is closed, though its paths were not seen to return."],
+    [
+      e.closedAt,
+      e.status === EventStatus.UNDONE ? "Its paths have returned." : "It is closed, though its paths were not seen to return.",
+    ],
   ];
   return all.filter((row): row is [Timestamp, string] => !!row[0]).sort((a, b) => millis(a[0]) - millis(b[0]));
 }
