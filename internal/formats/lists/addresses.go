@@ -73,7 +73,10 @@ var (
 	// lengthName matches those of them that can only be the length of the row's own prefix.
 	lengthName = regexp.MustCompile(`^(ip(v?[46])?_)?((net_?|subnet_?)?mask|(mask|prefix|pfx|subnet|cidr)_?(len|length|bits)|plen)$`)
 	// addressWords matches the names that speak of nothing but addresses, unlike "length_km".
-	addressWords = regexp.MustCompile(`^(_|ip|v?[46]|dst|src|dest(ination)?|source|addr(ess)?|net(work)?|subnet|mask|prefix|pfx|cidr|slash|p?len(gth)?|bits|size|end|last|to)+$`)
+	addressWords = regexp.MustCompile(`^(_|ip|bgp|route|v?[46]|dst|src|dest(ination)?|source|addr(ess)?|net(work)?|subnet|mask|prefix|pfx|cidr|slash|p?len(gth)?|bits|size|end|last|to)+$`)
+	// lengthInName finds the words for a prefix's length in a longer name, and boundInName those that make a limit of it.
+	lengthInName = regexp.MustCompile(`(^|_)((net|subnet)?mask|(mask|prefix|pfx|subnet|cidr)_?(len|length|bits|size)|plen|cidr)($|_)`)
+	boundInName  = regexp.MustCompile(`(^|_)(max|min)(imum)?($|_)`)
 	// countName matches the columns whose numbers are known to be something else.
 	countName = regexp.MustCompile(`(^|_)(id|no|nr|row|index|ticket|case|ref|as|asn|port|vlan|year|date|weight|priority|customer)($|_)`)
 	// extent matches what may follow an address to make a range of it.
@@ -96,11 +99,18 @@ func (r row) lengthColumn() int {
 	return i
 }
 
+// describesAddress reports whether a column is named for the row's address, unlike "path_length" and "max_prefix_length".
+func (r row) describesAddress(i int) bool {
+	name := r.name(i)
+	return addressWords.MatchString(name) || addressWords.MatchString(strings.TrimPrefix(name, r.name(r.key))) ||
+		lengthInName.MatchString(name) && !boundInName.MatchString(name)
+}
+
 // lengthUnread refuses a row that may give a length in a column that is not read. Any that is named for something else is passed over.
 func (r row) lengthUnread(read int) error {
 	r.cells = slices.Clone(r.cells)
 	for i := range r.cells {
-		if name := r.name(i); i == read || i != r.key && name != "" && !addressWords.MatchString(name) {
+		if name := r.name(i); i == read || i != r.key && name != "" && !r.describesAddress(i) {
 			r.cells[i] = ""
 		}
 	}

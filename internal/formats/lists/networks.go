@@ -57,7 +57,9 @@ var (
 	relationNames = []string{"relation", "relationship", "role", "type"}
 	nameNames     = []string{"name", "as_name", "description"}
 	addressNames  = []string{"address", "addresses", "ip", "ip_address"}
-	meantAsASN    = regexp.MustCompile(`^(?i:asn?\W*)?\d[\d\W]*$`)
+	// holderName matches the other headings under which tables say whose an AS is.
+	holderName = regexp.MustCompile(`^((asn?|autonomous_system)_?)?((company|org|organi[sz]ation|customer|client|tenant|holder|owner|operator|carrier|provider|isp)(_?name)?|((net|network|peer|account|display|short|full|legal)_?)?name|descr?|description)$`)
+	meantAsASN = regexp.MustCompile(`^(?i:asn?\W*)?\d[\d\W]*$`)
 )
 
 var relationKey = keyKind{
@@ -78,6 +80,14 @@ func describesNetworks(names row) bool {
 	return names.column(originNames...) <= 0 && slices.ContainsFunc(names.header, func(name string) bool { return !slices.Contains(read, name) })
 }
 
+// nameColumn returns the column that names the network, or -1.
+func (r row) nameColumn() int {
+	if i := r.column(nameNames...); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(r.header, holderName.MatchString)
+}
+
 func isRelation(cell string) bool { return relations[strings.ToLower(cell)] != 0 }
 
 // oneASN takes "7.0" as parseWhole does.
@@ -94,7 +104,7 @@ func (r row) network() (*api.Network, error) {
 		return nil, fmt.Errorf("%w: each row is asn,relation,name,address, and a relation is own, customer, peer or transit", err)
 	}
 	relation, addresses := r.cell(relationKey.named(r.header)), r.column(addressNames...)
-	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.column(nameNames...))}
+	n := &api.Network{Asn: uint32(as), Relation: relations[strings.ToLower(relation)], Name: r.cell(r.nameColumn())}
 	if n.Relation == 0 {
 		return nil, fmt.Errorf("the relation %.80q is none of own, customer, peer, transit", relation)
 	}

@@ -59,20 +59,17 @@ func addOrigin(table *asn.Table, r row) error {
 		return err
 	}
 	if !strings.Contains(text, "/") {
-		length = r.key + 1
-		for i, name := range r.header {
-			if i != r.key && extentName.MatchString(name) {
-				length = i
-			}
+		if length, err = r.originLength(); err != nil {
+			return err
 		}
-		if name := r.name(length); name != "" && !extentName.MatchString(name) && !number.MatchString(strings.TrimPrefix(r.cell(length), "/")) {
-			length = -1 // the table has no lengths, so this is a network of one address
-		} else if prefix, err = parsePrefix(text + "/" + r.cell(length)); err != nil {
+	}
+	if length >= 0 {
+		if prefix, err = parsePrefix(text + "/" + r.cell(length)); err != nil {
 			return fmt.Errorf("%.80q is not a prefix length for %s", r.cell(length), text)
 		}
 	}
 	column, err := r.originColumn(length)
-	if err != nil {
+	if err = cmp.Or(err, r.aligned()); err != nil {
 		return err
 	}
 	if r.header != nil && column < len(r.cells) && absent(r.cell(column)) {
@@ -83,8 +80,41 @@ func addOrigin(table *asn.Table, r row) error {
 		return fmt.Errorf("%q may be one AS number or several: write it with no thousands mark, or put a set in braces", r.cell(column))
 	}
 	origin, err := parseASN(r.cell(column))
-	table.Add(prefix, origin)
+	if earlier, _ := table.Get(asn.Canonical(prefix)); earlier == 0 {
+		table.Add(prefix, origin)
+	}
 	return err
+}
+
+// originLength returns the column with the length of a row's prefix, or -1 if the row is a network of one address.
+func (r row) originLength() (int, error) {
+	found, doubtful, next := -1, -1, r.key+1
+	if r.header == nil {
+		return next, nil
+	}
+	for i, name := range r.header {
+		switch {
+		case i == r.key || !extentName.MatchString(name):
+		case !r.describesAddress(i):
+			doubtful = i
+		case absent(r.cell(found)): // each IP version may have its own
+			found = i
+		case !absent(r.cell(i)) && r.cell(i) != r.cell(found):
+			return 0, fmt.Errorf("both %q and %q may be the column of prefix lengths: rename one", r.name(found), name)
+		}
+	}
+	numbered := number.MatchString(strings.TrimPrefix(r.cell(next), "/"))
+	switch {
+	case found >= 0:
+		return found, nil
+	case r.name(next) == "" || numbered && r.describesAddress(next):
+		return next, nil
+	case numbered && doubtful < 0:
+		doubtful = next
+	case doubtful < 0:
+		return -1, nil
+	}
+	return 0, fmt.Errorf(`cannot tell whether the column %q holds prefix lengths: head that one "length", or join each on with a slash`, r.name(doubtful))
 }
 
 // originColumn returns the column that is named so or, with no header, the only one that can hold an AS number.

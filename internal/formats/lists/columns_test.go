@@ -1,0 +1,64 @@
+package lists
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+)
+
+func TestOriginsTakeOnlyThePrefixsOwnLengthAndItsFirstOrigin(t *testing.T) {
+	const right = "map[198.18.0.0/16:64501]"
+	for text, want := range map[string]string{
+		"network,length,max_length,asn\n198.18.0.0,16,24,64501":            right,
+		"network,max_prefix_length,prefix_len,asn\n198.18.0.0,24,16,64501": right,
+		"network,prefix_len,asn,path_length\n198.18.0.0,16,64501,3":        right,
+		"block,asn,block_length\n198.18.0.0,64501,16":                      right,
+		"network,ipv4_mask,ipv6_mask,asn\n198.18.0.0,16,,64501":            right,
+		"prefix,asn\n198.18.0.0/16,64501\n198.18.0.0/16,64502":             right,
+		"network,src_mask,dst_mask,asn\n198.18.0.0,16,24,64501":            "line 2: both",
+		"network,asn,path_length\n198.18.0.0,64501,3":                      "line 2: cannot tell",
+		"network,peers,asn\n198.18.0.0,3,64501":                            "line 2: cannot tell",
+		"prefix,name,asn\n198.18.0.0/16,Studio, 54,64501":                  "line 2: the row has more cells",
+	} {
+		table, err := parseOrigins([]byte(text))
+		if got := fmt.Sprint(maps.Collect(table.All()), err); !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", text, got, want)
+		}
+	}
+}
+
+func TestACommentTakesNoCellsWithIt(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"address,customer,weight\n198.18.9.1,Shop # 5,100":       true,
+		"address;customer;weight\n198.18.9.1;Shop # 5;100":       true,
+		"address\tcustomer\tweight\n198.18.9.1\tShop # 5\t100":   true,
+		"address,customer,site\n198.18.9.1,Shop # 5,\"Rome, I\"": true,
+		"address,shop # in town,weight\n198.18.9.1,5,100":        true,
+		"198.18.9.1,Shop # 5,ams\n198.18.9.2,Acme,fra":           true,
+		"address,customer,weight\n198.18.9.1,Shop,1 # new, big":  false,
+		"address,customer,weight\n198.18.9.1 # new, big":         false,
+		"address,customer,weight\n198.18.9.1,Shop # new":         false,
+	} {
+		if _, err := parseDestinations([]byte(text)); (err != nil) != refused {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestTrafficPassesOverNoColumnOfLengths(t *testing.T) {
+	for _, header := range []string{"bgp_prefix,bgp_prefix_length", "block,block_len", "prefix,announced_prefix_len"} {
+		if got, err := parseTraffic([]byte(header + ",bytes\n198.19.0.0,16,5")); !strings.Contains(fmt.Sprint(err), "prefix length") {
+			t.Errorf("%s: got %v and %v", header, got, err)
+		}
+	}
+}
+
+func TestANetworksNameIsReadUnderItsUsualHeadings(t *testing.T) {
+	for _, name := range []string{"company", "Organisation", "Customer Name", "org_name", "ASName", "descr"} {
+		got, err := parseNetworks([]byte("asn,relation,router_name," + name + "\n64505,customer,br1,Acme"))
+		if err != nil || got[0].GetName() != "Acme" {
+			t.Errorf("%s: got %v and %v", name, got, err)
+		}
+	}
+}

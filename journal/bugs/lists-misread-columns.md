@@ -1,0 +1,13 @@
+# Lists lost cells, or took the wrong column, in silence
+
+**Found by.** An independent model, testing the running server.
+
+**How it showed.** In a table of origins, `max_length` or `path_length` became the prefix's length, `Studio, 54` made AS54, and the last of two origins won. `Shop # 5,100` lost its weight. A network lost its name under `company`. Traffic ignored `bgp_prefix_length`.
+
+**Cause.** Origins had a rule of their own for lengths, which took the last column with such a word, and did not check a row's width. Comments were cut before the table's width was known. The lists of headings were short.
+
+**Fix.** Origins and the check for unread lengths share `describesAddress`. Two such columns that differ are refused, and so is a table with only a doubtful one. A comment is refused if the table has room for its cells. More headings name a network; one that is still unknown is passed over.
+
+**Test.** Those in `lists/columns_test.go`.
+
+**Cost.** Some files that were read rightly are now refused: origins with an unquoted comma or space in a last column, and a short row whose comment has a separator.
