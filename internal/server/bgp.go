@@ -7,10 +7,15 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/bgpsync"
+	"changewatch.dev/changewatch/internal/server/feed"
 	"changewatch.dev/changewatch/internal/server/link"
 )
 
-const askAnnounced link.Method[struct{}, asn.Table] = PeerPath + "Announced"
+const (
+	askAnnounced link.Method[struct{}, asn.Table] = PeerPath + "Announced"
+	// askRivals begins at cluster version 2.
+	askRivals link.Method[asn.Table, feed.Rivals] = PeerPath + "Rivals"
+)
 
 // announcedWait is how long a server may take to hand over what its routers have.
 const announcedWait = 15 * time.Second
@@ -32,33 +37,60 @@ func (s *Server) SyncDestinations(ctx context.Context, req *api.SyncDestinations
 
 // announced joins what routers have sent to the servers that are up.
 func (s *Server) announced(ctx context.Context) (*asn.Table, error) {
-	all := &asn.Table{}
+	tables, err := askFeeds(ctx, s, askAnnounced, s.announcedHere, &struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	all, err := feed.Join(tables, func(disputed *asn.Table) ([]*feed.Rivals, error) {
+		if len(tables) == 1 || s.Upgrading() { // no sync is applied during an upgrade
+			return nil, nil
+		}
+		return askFeeds(ctx, s, askRivals, s.rivalsHere, disputed)
+	})
+	if err == nil && all.Len() == 0 {
+		return nil, refused("no router has sent its table by BMP, so nothing was changed: see bmp_listen, and monitor the Loc-RIB or Adj-RIB-In")
+	}
+	return all, err
+}
+
+// askFeeds puts a question about their routers to the servers that are up. This one answers by here.
+func askFeeds[Req, Res any](ctx context.Context, s *Server, ask link.Method[Req, Res], here func(context.Context, *Req) (*Res, error), req *Req) (answers []*Res, err error) {
 	for _, server := range s.Node().Status().Servers {
-		var table *asn.Table
-		var err error
-		if server.Name == s.cfg.Advertise {
-			table, err = s.announcedHere(ctx, nil)
-		} else if server.Up {
+		var answer *Res
+		switch {
+		case server.Name == s.cfg.Advertise:
+			answer, err = here(ctx, req)
+		case server.Up:
 			ctx, cancel := context.WithTimeout(ctx, announcedWait)
-			table, err = askAnnounced.Call(ctx, s.peers, server.Name, &struct{}{})
+			answer, err = ask.Call(ctx, s.peers, server.Name, req)
 			cancel()
+		default:
+			continue
 		}
 		if isOurs(err) {
 			return nil, plain(err)
 		} else if err != nil {
 			return nil, unavailable("%s did not say what its routers have: %s", server.Name, err.Error())
 		}
-		for prefix, origin := range table.All() {
-			all.Add(prefix, origin)
-		}
+		answers = append(answers, answer)
 	}
-	if all.Len() == 0 {
-		return nil, refused("no router has sent its table by BMP, so nothing was changed: see bmp_listen, and monitor the Loc-RIB or Adj-RIB-In")
-	}
-	return all, nil
+	return answers, nil
 }
 
-func (s *Server) announcedHere(context.Context, *struct{}) (*asn.Table, error) {
+func (s *Server) rivalsHere(_ context.Context, disputed *asn.Table) (*feed.Rivals, error) {
+	rivals, err := s.feeds.Rivals(disputed)
+	if err != nil {
+		return nil, refused("%s: %w", s.cfg.Advertise, err)
+	}
+	return rivals, nil
+}
+
+func (s *Server) announcedHere(ctx context.Context, _ *struct{}) (*asn.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, announcedWait/3)
+	defer cancel()
+	if err := s.feeds.AwaitTables(ctx); err != nil {
+		return nil, refused("%s: %w", s.cfg.Advertise, err)
+	}
 	table, err := s.feeds.Announced()
 	if err != nil {
 		return nil, refused("%s: %w", s.cfg.Advertise, err)

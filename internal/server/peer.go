@@ -57,6 +57,7 @@ func (s *Server) peerRoutes() {
 	takeOffer.Handle(s.mux, most, s.takeOfferHere)
 	awaitEdit.Handle(s.mux, most, s.awaitEditHere)
 	askAnnounced.Handle(s.mux, most, s.announcedHere)
+	askRivals.Handle(s.mux, most, s.rivalsHere)
 	relaySync.Handle(s.mux, maxSyncRequest, s.sync)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }

@@ -1,20 +1,15 @@
 package mrt
 
 import (
-	"net/netip"
 	"slices"
 
+	"github.com/gaissmai/bart"
 	"golang.org/x/crypto/cryptobyte"
 
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
-const (
-	mostTables = 1000
-	// mostVotes is how many of a prefix's routes choose its origin.
-	mostVotes = 4096
-)
+const mostTables = 1000
 
 // tableDump is the records from one peer index to the next.
 type tableDump struct {
@@ -22,12 +17,7 @@ type tableDump struct {
 	view      string
 	// families says whether it has IPv4, and IPv6.
 	families [2]bool
-	table    asn.Table
-
-	// prefix is the last record's, with the origins of its routes so far. BIRD and FRR may go on with it in the next.
-	prefix    netip.Prefix
-	origins   []route.ASN
-	otherwise route.ASN
+	votes    bart.Table[asn.Votes]
 }
 
 func (d *tableDump) readName(index cryptobyte.String) bool {
@@ -48,15 +38,20 @@ type dumps []*tableDump
 
 func (all dumps) with(d *tableDump) dumps { return append(slices.DeleteFunc(all, d.replaces), d) }
 
-// merged returns the prefixes of all. Where tables differ on one, the last counts.
+// merged gives each prefix the commonest origin of its routes in all the tables. It uses them up.
 func (all dumps) merged() *asn.Table {
-	last := &all[len(all)-1].table
-	for _, d := range slices.Backward(all[:len(all)-1]) {
-		for prefix, origin := range d.table.All() {
-			if _, listed := last.Get(prefix); !listed {
-				last.Add(prefix, origin)
+	sums, table := &all[len(all)-1].votes, &asn.Table{}
+	for _, d := range all[:len(all)-1] {
+		for prefix, votes := range d.votes.All() {
+			sum, _ := sums.Get(prefix)
+			for _, v := range votes {
+				sum = sum.With(v)
 			}
+			sums.Insert(prefix, sum)
 		}
 	}
-	return last
+	for prefix, votes := range sums.All() {
+		table.Add(prefix, votes.Commonest())
+	}
+	return table
 }

@@ -82,7 +82,7 @@ func parse(r io.Reader) (*asn.Table, error) {
 	}
 }
 
-// addRoutes gives a prefix its commonest origin. Routes with no AS path, such as static ones, count only if there are no others.
+// addRoutes counts the origins of a prefix. Routes with no AS path, such as static ones, count only if there are no others.
 func (d *tableDump) addRoutes(record cryptobyte.String, addressSize, pathIDSize int) bool {
 	const sequence, peerAndTime = 4, 6
 	var bits uint8
@@ -92,22 +92,23 @@ func (d *tableDump) addRoutes(record cryptobyte.String, addressSize, pathIDSize 
 		return false
 	}
 	addr, _ := netip.AddrFromSlice(raw[:addressSize])
-	if prefix := netip.PrefixFrom(addr, int(bits)); prefix != d.prefix {
-		d.prefix, d.origins, d.otherwise = prefix, d.origins[:0], asn.Unread
-	}
+	prefix := asn.Canonical(netip.PrefixFrom(addr, int(bits)))
+	votes, _ := d.votes.Get(prefix) // BIRD and FRR may spread a prefix over several records
 	for range routes {
 		var attributes cryptobyte.String
 		if !record.Skip(peerAndTime+pathIDSize) || !record.ReadUint16LengthPrefixed(&attributes) {
 			return false
 		}
 		if path, found, ok := pathIn(attributes); ok && !found {
-			d.otherwise = 0
-		} else if as := asn.OriginOf(path, 4); ok && as != asn.Unread && len(d.origins) < mostVotes {
-			d.origins = append(d.origins, as)
+			votes = votes.With(asn.Vote{})
+		} else if ok {
+			votes = votes.With(asn.Vote{Origin: asn.OriginOf(path, 4), Routes: 1})
+		} else {
+			votes = votes.With(asn.Vote{Origin: asn.Unread})
 		}
 	}
 	if routes > 0 {
-		d.table.Add(d.prefix, asn.Commonest(d.origins, d.otherwise))
+		d.votes.Insert(prefix, votes)
 	}
 	return record.Empty()
 }

@@ -63,6 +63,8 @@ func TestEveryTableCountsWithItsCommonestOrigins(t *testing.T) {
 		"a family that has gone": {slices.Concat(index('a'), old, six, index('a'), four), one},
 		"no majority":            {record(2, "198.18.0.0/16", 4, 4, 4, 4, 2, 2, 2, 1, 5), one},
 		"two records":            {slices.Concat(record(2, "198.18.0.0/16", 4, 4), record(2, "198.18.0.0/16", 1)), one},
+		"a table for each peer":  {slices.Concat(index('a'), four, index('b'), four, index('c'), record(2, "198.18.0.0/16", 1)), one},
+		"second in each table":   {slices.Concat(index('a'), record(2, "198.18.0.0/16", 1, 1, 1, 4, 4), index('b'), record(2, "198.18.0.0/16", 2, 2, 2, 4, 4)), one},
 		"paths that hide it":     {record(2, "198.18.0.0/16", 0, 0, 23456, 23456, 4), one},
 	} {
 		table, err := parse(bytes.NewReader(c.data))

@@ -3,7 +3,6 @@ package asn
 import (
 	"cmp"
 	"net/netip"
-	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -35,16 +34,4 @@ func OriginOf(path []byte, size int) (origin route.ASN) {
 // Get returns the origin of that very prefix.
 func (t *Table) Get(prefix netip.Prefix) (origin route.ASN, listed bool) {
 	return t.origins.Get(prefix)
-}
-
-// Commonest sorts the origins of a prefix's routes, and returns the commonest. Of equals it takes the lowest, so that their order does not matter.
-func Commonest(origins []route.ASN, otherwise route.ASN) route.ASN {
-	slices.Sort(origins)
-	best, most := otherwise, 0
-	for i, as := range origins {
-		if origins[i-most] == as {
-			best, most = as, most+1
-		}
-	}
-	return best
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -28,6 +29,8 @@ type announced struct {
 	swept int
 	// lossy are the sessions of which some routes did not fit.
 	lossy map[*session]bool
+	// arriving has when each session's first tables count as whole, unless more of them comes.
+	arriving map[*session]time.Time
 }
 
 type announcement struct {
@@ -139,6 +142,7 @@ func (a *announced) dropPeer(s *session, peer peerKey) {
 func (a *announced) drop(s *session) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	delete(a.arriving, s)
 	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s })
 	if maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s }); a.lossy[s] {
 		delete(a.lossy, s)
@@ -146,12 +150,8 @@ func (a *announced) drop(s *session) {
 	}
 }
 
-// Announced returns the prefixes that the connected routers have. Of several origins, the commonest counts.
-// Routes from before policy count only for a router that sends no others of their family.
-func (f *Feeds) Announced() (*asn.Table, error) {
-	a := &f.announced
-	a.mu.Lock()
-	defer a.mu.Unlock()
+// counted returns the tables that a sync goes by. Routes from before policy count only for a router that sends no others of their family.
+func (a *announced) counted() (map[view]*roaring.Bitmap, error) {
 	if len(a.lossy) > 0 {
 		return nil, fmt.Errorf("routers have sent over %d prefixes or path ids by BMP, and some were not kept", mostAnnounced)
 	}
@@ -173,32 +173,42 @@ func (f *Feeds) Announced() (*asn.Table, error) {
 			return nil, fmt.Errorf("%v can so far be read both with path ids and without: sync later, or from an MRT dump", from)
 		}
 	}
-	var counted []*roaring.Bitmap
-	for v, table := range a.tables {
-		if counts(v.source) {
-			counted = append(counted, table)
-		}
+	counted := maps.Clone(a.tables)
+	maps.DeleteFunc(counted, func(v view, _ *roaring.Bitmap) bool { return !counts(v.source) })
+	return counted, nil
+}
+
+// Announced returns the prefixes that the connected routers have. Of several origins, the commonest counts.
+func (f *Feeds) Announced() (*asn.Table, error) {
+	a := &f.announced
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	counted, err := a.counted()
+	if err != nil {
+		return nil, err
 	}
-	held, table := roaring.FastOr(counted...), &asn.Table{}
+	tables := slices.Collect(maps.Values(counted))
+	held, table := roaring.FastOr(tables...), &asn.Table{}
 	for prefix, known := range a.numbers {
-		if i := slices.IndexFunc(known, func(k announcement) bool { return held.Contains(k.number) }); i >= 0 {
-			table.Add(prefix, asn.Commonest(rivalOrigins(known, counted), known[i].origin))
+		if slices.ContainsFunc(known, func(k announcement) bool { return held.Contains(k.number) }) {
+			table.Add(prefix, commonest(known, tables))
 		}
 	}
 	return table, nil
 }
 
-// rivalOrigins returns the known origins of a prefix's routes in some tables, if it has had more than one.
-func rivalOrigins(known []announcement, tables []*roaring.Bitmap) (origins []route.ASN) {
+// commonest returns the origin of a prefix that some of the tables hold.
+func commonest(known []announcement, tables []*roaring.Bitmap) route.ASN {
 	if len(known) == 1 {
-		return nil
+		return known[0].origin
 	}
+	var votes asn.Votes
 	for _, k := range known {
 		for _, table := range tables {
-			if k.origin != asn.Unread && table.Contains(k.number) {
-				origins = append(origins, k.origin)
+			if table.Contains(k.number) {
+				votes = votes.With(asn.Vote{Origin: k.origin, Routes: 1})
 			}
 		}
 	}
-	return origins
+	return votes.Commonest()
 }

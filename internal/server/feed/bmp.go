@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
@@ -62,7 +63,7 @@ func (f *Feeds) newSession(router netip.Addr) *session {
 func (s *session) peering(peer peerKey) *peering {
 	p := s.peerings[peer]
 	if p == nil {
-		if p = (&peering{ids: map[rib]idUse{}}); len(s.peerings) < mostPeers {
+		if p = (&peering{ids: map[rib]idUse{}, arrivals: map[rib]arrival{}}); len(s.peerings) < mostPeers {
 			s.peerings[peer] = p
 		}
 	}
@@ -130,12 +131,15 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 	all, whole := routesIn(body)
 	if !whole {
 		s.announced.update(source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Unread, false)
+	} else if !slices.ContainsFunc(all, func(r routes) bool { return !r.data.Empty() }) { // End-of-RIB (RFC 4724, 2)
+		s.arrives(now, peering, ribOf(header, all[len(all)-1].family), true)
 	}
 	for _, r := range all {
 		if r.data.Empty() {
 			continue
 		}
 		table := ribOf(header, r.family)
+		s.arrives(now, peering, table, false)
 		readings := peering.read(table, r)
 		s.announced.update(source{s, who.peer, table}, readings, peering.origin(header, r), r.withdrawn)
 		whole = whole && len(readings) > 0

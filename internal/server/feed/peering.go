@@ -65,7 +65,8 @@ const (
 
 // peering is how the UPDATEs of one BGP session are written.
 type peering struct {
-	ids map[rib]idUse
+	arrivals map[rib]arrival
+	ids      map[rib]idUse
 	// twoBytes says that one side has only AS numbers of that size.
 	twoBytes bool
 }

@@ -1,0 +1,34 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
+)
+
+func TestATableIsWholeAtItsEndOrAPause(t *testing.T) {
+	messages := map[rune]string{
+		'r': monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.18.1.0/24"))),
+		'4': monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv4_UC)),
+		'6': monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv6_UC)),
+	}
+	// Each letter is a second.
+	for story, whole := range map[string]bool{"rrrrrr": false, "rr6rrrr": false, "rr4rrrr": true, "rr...": true, "rr...rr": true} {
+		f := unplugged()
+		s := f.newSession(ip("192.0.2.1"))
+		now := s.began
+		for _, letter := range story {
+			if m, sent := messages[letter]; sent {
+				s.hear(now, []byte(m))
+			}
+			now = now.Add(time.Second)
+		}
+		if err := f.announced.arrived(now); (err == nil) != whole {
+			t.Errorf("%s: %v", story, err)
+		}
+		if f.announced.drop(s); f.announced.arrived(now) != nil {
+			t.Errorf("%s: a router that has gone is awaited", story)
+		}
+	}
+}
