@@ -10,4 +10,4 @@
 
 **Test.** `TestEachRouterCountsOnceWhicheverServersItTalksTo`, `TestEveryTableCountsWithItsCommonestOrigins`.
 
-**Cost.** Up to two more calls to each server for a sync, and a second table in memory while a dump is read. A router that shows servers different source addresses counts for each.
+**Cost.** Up to two more calls to each server for a sync, and a second table in memory while a dump is read. A million prefixes with eight routes each took 1.5 s and 111 MB, against 0.7 s and 41 MB (one run each, on a busy machine). A router that shows servers different source addresses counts for each.
