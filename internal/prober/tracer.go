@@ -120,10 +120,21 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	case o.Purpose == probe.Discover:
 		t.style, t.start, t.charted = discovery, a.guess(o.Known), a.paths
 	case o.Known != nil && len(o.Known.Hops) <= route.MaxHops:
-		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 {
+		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 && !stutters(t.known) {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 		}
 	}
+}
+
+// stutters reports whether a route has one hop twice in a row, as when it grew longer under its trace.
+// A reply from that hop does not say where on the route it is, so nothing can be carried from there.
+func stutters(r route.Route) bool {
+	for i := 1; i < len(r.Hops); i++ {
+		if r.Hops[i].Answers() && r.Hops[i] == r.Hops[i-1] {
+			return true
+		}
+	}
+	return false
 }
 
 // launch fills in f for the first packet wanted, and reports whether that is an echo request in place of a datagram.
