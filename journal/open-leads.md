@@ -4,7 +4,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
-- A gateway that answers nothing at all, or the host's own link being down, is a problem in `status`, but no event. Only the Prometheus rule on `vp_troubled` alerts, after five minutes.
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
 
 **Events, in simulation**
@@ -17,7 +16,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Answers**, from reading the code
-- Without an inventory, a slow link with a silent far end still alerts for each port into its router.
 
 **Tests**
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.

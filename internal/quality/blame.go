@@ -53,6 +53,9 @@ func (e *evidence) suspects(s Symptom, open map[Link]*Degradation, leads []Lead)
 			continue
 		}
 		rate, usual := c.Beyond.Counts[s].Share(), e.background(s, c.all(s))
+		if s == Loss && getsThrough(e.unrationed[i], rate, usual) {
+			continue
+		}
 		x := &suspect{link: uint32(i), score: support(c.all(s), rate, usual), cleared: e.cleared(s, c), incumbent: open[c.Link] != nil && open[c.Link].Owed[s] > 0}
 		if s == Loss { // a ration can only add to the loss, so replies from a pressed hop still clear it
 			x.score += min(support(c.Pressed, rate, usual), 0)
@@ -76,6 +79,13 @@ func (e *evidence) suspects(s Symptom, open map[Link]*Degradation, leads []Lead)
 		return cmp.Or(cmp.Compare(b.rank(), a.rank()), cmp.Compare(e.links[a.link].Depth, e.links[b.link].Depth))
 	})
 	return ranked, byLink
+}
+
+// getsThrough reports whether the replies that nobody rations rule out that a link loses packets at a rate, and show no lesser loss either.
+// The routers behind it are then only short of replies.
+func getsThrough(unrationed Count, rate, usual float64) bool {
+	const sign = 4
+	return support(unrationed, rate, usual) <= -sign && support(unrationed, usual+addedLoss, usual) < 0
 }
 
 // ownDoing reports whether the router at a link's far end has a symptom much more than the hops after it do.

@@ -36,6 +36,8 @@ type evidence struct {
 	links     []Crossing
 	index     map[Link]uint32
 	witnesses []Witness
+	// unrationed is by link, as in a Report.
+	unrationed []Count
 	// labels are keyed in lower case, since filters take all spellings for one.
 	labels map[string]*labelTally
 }
@@ -65,9 +67,12 @@ func (e *evidence) add(r *Report) {
 			e.links[n].add(c)
 		} else {
 			n = uint32(len(e.links))
-			e.index[c.Link], e.links = n, append(e.links, *c)
+			e.index[c.Link], e.links, e.unrationed = n, append(e.links, *c), append(e.unrationed, Count{})
 		}
 		numbers[i] = n
+	}
+	for i, c := range r.Unrationed {
+		e.unrationed[numbers[i]] = e.unrationed[numbers[i]].Plus(c)
 	}
 	for _, w := range r.Witnesses {
 		w.Links = slices.Clone(w.Links)

@@ -2,21 +2,6 @@
 
 package quality_test
 
-import (
-	"testing"
+import "testing"
 
-	"changewatch.dev/changewatch/internal/route"
-)
-
-func TestManyRationingRoutersThatAreEachSeldomAskedAreNoLoss(t *testing.T) {
-	defer func(few []route.VP) { vps = few }(vps)
-	vps = nil
-	for letter := 'A'; letter <= 'Z'; letter++ {
-		vps = append(vps, route.VP(letter))
-	}
-	w := newWorld(t)
-	w.rationed, w.checks = shares{'n': 0.8, 'p': 0.8, 'q': 0.8, 'r': 0.8, 's': 0.8, 't': 0.8, 'u': 0.8}, 2
-	for range 10 {
-		w.run(1).expect("")
-	}
-}
+func TestManyRationingRoutersAreNoLossToUDPEither(t *testing.T) { rationEverywhere(t, true) }

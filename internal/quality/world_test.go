@@ -45,6 +45,7 @@ type world struct {
 	// sprayed is the share of packets that a hop sends down another branch, where half the routers are silent.
 	sprayed map[byte]float64
 	checks  int
+	udp     bool
 }
 
 func dest(i int) route.Addr { return route.AddrOf(netip.AddrFrom4([4]byte{203, 0, 113, byte(i)})) }
@@ -100,7 +101,7 @@ func (w *world) check(vp route.VP) probe.Result {
 			result.Unanswered++
 			continue
 		}
-		result.Hop, result.Timing = r.At(ttl), probe.NewTiming(rtt, uint8(first), false)
+		result.Hop, result.Timing = r.At(ttl), probe.NewTiming(rtt, uint8(first), w.udp)
 		if other != 0 {
 			result.Hop = routetest.Hop(other)
 		}

@@ -68,6 +68,7 @@ type link struct {
 	// vp is the latest vantage point to cross it, and slowAt the latest that found its far end slow.
 	vp, slowAt int
 	slowed     bool
+	unrationed quality.Count
 }
 
 // end is a probe of a route's last hop.
@@ -279,6 +280,9 @@ func (f *fold) spread(w *way, usual *usualTrips) {
 			l.Beyond.Add(&w.tally)
 		} else {
 			l.At.Add(&w.tally)
+		}
+		if !w.rationed {
+			l.unrationed = l.unrationed.Plus(w.tally.Counts[quality.Loss])
 		}
 	}
 	if sound && w.tally.Replies > 0 && w.tally.Counts[quality.Delay].Of == 0 {
