@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,31 @@ func TestAnOldDiskWaitsForPeersThatItHadOnlyHeardOf(t *testing.T) {
 	}
 	s.await("it has caught up", func() bool { return s.unready() == "" && len(first.life.node.Roster().Servers) == 3 })
 	s.end()
+}
+
+func TestAServerThatWasNeverAddedHoldsUpNoRestart(t *testing.T) {
+	s := newSim(Plain, 1, 1, nil)
+	members := []*server{s.addServer(), s.addServer(), s.addServer()}
+	restart := func(peers []*server, servers ...*server) {
+		for _, server := range servers {
+			server.crash()
+			server.peers = peers
+			server.start()
+		}
+		s.runFor(10 * time.Second)
+	}
+	restart(members, members...)
+	spare := s.addServer()
+	withSpare := slices.Clone(s.servers)
+	restart(withSpare, withSpare...)
+	// The next spare has not been told of the first, and so does not answer it.
+	next := s.addServer()
+	restart([]*server{members[0], next}, next)
+	restart([]*server{spare, next}, spare)
+	restart(withSpare, members...)
+	for _, member := range members {
+		if status := member.life.node.Status(); !status.Ready {
+			t.Errorf("every server is up, and %s says %q", member.name, status.Advice)
+		}
+	}
 }

@@ -44,7 +44,8 @@ func (n *Node) resume(saved *store.Server) error {
 			continue
 		}
 		// One that the disk has heard of is of no other cluster, but may have joined this one since.
-		if n.peer(id).stranger = true; n.incarnations.of(id) == 0 {
+		// And a disk that is no member's can revive no cluster, whose members may be waiting for its answer.
+		if n.peer(id).stranger = true; n.incarnations.of(id) == 0 && h.catalog.Roster.Has(n.id) {
 			h.strangers = append(h.strangers, id)
 		}
 	}
