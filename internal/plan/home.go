@@ -48,9 +48,6 @@ func (e *dossier) deserted(now route.Time) bool {
 // lookHome asks a path whether it has gone home. It reports whether the path has one, and whether it could be asked.
 // That takes a trace, since the same cause may keep it off its home at a hop that is no site.
 func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
-	if a.visit(now, d) {
-		return true, true
-	}
 	e := a.e
 	home, has := a.home(d)
 	if !has || !e.deserted(now) || !e.p.mayProbe(a.v, d) || !a.affords(now) {
@@ -66,6 +63,25 @@ func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 		e.looked(now, atSite || len(e.p.zones(now, a.v, home, r)) == 0)
 	})
 	return true, true
+}
+
+// lookInDrought has a path traced, if no look has given a vote for long. Events that share their paths may each be waiting
+// for the other's end to show where home is. A path is then back if it has any route from before them.
+func (a *account) lookInDrought(now route.Time, d routeset.Dest) bool {
+	const looks, long = 16, 8 * time.Second
+	e, l := a.e, a.e.ledger()
+	if e.panel.drought < looks || now.Sub(e.panel.dry) < long || e.panel.drought%2 == 0 || l == nil || !e.p.mayProbe(a.v, d) || !a.affords(now) {
+		return false
+	}
+	homes := append(a.routesBefore(d), e.p.state.Before(l, a.v.VantagePoint, d))
+	a.lookByTrace(d, func(now route.Time, r route.Route) {
+		if r.Stop.Broken() || e.onDetour(r) {
+			e.vote(now, false)
+		} else if slices.ContainsFunc(homes, func(home route.Route) bool { return len(home.Hops) > 0 && len(e.p.zones(now, a.v, home, r)) == 0 }) {
+			e.vote(now, true)
+		}
+	})
+	return true
 }
 
 // relapses reports whether a change that looks like a return from an event is the failure, once more, of the link whose detour it had hit.

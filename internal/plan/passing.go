@@ -42,8 +42,8 @@ func (t *part) foundAtSite(now route.Time, d routeset.Dest) {
 	if now.Sub(e.panel.belied) >= vouchLife {
 		e.stir(now)
 	}
-	t.lookByTrace(d, func(now route.Time, r route.Route) {
-		if t.onlyPasses(d, r) {
+	t.traceForPanel(d, func(now route.Time, trace *route.Trace) {
+		if r := trace.Route; t.onlyPasses(d, r) {
 			e.panel.vouched, e.panel.belied = 0, now
 			e.looked(now, false)
 		} else if t.q.Cell.Holds(r) || !e.onDetour(r) {

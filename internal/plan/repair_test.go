@@ -105,3 +105,20 @@ func TestAnOutageIsNotUndoneWhileAFairPartOfItLasts(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEventThatIsHalfUndoneKeepsNoOtherOpen(t *testing.T) {
+	play(t, setup{vps: 1, dests: 1000, budget: 40}, func(w *world) {
+		w.run(warmUp)
+		mend := w.failWest()
+		id := w.awaitEvent(30*second, 1)
+		w.run(time.Minute)
+		w.reroute(func(p path) bool { return p.dest%2 == 0 }, "e1", "f1")
+		mendHalf := w.reroute(everywhere, "e1", "f1")
+		w.awaitEvent(30*second, 2)
+		w.run(30 * second)
+		mendHalf()
+		w.run(20 * second)
+		mend()
+		w.awaitStatus(40*second, id, event.Undone)
+	})
+}
