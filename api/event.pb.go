@@ -363,7 +363,9 @@ type Event struct {
 	// Where it is, what it did, who is hit and whether it is over, in one line. Set with effect.
 	Headline string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
 	// It is listed because of ListEventsRequest.or_at_asn, so its counts are not narrowed to that origin.
-	AtAsn         bool `protobuf:"varint,30,opt,name=at_asn,json=atAsn,proto3" json:"at_asn,omitempty"`
+	AtAsn bool `protobuf:"varint,30,opt,name=at_asn,json=atAsn,proto3" json:"at_asn,omitempty"`
+	// It was undone as another event's end took its paths home. The fault may last, on a detour that no probe takes now.
+	RepairUnseen  bool `protobuf:"varint,31,opt,name=repair_unseen,json=repairUnseen,proto3" json:"repair_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Event) GetAtAsn() bool {
 	return false
 }
 
+func (x *Event) GetRepairUnseen() bool {
+	if x != nil {
+		return x.RepairUnseen
+	}
+	return false
+}
+
 // Round is one time that an event happened.
 type Round struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +556,9 @@ type Round struct {
 	// Where this round was. A later round does not change it.
 	Cause *Cause `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Set by ListEvents with hop or or_at_asn, if this round may have been there.
-	Presence      *Presence `protobuf:"varint,7,opt,name=presence,proto3,enum=changewatch.v1.Presence,oneof" json:"presence,omitempty"`
+	Presence *Presence `protobuf:"varint,7,opt,name=presence,proto3,enum=changewatch.v1.Presence,oneof" json:"presence,omitempty"`
+	// As in Event.
+	RepairUnseen  bool `protobuf:"varint,8,opt,name=repair_unseen,json=repairUnseen,proto3" json:"repair_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +647,13 @@ func (x *Round) GetPresence() Presence {
 		return *x.Presence
 	}
 	return Presence_PRESENCE_UNSPECIFIED
+}
+
+func (x *Round) GetRepairUnseen() bool {
+	if x != nil {
+		return x.RepairUnseen
+	}
+	return false
 }
 
 // Cause is the one happening that best explains an event's changes.
@@ -3511,7 +3529,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/network.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x06\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/network.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -3536,7 +3554,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"background\x12.\n" +
 	"\x06effect\x18\x18 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12\x1a\n" +
 	"\bheadline\x18\x19 \x01(\tR\bheadline\x12\x15\n" +
-	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\"\x8f\x03\n" +
+	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\x12#\n" +
+	"\rrepair_unseen\x18\x1f \x01(\bR\frepairUnseen\"\xb4\x03\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x125\n" +
 	"\bbegan_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
@@ -3545,7 +3564,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\blocality\x18( \x01(\v2\x18.changewatch.v1.LocalityR\blocality\x12.\n" +
 	"\x06effect\x18\x05 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12+\n" +
 	"\x05cause\x18\x06 \x01(\v2\x15.changewatch.v1.CauseR\x05cause\x129\n" +
-	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01B\b\n" +
+	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01\x12#\n" +
+	"\rrepair_unseen\x18\b \x01(\bR\frepairUnseenB\b\n" +
 	"\x06_pathsB\v\n" +
 	"\t_presence\"\xc7\x01\n" +
 	"\x05Cause\x12-\n" +

@@ -868,6 +868,10 @@ components:
           type: boolean
           title: at_asn
           description: It is listed because of ListEventsRequest.or_at_asn, so its counts are not narrowed to that origin.
+        repair_unseen:
+          type: boolean
+          title: repair_unseen
+          description: It was undone as another event's end took its paths home. The fault may last, on a detour that no probe takes now.
       title: Event
       additionalProperties: false
       description: Event is one routing event. The counts are those of its latest round.
@@ -3030,6 +3034,10 @@ components:
             - type: "null"
           title: presence
           description: Set by ListEvents with hop or or_at_asn, if this round may have been there.
+        repair_unseen:
+          type: boolean
+          title: repair_unseen
+          description: As in Event.
       title: Round
       additionalProperties: false
       description: Round is one time that an event happened.

@@ -39,7 +39,7 @@ func (a *Alert) summary() string {
 	case lasted:
 		head += fmt.Sprintf(" has lasted %.0f minutes, and goes on", event.SettleAfter.Minutes())
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && e.GetRound() == a.Round:
-		head += " was undone after " + e.GetClosedAt().AsTime().Sub(e.GetBeganAt().AsTime()).Round(time.Second).String()
+		head += " was undone after " + e.GetClosedAt().AsTime().Sub(e.GetBeganAt().AsTime()).Round(time.Second).String() + show.Unmended(e)
 	}
 	if a.Round > 1 {
 		head += fmt.Sprintf(" (it has happened %d times)", a.Round)

@@ -40,16 +40,44 @@ func (a *account) routesBefore(d routeset.Dest) []route.Route {
 	return slices.DeleteFunc(homes, func(r route.Route) bool { return len(r.Hops) == 0 })
 }
 
-// pollHosts finds out whether nearly all of a forming event's paths have one.
+// hostSample is the number of paths that a poll draws.
+const hostSample = 20
+
+// pollHosts finds out whose paths an event has, while it forms and while it ends.
 func (e *dossier) pollHosts(now route.Time) {
-	const sample = 20
 	h := &e.hosting
-	if e.Status != event.Forming || e.reported == 0 || now.Sub(h.polled) < time.Second || !e.p.state.Follows(roster.SecondVersion) {
+	if e.reported == 0 || now.Sub(h.polled) < time.Second || !e.p.state.Follows(roster.SecondVersion) {
 		return
 	}
+	was := h.Hosting
+	if e.Status == event.Forming {
+		h.polled = now
+		e.findHosts()
+	} else if e.stirring(now) {
+		h.polled, h.Ending = now, e.endsWithHost(now)
+	}
+	e.untold = e.untold || h.Hosting != was
+}
+
+// endsWithHost reports whether most of the paths would be going home now, whatever had become of the event's own fault.
+func (e *dossier) endsWithHost(now route.Time) bool {
+	ending := slices.DeleteFunc(slices.Concat(e.p.ended, e.p.dossiers), func(o *dossier) bool {
+		return o.Opened == 0 || o.ID == e.ID || o.Began >= e.Began || o.over && (o.Closed < e.Began || now.Sub(o.Closed) > converging) || !o.over && !o.ebbing(now)
+	})
+	hosted := 0
+	for i := 0; i < hostSample && len(ending) > 0; i++ {
+		a, d := e.somePath()
+		if slices.ContainsFunc(ending, func(o *dossier) bool { return o.ledger().Account(a.v.VantagePoint).State(d).Reported() }) {
+			hosted++
+		}
+	}
+	return 3*hosted >= 2*hostSample || e.panel.deserted
+}
+
+func (e *dossier) findHosts() {
 	var largest *dossier
-	hosted, slow := 0, 0
-	for range sample {
+	h, hosted, slow := &e.hosting, 0, 0
+	for range hostSample {
 		a, d := e.somePath()
 		homes, hosts := a.routesBefore(d), a.hosts(d)
 		if len(homes) > 0 {
@@ -64,12 +92,9 @@ func (e *dossier) pollHosts(now route.Time) {
 			}
 		}
 	}
-	was := h.Hosting
-	h.polled, h.Hosted, h.Slow = now, 10*hosted >= 8*sample, 2*slow > sample
-	if largest != nil {
+	if h.Hosted, h.Slow = 10*hosted >= 8*hostSample, 2*slow > hostSample; largest != nil {
 		h.Host = largest.ID
 	}
-	e.untold = e.untold || h.Hosting != was
 }
 
 // endsSlowly reports whether other ASes must agree on the event's undo. They need not if it only emptied a link or two, at once.

@@ -99,3 +99,29 @@ func TestAFailureThatWaitsForARepairIsShownForThePathsThatStayAway(t *testing.T)
 		})
 	}
 }
+
+func TestAFailureOfADetourThatItsPathsLeaveIsNotCalledMended(t *testing.T) {
+	for _, way := range waysOffADetour {
+		t.Run(way, func(t *testing.T) {
+			play(t, setup{dests: 400, shards: 2}, func(w *world) {
+				first, mend := w.westEvent()
+				w.run(30 * second)
+				mendDetour := w.reroute(everywhere, "d2", way)
+				next := w.awaitEvent(30*second, 2)
+				w.run(30 * second)
+				mendDetour()
+				w.awaitStatus(30*second, next, event.Undone)
+				w.run(time.Minute)
+				w.reroute(everywhere, "d2", way)
+				w.awaitStatus(30*second, next, event.Open)
+				w.run(30 * second)
+				mend()
+				w.awaitStatus(30*second, first, event.Undone)
+				w.awaitStatus(40*second, next, event.Undone)
+				if w.event(first).RepairUnseen || w.event(next).Rounds[0].RepairUnseen || !w.event(next).RepairUnseen {
+					w.Fatalf("only the last round's repair was not seen, and they say otherwise\n%s", w)
+				}
+			})
+		})
+	}
+}

@@ -104,7 +104,7 @@ func Course(e *api.Event) string {
 	case api.EventStatus_EVENT_STATUS_MERGED:
 		return fmt.Sprint("part of event ", e.GetMergedInto())
 	case api.EventStatus_EVENT_STATUS_UNDONE:
-		text = fmt.Sprintf("over after %s, at %s", span(lasted(e)), When(e.GetClosedAt()))
+		text = fmt.Sprintf("over after %s, at %s", span(lasted(e)), When(e.GetClosedAt())) + Unmended(e)
 	case api.EventStatus_EVENT_STATUS_SETTLED:
 		text = "not undone since " + When(e.GetBeganAt()) + ", and now taken as normal"
 		if GivenUp(e) {
@@ -117,6 +117,14 @@ func Course(e *api.Event) string {
 		return fmt.Sprintf("round %d %s", e.GetRound(), text)
 	}
 	return text
+}
+
+// Unmended is what to add to the news of an undo that showed no repair.
+func Unmended(e *api.Event) string {
+	if !e.GetRepairUnseen() {
+		return ""
+	}
+	return " (its paths went home as another event ended, so its own fault may last)"
 }
 
 // GivenUp reports whether an event settled before its time, since its paths were removed, lost or another event's.

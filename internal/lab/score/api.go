@@ -83,7 +83,7 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 	err := p.follow(ctx, &p.members, &api.MembershipRequest{States: followed}, func(u *api.MembershipUpdate) {
 		changed = append(changed, u.GetAccounts()...)
 		for _, e := range u.GetEvents() {
-			told := Event{ID: event.ID(e.GetId()), Round: int(e.GetRound()), Status: statuses[e.GetStatus()], Began: timeOf(e.GetBeganAt())}
+			told := Event{ID: event.ID(e.GetId()), Round: int(e.GetRound()), Status: statuses[e.GetStatus()], Began: timeOf(e.GetBeganAt()), RepairUnseen: e.GetRepairUnseen()}
 			for _, suspect := range e.GetSuspects() {
 				told.Suspects = append(told.Suspects, addrOf(suspect.GetAddress()))
 			}

@@ -122,6 +122,9 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 			return r.FalseUnchanged == hidden && hidden > e.Missing120
 		}},
 		{"closes the event too soon", cheats{closeAt: 20 * time.Second, doubtAll: true}, true, func(r *Result, _ EventScore) bool { return r.FalseUndone == 1 }},
+		{"closes it too soon, and claims no repair", cheats{closeAt: 20 * time.Second, unseen: true, doubtAll: true}, true, func(r *Result, _ EventScore) bool {
+			return r.FalseUndone == 1
+		}},
 		{"settles the event too soon", cheats{closeAt: 20 * time.Second, settle: true, doubtAll: true}, true, func(r *Result, _ EventScore) bool {
 			return r.FalseSettled == 1 && r.FalseUndone == 0
 		}},

@@ -49,6 +49,8 @@ type cheats struct {
 	trustReported, keepDetours, doubtAll, reviseRoutes                                               bool
 	// probeHidden has it probe the paths that it hides, and ignore the replies. denyHidden has it call them unchanged too.
 	probeHidden, denyHidden bool
+	// unseen says that its undo claims no repair.
+	unseen bool
 	// From retract on it calls its changed paths inferred, from closeAt on its event undone, and from handOver on it has
 	// all paths in a second event, into which merge says that the first was merged.
 	retract, closeAt, handOver time.Duration
@@ -275,7 +277,7 @@ func (p *player) News(context.Context) (events []Event, accounts []Account, _ er
 	}
 	e := Event{Round: 1, Status: event.Open, Began: start.Add(p.o.At), Suspects: p.o.Cause[:1]}
 	if p.now >= p.o.Undo+delay && !p.neverClose || p.since(p.closeAt) {
-		e.Status = event.Undone
+		e.Status, e.RepairUnseen = event.Undone, p.unseen
 	}
 	if p.settle && p.since(p.closeAt) {
 		e.Status = event.Settled

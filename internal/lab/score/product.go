@@ -49,6 +49,8 @@ type Event struct {
 	Began    route.Time
 	Suspects []route.Addr
 	Cause    event.Cause
+	// RepairUnseen says that its undo claims only that its paths have gone home.
+	RepairUnseen bool
 }
 
 // States holds the paths of one vantage point by state. An absent state has none.

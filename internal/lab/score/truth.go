@@ -25,6 +25,8 @@ type stage struct {
 	total int
 	// ever holds the paths that have been affected by now. Those that are not owed are left out of both sides.
 	ever network.Paths
+	// held holds those that are affected now, however lately.
+	held network.Paths
 }
 
 // newTruth follows the affected paths through their revisions until end.
@@ -42,7 +44,7 @@ func newTruth(first network.Paths, revisions []network.Revision, noise network.P
 		same := func(a, b network.Paths) bool {
 			return slices.EqualFunc(a, b, func(x, y *roaring.Bitmap) bool { return x.Equals(y) })
 		}
-		if next := newStage(from, first, revisions, noise); !same(next.affected, t.last().affected) || !same(next.ever, t.last().ever) {
+		if next := newStage(from, first, revisions, noise); !same(next.affected, t.last().affected) || !same(next.ever, t.last().ever) || !same(next.held, t.last().held) {
 			t = append(t, next)
 		}
 	}
@@ -50,13 +52,13 @@ func newTruth(first network.Paths, revisions []network.Revision, noise network.P
 }
 
 func newStage(from time.Duration, first network.Paths, revisions []network.Revision, noise network.Paths) stage {
-	s := stage{from: from, affected: slices.Clone(first), ever: slices.Clone(first), owed: make(network.Paths, len(first))}
+	s := stage{from: from, affected: slices.Clone(first), ever: slices.Clone(first), held: slices.Clone(first), owed: make(network.Paths, len(first))}
 	cores.Each(len(first), func(vp int) {
 		for _, r := range revisions {
 			if r.At > from {
 				break
 			}
-			s.ever[vp] = roaring.Or(s.ever[vp], r.Affected[vp])
+			s.ever[vp], s.held[vp] = roaring.Or(s.ever[vp], r.Affected[vp]), r.Affected[vp]
 			if r.At+Checkpoint <= from {
 				s.affected[vp] = r.Affected[vp]
 			} else {

@@ -70,7 +70,7 @@ func (s *Scorer) falseUnchanged(vp int) int {
 }
 
 // closedEarly counts the events that were closed in some way while their true event held over a tenth of their paths away.
-// One that has lasted its time may settle.
+// One that has lasted its time may settle. One that claims no repair is wrong only about the paths that the fault still moves.
 func (s *Scorer) closedEarly(as event.Status, score WrongAnswer) int {
 	var wrong []event.ID
 	for _, r := range s.shown {
@@ -80,8 +80,12 @@ func (s *Scorer) closedEarly(as event.Status, score WrongAnswer) int {
 			continue
 		}
 		sample, away := s.drawKept(r, o, undoneSample), 0
+		moved := o.truth.at(s.polls[end.at]).ever
+		if end.RepairUnseen {
+			moved = o.truth.at(s.polls[end.at]).held
+		}
 		for _, p := range sample {
-			if o.truth.at(s.polls[end.at]).ever.Has(p.VP, int(p.Dest)) && !s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Equal(s.routeAt(s.polls[end.at], p).Route) {
+			if moved.Has(p.VP, int(p.Dest)) && !s.net.Before(o.Occurrence, p.VP, int(p.Dest)).Equal(s.routeAt(s.polls[end.at], p).Route) {
 				away++
 			}
 		}

@@ -14,13 +14,15 @@ type Hosting struct {
 	Host   event.ID `cbor:"2,keyasint,omitempty"`
 	// Slow says that the event is on the detour of one whose repair would take other ASes some time.
 	Slow bool `cbor:"3,keyasint,omitempty"`
+	// Ending says that the event's paths are returning, and that most are those of an earlier one which is ending too.
+	Ending bool `cbor:"6,keyasint,omitempty"`
 	// Home counts the traces that found a path on its route from before those events, and Abroad those that did not.
 	Home   int `cbor:"4,keyasint,omitempty"`
 	Abroad int `cbor:"5,keyasint,omitempty"`
 }
 
 func (f *file) hearHosting(now route.Time, shard int, h Hosting) {
-	if f.hosting == nil && h.Hosted {
+	if f.hosting == nil && (h.Hosted || h.Slow || h.Ending) {
 		f.hosting = make([]Hosting, len(f.paths))
 	}
 	if f.hosting != nil {
@@ -31,16 +33,21 @@ func (f *file) hearHosting(now route.Time, shard int, h Hosting) {
 
 // hosted reports whether earlier events have nearly all the paths, and whether most are on a slow one's detour.
 func (f *file) hosted() (hosted, slow bool) {
-	guests, slowly := 0, 0
+	return f.share(func(h Hosting) bool { return h.Hosted }) > 0.8, f.share(func(h Hosting) bool { return h.Slow }) > 0.5
+}
+
+// endsWithHost reports whether the paths' return may be only that of an earlier event, and no repair of this one.
+func (f *file) endsWithHost() bool { return f.share(func(h Hosting) bool { return h.Ending }) > 0.5 }
+
+// share returns that of the event's paths whose shards say something.
+func (f *file) share(says func(Hosting) bool) float64 {
+	paths := 0
 	for shard, h := range f.hosting {
-		if h.Hosted {
-			guests += f.paths[shard]
-		}
-		if h.Slow {
-			slowly += f.paths[shard]
+		if says(h) {
+			paths += f.paths[shard]
 		}
 	}
-	return 5*guests > 4*sum(f.paths), 2*slowly > sum(f.paths)
+	return float64(paths) / float64(max(sum(f.paths), 1))
 }
 
 // wentHome reports whether an event was only its hosts' paths on their way there.

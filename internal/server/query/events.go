@@ -54,12 +54,13 @@ func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
 	out := &api.Event{
 		Id: uint64(e.ID), Status: api.EventStatus(e.Status), Round: uint32(e.Round), MergedInto: uint64(e.Into),
 		FirstSeen: wire.Stamp(e.FirstSeen), BeganAt: wire.Stamp(e.Began), OpenedAt: wire.Stamp(e.Opened), ClosedAt: wire.Stamp(e.Closed),
-		Background: e.Background, Suspects: suspects(e.Suspects, origins), Cause: causeMessage(e.Cause, origins),
+		Background: e.Background, RepairUnseen: e.RepairUnseen, Suspects: suspects(e.Suspects, origins), Cause: causeMessage(e.Cause, origins),
 	}
 	for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
 		if r, _ := e.RoundOf(number); r.Opened != 0 {
 			out.Rounds = append(out.Rounds, &api.Round{
 				Number: uint32(number), BeganAt: wire.Stamp(r.Began), ClosedAt: wire.Stamp(r.Closed), Cause: causeMessage(r.Cause, origins),
+				RepairUnseen: r.RepairUnseen,
 			})
 		}
 	}

@@ -187,7 +187,7 @@ func inRound(e *event.Event, number int) *event.Event {
 	then := *e
 	then.Into, then.Leads, then.Rounds = 0, r.Leads, e.Rounds[:len(e.Rounds)-(e.Round-number)]
 	then.Round, then.Status, then.Began, then.Opened, then.Closed = number, event.Undone, r.Began, r.Opened, r.Closed
-	then.Cause, then.Suspects = r.Cause, r.Suspects
+	then.Cause, then.Suspects, then.RepairUnseen = r.Cause, r.Suspects, r.RepairUnseen
 	return &then
 }
 

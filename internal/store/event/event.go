@@ -102,6 +102,8 @@ type Event struct {
 	Cause  Cause   `cbor:"25,keyasint,omitempty"`
 	// Background marks a small change near the edge.
 	Background bool `cbor:"26,keyasint,omitempty"`
+	// RepairUnseen says that it was undone as another event's end took its paths home, so that its own fault may last.
+	RepairUnseen bool `cbor:"31,keyasint,omitempty"`
 	// Evidence is the pool's note to its successor. Nobody else reads it.
 	Evidence []byte `cbor:"27,keyasint,omitempty"`
 }
@@ -116,13 +118,15 @@ type Round struct {
 	// Cause and Suspects are as they stood at its end. Format 2 kept those of the latest round alone.
 	Cause    Cause        `cbor:"5,keyasint,omitempty"`
 	Suspects []route.Addr `cbor:"6,keyasint,omitempty"`
+
+	RepairUnseen bool `cbor:"7,keyasint,omitempty"`
 }
 
 // RoundOf returns a round, the latest included. Format 1 kept none but the latest.
 func (e *Event) RoundOf(number int) (r Round, known bool) {
 	switch i := len(e.Rounds) - (e.Round - number); {
 	case number == e.Round:
-		return Round{e.Began, e.Opened, e.Closed, e.Leads, e.Cause, e.Suspects}, true
+		return Round{e.Began, e.Opened, e.Closed, e.Leads, e.Cause, e.Suspects, e.RepairUnseen}, true
 	case number < e.Round && i >= 0:
 		if r = e.Rounds[i]; len(r.Suspects) == 0 {
 			r.Cause, r.Suspects = e.placeAfter(i)

@@ -58,6 +58,7 @@ export function EventBadges({ event, rounds = event.rounds.at(-1)?.number ?? 0 }
       ) : (
         event.round > 1 && <Badge tone="warn">{event.round} times</Badge>
       )}
+      {event.repairUnseen && <Badge tone="warn">repair not seen</Badge>}
       {event.background && <Badge tone="plain">background</Badge>}
       {event.maintenance && <Badge tone="info">maintenance: {event.maintenance}</Badge>}
     </span>
