@@ -63,3 +63,7 @@ func failAgainAfterImports(t *testing.T, age time.Duration) {
 }
 
 func TestAFailureAfterImportsOnItsDetourIsReported(t *testing.T) { failAgainAfterImports(t, 0) }
+
+func TestImportsFromAnEarlierFailureMakeNoEventOfTheRepair(t *testing.T) {
+	failAgainAfterImports(t, time.Hour)
+}

@@ -179,13 +179,13 @@ func (e *dossier) foundOnDetour(c *change) bool {
 	if !e.over || e.Opened == 0 || !e.wide || c.new.Stop.Broken() || !slices.ContainsFunc(c.old.Hops, deserted) {
 		return false
 	}
-	return e.sawFirstRoute(c.path)
+	return e.sawFirstRoute(c.path) || e.knowsNoHome(c) && e.regained(c.old, c.new)
 }
 
 // importedDetour returns the event, if any, that a change takes a path back from, whose first route was imported from its detour.
 func (p *Planner) importedDetour(now route.Time, c *change) *dossier {
 	for _, e := range slices.Concat(p.ended, p.dossiers) {
-		if e.Opened != 0 && e.offDetour(c) && e.regained(c.old, c.new) && !c.new.Stop.Broken() && e.sawFirstRoute(c.path) {
+		if e.Opened != 0 && e.offDetour(c) && e.regained(c.old, c.new) && !c.new.Stop.Broken() && (!e.over && e.knowsNoHome(c) || e.sawFirstRoute(c.path)) {
 			e.stir(now)
 			return e
 		}
@@ -197,6 +197,9 @@ func (p *Planner) importedDetour(now route.Time, c *change) *dossier {
 func (e *dossier) offDetour(c *change) bool {
 	return slices.ContainsFunc(c.old.Hops, func(h route.Addr) bool { return e.joined[h] > e.left[h] && !c.new.Crosses(h) })
 }
+
+// knowsNoHome reports whether a path is known only by an import that came during the round. However old that is, it may be of an earlier failure.
+func (e *dossier) knowsNoHome(c *change) bool { return c.imported && int(c.dest) >= e.dests }
 
 // sawFirstRoute reports whether a path's first route was measured during the round.
 func (e *dossier) sawFirstRoute(o path) bool {
