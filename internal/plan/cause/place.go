@@ -128,6 +128,11 @@ func (p *Place) failedBeside(o *Place) bool {
 	return p.Seen.Sub(o.Seen) <= within && p.Held <= o.Seen
 }
 
+// yieldsTo reports whether a place may be only other routers' answer to a link's failure: it still has paths, and the link has none.
+func (p *Place) yieldsTo(o *Place) bool {
+	return p.First.Stayed > 0 && !p.Cut() && o.Cell.Wide() && o.First.Stayed == 0 && o.Empty() && o.Seen <= p.Seen
+}
+
 // outlived reports whether two links have lost all their paths, and this one still answered well after the other had.
 // A link's two ends, or a router's links, fall silent together. One that still had paths at its first sign has no such time.
 func (p *Place) outlived(o *Place) bool {

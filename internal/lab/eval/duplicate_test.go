@@ -1,10 +1,8 @@
-//go:build knownissues
-
 package eval
 
 import "testing"
 
-// A tenth of the paths are found 14 s after the rest.
+// A tenth of the paths leave another hop, which is found some seconds after the link.
 func TestOneLinksFailureIsOneEventOnASmallBudget(t *testing.T) {
 	const scenario = `
 seed: 4711
