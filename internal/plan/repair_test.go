@@ -33,11 +33,19 @@ func TestALoopOnADetourIsShownIfItLasts(t *testing.T) {
 }
 
 func TestPathsThatAnEventMissedMakeNoEventWhenTheyReturn(t *testing.T) {
+	missAndReturn(t, 0)
+}
+
+func TestMissedPathsThatShareNothingWithTheirEventMakeNoEventEither(t *testing.T) {
+	missAndReturn(t, 1)
+}
+
+func missAndReturn(t *testing.T, origin int) {
 	// They are one origin's, and leave one by one, too slowly for a roll call.
-	missed := func(p path) bool { return p.origin() == 0 && fromAms(p) }
+	missed := func(p path) bool { return p.origin() == origin && fromAms(p) }
 	layout := func(p path) string {
 		if missed(p) {
-			return strings.Replace(fork(p), "w1 w2", "m1 m2", 1)
+			return strings.NewReplacer("w1 w2", "m1 m2", "e1 e2", "m1 m2").Replace(fork(p))
 		}
 		return fork(p)
 	}

@@ -10,5 +10,8 @@
 
 **Tests.** `TestPathsThatWereFirstImportedOnADetourMakeNoEventOfTheRepair` (8 seeds of 20 failed, and now none), `TestAFailureAfterImportsOnItsDetourIsReported` and `TestTheReverseOfAnEventThatWasNeverShownGetsARollCall`.
 
-**Left.** An import that is older than the event may be the path's usual route, whose own link fails as the other is mended. Probes find the same in both cases, so it is still shown.
+**Older imports.** One that is older than the event may be the path's usual route, whose own link fails as the other is mended. Probes find the same in both cases, but that takes two changes within seconds.
+So a destination that was first imported during the round also returns, if it leaves the detour for a site before the detour has answered again. `TestImportsFromAnEarlierFailureMakeNoEventOfTheRepair` shows it.
+
+**Left.** A new leader does not know which destinations came during the round, and a new vantage point's imports are not covered.
 A path that has not been traced home by the next failure is not in that round: 9 of 250 were not, after a minute.

@@ -66,6 +66,21 @@ func (v *VantagePoint) Retraces(change ChangeKey, within time.Duration) bool {
 	return false
 }
 
+// LeftHops returns when a path was found to have left some hops of its first route, which a change has taken it back to.
+// It is zero if that route lacks any.
+func (v *VantagePoint) LeftHops(change ChangeKey, hops []route.Addr) route.Time {
+	c := v.course(change.Dest)
+	has := func(g leg) bool {
+		return !slices.ContainsFunc(hops, func(h route.Addr) bool { return !g.route.Crosses(h) })
+	}
+	for j := c.find(change.At) - 2; j >= 0 && len(hops) > 0 && has(c[0]); j-- {
+		if has(c[j]) {
+			return c[j+1].began
+		}
+	}
+	return 0
+}
+
 // LeftHome returns when a path was found to have left the route that a change takes it back to. It is zero if the path
 // never had that route, or had it only as a detour.
 func (v *VantagePoint) LeftHome(change ChangeKey) route.Time {
