@@ -35,7 +35,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Outages and their reports**
 - A second hole at another router can join the first one's round. Webhooks then get `updated`, and no alert of its own, and the place may stay the first one's.
-- The web page marks no lost hop where a predicted route ends in `gap` in a black hole.
 
 ## Around cluster version 2
 
@@ -50,4 +49,3 @@ Faults that independent models saw while testing format 3, and that have neither
 - Routes that loop, or that a router refuses, can stay "not current" though they are true.
 - Removing an outage's destinations and adding them again closed it as `undone` while all were dark, in 3 runs of 6, and in 1 of 5 with 0.3.0. The alert stayed open, but the report had half the minutes.
 - `events` and `report` do not name the target that stands in for an address, and choose it by what is tracked now.
-- No test now loses a shard before its roll is saved.

@@ -39,8 +39,6 @@ var issues = map[string]show{
 	"slow-link-alerts-by-port":    goTest("internal/alert/oncall", "TestALinkWithASilentFarEndAlertsOnceWithNoInventory"),
 	"dead-gateway-no-alert":       goTest("internal/plan", "TestASiteWhoseGatewayIsDeadIsAnEvent"),
 	"slow-across-failover":        goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
-	"round-trips-vanish":          goTest("internal/server/query", "TestAClosedRoundKeepsItsRoundTrips"),
-	"unreachable-list-differs":    goTest("internal/server/query", "TestAClosedRoundListsThePathsWhoseOutageEndedInADetour"),
 	"silent-customer-refused":     goTest("internal/route", "TestARefusalBeyondAGapIsAChange"),
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),

@@ -113,10 +113,10 @@ func (s *State) givenUp() (all []*api.Backlog) {
 	return all
 }
 
-// Shown leaves out of a list the receivers that are no longer configured. What they were owed is still kept,
+// Shown leaves out of a list the backlogs of receivers that are no longer configured. What they were owed is still kept,
 // in case it is this configuration that is wrong.
 func (c Config) Shown(list *api.ListAlertsResponse) *api.ListAlertsResponse {
 	gone := func(b *api.Backlog) bool { return !c.has(b.GetReceiver()) }
-	list.Backlogs, list.GivenUp = slices.DeleteFunc(list.Backlogs, gone), slices.DeleteFunc(list.GivenUp, gone)
+	list.Backlogs = slices.DeleteFunc(list.Backlogs, gone)
 	return list
 }

@@ -37,10 +37,9 @@ func TestWhatWasGivenUpIsShown(t *testing.T) {
 	w.run(time.Minute)
 	w.end(e, settled)
 	w.run(time.Minute)
-	configured := w.cfg
 	w.cfg.Receivers = nil
 	w.skip(KeepLetters)
-	list := configured.Shown(w.state().List(w.now))
+	list := w.cfg.Shown(w.state().List(w.now))
 	if got := list.GetGivenUp(); len(list.GetBacklogs()) != 0 || len(got) != 2 || got[0].GetNotices() != 1 || got[1].GetNotices() != 2 {
 		t.Errorf("the list is %v, want one alert given up for am and two notices for pager", list)
 	}

@@ -107,14 +107,22 @@ func (s *State) Waiting(receiver string) (notices []*api.Notice) {
 
 // Accepted notes that a webhook has a notice.
 func (s *State) Accepted(receiver, id string) {
-	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
-		if l.Notice.Is.GetId() == id {
-			l.To = slices.DeleteFunc(l.To, func(name string) bool { return name == receiver })
-		} else if _, passed := l.Passed[receiver]; !passed && slices.Contains(l.To, receiver) {
+	s.Skipped(receiver, id)
+	for _, l := range s.Outbox {
+		if _, passed := l.Passed[receiver]; !passed && slices.Contains(l.To, receiver) {
 			if l.Passed == nil {
 				l.Passed = map[string]route.Time{}
 			}
 			l.Passed[receiver] = s.Through
+		}
+	}
+}
+
+// Skipped notes that a webhook needs a notice no longer.
+func (s *State) Skipped(receiver, id string) {
+	s.Outbox = slices.DeleteFunc(s.Outbox, func(l *Letter) bool {
+		if l.Notice.Is.GetId() == id {
+			l.To = slices.DeleteFunc(l.To, func(name string) bool { return name == receiver })
 		}
 		return len(l.To) == 0
 	})

@@ -19,7 +19,11 @@ import (
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
+func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) { loseEveryCopy(t, true) }
+
+func TestAShardThatIsLostBeforeItsRollIsSavedComesBackEmpty(t *testing.T) { loseEveryCopy(t, false) }
+
+func loseEveryCopy(t *testing.T, rolled bool) {
 	if testing.Short() {
 		t.Skip("an accepted loss waits out the probers' leases")
 	}
@@ -69,6 +73,13 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 		refusedWith(t, err, connect.CodeUnavailable, fmt.Sprint("changewatch servers accept-loss ", lost.GetIndex()))
 	}
 
+	tracked := paths
+	if !rolled { // taking it back makes sure of what an earlier loss would leave to chance
+		swap := &catalog.Swap{Key: fmt.Sprint("roll/", lost.GetIndex())}
+		must(c.Latest.ReadCatalog(ctx, func(cat *catalog.State) { swap.Old = cat.Setting(swap.Key) }))
+		must(c.Latest.Commit(ctx, &catalog.Entry{Swap: swap}))
+		tracked -= int(lost.GetPaths())
+	}
 	for range 2 {
 		must(c.Client.AcceptLoss(ctx, accept))
 	}
@@ -76,14 +87,14 @@ func TestAShardThatLostEveryCopyIsRefusedUntilThatIsAccepted(t *testing.T) {
 	if shard := must(c.Client.GetStatus(ctx, &api.GetStatusRequest{})).GetShards()[lost.GetIndex()]; shard.GetLost() || shard.GetLossAcceptedAt() == nil {
 		t.Errorf("status has %v", shard)
 	}
-	// The lost paths are tracked again, with no routes.
+	// The lost paths that the roll has are tracked again, with no routes.
 	all, routed := must(c.Client.ListPaths(ctx, &api.ListPathsRequest{Routes: true})).GetPaths(), uint64(0)
 	for _, p := range all {
 		if len(p.GetRoute().GetHops()) > 0 {
 			routed++
 		}
 	}
-	if routed != paths-lost.GetPaths() || routed == paths || len(all) != paths {
+	if routed != paths-lost.GetPaths() || routed == paths || len(all) != tracked {
 		t.Errorf("%d routes are left of %d, on %d paths, and the shard had %d", routed, paths, len(all), lost.GetPaths())
 	}
 

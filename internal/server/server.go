@@ -101,6 +101,7 @@ func Open(cfg Config) (*Server, error) {
 		return nil, errors.Join(err, s.listener.Close())
 	}
 	s.Service = query.New(s.replicas)
+	s.Sieve = s.SieveUnreachable
 	s.Places = s.Desk
 	s.routes()
 	return s, nil

@@ -15,7 +15,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -83,6 +82,7 @@ func unpackReleased(t *testing.T, format int) *released {
 		var a answer
 		must(0, json.Unmarshal(line, &a))
 		dropEstimates(a.Response)
+		expectNews(a.Response)
 		r.answers = append(r.answers, a)
 	}
 	for _, a := range r.answers { // the open event's earlier round shows its latest suspects
@@ -109,6 +109,22 @@ func dropEstimates(response map[string]any) {
 			delete(a, "summary")
 			delete(a, "details")
 			delete(a, "description")
+		}
+	}
+}
+
+// expectNews edits an earlier release's answer where this one's must differ: no prober has called it, and its alerts name the window that was open.
+func expectNews(response map[string]any) {
+	vps, _ := response["vantage_points"].([]any)
+	for _, vp := range vps {
+		if vp, _ := vp.(map[string]any); vp["version"] != nil {
+			vp["version"], vp["sources"] = "", []any{}
+		}
+	}
+	alerts, _ := response["alerts"].([]any)
+	for _, a := range alerts {
+		if a := a.(map[string]any); a["details"] != nil {
+			a["details"] = fmt.Sprint(a["details"], "\nPlanned work that is not known to explain it: CHG-1")
 		}
 	}
 }
@@ -191,17 +207,12 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 }
 
 // passing are the fields that may change with time or with no prober about.
-var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness", "watched", "version", "sources"}
-
-// plannedWork is a line of an alert's details that no earlier release had.
-var plannedWork = regexp.MustCompile(`\nPlanned work that is not known to explain it.*`)
+var passing = []string{"as_of", "online", "problem", "probes", "probes_by_purpose", "current", "staleness", "watched"}
 
 // lacks returns the first place at which got does not say what want does. It may say more.
 func lacks(got, want any, at string) string {
 	if text, ok := got.(string); ok && got != want { // no earlier release said whether a cause was sure
-		if got = plannedWork.ReplaceAllString(text, ""); got != want {
-			got = strings.ReplaceAll(got.(string), ", perhaps ", ", ")
-		}
+		got = strings.ReplaceAll(text, ", perhaps ", ", ")
 	}
 	switch want := want.(type) {
 	case map[string]any:

@@ -38,7 +38,7 @@ func (dir Directory) originOf(m move) []string {
 
 func vantagePointOf(m move) []string { return []string{string(m.vp)} }
 
-// Sample is some of an event's reported paths, each as likely to be in it as any other until WithCutShort adds more.
+// Sample is some of an event's reported paths, each as likely to be in it as any other until With adds more.
 type Sample []move
 
 // move is one path's change. Unless it is known, it has no new route and no zones.

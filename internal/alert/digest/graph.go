@@ -47,6 +47,7 @@ type drawing struct {
 // graph merges the routes at one level: that of routers, or that of networks.
 func (s Sample) graph(res *api.GetEventResponse, dir Directory, level api.NodeKind) *api.Graph {
 	d := &drawing{dir: dir, level: level, shown: map[node]bool{}, before: map[node]int{}, after: map[node]int{}, links: map[link]int{}}
+	s = s.asCounted()
 	d.choose(s, res)
 	for _, m := range s {
 		if len(m.zones) > 0 || m.broken() {
@@ -56,6 +57,28 @@ func (s Sample) graph(res *api.GetEventResponse, dir Directory, level api.NodeKi
 	return d.finish(res.GetEvent(), func(n int) uint32 {
 		return whole(float64(n) * float64(res.GetEvent().GetTally().GetReported()) / float64(len(s)))
 	})
+}
+
+// asCounted gives each path the route of the stage by which it counts, where that is not its last.
+func (s Sample) asCounted() Sample {
+	s = slices.Clone(s)
+	for i := range s {
+		m, cutOff := &s[i], s.IsCutOff(i)
+		switch {
+		case cutOff == m.broken():
+			continue
+		case !cutOff:
+			m.new.Route = m.usual
+		case m.cut != nil:
+			m.new.Route = *m.cut
+		case len(m.zones) > 0:
+			m.new.Route = route.Route{Hops: route.Trim(m.old.Route.Hops[:m.zones[0].OldAt]), Stop: route.Dark}
+		default:
+			m.new.Route = route.Route{Stop: route.Dark}
+		}
+		m.known, m.zones = true, route.Moves(m.old.Route, m.new.Route)
+	}
+	return s
 }
 
 // nodeOf returns false for a hop that has no place at the drawing's level.

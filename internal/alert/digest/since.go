@@ -1,6 +1,10 @@
 package digest
 
-import "changewatch.dev/changewatch/internal/route"
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/route"
+)
 
 // Dismiss has a path no longer count as unreachable. What the event did to it still speaks for the paths
 // that were only predicted to be cut off: its repair does not speak for them.
@@ -39,3 +43,8 @@ const (
 
 // Usual returns the route by which a path's reach is judged.
 func (s Sample) Usual(i int) route.Route { return s[i].usual }
+
+// HasStages reports whether any path counts otherwise than its new route alone says.
+func (s Sample) HasStages() bool {
+	return slices.ContainsFunc(s, func(m move) bool { return m.lost(1) > 0 != m.broken() })
+}

@@ -20,9 +20,9 @@ func (s Sample) CutShort() (n uint32) {
 	return n
 }
 
-// WithCutShort adds to an even sample, and to the paths that it was read from, one in so many of the round's paths that were traced as cut off.
-func (s Sample) WithCutShort(paths, short []*api.Path, oneIn uint32) (Sample, []*api.Path, error) {
-	more, err := Read(short)
+// With adds to an even sample, and to the paths that it was read from, some that were picked. Each stands for so many.
+func (s Sample) With(paths, picked []*api.Path, oneIn uint32) (Sample, []*api.Path, error) {
+	more, err := Read(picked)
 	drawn := map[Name]int{}
 	for i, m := range s {
 		drawn[Name{m.vp, m.dest}] = i
@@ -31,7 +31,7 @@ func (s Sample) WithCutShort(paths, short []*api.Path, oneIn uint32) (Sample, []
 		i, has := drawn[Name{m.vp, m.dest}]
 		if !has {
 			m.added = true
-			i, s, paths = len(s), append(s, m), append(paths, short[j])
+			i, s, paths = len(s), append(s, m), append(paths, picked[j])
 		}
 		s[i].standsFor = float64(oneIn)
 	}

@@ -1,10 +1,12 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -15,6 +17,9 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
+// ErrNothingToSend is for a notice of which a template makes nothing. It says nothing of whether the webhook works.
+var ErrNothingToSend = errors.New("its template makes nothing of the notice")
+
 // Send posts a notice to a webhook, signed as the Standard Webhooks specification has it.
 // now must be the wall clock, against which receivers refuse replays.
 func (r *Receiver) Send(ctx context.Context, now time.Time, id string, notice proto.Message) error {
@@ -23,7 +28,7 @@ func (r *Receiver) Send(ctx context.Context, now time.Time, id string, notice pr
 		body, err = render(r.template, body)
 	}
 	if err != nil || len(body) == 0 {
-		return err
+		return cmp.Or(err, ErrNothingToSend)
 	}
 	header := http.Header{"Webhook-Id": {id}, "Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)}}
 	if r.key != nil {

@@ -93,21 +93,19 @@ func (d *Desk) sample(ctx context.Context, e *api.Event, filter *api.PathFilter)
 }
 
 func (d *Desk) sampleInTime(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (digest.Sample, []*api.Path, error) {
-	sample, paths, err := d.sampleOf(ctx, e, filter, sampleSize, timed)
-	if err == nil {
-		sample, paths, err = d.addCutShort(ctx, e, filter, sample, paths)
-	}
+	sample, paths, err := d.draw(ctx, e, filter, timed)
 	if err == nil {
 		err = d.follow(ctx, e, filter, sample, paths)
 	}
 	return sample, paths, err
 }
 
-// addCutShort reads a round's paths that were traced as cut off, if an even sample has too few of them to go by.
-func (d *Desk) addCutShort(ctx context.Context, e *api.Event, filter *api.PathFilter, sample digest.Sample, paths []*api.Path) (digest.Sample, []*api.Path, error) {
+// draw adds to an even sample the paths that were traced as cut off, if it has too few of them to go by.
+func (d *Desk) draw(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (digest.Sample, []*api.Path, error) {
+	sample, paths, err := d.sampleOf(ctx, e, filter, sampleSize, timed)
 	drawn, hits := oneIn(e, sampleSize), sample.CutShort()
-	if drawn <= 1 || hits >= enoughHits || d.host.Upgrading() {
-		return sample, paths, nil
+	if err != nil || drawn <= 1 || hits >= enoughHits || d.host.Upgrading() {
+		return sample, paths, err
 	}
 	var short []*api.Path
 	// A hit or two may be all that there are.
@@ -117,7 +115,7 @@ func (d *Desk) addCutShort(ctx context.Context, e *api.Event, filter *api.PathFi
 	if err := eachListed(ctx, d.host.ListCutShort, req, func(p *api.Path) { short = append(short, p) }); err != nil {
 		return nil, nil, err
 	}
-	return sample.WithCutShort(paths, short, req.GetOneIn())
+	return sample.With(paths, short, req.GetOneIn())
 }
 
 func oneIn(e *api.Event, size uint32) uint32 { return (e.GetTally().GetReported() + size/2) / size }

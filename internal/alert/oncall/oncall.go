@@ -75,6 +75,8 @@ type Desk struct {
 	effects   effects
 	harms     harms
 	summons   *summons
+	// resumes has when each webhook has asked to be sent anything again, which outlasts a reload. One courier at a time uses each.
+	resumes sync.Map
 }
 
 // setup is one configuration, with its secrets read.

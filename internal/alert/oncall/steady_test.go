@@ -3,6 +3,8 @@ package oncall
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,9 +79,35 @@ func TestAWebhookThatAsksForAPauseGetsIt(t *testing.T) {
 		}
 		c.sending.Wait()
 		c.collect()
-		clear(c.failing) // as for a subject that has not failed
+		c = s.watcher.newWebhookCourier(c.to) // as at a reload, after which no subject has failed
 	}
 	if n := requests.Load(); n != 1 {
 		t.Errorf("it got %d requests", n)
+	}
+}
+
+func TestANoticeThatIsNotSentDoesNotShowAWebhookToWork(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.mend(s.paths)
+	s.end(undone)
+	s.run(pastHold)
+	file := filepath.Join(t.TempDir(), "body.tmpl")
+	if err := os.WriteFile(file, []byte(`{{if eq .kind "NOTICE_KIND_OPENED"}}{}{{end}}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	address, _ := refusing(t)
+	to, err := notify.Load(alert.Config{Receivers: []alert.Receiver{{Name: "pager", Webhook: address, TemplateFile: file}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	closing := s.expect("opened closed")[1:]
+	s.watcher.host = &loneHost{catalog: s.catalog}
+	if err := s.watcher.newWebhookCourier(to[0]).send(t.Context(), s.state(), closing); err != nil {
+		t.Fatal(err)
+	}
+	if s.expect("opened"); len(s.state().Outbox[0].Passed) > 0 {
+		t.Error("the opening counts as refused by a webhook that works")
 	}
 }

@@ -30,8 +30,7 @@ type webhookCourier struct {
 	busy       map[string]bool
 	failing    map[string]errand
 	complained time.Time
-	// resume is when the webhook has asked to be sent anything again.
-	resume time.Time
+	resume     *time.Time
 	// noting keeps the senders from spoiling each other's writes.
 	noting sync.Mutex
 }
@@ -45,7 +44,9 @@ type errand struct {
 }
 
 func (d *Desk) newWebhookCourier(to *notify.Receiver) *webhookCourier {
-	return &webhookCourier{Desk: d, to: to, done: make(chan errand, mostAtOnce), busy: map[string]bool{}, failing: map[string]errand{}}
+	key := [2]string{to.Name, to.Webhook}
+	resume, _ := d.resumes.LoadOrStore(key, new(time.Time))
+	return &webhookCourier{Desk: d, to: to, resume: resume.(*time.Time), done: make(chan errand, mostAtOnce), busy: map[string]bool{}, failing: map[string]errand{}}
 }
 
 func subjectOf(n *api.Notice) string {
@@ -72,7 +73,7 @@ func (c *webhookCourier) step(ctx context.Context) error {
 	slices.SortStableFunc(subjects, func(a, b string) int { return c.failing[a].due.Compare(c.failing[b].due) })
 	for _, subject := range subjects {
 		last := c.failing[subject]
-		if c.busy[subject] || len(c.busy) == mostAtOnce || time.Now().Before(last.due) || time.Now().Before(c.resume) {
+		if c.busy[subject] || len(c.busy) == mostAtOnce || time.Now().Before(last.due) || time.Now().Before(*c.resume) {
 			continue
 		}
 		c.busy[subject] = true
@@ -93,8 +94,8 @@ func (c *webhookCourier) collect() {
 			continue
 		}
 		c.failing[e.subject] = e
-		if pause, asked := errors.AsType[notify.Pause](e.err); asked && time.Duration(pause) > time.Until(c.resume) {
-			c.resume = time.Now().Add(time.Duration(pause))
+		if pause, asked := errors.AsType[notify.Pause](e.err); asked && time.Duration(pause) > time.Until(*c.resume) {
+			*c.resume = time.Now().Add(time.Duration(pause))
 		}
 		c.complain(&c.complained, tellingOf(c.to), e.err)
 	}
@@ -109,21 +110,24 @@ func (c *webhookCourier) send(ctx context.Context, state *alert.State, notices [
 		if err != nil {
 			return err
 		}
-		if err := c.to.Send(ctx, time.Now(), n.GetId(), message); err != nil {
+		done := (*alert.State).Accepted
+		if err := c.to.Send(ctx, time.Now(), n.GetId(), message); errors.Is(err, notify.ErrNothingToSend) {
+			done = (*alert.State).Skipped
+		} else if err != nil {
 			return err
 		}
-		if err := c.noteAccepted(ctx, n); err != nil {
+		if err := c.note(ctx, n, done); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *webhookCourier) noteAccepted(ctx context.Context, n *api.Notice) error {
+func (c *webhookCourier) note(ctx context.Context, n *api.Notice, done func(s *alert.State, receiver, id string)) error {
 	c.noting.Lock()
 	defer c.noting.Unlock()
 	_, err := c.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
-		s.Accepted(c.to.Name, n.GetId())
+		done(s, c.to.Name, n.GetId())
 		return nil
 	})
 	return err

@@ -1,16 +1,20 @@
 package query_test
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -51,4 +55,58 @@ func TestOnlyPathsTracedAsCutOffAreListedSo(t *testing.T) {
 		trace(old)
 		want(t, "paths in the closed round", strings.Join(cutShort(), " "), one.GetOnly()[0].GetDestination())
 	})
+}
+
+func TestAClosedRoundKeepsItsRoundTrips(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		e := w.westFails()
+		old, next, trace, req := w.retraced(s, e)
+		timed := func() bool { return must(wire.ParseTrace(listAll(s, req)[0].GetNewRoute())).Details[0].RTT > 0 }
+		trace(next)
+		if w.undo(e); !timed() {
+			t.Fatal("it never had them")
+		}
+		trace(old)
+		trace(old)
+		want(t, "the new route is still timed", timed(), true)
+	})
+}
+
+func TestAClosedRoundListsThePathsWhoseOutageEndedInADetour(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		e := w.westFails()
+		old, next, trace, req := w.retraced(s, e)
+		trace(route.Route{Hops: old.Hops[:1], Stop: route.Dark})
+		trace(next)
+		w.undo(e)
+		s.Sieve = w.desk(s).SieveUnreachable
+		req.Unreachable = true
+		want(t, "paths that were dark for 20 s", len(listAll(s, req)), 1)
+		req.Only, req.PageToken = nil, ""
+		want(t, "their count", must(s.CountPaths(t.Context(), req)).GetPaths(), 1)
+	})
+}
+
+// deskHost is as much of a server as following a round's paths takes.
+type deskHost struct {
+	unused
+	*query.Service
+	w *world
+}
+
+type unused struct{ oncall.Host }
+
+func (deskHost) Upgrading() bool { return false }
+
+func (h deskHost) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {
+	return h.ReadTrails(ctx, paths, since, until)
+}
+
+func (h deskHost) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
+	read(h.w.cat)
+	return h.w.now, nil
+}
+
+func (w *world) desk(s *query.Service) *oncall.Desk {
+	return oncall.New(deskHost{Service: s, w: w}, func(read func(*catalog.State)) { read(w.cat) }, slog.New(slog.DiscardHandler))
 }

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -63,6 +64,8 @@ type Service struct {
 	matches     *matchCache
 	// omitted are the shards that answers do without.
 	omitted []int
+	// Sieve, if set, may return a test of which of a round's paths are unreachable. Otherwise their new routes decide.
+	Sieve func(context.Context, *api.GetEventRequest) (func([]*api.Path) ([]bool, error), error)
 	// cutShort is set for ListCutShort.
 	cutShort bool
 }

@@ -50,11 +50,56 @@ func (q *pathsQuestion) sift(page *api.ListPathsResponse) *api.ListPathsResponse
 }
 
 func (s *Service) listSifted(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	sieve, err := s.sieveFor(ctx, req)
+	if err != nil {
+		return nil, err
+	}
 	part := proto.CloneOf(req)
 	return wire.FillPage(req.GetPageSize(), req.GetPageToken(), func(size uint32, token string) (*api.ListPathsResponse, error) {
-		part.PageSize, part.PageToken = size, token
+		if part.PageSize, part.PageToken = size, token; sieve != nil {
+			return s.readSieved(ctx, part, sieve)
+		}
 		return s.readPaths(ctx, part)
 	})
+}
+
+func (s *Service) sieveFor(ctx context.Context, req *api.ListPathsRequest) (func([]*api.Path) ([]bool, error), error) {
+	if s.Sieve == nil || !req.GetUnreachable() || req.GetEventId() == 0 {
+		return nil, nil
+	}
+	e, err := s.begin(ctx).listedEvent(req)
+	if err != nil {
+		return nil, err
+	}
+	return s.Sieve(ctx, &api.GetEventRequest{Id: uint64(e.ID), Round: uint32(e.Round), Filter: req.GetFilter()})
+}
+
+func (s *Service) readSieved(ctx context.Context, req *api.ListPathsRequest, sieve func([]*api.Path) ([]bool, error)) (*api.ListPathsResponse, error) {
+	all := proto.CloneOf(req)
+	all.Unreachable, all.Routes, all.PageSize = false, true, min(req.GetPageSize(), streamPage)
+	page, err := s.readPaths(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	spelt := proto.CloneOf(page)
+	spelt.Expand()
+	keep, err := sieve(spelt.GetPaths())
+	if err != nil {
+		return nil, err
+	}
+	var kept []*api.Path
+	for i, p := range page.GetPaths() {
+		if !req.GetRoutes() && !req.GetDetails() {
+			p.OldRoute, p.NewRoute = nil, nil
+		}
+		if keep[i] {
+			kept = append(kept, p)
+		}
+	}
+	if page.Paths = kept; req.GetCompact() {
+		wire.TrimHopTable(page)
+	}
+	return page, nil
 }
 
 func (s *Service) countSifted(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {

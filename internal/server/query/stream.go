@@ -14,7 +14,11 @@ import (
 // StreamPaths sends one page after another. Each is a fresh read, made while the one before is being sent.
 func (s *Service) StreamPaths(ctx context.Context, req *api.ListPathsRequest, out *connect.ServerStream[api.ListPathsResponse]) error {
 	req.PageSize = cmp.Or(req.GetPageSize(), streamPage)
-	if req.GetEventId() != 0 && (req.GetRoutes() || req.GetDetails() || needsSifting(req)) {
+	sieve, err := s.sieveFor(ctx, req)
+	if err != nil {
+		return err
+	}
+	if sieve == nil && req.GetEventId() != 0 && (req.GetRoutes() || req.GetDetails() || needsSifting(req)) {
 		// Pages that were made too far ahead grow too old to send. One stall must not leave a stream to a single server.
 		for ahead := room.Ahead(ctx, mostListers*(2+2*len(s.store.Helpers(0)))); ahead >= 0; ahead = ahead*2/3 - 1 {
 			if ended, err := s.streamMoves(ctx, req, ahead, out.Send); ended || err != nil {

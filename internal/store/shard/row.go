@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -19,7 +20,7 @@ type rowKind uint8
 const (
 	// adoptedRow became the current route.
 	adoptedRow rowKind = iota
-	// repeatRow found the route that the day's earlier trace had. The path's next one of that day replaces it.
+	// repeatRow found the route that the day's earlier trace had. The path's next one replaces it, within the span that repeatsSince gives.
 	repeatRow
 	// lateRow was no newer than the current route.
 	lateRow
@@ -75,13 +76,16 @@ const (
 
 func (a *applier) writeRow(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	stored := storedRow{Key: pathKey(a.dayForRow(r.At), vp, d), Body: r.encode(a.table, a.table.Addr(d))}
-	at := order.AppendUint64(nil, uint64(r.At))[8-timeSize:]
+	at := timeKey(r.At)
 	switch r.kind {
 	case adoptedRow:
 		stored.Key = append(stored.Key, at...)
 	case repeatRow:
 		// Its time outlasts it, in an empty row. A trace that comes late would otherwise seem to have held past this one.
 		a.write.Set(slices.Concat(stored.Key, at, []byte{byte(witnessed)}), []byte{})
+		if a.Follows(roster.SecondVersion) {
+			stored.Key = slices.Concat(stored.Key, timeKey(vp.repeatsSince(d, r.At)), []byte{byte(repeatRow)})
+		}
 	default:
 		// Two such rows may share a time and a route, while one that is stored twice must not be kept twice.
 		content := stored.Body
@@ -93,6 +97,19 @@ func (a *applier) writeRow(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	a.noteRow(vp, d, &r)
 	stored.write(a.write, r.fate, r.event)
 	return stored
+}
+
+func timeKey(t route.Time) []byte { return order.AppendUint64(nil, uint64(t))[8-timeSize:] }
+
+// repeatsSince returns from when on a path's repeats replace each other. The last before a change must stay, since a round
+// has its round trips from that one. A course forgets its changes, so no span is as long as it is kept.
+func (v *VantagePoint) repeatsSince(d routeset.Dest, at route.Time) route.Time {
+	since := route.TimeOf(at.Std().Truncate(event.SettleAfter))
+	if v.courses.has(d) {
+		c := v.course(d)
+		since = max(since, c[len(c)-1].began)
+	}
+	return since
 }
 
 func (r storedRow) write(rows kv.Writer, fate FateKind, id event.ID) {

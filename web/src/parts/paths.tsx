@@ -8,7 +8,7 @@ import { useLive } from "../live";
 import type { CountPathsResponse, ListPathsResponse, Path, Route } from "../messages";
 import { go, pathLink, varied, type Params } from "../router";
 import { Await } from "./loading";
-import { Swap, swapped } from "./routes";
+import { Swap, runsOut, swapped } from "./routes";
 import { Badge, Empty, StateLabel, Table, type Column } from "./ui";
 
 const pageSize = 25;
@@ -71,6 +71,7 @@ const ends = (from?: (p: Path) => Params | undefined): Column<Path>[] => [
 
 function Move({ path: { oldRoute, newRoute } }: { path: Path }) {
   if (!oldRoute || !newRoute) return null;
+  if (runsOut(oldRoute, newRoute)) return <span class="faint">not known after hop {newRoute.hops.length}</span>;
   return (
     <>
       <Swap {...swapped(oldRoute, newRoute)} /> {broken(newRoute) && <Badge tone="bad">{ending(newRoute)}</Badge>}

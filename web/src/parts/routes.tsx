@@ -69,6 +69,9 @@ function align(before: Route, after: Route): Row[] {
 
 export const differ = (a: Route, b: Route) => broken(a) !== broken(b) || align(a, b).some((row) => row.changed);
 
+/** Whether a route only ends sooner, and in silence. That shows neither a detour nor an outage. */
+export const runsOut = (before: Route, after: Route) => after.hops.length < before.hops.length && !differ(before, after);
+
 /** The hops of each route where the two differ. */
 export function swapped(before: Route, after: Route) {
   const rows = align(before, after).filter((row) => row.changed);

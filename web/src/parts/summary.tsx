@@ -89,6 +89,7 @@ export function Harmed({ effect: e }: { effect?: Effect }) {
   return (
     <span class="badges">
       {e.unreachable > 0 && <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>}
+      {!e.unreachable && !!e.healed && <Badge tone="warn">{roughly(e.measured < e.paths, e.healed)} unreachable earlier</Badge>}
       {slow && (
         <Badge tone="warn">
           {some}slower{e.slower?.minutesApart ? ` than ${e.slower.minutesApart} min earlier` : ""}, {delay(slow)}

@@ -40,7 +40,9 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
   const latest = latestOf(events) ?? latestOf(onTheWay?.events ?? []);
   if (latest) {
     const { event, round, times, unsure } = latest;
-    const lost = event.effect?.round === round.number && event.effect.unreachable;
+    const effect = event.effect?.round === round.number ? event.effect : undefined;
+    const lost = effect?.unreachable || effect?.healed;
+    const rough = effect && (effect.unreachable ? effect.sampled : effect.measured) < effect.paths;
     const guess = round.presence === Presence.PERHAPS;
     const passed = round.presence
       ? guess
@@ -52,7 +54,7 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
     return (
       <p class={`banner verdict ${round.closedAt ? "warn" : "bad"}`}>
         <b>{`${guess ? "Perhaps" : "Yes"}, ${round.closedAt ? "earlier" : "now"}.`}</b> {events.length ? moved : passed}
-        {lost ? ` and cut off ${event.effect!.sampled < event.effect!.paths ? "about " : ""}${number(lost)}` : ""},{" "}
+        {lost ? ` and cut off ${rough ? "about " : ""}${number(lost)}${effect.unreachable ? "" : " for a time"}` : ""},{" "}
         {round.closedAt && "from "}
         {period(round)} UTC.{" "}
         {(times > 1 || nextPageToken) &&

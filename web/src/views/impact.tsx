@@ -22,7 +22,7 @@ export function ImpactView({ params }: { params: Params }) {
       <h1>Impact {params.of && `of ${params.of}`}</h1>
       <Card
         title="Before a maintenance"
-        tools={<Ask fields={{ of: "Router, port, link or AS" }} params={params} action="Show" />}
+        tools={<Ask fields={{ of: "Router, port, link or AS", vp: "Vantage point (optional)" }} params={params} action="Show" />}
         note="Name a router (core1), a port (core1:et-0/0/1), a link (core1,core2) or a neighbour (AS64510)."
       />
       {params.of && <Asked of={params.of} params={params} />}
@@ -31,7 +31,9 @@ export function ImpactView({ params }: { params: Params }) {
 }
 
 function Asked({ of, params }: { of: string; params: Params }) {
-  const live = useLive(of + params.rows, 6000, (call) => api.getImpact({ ...placeOf(of), top: rowsAsked(params) }, call));
+  const live = useLive(JSON.stringify([of, params.vp, params.rows]), 6000, (call) =>
+    api.getImpact({ ...placeOf(of), filter: { vantagePoint: params.vp }, top: rowsAsked(params) }, call),
+  );
   return <Await live={live} show={(r) => <Answer r={r} params={params} />} />;
 }
 
