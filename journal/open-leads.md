@@ -34,7 +34,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
 
 **Outages and their reports**
-- A second hole at another router can join the first one's round. Webhooks then get `updated`, and no alert of its own, and the place may stay the first one's.
+- Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.
 
 ## Around cluster version 2
 
@@ -47,5 +47,4 @@ Faults that independent models saw while testing format 3, and that have neither
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - Routes that loop, or that a router refuses, can stay "not current" though they are true.
-- Removing an outage's destinations and adding them again closed it as `undone` while all were dark, in 3 runs of 6, and in 1 of 5 with 0.3.0. The alert stayed open, but the report had half the minutes.
 - `events` and `report` do not name the target that stands in for an address, and choose it by what is tracked now.

@@ -39,7 +39,7 @@ var issues = map[string]show{
 	"slow-link-alerts-by-port":    goTest("internal/alert/oncall", "TestALinkWithASilentFarEndAlertsOnceWithNoInventory"),
 	"dead-gateway-no-alert":       goTest("internal/plan", "TestASiteWhoseGatewayIsDeadIsAnEvent"),
 	"slow-across-failover":        goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
-	"silent-customer-refused":     goTest("internal/route", "TestARefusalBeyondAGapIsAChange"),
+	"silent-customer-refused":     goTest("internal/plan", "TestRationedRefusalsOfSilentDestinationsAreAnEvent"),
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"unprobed-taken-for-back":     goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 func TestARoutersAnswerFarBeyondAGapStartsNoTrace(t *testing.T) {
@@ -17,6 +18,58 @@ func TestARoutersAnswerFarBeyondAGapStartsNoTrace(t *testing.T) {
 			if o.Kind != probe.Check {
 				w.Fatalf("%v is traced again, though nothing has changed\n%s", o.path, w.story(o.path))
 			}
+		}
+	})
+}
+
+// silentCustomer is the provider's network with a customer that drops all probes.
+func silentCustomer(w *world) {
+	w.reroute(customer, "a2", "a2 drop")
+	w.run(time.Minute)
+}
+
+func TestARouterThatBeginsToRefuseSilentDestinationsIsAnEvent(t *testing.T) {
+	for _, how := range []string{"a2 deny", "a3 deny", "loop"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, provider, func(w *world) {
+				silentCustomer(w.nameOrigins())
+				undo := w.reroute(customer, "drop", how)
+				id := w.awaitEvent(40*second, 1)
+				w.awaitReach(time.Minute, id, customer)
+				if w.run(time.Minute); w.event(id).Status != event.Open || w.event(id).Round != 1 {
+					w.Fatalf("it has ended by itself\n%s", w)
+				}
+				w.outage(second)
+				w.run(10 * second)
+				undo()
+				w.awaitStatus(40*second, id, event.Undone)
+				w.run(30 * second)
+				if p, broken := w.first(func(p path) bool { return w.stored(p).Stop.Broken() }); broken {
+					w.Fatalf("%v is still stored as cut off\n%s", p, w.story(p))
+				}
+				w.wantEvents(1)
+			})
+		})
+	}
+}
+
+func TestAFirewallThatHasAlwaysRationedItsRefusalsIsNoEvent(t *testing.T) {
+	play(t, provider, func(w *world) {
+		w.nameOrigins().reroute(func(p path) bool { return p.dest >= 100 }, "a2", "a2 f1 deny1")
+		w.run(5 * time.Minute)
+		w.wantEvents(0)
+	})
+}
+
+func TestRefusalsOfSilentDestinationsAreNotOverOnceTheyAreRationed(t *testing.T) {
+	play(t, provider, func(w *world) {
+		silentCustomer(w.nameOrigins())
+		w.reroute(customer, "drop", "a2 deny")
+		id := w.awaitEvent(40*second, 1)
+		w.awaitReach(time.Minute, id, customer)
+		w.reroute(customer, "deny", "deny1")
+		if w.run(3 * time.Minute); w.event(id).Status != event.Open || w.event(id).Round != 1 {
+			w.Fatalf("it has ended by itself\n%s", w)
 		}
 	})
 }

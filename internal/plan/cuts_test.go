@@ -20,12 +20,16 @@ var provider = setup{dests: 220, shards: 3, discovered: true, noOrigins: true, l
 	return fmt.Sprintf("v-%s a1 a2 w1 x1", p.vp)
 }}
 
-func (w *world) discoverProvider() *world {
+func (w *world) nameOrigins() *world {
 	origins := originTable(0)
 	origins.Add(netip.MustParsePrefix("241.0.0.0/8"), 70000)
 	origins.Add(netip.MustParsePrefix("241.0.20.0/23"), 70001)
 	w.tell(catalog.Entry{Origins: origins})
-	w.awaitTrueRoutes(time.Minute)
+	return w
+}
+
+func (w *world) discoverProvider() *world {
+	w.nameOrigins().awaitTrueRoutes(time.Minute)
 	w.run(15 * second)
 	return w
 }

@@ -113,3 +113,18 @@ func (v *vantage) noteUnsent(now route.Time, d routeset.Dest) {
 		v.chores.putOff(now, d)
 	}
 }
+
+// beforeRemoval returns the usual route of a path that was removed and added again during its outage.
+// A first trace cannot tell a black hole from a destination that never answers.
+func (p *Planner) beforeRemoval(v *vantage, d routeset.Dest) (route.Route, bool) {
+	if !v.Routes.Unrouted().Contains(uint32(d)) {
+		return route.Route{}, false
+	}
+	for _, id := range v.Reporting(d) {
+		if e := p.dossier(id); e != nil && e.cuts() {
+			was := p.state.Before(p.state.Event(id), v.VantagePoint, d)
+			return was, len(was.Hops) > 0 && !was.Stop.Broken()
+		}
+	}
+	return route.Route{}, false
+}

@@ -114,7 +114,7 @@ func (a *account) cutAsBefore(d routeset.Dest, r route.Route) bool {
 // lookHealed has a path traced for the panel. It is back if it gets through, and has left none of its sites.
 func (a *account) lookHealed(d routeset.Dest) {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {
-		back := a.e.barredOnly(r) || !r.Stop.Broken() && !a.onlyPasses(d, r) && !slices.ContainsFunc(a.parts, func(t *part) bool {
+		back := a.e.barredOnly(r) || a.e.p.silentAgain(now, a.v, d, r) || !r.Stop.Broken() && !a.onlyPasses(d, r) && !slices.ContainsFunc(a.parts, func(t *part) bool {
 			i, member := t.find(d)
 			return member && !t.passes(i, r) && !t.forsaken(d)
 		})

@@ -79,11 +79,12 @@ type Planner struct {
 	stranded map[event.ID][]strandedPath
 	recalled bool
 
-	sites   map[cause.SiteID]*inquiry
-	sitesAt map[route.Addr][]*inquiry
-	triage  triage
-	rolls   []*roll
-	mail    mail
+	sites    map[cause.SiteID]*inquiry
+	sitesAt  map[route.Addr][]*inquiry
+	triage   triage
+	refusers refusers
+	rolls    []*roll
+	mail     mail
 
 	decisions      shard.Decisions
 	work, sliceEnd uint64
@@ -136,6 +137,7 @@ func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 				v.returned = now
 			}
 			p.noteResult(v, f.Result.At)
+			p.noteRefusal(now, v, f)
 		}
 		switch {
 		case f.Result.Unsent:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -33,4 +34,23 @@ func TestAnEventEndsOnceAllItsPathsAreRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPathsThatAreAddedAgainInTheirBlackHoleAreStillDark(t *testing.T) {
+	play(t, provider, func(w *world) {
+		undo := w.discoverProvider().reroute(customer, "a2", "a2 drop")
+		id := w.awaitEvent(30*second, 1)
+		w.run(20 * second)
+		w.track(customer, false)
+		w.run(2 * second)
+		w.track(customer, true)
+		w.run(time.Minute)
+		if p, lit := w.first(func(p path) bool { return customer(p) && w.stored(p).Stop != route.Dark }); lit || w.event(id).Status != event.Open {
+			w.Fatalf("the outage passes for over\n%s\n%s", w.story(p), w)
+		}
+		undo()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.awaitTrueRoutes(time.Minute)
+		w.wantEvents(1)
+	})
 }

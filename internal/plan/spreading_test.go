@@ -32,3 +32,31 @@ func TestAnOutageThatReachesMoreVantagePointsLaterIsShownThere(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterHoleAtAnotherRouterOfOneASIsAnotherEvent(t *testing.T) {
+	s := provider
+	s.layout = func(p path) string {
+		if customer(p) {
+			return fmt.Sprintf("v-%s a1 a2 a3", p.vp)
+		}
+		return fmt.Sprintf("v-%s a1 a2 a4", p.vp)
+	}
+	for hop, after := range map[string]time.Duration{"a1": 15 * second, "a4": 45 * second} {
+		t.Run(hop, func(t *testing.T) {
+			play(t, s, func(w *world) {
+				w.discoverProvider().reroute(everywhere, "a3", "a3 drop")
+				first := w.awaitEvent(30*second, 1)
+				w.run(after)
+				undo := w.reroute(func(p path) bool { return p.dest >= 60 }, hop, hop+" drop")
+				second := w.awaitEvent(30*second, 2)
+				w.run(time.Minute)
+				undo()
+				w.awaitStatus(time.Minute, second, event.Undone)
+				if w.run(time.Minute); w.event(first).Status != event.Open || w.event(first).Round != 1 {
+					w.Fatalf("the first has ended with the second\n%s", w)
+				}
+				w.wantEvents(2)
+			})
+		})
+	}
+}

@@ -168,8 +168,8 @@ func (p *Planner) watched(now route.Time, v *vantage, f *shard.Finding) {
 	p.testWay(now, v, f, r)
 	switch ttl, reply := int(f.Result.TTL), f.Result.Hop; {
 	case !r.Expect(ttl).Answers():
-		// Far beyond a gap only the destination is news. A router there is more than a trace can place.
-		if reply.Answers() && (r.Stop != route.Gap || ttl < route.MaxHops || reply == p.table.Addr(f.Dest)) {
+		// Far beyond a gap only the destination is news, a refusal, or a router that the probe had passed. Any other is more than a trace can place.
+		if reply.Answers() && (r.Stop != route.Gap || ttl < route.MaxHops || reply == p.table.Addr(f.Dest) || r.Crosses(reply) || f.Result.Manner == probe.Refused) {
 			v.chores.add(suspect{dest: f.Dest, ttl: min(ttl, len(r.Hops)+1)})
 		}
 	case p.differs(r, f):

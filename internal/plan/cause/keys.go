@@ -145,9 +145,10 @@ func (c Cause) Novel() (marks []Mark) {
 	return marks
 }
 
-// Drops reports whether a router in an AS drops the packets of many origins.
-func (c Cause) Drops(as route.ASN) bool {
-	return slices.ContainsFunc(c, func(p *Place) bool { return p.Dark && p.Cell.Past && p.Cell.Wide() && p.as == as && as != 0 })
+// Drops reports whether a router in an AS drops the packets of many origins, and may be the one that has dropped a change's.
+func (c Cause) Drops(as route.ASN, ch *Change) bool {
+	return slices.ContainsFunc(c, func(p *Place) bool { return p.Dark && p.Cell.Past && p.Cell.Wide() && p.as == as && as != 0 }) &&
+		!slices.ContainsFunc(c, func(p *Place) bool { return p.passed(ch) })
 }
 
 // explains returns about how many of the cause's paths have each mark.

@@ -165,3 +165,18 @@ func (p *Place) borderOf(as route.ASN) bool {
 }
 
 func (p *Place) on(border atlas.Border) bool { return slices.Contains(p.borders, border) }
+
+// passed reports whether most of the place's traces from well before a change went on beyond the hop after which that one vanishes.
+func (p *Place) passed(c *Change) bool {
+	lead := 0
+	for _, t := range p.Traces {
+		switch {
+		case c.At.Sub(t.At) <= searching || !t.New.Crosses(c.Zone.Branch):
+		case t.New.Last() == c.Zone.Branch:
+			lead--
+		default:
+			lead++
+		}
+	}
+	return lead > 0
+}

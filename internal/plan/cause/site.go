@@ -41,7 +41,7 @@ func (c Cell) Left(old, next route.Route) bool {
 	if c.Past && old.Crosses(c.Hop) && !c.endsAt(old) && c.endsAt(next) {
 		return true
 	}
-	return slices.ContainsFunc(route.Diff(old, next), c.Has)
+	return slices.ContainsFunc(route.Moves(old, next), c.Has)
 }
 
 // Has reports whether a zone is at the cell's hop.
@@ -108,7 +108,7 @@ func SitesOf(e *event.Event) (sites []Site) {
 	if len(e.Evidence) > 0 && codec.Unmarshal(e.Evidence, &sites) == nil {
 		return sites
 	}
-	leads, zones := e.Leads, route.Diff(e.Example.Old, e.Example.New)
+	leads, zones := e.Leads, route.Moves(e.Example.Old, e.Example.New)
 	if len(leads) == 0 && len(zones) > 0 && len(zones[0].Left()) > 0 {
 		leads = []event.Lead{{Hop: zones[0].Left()[0]}}
 		if leads[0].Hop.Local() {

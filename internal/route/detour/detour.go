@@ -32,7 +32,7 @@ type Detour struct {
 
 // Traced returns the detour of a path that was traced from a vantage point, and false if it has not moved.
 func Traced(vp route.VP, prev, next route.Route, origins *asn.Table) (Detour, bool) {
-	zones := route.Diff(prev, next)
+	zones := route.Moves(prev, next)
 	if len(zones) == 0 {
 		return Detour{}, false
 	}

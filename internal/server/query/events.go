@@ -114,7 +114,7 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 	res := &api.GetEventResponse{Event: eventMessage(e, a.origins()), Example: &api.Change{
 		VantagePoint: string(first.VP), Destination: first.Dest.String(), Fate: api.Fate_FATE_IN_EVENT, EventId: uint64(e.ID), OwnFlow: true,
 		Route: wire.Route(route.Trace{Route: first.New, At: first.At}), Previous: wire.Route(route.Trace{Route: first.Old}),
-		Zones: wire.Zones(route.Diff(first.Old, first.New)),
+		Zones: wire.Zones(route.Moves(first.Old, first.New)),
 	}}
 	res.Event.Tally = tallyMessage(sums[0])
 	if uint64(e.ID) != req.GetId() {

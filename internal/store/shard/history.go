@@ -238,7 +238,9 @@ func (t timeline) steps() []Step {
 			steps = append(steps, step)
 			continue
 		}
-		if step.Previous = last; last != nil {
+		if step.Previous = last; last != nil && p.fate != NoFate {
+			step.Zones = route.Moves(known.Route, p.Route)
+		} else if last != nil {
 			step.Zones = route.Diff(known.Route, p.Route)
 		}
 		if last == nil || p.fate != NoFate || !last.Route.Equal(p.Route) {

@@ -147,7 +147,7 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 			if found > old && (following || l.unveils(c, old, found, j)) {
 				found = j
 			}
-		case g.how == changed && (alike(c[old].route, g.route) || c.mayBeReturn(old, j)):
+		case g.how == changed && (l.same(c[old].route, g.route) || c.mayBeReturn(old, j)):
 		case following && found > old && l.converges(c, old, j):
 			found = j
 		case g.undone && g.event != l.ID && found > old && c[found].at >= l.began:
@@ -241,7 +241,7 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 		if l.importedDuring(c[j-1]) && alike(c[j-2].route, c[j].route) {
 			continue
 		}
-		if from := &c[l.beforeBreak(c, l.beforeUndone(c, j-1))]; l.mayBeMove(c[j]) && !c.mayBeReturn(j-1, j) && !alike(from.route, c[j].route) {
+		if from := &c[l.beforeBreak(c, l.beforeUndone(c, j-1))]; l.mayBeMove(c[j]) && !c.mayBeReturn(j-1, j) && !l.same(from.route, c[j].route) {
 			return proof{before: from.at, seen: Doubt{At: c[j].began}}, true
 		}
 	}

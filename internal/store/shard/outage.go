@@ -43,8 +43,9 @@ func (v *VantagePoint) everChecked(d routeset.Dest, held *sample) bool {
 	return held.source == routeset.Probed || checked > held.At || v.overImported.has(d)
 }
 
-func (s *State) noteCut(vp *VantagePoint, d routeset.Dest, old, next route.Route) {
-	if next.Stop.Broken() && s.Follows(roster.SecondVersion) && route.ReachOf(old, next) != route.AsFar {
+func (s *State) noteCut(vp *VantagePoint, d routeset.Dest, r *row) {
+	old, next := r.beside.Route, r.Route
+	if next.Stop.Broken() && s.Follows(roster.SecondVersion) && route.ReachOf(old, next) != route.AsFar && (r.fate == AwaitsFate || !alike(old, next)) {
 		vp.everCut.add(d)
 	}
 }

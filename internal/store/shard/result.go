@@ -229,6 +229,8 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 	}
 	if t.zones = route.Diff(held.Route, trace.Route); a.format1 {
 		t.zones = diff1(held.Route, trace.Route)
+	} else if len(t.zones) == 0 {
+		t.zones = a.brokeBeyondGap(vp, held, trace.Route)
 	}
 	t.moved = slices.DeleteFunc(slices.Clone(t.zones), func(z route.Zone) bool { return onlyVaries(z, a.variesAt(vp)) })
 	// One that began before the stored one had ended may have seen the route before that, though it ends later.
@@ -269,7 +271,7 @@ func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 	vp.Routes.Put(d, r.Route, r.At, r.source)
 	if r.beside != nil {
 		vp.departures.note(r.beside.Route, r.Route, r.At)
-		a.noteCut(vp, d, r.beside.Route, r.Route)
+		a.noteCut(vp, d, &r)
 	}
 	return a.writeRow(vp, d, r)
 }

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// A route that ends in a gap has no hop to lose beyond it. All that can show an outage there is a refusal or a loop
+// where there was silence. journal/bugs/silent-customer-refused.md has the reasons.
+
+// brokeBeyondGap returns the zone of such a break, unless it may have been there unheard all along.
+func (s *State) brokeBeyondGap(vp *VantagePoint, held *sample, r route.Route) []route.Zone {
+	if !route.BreaksBeyondGap(held.Route, r) || !s.Follows(roster.SecondVersion) || held.source != routeset.Probed || vp.usuallyEnds(r) {
+		return nil
+	}
+	return route.Moves(held.Route, r)
+}
+
+// usuallyEnds reports whether other routes end as r does, and never went further. A firewall that rations its refusals
+// leaves most first traces with a gap, and fills those in over time.
+func (v *VantagePoint) usuallyEnds(r route.Route) bool {
+	const mostRead = 4096 // a hop with more paths is no network's firewall
+	if v.Routes.Count(r.Last()) > mostRead {
+		return false
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	for d := range routeset.Dests(roaring.AndNot(v.Routes.Through(r.Last()), v.EverCut())) {
+		if other, _ := v.Routes.Route(d, buf[:0]); other.Stop == r.Stop && other.Code == r.Code && other.Last() == r.Last() {
+			return true
+		}
+	}
+	return false
+}
+
+// GapBefore returns the route that a path had, and the hop that has refused or returned its packets since, if it is stored as broken beyond a gap.
+func (v *VantagePoint) GapBefore(d routeset.Dest) (gap route.Route, by route.Addr, ok bool) {
+	if !v.everCut.has(d) {
+		return gap, by, false
+	}
+	c := v.course(d)
+	stored := c[len(c)-1].route
+	for i := len(c) - 1; i > 0 && stored.Stop.Broken() && c[i].route.Stop != route.Reached; i-- {
+		if gap = c[i-1].route; c[i].how == changed && route.BreaksBeyondGap(gap, c[i].route) {
+			return gap, c[i].route.Last(), alike(gap, stored)
+		}
+	}
+	return gap, by, false
+}
+
+// same is alike for two routes of which the second came of a change.
+func (l *EventLedger) same(old, next route.Route) bool {
+	return alike(old, next) && (!route.BreaksBeyondGap(old, next) || !l.shard.Follows(roster.SecondVersion))
+}

@@ -1,0 +1,19 @@
+# A router that began to refuse silent destinations paged nobody
+
+**Found by** an independent model, on FRR routers.
+
+**How it showed.** A customer drops pings, so its routes end in a gap at the border. The border then refused all 45 paths. There was no change, event or alert.
+
+**Cause.** `route.Diff` takes whatever lies beyond a gap for something that the earlier trace missed.
+
+**Fix.** A refusal or a loop there is a change if the gap was our own prober's, and no other route has always ended so at that router. The last test keeps out a firewall that rations its refusals, whose gaps fill in over time.
+`route.Moves` gives such a change its zone. `Diff` is as it was, since entries of earlier versions and imports need that. The watch's probe with the highest TTL now has such a path traced.
+The way back is silence, which is also what a ration looks like. So the panel traces those paths, and silence counts only once the router has refused none of them for 5 s.
+
+**What failed.** Looking only at the last whole route left paths stored as dark for good after a loop, in 2 plays of 16: a trace that met the repair had ended in a longer gap.
+
+**Test.** `TestARouterThatBeginsToRefuseSilentDestinationsIsAnEvent`, with two guards about rations.
+
+**Cost.** It begins at cluster version 2. A partial repair counts only when the rest is mended.
+
+**Left.** Refusals that are rationed from the start go to the watch's checks, and too few traces get one. A check would have to change a route.
