@@ -60,6 +60,8 @@ type Alert struct {
 	Unresolved []string `cbor:"19,keyasint,omitempty"`
 	// Breaks are the hops after which its paths vanished when it first told of an outage.
 	Breaks []string `cbor:"20,keyasint,omitempty"`
+	// HandedOver says that its own event is over, and that it follows one to which the outage had spread.
+	HandedOver bool `cbor:"21,keyasint,omitempty"`
 }
 
 type told struct {
@@ -108,6 +110,8 @@ type Sight struct {
 	// Witnesses has, by rule, some of the paths that it has cut off.
 	Witnesses map[string]Witnesses
 	Breaks    Breaks
+	// Crossing counts all the paths through those hops of its Breaks at which another alert has had paths vanish.
+	Crossing map[string]uint32
 	// Calm holds, by rule, since when too few of an open round's paths have been cut off.
 	Calm map[string]route.Time
 	// Site is needed only while a window is open.
@@ -191,12 +195,17 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
 	s.tag(sight, now)
 	rules := s.untold(now, sight, s.unexcused(now, sight))
+	var behind []string
 	if a == nil || a.Closed != 0 {
 		if len(rules) == 0 || sight.Description == nil || s.stale(sight, now) {
 			return
 		}
 		a = s.open(now, e, a)
-		a.Spread = s.spreadTo(look, sight)
+		if first := s.handBack(a); first != nil {
+			a, behind = first, slices.Clone(first.To)
+		} else {
+			a.Spread = s.spreadTo(look, sight)
+		}
 	}
 	// While some of its paths cannot be read, an alert can only get worse.
 	blind := sight.LostAndAway || slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
@@ -207,25 +216,30 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		}
 		a.refresh(now, sight)
 	}
-	var behind []string
 	if len(rules) > 0 && sight.Description != nil {
 		s.detach(look, a, sight, rules)
-		behind = s.widen(cfg, now, a, rules, sight.Description)
+		for _, name := range s.widen(cfg, now, a, rules, sight.Description) {
+			behind = including(behind, name)
+		}
 	}
-	mayGoOn := blind || s.partFires(a)
+	parts := s.firingParts(a)
 	if !look.Upgrading {
 		if a.keepWitnesses(sight); len(a.Breaks) == 0 && len(a.Witnesses) > 0 {
 			a.Breaks = sight.Breaks.hops()
 		}
 	}
 	if sight.Description != nil {
-		for _, name := range a.turnRules(cfg, look, sight, rules, mayGoOn) {
+		for _, name := range a.turnRules(cfg, look, sight, rules, func(rule string) bool { return blind || fireUnder(parts, rule) }) {
 			behind = including(behind, name)
 		}
 	}
 	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	switch {
-	case (over || a.relieved()) && !mayGoOn && sight.CutOff == 0:
+	case (over || a.relieved()) && !blind && sight.CutOff == 0:
+		if len(parts) > 0 {
+			defer s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
+			a = a.handOver(parts, now)
+		}
 		if e.GetClosedAt() == nil && !look.Upgrading {
 			a.endOutages(cfg, now)
 		}

@@ -53,11 +53,11 @@ func (s *State) AnsweredUntil(e *api.Event, rule string, now route.Time) (until 
 }
 
 // turnRules ends the rules that have been calm for the hold, and has those fire again that match anew. It returns the webhooks that must hear of it.
-func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []string, mayGoOn bool) (to []string) {
+func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []string, mayGoOn func(rule string) bool) (to []string) {
 	for _, rule := range cfg.InForce() {
 		p, fired := a.Postings[rule.Name]
 		switch since, calm := sight.Calm[rule.Name]; {
-		case fired && p.Ended == 0 && calm && !look.Upgrading && !mayGoOn && sight.CutOff == 0 && a.held(cfg, look, since):
+		case fired && p.Ended == 0 && calm && !look.Upgrading && !mayGoOn(rule.Name) && sight.CutOff == 0 && a.held(cfg, look, since):
 			p.Ended = look.At
 		case p.Ended != 0 && slices.Contains(matching, rule.Name):
 			p.Ended, p.Past = 0, nil // From stays, so that a mere update keeps no other event from paging

@@ -2,7 +2,6 @@ package digest
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -73,21 +72,16 @@ func (s Sample) AtMost() (_ Sample, healed bool) {
 	return s, healed
 }
 
-// Breaks counts the unreachable paths by the hop after which they vanish. Any other end counts under "".
-func (s Sample) Breaks() map[string]int {
-	breaks := map[string]int{}
+// EachBreak visits the unreachable ones of so many paths, with the hops between which they vanish. Those are silent for any other end.
+func (s Sample) EachBreak(paths uint32, visit func(vp route.VP, after, lost route.Addr, paths float64)) {
+	share := s.shares(paths)
 	for i, m := range s {
-		if !s.IsCutOff(i) || m.cut == nil && !m.broken() {
-			continue
-		}
 		switch r := cmp.Or(m.cut, &m.new.Route); {
-		case r.Stop != route.Dark || !r.Last().Answers():
-			breaks[""]++
-		case r.Last().Local():
-			breaks[fmt.Sprint(r.Last(), " at ", m.vp)]++
+		case !s.IsCutOff(i) || m.cut == nil && !m.broken():
+		case r.Stop == route.Dark && r.Last().Answers():
+			visit(m.vp, r.Last(), firstLost(m.usual, *r), share(&s[i]))
 		default:
-			breaks[r.Last().String()]++
+			visit(m.vp, route.Silent, route.Silent, share(&s[i]))
 		}
 	}
-	return breaks
 }

@@ -45,7 +45,7 @@ func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, err
 			healed = healed || oneIn(e, sampleSize) > 1 // a few that have found a detour are in no sample
 			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
 		}
-		h.breaks = sample.Breaks()
+		h.breaks = l.breaksOf(sample, x.Paths)
 		if sample.AtWorst(); rule.MinUnreachable > 0 {
 			h.witnesses = witnessesOf(sample, paths, measure(sample).Unreachable)
 		}
@@ -105,13 +105,43 @@ func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
 	s.Calm[rule.Name], _ = remember(l, about(e, calmSince, rule.Name), math.MaxInt64, func() (route.Time, error) { return l.now, nil })
 }
 
-func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) {
+// breaksOf takes a private address for another router at each vantage point, unless the inventory lists it.
+func (d *Desk) breaksOf(sample digest.Sample, paths uint32) alert.Breaks {
+	breaks, inv := alert.Breaks{}, d.annotator().inventory
+	sample.EachBreak(paths, func(vp route.VP, after, lost route.Addr, n float64) {
+		name := func(hop route.Addr) string {
+			switch {
+			case !hop.Answers():
+				return ""
+			case hop.Local() && !inv.Listed(hop):
+				return fmt.Sprint(hop, " at ", vp)
+			}
+			return hop.String()
+		}
+		breaks[alert.Break{After: name(after), Lost: name(lost)}] += n
+	})
+	return breaks
+}
+
+func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) (err error) {
 	s := l.sight(e)
 	if s.Witnesses == nil {
-		s.Witnesses, s.Breaks = map[string]alert.Witnesses{}, alert.Breaks{}
+		s.Witnesses, s.Breaks, s.Crossing = map[string]alert.Witnesses{}, alert.Breaks{}, map[string]uint32{}
 	}
 	s.Witnesses[rule.Name] = h.witnesses
-	for hop, n := range h.breaks {
-		s.Breaks[hop] = max(s.Breaks[hop], n)
+	beside := l.state.BreaksBeside(e.GetId())
+	for at, n := range h.breaks {
+		s.Breaks[at] = max(s.Breaks[at], n)
+		if hop, bad := route.ParseAddr(at.After); bad != nil || hop.Local() || !slices.Contains(beside, at.After) {
+			continue
+		}
+		s.Crossing[at.After], err = remember(l, question{topic: pathsThroughHop, told: at.After}, recountEvery, func() (uint32, error) {
+			res, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Through: at.After})
+			return res.GetPaths(), err
+		})
+		if err != nil {
+			return err
+		}
 	}
+	return nil
 }

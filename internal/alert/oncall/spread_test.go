@@ -22,18 +22,26 @@ func (s *scene) drop(router, next int) {
 	dark.Stop = api.Stop_STOP_DARK
 	s.move("ams", 10, s.way(1, router, next, 99), dark)
 	for i, p := range s.paths {
-		p.Destination = fmt.Sprintf("240.0.%d.%d", next, i)
+		p.Destination = fmt.Sprintf("240.0.%d.%d", s.earlier.GetId(), i)
 	}
 	s.event.Id += s.earlier.GetId()
 }
 
 // twoEvents is a scene that lists its earlier event too.
-type twoEvents struct{ *scene }
+type twoEvents struct {
+	*scene
+	// passing is how many further paths cross each hop.
+	passing int
+}
+
+func (s twoEvents) CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error) {
+	return &api.CountPathsResponse{Paths: uint32(len(s.paths) + len(s.earlierPaths) + s.passing)}, nil
+}
 
 func (s twoEvents) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
 	res, err := s.scene.ListEvents(ctx, req)
 	if s.earlier != nil {
-		first, _ := s.GetEvent(ctx, &api.GetEventRequest{Id: s.earlier.GetId()})
+		first, _ := s.GetEvent(ctx, &api.GetEventRequest{Id: s.earlier.GetId(), Filter: req.GetFilter()})
 		res.Events = append(res.Events, first.GetEvent())
 	}
 	return res, err
@@ -49,7 +57,7 @@ func (s twoEvents) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 
 func secondHole(t *testing.T, router int, rules ...alert.Rule) *scene {
 	s := newScene(t, rules...)
-	s.watcher.host = twoEvents{s}
+	s.watcher.host = twoEvents{scene: s}
 	s.drop(2, 3)
 	s.run(time.Minute)
 	s.drop(router, 4)
@@ -65,11 +73,13 @@ func TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart(t *testin
 	s.mend(s.earlierPaths)
 	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
 	s.run(2 * alert.DefaultHold)
-	s.expect("opened updated")
+	if summary := s.expect("opened updated updated")[2].GetSummary(); !strings.HasPrefix(summary, "Event 2: 10 paths unreachable") {
+		t.Errorf("once the first is mended, the alert says: %s", summary)
+	}
 	s.mend(s.paths)
 	s.end(undone)
 	s.run(2 * alert.DefaultHold)
-	s.expect("opened updated closed")
+	s.expect("opened updated updated closed")
 	if listed := s.state().List(s.now).GetAlerts(); len(listed) != 1 {
 		t.Errorf("%d alerts are listed", len(listed))
 	}
@@ -89,7 +99,7 @@ func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
 
 func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T) {
 	s := newScene(t, cut)
-	s.watcher.host = twoEvents{s}
+	s.watcher.host = twoEvents{scene: s}
 	s.drop(2, 3)
 	s.run(time.Minute)
 	s.drop(2, 4)
@@ -98,4 +108,47 @@ func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T)
 	}
 	s.run(2 * alert.DefaultWait)
 	s.expect("opened opened")
+}
+
+func TestBehindARouterThatStillPassesPathsOnlyTheSameLinksOutageIsOne(t *testing.T) {
+	for next, want := range map[int]string{3: "opened updated", 4: "opened opened"} {
+		s := newScene(t, cut)
+		s.watcher.host = twoEvents{s, 10}
+		s.drop(2, 3)
+		s.run(time.Minute)
+		s.drop(2, next)
+		s.run(2 * alert.DefaultWait)
+		s.expect(want)
+	}
+}
+
+func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.T) {
+	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "ams", MinUnreachable: 5})
+	s.watcher.host = twoEvents{scene: s}
+	s.drop(2, 3)
+	s.run(time.Minute)
+	s.drop(2, 4)
+	for _, p := range s.paths {
+		p.VantagePoint = "fra"
+	}
+	s.run(time.Minute)
+	s.mend(s.earlierPaths)
+	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
+	s.run(2 * alert.DefaultHold)
+	s.expect("opened updated updated")
+	ended := s.state().Alerts[0].Postings["own"].Ended
+	s.earlier = &api.Event{Id: 1, Round: 2, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now)}
+	s.run(2 * alert.DefaultWait)
+	s.expect("opened updated updated updated")
+	if own := s.state().Alerts[0].Postings["own"]; ended == 0 || own.Ended != 0 {
+		t.Errorf("its own rule had ended at %v, and is now %+v", ended, own)
+	}
+	s.mend(s.earlierPaths)
+	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
+	s.run(10 * time.Minute)
+	s.expect("opened updated updated updated updated")
+	s.mend(s.paths)
+	s.end(undone)
+	s.run(2 * alert.DefaultHold)
+	s.expect("opened updated updated updated updated closed")
 }

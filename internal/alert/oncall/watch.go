@@ -87,6 +87,7 @@ const (
 	beyondEarlierEvent
 	eventsOfWindow
 	calmSince
+	pathsThroughHop
 )
 
 type answer struct {
@@ -308,9 +309,9 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 		l.noteCalm(rule, e)
 	}
 	if x.OnDetour = h.onDetour; len(h.witnesses.Paths) > 0 {
-		l.noteOutage(rule, e, h)
+		err = l.noteOutage(rule, e, h)
 	}
-	return x, nil
+	return x, err
 }
 
 // followed adds the events of the alerts that fire.

@@ -76,14 +76,17 @@ func TestBlackHolesAreOneCauseAtOneMomentOrInOneAS(t *testing.T) {
 	first := hole(0, via(11, 21, 22, 41, 91))
 	partial := emptied(26, time.Second, via(81, 25, 26, 28, 12), via(81, 25, 27, 28, 12))
 	partial[0].Moved = 3000
+	small := hole(time.Minute, via(81, 25, 26, 12))
+	small[0].Paths, small[0].Moved = 20, 20
 	for name, c := range map[string]struct {
 		other cause.Cause
 		one   bool
 	}{
-		"its AS, a minute later":      {hole(time.Minute, via(81, 25, 26, 12)), true},
-		"a far AS at that moment":     {hole(time.Second, via(81, 65, 66, 72)), true},
-		"its neighbour, 20 s later":   {hole(20*time.Second, via(81, 12, 22, 91)), false},
-		"a change of route in its AS": {partial, false},
+		"its AS, a minute later":       {small, true},
+		"that, too large to be missed": {hole(time.Minute, via(81, 25, 26, 12)), false},
+		"a far AS at that moment":      {hole(time.Second, via(81, 65, 66, 72)), true},
+		"its neighbour, 20 s later":    {hole(20*time.Second, via(81, 12, 22, 91)), false},
+		"a change of route in its AS":  {partial, false},
 	} {
 		pace := cause.Pace(time.Minute)
 		if pace.Together(first, c.other) != c.one || pace.Together(c.other, first) != c.one {
