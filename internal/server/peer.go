@@ -249,6 +249,9 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	if err != nil {
 		return nil, err
 	}
+	if err := l.checkRoomFor(&req.Entry); err != nil {
+		return nil, err
+	}
 	// A removal that came first must not land on top of this. Later edits wait for the line, so this wait must come before it.
 	var edited uint64
 	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edited = c.LastEdit() }); err != nil {

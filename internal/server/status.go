@@ -169,6 +169,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	res.Problems = append(res.Problems, recoveredRules(v.rules, v.asOf)...)
 	v.describeServers(res)
 	v.describeShards(res)
+	res.Problems = append(res.Problems, s.crowdedShard(v.censuses)...)
 	summarise(s.vantagePoints(v), res)
 	return res, nil
 }

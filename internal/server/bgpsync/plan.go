@@ -24,15 +24,27 @@ type plan struct {
 	cluster
 	space
 	req *api.SyncDestinationsRequest
-	// former has the entries whose prefixes are in the table, or have only lately left it.
-	former    map[netip.Prefix]entry
+	// former has the places of the Entries whose prefixes are in the table, or have only lately left it.
+	former    map[netip.Prefix]int
 	traffic   map[netip.Prefix]float64
 	customers map[route.ASN]string
 
 	next        record
 	nextOrigins *asn.Table
-	change      api.UpdateDestinationsRequest
-	summary     *api.SyncDestinationsResponse
+	// adding is spelt out only a part at a time, since a request takes 500 bytes a row.
+	adding  []rowAt
+	summary *api.SyncDestinationsResponse
+}
+
+// rowAt names a row of one of the next record's entries.
+type rowAt struct{ entry, row int32 }
+
+func (p *plan) formerOf(prefix netip.Prefix) (e entry, tracked bool) {
+	i, tracked := p.former[prefix]
+	if tracked {
+		e = p.Entries[i]
+	}
+	return e, tracked
 }
 
 func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDestinationsRequest) (*plan, error) {
@@ -93,8 +105,9 @@ func (p *plan) takeTable(table *asn.Table, own []route.ASN) error {
 	if p.req.GetKeep() != nil {
 		keep = p.req.GetKeep().AsDuration()
 	}
-	p.former = make(map[netip.Prefix]entry, len(p.Entries))
-	for _, e := range p.Entries {
+	p.former = make(map[netip.Prefix]int, len(p.Entries))
+	for i := range p.Entries {
+		e := &p.Entries[i]
 		if _, announced := p.routes.Get(e.Prefix); announced {
 			e.Withdrawn = 0
 		} else if e.Withdrawn = cmp.Or(e.Withdrawn, p.now); p.now.Sub(e.Withdrawn) < keep {
@@ -102,7 +115,7 @@ func (p *plan) takeTable(table *asn.Table, own []route.ASN) error {
 		} else {
 			continue
 		}
-		p.former[e.Prefix] = e
+		p.former[e.Prefix] = i
 	}
 	return nil
 }
@@ -188,7 +201,7 @@ func (p *plan) choose() {
 			p.summary.Unfit++
 			continue
 		}
-		former, tracked := p.former[prefix]
+		former, tracked := p.formerOf(prefix)
 		switch e := p.place(prefix, former); {
 		case byHand[prefix]:
 			p.summary.ByHand++
@@ -215,6 +228,7 @@ func (p *plan) choose() {
 		})
 		all, p.summary.OverCap = all[:p.next.Cap], uint32(len(all)-p.next.Cap)
 	}
+	p.next.Entries = slices.Grow(p.next.Entries, len(all))
 	for _, c := range all {
 		p.next.Entries = append(p.next.Entries, c.entry)
 	}
@@ -224,7 +238,7 @@ func (p *plan) choose() {
 // labelsOf returns those that the sync gives a prefix. Without traffic, it keeps its weight.
 func (p *plan) labelsOf(e entry) map[string]string {
 	labels := map[string]string{}
-	if former := p.former[e.Prefix]; former.Labels != nil {
+	if former, _ := p.formerOf(e.Prefix); former.Labels != nil {
 		maps.Copy(labels, former.Labels)
 	} else if old := p.listed[former.Target]; old.prefix == e.Prefix {
 		maps.Copy(labels, old.labels)
@@ -245,7 +259,7 @@ func (p *plan) listChanges() {
 	s, staying := p.summary, make(map[route.Addr]bool, len(p.next.Entries))
 	for i, e := range p.next.Entries {
 		labels := p.labelsOf(e)
-		switch former, tracked := p.former[e.Prefix]; {
+		switch former, tracked := p.formerOf(e.Prefix); {
 		case !tracked:
 			s.Added++
 		case former.Target != e.Target:
@@ -254,23 +268,57 @@ func (p *plan) listChanges() {
 			s.Relabelled++
 		}
 		s.Withdrawn, s.OnTrial = s.Withdrawn+uint32(min(e.Withdrawn, 1)), s.OnTrial+uint32(len(e.rows())-1)
-		for _, row := range e.rows() {
+		for k, row := range e.rows() {
 			addr := route.AddrOf(row.Addr())
 			old, listed := p.listed[addr]
 			if staying[addr] = true; old.prefix != e.Prefix || !maps.Equal(old.labels, labels) {
-				p.change.Add = append(p.change.Add, &api.Destination{Address: row.String(), Labels: labels})
+				p.adding = append(p.adding, rowAt{int32(i), int32(k)})
 			}
 			if !listed && len(s.FirstAdded) < examples {
 				s.FirstAdded = append(s.FirstAdded, row.String())
 			}
-			labels = map[string]string{catalog.WeightLabel: "0"} // a trial must not count twice
+			labels = trialLabels()
 		}
 	}
 	for _, addr := range slices.SortedFunc(maps.Keys(p.listed), route.Addr.Compare) {
 		if row := netip.PrefixFrom(addr.IP(), p.listed[addr].prefix.Bits()); !staying[addr] {
-			p.next.Going, p.change.Remove = append(p.next.Going, row), append(p.change.Remove, row.String())
+			p.next.Going = append(p.next.Going, row)
 		}
 	}
-	s.Tracked, s.FirstRemoved = uint32(len(p.next.Entries)), p.change.Remove[:min(len(p.change.Remove), examples)]
+	s.Tracked, s.FirstRemoved = uint32(len(p.next.Entries)), spell(p.next.Going[:min(len(p.next.Going), examples)])
 	s.Removed = uint32(len(p.Entries)) + s.Added - s.Tracked
+}
+
+// trialLabels keep a prefix from counting twice.
+func trialLabels() map[string]string { return map[string]string{catalog.WeightLabel: "0"} }
+
+func spell(rows []netip.Prefix) (texts []string) {
+	for _, row := range rows {
+		texts = append(texts, row.String())
+	}
+	return texts
+}
+
+// changes yields the requests that carry the plan out. The last has the removals, and is made even if there are none.
+func (p *plan) changes(yield func(*api.UpdateDestinationsRequest) bool) {
+	const atOnce = 20_000
+	req := &api.UpdateDestinationsRequest{}
+	for _, at := range p.adding {
+		if len(req.Add) == atOnce {
+			if !yield(req) {
+				return
+			}
+			req = &api.UpdateDestinationsRequest{}
+		}
+		e, labels := p.next.Entries[at.entry], trialLabels()
+		if at.row == 0 {
+			labels = p.labelsOf(e)
+			if p.listed[e.Target].prefix == e.Prefix {
+				delete(p.listed, e.Target) // or the labels that these replace would all be held to the end
+			}
+		}
+		req.Add = append(req.Add, &api.Destination{Address: e.rows()[at.row].String(), Labels: labels})
+	}
+	req.Remove = spell(p.next.Going)
+	yield(req)
 }

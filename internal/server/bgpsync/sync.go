@@ -186,11 +186,14 @@ func (p *plan) carryOut(ctx context.Context, host Host) error {
 			return err
 		}
 	}
-	ack, err := listsync.SendDestinations(ctx, host, &p.change)
-	if err != nil {
-		return err
+	for change := range p.changes {
+		ack, err := listsync.SendDestinations(ctx, host, change)
+		if err != nil {
+			return err
+		}
+		p.summary.AsOf, p.summary.Warnings = cmp.Or(ack.GetAsOf(), p.summary.AsOf), append(p.summary.Warnings, ack.GetWarnings()...)
 	}
-	p.summary.AsOf, p.summary.Warnings, p.next.Going = cmp.Or(ack.GetAsOf(), p.summary.AsOf), append(p.summary.Warnings, ack.GetWarnings()...), nil
+	p.next.Going = nil
 	for i := range p.next.Entries {
 		p.next.Entries[i].Labels = nil
 	}

@@ -19,6 +19,8 @@ import (
 type Census struct {
 	AsOf route.Time
 	VPs  []CensusVP
+	// Routers counts the addresses of routers that the shard has ever seen.
+	Routers int
 }
 
 // CensusVP is what a shard knows of one vantage point.
@@ -57,6 +59,7 @@ var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 	var rules *catalog.Rules
 	r.store.Catalog(func(cat *catalog.State) { rules = cat.Rules() })
 	return c, r.hold(func(s *shard.State) error {
+		c.Routers = s.Table().Routers()
 		barred := barredFromDiscovery(s, rules)
 		for _, vp := range s.VPs() {
 			if !vp.Removed {

@@ -61,3 +61,6 @@ func (t *Table) WarmDests(addrs []route.Addr) { t.dests.Warm(addrs) }
 
 // WarmHops makes the hops quick to look up.
 func (t *Table) WarmHops(addrs []route.Addr) { t.hops.Warm(addrs) }
+
+// Routers is about how many of the hops are not destinations.
+func (t *Table) Routers() int { return max(t.Hops()-t.Dests(), 0) }
