@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
@@ -48,4 +49,23 @@ func treePaths(state *shard.State) (n int) {
 		n += vp.Routes.Tree().Paths()
 	}
 	return n
+}
+
+// quickToDraw is how many paths and destinations take no longer than a decision may.
+const quickToDraw = 100_000
+
+// redraw waits for a large atlas only if there is none. Changes must be ruled on in time, however long that takes.
+func (p *Planner) redraw(now route.Time) {
+	if p.drawn == nil {
+		p.drawn, p.cfg.Drawing = p.cfg.Drawing, nil
+	}
+	switch {
+	case !p.drawn.Due(now, p.state, p.origins):
+	case p.drawn != nil && p.drawn.table == p.table && p.cfg.Redraw != nil && treePaths(p.state)+p.table.Dests() > quickToDraw:
+		p.drawn = cmp.Or(p.cfg.Redraw(), p.drawn)
+	default:
+		p.drawn = Draw(now, p.state, p.origins, p.pause)
+		p.work += uint64(p.drawn.paths)
+	}
+	p.atlas = p.drawn.atlas
 }

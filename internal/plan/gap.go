@@ -129,6 +129,9 @@ func (g *gaps) add(c *shard.Change) {
 func (p *Planner) makeUp(now route.Time, v *vantage) {
 	g := &v.gaps
 	for len(g.cutShort) > 0 && g.tracing <= v.budget/30 && now.Sub(p.mail.heard) < leastGap {
+		if now <= v.inHandUntil && v.busy[g.cutShort[0].Key.Dest] > 0 {
+			return
+		}
 		c := pop(&g.cutShort)
 		if !p.wanted(v, c.Key.Dest) || !p.unexplained(v, c) {
 			continue

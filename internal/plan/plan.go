@@ -41,6 +41,8 @@ type Config struct {
 	Pause func() time.Duration
 	// Drawing, if set, spares the planner its first.
 	Drawing *Drawing
+	// Redraw, if set, has another made meanwhile. It returns nil until that is ready.
+	Redraw func() *Drawing
 }
 
 // Planner plans for one shard. The shard's state must not change during a call, except in Config.Pause.
@@ -204,14 +206,7 @@ func (p *Planner) refresh(now route.Time) {
 		p.readImports(now, v)
 		p.refreeze(now, v)
 	}
-	if p.drawn == nil {
-		p.drawn, p.cfg.Drawing = p.cfg.Drawing, nil
-	}
-	if p.drawn.Due(now, p.state, p.origins) {
-		p.drawn = Draw(now, p.state, p.origins, p.pause)
-		p.work += uint64(p.drawn.paths)
-	}
-	p.atlas = p.drawn.atlas
+	p.redraw(now)
 }
 
 // tidy lets go of what is no longer needed.

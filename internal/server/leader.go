@@ -41,7 +41,7 @@ type leader struct {
 	hurry signal
 	// writes orders the operators' entries.
 	writes line
-	// drawing is for the next term's planner.
+	// drawing waits for a planner, of this term or the next.
 	drawing atomic.Pointer[plan.Drawing]
 }
 
@@ -143,6 +143,8 @@ type office struct {
 	meter *meter.Meter
 	// stored wakes the planner. It signals planned when it has made orders, and decided when it may have decisions.
 	stored, planned, decided signal
+	// undrawn asks for a new atlas.
+	undrawn signal
 	// deciding is set while the planner is too busy to make orders.
 	deciding atomic.Bool
 	// turnBegan is when the planner last got a core.
@@ -160,7 +162,7 @@ func (s signal) raise() {
 
 // serve leads until the term ends, or an entry fails.
 func (l *leader) serve(t *term) (err error) {
-	o := &office{leader: l, term: &term{number: t.number}, stored: make(signal, 1), planned: make(signal, 1), decided: make(signal, 1)}
+	o := &office{leader: l, term: &term{number: t.number}, stored: make(signal, 1), planned: make(signal, 1), decided: make(signal, 1), undrawn: make(signal, 1)}
 	o.term.ctx, o.term.end = context.WithCancel(t.ctx)
 	var planner sync.WaitGroup
 	defer planner.Wait()
@@ -175,6 +177,7 @@ func (l *leader) serve(t *term) (err error) {
 	defer l.office.Store(nil)
 	planner.Go(o.keepPlanning)
 	planner.Go(o.keepRoll)
+	planner.Go(o.keepDrawing)
 	for last := time.Now(); err == nil; {
 		calls := o.gather(last)
 		last = time.Now()
@@ -197,7 +200,7 @@ func (o *office) takeOver() error {
 	}
 	if err := o.during(func() {
 		o.lead = lead.Unplanned(lead.Config{
-			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: r.Shards(), Pause: o.pause},
+			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: r.Shards(), Pause: o.pause, Redraw: o.redraw},
 			Term: probe.Term(t.number), Restore: r.restore(), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
 			Cleared: o.writes.clearance(), FirstShards: r.FirstShards(), Lost: r.LostAt(o.shard.index), Version: r.node.Version(),
 		}, o.shard.state, r.now())
