@@ -42,3 +42,15 @@ known to be one's: with 64 vantage points the busiest got 696, on two addresses 
 
 The peak comes in an event's first three seconds, from orders that were given before it or before any reply. The ledger took only a third off the excess of the first 27 s, and verifying paid for that.
 With a cap of 20 or 30, roll calls also ran out of time, until urgent checks could borrow 28 probes.
+
+## Not chosen either: holding back what would end at a refusing router
+
+In `TestAnEventsFirstSecondsKeepToTheHopCap` a router that all paths cross loses its route, under a cap of 20. We tried dropping each order that would pass a router which had lately refused a trace, unless the ledger had room.
+
+| One run each | Probes at it in each of the first five seconds | Event shown after |
+|---|---|---|
+| Without | 3,487; 3,433; 2,060; 1,672; 1,460 | 2.6 s |
+| With | 3,370; 210; 63; 31; 23 | 4.7 s |
+
+**The first second cannot be mended.** Those probes were aimed at other routers before it failed. To bound them, the cap would have to hold for all that *cross* a router, and a shared provider would limit all its vantage points to 500 a second.
+The rest can be, but the event comes later, and an outage could be verified at only 500 paths a second. We judged that worse than a busy router whose own limiter drops the excess, and left it out.

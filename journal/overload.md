@@ -150,7 +150,7 @@ Four minutes later those three had their fates, as had all 3,069 changes since t
 The same stalls held the event to 57% of its paths until its undo. Five vantage points reported nothing.
 
 The server spreads the harm. With up to four cores it has one seat for deciding, so a shard that draws holds up the rulings of all that are led beside it.
-We did not let a long decision give up its seat. Those that wait for the seat still make orders, and if all drew at once each would be without them for the sum of their drawings. `Decide` is meant to take tens of milliseconds, and that is what must be mended.
+We did not let a long decision give up its seat. Those that wait for the seat still make orders, and if all drew at once each would be without them for the sum of their drawings. `Decide` is meant to take tens of milliseconds, and that [has since been mended](bugs/pending-while-the-atlas-is-drawn.md), but for a leader that has no atlas.
 
 ## Left open
 

@@ -27,3 +27,6 @@ and more for the shards that it leads. A restore keeps the numbers. Only `export
 most of them as packed bytes, and applying an entry may read no row. So each hop would need the day of its last use, written on the hottest path and in every checkpoint,
 and each day's expiry would have to walk all that is in memory, alike at every replica and at every replay. One holder that is missed turns into another router in stored history,
 a month later, with no error and at all replicas.
+
+**They now count against a limit.** A shard that has seen 4 million addresses of routers refuses imports, and `status` warns from 3 million (`TestImportsCannotFillAShardWithAddresses`).
+That stops the one quick way to fill a server. A prober's results are never refused, so the slow growth remains.
