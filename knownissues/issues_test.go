@@ -49,6 +49,5 @@ var issues = map[string]show{
 	"clock-far-ahead":             goTest("internal/server/clock", "TestAClockThatWentFarAheadComesBack"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"second-change-missed":        goTest("internal/prober", "TestARemapSeesASecondChangeOfTheSameLength"),
-	"large-sync-memory":           goTest("internal/server/bgpsync", "TestTheLargestSyncKeepsToTheMemoryForUploads"),
 	"addresses-never-freed":       goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }
