@@ -215,6 +215,9 @@ func (q *inquiry) gather(now route.Time, v *vantage) {
 		return
 	}
 	a.covered.Or(crossing)
+	if !q.listed {
+		a.sweep.inPlace.AndNot(crossing)
+	}
 	if a.touch(); len(g.members) > 0 {
 		q.parts[v.Index] = g.part(a)
 		crossing.AndNot(routeset.Bitmap(q.parts[v.Index].dests))

@@ -24,9 +24,11 @@ type orphans struct {
 
 const orphansEvery = 10 * time.Second
 
-func (o *orphans) recall(held *ledger.Account) {
+func (o *orphans) recall(held *ledger.Account, unsuspected *roaring.Bitmap) {
 	o.mute.Or(held.In(ledger.NoAnswer, ledger.Superseded))
 	o.waiting.Or(held.In(ledger.Pending, ledger.Budget, ledger.NoAnswer, ledger.Offline, ledger.Superseded))
+	o.mute.AndNot(unsuspected)
+	o.waiting.AndNot(unsuspected)
 }
 
 // inheritDoubts starts from what the event already doubts.

@@ -77,7 +77,7 @@ func (t *part) explain(i int32, state ledger.State) (grounds []string) {
 	switch m := t.marks[i]; {
 	case t.shown.Contains(uint32(t.dests[i])):
 		return grounds
-	case m == stayed:
+	case m == stayed, state == ledger.InferredUnchanged && t.sweep.inPlace.Contains(uint32(t.dests[i])):
 		say("a probe of this very path was answered by its old hop")
 		return grounds
 	case m.moved():
@@ -93,8 +93,8 @@ func (t *part) explain(i int32, state ledger.State) (grounds []string) {
 	switch {
 	case g.standing == inferredMoved && state == ledger.InferredChanged:
 		conclusion = ", so it is inferred to have moved, and waits its turn to be verified"
-	case g.standing == inferredStayed && state == ledger.InferredUnchanged:
-		conclusion = ", so it is inferred to have stayed"
+	case g.standing == inferredStayed && state == ledger.Budget:
+		conclusion = ", so nothing speaks against its route while it waits its turn to be checked"
 	case g.standing == inDoubt && state == ledger.Budget:
 		conclusion = ", so it waits for a probe"
 	}

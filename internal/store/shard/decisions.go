@@ -83,6 +83,8 @@ type Move struct {
 	Paths *roaring.Bitmap `cbor:"3,keyasint"`
 	// From names an open event that first hands the paths over, with their states and proofs. To may then be None, to leave them so.
 	From event.ID `cbor:"4,keyasint,omitempty"`
+	// Unsuspected goes with a waiting state, and leaves the routes current. It needs the second cluster version.
+	Unsuspected bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (a *applier) decide(d *Decisions) {
@@ -149,6 +151,7 @@ func (a *applier) update(u *EventUpdate) {
 		}
 		if m.From == 0 || m.To != ledger.None {
 			a.label(l, vp, m.Paths, m.To)
+			l.noteSuspicion(vp, m)
 		}
 	}
 	for _, lead := range u.Crossed {

@@ -120,7 +120,7 @@ func (a *applier) endSuspicions(l *EventLedger, acc *account, status event.Statu
 		a.doubtReturn(l, acc)
 		return
 	}
-	unsure := acc.In(waiting...)
+	unsure := acc.inDoubt()
 	unsure.Or(acc.Paths(ledger.InferredChanged))
 	acc.vp.suspectAll(batchSuspicion{suspicion{since: a.now, report: l.roundID()}, unsure})
 }

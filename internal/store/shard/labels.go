@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -131,10 +132,14 @@ func (a *applier) reportAgain(l *EventLedger) {
 // listLate gives a path a state in the open rounds whose sites it turns out to have crossed when they began.
 // Their leads may count as followed already, and the planner would list it only a moment later.
 func (a *applier) listLate(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time) {
+	state := ledger.Superseded
+	if !a.Follows(roster.SecondVersion) {
+		state = ledger.InferredUnchanged
+	}
 	for _, l := range a.ledgers {
 		atSite := func(hop route.Addr) bool { return hasAddr(l.sites.left, hop) || hasAddr(l.sites.holes, hop) }
 		if !l.Closed && l.began > traced && l.Account(vp).State(d) == ledger.None && slices.ContainsFunc(r.Hops, atSite) {
-			a.move(l, vp, roaring.BitmapOf(uint32(d)), ledger.InferredUnchanged)
+			a.move(l, vp, roaring.BitmapOf(uint32(d)), state)
 		}
 	}
 }
@@ -142,7 +147,7 @@ func (a *applier) listLate(vp *VantagePoint, d routeset.Dest, r route.Route, tra
 // convergedAfter is how long after a round's first sign its routers are taken to have switched.
 const convergedAfter = 40 * time.Second
 
-// verifyStay takes in a trace that measured every hop of the stored route again. A path that was inferred to have stayed
+// verifyStay takes in a trace that measured every hop of the stored route again. A path that was believed to have stayed
 // is then known to have, if routers had converged and it has not changed lately.
 // Format 1 kept no courses to tell that. A route that ends in a gap never gets here: it may have changed among the hops that did not answer.
 // A silence that has been filled may have been a change too. And unless its trace before is older than the round,
@@ -152,7 +157,9 @@ func (a *applier) verifyStay(vp *VantagePoint, d routeset.Dest, before, at route
 		return
 	}
 	for l := range vp.ledgersOf(d) {
-		if acc := l.account(vp); !l.format1 && acc.State(d) == ledger.InferredUnchanged && min(before, vp.Discovered) < l.began && at.Sub(l.began) >= convergedAfter && !acc.everReported(d) && !a.overlaps(l, vp, d) {
+		acc := l.account(vp)
+		believed := acc.State(d) == ledger.InferredUnchanged || acc.unsuspected.Contains(uint32(d))
+		if !l.format1 && believed && min(before, vp.Discovered) < l.began && at.Sub(l.began) >= convergedAfter && !acc.everReported(d) && !a.overlaps(l, vp, d) {
 			a.move(l, vp, roaring.BitmapOf(uint32(d)), ledger.Unchanged)
 		}
 	}
@@ -195,6 +202,7 @@ func (a *applier) handOver(from, to *EventLedger, vp *VantagePoint, paths *roari
 		if a.move(to, vp, passed, state); state.Reported() { // to clients this is a new report, which may be of a further move
 			a.report(to, vp, passed)
 		}
+		target.unsuspected.Or(roaring.And(passed, &source.unsuspected))
 	}
 	for d := range routeset.Dests(roaring.And(paths, source.Paths(ledger.Changed))) {
 		source.proofs.put(d, nil)

@@ -133,11 +133,12 @@ func (l *EventLedger) capture() func(*blob.Writer) {
 	for _, acc := range l.accounts {
 		w.Int(int64(acc.reportedAt))
 		shelve(acc.proofs.log)
-		for _, paths := range [...]*roaring.Bitmap{acc.unlisted, acc.unfrozen, acc.claimed} {
+		for _, paths := range [...]*roaring.Bitmap{acc.unlisted, acc.unfrozen} {
 			if w.Bool(paths != nil); paths != nil {
 				w.Bitmap(paths)
 			}
 		}
+		acc.writeNotes(&w)
 		if acc.unfrozen != nil {
 			shelve(acc.freezing.fixed.log)
 		}
@@ -152,6 +153,32 @@ func (l *EventLedger) capture() func(*blob.Writer) {
 		for _, write := range parts {
 			write(to)
 		}
+	}
+}
+
+// These bits say which sets follow. Before the second cluster version there is only the first.
+const (
+	hasClaimed = 1 << iota
+	hasUnsuspected
+)
+
+func (acc *account) writeNotes(w *blob.Writer) {
+	w.Uint(bitIf(acc.claimed != nil, hasClaimed) | bitIf(!acc.unsuspected.IsEmpty(), hasUnsuspected))
+	if acc.claimed != nil {
+		w.Bitmap(acc.claimed)
+	}
+	if !acc.unsuspected.IsEmpty() {
+		w.Bitmap(&acc.unsuspected)
+	}
+}
+
+func (acc *account) readNotes(in *blob.Reader) {
+	has := in.Uint()
+	if has&hasClaimed != 0 {
+		acc.claimed = in.Bitmap()
+	}
+	if has&hasUnsuspected != 0 {
+		acc.unsuspected.Or(in.Bitmap())
 	}
 }
 
@@ -171,11 +198,12 @@ func (s *State) readLedger(in *blob.Reader) *EventLedger {
 	for _, acc := range l.accounts {
 		acc.reportedAt = route.Time(in.Int())
 		in.Fail(acc.proofs.load(in.Bytes()))
-		for _, paths := range [...]**roaring.Bitmap{&acc.unlisted, &acc.unfrozen, &acc.claimed} {
+		for _, paths := range [...]**roaring.Bitmap{&acc.unlisted, &acc.unfrozen} {
 			if in.Bool() {
 				*paths = in.Bitmap()
 			}
 		}
+		acc.readNotes(in)
 		if acc.unfrozen != nil {
 			acc.freezing = &freezing{}
 			in.Fail(acc.freezing.fixed.load(in.Bytes()))

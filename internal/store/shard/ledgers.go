@@ -66,6 +66,8 @@ type account struct {
 	unlisted *roaring.Bitmap
 	// claimed holds paths that the planner called Changed, while the shard had no proof. It may be nil.
 	claimed *roaring.Bitmap
+	// unsuspected holds the waiting paths that nothing suggests have moved.
+	unsuspected roaring.Bitmap
 	// reportedAt is when the round last reported some of the paths.
 	reportedAt route.Time
 	// unfrozen holds, once the round has closed, the paths whose moves are still to be fixed. It is nil once all pages are written.
@@ -230,6 +232,7 @@ func (s *State) move(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap, to
 	vp.enter(l, paths)
 	before := acc.Counts()
 	acc.Move(paths, to, s.version, s.now)
+	acc.unsuspected.AndNot(paths)
 	after := acc.Counts()
 	for state, n := range after {
 		l.Counts[state] += n - before[state]

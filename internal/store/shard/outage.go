@@ -15,7 +15,7 @@ var afterOutage = roundID{number: -2}
 // doubtReturn suspects the paths that an undone outage never probed. A repair may leave some of them dark.
 func (a *applier) doubtReturn(l *EventLedger, acc *account) {
 	if len(l.sites.holes) > 0 && a.Follows(roster.SecondVersion) {
-		unprobed := acc.In(waiting...)
+		unprobed := acc.inDoubt()
 		unprobed.Or(acc.Paths(ledger.InferredChanged))
 		acc.vp.suspectAll(batchSuspicion{suspicion{since: a.now, report: afterOutage}, unprobed})
 	}

@@ -181,7 +181,7 @@ func TestAnUnshownRoundsEarlyProofsDoNotPassInAMerge(t *testing.T) {
 func TestALateTraceAcrossALeadListsItsPathAtOnce(t *testing.T) {
 	f, _ := failB(t)
 	f.trace("A B v", 5)
-	f.want(f.Event(1).Account(f.VP("vp")).State(f.dest("v")), "inferred_unchanged")
+	f.want(f.Event(1).Account(f.VP("vp")).State(f.dest("v")), "superseded")
 }
 
 // A route that grows for a moment as a trace ends has its last router answer once more.

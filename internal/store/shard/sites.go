@@ -41,6 +41,11 @@ func (s *sites) add(left, holes []route.Addr) {
 
 func (s sites) empty() bool { return len(s.left)+len(s.holes) == 0 }
 
+// HasSite reports whether a round, which may be nil, is known to move paths off a hop, or else just past it.
+func (l *EventLedger) HasSite(hop route.Addr, past bool) bool {
+	return l != nil && (past && hasAddr(l.sites.holes, hop) || !past && hasAddr(l.sites.left, hop))
+}
+
 // undoneIncident reports whether a round was undone, and was no background event.
 func (l *EventLedger) undoneIncident() bool { return l.ClosedAs == event.Undone && !l.background }
 

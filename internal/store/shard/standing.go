@@ -59,7 +59,7 @@ func (v *VantagePoint) awaited(d routeset.Dest) bool {
 	for l := range v.ledgersOf(d) {
 		acc := l.account(v)
 		state := acc.State(d)
-		if (state == ledger.InferredChanged || slices.Contains(waiting, state)) && !v.tracedClear(l, d) || acc.everReported(d) && v.unsound(d) {
+		if (state == ledger.InferredChanged || acc.doubts(d)) && !v.tracedClear(l, d) || acc.everReported(d) && v.unsound(d) {
 			return true
 		}
 	}
