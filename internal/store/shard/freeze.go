@@ -8,6 +8,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -84,13 +85,24 @@ func (l *EventLedger) pin() {
 		paths := acc.In() // only a path with a state has an old route to keep
 		for _, o := range acc.vp.holdings.ofAny(paths) {
 			theirs := o.Account(acc.vp)
-			if !l.follows(o) || copies[o].Account(acc.vp) != nil || !theirs.ReportsAny(paths) {
+			if !l.follows(o) || copies[o].Account(acc.vp) != nil {
+				continue
+			}
+			unclear := roaring.New()
+			if l.shard.Follows(roster.SecondVersion) {
+				unclear = roaring.And(acc.Paths(ledger.InferredChanged), theirs.In(notCleared...))
+			}
+			if unclear.IsEmpty() && !theirs.ReportsAny(paths) {
 				continue
 			}
 			if copies[o] == nil {
 				copies[o] = &EventLedger{ID: o.ID, Round: o.Round, began: o.began, Detours: o.Detours.Clone()}
 			}
-			copies[o].enrol(acc.vp).Move(roaring.And(paths, theirs.In(ledger.Changed, ledger.InferredChanged)), ledger.InferredChanged, 0, 0)
+			copied := copies[o].enrol(acc.vp)
+			copied.Move(roaring.And(paths, theirs.In(ledger.Changed, ledger.InferredChanged)), ledger.InferredChanged, 0, 0)
+			for i := 0; i < len(notCleared) && !unclear.IsEmpty(); i++ {
+				copied.Move(roaring.And(unclear, theirs.Paths(notCleared[i])), notCleared[i], 0, 0)
+			}
 		}
 	}
 	l.pinned = slices.SortedFunc(maps.Values(copies), byBeginning)
