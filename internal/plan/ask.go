@@ -190,6 +190,8 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 	switch {
 	case foreign && sign < typical, p.forks.At(x.v.Name).Varies(x.was, ttl) && sign == unfamiliar:
 		return unread
+	case q.Dark && sign < typical && reply != q.Cell.Hop && r.Manner != probe.Refused:
+		return strange // a packet that gets past a hole by another way shows no outage
 	case q.Dark && q.Cell.Past && sign == unfamiliar && reply != q.Cell.Hop, !x.marks[x.member].moved() && !q.believes(x.asOf(now), x.chance(x.member), sign):
 		return strange
 	}
@@ -234,6 +236,7 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) ta
 			} else {
 				x.passedOn = true
 			}
+			x.holdProof(now, f)
 			x.record(now, i, f.Result.At, checked, fair)
 			x.share(now, i, f.Result.At, checked, fair)
 		case found == gone:

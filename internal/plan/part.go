@@ -156,7 +156,7 @@ func (t *part) record(now route.Time, i int32, at route.Time, m mark, fair bool)
 		return
 	}
 	surprise := m.moved() != (t.chance(i) > 0.5) || g.standing == inDoubt && g.seen == 0
-	if t.set(i, m); m == checked {
+	if t.set(i, m); m == checked && !t.untested.Contains(uint32(t.dests[i])) {
 		t.prove(t.dests[i])
 	}
 	if m == stayed {

@@ -1,29 +1,42 @@
 package shard
 
 import (
+	"slices"
+
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// ownProof is freshProof for a probe that the path's own prober sent, and that was answered. Imports and silence prove nothing.
+// ownProof is freshProof for a probe that the path's own prober sent, and that was answered. Imports and silence prove nothing,
+// nor does a per-packet balancer's other way.
 func (s *State) ownProof(l *EventLedger, vp *VantagePoint, d routeset.Dest, c course) (proof, bool) {
 	p, ok := l.freshProof(vp, d, c)
-	if !ok || p.seen.TTL != 0 || !s.Follows(roster.SecondVersion) {
+	if !ok || !s.Follows(roster.SecondVersion) {
 		return p, ok
 	}
-	old, first := c.inForce(p.before), c.inForce(p.seen.At)
+	old, first, varies := c.inForce(p.before), c.inForce(p.seen.At), s.variesAt(vp)
+	tells := func(x Doubt) bool { return x.At != 0 && !otherWay(c[old].route, x.TTL, x.Hop, varies) }
+	if p.seen.TTL != 0 {
+		return p, tells(p.seen)
+	}
 	for _, g := range c[first : max(l.newLeg(c, old, p), first)+1] {
 		at := max(g.began, p.seen.At)
 		if g.how.foreign() {
 			at = g.at // the prober may have found the same since
 		}
-		if (!g.how.foreign() || at > g.began) && !onlySilent(c[old].route, g.route) {
+		if (!g.how.foreign() || at > g.began) && !onlySilent(c[old].route, g.route) && !onlyBalanced(c[old].route, g.route, varies) {
 			return proof{before: p.before, seen: Doubt{At: at}}, true
 		}
 	}
 	p.seen = vp.dissent(d, c[old].route, max(l.began, p.before))
-	return p, p.seen.At != 0
+	return p, tells(p.seen)
+}
+
+// onlyBalanced reports whether two routes differ only between a balancer's choice and the hop at which its ways join.
+func onlyBalanced(old, r route.Route, varies func(route.Addr) bool) bool {
+	zones := route.Diff(old, r)
+	return len(zones) > 0 && !slices.ContainsFunc(zones, func(z route.Zone) bool { return !onlyVaries(z, varies) })
 }
 
 // onlySilent reports whether routers that had run out of replies would make the old route look like the new.

@@ -202,9 +202,7 @@ func (s *State) judge(vp *VantagePoint, r route.Route, ttl int, hop route.Addr) 
 		return Mismatch
 	case !expected.Answers():
 		return Unknown
-	case slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], varies) && (varies(hop) || r.Crosses(hop)):
-		// Another of the balancer's choices, or a later hop that a longer or shorter branch has shifted.
-		// A stranger in a varying hop's place is a mismatch like any other.
+	case otherWay(r, ttl, hop, varies):
 		return Unknown
 	}
 	return Mismatch

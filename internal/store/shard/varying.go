@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -21,6 +22,12 @@ func (s *State) variesAt(vp *VantagePoint) func(route.Addr) bool {
 	return func(hop route.Addr) bool {
 		return (s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now) && !s.Lost(vp, hop)
 	}
+}
+
+// otherWay reports whether a reply is another of a balancer's choices, or a later hop that a longer or shorter branch has shifted.
+// A stranger in a varying hop's place is a mismatch like any other.
+func otherWay(r route.Route, ttl int, hop route.Addr, varies func(route.Addr) bool) bool {
+	return slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], varies) && (varies(hop) || r.Crosses(hop))
 }
 
 // Lost reports whether a vantage point's packets have lately ceased to take one of a balancer's hops.
