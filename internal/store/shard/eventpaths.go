@@ -46,7 +46,7 @@ type EventView struct {
 	Ledger *EventLedger
 	// Details asks for the details of measured routes, which are read from the history.
 	Details bool
-	// Event and Lookup, which finds other events of any age and may return nil, are needed only for a round that format 1 opened.
+	// Event and Lookup, which finds other events of any age and may return nil, are needed only for an event that format 1 opened.
 	Event  *event.Event
 	Lookup func(event.ID) *event.Event
 }
@@ -64,8 +64,12 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	if err != nil {
 		return err
 	}
+	earlier, err := s.earlierMoves1(view, vp, dests)
+	if err != nil {
+		return err
+	}
 	paths := make([]EventPath, 0, len(dests))
-	err = s.moves(view.Ledger, vp, dests, func(d routeset.Dest, m move) { paths = append(paths, m.serve(vp, d, book)) })
+	err = s.moves(view.Ledger, vp, dests, func(d routeset.Dest, m move) { paths = append(paths, earlier[d].mend(m).serve(vp, d, book)) })
 	if err == nil && view.Details {
 		err = s.addDetails(vp, paths)
 	}

@@ -197,9 +197,10 @@ func TestALastRoundsDetourThatIsFilledInIsNotTheOldRoute(t *testing.T) {
 	f.want(f.served(&event.Event{ID: 1, Round: 2}), "inferred_changed: A B C x? > -")
 }
 
-func TestADetourThatFormat1SawUndoneIsNoMeasuredOldRoute(t *testing.T) {
+// The path has gone home unseen when B fails again.
+func TestADetourThatFormat1SawUndoneIsNoOldRoute(t *testing.T) {
 	f := movedByFormat1(t, ledger.Changed, event.Undone)
 	f.apply(Entry{Version: roster.SecondVersion})
 	f.update(EventUpdate{ID: 7, Round: 2, Began: second(100), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
-	f.want(f.served(&event.Event{ID: 7, Round: 2}), "inferred_changed: A C x? > -")
+	f.want(f.served(&event.Event{ID: 7, Round: 2}), "inferred_changed: A B x? > -")
 }
