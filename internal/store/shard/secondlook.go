@@ -17,7 +17,8 @@ var firstSight = roundID{number: -1}
 
 // doubtFirstSight questions the route that a trace has just changed a path to, unless that is one that it surely had before.
 // That does not vouch for a broken route, which comes for a moment each time that the same routers converge.
-func (v *VantagePoint) doubtFirstSight(d routeset.Dest, c course) {
+// whole questions the hops that the trace only carried too: a second change may lie among them.
+func (v *VantagePoint) doubtFirstSight(d routeset.Dest, c course, whole bool) {
 	last := &c[len(c)-1]
 	known := slices.ContainsFunc(c[:len(c)-1], func(g leg) bool { return g.at > g.began && len(route.Diff(g.route, last.route)) == 0 })
 	if !last.route.Stop.Broken() && (known || v.tracedTwice(d, last.route, last.began)) {
@@ -25,7 +26,9 @@ func (v *VantagePoint) doubtFirstSight(d routeset.Dest, c course) {
 		return
 	}
 	s := suspicion{since: last.began, report: firstSight}.on(last.route)
-	s.ttls &^= last.carried
+	if !whole {
+		s.ttls &^= last.carried
+	}
 	v.suspect(d, last.route, s)
 }
 

@@ -39,7 +39,7 @@ func TestOnlyARouteThatThePathSurelyHadNeedsNoSecondLook(t *testing.T) {
 	f := newFixture(t)
 	f.load("vp", "A B x")
 	f.carrying("A E x", 20, 1)
-	f.want(f.question("x"), "[2 3]")
+	f.want(f.question("x"), "[1 2 3]")
 	f.trace("A B x", 40)
 	f.want(f.question("x"), "[]")
 	f.twice("A E x", 60)
