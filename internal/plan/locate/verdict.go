@@ -34,7 +34,7 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		if t.chance < v.theories[0].chance/3 || !v.informed(t) || v.settled.Sub(v.Began) < sureAfter/2 {
 			break
 		}
-		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.mayLieBeyond(t) {
+		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.mayLieBeyond(t) || v.rivalFits(t) {
 			continue
 		}
 		for _, c := range v.namesOf(t) {
@@ -60,6 +60,30 @@ func (v verdict) mayLieBeyond(t *theory) bool {
 	}
 	next, _ := t.next.winner()
 	return !slices.ContainsFunc(sorted(t.next), func(hop route.Addr) bool { return hop.Answers() && !v.routers.same(hop, next) })
+}
+
+// allMoves is the share that counts as all, since a few traces are of routers converging.
+const allMoves = 0.95
+
+// rivalFits reports whether no reply tells a lost link or border from some other happening, however much rarer that is.
+func (v verdict) rivalFits(t *theory) bool {
+	if t.deed != left || t.shape == router {
+		return false
+	}
+	explained := t.weight + v.likewise(t.spot)
+	// A router on a border takes that with it, and a few other paths besides. Routes that are withdrawn leave their links working.
+	if t.shape == border && explained < 0.99 && v.lingered(t.spot) < 0.5 {
+		return true
+	}
+	return slices.ContainsFunc(v.theories, func(o *theory) bool {
+		switch {
+		case o.weight+v.likewise(o.spot) < allMoves*t.weight:
+			return false
+		case o.shape == link && o.deed == joined: // a new link draws paths away without losing a packet
+			return t.shape == link && !v.known(o.hop) && v.cut == 0
+		}
+		return o.shape == router && o.deed == left && o.weight >= allMoves*explained && !v.passed(o.hop) && o.signs[routerLeadsOn] == 0
+	})
 }
 
 // bar is the chance that a name needs to become sure. It is higher at first, when only some of the moves have been found.
