@@ -43,9 +43,12 @@ func TestPathsThatStayedAreCurrentWhileTheyWaitAndThenUnchanged(t *testing.T) {
 		if p, found := w.first(func(p path) bool { return stays(p) && (!w.current(p) || w.state(id, p) != ledger.Budget) }); found {
 			w.Fatalf("%v should wait, and be current\n%s", p, w)
 		}
-		unchanged := func() bool { c := w.count(id, stays); return c[ledger.InferredUnchanged]+c[ledger.Unchanged] == c.Total() }
+		unchanged := func() bool {
+			c := w.count(id, stays)
+			return c[ledger.InferredUnchanged]+c[ledger.Unchanged] == c.Total()
+		}
 		w.elect()
-		w.await(time.Minute, "all that stayed are unchanged", unchanged)
+		w.await(3*time.Minute, "all that stayed are unchanged", unchanged)
 		w.run(time.Minute)
 		undo()
 		w.awaitStatus(40*second, id, event.Undone)

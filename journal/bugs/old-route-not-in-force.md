@@ -14,3 +14,6 @@ So is a route of format 1 that avoids the round's sites, since it may be an undo
 **Test.** `TestAReturnAfterARoundBeganIsNotItsMeasuredOldRoute` and `TestALastRoundsDetourThatIsFilledInIsNotTheOldRoute`. Two older tests now want a predicted old route, for a path that an earlier open event reports.
 
 **Cost.** Some true old routes are labelled predicted. [The figures](../claims-and-evidence.md) are in the journal of claims.
+
+**A third pass** found that the doubt was lost as a round closed: the copies of the earlier rounds kept only the paths that those had reported. They now keep all that they may have moved, which since the [sweep](samples-called-paths-unchanged.md) includes those that they never probed.
+A route that one trace had found minutes before, with no open round to hold the path there, is predicted too. `TestAnOldRouteThatIsInDoubtStaysSoWhenItsRoundCloses` and `TestARouteThatOneTraceFoundMinutesBeforeIsNoMeasuredOldRoute` show both.

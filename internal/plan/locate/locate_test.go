@@ -211,3 +211,9 @@ func BenchmarkLocate(b *testing.B) {
 		locate.Locate(e, locate.Finding{})
 	}
 }
+
+func TestALinkThatANewOneMayHaveEmptiedIsOnlyGuessed(t *testing.T) {
+	if found, _ := locate.Locate(evidence(failedLink[:3]...), locate.Finding{}); spell(found) != "perhaps link 22 23" {
+		t.Errorf("got %q", spell(found))
+	}
+}

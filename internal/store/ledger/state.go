@@ -21,7 +21,7 @@ const (
 	Unchanged
 	// InferredChanged paths belong to a group whose samples all moved.
 	InferredChanged
-	// InferredUnchanged paths belong to a group whose samples all stayed.
+	// InferredUnchanged paths were found in place at the event's sites, but not traced.
 	InferredUnchanged
 	// NotSpreading paths cross a zone that was found not to move other paths.
 	NotSpreading

@@ -1,0 +1,11 @@
+# A cause was sure though another happening gave the same replies
+
+**Found by** the scorer's `wrong_places`, in one drawn run of ten.
+
+**Cause.** Sureness went by odds alone. A new link is some ninety times rarer than a failure, so a rival that no reply spoke against still lost. Of six cases, two were new links, two were routers on a border, and two were small parts of a larger cause.
+
+**Fix.** `rivalFits` keeps a lost link or border a guess while a link that no route had explains its moves and no packet was seen lost, or a router that nothing has passed explains them, or the border went silent at once and some moves do not cross it.
+
+**Test.** `TestALinkThatANewOneMayHaveEmptiedIsOnlyGuessed`.
+
+**Cost.** Fewer right causes are sure: a drained link whose spare had never been used is now a guess. [The figures](../claims-and-evidence.md#the-third-batch) are in the journal of claims.
