@@ -56,7 +56,7 @@ export const states = {
   inferred_changed: "Paths like it were probed and had moved. No probe of this very path has proved it yet.",
   pending: "Waiting for a probe or a verdict.",
   unchanged: "A probe on this path showed that it stayed.",
-  inferred_unchanged: "Paths like it were probed and had stayed. No probe of this very path has proved it yet.",
+  inferred_unchanged: "Checks of this path found it in place where others moved. It has not been traced.",
   not_spreading: "The change moved none of the other paths that were sampled.",
   budget: "Its vantage point has no probes to spare yet.",
   no_answer: "Its probes drew no reply.",

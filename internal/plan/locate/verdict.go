@@ -34,7 +34,7 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		if t.chance < v.theories[0].chance/3 || !v.informed(t) || v.settled.Sub(v.Began) < sureAfter/2 {
 			break
 		}
-		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.mayLieBeyond(t) || v.rivalFits(t) {
+		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.mayLieBeyond(t) || v.mayBeDrawnAway(t) {
 			continue
 		}
 		for _, c := range v.namesOf(t) {
@@ -65,24 +65,11 @@ func (v verdict) mayLieBeyond(t *theory) bool {
 // allMoves is the share that counts as all, since a few traces are of routers converging.
 const allMoves = 0.95
 
-// rivalFits reports whether no reply tells a lost link or border from some other happening, however much rarer that is.
-func (v verdict) rivalFits(t *theory) bool {
-	if t.deed != left || t.shape == router {
-		return false
-	}
-	explained := t.weight + v.likewise(t.spot)
-	// A router on a border takes that with it, and a few other paths besides. Routes that are withdrawn leave their links working.
-	if t.shape == border && explained < 0.99 && v.lingered(t.spot) < 0.5 {
-		return true
-	}
-	return slices.ContainsFunc(v.theories, func(o *theory) bool {
-		switch {
-		case o.weight+v.likewise(o.spot) < allMoves*t.weight:
-			return false
-		case o.shape == link && o.deed == joined: // a new link draws paths away without losing a packet
-			return t.shape == link && !v.known(o.hop) && v.cut == 0
-		}
-		return o.shape == router && o.deed == left && o.weight >= allMoves*explained && !v.passed(o.hop) && o.signs[routerLeadsOn] == 0
+// mayBeDrawnAway reports whether a link's paths have all gone to one that no route had, and no packet was seen lost.
+// That one may be new, and no reply would differ.
+func (v verdict) mayBeDrawnAway(t *theory) bool {
+	return t.shape == link && t.deed == left && v.cut == 0 && slices.ContainsFunc(v.theories, func(o *theory) bool {
+		return o.shape == link && o.deed == joined && !v.known(o.hop) && o.weight+v.likewise(o.spot) >= allMoves*t.weight
 	})
 }
 
