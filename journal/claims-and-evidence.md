@@ -49,8 +49,44 @@ Proofs, old routes and unjudged paths by themselves gave this.
 | verified_120 | 0.537 | 0.526 |
 | placed | 0.482 | 0.493 |
 
+## The third batch
+
+It has [the sweep](bugs/samples-called-paths-unchanged.md), [old routes](bugs/old-route-not-in-force.md), [balancers](bugs/balancer-as-proof.md), [carried hops](bugs/second-change-missed.md) and [sure causes](bugs/sure-though-a-rival-fits.md).
+They were written from seeds from 100003, and measured together on fresh ones from 101003. The sweep alone had lowered `false_stays` from 20 runs of 28 to one.
+
+| 100 runs | Before | After |
+|---|---|---|
+| false_events | 4 (4) | 4 (4) |
+| repair_events | 27 (35) | 17 (21) |
+| false_undone | 3 (3) | 2 (3) |
+| false_settled | 0 (0) | 0 (0) |
+| late_closings | 35 (54) | 29 (39) |
+| wrong_places | 10 (10) | 9 (9) |
+| false_complete | 1 (1) | 1 (1) |
+| false_verified | 2 (5) | 4 (722) |
+| false_changed | 18 (456) | 8 (86) |
+| false_unchanged | 0 (0) | 0 (0) |
+| false_stays | 58 (6086) | 2 (65) |
+| wrong_current | 1 (1) | 1 (1) |
+| wrong_old_routes | 35 (587) | 23 (643) |
+| revised_answers | 0 (0) | 0 (0) |
+| unaccounted_paths | 0 (0) | 0 (0) |
+| detected | 0.979 | 0.976 |
+| reached | 0.599 | 0.597 |
+| recall_120 | 0.910 | 0.906 |
+| verified_120 | 0.509 | 0.501 |
+| routes_120 | 0.686 | 0.678 |
+| undo in 20 s | 0.595 | 0.597 |
+| placed | 0.530 | 0.496 |
+| true, not current | 0.214 | 0.212 |
+
+Two things changed after that. The false stays that were left were all behind a silent hop, and such paths are now `no_answer`. And two of the three rules on sure causes were taken out.
+
 ## What failed
 
+- **No sure link while a router that nothing has passed fits too, and no sure border unless every move crosses it.** With the rule on new links, wrong places fell from 6 to 3 on the 62 seeds that suggested them. On fresh ones they hardly fell, and the share placed did.
+  The commonest case is a dead router that had all of a border's links. Telling it from a lost peering takes a reply from the routers at both ends, which no stored route may reach.
+- **Calling every old route predicted,** unless it was traced seconds before the round, is the only rule that is never wrong. It was not built: nearly no route would be measured, and round trips and returns are judged from measured ones.
 - **A sure cause must explain 95% of the moves,** and not 75%. Two wrong ones had explained 86% and 90%. Both stayed wrong, and the share placed fell from 0.50 to 0.46. It was taken out after 70 seeds, which had 7 wrong places against 6. The last 30 had none against 4, so it may be worth another trial. Without it, expect the first batch's figures for places.
 - **No inference in a small event that stale imports could have made.** On the 50 seeds of `stale.yaml` that suggested it, false events fell from 3 to 1. On 24 fresh ones there were 3 with it and without.
 - Two earlier trials are kept as patches: [waiting out a repair's echo](claims-and-evidence/echo-wait.patch), and [more samples before an inference](claims-and-evidence/inference.patch).
@@ -60,8 +96,8 @@ Proofs, old routes and unjudged paths by themselves gave this.
 | Wrong answer | Cause, in the cases that were traced | What it would take |
 |---|---|---|
 | `wrong_old_routes` | An earlier fault had moved the path, and no event listed it | Calling every old route predicted, or finding every event whole |
-| `false_stays` | The samples like it stayed, or the site lies before the place at which it moved | A probe of every path |
-| `false_changed` | One reply from a per-packet balancer's other way, before that is known | Several probes for each proof |
+| `false_stays` | None is known. A path that moved only at a place which is no site would be one | A trace of every path |
+| `false_changed` | One trace, or one reply at an emptied site, from a per-packet balancer's other way | Several probes for each proof |
 | `false_verified` | Two causes share an event | Splitting it |
 | `wrong_places` | A fragment of a larger cause is placed by itself, or two causes give the same traces | Grouping, or routers' own messages |
 

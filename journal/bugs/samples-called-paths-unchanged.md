@@ -6,12 +6,12 @@
 In the other ten its own probe had found it in place, but by a predicted route, or at a time that need not have been within the event.
 
 **Fix.** From cluster version 2, `sweep.go` alone gives that state. It needs a check of the path at each of the event's sites on it, from 40 s into the round. As the round closes, the checks of the 40 s before its paths were last seen away are taken back.
-Until then the path is `budget`, and it ends as `undone` or `superseded`. Such paths are marked *unsuspected* in the shard, so that their routes stay current. A check that differs goes to triage, like one of the watch.
+Until then the path is `budget`, and it ends as `undone` or `superseded`. One that is silent just where others move is `no_answer`. Such paths are marked *unsuspected* in the shard, so that their routes stay current. A check that differs goes to triage, like one of the watch.
 
 **Weighed, and not built.** Calling them `not_spreading`, or a new state, needs no change of format, but is the same claim by another name. Plain `budget` would take millions of true routes out of service in a large event.
 
 **What failed.** Passing a differing check to the event's sites as a sample found no more paths, and let an old outage take the paths of a new one.
-With 15% of the budget for the checks, `reached` fell from 0.644 to 0.625 on 62 seeds, so they have 5%, or half where the watch has probes to spare.
+With 15% of the budget for the checks, `reached` fell from 0.644 to 0.625 on 62 seeds, so they have at most 5%, or half where the watch has probes to spare.
 
 **Test.** `TestAMovedPathWhoseLikesStayedIsNotCalledUnchanged`, `TestPathsThatStayedAreCurrentWhileTheyWaitAndThenUnchanged` and `TestAPathThatWaitsUnsuspectedIsCurrentUntilItIsDoubted`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Sureness went by odds alone. A new link is some ninety times rarer than a failure, so a rival that no reply spoke against still lost. Of six cases, two were new links, two were routers on a border, and two were small parts of a larger cause.
 
-**Fix.** `rivalFits` keeps a lost link or border a guess while a link that no route had explains its moves and no packet was seen lost, or a router that nothing has passed explains them, or the border went silent at once and some moves do not cross it.
+**Fix.** `mayBeDrawnAway` keeps a lost link a guess while a link that no route had explains its moves, and no packet was seen lost. Rules for the other cases [failed](../claims-and-evidence.md#what-failed), so wrong places are hardly rarer.
 
 **Test.** `TestALinkThatANewOneMayHaveEmptiedIsOnlyGuessed`.
 
