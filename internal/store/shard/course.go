@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -34,6 +35,8 @@ type leg struct {
 	undone bool
 	// overlaid says that the round was undone when the path had moved on, so that it will not come back to this route.
 	overlaid bool
+	// afterImport says that the leg before was last measured by another tool.
+	afterImport bool
 }
 
 type arrival uint8
@@ -73,6 +76,7 @@ func (v *VantagePoint) course(d routeset.Dest) course {
 		next.event, next.closed = event.ID(in.Uint()), route.Time(in.Int())
 		flags := in.Uint()
 		next.undone, next.overlaid, next.carried = flags&1 != 0, flags&2 != 0, probe.TTLSet(in.Uint())
+		next.afterImport = flags&4 != 0
 		c = append(c, next)
 	}
 	last := &c[len(c)-1]
@@ -101,7 +105,7 @@ func (v *VantagePoint) setCourse(d routeset.Dest, c course) {
 		w.Uint(uint64(next.fate))
 		w.Uint(uint64(next.event))
 		w.Int(int64(next.closed))
-		w.Uint(bitIf(next.undone, 1) | bitIf(next.overlaid, 2))
+		w.Uint(bitIf(next.undone, 1) | bitIf(next.overlaid, 2) | bitIf(next.afterImport, 4))
 		w.Uint(uint64(next.carried))
 	}
 	v.courses.put(d, w)
@@ -149,10 +153,19 @@ func (a *applier) extendCourse(vp *VantagePoint, d routeset.Dest, t storedTrace)
 		vp.changeIndex.note(d, t.held.Route, t.adopted.Route)
 	}
 	next.carried = suspicion{}.on(t.adopted.Route).ttls &^ agreeing(t.adopted.Route, t.Trace)
-	vp.addLeg(d, t.held, next)
+	a.addLeg(vp, d, t.held, next)
 }
 
-func (v *VantagePoint) addLeg(d routeset.Dest, held *sample, next leg) {
+// datedByImport reports whether a leg was last measured by another tool, whoever had found its route.
+func (v *VantagePoint) datedByImport(d routeset.Dest, c course, i int) bool {
+	if i+1 < len(c) {
+		return c[i+1].afterImport
+	}
+	return v.Routes.Source(d) != routeset.Probed
+}
+
+func (a *applier) addLeg(v *VantagePoint, d routeset.Dest, held *sample, next leg) {
+	next.afterImport = held.source != routeset.Probed && a.Follows(roster.SecondVersion)
 	c := v.course(d)
 	c[len(c)-1].route, c[len(c)-1].at = held.Route, held.At
 	if c = append(c, next); len(c) > longestCourse {
@@ -226,7 +239,7 @@ func (a *applier) endCourses(vp *VantagePoint, paths *roaring.Bitmap) {
 	}
 	for d := range routeset.Dests(kept) {
 		if held := currentOf(vp, d); held != nil {
-			vp.addLeg(d, held, leg{began: max(a.now, held.At+1), how: replaced})
+			a.addLeg(vp, d, held, leg{began: max(a.now, held.At+1), how: replaced})
 		}
 	}
 }

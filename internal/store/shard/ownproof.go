@@ -20,12 +20,16 @@ func (s *State) ownProof(l *EventLedger, vp *VantagePoint, d routeset.Dest, c co
 	if p.seen.TTL != 0 {
 		return p, tells(p.seen)
 	}
-	for _, g := range c[first : max(l.newLeg(c, old, p), first)+1] {
+	for i, g := range c[first : max(l.newLeg(c, old, p), first)+1] {
 		at := max(g.began, p.seen.At)
 		if g.how.foreign() {
 			at = g.at // the prober may have found the same since
 		}
-		if (!g.how.foreign() || at > g.began) && !onlySilent(c[old].route, g.route) && !onlyBalanced(c[old].route, g.route, varies) {
+		own := !g.how.foreign()
+		if at > g.began {
+			own = !vp.datedByImport(d, c, first+i)
+		}
+		if own && !onlySilent(c[old].route, g.route) && !onlyBalanced(c[old].route, g.route, varies) {
 			return proof{before: p.before, seen: Doubt{At: at}}, true
 		}
 	}

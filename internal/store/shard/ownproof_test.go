@@ -51,3 +51,27 @@ func TestSilenceThatRationsCanExplainIsNoProof(t *testing.T) {
 		f.want(f.stateIn1("x"), c.want)
 	}
 }
+
+func TestAnImportThatOnlyDatesAStoredRouteIsNoProof(t *testing.T) {
+	for _, imports := range [][]string{{"A E C x"}, {"A E C x", "A F C x"}, {"A F C x", "A F C x"}} {
+		f, _ := failB(t)
+		f.trace("A E C x", 12)
+		f.undo(1, 1, 30)
+		f.apply(Entry{Now: second(100)})
+		f.update(EventUpdate{ID: 1, Round: 2, Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
+		claim := EventUpdate{ID: 1, Round: 2, Moves: []Move{f.moves(ledger.Changed, "x")}}
+		for i, way := range imports {
+			f.importAt(way, 110+2*i, 111+2*i)
+		}
+		f.restart()
+		f.update(claim)
+		f.want(f.stateIn1("x"), "inferred_changed")
+		if len(imports) > 1 {
+			continue // a change from one detour to another is not the round's move
+		}
+		f.trace("A E C x", 120)
+		f.update(claim)
+		f.want(f.stateIn1("x"), "changed")
+		f.want(f.Event(1).account(f.VP("vp")).proof(f.dest("x")).seen.At.Sub(start), "2m0s")
+	}
+}
