@@ -16,4 +16,14 @@ Shares of recent traces were rejected on paper: the planner traces dark paths ag
 
 **Cost.** No stored format changes. Servers ask each other one new question from cluster version 2. Until then, only the round's own routes are read.
 An event of 3 million paths is still read by a sample of 2,000, with their histories, 1,000 more under a filter, and one listing for each of up to 64 later rounds that overlap it.
-`BenchmarkFollow` times the arithmetic for such a sample: 32.9 ms, on a busy machine. The reads were not timed at full size.
+`BenchmarkFollow` times the arithmetic for such a sample: 32.9 ms, on a busy machine.
+
+`BenchmarkHarm` times one whole reading of an open event of 3 million paths, at 400 vantage points, of which 150,000 are traced. A headline takes one, and each rule on outages one every 10 s.
+
+| Truly dark | Counted | Time | Allocated |
+|---|---|---|---|
+| All | 3,000,000 | 110 ms | 24 MB |
+| 10 | 10 | 123 ms | 37 MB |
+| 15,000 | 14,928 | 174 ms | 71 MB |
+
+These are means of ten, on three cores of a busy machine. The rows are in memory and the routes have four hops, so a real cluster takes longer. Closed rounds and overlapping events were not timed.

@@ -234,6 +234,9 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		}
 	}
 	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
+	if over && sight.CutOff > 0 { // only those hold it, so the whole fault would be news again
+		a.Told.Unreachable = min(a.Told.Unreachable, sight.CutOff)
+	}
 	switch {
 	case (over || a.relieved()) && !blind && sight.CutOff == 0:
 		if len(parts) > 0 {

@@ -17,6 +17,7 @@ Going only by where the first alert's paths vanish now took a new hole in the co
 
 An independent model then found two more missed pages on FRR routers. The last hop alone joined the null routes of two border routers behind one core router, so the lost hop now counts too.
 And a part kept every rule of the alert from ending, so a customer who was mended and cut off again had no notice. It now holds only its own rules.
+A part also paged when the router had a private address, or was entered by another port. A listed address is now one router at all sites, and a path on another way keeps its first lost hop.
 
 **Test.** `TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart`, with the guards beside it, and the incident.
 

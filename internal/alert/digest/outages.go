@@ -78,6 +78,8 @@ func (s Sample) EachBreak(paths uint32, visit func(vp route.VP, after, lost rout
 	for i, m := range s {
 		switch r := cmp.Or(m.cut, &m.new.Route); {
 		case !s.IsCutOff(i) || m.cut == nil && !m.broken():
+		case r.Stop == route.Dark && m.astray: // on another way, it lacks hops before the break too
+			visit(m.vp, r.Last(), m.lostHop, share(&s[i]))
 		case r.Stop == route.Dark && r.Last().Answers():
 			visit(m.vp, r.Last(), firstLost(m.usual, *r), share(&s[i]))
 		default:

@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -151,4 +152,38 @@ func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.
 	s.end(undone)
 	s.run(2 * alert.DefaultHold)
 	s.expect("opened updated updated updated updated closed")
+}
+
+// failsAgainWhileHeld has an outage come again long after its repair, which had left a few paths dark.
+func failsAgainWhileHeld(t *testing.T) *scene {
+	s := newScene(t, cut)
+	s.refuse("ams", 100)
+	s.run(time.Minute)
+	s.mend(s.paths[10:])
+	for _, p := range s.paths[:10] {
+		p.Route = s.way(2)
+	}
+	s.end(undone)
+	s.run(4 * alert.DefaultHold)
+	s.event = &api.Event{Id: 1, Round: 2, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now)}
+	s.run(2 * alert.DefaultWait)
+	return s
+}
+
+func TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertIsTold(t *testing.T) {
+	failsAgainWhileHeld(t).expect("opened updated")
+}
+
+func TestAPartThatComesToItsRouterByAnotherPortDoesNotPage(t *testing.T) {
+	s := secondHole(t, 2, cut)
+	for _, p := range s.paths {
+		dest, _ := route.ParseAddr(p.GetDestination())
+		aside := hopsOf(s.way(7, 8))
+		aside.Stop = route.Dark
+		s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Stays: []route.Stay{
+			{Route: hopsOf(p.GetNewRoute()), Times: []route.Time{s.now - 1}}, {Route: aside, Times: []route.Time{s.now}},
+		}})
+	}
+	s.run(time.Minute)
+	s.expect("opened updated")
 }

@@ -89,7 +89,11 @@ export function Harmed({ effect: e }: { effect?: Effect }) {
   return (
     <span class="badges">
       {e.unreachable > 0 && <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>}
-      {!e.unreachable && !!e.healed && <Badge tone="warn">{roughly(e.measured < e.paths, e.healed)} unreachable earlier</Badge>}
+      {!!e.healed && (
+        <Badge tone="warn">
+          {roughly(e.measured < e.paths, e.healed)} {e.unreachable ? "got through again" : "unreachable earlier"}
+        </Badge>
+      )}
       {slow && (
         <Badge tone="warn">
           {some}slower{e.slower?.minutesApart ? ` than ${e.slower.minutesApart} min earlier` : ""}, {delay(slow)}
@@ -138,7 +142,13 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
       <Stat
         label="Unreachable"
         tone={all.unreachable ? "bad" : undefined}
-        hint={all.unknown ? `${short(all.unknown)} new routes not known yet` : "of the paths moved"}
+        hint={
+          all.unknown
+            ? `${short(all.unknown)} new routes not known yet`
+            : e.effect?.healed
+              ? `${roughly(e.effect.measured < e.effect.paths, e.effect.healed)} got through again`
+              : "of the paths moved"
+        }
       >
         <Maybe href={all.unreachable ? hrefOf?.("unreachable") : undefined}>{roughly(estimated(d), all.unreachable)}</Maybe>
       </Stat>
