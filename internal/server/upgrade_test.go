@@ -278,6 +278,7 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 				if !slices.IsSortedFunc([]time.Time{asOf(before), asOf(other), asOf(after)}, time.Time.Compare) {
 					dropOpenCounts(before, other, after)
 				}
+				dropWithheldAudits(before, other, after)
 				if where := differs(before, other); where != "" && differs(before, after) == "" {
 					r.t.Fatalf("%s %s differs between servers: %s, as of %v, %v and %v", a.Method, a.Request, where, before["as_of"], other["as_of"], after["as_of"])
 				}
@@ -291,6 +292,28 @@ func dropOpenCounts(responses ...map[string]any) {
 	for _, response := range responses {
 		for _, e := range openEvents(response) {
 			delete(e, "tally")
+		}
+	}
+}
+
+// dropWithheldAudits drops what rests on an open event's audit if some answers have that and some do not.
+// It may be withheld for a moment, and so differ between two equal answers.
+func dropWithheldAudits(responses ...map[string]any) {
+	byID := map[any][]map[string]any{}
+	for _, response := range responses {
+		for _, e := range openEvents(response) {
+			byID[e["id"]] = append(byID[e["id"]], e)
+		}
+	}
+	for _, copies := range byID {
+		if !slices.ContainsFunc(copies, func(e map[string]any) bool { return unaudited(e) != unaudited(copies[0]) }) {
+			continue
+		}
+		for _, e := range copies {
+			tally, _ := e["tally"].(map[string]any)
+			for _, field := range []string{"audit", "completeness", "missing"} {
+				delete(tally, field)
+			}
 		}
 	}
 }

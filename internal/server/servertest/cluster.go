@@ -87,7 +87,12 @@ func (c *Cluster) add(cfg server.Config) int {
 	i := len(c.configs)
 	cfg.Dir, cfg.Listener, cfg.Listen = c.t.TempDir(), listener, listener.Addr().String()
 	c.Addresses, c.configs, c.stops = append(c.Addresses, cfg.Listen), append(c.configs, cfg), append(c.stops, func() { listener.Close() })
-	c.t.Cleanup(func() { c.Stop(i) })
+	// All stop before any address is free again. One that ran on would call another test's new server, and take it for its member.
+	c.t.Cleanup(func() {
+		for _, stop := range slices.Backward(c.stops) {
+			stop()
+		}
+	})
 	return i
 }
 
@@ -140,10 +145,14 @@ func (c *Cluster) Dial(addresses ...string) *client.Client {
 func (c *Cluster) AwaitReady() {
 	for _, address := range c.Addresses {
 		cl := c.Dial(address)
-		Await(c.t, address+" to be ready", func() bool {
-			status, _ := cl.GetStatus(context.Background(), &api.GetStatusRequest{})
+		var status *api.GetStatusResponse
+		var err error
+		if !comesTrue(func() bool {
+			status, err = cl.GetStatus(context.Background(), &api.GetStatusRequest{})
 			return status.GetReady()
-		})
+		}) {
+			c.t.Fatalf("gave up waiting for %s to be ready: %v, %v", address, status, err)
+		}
 	}
 }
 
@@ -165,9 +174,16 @@ func FreeAddress(t TB) string {
 
 // Await waits until done returns true.
 func Await(t TB, what string, done func() bool) {
+	if !comesTrue(done) {
+		t.Fatalf("gave up waiting for %s", what)
+	}
+}
+
+func comesTrue(done func() bool) bool {
 	for start := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
 		if time.Since(start) > patience {
-			t.Fatalf("gave up waiting for %s", what)
+			return false
 		}
 	}
+	return true
 }
