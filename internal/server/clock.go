@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 )
 
-func (r *replicas) tendClock() { r.clock.Tend(len(r.node.Status().Servers) == 1) }
+func (r *replicas) tendClock() {
+	r.clock.KeepRate(r.node.Version() < roster.SecondVersion)
+	r.clock.Tend(len(r.node.Status().Servers) == 1)
+}
 
 // onceTimed holds back work that logs entries unasked, until more than a new lone server's wall clock tells the time.
 func (r *replicas) onceTimed(ctx context.Context, work func(context.Context)) func() {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -49,7 +51,11 @@ func TestAProberOutlivesTheServersThatItWasGiven(t *testing.T) {
 		leader = must(c.Client.GetStatus(t.Context(), &api.GetStatusRequest{})).GetShards()[0].GetLeader()
 		return leader != ""
 	})
-	line := link.NewProber([]string{leader}, link.New(nil, nil))
+	mux := http.NewServeMux()
+	link.Sync.Handle(mux, 1<<10, func(context.Context, *probe.SyncRequest) (*probe.SyncReply, error) { return nil, link.NotLeader("") })
+	removed := httptest.NewServer(mux)
+	defer removed.Close()
+	line := link.NewProber([]string{leader, removed.Listener.Addr().String()}, link.New(nil, nil))
 	awaitLease(t, line, "")
 	c.Stop(slices.Index(c.Addresses, leader))
 	awaitLease(t, line, "")

@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
 )
 
 // recoveredShownFor is how long status tells of rules that came from probers.
@@ -54,8 +55,11 @@ func (s *Server) debrief(ctx context.Context, sh *shardReplica, req *probe.SyncR
 	if page == nil {
 		return ask, nil
 	}
-	if late {
-		page = page.Until(restored)
+	first, err := s.firstMemory(ctx, restore, req.VP, page)
+	if err != nil {
+		return nil, err
+	} else if late {
+		page = page.Between(first, restored)
 	}
 	if err := s.adopt(ctx, req.VP, page); err != nil {
 		return nil, err
@@ -79,6 +83,28 @@ func (s *Server) restoredAt(ctx context.Context, restore uint64) (at route.Time,
 	at = s.replicas.Now()
 	_, err = s.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: key, Old: noted, New: fmt.Appendf(nil, form, restore, at)}})
 	return at, err
+}
+
+// firstMemory returns the dates that a vantage point's first prober to remember any has told of. If this is that one, it notes them.
+// A standby may have last seen a pause that the first saw lifted.
+func (s *Server) firstMemory(ctx context.Context, restore uint64, vp route.VP, page *probe.Remembered) (probe.Remembered, error) {
+	var first struct {
+		Restore uint64
+		Dates   probe.Remembered
+	}
+	swap := &catalog.Swap{Key: "restored/" + string(vp)}
+	s.replicas.Catalog(func(c *catalog.State) { swap.Old = c.Setting(swap.Key) })
+	dates := probe.Remembered{At: page.At, Restraints: page.Restraints}
+	if codec.Unmarshal(swap.Old, &first) == nil && first.Restore == restore {
+		if first.Dates.At == dates.At && first.Dates.Restraints == dates.Restraints { // it may have further pages
+			return probe.Remembered{}, nil
+		}
+		return first.Dates, nil
+	}
+	first.Restore, first.Dates = restore, dates
+	swap.New, _ = codec.Marshal(first) // plain data always encodes
+	_, err := s.Commit(ctx, &catalog.Entry{Swap: swap})
+	return probe.Remembered{}, err
 }
 
 // adopt returns once this server's own catalog has what it should of a page.

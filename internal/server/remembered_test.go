@@ -138,3 +138,25 @@ func TestAPauseComesBackThoughAStandbyCameFirst(t *testing.T) {
 		t.Error("it probes again")
 	}
 }
+
+func TestAStandbyBringsBackNoPauseThatTheFirstProberSawLifted(t *testing.T) {
+	t.Parallel()
+	c, backup := servertest.Start(t, 1, server.Config{Shards: 1}), new(bytes.Buffer)
+	must(0, c.Client.TakeBackup(t.Context(), false, func(write func(io.Writer) error) error { return write(backup) }))
+	dirs := map[bool]string{true: t.TempDir(), false: t.TempDir()}
+	obeyed := func(dir string) (paused bool) {
+		p := runProber(t, c, "vp", dir)
+		defer p.stop()
+		p.awaitExclusions(t, 0)
+		return p.obeyed.Load().Paused
+	}
+	for _, paused := range []bool{true, false} {
+		must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: paused}))
+		obeyed(dirs[paused])
+	}
+	c = servertest.Plan(t, 1, server.Config{Shards: 1})
+	must(0, server.Restore(c.Config(0), backup))
+	if c.Run(0); obeyed(dirs[false]) || obeyed(dirs[true]) {
+		t.Error("probing is paused")
+	}
+}

@@ -15,3 +15,6 @@
 Removals from before the upgrade that do not fit the roll now come back from an old copy too. The manual says to make those again.
 
 **Attempts that failed.** None was built. Trusting the roll over every older copy could delete imports from the best disk in a salvage.
+
+**Afterwards** another model found that the fourth fix kept what such a vantage point had before its removal. A later roll now overrules the copy there.
+It also showed what is left (`loss-revives-removed`): removed destinations that had been added with `--vp`, and a large removal of which one path was imported again.

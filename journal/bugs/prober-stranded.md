@@ -14,3 +14,5 @@ Order is kept whatever the lag, since that reading is later than the last holder
 
 **Weighed, and not built.** Passing on every call at once would hide the leader from all probers, and add a hop for good. Moving the leader cannot suit two probers with different cuts.
 Members are not kept on disk: after a restore elsewhere, a restarted prober must go where it is told.
+
+**A gap in the third fix,** which another model found: a removed server that was left running still answered, so the members were never tried. They now are once no call has succeeded for 3 s.

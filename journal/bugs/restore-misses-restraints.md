@@ -11,7 +11,8 @@ The catalog notes when a prober first calls a restored cluster. For a day every 
 
 **Test.** `TestAReturnToTheDefaultBudgetAndAnUndatedPauseComeBack`. `TestAPauseComesBackThoughAStandbyCameFirst`, `TestOnlyWhatIsDatedBeforeARestoreIsKept`.
 
-**Cost.** A pause that was set and lifted during the upgrade can come back from a prober that was away. So can one that a standby last saw, and that was lifted after the backup. `status` says so.
+**Cost.** A pause that was set and lifted during the upgrade can come back from a prober that was away. `status` says so.
+A standby at first also brought back a pause that had been lifted, as another model found. It is now heard only where it knows later than its vantage point's first prober (`TestAStandbyBringsBackNoPauseThatTheFirstProberSawLifted`).
 If the lost cluster's clock was ahead, its last settings come only from the first prober.
 
 **Attempts that failed.** Asking every new process, with no limit, would let any prober pause the whole cluster by restarting, for as long as that cluster lives.

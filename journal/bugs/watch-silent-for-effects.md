@@ -16,4 +16,4 @@ A stream that meets its caller's own deadline also says so, where it said that t
 **Attempts that failed.** Two were only weighed. A deadline would have left a closed event without its effect for good. An empty first message would have read as "no event is open".
 
 **That fix made a worse bug,** which another such model found. On a disk with syncs of 0.6 s, the empty messages repeated an `as_of` that grew 19 s old, and openings came as late: nothing new was read while effects were worked out.
-Now the watch goes on reading, and the effects are worked out beside it. An event comes again with its effect unless it has changed since, so on a slow server one that changes at every look gets its effect only once it rests.
+Now the watch goes on reading, and the effects are worked out beside it. At first an effect was dropped if its event had changed meanwhile, and a third model saw a growing event go a minute without one. It now gets the earlier effect, unscaled, until its own is ready.

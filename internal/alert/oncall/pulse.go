@@ -27,8 +27,11 @@ type effectsLine struct {
 func (l *effectsLine) next(news *api.WatchEventsResponse) (*api.WatchEventsResponse, error) {
 	l.owed = append(except(l.owed, news.Events), proto.CloneOf(news).Events...)
 	var ready []*api.Event
+	rest := news.Events
 	collect := func(err error) error {
-		ready, l.cursor, l.working = append(ready, except(l.working.Events, l.owed)...), l.working.Cursor, nil
+		changed := grown(l.working.Events, l.owed)
+		ready, rest = append(ready, except(l.working.Events, l.owed)...), append(changed, except(rest, changed)...)
+		l.cursor, l.working = l.working.Cursor, nil
 		return err
 	}
 	if len(l.done) > 0 {
@@ -51,10 +54,22 @@ func (l *effectsLine) next(news *api.WatchEventsResponse) (*api.WatchEventsRespo
 	if l.working == nil {
 		l.cursor = news.Cursor
 	}
-	out := &api.WatchEventsResponse{AsOf: news.AsOf, Events: except(news.Events, ready), Cursor: l.cursor}
+	out := &api.WatchEventsResponse{AsOf: news.AsOf, Events: except(rest, ready), Cursor: l.cursor}
 	err := l.complete(out, false)
 	out.Events = append(ready, out.Events...)
 	return out, err
+}
+
+// grown returns the events of which only the counts have changed, with their earlier effects. They may change at every look.
+func grown(earlier, events []*api.Event) (some []*api.Event) {
+	for _, was := range earlier {
+		same := slices.DeleteFunc(slices.Clone(events), func(e *api.Event) bool { return e.GetId() != was.GetId() })
+		if was.Effect != nil && len(same) == 1 && same[0].GetRound() == was.GetRound() && same[0].GetStatus() == was.GetStatus() {
+			e := proto.CloneOf(same[0])
+			e.Effect, e.Headline, some = was.Effect, was.Headline, append(some, e)
+		}
+	}
+	return some
 }
 
 func except(events, others []*api.Event) []*api.Event {

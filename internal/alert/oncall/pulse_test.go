@@ -16,7 +16,7 @@ import (
 func TestAWatchIsNotSilentWhileEffectsAreSlow(t *testing.T) {
 	for takes, want := range map[time.Duration]string{
 		0:                       "0s [1*] 0, 1s [2*] 1, 2s [2*] 2, 3s [] 3, 4s [] 4, 5s [] 5, 6s [] 6",
-		700 * time.Millisecond:  "400ms [1] old, 1.4s [1* 2] 0, 2.4s [2] 1, 3s [2*] 3, 4s [] 4, 5s [] 5, 6s [] 6",
+		700 * time.Millisecond:  "400ms [1] old, 1.4s [1* 2] 0, 2.4s [2*] 1, 3s [2*] 3, 4s [] 4, 5s [] 5, 6s [] 6",
 		2500 * time.Millisecond: "400ms [1] old, 1s [2] old, 2s [2] old, 3.4s [1*] 0, 4s [] 0, 5s [] 0, 6s [2*] 6",
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -42,16 +42,18 @@ func (r Remembered) Page(number int) *Remembered {
 	return &Remembered{At: r.At, Excluded: rest, Restraints: r.Restraints}
 }
 
-// Until returns what is known to have been set by a time.
-func (r Remembered) Until(t route.Time) *Remembered {
-	later := func(at route.Time) bool { return at == 0 || at > t }
-	if later(r.At) {
+// Between returns what was set later than another prober remembers, and by a time.
+func (r Remembered) Between(other Remembered, t route.Time) *Remembered {
+	if r.At <= other.At || r.At > t {
 		r.Excluded, r.Next = nil, 0
 	}
-	for _, set := range []*Restraint{&r.Restraints.All, &r.Restraints.Own} {
-		if set.Paused = set.Paused && !later(set.PausedAt); later(set.BudgetAt) {
-			set.Budget, set.BudgetAt = 0, 0
-		}
-	}
+	r.Restraints = Restraints{r.Restraints.All.between(other.Restraints.All, t), r.Restraints.Own.between(other.Restraints.Own, t)}
 	return &r
+}
+
+func (r Restraint) between(other Restraint, t route.Time) Restraint {
+	if r.Paused = r.Paused && r.PausedAt > other.PausedAt && r.PausedAt <= t; r.BudgetAt <= other.BudgetAt || r.BudgetAt > t {
+		r.Budget, r.BudgetAt = 0, 0
+	}
+	return r
 }

@@ -159,7 +159,7 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	}
 	if behind {
 		e.ListsCommon, e.Common = true, n.common
-		return upTo, n.listsOf(names, !l.knewCommon)
+		return upTo, l.listsOf(names)
 	}
 	if l.state.KnowsCommon() && len(lacking) == 0 && !n.compared {
 		// A salvaged catalog may have lost a part of its list. That must not pass for a removal at a later loss.
@@ -186,13 +186,13 @@ func (l *Leader) noteExceptions(cat *catalog.State) {
 }
 
 // listsOf joins what the roll and the wants say of some vantage points. The wants are later, and have no limit, but know of no import.
-// A copy from before the upgrade cannot tell what has left the common list, but is surely older than the roll.
-func (n *news) listsOf(names []route.VP, beforeUpgrade bool) *shard.Lists {
+func (l *Leader) listsOf(names []route.VP) *shard.Lists {
+	n := &l.tray.news
 	lists, rolled := shard.NewLists(names), cmp.Or(n.roll.Lists, &shard.Lists{})
 	for _, name := range names {
 		var lacking uint64
 		if list := rolled.Of[name]; list != nil {
-			lists.Of[name].Only, lists.Of[name].NoOthers, lacking = list.Only, list.NoOthers && beforeUpgrade, list.Lacking
+			lists.Of[name].Only, lists.Of[name].NoOthers, lacking = list.Only, list.NoOthers && l.missesRemovals(name), list.Lacking
 			for place, dest := range rolled.Addrs {
 				if has := list.Has.ContainsInt(place); has || list.Lacks.ContainsInt(place) {
 					lists.Set(name, dest, has, list.Owns(place))
@@ -204,6 +204,12 @@ func (n *news) listsOf(names []route.VP, beforeUpgrade bool) *shard.Lists {
 		}
 	}
 	return lists
+}
+
+// missesRemovals reports whether the copy is surely older than the roll, and may be from before the upgrade or a vantage point's removal.
+func (l *Leader) missesRemovals(name route.VP) bool {
+	_, refilled := l.tray.news.roll.Refilled[name]
+	return !l.knewCommon || refilled && l.editedAtStart < l.tray.news.roll.Edited
 }
 
 // addExceptions knows that no removed path has been imported since, if the roll counted just as many lacking.

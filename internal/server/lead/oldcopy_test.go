@@ -93,4 +93,13 @@ func TestPathsImportedAtARemovedVantagePointOutlastALoss(t *testing.T) {
 	f.catalog.Do(&catalog.Entry{ForgetEdits: f.catalog.LastEdit()})
 	f.round()
 	f.wantAt("a")
+
+	goneBack(t, func(f *follower) {
+		f.list(byHand, []route.VP{"a"}, 1)
+		f.catchUp()
+	}, func(f *follower) {
+		remove(f)
+		f.catchUp()
+		f.imports("a", 2)
+	}).wantAt("a", 2)
 }

@@ -47,6 +47,9 @@ type Prober struct {
 	unreached unreached
 	// listed is when a server last named the members.
 	listed time.Time
+	// served is when a call last succeeded, and turns counts the servers that have been given up since.
+	served time.Time
+	turns  int
 }
 
 // NewProber starts with the first of servers, of which there must be at least one.
@@ -61,7 +64,7 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	silence := time.AfterFunc(syncTimeout, func() { giveUp(context.DeadlineExceeded) })
 	defer silence.Stop()
 	asked, vp, began := p.server, req.VP, time.Now()
-	unreached := p.unreached.lasting(relayAfter)
+	unreached := p.unreached.lasting()
 	req.Unreached, req.WantServers = unreached, time.Since(p.listed) >= retryEvery
 	neighbours := p.neighbours(asked)
 	// A leader that is known to be slow is not doubted for being so again, until it could have been replaced.
@@ -76,7 +79,7 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	reply, err := Sync.Call(onProgress(ctx, func() { silence.Reset(syncTimeout) }), p.net, asked, req)
 	p.unreached.note(asked, began, err == nil || connect.IsWireError(err))
 	if p.took = 0; err == nil {
-		p.took, p.silent = time.Since(began), ""
+		p.took, p.silent, p.served, p.turns = time.Since(began), "", time.Now(), 0
 		if reply.Servers != nil {
 			p.listed = began
 			p.Members.set(reply.Servers)
@@ -138,10 +141,9 @@ func (p *Prober) poll(ctx context.Context, leader string, neighbours, unreached 
 	}
 }
 
-// after takes the configured servers in turn, passing over the one that has just failed. Once none answers, the members join them.
+// after takes the configured servers in turn, passing over the one that has just failed. If none serves for longer than an election takes, the members join them.
 func (p *Prober) after(failed string) string {
-	unreached := p.unreached.lasting(0)
-	if !slices.ContainsFunc(p.servers, func(s string) bool { return !slices.Contains(unreached, s) }) {
+	if p.turns++; p.turns >= len(p.servers) && time.Since(p.served) >= relayAfter {
 		p.servers = p.Members.After(p.servers)
 	}
 	for range p.servers {

@@ -42,12 +42,12 @@ func (u *unreached) note(server string, began time.Time, answered bool) {
 	}
 }
 
-// lasting returns those that have failed for at least so long.
-func (u *unreached) lasting(span time.Duration) (servers []string) {
+// lasting returns those that have failed for at least relayAfter.
+func (u *unreached) lasting() (servers []string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for server, f := range u.servers {
-		if time.Since(f.first) >= span {
+		if time.Since(f.first) >= relayAfter {
 			servers = append(servers, server)
 		}
 	}
