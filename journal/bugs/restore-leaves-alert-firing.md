@@ -9,6 +9,8 @@
 **Fix.** For three days after a restore the leader reads each Alertmanager once a minute, beginning after five, so that a fault that lasts has its new alert first.
 It resolves the alerts that have the labels of one of its rules, that it does not know, and that nobody has posted since the restore or for five minutes. Their text says that they were forgotten, not mended.
 
+**What failed.** The time of the last posting was first worked out from the alert's end. Alerts of 0.3.0 are valid for only 15 minutes, so a rehearsal beside a live cluster of that release resolved its alerts each minute. A model testing the fix found that. Alertmanager's own `updatedAt` is now used.
+
 **Rejected.** Giving them an end 15 minutes ahead would leave the choice to Alertmanager's merging of two ends. An id of the cluster in each alert is not in alerts or backups of 0.3.0. A shorter validity brings back the false all-clear.
 
 **Test.** `TestARestoredClusterResolvesOnlyTheAlertsThatItHasForgotten`, and the tester's story with a real Alertmanager, since its mock cannot be read.

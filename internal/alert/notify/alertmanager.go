@@ -33,6 +33,8 @@ type Posted struct {
 	StartsAt     time.Time         `json:"startsAt"`
 	EndsAt       time.Time         `json:"endsAt"`
 	GeneratorURL string            `json:"generatorURL,omitempty"`
+	// UpdatedAt is when an Alertmanager was last given the alert. It sets that itself.
+	UpdatedAt time.Time `json:"updatedAt,omitzero"`
 }
 
 // Alerts returns what an Alertmanager should hold: an alert for each rule that has matched an event or a degraded link,

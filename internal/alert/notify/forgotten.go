@@ -20,8 +20,7 @@ func (r *Receiver) ResolveForgotten(ctx context.Context, cfg alert.Config, s *al
 	}
 	known := r.Alerts(cfg, s, now)
 	held = slices.DeleteFunc(held, func(h Posted) bool {
-		unposted := ValidFor - h.EndsAt.Sub(wall) // to the minute, since Post rounds
-		return unposted < max(neglected, now.Sub(restored)-time.Minute) || !cfg.Gives(h.Labels) ||
+		return wall.Sub(h.UpdatedAt) < max(neglected, now.Sub(restored)-time.Minute) || !cfg.Gives(h.Labels) ||
 			slices.ContainsFunc(known, func(own Posted) bool { return maps.Equal(own.Labels, h.Labels) })
 	})
 	if len(held) == 0 {

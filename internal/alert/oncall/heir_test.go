@@ -30,7 +30,8 @@ func TestARestoredClusterResolvesOnlyTheAlertsThatItHasForgotten(t *testing.T) {
 		labels := map[string]string{"alertname": "RoutingEvent", "event": c.event, "rule": "cut", "severity": "warning", "site": c.site}
 		posted := make(chan []notify.Posted, 2)
 		mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			alerts := []notify.Posted{{Labels: labels, EndsAt: time.Now().Add(notify.ValidFor - c.unposted)}}
+			// The end says nothing of the last posting, since releases differ in how long an alert is valid.
+			alerts := []notify.Posted{{Labels: labels, EndsAt: time.Now().Add(15 * time.Minute), UpdatedAt: time.Now().Add(-c.unposted)}}
 			if r.Method == http.MethodGet {
 				_ = json.NewEncoder(w).Encode(alerts)
 			} else if json.NewDecoder(r.Body).Decode(&alerts) == nil {
