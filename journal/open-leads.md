@@ -11,6 +11,10 @@ Faults that independent models saw while testing format 3, and that have neither
 - On seed 2 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, one path's return is taken for a move, and its true route is still not current 100 s later.
 - A partial return can make two or three events where one would do, or a second round though nothing failed.
 
+**Rations and round trips**, from earlier records, and not reproduced since
+- With rationing routers, 2.6% of discovered routes were wrong even with their choices, and UDP gave [one false reroute of 10 paths](rationed-silence.md).
+- On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
+
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
@@ -46,5 +50,4 @@ Faults that independent models saw while testing format 3, and that have neither
 - `pagerduty.tmpl` takes its severity from whether paths are cut off, since a notice does not carry a rule's `severity`.
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
-- Routes that loop, or that a router refuses, can stay "not current" though they are true.
 - `events` and `report` do not name the target that stands in for an address, and choose it by what is tracked now.

@@ -18,3 +18,16 @@ Seconds until the event is shown, over six seeds unless noted. A story gives up 
 The last two steps matter because a starved call finds the wrong cell. One origin's cell can be proved by the traces that are there already, while the whole hop's has no sample. The origin then became an event, and the hop another, 50 s later.
 
 **Not chosen.** Longer calls at small budgets: every change that overlaps a call waits for it. Making a site of any eight traced cuts at one hop: it would have no rate, so nothing could be inferred.
+
+## What it cost elsewhere
+
+78 fresh seeds of `n-healed-black-hole.yaml`, in pairs, with the fixes for rationed refusals too:
+
+| | Before | After |
+|---|---|---|
+| Runs with a false event | 0 | 0 |
+| Runs with a repair shown as an event | 4 | 10 |
+| Runs with false stays | 4 | 9 |
+| Events reached; placed | 53.8%; 48.4% | 53.5%; 48.4% |
+
+A build without the last two steps had 6 and 4 runs with such a repair on 40 other seeds, and 9 and 9 on 29 drawn ones. There, runs with a false event went from 3 to 1, and events placed fell by 5 points. Which of these differences are chance is not known.

@@ -86,7 +86,7 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	}
 	slices.Sort(c.doubted)
 	p.rng.Shuffle(len(c.doubted), func(i, j int) { c.doubted[i], c.doubted[j] = c.doubted[j], c.doubted[i] })
-	c.doubted = c.doubted[:min(len(c.doubted), limit/8+1)]
+	c.doubted = v.vouchedLast(now, c.doubted)[:min(len(c.doubted), limit/8+1)]
 	doubted := p.doubted(now, v)
 	n, suspected := int(doubted.GetCardinality()), !roaring.AndNot(doubted, v.Contradicted()).IsEmpty()
 	if v.roomy() {
@@ -108,6 +108,19 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	}
 	c.doubted = append(quick, c.doubted...)
 	p.work += uint64(len(v.detours) + len(c.stubborn) + n/16)
+}
+
+// vouchedLast moves an event's broken routes that are current behind the rest. The router at the break may have replies for only a few.
+func (v *vantage) vouchedLast(now route.Time, dests []routeset.Dest) []routeset.Dest {
+	var vouched []routeset.Dest
+	dests = slices.DeleteFunc(dests, func(d routeset.Dest) bool {
+		if _, short := v.chores.short[d]; !short || v.claimed(d) == 0 || v.Staleness(d, now) != shard.Fresh {
+			return false
+		}
+		vouched = append(vouched, d)
+		return true
+	})
+	return append(dests, vouched...)
 }
 
 // doubted returns the paths in question that are the chores' to see to now.

@@ -12,6 +12,7 @@
 
 **Fix.** A site is dark if most of its moved samples were silent. Paths in doubt count towards a cell's size when traces would stand in for samples. Sightings with a count go first.
 In one story a trace straddled the repair, and stored the router as silent. Such a hop is now asked again.
+In another, the paths that had heard the router and those that had not became two events. Cuts on either side of one hop are now one cause, within 35 s (`TestACutIsOneCauseWhetherOrNotItsRouterIsHeard`).
 
 **Test.** `TestEveryCutBehindRationedRefusalsIsOneEventThatEnds`. Of 100 stories, 5 failed with the second fix alone, 1 with the first too, and none with all three. The slowest event then took 16 s.
 

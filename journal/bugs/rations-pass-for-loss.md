@@ -11,6 +11,6 @@ and also likelier than at the least loss that would be reported. Without the sec
 
 **Tests.** `TestManyRationingRoutersThatAreEachSeldomAskedAreNoLoss`, `TestALossyLinkIsBlamedThoughTheRoutersBehindItRation`.
 
-**Cost.** Two numbers for each link in a report. A server of 0.3.0 gives none, and ignores them.
+**Cost.** Two numbers for each link in a report. A server of 0.3.0 gives none, and ignores them. On four fresh seeds of `degraded-links.yaml`, 39 of 40 faults were found before and after. Two healthy links were blamed on one seed, before and after too, and were not studied.
 
 **What remains.** With UDP, or where no destination answers, no reply is safe from a ration. That is the known issue `healthy-link-blamed`.

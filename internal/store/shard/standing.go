@@ -85,7 +85,7 @@ func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) boo
 	}
 	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
 	// No trace is sure of a dark end, since the last router may only be out of replies.
-	broken := r.Stop == route.Dark || r.Stop.Broken() && now.Sub(measured) >= UnheardAfter
+	broken := r.Stop == route.Dark || r.Stop.Broken() && now.Sub(measured) >= UnheardAfter && !v.lastingBreak(d, r)
 	if !broken && (v.undone.empty() || len(v.reporting(d)) > 0) {
 		return false
 	}
@@ -126,6 +126,9 @@ func (c course) undoneDetour(r route.Route) bool {
 // what a trace met while routers converged.
 func (v *VantagePoint) unsound(d routeset.Dest) bool {
 	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	if v.lastingBreak(d, r) {
+		return false
+	}
 	for i := 2; i < len(r.Hops); i++ {
 		if hop := r.Hops[i]; hop.Answers() && hop != r.Hops[i-1] && slices.Contains(r.Hops[:i], hop) {
 			return true
