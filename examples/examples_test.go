@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -104,7 +105,11 @@ func TestTheTemplatesMakeWhatSlackAndPagerDutyTake(t *testing.T) {
 		if len(bodies) > 0 {
 			got = <-bodies
 		}
-		if err != nil || !regexp.MustCompile(c.want).MatchString(got) {
+		var wantErr error
+		if c.want == "^$" {
+			wantErr = notify.ErrNothingToSend
+		}
+		if !errors.Is(err, wantErr) || !regexp.MustCompile(c.want).MatchString(got) {
 			t.Errorf("%s: got %q, want %q: %v", c.file, got, c.want, err)
 		}
 	}

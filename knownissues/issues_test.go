@@ -34,7 +34,7 @@ var issues = map[string]show{
 	"stories-on-lucky-seeds":   goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":        score(hole, "late_closings", 0, 80047, 80063, 80227, 80363, 70001, 70005, 70018),
 	"changed-never-moved":      goTest("internal/store/shard", "TestABalancerAndARationTogetherAreNoProof"),
-	"cold-start-wrong-current": score("knownissues/cold-start.yaml", "wrong_current", 0, 3035, 1, 2, 3),
+	"cold-start-wrong-current": score("knownissues/cold-start.yaml", "wrong_current", 0, 23, 28, 26, 27, 30, 31, 32, 12, 3035, 1, 2, 3),
 	"healthy-link-blamed":      goTest("internal/quality", "TestManyRationingRoutersAreNoLossToUDPEither"),
 	"slow-link-alerts-by-port": goTest("internal/alert/oncall", "TestALinkWithASilentFarEndAlertsOnceWithNoInventory"),
 	"dead-gateway-no-alert":    goTest("internal/plan", "TestASiteWhoseGatewayIsDeadIsAnEvent"),
