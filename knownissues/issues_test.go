@@ -29,7 +29,7 @@ var issues = map[string]show{
 	"multipath-starves":        goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
 	"imported-on-detour":       goTest("internal/plan", "TestImportsFromAnEarlierFailureMakeNoEventOfTheRepairAfterAnElection"),
 	"false-stays":              goTest("internal/store/shard", "TestAZonesUnprobedPathsAreNotCalledUnchanged"),
-	"repair-shown-as-event":    score(hole, "repair_events", 0, 80007, 80051, 80083, 80195, 70008, 70025, 70026, 70037, 70044),
+	"repair-shown-as-event":    score(hole, "repair_events", 0, 70003, 70010, 80007, 80051, 80083, 80195, 70008, 70025, 70026, 70037, 70044),
 	"wrong-old-route":          goTest("internal/plan", "TestARouteThatAPathHadLeftUnnoticedIsNoMeasuredOldRoute"),
 	"stories-on-lucky-seeds":   goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":        score(hole, "late_closings", 0, 80047, 80063, 80227, 80363, 70001, 70005, 70018),
