@@ -111,6 +111,22 @@ func (a *account) cutAsBefore(d routeset.Dest, r route.Route) bool {
 	})
 }
 
+// cutAgainBy returns the open outage, if any, that a path had been routed round and has now gone back into. Its detour has not failed.
+func (c *change) cutAgainBy() *dossier {
+	for _, was := range c.v.detours[c.dest] {
+		e := was.by
+		if e.over || !e.cuts() || c.old.Stop.Broken() || !c.new.Stop.Broken() {
+			continue
+		}
+		offItsWay := slices.ContainsFunc(c.new.Hops, func(h route.Addr) bool { return h.Answers() && !was.from.Crosses(h) })
+		cameBack := slices.ContainsFunc(c.new.Hops, func(h route.Addr) bool { return h.Answers() && !c.old.Crosses(h) })
+		if cameBack && !offItsWay && e.account(c.v).cutAsBefore(c.dest, c.new) {
+			return e
+		}
+	}
+	return nil
+}
+
 // lookHealed has a path traced for the panel. It is back if it gets through, and has left none of its sites.
 func (a *account) lookHealed(d routeset.Dest) {
 	a.lookByTrace(d, func(now route.Time, r route.Route) {

@@ -130,3 +130,41 @@ func TestAnEventThatIsHalfUndoneKeepsNoOtherOpen(t *testing.T) {
 		w.awaitStatus(40*second, id, event.Undone)
 	})
 }
+
+func TestPathsThatGoBackIntoAHoleAreNoFailureOfTheirDetour(t *testing.T) {
+	for name, s := range smallWorlds {
+		t.Run(name, func(t *testing.T) {
+			play(t, s, func(w *world) {
+				w.awaitTrueRoutes(time.Minute)
+				w.run(warmUp)
+				heal := w.reroute(everywhere, "w2", "w2 drop")
+				id := w.awaitEvent(30*second, 1)
+				w.run(25 * second)
+				reopen := w.reroute(everywhere, "w1 w2 drop x1", "d1 d2 z1")
+				w.run(70 * second)
+				reopen()
+				w.run(70 * second)
+				w.wantEvents(1)
+				w.awaitStatus(0, id, event.Open)
+				heal()
+				w.awaitStatus(30*second, id, event.Undone)
+			})
+		})
+	}
+}
+
+func TestAnOutageOfTwoLinksGoesOnWhenOneIsMended(t *testing.T) {
+	play(t, setup{layout: withNeighbour(func(p path) bool { return !west(p) }), dests: 400, shards: 2}, func(w *world) {
+		w.run(warmUp)
+		mend, mendOther := w.reroute(everywhere, "w2", "drop"), w.reroute(everywhere, "w8", "drop")
+		w.awaitEvent(30*second, 1)
+		w.run(40 * second)
+		shown := len(w.events())
+		mend()
+		w.run(25 * second)
+		w.awaitOpen(0, func(p path) bool { return !west(p) })
+		mendOther()
+		w.await(30*second, "no event is open", func() bool { return len(w.openEvents()) == 0 })
+		w.wantEvents(shown)
+	})
+}

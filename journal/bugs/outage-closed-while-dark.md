@@ -13,3 +13,5 @@
 **Cost.** An outage closes no sooner than 2 s after the last look that found a path dark, and a black hole 4 s after the first that found one back.
 
 **What failed.** Holding the round for any dark path. A twentieth then kept the other paths reported for good. So up to a sixth go on in a round of their own, as before.
+
+**Half an outage** was parted from it too, and paged again as the first closed. An independent model saw that on FRR routers, where one address family was mended. An outage now goes on while a third is stuck: `TestAnOutageOfTwoLinksGoesOnWhenOneIsMended`.

@@ -9,3 +9,5 @@
 **Fix.** An outage is held only to the traces that it has.
 
 **Test.** `TestALinkThatFailsWholeAgainBesideItsLeftoversIsReported`.
+
+**Reroutes** of up to 3,600 paths were given up so too, in about one drawn run in ten, since their traces waited for routers that ration replies. After 10 s the panel now traces some itself. That has no test of its own; drawn seed 101143 showed it.

@@ -51,9 +51,10 @@ func (f *file) share(says func(Hosting) bool) float64 {
 }
 
 // wentHome reports whether an event was only its hosts' paths on their way there.
-func (f *file) wentHome(now route.Time) bool {
-	hosted, _ := f.hosted()
-	return hosted && f.homing.refuted(now)
+// It is then dropped as undone, so that any paths which stay away are looked at again.
+func (p *Pool) wentHome(now route.Time, f *file) bool {
+	hosted, slow := f.hosted()
+	return hosted && f.homing.refuted(now) || slow && p.echoed(f)
 }
 
 // mayGoHome reports whether it is too soon to say that an event's paths are not on their way home from its hosts.
