@@ -43,12 +43,34 @@ The last two scaled rows, and those named All, also hold [other fixes](claims-an
 - **Letting any undone event explain a return** removed a third more. But at full size some event has always just been undone, so a link's failure onto stale imports could have gone unseen. A missed page is worse than a ghost of ten paths.
 - **Leaving out the homeward paths that a later event has moved,** together with closing on few looks, gave 36 late rounds for 45, and one more false undo. Only the second was kept, and the gain did not show again.
 
+## A second pass
+
+Printing each ghost's first path beside its true routes sorted 26 more. Fourteen were [the ways that a slow repair takes](bugs/slow-repair-shown.md), and seven [paths that no shown event had](bugs/missed-paths-return-as-event.md).
+Waiting out third ways had failed above because the event's first path alone said whose they were, and nothing asked whether they had gone home. Counting each panel's looks by the line that gave them showed that [many events got none](bugs/panel-starved.md).
+
+These seeds were not those on which the causes were first found, but the first 50 drawn ones were read before the last row was built. There were too few cores to measure each change alone, so each row holds several.
+
+| Runs, and then cases | Ghosts | Open 40 s on | False undos | Detected | Reached | `recall_120` | `verified_120` | Undo in 20 s |
+|---|---|---|---|---|---|---|---|---|
+| 50 drawn, from 101003: before | 16, 21 | 16, 27 | 2, 2 | 0.978 | 0.583 | 0.917 | 0.493 | 0.581 |
+| Hosts, and the first three causes of starved panels | 8, 11 | 12, 17 | 2, 2 | 0.978 | 0.589 | 0.915 | 0.493 | 0.611 |
+| 100 drawn: before | 27, 35 | 35, 54 | 3, 3 | 0.979 | 0.599 | 0.910 | 0.509 | 0.595 |
+| Those, the panel's own budget, stragglers and `repair_unseen` | 10, 11 | 36, 53 | 4, 4 | 0.976 | 0.587 | 0.895 | 0.505 | 0.581 |
+| 85 of `n-healed-black-hole.yaml`: before | 3, 3 | 3, 3 | 7, 7 | 0.956 | 0.609 | 0.927 | 0.771 | 0.624 |
+| The same, without stragglers | 1, 1 | 1, 1 | 0, 0 | 0.953 | 0.603 | 0.924 | 0.769 | 0.629 |
+
+The false undos of the last row went because [those rounds now claim less](bugs/repair-never-seen.md), and not because they close later.
+All of the fall in recall is in the first 64 runs, where thirteen occurrences were lost and three won. Of the four runs that were read, two had a link that was never sighted, one a wrong merge, and one events that were given up for want of traces. Whether that is chance was not settled.
+
+A wrong guess: one starved panel was first put down to the pacer, and letting looks pass it changed nothing. A younger event had the whole share.
+
 ## What is left
 
-- The repair of a failure that was never shown. In the cases that were read, its paths were few and imported, and it was dropped while forming. A stale import that later comes true looks the same.
-- Third ways and refusals during a slow repair.
-- Late rounds. They halved in the drawn runs, and hardly moved in the scaled. In many, another event holds the paths on the same detour. In others a third of the looks stay away at a site that is in use again.
-- False undos. Three of the four that were read were black holes on a detour whose paths had gone home. That needs a status of its own.
-- Of the 14 stories that failed within 12 seeds, 12 failed within 20 after the first of these fixes, each on at most three seeds of a variant. [One was traced and fixed](bugs/later-event-keeps-first-open.md). The other stories were not played on 20 seeds.
+- The repair of a failure that was never shown, if it comes minutes after any undo. A stale import that later comes true looks the same.
+- Third ways during a link's repair, and outages of over 20 s while a peering is taken away.
+- Late rounds, which are no fewer. In many, another event holds the paths, or a later fault has joined the round. In others a third of the looks are at stale imports, which never come back.
+- False undos, where another change takes paths past a site that was not the fault.
+- Paths that are first discovered on a part of a detour that no trace of the event has shown stay current after the undo. Only doubting all that was discovered meanwhile would mend that.
+- The stories were never all played on 20 seeds, which takes some 150 minutes of a core. Of those that were, six still fail on a seed or two: two on stale imports, and one each on a balancer, a ration's hops, a proof beside a failed detour, and a doubt after a hole.
 - A route that loops or is refused is never current while its event is open. That errs on the safe side, and no change was tried.
 - A path that goes home just after a failure of its detour can be shown as `changed` in that failure, by a probe from after its return. It showed in 8 of 24 plays of a story that was not kept.

@@ -8,7 +8,7 @@ func TestStoriesHoldOnTwentySeeds(t *testing.T) {
 	usual := *seeds
 	*seeds = 20
 	t.Cleanup(func() { *seeds = usual })
-	t.Run("relapse", TestALinkThatFailsAgainSlowlyAfterItsDetourHadFailedIsReportedWhole)
-	t.Run("pause", TestPathsThatWereTracedJustBeforeProbingStoppedAreInTheEventThatFollows)
+	t.Run("imports", TestStaleImportsThatShareADetourAreNoEvent)
+	t.Run("ration", TestHopsThatARationHidFromADiscoveryAreAskedAgain)
 	t.Run("balancer", TestRoutersThatDisagreeForAMomentAreNoBalancer)
 }

@@ -14,4 +14,4 @@
 
 **What failed.** Holding the round for any dark path. A twentieth then kept the other paths reported for good. So up to a sixth go on in a round of their own, as before.
 
-**Half an outage** was parted from it too, and paged again as the first closed. An independent model saw that on FRR routers, where one address family was mended. An outage now goes on while a third is stuck: `TestAnOutageOfTwoLinksGoesOnWhenOneIsMended`.
+**Half an outage** was parted from it too, and paged again as the first closed. An independent model saw that on FRR routers, where one address family was mended. An outage now goes on while a third is stuck: `TestAnOutageOfTwoLinksGoesOnWhenOneIsMended`. On the routers the two families fail 50 s apart, and are now two events that each page once and close rightly.
