@@ -50,7 +50,7 @@ func (l *Leader) StartPlanner(now Now, drawing *plan.Drawing) (started bool) {
 	cfg := l.cfg.Plan
 	cfg.Drawing, cfg.Lost = drawing, max(l.cfg.Lost, l.state.LostAt())
 	cfg.FirstOrder, l.nextOrder = l.nextOrder, l.nextOrder+1
-	l.planning = planning{decided: now.Mono, reported: now.Mono}
+	l.planning = planning{decided: now.Mono, reported: now.Mono, requests: requests{next: map[route.VP]probe.OrderID{}}}
 	if l.cfg.Strategy != nil {
 		l.planning.Planner = l.cfg.Strategy.NewPlanner(cfg, l.state, now.Time)
 	} else {

@@ -47,6 +47,8 @@ type request struct {
 type requests struct {
 	byPath map[requestedPath]*request
 	pruned route.Time
+	// next is above every order made so far. Each vantage point has numbers of its own.
+	next map[route.VP]probe.OrderID
 }
 
 // Trace has a path traced, unless that is in hand or done. It is called until the trace has Ended: at first with no order,
@@ -57,8 +59,8 @@ func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 		return progress
 	}
 	// Another leader may have been deposed unawares, so its numbers prove nothing of this one's.
-	if since < l.cfg.Term.FirstOrder() || since > l.nextOrder {
-		since = l.nextOrder
+	if next := max(l.planning.requests.next[vp.Name], l.cfg.Term.FirstOrder()); since < l.cfg.Term.FirstOrder() || since > next {
+		since = next
 	}
 	r := l.planning.requests.of(now, path)
 	if r.latest.Since >= since {
@@ -104,7 +106,7 @@ func (rs *requests) of(now route.Time, p requestedPath) *request {
 // ordered notes an order that the planner has made.
 func (rs *requests) ordered(vp route.VP, o probe.Order) {
 	const mostOrders = 8
-	if !o.AnswersRequest() {
+	if rs.next[vp] = max(rs.next[vp], o.ID+1); !o.AnswersRequest() {
 		return
 	}
 	if r := rs.byPath[requestedPath{vp, o.Dest}]; r != nil {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // tracing is a cluster in which one path is asked for.
@@ -135,5 +137,24 @@ func TestAnOperatorsTraceIsNotRepeatedByANewLeader(t *testing.T) {
 		if answered := progress.Ended != 0; again != want || answered != (want == 0) || answered && progress.Ended != first.Ended {
 			t.Errorf("the first trace was %s: %d more were ordered, and the request came to %+v", fate, again, progress)
 		}
+	}
+}
+
+func TestARequestIsAnsweredThoughAnotherVantagePointHasHadMoreOrders(t *testing.T) {
+	c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+	e := &shard.Entry{Now: start}
+	for n := range byte(200) {
+		trace := route.Trace{Route: route.Route{Hops: []route.Addr{host(3, n), host(9, n)}, Stop: route.Reached}, At: start - 1}
+		e.Records = append(e.Records, route.Record{VP: "busy", Dest: host(9, n), Trace: trace, OwnFlow: true})
+	}
+	c.state.Do(e, c.rows)
+	busy := &caller{Holder: lease.NewHolder("busy", probe.Process{Nonce: 2}, 0)}
+	for range 5 {
+		busy.orders(c.cluster)
+	}
+	c.p.orders(c.cluster)
+	asked := c.ask(0)
+	if at := c.finish(c.order()); c.ask(asked.Since).Ended != at {
+		t.Errorf("after its trace it has come to %+v", c.ask(asked.Since))
 	}
 }
