@@ -277,8 +277,9 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 				// may be from a moment before, and then as_of must say so.
 				if !slices.IsSortedFunc([]time.Time{asOf(before), asOf(other), asOf(after)}, time.Time.Compare) {
 					dropOpenCounts(before, other, after)
+				} else {
+					dropWithheldAudits(before, other, after)
 				}
-				dropWithheldAudits(before, other, after)
 				if where := differs(before, other); where != "" && differs(before, after) == "" {
 					r.t.Fatalf("%s %s differs between servers: %s, as of %v, %v and %v", a.Method, a.Request, where, before["as_of"], other["as_of"], after["as_of"])
 				}
