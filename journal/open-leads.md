@@ -22,6 +22,7 @@ Faults that independent models saw while testing format 3, and that have neither
 **Answers**, from reading the code
 
 **Tests**
+- `TestAnEarlierReleasesDirectoriesOpenWhole` once had 183 as an open round's `missing_at_most`, where 0.3.0 had said 146. A new leader may have rewritten that audit. It was not traced.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
