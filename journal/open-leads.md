@@ -39,6 +39,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
 
 **Outages and their reports**
+- Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.
 
 ## Around cluster version 2

@@ -1,11 +1,13 @@
 package plan_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 func TestARoutersAnswerFarBeyondAGapStartsNoTrace(t *testing.T) {
@@ -70,6 +72,35 @@ func TestRefusalsOfSilentDestinationsAreNotOverOnceTheyAreRationed(t *testing.T)
 		w.reroute(customer, "deny", "deny1")
 		if w.run(3 * time.Minute); w.event(id).Status != event.Open || w.event(id).Round != 1 {
 			w.Fatalf("it has ended by itself\n%s", w)
+		}
+	})
+}
+
+// refuseSilent has the silent customer refused until that is an event with all its paths.
+func (w *world) refuseSilent() (id event.ID, undo func()) {
+	silentCustomer(w.nameOrigins())
+	undo = w.reroute(customer, "drop", "a2 deny")
+	id = w.awaitEvent(40*second, 1)
+	w.awaitReach(time.Minute, id, customer)
+	return id, undo
+}
+
+func TestSilentDestinationsThatAreSoonRefusedAgainAreShownAgain(t *testing.T) {
+	play(t, provider, func(w *world) {
+		id, undo := w.refuseSilent()
+		undo()
+		w.awaitStatus(40*second, id, event.Undone)
+		w.run(20 * second)
+		w.reroute(customer, "drop", "a2 deny")
+		w.await(time.Minute, "an open event", func() bool {
+			return slices.ContainsFunc(w.events(), func(e *event.Event) bool { return e.Status == event.Open })
+		})
+		w.run(30 * second)
+		for p := range w.paths(customer) {
+			state, vp, d := w.locate(p)
+			if steps, _ := state.History(vp, d); steps[len(steps)-1].Fate == shard.Undo {
+				w.Fatalf("the refusal of %v is taken for a return\n%s", p, w.story(p))
+			}
 		}
 	})
 }

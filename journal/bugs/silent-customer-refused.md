@@ -17,3 +17,6 @@ The way back is silence, which is also what a ration looks like. So the panel tr
 **Cost.** It begins at cluster version 2. A partial repair counts only when the rest is mended.
 
 **Left.** Refusals that are rationed from the start go to the watch's checks, and too few traces get one. A check would have to change a route.
+
+**From an independent model's test of the fix.** A refusal that came again 20 s after its repair passed for the end of an unnoticed change, and was never shown. A break beyond a gap is now never taken for that (`TestSilentDestinationsThatAreSoonRefusedAgainAreShownAgain`).
+It also showed the partial repair, a last hop that refuses at its own TTL, and paths counted as healed under a ration. Those are open, and the last two have no test of their own.

@@ -54,13 +54,13 @@ func (v *VantagePoint) firstPossible(d routeset.Dest, c course, began route.Time
 }
 
 // Retraces reports whether a change takes its path back to the route that it left at most some time before.
-// A change that was itself a return does not count.
+// A change that was itself a return does not count, nor does the falling silent that ends a refusal beyond a gap.
 func (v *VantagePoint) Retraces(change ChangeKey, within time.Duration) bool {
 	c := v.course(change.Dest)
 	i := c.find(change.At)
 	for j := i - 1; j > 0 && change.At.Sub(c[j].began) <= within; j-- {
 		if c[j].how == changed {
-			return c[j].fate != Undo && len(route.Diff(c[j-1].route, c[i].route)) == 0
+			return c[j].fate != Undo && len(route.Diff(c[j-1].route, c[i].route)) == 0 && !route.BreaksBeyondGap(c[i-1].route, c[i].route)
 		}
 	}
 	return false
