@@ -15,7 +15,7 @@ var issues = map[string]show{
 	"rationed-refusal-changes":   goTest("internal/plan", "TestAPathBehindRationedRefusalsHasOneChange"),
 	"old-edit-taken-for-list":    goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
 	"security-limits":            goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
-	"one-cause-two-events":       goTest("internal/lab/eval", "TestALinkThatFailsSlowlyIsOneEvent"),
+	"one-cause-two-events":       goTest("internal/lab/eval", "Test(ALinkThatFailsSlowlyIsOneEvent|OneLinksFailureIsOneEventOnASmallBudget)"),
 	"work-pages-on-a-guess":      goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
 	"fault-taken-for-work":       goTest("internal/alert/oncall", "TestAFaultThatIsTakenForTheWindowsLinkPages"),
 	"two-causes-one-event":       goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),

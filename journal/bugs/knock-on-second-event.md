@@ -8,6 +8,6 @@
 
 **Fix.** A hop that still has paths has not failed itself, so it joins an emptied link of its AS for the 9 s that the search takes.
 
-**Test.** `TestOneLinksFailureIsOneEventOnASmallBudget`.
+**Test.** `TestAHopThatLosesSomePathsJustAfterALinkOfItsASFailsIsPartOfThat`.
 
-**Left.** Parts that are found later still.
+**Left.** Parts that are found later still. The scenario that first showed the bug has a third hop, of a hundredth of its paths. Its test passed for a while by luck, and is a known issue again.
