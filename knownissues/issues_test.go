@@ -40,7 +40,6 @@ var issues = map[string]show{
 	"dead-gateway-no-alert":      goTest("internal/plan", "TestASiteWhoseGatewayIsDeadIsAnEvent"),
 	"slow-across-failover":       goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"small-steps-never-page":     goTest("internal/alert/oncall", "TestAnOutageThatSpreadsInStepsTooSmallForARulePages"),
-	"back-into-hole":             goTest("internal/plan", "TestAReturnIntoABlackHoleIsNotBlamedOnTheDetour"),
 	"again-only-updates":         goTest("internal/alert/oncall", "TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertPages"),
 	"pause-lost-at-failover":     goTest("internal/alert/oncall", "TestANewLeaderHeedsAWebhooksPause"),
 	"silent-customer-stays-dark": goTest("internal/plan", "TestSilentDestinationsAreBackThoughOthersAreStillRefused"),

@@ -8,4 +8,4 @@
 
 **Fix.** A path that leaves its detour for its old way, and breaks off where its open outage had cut it, is that outage's again. It counts against any younger event at the detour.
 
-**Test.** `TestPathsThatGoBackIntoAHoleAreNoFailureOfTheirDetour`. On the routers the peer's rule now pages 37 s after the port is opened.
+**Tests.** `TestPathsThatGoBackIntoAHoleAreNoFailureOfTheirDetour` and `TestAReturnIntoABlackHoleIsNotBlamedOnTheDetour`. On the routers the peer's rule now pages 37 s after the port is opened.
