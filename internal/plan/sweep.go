@@ -119,15 +119,19 @@ func (s *sweep) recall(held *ledger.Account, start route.Time) {
 	s.batchAt(start).Or(&s.inPlace)
 }
 
-func (v *vantage) sweepShare() float64 {
+// sweepLane gives way to all other work, unless the vantage point has so few paths that it is over in seconds.
+func (a *account) sweepLane(now route.Time) lane {
+	v, next := a.v, func() (task, bool) { return a.nextSweep(now) }
 	if v.roomy() {
-		return restShare
+		return lane{verifyWeight, v.forSweeps.limit(now, restShare, v.budget, next)}
 	}
-	return sweepShare
+	return lane{sweepWeight, v.rest(now, v.forSweeps.limit(now, sweepShare, v.budget, next))}
 }
 
+// A sweep that takes seconds waits while paths return, or it would be over just when its results cannot count.
 func (a *account) sweeping(now route.Time) bool {
-	return (!a.sweep.due.IsEmpty() || len(a.sweep.begun) > 0) && now.Sub(a.e.Began) >= converging && a.e.Opened != 0 && !a.v.isPressed(now) && a.e.p.sweeps()
+	return (!a.sweep.due.IsEmpty() || len(a.sweep.begun) > 0) && now.Sub(a.e.Began) >= converging && a.e.Opened != 0 &&
+		!a.v.isPressed(now) && (!a.v.roomy() || !a.e.stirring(now)) && a.e.p.sweeps()
 }
 
 func (a *account) nextSweep(now route.Time) (task, bool) {

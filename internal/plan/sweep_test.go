@@ -48,7 +48,7 @@ func TestPathsThatStayedAreCurrentWhileTheyWaitAndThenUnchanged(t *testing.T) {
 			return c[ledger.InferredUnchanged]+c[ledger.Unchanged] == c.Total()
 		}
 		w.elect()
-		w.await(3*time.Minute, "all that stayed are unchanged", unchanged)
+		w.await(35*second, "all that stayed are unchanged", unchanged)
 		w.run(time.Minute)
 		undo()
 		w.awaitStatus(40*second, id, event.Undone)

@@ -12,6 +12,7 @@ Until then the path is `budget`, and it ends as `undone` or `superseded`. One th
 
 **What failed.** Passing a differing check to the event's sites as a sample found no more paths, and let an old outage take the paths of a new one.
 With 15% of the budget for the checks, `reached` fell from 0.644 to 0.625 on 62 seeds, so they have at most 5%, or half where the watch has probes to spare.
+At first they gave way to the chores even there. The audit's check 4i then found 56 of 90 paths still waiting after a minute, so at such a vantage point they have a share of their own.
 
 **Test.** `TestAMovedPathWhoseLikesStayedIsNotCalledUnchanged`, `TestPathsThatStayedAreCurrentWhileTheyWaitAndThenUnchanged` and `TestAPathThatWaitsUnsuspectedIsCurrentUntilItIsDoubted`.
 
