@@ -22,6 +22,7 @@ var issues = map[string]show{
 	"undone-by-another":          goTest("internal/plan", "TestAThirdWayThroughASiteIsNoRepair"),
 	"relapse-lacks-paths":        goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),
 	"events-found-late":          score(flap, "reached_share", 1, 686),
+	"lost-hop-beyond-balancer":   goTest("internal/plan", "TestAHopThatIsLostBeyondABalancerIsAnEvent"),
 	"false-verified":             score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),
 	"false-events":               score("knownissues/stale.yaml", "false_events", 0, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),
 	"doubts-linger":              score(flap, "not_current_but_true", 0, 686),
