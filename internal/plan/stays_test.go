@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -29,13 +31,7 @@ func TestAProberThatReturnsAtTheRepairHasNoMovedPathCalledUnchanged(t *testing.T
 }
 
 func TestAnElectionTakesBackNoVerifiedStay(t *testing.T) {
-	t.Parallel()
-	s := setup{dests: 400}
-	for tested := uint64(0); tested < *seeds; s.plan.Seed++ {
-		if s.plan.Seed > 10**seeds {
-			t.Fatalf("only %d plays have verified a stay", tested)
-		}
-		w := newWorld(t, s)
+	play(t, setup{dests: 400}, func(w *world) {
 		w.run(warmUp)
 		spared := func(p path) bool { return p.dest%100 == 0 }
 		w.reroute(func(p path) bool { return !spared(p) }, "w1 w2", "d1 d2 d3")
@@ -45,17 +41,19 @@ func TestAnElectionTakesBackNoVerifiedStay(t *testing.T) {
 			w.request(p)
 		}
 		w.run(10 * second)
-		verified := w.count(id, spared)[ledger.Unchanged]
-		if verified == 0 {
-			continue // a path that was once inferred to have moved is never verified to have stayed
+		// Whether a probe comes before the inference is chance, so the verdict is logged here. The shard still wants the probe.
+		for p := range w.paths(spared) {
+			_, _, d := w.locate(p)
+			stay := shard.Move{VP: p.vp, To: ledger.Unchanged, Paths: roaring.BitmapOf(uint32(d))}
+			w.enter(p.vp, shard.Entry{Decisions: &shard.Decisions{Events: []shard.EventUpdate{{ID: id, Round: 1, Moves: []shard.Move{stay}}}}})
 		}
-		tested++
+		verified := w.count(id, spared)[ledger.Unchanged]
 		w.elect()
 		w.run(5 * second)
-		if n := w.count(id, spared)[ledger.Unchanged]; n < verified {
-			w.Fatalf("%d paths were unchanged, and %d are", verified, n)
+		if n := w.count(id, spared)[ledger.Unchanged]; verified != 12 || n != verified {
+			w.Fatalf("%d paths of 12 were unchanged, and %d are", verified, n)
 		}
-	}
+	})
 }
 
 func TestPathsThatAnEmptiedShardFindsOnADetourAreNotCalledUnchanged(t *testing.T) {

@@ -8,6 +8,6 @@
 
 **Fix.** Only a path's own probe takes that back.
 
-**Test.** `TestAnElectionTakesBackNoVerifiedStay`. On 12 seeds of 20 its story verifies no path, since all were once inferred to have moved. So it plays seeds until enough have one.
+**Test.** `TestAnElectionTakesBackNoVerifiedStay`. Left to itself its story verifies no path on 12 seeds of 20, since all were once inferred to have moved. So it probes all 12 spared paths and logs them as unchanged itself. Without the fix it fails on 20 seeds of 20.
 
 **Cost.** None known. [The figures](../claims-and-evidence.md) are in the journal of claims.

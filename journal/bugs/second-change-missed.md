@@ -8,6 +8,6 @@
 
 **Fix.** From cluster version 2 it questions them too. The chores then check or trace them, which finds the second change. A remap by itself is as cheap, and as blind, as before.
 
-**Test.** `TestAChangedRouteIsNotCurrentUntilItsCarriedHopsAreHeard`. It replaces the prober's test, which asked one remap to see both changes.
+**Test.** `TestAChangedRouteIsNotCurrentUntilItsCarriedHopsAreHeard`. `TestASecondChangeOfTheSameLengthIsFoundBeforeTheRouteIsCurrent` plays it with the planner and prober, and wants the route current within 10 s of the first change being stored, and true by then. They replace the prober's test, which asked one remap to see both changes.
 
 **Cost.** About one more trace for each change that no event reports.
