@@ -21,3 +21,22 @@ The fixes cost about 13% more CPU, and doubled the slowest reads. Neither was pr
 Undoing an event site by site is the likeliest cause of the later `undo_s`.
 
 The fixes did nothing for false events at this size. Whether 0.3.0 had as many `false_changed` is not known.
+
+## A core link, after the second batch of fixes
+
+`changewatch bench scenarios/core-link.yaml` ran in the same way, at `acafab4` and at `89aeef8`. The first pair shared its host with other work.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `reach_s` | 2.2, 3.7, 2.1 | 4.7, 3.2, 4.2 |
+| `undo_s` | 2.3, 2.2, 2.2 | 2.4, 2.2, 2.2 |
+| Cores of the busiest server | 3.8, 3.5, 3.6 | 4.2, 4.1, 4.0 |
+| Its peak memory, GiB | 8.1, 7.9, 8.0 | 8.1, 8.0, 7.8 |
+| p99 of reads, ms | 72, 23, 29 | 100, 57, 60 |
+| p99 of acknowledgements, ms | 98, 42, 47 | 96, 63, 66 |
+| `false_events` | 4, 2, 1 | 1, 3, 1 |
+| `false_changed` | not scored | 97, 142, 4 |
+| `wrong_places` | not scored | 0, 0, 1 |
+
+No run broke one of the five promises or repeated a probe, and none had a false stay or a wrong old route.
+The cost in cores is 12%, as it was after the first batch, and it is still not profiled.

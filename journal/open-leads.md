@@ -15,6 +15,14 @@ Faults that independent models saw while testing format 3, and that have neither
 - With rationing routers, 2.6% of discovered routes were wrong even with their choices, and UDP gave [one false reroute of 10 paths](rationed-silence.md).
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 
+**The cluster's simulation**, at commit 89aeef8. None has been traced, and seeds move with the code.
+- Seed 1795 of `product`: a link fails again while its first failure is still forming and a disk is replaced. The event closes as undone while the link is down.
+- Seed 2119 of `newcomers`: after five disks are replaced in turn, a shard is called lost.
+- Seed 3727 of `newcomers`: one path is still `budget` 90 s after the last fault.
+
+**The scorer**
+- Nothing checks the mark `repair_unseen`, and a round that has it is held to less. A planner that marked every undo would lose nothing by it.
+
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
@@ -22,7 +30,7 @@ Faults that independent models saw while testing format 3, and that have neither
 **Answers**, from reading the code
 
 **Tests**
-- `TestAnEarlierReleasesDirectoriesOpenWhole` once had 183 as an open round's `missing_at_most`, where 0.3.0 had said 146. A new leader may have rewritten that audit. It was not traced.
+- `TestAnEarlierReleasesDirectoriesOpenWhole` once had 183 as an open round's `missing_at_most`, where 0.3.0 had said 146. By reading, a new leader had added 37 candidates, which the test now allows for. It was not reproduced.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.
