@@ -10,6 +10,8 @@
 
 The same tester saw that FRR 8.4 sends nothing when a neighbour is deconfigured. That looks like a quiet neighbour, so the server cannot know of it, and the manual says so. A recorded stream had nothing either for a `network` that was added later, and only a Peer Down for a graceful restart.
 
+**A regression.** A second model found that after a real FRR's neighbour reset, one prefix that kept changing had every sync refused: any update put off the pause. Now only a prefix that the table has not named before does. The table's size would not do, since withdrawals during its arrival would hide its growth. Prefixes are marked by a hash, in 256 KB at most for each table. A table with no End-of-RIB that gains a prefix every 2 s still waits out the 10 minutes.
+
 **Test.** `TestATableIsWholeAtItsEndOrAPause`.
 
 **Cost.** No sync by BMP while any router sends its first tables, for 10 minutes at most after it connects.

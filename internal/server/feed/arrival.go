@@ -3,7 +3,10 @@ package feed
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 )
 
 // A router that connects first sends all that it has, which can take minutes. A sync must not take a part of that for the whole.
@@ -12,21 +15,46 @@ const (
 	tablePause = 2 * time.Second
 	// longestArrival keeps a busy router that sends no End-of-RIB from holding up syncs for good.
 	longestArrival = 10 * time.Minute
+	// prefixMarks holds an arrival to 256 KB. At the end of a full table, most new prefixes still get a new mark.
+	prefixMarks = 1 << 21
 )
 
 // arrival is how far the first sending of a table has come.
 type arrival struct {
 	until time.Time
-	ended bool
+	// named has a mark for each prefix so far. It is nil once the table has ended.
+	named *roaring.Bitmap
+}
+
+// grows marks some prefixes, and reports whether any is new. One that merely changes is no sign of more to come.
+func (a arrival) grows(readings []reading) (grew bool) {
+	var raw []byte
+	for _, r := range readings {
+		for _, p := range r.paths {
+			raw = p.prefix.AppendTo(raw[:0])
+			grew = a.named.CheckedAdd(crc32.ChecksumIEEE(raw)%prefixMarks) || grew
+		}
+	}
+	return grew
 }
 
 // arrives notes some routes of a table, or its End-of-RIB (RFC 7854, 3.3).
-func (s *session) arrives(now time.Time, p *peering, table rib, end bool) {
+func (s *session) arrives(now time.Time, p *peering, table rib, readings []reading, end bool) {
 	was, begun := p.arrivals[table]
-	if was.ended || begun && now.After(was.until) || now.Sub(s.began) > longestArrival {
+	if !begun {
+		was = arrival{now, roaring.New()}
+	}
+	switch {
+	case was.named == nil || now.After(was.until) || now.Sub(s.began) > longestArrival:
+		p.arrivals[table] = arrival{}
+		return
+	case end:
+		p.arrivals[table] = arrival{}
+	case was.grows(readings):
+		p.arrivals[table] = arrival{now.Add(tablePause), was.named}
+	default:
 		return
 	}
-	p.arrivals[table] = arrival{now.Add(tablePause), end}
 	a := s.announced
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,16 +10,21 @@ import (
 
 func TestATableIsWholeAtItsEndOrAPause(t *testing.T) {
 	messages := map[rune]string{
-		'r': monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.18.1.0/24"))),
+		'w': monitor(peer, bgp.NewBGPUpdateMessage(nlri("198.18.1.0/24"), nil, nil)),
+		'a': monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.18.1.0/24"))),
 		'4': monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv4_UC)),
 		'6': monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv6_UC)),
 	}
-	// Each letter is a second.
-	for story, whole := range map[string]bool{"rrrrrr": false, "rr6rrrr": false, "rr4rrrr": true, "rr...": true, "rr...rr": true} {
+	// Each letter is a second. An r is a new prefix, while a and w announce and withdraw the same one.
+	for story, whole := range map[string]bool{
+		"rrrrrr": false, "rr6rrrr": false, "rr4rrrr": true, "rr...": true, "rr...rr": true,
+		"rrawawa": true, "rraaaa": true, "awawarr": true, "arwrarwr": false,
+	} {
 		f := unplugged()
 		s := f.newSession(ip("192.0.2.1"))
 		now := s.began
-		for _, letter := range story {
+		for i, letter := range story {
+			messages['r'] = monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri(fmt.Sprintf("198.19.%d.0/24", i))))
 			if m, sent := messages[letter]; sent {
 				s.hear(now, []byte(m))
 			}

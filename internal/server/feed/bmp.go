@@ -132,15 +132,15 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 	if !whole {
 		s.announced.update(source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Unread, false)
 	} else if !slices.ContainsFunc(all, func(r routes) bool { return !r.data.Empty() }) { // End-of-RIB (RFC 4724, 2)
-		s.arrives(now, peering, ribOf(header, all[len(all)-1].family), true)
+		s.arrives(now, peering, ribOf(header, all[len(all)-1].family), nil, true)
 	}
 	for _, r := range all {
 		if r.data.Empty() {
 			continue
 		}
 		table := ribOf(header, r.family)
-		s.arrives(now, peering, table, false)
 		readings := peering.read(table, r)
+		s.arrives(now, peering, table, readings, false)
 		s.announced.update(source{s, who.peer, table}, readings, peering.origin(header, r), r.withdrawn)
 		whole = whole && len(readings) > 0
 		for _, reading := range readings {
