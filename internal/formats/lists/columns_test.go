@@ -20,6 +20,13 @@ func TestOriginsTakeOnlyThePrefixsOwnLengthAndItsFirstOrigin(t *testing.T) {
 		"network,asn,path_length\n198.18.0.0,64501,3":                      "line 2: cannot tell",
 		"network,peers,asn\n198.18.0.0,3,64501":                            "line 2: cannot tell",
 		"prefix,name,asn\n198.18.0.0/16,Studio, 54,64501":                  "line 2: the row has more cells",
+		"prefix,name,asn,note\n198.18.0.0/16,Studio, 54,64501,":            "line 2: the row has more cells",
+		"prefix,name,asn,a,b\n198.18.0.0/16,Studio, 54, Inc,64501,,":       "line 2: the row has more cells",
+		"prefix,name,asn,note\n198.18.0.0/16,Bank, NA,64501,":              "line 2: the row has more cells",
+		"prefix,name,asn,note\n198.18.0.0/16,\"Studio, 54\",64501,":        right,
+		"prefix,name,asn,note\n198.18.0.0/16,Studio,64501,new,":            right,
+		"prefix,name,asn,peers\n198.18.0.0/16,Studio,64501,3":              right,
+		"prefix,asn,max_length\n198.18.0.0/16,64501,24,":                   right,
 	} {
 		table, err := parseOrigins([]byte(text))
 		if got := fmt.Sprint(maps.Collect(table.All()), err); !strings.Contains(got, want) {
