@@ -18,7 +18,10 @@ Faults that independent models saw while testing format 3, and that have neither
 **The cluster's simulation**, at commit 89aeef8. None has been traced, and seeds move with the code.
 - Seed 1795 of `product`: a link fails again while its first failure is still forming and a disk is replaced. The event closes as undone while the link is down.
 - Seed 2119 of `newcomers`: after five disks are replaced in turn, a shard is called lost.
-- Seed 3727 of `newcomers`: one path is still `budget` 90 s after the last fault.
+- Seeds 3727 and 7643 of `newcomers`: one path is still `budget` 90 s after the last fault.
+
+**Lists**, from reading the code
+- An unquoted separator in a name shifts a row of origins, weights or traffic unnoticed if the row also leaves out its last cell.
 
 **The scorer**
 - Nothing checks the mark `repair_unseen`, and a round that has it is held to less. A planner that marked every undo would lose nothing by it.
