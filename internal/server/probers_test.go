@@ -45,17 +45,26 @@ func TestAProberThatIsCutOffFromItsLeaderAloneIsServed(t *testing.T) {
 
 func TestAProberOutlivesTheServersThatItWasGiven(t *testing.T) {
 	t.Parallel()
+	outlivesItsLeader(t)
+}
+
+func TestARemovedServerThatStillAnswersStrandsNoProber(t *testing.T) {
+	t.Parallel()
+	mux := http.NewServeMux()
+	link.Sync.Handle(mux, 1<<10, func(context.Context, *probe.SyncRequest) (*probe.SyncReply, error) { return nil, link.NotLeader("") })
+	removed := httptest.NewServer(mux)
+	defer removed.Close()
+	outlivesItsLeader(t, removed.Listener.Addr().String())
+}
+
+func outlivesItsLeader(t *testing.T, others ...string) {
 	c := servertest.Start(t, 3, server.Config{Shards: 1})
 	var leader string
 	servertest.Await(t, "a leader", func() bool {
 		leader = must(c.Client.GetStatus(t.Context(), &api.GetStatusRequest{})).GetShards()[0].GetLeader()
 		return leader != ""
 	})
-	mux := http.NewServeMux()
-	link.Sync.Handle(mux, 1<<10, func(context.Context, *probe.SyncRequest) (*probe.SyncReply, error) { return nil, link.NotLeader("") })
-	removed := httptest.NewServer(mux)
-	defer removed.Close()
-	line := link.NewProber([]string{leader, removed.Listener.Addr().String()}, link.New(nil, nil))
+	line := link.NewProber(append([]string{leader}, others...), link.New(nil, nil))
 	awaitLease(t, line, "")
 	c.Stop(slices.Index(c.Addresses, leader))
 	awaitLease(t, line, "")

@@ -322,6 +322,7 @@ func dropWithheldAudits(responses ...map[string]any) {
 
 // discountNewCandidates takes out of an open event's audit the candidates that a new leader has added. Each must count as unsampled, and as perhaps missing.
 func discountNewCandidates(got, want map[string]any) {
+	const mostAdded = 37 // as seen in the data of format 3
 	auditOf := func(e map[string]any) map[string]any {
 		audit, _ := e["tally"].(map[string]any)["audit"].(map[string]any)
 		return audit
@@ -332,7 +333,7 @@ func discountNewCandidates(got, want map[string]any) {
 			if e["id"] != earlier["id"] || is == nil || was == nil {
 				continue
 			}
-			added := max(is["candidates"].(float64)-was["candidates"].(float64), 0)
+			added := min(max(is["candidates"].(float64)-was["candidates"].(float64), 0), mostAdded)
 			for _, field := range []string{"candidates", "unsampled", "missing_at_most"} {
 				is[field] = is[field].(float64) - added
 			}
