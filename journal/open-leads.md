@@ -20,17 +20,12 @@ Faults that independent models saw while testing format 3, and that have neither
 - Seed 2119 of `newcomers`: after five disks are replaced in turn, a shard is called lost.
 - Seeds 3727 and 7643 of `newcomers`: one path is still `budget` 90 s after the last fault.
 
-**Lists**, from reading the code
-- An unquoted separator in a name shifts a row of origins, weights or traffic unnoticed if the row also leaves out its last cell.
-
 **The scorer**
 - Nothing checks the mark `repair_unseen`, and a round that has it is held to less. A planner that marked every undo would lose nothing by it.
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
-
-**Answers**, from reading the code
 
 **Tests**
 - `TestAnEarlierReleasesDirectoriesOpenWhole` once had 183 as an open round's `missing_at_most`, where 0.3.0 had said 146. By reading, a new leader had added 37 candidates, which the test now allows for. It was not reproduced.

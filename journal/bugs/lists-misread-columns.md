@@ -8,7 +8,7 @@
 
 **Fix.** Origins and the check for unread lengths share `describesAddress`. Two such columns that differ are refused, and so is a table with only a doubtful one. A comment is refused if the table has room for its cells. More headings name a network; one that is still unknown is passed over.
 
-A second model found that `Studio, 54` still made AS54 when the last column was empty, since an empty surplus cell passes for a closing separator. Such a row is now refused if the cell where the AS number would have slipped to holds one, even where the row only has a closing separator and a number there. Weights and traffic have no such check.
+A second model found that `Studio, 54` still made AS54 when the last column was empty, since an empty surplus cell passes for a closing separator. Such a row is now refused if the cell where the AS number would have slipped to holds one, even where the row only has a closing separator and a number there. Weights and traffic share that check. A row that also leaves out its last cell has as many cells as its header, and so is a valid row with another meaning: nothing can tell.
 
 **Test.** Those in `lists/columns_test.go`.
 

@@ -61,6 +61,16 @@ func TestTrafficPassesOverNoColumnOfLengths(t *testing.T) {
 	}
 }
 
+func TestANameThatFellApartGivesNoWeight(t *testing.T) {
+	for row, refused := range map[string]bool{"Studio, 54,100,": true, `"Studio, 54",100,`: false, "Studio,100,new,": false, "Studio,100,,": false} {
+		text := []byte("prefix,name,weight,note\n198.18.9.0/24," + row)
+		_, errList := parseDestinations(text)
+		if _, errTraffic := parseTraffic(text); (errList != nil) != refused || (errTraffic != nil) != refused {
+			t.Errorf("%s: as destinations %v, as traffic %v", row, errList, errTraffic)
+		}
+	}
+}
+
 func TestANetworksNameIsReadUnderItsUsualHeadings(t *testing.T) {
 	for _, name := range []string{"company", "Organisation", "Customer Name", "org_name", "ASName", "descr"} {
 		got, err := parseNetworks([]byte("asn,relation,router_name," + name + "\n64505,customer,br1,Acme"))

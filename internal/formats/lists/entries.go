@@ -84,7 +84,7 @@ func (r row) labels() (labels map[string]string, err error) {
 	for i := range max(len(r.cells), len(r.header)) {
 		name, value := r.name(i), r.cell(i)
 		if name == catalog.WeightLabel {
-			if value, err = parseWeight(value, r.separator); err != nil {
+			if value, err = r.weight(i); err != nil {
 				return nil, err
 			}
 		}
@@ -97,6 +97,14 @@ func (r row) labels() (labels map[string]string, err error) {
 		labels[cmp.Or(name, "column_"+strconv.Itoa(i+1))] = value
 	}
 	return labels, wire.CheckLabels(labels)
+}
+
+func (r row) weight(column int) (string, error) {
+	weight, err := parseWeight(r.cell(column), r.separator)
+	return weight, cmp.Or(err, r.pushedAlong(column, r.key, func(cell string) error {
+		_, err := parseWeight(cell, r.separator)
+		return err
+	}))
 }
 
 // thousands matches a mark that may group digits as well as start decimals.

@@ -124,7 +124,10 @@ func (r row) originColumn(length int) (int, error) {
 		if found < 0 || found == length {
 			return 0, errors.New(`cannot tell which columns hold the prefix and its AS number: head them "prefix" and "asn"`)
 		}
-		return found, r.originSlipped(found, length)
+		return found, r.pushedAlong(found, max(r.key, length), func(cell string) error {
+			_, err := parseASN(cell)
+			return err
+		})
 	}
 	for i, cell := range r.cells {
 		if i == r.key || i == length {
@@ -142,22 +145,6 @@ func (r row) originColumn(length int) (int, error) {
 		found = max(r.key, length) + 1
 	}
 	return found, nil
-}
-
-// originSlipped refuses a row that is wider than its header, if a cell that fell apart may have pushed the AS number along.
-// Width alone does not tell, since many files end each row with a separator.
-func (r row) originSlipped(column, length int) error {
-	if column <= max(r.key, length)+1 { // the prefix would have slipped too
-		return nil
-	}
-	for i := range len(r.cells) - len(r.header) {
-		other := r.cell(column + 1 + i)
-		if _, err := parseASN(other); err == nil {
-			return fmt.Errorf("the row has more cells than the header's %d, so both %.80q and %.80q may be the AS number: "+
-				"put quotes around a cell that holds %q, or take it off the row's end", len(r.header), r.cell(column), other, r.separator)
-		}
-	}
-	return nil
 }
 
 var groupedDigits = regexp.MustCompile(`^\d{1,3}(,\d{3})+$`)

@@ -54,6 +54,21 @@ func (r row) aligned() error {
 	return nil
 }
 
+// pushedAlong refuses a row that is wider than its header, if a cell that fell apart may have pushed a column's number along.
+// Width alone does not tell, since many files end each row with a separator. The cells up to sound are known to be in place.
+func (r row) pushedAlong(column, sound int, parse func(cell string) error) error {
+	if r.header == nil || column <= sound+1 {
+		return nil
+	}
+	for i := range len(r.cells) - len(r.header) {
+		if other := r.cell(column + 1 + i); filled(other) && parse(other) == nil {
+			return fmt.Errorf("the row has more cells than the header's %d, so both %.80q and %.80q may be its %q: "+
+				"put quotes around a cell that holds %q, or take it off the row's end", len(r.header), r.cell(column), other, r.name(column), r.separator)
+		}
+	}
+	return nil
+}
+
 // eachRow visits the rows of a table of addresses.
 func eachRow(data []byte, visit func(row) error) error {
 	s, err := readSheet(data, addressKey)

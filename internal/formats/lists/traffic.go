@@ -28,7 +28,7 @@ func parseTraffic(data []byte) (all []*api.Traffic, err error) {
 		if err := r.lengthUnread(column); err != nil {
 			return err
 		}
-		text, err := parseWeight(r.cell(column), r.separator)
+		text, err := r.weight(column)
 		amount, _ := catalog.ParseWeight(text)
 		all = append(all, &api.Traffic{Prefix: asn.Canonical(prefix).String(), Amount: amount})
 		return cmp.Or(err, r.secondAddress(isPrefix), r.aligned())
