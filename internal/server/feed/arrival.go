@@ -21,7 +21,6 @@ const (
 
 // arrival is how far the first sending of a table has come.
 type arrival struct {
-	until time.Time
 	// named has a mark for each prefix so far. It is nil once the table has ended.
 	named *roaring.Bitmap
 }
@@ -42,16 +41,16 @@ func (a arrival) grows(readings []reading) (grew bool) {
 func (s *session) arrives(now time.Time, p *peering, table rib, readings []reading, end bool) {
 	was, begun := p.arrivals[table]
 	if !begun {
-		was = arrival{now, roaring.New()}
+		was = arrival{roaring.New()}
 	}
 	switch {
-	case was.named == nil || now.After(was.until) || now.Sub(s.began) > longestArrival:
+	case was.named == nil || now.Sub(s.began) > longestArrival:
 		p.arrivals[table] = arrival{}
 		return
 	case end:
 		p.arrivals[table] = arrival{}
-	case was.grows(readings):
-		p.arrivals[table] = arrival{now.Add(tablePause), was.named}
+	case was.grows(readings): // even after a pause, which may have been the network's or this server's
+		p.arrivals[table] = was
 	default:
 		return
 	}
@@ -69,7 +68,7 @@ func (a *announced) arrived(now time.Time) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for s, until := range a.arriving {
-		if now.Before(until) {
+		if now.Before(until) || s.behind.Load() && now.Sub(s.began) <= longestArrival {
 			return fmt.Errorf("router %v is still sending its table by BMP: sync later", s.router)
 		}
 	}

@@ -2,7 +2,9 @@ package feed
 
 import (
 	"fmt"
+	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
@@ -17,8 +19,8 @@ func TestATableIsWholeAtItsEndOrAPause(t *testing.T) {
 	}
 	// Each letter is a second. An r is a new prefix, while a and w announce and withdraw the same one.
 	for story, whole := range map[string]bool{
-		"rrrrrr": false, "rr6rrrr": false, "rr4rrrr": true, "rr...": true, "rr...rr": true,
-		"rrawawa": true, "rraaaa": true, "awawarr": true, "arwrarwr": false,
+		"rrrrrr": false, "rr6rrrr": false, "rr4rrrr": true, "rr...": true, "rr...rr": false, "rr...rr..": true,
+		"rrawawa": true, "rraaaa": true, "awawarr": false, "arwrarwr": false,
 	} {
 		f := unplugged()
 		s := f.newSession(ip("192.0.2.1"))
@@ -37,4 +39,22 @@ func TestATableIsWholeAtItsEndOrAPause(t *testing.T) {
 			t.Errorf("%s: a router that has gone is awaited", story)
 		}
 	}
+}
+
+func TestATableThatStallsInsideAMessageIsNotWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := unplugged()
+		r, w := io.Pipe()
+		defer w.Close()
+		go func() { _ = f.readBMP(ip("192.0.2.1"), r) }()
+		first := monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.19.1.0/24")))
+		second := monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.19.2.0/24")))
+		for i, part := range []string{first + second[:20], second[20:]} {
+			_, _ = io.WriteString(w, part)
+			time.Sleep(time.Minute)
+			if err := f.announced.arrived(time.Now()); (err == nil) != (i == 1) {
+				t.Errorf("a minute after part %d: %v", i, err)
+			}
+		}
+	})
 }

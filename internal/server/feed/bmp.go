@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
@@ -35,6 +36,8 @@ type session struct {
 	ownEnds   map[peerKey]netip.Addr
 	began     time.Time
 	announced *announced
+	// behind says that more has been received than heard, such as the first half of a message.
+	behind atomic.Bool
 }
 
 // peerKey tells a router's peers apart (RFC 7854, 4.2). A Loc-RIB has no address, and goes by its BGP id (RFC 9069, 6.1.1).
@@ -75,7 +78,11 @@ func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
 	defer f.announced.drop(s)
 	messages := bufio.NewScanner(r)
 	messages.Buffer(nil, mostBMP)
-	messages.Split(splitBMP)
+	messages.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		n, message, err := splitBMP(data, atEOF)
+		s.behind.Store(len(data) > n)
+		return n, message, err
+	})
 	for messages.Scan() {
 		f.metrics.message("bmp", s.hear(time.Now(), messages.Bytes()))
 	}
