@@ -21,7 +21,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Seeds 3727 and 7643 of `newcomers`: one path is still `budget` 90 s after the last fault.
 
 **The scorer**
-- Nothing checks the mark `repair_unseen`, and a round that has it is held to less. A planner that marked every undo would lose nothing by it.
 
 **Recovery**
 - After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.

@@ -2,10 +2,13 @@ package score
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
 func is(score *float64, want float64) bool { return score != nil && math.Abs(*score-want) < 1e-9 }
@@ -123,7 +127,10 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		}},
 		{"closes the event too soon", cheats{closeAt: 20 * time.Second, doubtAll: true}, true, func(r *Result, _ EventScore) bool { return r.FalseUndone == 1 }},
 		{"closes it too soon, and claims no repair", cheats{closeAt: 20 * time.Second, unseen: true, doubtAll: true}, true, func(r *Result, _ EventScore) bool {
-			return r.FalseUndone == 1
+			return r.FalseUndone == 1 && r.FalseUnseen == 1
+		}},
+		{"says that it could not see a plain repair", cheats{unseen: true}, true, func(r *Result, _ EventScore) bool {
+			return r.FalseUnseen == 1 && r.FalseUndone == 0
 		}},
 		{"settles the event too soon", cheats{closeAt: 20 * time.Second, settle: true, doubtAll: true}, true, func(r *Result, _ EventScore) bool {
 			return r.FalseSettled == 1 && r.FalseUndone == 0
@@ -182,6 +189,59 @@ func TestARoundThatOutlastsItsRepairFails(t *testing.T) {
 			t.Errorf("the run ended with %v and these scores:\n%s", r.Err(), show(r))
 		}
 	}
+}
+
+func TestARepairMayBeCalledUnseenOnlyIfThePathsHadLeftItsPlace(t *testing.T) {
+	const text = `
+seed: 2
+duration: 70s
+network: {routers: 600, vantage_points: 10, destinations: 1000, noise: none}
+start: {stale: 0}
+events:
+  - {id: host, at: 5s, kind: link_down, size: 1500, undo_after: 50s}
+  - {id: guest, at: 15s, kind: link_down, size: 1500, near: host, undo_after: %v}
+`
+	for name, c := range map[string]struct {
+		lasts time.Duration
+		want  int
+	}{"it lasts": {50 * time.Second, 0}, "it is mended a moment before": {38 * time.Second, 0}, "it is mended well before": {15 * time.Second, 1}} {
+		net, err := build(fmt.Sprintf(text, c.lasts))
+		if err != nil {
+			t.Fatal(err)
+		}
+		host, guest := net.Occurrences[0], net.Occurrences[1]
+		p := newPlayer(net, cheats{})
+		if r, _ := p.play(t, guestOf{p, guest, host.Undo + delay}, true); r.FalseUnseen != c.want || r.FalseUndone != 0 || r.Events[1].Detect == nil {
+			t.Errorf("%s:\n%s", name, show(r))
+		}
+	}
+}
+
+// guestOf reports the paths that the player's event had brought to another fault, until they have gone home.
+type guestOf struct {
+	*player
+	guest  *network.Occurrence
+	closes time.Duration
+}
+
+func (g guestOf) News(context.Context) (events []Event, accounts []Account, _ error) {
+	if g.now < g.guest.At+delay {
+		return nil, nil, nil
+	}
+	for vp, paths := range g.guest.Affected {
+		brought := roaring.New()
+		for dest := range roaring.Values(paths) {
+			if !slices.ContainsFunc(g.guest.Fault.Ports, g.net.Before(g.o, vp, int(dest)).Crosses) && g.o.Affected.Has(vp, int(dest)) {
+				brought.Add(dest)
+			}
+		}
+		accounts = append(accounts, Account{1, 1, vp, States{ledger.InferredChanged: brought}})
+	}
+	e := Event{ID: 1, Round: 1, Status: event.Open, Began: start.Add(g.guest.At)}
+	if g.now >= g.closes {
+		e.Status, e.RepairUnseen = event.Undone, true
+	}
+	return []Event{e}, accounts, nil
 }
 
 // The player asks each path once, just beyond the hole.

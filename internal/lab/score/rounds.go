@@ -37,6 +37,12 @@ func (s *Scorer) judgeRounds(ctx context.Context, result *Result) error {
 				return fmt.Sprintf("#%d, of %d paths, was open until %v, and %s was repaired at %v", r.id, r.credit.paths, end, o.Event.ID, o.Undo)
 			})
 		}
+		if end, over := r.end(); over && end.RepairUnseen && s.couldShowRepair(r) {
+			result.FalseUnseen++
+			s.breach(falseUnseen, func() string {
+				return fmt.Sprintf("#%d closed at %v as repair_unseen, though its paths could show the repair of %s", r.id, s.endOf(r), r.credit.to.Event.ID)
+			})
+		}
 		if r.open() {
 			read = append(read, &frozen{round: r})
 			if err := s.reread(ctx, read[len(read)-1]); err != nil {

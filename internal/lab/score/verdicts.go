@@ -3,6 +3,7 @@ package score
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -70,7 +71,7 @@ func (s *Scorer) falseUnchanged(vp int) int {
 }
 
 // closedEarly counts the events that were closed in some way while their true event held over a tenth of their paths away.
-// One that has lasted its time may settle. One that claims no repair is wrong only about the paths that the fault still moves.
+// One that has lasted its time may settle. One that rightly claims no repair is wrong only about the paths that the fault still moves.
 func (s *Scorer) closedEarly(as event.Status, score WrongAnswer) int {
 	var wrong []event.ID
 	for _, r := range s.shown {
@@ -81,7 +82,7 @@ func (s *Scorer) closedEarly(as event.Status, score WrongAnswer) int {
 		}
 		sample, away := s.drawKept(r, o, undoneSample), 0
 		moved := o.truth.at(s.polls[end.at]).ever
-		if end.RepairUnseen {
+		if end.RepairUnseen && !s.couldShowRepair(r) {
 			moved = o.truth.at(s.polls[end.at]).held
 		}
 		for _, p := range sample {
@@ -97,4 +98,22 @@ func (s *Scorer) closedEarly(as event.Status, score WrongAnswer) int {
 		}
 	}
 	return len(wrong)
+}
+
+// seeingTime is how long paths must stay back for a repair to be seen.
+const seeingTime = 20 * time.Second
+
+// couldShowRepair reports whether over a tenth of a closed round's paths tell if its fault is mended. Such a path was
+// held away by the fault until the repair or the closing, and no other event took it elsewhere just afterwards.
+func (s *Scorer) couldShowRepair(r *round) bool {
+	o, end := r.credit.to, s.endOf(r)
+	last, sample, telling := min(end, o.Undo-1), s.drawKept(r, o, undoneSample), 0
+	for _, p := range sample {
+		mended, _ := s.net.WithoutAndWith(o.Occurrence, last, p.VP, int(p.Dest))
+		later, _ := s.net.WithoutAndWith(o.Occurrence, min(end, last+seeingTime), p.VP, int(p.Dest))
+		if o.truth.at(last).held.Has(p.VP, int(p.Dest)) && mended.Equal(later.Route) {
+			telling++
+		}
+	}
+	return 10*telling > len(sample)
 }
