@@ -15,11 +15,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - With rationing routers, 2.6% of discovered routes were wrong even with their choices, and UDP gave [one false reroute of 10 paths](rationed-silence.md).
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 
-**The cluster's simulation**, at commit 89aeef8. None has been traced, and seeds move with the code.
-- Seed 1795 of `product`: a link fails again while its first failure is still forming and a disk is replaced. The event closes as undone while the link is down.
-- Seed 2119 of `newcomers`: after five disks are replaced in turn, a shard is called lost.
-- Seeds 3727 and 7643 of `newcomers`: one path is still `budget` 90 s after the last fault.
-
 **The scorer**
 
 **Recovery**
@@ -35,7 +30,6 @@ Faults that independent models saw while testing format 3, and that have neither
   Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
 - Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
   `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
-- The simulation's check for false losses exempts removed voters. That hides a shard being called lost too early in 3 of 100 seeds; it then recovers unaided.
 
 **From the eleventh independent check**
 - While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load. The cause was not traced.

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
@@ -75,10 +74,29 @@ func (s *sim) acceptLosses() {
 // unless a server that the shard still needs was removed and has fallen silent.
 func (l *life) checkLosses() {
 	for id, log := range l.sim.logs {
-		if lost := l.node.Lost(roster.Group(id)); lost != "" && !log.ruined && !strings.Contains(lost, "removed and silent") {
+		if lost := l.node.Lost(roster.Group(id)); lost != "" && !log.ruined && !l.missesLeaver(roster.Group(id)) {
 			l.sim.breach(Saved, "%s says: %s", l.name, lost)
 		}
 	}
+}
+
+// missesLeaver reports whether a shard has a removed voter that neither this server nor any voter that stays has heard from.
+// The last seconds do not count, since word of them may still be on its way.
+func (l *life) missesLeaver(id roster.Group) bool {
+	const silence, wordTakes = 9 * time.Second, 3 * time.Second
+	var leavers []*server
+	listeners := []*life{l}
+	for _, name := range l.node.Status().Groups[id].Voters {
+		if voter := l.sim.serverOf(roster.IDOf(name)); voter.removed {
+			leavers = append(leavers, voter)
+		} else if voter.life != nil {
+			listeners = append(listeners, voter.life)
+		}
+	}
+	counts := func(at time.Duration) bool { return l.sim.now-at < silence && l.sim.now-at > wordTakes }
+	return slices.ContainsFunc(leavers, func(leaver *server) bool {
+		return leaver != l.server && !slices.ContainsFunc(listeners, func(o *life) bool { return slices.ContainsFunc(o.reports[leaver], counts) })
+	})
 }
 
 // excuse forgets what a shard lacks when it is first led or read after an accepted loss.

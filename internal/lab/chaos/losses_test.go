@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/lease"
+	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
@@ -162,4 +164,58 @@ func TestAServerThatIsBroughtBackIsToldHowToMendItsShard(t *testing.T) {
 	s.wantLost("Nobody can vouch for the disk of s1.")
 	s.servers[1].life.node.Trust()
 	s.await("the shard is led", func() bool { return len(s.leaders(1)) > 0 })
+}
+
+func TestAReportFromBeforeADiskWasReplacedProvesNoLoss(t *testing.T) {
+	s := busy(t, 3, 0)
+	leader := s.leaders(1)[0].server
+	others := slices.DeleteFunc(s.members(), func(o *server) bool { return o == leader })
+	keeper, laggard := others[0], others[1]
+
+	// The laggard gets nothing more of the shard. The keeper is emptied, and the laggard's last word of it is from before it is refilled.
+	deaf := false
+	s.net.censor = func(from, to *server, p *core.Packet) bool {
+		if to == laggard || to == keeper && keeper.life.born > 0 && !deaf {
+			p.Messages = slices.DeleteFunc(slices.Clone(p.Messages), func(m core.Message) bool { return m.Group == 1 })
+		}
+		if from != keeper || to != laggard || p.Report == nil {
+			return true
+		}
+		passes := !deaf
+		deaf = deaf || len(p.Report.Groups) > 1 && p.Report.Groups[1].Last == store.Origin && p.Report.Groups[1].Required != store.Origin
+		return passes
+	}
+	s.runFor(4 * time.Second)
+	keeper.crash()
+	s.wipe([]*server{keeper})
+	s.await("the keeper is refilled", func() bool { return deaf && keeper.whole() })
+	leader.crash()
+	s.wipe([]*server{leader})
+	s.runFor(3 * time.Second)
+	s.end()
+}
+
+func TestALeaverThatOneServerCannotHearIsNotGone(t *testing.T) {
+	for _, leads := range []bool{true, false} {
+		s := busy(t, 6, 3)
+		voters := slices.Clone(s.servers[:3])
+		at := slices.Index(voters, s.leaders(1)[0].server)
+		leaver, deaf := voters[(at+1)%3], voters[(at+2)%3]
+
+		// The leaver keeps its vote, since no newcomer gets the shard. The deaf one cannot recover without it.
+		s.net.censor = func(from, to *server, p *core.Packet) bool {
+			if !leads || !slices.Contains(voters, to) {
+				p.Messages = slices.DeleteFunc(slices.Clone(p.Messages), func(m core.Message) bool { return m.Group == 1 })
+			}
+			return from != leaver || to != deaf
+		}
+		deaf.crash()
+		deaf.start()
+		leaver.removed = true
+		s.enrolSoon()
+		s.runFor(20 * time.Second)
+		s.net.censor = nil
+		s.settle()
+		s.end()
+	}
 }

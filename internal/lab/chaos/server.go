@@ -58,6 +58,8 @@ type life struct {
 	clock    *lease.Clock
 	// catalogRead is when its copy of the catalog was last up to date.
 	catalogRead horizon.Latest
+	// reports holds when each server's came.
+	reports map[*server][]time.Duration
 
 	// slowUntil is when the last write that a fault has slowed will end.
 	slowUntil       time.Duration
@@ -102,7 +104,7 @@ func (s *server) start() {
 			peers[other.name] = other.name
 		}
 	}
-	l := &life{server: s, born: sim.now, reach: reach.New(roster.IDOf(s.name))}
+	l := &life{server: s, born: sim.now, reach: reach.New(roster.IDOf(s.name)), reports: map[*server][]time.Duration{}}
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.firstShards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
@@ -177,6 +179,7 @@ func (l *life) flush() {
 	}
 	l.checkVersion()
 	work := l.node.Flush()
+	reached := l.clock.Now(l.mono())
 	for _, p := range work.Packets {
 		to := l.sim.serverOf(p.To)
 		if censor := l.sim.net.censor; censor != nil && !censor(l.server, to, p) {
@@ -184,6 +187,9 @@ func (l *life) flush() {
 		}
 		post(&l.sim.net, &l.host, &to.host, p, func(p *core.Packet) {
 			to.life.node.Receive(p)
+			if p.Report != nil {
+				to.life.heardReport(l.server, p, reached)
+			}
 			to.life.flushSoon()
 		})
 	}
@@ -197,6 +203,13 @@ func (l *life) flush() {
 	}
 	for _, r := range work.Reads {
 		l.replicas[r.Group].release(r.Ticket)
+	}
+}
+
+// heardReport takes what a real link carries beside a member's report: its reading of the cluster's clock.
+func (l *life) heardReport(from *server, p *core.Packet, reached route.Time) {
+	if l.reports[from] = append(l.reports[from], l.sim.now); slices.Contains(l.node.Roster().Staying(), p.From) && l.node.Joined(p.Cluster) {
+		l.clock.Witness(l.mono(), reached)
 	}
 }
 

@@ -123,22 +123,30 @@ func (p *product) noteEvents(cat *catalog.State) {
 		}
 		r.closedAt = p.now
 		// A shard that was cut off may bring old word that the paths were back, so the link must have been down for longer.
-		if p.count("rounds closed"); e.Status == event.Undone && e.Opened != 0 && p.ofFailure(r) && p.now-p.truth.flipped > staleAfter {
-			p.breach(FalseUndone, "event %d was closed as undone, and the link has been down since %v", e.ID, p.truth.flipped)
+		if p.count("rounds closed"); e.Status == event.Undone && e.Opened != 0 && p.lasts(r) && p.now-p.truth.flipped > staleAfter {
+			p.breach(FalseUndone, "event %d was closed as undone, and the link has been as it says since %v", e.ID, p.truth.flipped)
 		}
 	}
 	p.truth.version = cat.Events().Version()
 }
 
 // ofFailure reports whether the link is down, and a round has been reporting the paths that this moved.
-func (p *product) ofFailure(r *roundRecord) bool {
+func (p *product) ofFailure(r *roundRecord) bool { return p.world.linkDown && p.ofLastFlip(r) }
+
+// lasts reports whether the link is still as a round says. If the round is about its return, the next failure truly undoes that.
+func (p *product) lasts(r *roundRecord) bool {
+	return p.world.linkDown != isReturn(r.event) && p.ofLastFlip(r)
+}
+
+// ofLastFlip reports whether most of a round's paths lie behind the link, and were reported since it last failed or came back.
+func (p *product) ofLastFlip(r *roundRecord) bool {
 	moved := 0
 	for to, at := range r.reported {
 		if numberOf(to.dest) < crossing && at > p.truth.flipped {
 			moved++
 		}
 	}
-	return p.world.linkDown && 2*moved > len(r.reported)
+	return 2*moved > len(r.reported)
 }
 
 // judgeCurrent looks for a reason that the product had, when a read began, to doubt an untrue route that it served as current.

@@ -65,7 +65,7 @@ type ruin struct {
 // ruin returns nil while the shard has a leader, or some voter that is down may yet bring what it lacks.
 func (g *group) ruin() *ruin {
 	n, known := g.node, g.record.Known
-	if g.id == roster.Catalog || !n.groups[roster.Catalog].recovered || n.Leader(g.id) != 0 {
+	if g.id == roster.Catalog || !n.groups[roster.Catalog].recovered || n.Leader(g.id) != 0 || g.ledElsewhere() {
 		return nil
 	}
 	var r ruin
@@ -74,6 +74,8 @@ func (g *group) ruin() *ruin {
 	required := g.required()
 	for _, id := range slices.Concat(known.Voters, known.Outgoing) {
 		switch c := g.copyAt(id); {
+		case c != nil && id != n.id && n.peer(id).era != n.incarnations.era():
+			return nil // since it spoke, it may have been filled from a disk that is gone now
 		case c != nil:
 			if c.Last.Before(c.Required) {
 				r.lacking = append(r.lacking, id)
@@ -87,7 +89,7 @@ func (g *group) ruin() *ruin {
 			if longest.Before(c.Last) {
 				longest = c.Last
 			}
-		case n.dead(id) && !slices.Contains(n.Roster().Staying(), id):
+		case n.departed(id):
 			r.gone = append(r.gone, id)
 		default:
 			return nil
@@ -106,6 +108,30 @@ func (g *group) ruin() *ruin {
 		r.unsure = nil
 	}
 	return &r
+}
+
+// ledElsewhere reports whether some server says that it leads the shard, though its messages as leader do not come here.
+func (g *group) ledElsewhere() bool {
+	return slices.ContainsFunc(g.node.peers, func(p *peer) bool {
+		r := g.node.groupReport(p.id, g.id)
+		return r != nil && r.Leading && !r.Last.Before(g.required())
+	})
+}
+
+// departed reports whether a server was removed, and is silent to this one and to all that this one hears.
+func (n *Node) departed(id roster.ID) bool {
+	hears := func(p *peer) bool { return n.up(p) && slices.Contains(p.report.Leavers, id) }
+	return n.dead(id) && !slices.Contains(n.Roster().Staying(), id) && !slices.ContainsFunc(n.peers, hears)
+}
+
+func (n *Node) heardLeavers() (leavers []roster.ID) {
+	staying := n.Roster().Staying()
+	for _, p := range n.peers {
+		if p.era != 0 && !n.dead(p.id) && !slices.Contains(staying, p.id) {
+			leavers = append(leavers, p.id)
+		}
+	}
+	return leavers
 }
 
 func (g *group) torn() bool { return g.log.last().Index < g.reach }

@@ -81,6 +81,7 @@ type peer struct {
 	grace     int
 	heard     int     // when its last report came
 	report    *Report // its last report
+	era       uint64  // in which that was made, or zero if none has come
 	answer    *Report // its last report from disk
 	answering bool    // our answer to it waits for the disk
 	misfit    string  // why it cannot be in one cluster with this server

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
 )
@@ -30,6 +32,8 @@ type Report struct {
 	Torn []roster.Group `cbor:"9,keyasint,omitempty"`
 	// EarlierRuns are the last few that were known before RunBefore, oldest first.
 	EarlierRuns []uint64 `cbor:"10,keyasint,omitempty"`
+	// Leavers are the removed servers that it still hears from.
+	Leavers []roster.ID `cbor:"11,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -59,7 +63,7 @@ type Proposed struct {
 
 func (n *Node) report() *Report {
 	n.drain()
-	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks(), LatestVersion: n.cfg.LatestVersion}
+	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks(), LatestVersion: n.cfg.LatestVersion, Leavers: n.heardLeavers()}
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
@@ -118,7 +122,7 @@ func (n *Node) hear(from *peer, packet *Packet) {
 		}
 		must(n.begin(r.Genesis))
 	}
-	from.report, from.heard = r, n.now
+	from.report, from.heard, from.era = r, n.now, cmp.Or(r.Era, incarnations(packet.Incarnations).era())
 	for i := 0; i < len(n.groups); i++ { // the catalog may add others
 		g := n.groups[i]
 		if theirs := r.of(g.id); theirs != nil && theirs.Known != nil {
