@@ -23,3 +23,9 @@ Each entry now carries the cluster version, at two bytes, and a shard follows th
 **New clusters.** A cluster used to begin at version 1, and would have risen a moment later. A configured list is loaded in just that moment, and would have been stored by the old rules. The founder now begins at the version that all founders report.
 
 **Format 3.** Directories, a backup and the answers of the release are kept beside those of formats 1 and 2, and must open whole.
+
+## Optional fields between shards and the pool
+
+Shards tell the pool more than 0.3.0 did. That release ignores fields that it does not know, and none of them is logged.
+`Roll.Silent`, `Hosting`, `CutOff` and a site's `Away` begin at cluster version 2. `Resting`, `Removed` and `Regained` are sent at once.
+Their absence means what it did in 0.3.0, except that a pool which lacks `Regained` closes an outage of several sites some seconds later.

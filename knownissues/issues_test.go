@@ -49,7 +49,7 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":   goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"unprobed-taken-for-back":    goTest("internal/store/shard", "TestAfterADetourAnUnprobedPathIsStillInQuestion"),
 	"pending-when-starved":       goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"loss-revives-removed":       goTest("internal/server/lead", "TestAnOldCopyLosesAVantagePointsOwnDestinationThatWasRemovedSince"),
+	"loss-revives-removed":       goTest("internal/server/lead", "TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain"),
 	"survivors-take-writes":      survivorsTakeWrites,
 	"all-go-back-unnoticed":      goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-far-ahead":            goTest("internal/server/clock", "TestAClockThatWentFarAheadComesBack"),

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
 
@@ -43,6 +46,29 @@ func TestAPathWhoseTraceIsOlderThanItsEventDoesNotWaitForEver(t *testing.T) {
 					}
 				})
 			})
+		}
+	}
+}
+
+func TestAGapIsMadeUpForOnlyOnceAnEarlierLeadersTraceIsOutOfHand(t *testing.T) {
+	w := newWorld(t, setup{vps: 1, dests: 10})
+	held := path{"ams", 3}
+	w.run(warmUp)
+	w.reroute(func(p path) bool { return p == held }, "w2", "q2")
+	w.request(held)
+	state, vp, _ := w.locate(held)
+	w.await(10*second, "the change", func() bool { return state.UndecidedCount() > 0 })
+	for _, inHand := range [][]route.Addr{nil, {held.addr()}} {
+		start := w.moment().Time.Add(10 * second)
+		planner := plan.New(plan.Config{}, state, start)
+		planner.Adopt(start, vp, inHand)
+		traces := func(now route.Time) bool {
+			planner.Hear(now, planner.Report(now), &pool.News{})
+			planner.Decide(now)
+			return slices.ContainsFunc(planner.Orders(now, vp, 100, probe.Backlog{}), func(o probe.Order) bool { return o.Dest == held.addr() && o.Kind != probe.Check })
+		}
+		if early := traces(start); early != (inHand == nil) || !early && !traces(start.Add(3*second)) {
+			t.Errorf("with %v in hand, it is traced at once: %v", inHand, early)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -241,7 +242,7 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 				if p.lone(o, was.At(ttl)) {
 					r.answer.Rolls[i].Lone++
 				}
-				if !f.Result.Hop.Answers() {
+				if !f.Result.Hop.Answers() && p.state.Follows(roster.SecondVersion) {
 					r.answer.Rolls[i].Silent++
 				}
 				// In a black hole, a path that goes on by another way has been moved by something else.

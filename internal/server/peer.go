@@ -254,7 +254,7 @@ func (s *Server) commitShardHere(ctx context.Context, req *shardEntry) (*importe
 	}
 	// A removal that came first must not land on top of this. Later edits wait for the line, so this wait must come before it.
 	var edited uint64
-	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edited = c.LastEdit() }); err != nil {
+	if _, err := s.ReadCatalog(ctx, func(c *catalog.State) { edited = max(c.LastEdit(), c.ForgottenEdits()) }); err != nil {
 		return nil, err
 	}
 	if err := l.awaitEdit(ctx, edited); err != nil {

@@ -17,4 +17,10 @@ Removals from before the upgrade that do not fit the roll now come back from an 
 **Attempts that failed.** None was built. Trusting the roll over every older copy could delete imports from the best disk in a salvage.
 
 **Afterwards** another model found that the fourth fix kept what such a vantage point had before its removal. A later roll now overrules the copy there.
-It also showed what is left (`loss-revives-removed`): removed destinations that had been added with `--vp`, and a large removal of which one path was imported again.
+It also showed that removed destinations came back if they had been added with `--vp`, or imported.
+
+A roll can only lack a copy's imports if the shard lost data between the two. So the roll now has the date of the shard's last loss, and overrules an older copy that has the same date.
+Reading that change showed a race. An import waited only for the edits that the catalog still kept, so it could be acknowledged just before an old copy was brought in line, and be removed by that.
+It now waits for the forgotten ones too. That window is a leader's first round, and has no test.
+
+**Left** (`loss-revives-removed`): lists that do not fit the roll, and a large removal of which one path was imported again.

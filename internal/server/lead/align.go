@@ -29,6 +29,8 @@ type roll struct {
 	Lists *shard.Lists `cbor:"3,keyasint,omitempty"`
 	// Refilled dates the removal of each vantage point at which paths have been imported since. It begins with that version too.
 	Refilled map[route.VP]route.Time `cbor:"4,keyasint,omitempty"`
+	// Lost is the shard's last loss, which only that version logs. A copy from before it may have imports that the roll never knew.
+	Lost route.Time `cbor:"5,keyasint,omitempty"`
 }
 
 // emptied reports whether a vantage point has been removed, and has had no path since.
@@ -45,6 +47,7 @@ type rolled struct {
 	edited, imports uint64
 	vps             int
 	rules           *catalog.Rules
+	lost            route.Time
 }
 
 // rollSample is about how many of the common destinations tell whether a vantage point has that list.
@@ -67,14 +70,14 @@ func (l *Leader) Roll() *catalog.Swap {
 	if l.state.Edited() < max(n.forgotten, n.roll.Edited) || len(catalog.EditsAfter(n.edits, l.state.Edited())) > 0 {
 		return nil
 	}
-	now := rolled{edited: l.state.Edited(), vps: len(l.state.VPs()), rules: n.rules}
+	now := rolled{edited: l.state.Edited(), vps: len(l.state.VPs()), rules: n.rules, lost: l.state.LostAt()}
 	for _, vp := range l.state.VPs() {
 		now.imports += vp.Imports()
 	}
 	if now == l.rolled || len(l.absentees(&n)) > 0 {
 		return nil
 	}
-	next := roll{Common: map[route.VP]bool{}, Refilled: map[route.VP]route.Time{}, Edited: n.roll.Edited}
+	next := roll{Common: map[route.VP]bool{}, Refilled: map[route.VP]route.Time{}, Edited: n.roll.Edited, Lost: now.lost}
 	for _, vp := range l.state.VPs() {
 		switch settings := n.rules.VPs[vp.Name]; {
 		case !vp.Removed && !settings.Removed:
@@ -206,10 +209,11 @@ func (l *Leader) listsOf(names []route.VP) *shard.Lists {
 	return lists
 }
 
-// missesRemovals reports whether the copy is surely older than the roll, and may be from before the upgrade or a vantage point's removal.
+// missesRemovals reports whether the copy is surely older than the roll, so that what only the copy has was removed on purpose.
 func (l *Leader) missesRemovals(name route.VP) bool {
-	_, refilled := l.tray.news.roll.Refilled[name]
-	return !l.knewCommon || refilled && l.editedAtStart < l.tray.news.roll.Edited
+	r := &l.tray.news.roll
+	_, refilled := r.Refilled[name]
+	return !l.knewCommon || l.editedAtStart < r.Edited && (refilled || l.lostAtStart == r.Lost)
 }
 
 // addExceptions knows that no removed path has been imported since, if the roll counted just as many lacking.

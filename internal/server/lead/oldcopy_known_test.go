@@ -2,15 +2,10 @@
 
 package lead
 
-import (
-	"testing"
+import "testing"
 
-	"changewatch.dev/changewatch/internal/route"
-)
-
-func TestAnOldCopyLosesAVantagePointsOwnDestinationThatWasRemovedSince(t *testing.T) {
-	goneBack(t, func(f *follower) {
-		f.list(byHand, []route.VP{"a"}, 1, 2)
-		f.catchUp()
-	}, func(f *follower) { f.list(byHand, []route.VP{"a"}, -1) }).wantAt("a", 2)
+func TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain(t *testing.T) {
+	if n := afterALargeRemoval(t, rollAddrs+2, func(f *follower) { f.imports("a", 1) }); n > 2*rollAddrs-1 {
+		t.Errorf("it tracks %d paths", n)
+	}
 }

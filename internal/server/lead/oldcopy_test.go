@@ -19,6 +19,10 @@ func goneBack(t *testing.T, before, since func(*follower)) *follower {
 	before(f)
 	before(old)
 	since(f)
+	return f.goBackTo(old)
+}
+
+func (f *follower) goBackTo(old *follower) *follower {
 	f.catchUp()
 	f.round()
 	f.catalog.Do(&catalog.Entry{ForgetEdits: f.Edited()})
@@ -52,6 +56,13 @@ func TestACopyFromBeforeTheUpgradeLosesWhatWasRemovedSince(t *testing.T) {
 }
 
 func TestAnOldCopyLosesMoreRemovedPathsThanARollHolds(t *testing.T) {
+	if n := afterALargeRemoval(t, rollAddrs+1, func(*follower) {}); n != 2*rollAddrs-1 {
+		t.Errorf("it tracks %d paths", n)
+	}
+}
+
+// afterALargeRemoval counts the paths of a copy from before some of them were removed.
+func afterALargeRemoval(t *testing.T, removed int, then func(*follower)) uint64 {
 	all := make([]target.Row, 3*rollAddrs)
 	for i := range all {
 		all[i] = target.BareRow(host(byte(i>>8), byte(i)))
@@ -65,10 +76,12 @@ func TestAnOldCopyLosesMoreRemovedPathsThanARollHolds(t *testing.T) {
 		commit(f, catalog.Listing{Add: all})
 		f.meet("a")
 		f.imports("a", 1, 2)
-	}, func(f *follower) { commit(f, catalog.Listing{VPs: []route.VP{"a"}, Remove: all[:rollAddrs+1]}) })
-	if n := f.VP("a").Routes.Tracked().GetCardinality(); n != 2*rollAddrs-1 {
-		t.Errorf("it tracks %d paths", n)
-	}
+	}, func(f *follower) {
+		commit(f, catalog.Listing{VPs: []route.VP{"a"}, Remove: all[:removed]})
+		f.catchUp()
+		then(f)
+	})
+	return f.VP("a").Routes.Tracked().GetCardinality()
 }
 
 func TestPathsImportedAtARemovedVantagePointOutlastALoss(t *testing.T) {
@@ -102,4 +115,24 @@ func TestPathsImportedAtARemovedVantagePointOutlastALoss(t *testing.T) {
 		f.catchUp()
 		f.imports("a", 2)
 	}).wantAt("a", 2)
+}
+
+func TestAnOldCopyLosesAVantagePointsOwnDestinationsThatWereRemovedSince(t *testing.T) {
+	goneBack(t, func(f *follower) {
+		f.list(byHand, []route.VP{"a"}, 1, 2)
+		f.catchUp()
+		f.imports("a", 3, 4)
+	}, func(f *follower) { f.list(byHand, []route.VP{"a"}, -1, -3) }).wantAt("a", 2, 4)
+}
+
+func TestACopyFromBeforeALossKeepsTheImportsThatWereLost(t *testing.T) {
+	f, best := newFollower(t), newFollower(t)
+	for _, f := range []*follower{f, best} {
+		f.list(byHand, []route.VP{"a"}, 1)
+		f.catchUp()
+	}
+	best.imports("a", 2)
+	f.Do(&shard.Entry{Now: start, Version: roster.LatestVersion, Lost: start}, f.rows)
+	f.list(byHand, []route.VP{"a"}, 3)
+	f.goBackTo(best).wantAt("a", 1, 2, 3)
 }
