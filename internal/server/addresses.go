@@ -4,11 +4,36 @@ import (
 	"fmt"
 
 	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // maxRouters bounds the addresses that imports can leave in a shard, which frees none. A prober's results are stored all the same.
 const maxRouters = 4_000_000
+
+// maxDestinations bounds the catalog. It leaves the largest sync room to replace all its destinations, since that adds before it removes.
+const maxDestinations = 5_000_000
+
+// checkRoomForRows lets a write that only relabels through, however many there are.
+func (s *Server) checkRoomForRows(add []target.Row) (err error) {
+	s.replicas.Catalog(func(c *catalog.State) {
+		book, most := c.Wanted(), s.cfg.MaxDestinations
+		if book == nil || book.Len()+len(add) <= most {
+			return
+		}
+		fresh := 0
+		for _, row := range add {
+			if addr, _ := book.Of(row); book.Wants(addr) == nil {
+				fresh++
+			}
+		}
+		if fresh > 0 && book.Len()+fresh > most {
+			err = refused("the cluster has %d destinations and takes %d at most, so %d more were not added: remove some first", book.Len(), most, fresh)
+		}
+	})
+	return err
+}
 
 func (l *leader) checkRoomFor(e *shard.Entry) (err error) {
 	l.shard.read(func() {

@@ -32,3 +32,21 @@ func TestImportsCannotFillAShardWithAddresses(t *testing.T) {
 		t.Errorf("the problems are %q", problems)
 	}
 }
+
+func TestDestinationsPastTheLimitAreRefused(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1, server.Config{Shards: 1, MaxDestinations: 3})
+	add := func(dests ...int) error {
+		req := &api.UpdateDestinationsRequest{}
+		for _, d := range dests {
+			req.Add = append(req.Add, &api.Destination{Address: servertest.Dest(d)})
+		}
+		_, err := c.Client.UpdateDestinations(t.Context(), req)
+		return err
+	}
+	must(0, add(0, 1))
+	refusedWith(t, add(2, 3), connect.CodeFailedPrecondition, "takes 3 at most")
+	must(0, add(0, 1, 2))
+	must(c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Remove: []string{servertest.Dest(0)}}))
+	must(0, add(3))
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/bgpsync"
@@ -32,7 +34,12 @@ func (s *Server) SyncDestinations(ctx context.Context, req *api.SyncDestinations
 	if err != nil {
 		return nil, err
 	}
-	return bgpsync.Run(ctx, s, table, req)
+	// The caller holds the request until the answer, so its bulk is moved to a copy that can be freed with the plan.
+	traffic := req.Traffic
+	req.Routes, req.Traffic = nil, nil
+	own := proto.CloneOf(req)
+	own.Traffic = traffic
+	return bgpsync.Run(ctx, s, table, own)
 }
 
 // announced joins what routers have sent to the servers that are up.

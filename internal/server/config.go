@@ -71,8 +71,8 @@ type Config struct {
 
 	// LatestVersion is zero but in tests, where it stands for another release's replica.LatestVersion.
 	LatestVersion int
-	// MaxRouters is zero but in tests, where it stands for maxRouters.
-	MaxRouters int
+	// These are zero but in tests, where they stand for maxRouters and maxDestinations.
+	MaxRouters, MaxDestinations int
 	// fs is nil but in tests.
 	fs vfs.FS
 	// These are made from KeyFile. listenTLS secures the listener, and peerTLS the calls to other servers.
@@ -89,6 +89,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.Advertise = cmp.Or(c.Advertise, c.Listen)
 	c.Shards = cmp.Or(c.Shards, shard.DefaultCount)
 	c.MaxRouters = cmp.Or(c.MaxRouters, maxRouters)
+	c.MaxDestinations = cmp.Or(c.MaxDestinations, maxDestinations)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.WallClock == nil {
 		c.WallClock = time.Now

@@ -35,6 +35,9 @@ func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinat
 	var repeats target.Warnings
 	add = target.Distinct(add, &repeats)
 	target.SetApart(add, add)
+	if err := s.checkRoomForRows(add); err != nil {
+		return nil, err
+	}
 	ack, err := s.commit(ctx, &catalog.Entry{Listing: &catalog.Listing{VPs: vps, Add: add, Remove: remove}})
 	if err != nil {
 		return nil, err

@@ -31,5 +31,10 @@ func TestTheLargestSyncKeepsToTheMemoryForUploads(t *testing.T) {
 	if need := (live() - before) * part; need > allowed {
 		t.Errorf("its plan alone would take %d MiB", need>>20)
 	}
-	runtime.KeepAlive([]any{p, table})
+	runtime.KeepAlive(table)
+	steps := p.steps()
+	if need := (live() - before) * part; need > allowed/3 {
+		t.Errorf("it would hold %d MiB while it is carried out", need>>20)
+	}
+	runtime.KeepAlive(steps)
 }

@@ -6,8 +6,6 @@
 package bgpsync
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -136,16 +134,14 @@ func read(ctx context.Context, host Host) (c cluster, err error) {
 
 // Run syncs to a table, which stands in for the request's own.
 func Run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (*api.SyncDestinationsResponse, error) {
-	p, err := run(ctx, host, table, req)
+	summary, err := run(ctx, host, table, req)
 	if errors.Is(err, catalog.ErrOvertaken) {
 		return nil, refuse(connect.CodeUnavailable, "another sync began meanwhile, or the origins were changed: sync again")
-	} else if err != nil {
-		return nil, err
 	}
-	return p.summary, nil
+	return summary, err
 }
 
-func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (p *plan, err error) {
+func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinationsRequest) (_ *api.SyncDestinationsResponse, err error) {
 	if err := listsync.NeedWants(ctx, host); err != nil {
 		return nil, err
 	}
@@ -158,10 +154,15 @@ func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinat
 	if err != nil {
 		return nil, err
 	}
-	if p, err = newPlan(ctx, c, table, req); err != nil || req.GetDryRun() {
-		return p, err
+	p, err := newPlan(ctx, c, table, req)
+	if err != nil {
+		return nil, err
 	}
-	return p, p.carryOut(ctx, host)
+	summary := p.summary
+	if !req.GetDryRun() {
+		err = p.steps().carryOut(ctx, host, summary)
+	}
+	return summary, err
 }
 
 // takeTurn returns a context whose writes land only while what is read from now on still holds.
@@ -175,41 +176,6 @@ func takeTurn(ctx context.Context, host Host) (context.Context, error) {
 		err = catalog.ErrOvertaken
 	}
 	return listsync.Guarded(ctx, catalog.GuardOf(turn.Key, turn.New)), err
-}
-
-func (p *plan) carryOut(ctx context.Context, host Host) error {
-	if err := p.write(ctx, host); err != nil {
-		return err
-	}
-	if p.summary.OriginsChanged > 0 {
-		if _, err := host.Commit(ctx, &catalog.Entry{Origins: p.nextOrigins}); err != nil {
-			return err
-		}
-	}
-	for change := range p.changes {
-		ack, err := listsync.SendDestinations(ctx, host, change)
-		if err != nil {
-			return err
-		}
-		p.summary.AsOf, p.summary.Warnings = cmp.Or(ack.GetAsOf(), p.summary.AsOf), append(p.summary.Warnings, ack.GetWarnings()...)
-	}
-	p.next.Going = nil
-	for i := range p.next.Entries {
-		p.next.Entries[i].Labels = nil
-	}
-	return p.write(ctx, host)
-}
-
-func (p *plan) write(ctx context.Context, host Host) error {
-	data, _ := codec.Marshal(p.next) // plain data always encodes
-	if bytes.Equal(data, p.stored) {
-		return nil
-	}
-	out, err := host.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: key, Old: p.stored, New: data}})
-	if p.stored = data; err == nil && !out.Swapped {
-		return catalog.ErrOvertaken
-	}
-	return err
 }
 
 func refuse(code connect.Code, format string, args ...any) error {

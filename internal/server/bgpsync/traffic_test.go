@@ -19,7 +19,7 @@ func TestRowsForAWidePrefixAreSummedAndWorkEndsWithItsCaller(t *testing.T) {
 	const rows = 1000
 	req := &api.SyncDestinationsRequest{DryRun: true, Traffic: slices.Repeat([]*api.Traffic{{Prefix: "128.0.0.0/1", Amount: 1}}, rows)}
 	req.Traffic = append(req.Traffic, &api.Traffic{Prefix: "0.0.0.0/0", Amount: 1e6}) // which is nobody's
-	p, err := run(t.Context(), newHost(t), table, req)
+	p, err := newPlan(t.Context(), cluster{origins: &asn.Table{}}, table, req)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -60,6 +60,9 @@ func (s Saved) Open() *Book {
 // Save returns a copy that later changes leave alone.
 func (b *Book) Save() *Saved { return &Saved{maps.Clone(b.wants), slices.Clip(b.vps), b.calls} }
 
+// Len counts the addresses that are wanted.
+func (b *Book) Len() int { return len(b.wants) }
+
 // Wants returns those of an address. They may be kept.
 func (b *Book) Wants(addr route.Addr) Wants { return b.wants[addr] }
 
