@@ -898,6 +898,7 @@ func (x *Report) GetHtml() string {
 type Alert struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The event that raised it. It stays the same if that event is merged into another.
+	// An alert about vantage points that are not heard has an id that no event has, and its description's event has the id 0.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The rules that have matched.
 	Rules    []string               `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
@@ -1012,10 +1013,12 @@ type Notice struct {
 	// Where to dig in.
 	Url string `protobuf:"bytes,5,opt,name=url,proto3" json:"url,omitempty"`
 	// One of these is set.
-	Alert         *Alert       `protobuf:"bytes,6,opt,name=alert,proto3" json:"alert,omitempty"`
-	Window        *Window      `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
-	Missed        *Missed      `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
-	Degradation   *Degradation `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	Alert       *Alert       `protobuf:"bytes,6,opt,name=alert,proto3" json:"alert,omitempty"`
+	Window      *Window      `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
+	Missed      *Missed      `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Degradation *Degradation `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	// The gravest severity of the rules that have matched. It is unset if that rule names none.
+	Severity      *string `protobuf:"bytes,10,opt,name=severity,proto3,oneof" json:"severity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1114,13 @@ func (x *Notice) GetDegradation() *Degradation {
 		return x.Degradation
 	}
 	return nil
+}
+
+func (x *Notice) GetSeverity() string {
+	if x != nil && x.Severity != nil {
+		return *x.Severity
+	}
+	return ""
 }
 
 // Missed sums up notices that will not be sent one by one.
@@ -2206,7 +2216,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\voccurrences\x18\x05 \x01(\rR\voccurrences\x12\x18\n" +
 	"\asummary\x18\x06 \x01(\tR\asummary\x12\x18\n" +
 	"\adetails\x18\a \x01(\tR\adetails\x12=\n" +
-	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\xec\x02\n" +
+	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\x9a\x03\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.changewatch.v1.NoticeKindR\x04kind\x12*\n" +
@@ -2216,7 +2226,10 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x05alert\x18\x06 \x01(\v2\x15.changewatch.v1.AlertR\x05alert\x12.\n" +
 	"\x06window\x18\a \x01(\v2\x16.changewatch.v1.WindowR\x06window\x12.\n" +
 	"\x06missed\x18\b \x01(\v2\x16.changewatch.v1.MissedR\x06missed\x12=\n" +
-	"\vdegradation\x18\t \x01(\v2\x1b.changewatch.v1.DegradationR\vdegradation\"\xe0\x01\n" +
+	"\vdegradation\x18\t \x01(\v2\x1b.changewatch.v1.DegradationR\vdegradation\x12\x1f\n" +
+	"\bseverity\x18\n" +
+	" \x01(\tH\x00R\bseverity\x88\x01\x01B\v\n" +
+	"\t_severity\"\xe0\x01\n" +
 	"\x06Missed\x12\x18\n" +
 	"\anotices\x18\x01 \x01(\rR\anotices\x120\n" +
 	"\x05first\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05first\x12.\n" +
@@ -2443,6 +2456,7 @@ func file_changewatch_v1_oncall_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_oncall_proto_msgTypes[1].OneofWrappers = []any{}
+	file_changewatch_v1_oncall_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -102,7 +102,9 @@ components:
             - string
           title: id
           format: int64
-          description: The event that raised it. It stays the same if that event is merged into another.
+          description: |-
+            The event that raised it. It stays the same if that event is merged into another.
+             An alert about vantage points that are not heard has an id that no event has, and its description's event has the id 0.
         rules:
           type: array
           items:
@@ -2559,6 +2561,12 @@ components:
         degradation:
           title: degradation
           $ref: '#/components/schemas/changewatch.v1.Degradation'
+        severity:
+          type:
+            - string
+            - "null"
+          title: severity
+          description: The gravest severity of the rules that have matched. It is unset if that rule names none.
       title: Notice
       additionalProperties: false
       description: Notice is the body of a webhook.

@@ -95,6 +95,10 @@ func TestTheTemplatesMakeWhatSlackAndPagerDutyTake(t *testing.T) {
 		{"pagerduty.tmpl", &api.Notice{Kind: api.NoticeKind_NOTICE_KIND_OPENED, Alert: cutOff}, "dedup_key:changewatch-12 event_action:trigger .*severity:critical"},
 		{"pagerduty.tmpl", &api.Notice{Kind: api.NoticeKind_NOTICE_KIND_CLOSED, Alert: cutOff}, "dedup_key:changewatch-12 event_action:resolve"},
 		{"pagerduty.tmpl", &api.Notice{Id: "m", Summary: "9 notices", Missed: &api.Missed{}}, "dedup_key:changewatch-m event_action:trigger .*summary:9 notices"},
+		{"pagerduty.tmpl", &api.Notice{Alert: cutOff, Severity: new("info")}, "severity:info"},
+		{"pagerduty.tmpl", &api.Notice{Alert: cutOff, Severity: new("P1")}, "severity:critical"},
+		{"pagerduty.tmpl", &api.Notice{Degradation: &api.Degradation{}, Severity: new("critical")}, "severity:critical"},
+		{"pagerduty.tmpl", &api.Notice{Degradation: &api.Degradation{}}, "severity:warning"},
 		{"pagerduty.tmpl", &api.Notice{Window: &api.Window{}}, "^$"},
 	} {
 		receivers, err := load(c.file)

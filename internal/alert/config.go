@@ -70,7 +70,7 @@ type Rule struct {
 	MinDelay time.Duration `yaml:"min_delay"`
 	MinLoss  float64       `yaml:"min_loss"`
 
-	// Severity and AlertLabels are labels for Alertmanager.
+	// Severity and AlertLabels are labels for Alertmanager. Notices have the first too.
 	Severity    string            `yaml:"severity"`
 	AlertLabels map[string]string `yaml:"alert_labels"`
 	// Receivers are all if empty.
@@ -161,6 +161,12 @@ func (r Rule) Matches(x Extent) bool {
 		return x.Paths >= r.MinPaths && x.Unreachable >= max(r.MinUnreachable, r.share(x.Tracked)) && x.UnreachableWeight >= r.MinWeight
 	}
 	return x.Paths >= r.Least(x.Tracked) && x.Weight >= r.MinWeight
+}
+
+// Regardless returns a rule on unreachable paths that any one of them matches.
+func (r Rule) Regardless() Rule {
+	r.MinUnreachable, r.MinPaths, r.MinPercent, r.MinWeight = 1, 0, 0, 0
+	return r
 }
 
 // Pierces reports whether it matches for its unreachable paths, which planned work does not excuse.

@@ -28,7 +28,7 @@ const (
 	longBreak = 15 * time.Minute
 )
 
-// Alert is one event that a rule has matched, over all its rounds.
+// Alert is one event that a rule has matched, over all its rounds, or some vantage points that fell silent together.
 type Alert struct {
 	// ID is the event that raised it, and Event the one that it follows, which differs after a merge.
 	ID     uint64     `cbor:"1,keyasint"`
@@ -62,6 +62,12 @@ type Alert struct {
 	Breaks []string `cbor:"20,keyasint,omitempty"`
 	// HandedOver says that its own event is over, and that it follows one to which the outage had spread.
 	HandedOver bool `cbor:"21,keyasint,omitempty"`
+	// Remnant is the CutOff that alone held it once a round had been over for the hold. It and the rest begin at cluster version 2.
+	Remnant uint32 `cbor:"22,keyasint,omitempty"`
+	// Summed are the rules that its event has matched only together with others.
+	Summed []string `cbor:"23,keyasint,omitempty"`
+	// Unheard are the vantage points that it is about, if it follows no event.
+	Unheard []string `cbor:"24,keyasint,omitempty"`
 }
 
 type told struct {
@@ -86,6 +92,8 @@ type Look struct {
 	// Resumed is since when this server has looked without a break, and LastSilent when it has found each shard silent since.
 	Resumed    route.Time
 	LastSilent map[int]route.Time
+	// RollCall is nil if it could not be taken.
+	RollCall RollCall
 	// Tracked is as in State.
 	Tracked map[string]uint32
 	// Upgrading says that the cluster is not yet at its second version, so no Posting may be given times.
@@ -107,6 +115,12 @@ type Sight struct {
 	LostAndAway bool
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
+	// Holding are those rules.
+	Holding []string
+	// Relapsed are the rules that it matches without the paths that an earlier round left behind.
+	Relapsed []string
+	// Steps has, for the rules that it matches only together with other events, all of those.
+	Steps map[string][]uint64
 	// Witnesses has, by rule, some of the paths that it has cut off.
 	Witnesses map[string]Witnesses
 	Breaks    Breaks
@@ -148,6 +162,9 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 	}
 	for _, sight := range look.Events {
 		s.judge(cfg, look, sight)
+	}
+	if look.RollCall != nil {
+		s.judgeUnheard(cfg, look)
 	}
 	for _, a := range s.Alerts {
 		a.notePostings(cfg, look)
@@ -218,6 +235,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	if len(rules) > 0 && sight.Description != nil {
 		s.detach(look, a, sight, rules)
+		s.relapse(cfg, look, a, sight, rules)
 		for _, name := range s.widen(cfg, now, a, rules, sight.Description) {
 			behind = including(behind, name)
 		}
@@ -226,6 +244,9 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	if !look.Upgrading {
 		if a.keepWitnesses(sight); len(a.Breaks) == 0 && len(a.Witnesses) > 0 {
 			a.Breaks = sight.Breaks.hops()
+		}
+		for rule := range sight.Steps {
+			a.Summed = including(a.Summed, rule)
 		}
 	}
 	if sight.Description != nil {
@@ -236,6 +257,9 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	if over && sight.CutOff > 0 { // only those hold it, so the whole fault would be news again
 		a.Told.Unreachable = min(a.Told.Unreachable, sight.CutOff)
+		if !look.Upgrading && !Lasted(e, now) {
+			a.Remnant = sight.CutOff
+		}
 	}
 	switch {
 	case (over || a.relieved()) && !blind && sight.CutOff == 0:
@@ -416,7 +440,7 @@ func blamed(e *api.Event) []*api.Suspect {
 }
 
 func (s *State) close(cfg Config, now route.Time, a *Alert) {
-	a.Closed, a.Witnesses, a.Unresolved = now, nil, postedTo(a.Postings)
+	a.Closed, a.Remnant, a.Witnesses, a.Unresolved = now, 0, nil, postedTo(a.Postings)
 	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
 }
 
@@ -432,11 +456,32 @@ func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, 
 	if whole := s.whole(a); whole != nil && kind != api.NoticeKind_NOTICE_KIND_CLOSED {
 		s.tell(cfg, now, whole, api.NoticeKind_NOTICE_KIND_UPDATED, whole.To)
 	}
-	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: m.GetSummary(), Url: a.Link(cfg), Alert: m}, fmt.Sprint("event-", a.ID), to)
+	n := &api.Notice{Kind: kind, At: wire.Stamp(now), Summary: m.GetSummary(), Url: a.Link(cfg), Alert: m}
+	n.Severity = cfg.severity(a.Rules)
+	s.post(n, fmt.Sprint("event-", a.ID), s.amend(n, to))
+}
+
+// amend puts an update into the notices of its alert that the same look has decided on. It returns the webhooks that have none.
+// Two updates of one moment would share an id, and the second be dropped.
+func (s *State) amend(update *api.Notice, to []string) []string {
+	for _, l := range s.Outbox {
+		n := l.Notice.Is
+		if update.GetKind() == api.NoticeKind_NOTICE_KIND_UPDATED && n.GetKind() != api.NoticeKind_NOTICE_KIND_CLOSED &&
+			n.GetAlert().GetId() == update.GetAlert().GetId() && wire.Time(n.GetAt()) == wire.Time(update.GetAt()) {
+			n.Summary, n.Alert, n.Severity = update.GetSummary(), update.GetAlert(), update.Severity
+			to = slices.DeleteFunc(slices.Clone(to), func(name string) bool { return slices.Contains(l.To, name) })
+		}
+	}
+	return to
 }
 
 // Link returns the address of the event on the web page, or "".
-func (a *Alert) Link(cfg Config) string { return cfg.Link(fmt.Sprint("event/", a.Event)) }
+func (a *Alert) Link(cfg Config) string {
+	if !a.HasEvent() {
+		return cfg.Link("cluster")
+	}
+	return cfg.Link(fmt.Sprint("event/", a.Event))
+}
 
 // expire forgets what is old, and returns the letters that were never accepted.
 func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
@@ -444,7 +489,7 @@ func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	for _, a := range s.Alerts {
 		seen := slices.ContainsFunc(look.Events, func(sight *Sight) bool { return sight.Event.GetId() == a.Event })
 		// An event is out of sight for a moment at the start of each round, and for good once retention has ended.
-		if a.Closed == 0 && !seen && !look.Partial && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
+		if a.Closed == 0 && a.HasEvent() && !seen && !look.Partial && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
 			s.close(cfg, now, a)
 		}
 	}

@@ -110,5 +110,7 @@ func (s *State) followDegradation(cfg Config, now route.Time, a *Degraded, seen 
 		a.Closed, kind, news = now, api.NoticeKind_NOTICE_KIND_DEGRADATION_ENDED, a.To
 		a.Unresolved = postedTo(a.Postings)
 	}
-	s.post(&api.Notice{Kind: kind, At: wire.Stamp(now), Summary: d.GetSummary(), Url: a.Link(cfg), Degradation: proto.CloneOf(d)}, "link-"+d.GetId(), news)
+	s.post(&api.Notice{
+		Kind: kind, At: wire.Stamp(now), Summary: d.GetSummary(), Url: a.Link(cfg), Degradation: proto.CloneOf(d), Severity: cfg.severity(d.GetRules()),
+	}, "link-"+d.GetId(), news)
 }

@@ -28,7 +28,7 @@ func (s *State) PagesBeside(e *api.Event, rule string) (pages []Page) {
 		its, posted := a.Description.Is.GetEvent(), a.Postings[rule]
 		overlaps := its.GetClosedAt() == nil || wire.Time(its.GetClosedAt()) > wire.Time(e.GetOpenedAt())
 		p := Page{a.Event, a.Round, overlaps, wire.Time(its.GetBeganAt()), posted.From, cmp.Or(posted.Ended, a.Closed)}
-		if a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
+		if a.HasEvent() && a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
 			pages = append(pages, p)
 		}
 	}
@@ -57,7 +57,7 @@ func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []strin
 	for _, rule := range cfg.InForce() {
 		p, fired := a.Postings[rule.Name]
 		switch since, calm := sight.Calm[rule.Name]; {
-		case fired && p.Ended == 0 && calm && !look.Upgrading && !mayGoOn(rule.Name) && sight.CutOff == 0 && a.held(cfg, look, since):
+		case fired && p.Ended == 0 && calm && !look.Upgrading && !mayGoOn(rule.Name) && !slices.Contains(sight.Holding, rule.Name) && a.held(cfg, look, since):
 			p.Ended = look.At
 		case p.Ended != 0 && slices.Contains(matching, rule.Name):
 			p.Ended, p.Past = 0, nil // From stays, so that a mere update keeps no other event from paging

@@ -104,3 +104,16 @@ func postedTo(postings map[string]Posting) (names []string) {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// severity returns the gravest of some rules', or nil. One that is unset or of the operator's own making may be graver than a warning.
+func (c Config) severity(matched []string) *string {
+	rank := func(r Rule) int {
+		return map[string]int{"critical": 2, "error": 1, "warning": -1, "info": -2}[r.Severity]
+	}
+	rules := slices.DeleteFunc(slices.Concat(c.InForce(), c.DegradationRules()), func(r Rule) bool { return !slices.Contains(matched, r.Name) })
+	slices.SortStableFunc(rules, func(a, b Rule) int { return cmp.Or(rank(b)-rank(a), cmp.Compare(b.Severity, a.Severity)) })
+	if len(rules) == 0 || rules[0].Severity == "" {
+		return nil
+	}
+	return &rules[0].Severity
+}

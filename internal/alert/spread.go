@@ -53,7 +53,8 @@ type Spread struct {
 func (s *State) spreadTo(look *Look, sight *Sight) *Spread {
 	for _, other := range look.Events {
 		a := s.following(other.Event.GetId())
-		if look.Upgrading || other == sight || a == nil || a.Closed != 0 || other.Event.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN || !a.explains(other, sight) {
+		if look.Upgrading || other == sight || a == nil || a.Closed != 0 || other.Event.GetStatus() != api.EventStatus_EVENT_STATUS_OPEN ||
+			!a.explains(other, sight) && !sight.stepBeside(other) {
 			continue
 		}
 		spread := &Spread{a.ID, sight.Breaks.hops()}
@@ -156,6 +157,7 @@ func (a *Alert) trade(part *Alert) {
 func (a *Alert) takeEvent(of *Alert) {
 	a.Event, a.Round, a.Ended, a.Lull, a.Description = of.Event, of.Round, of.Ended, of.Lull, of.Description
 	a.CutOff, a.Shards, a.Mended, a.Witnesses, a.Breaks = of.CutOff, of.Shards, of.Mended, of.Witnesses, of.Breaks
+	a.Remnant, a.Summed = of.Remnant, of.Summed
 }
 
 // detach has a part page after all, if it matches a rule that its whole does not fire under, or has come to break elsewhere.

@@ -37,6 +37,8 @@ type State struct {
 	Outbox  []*Letter `cbor:"5,keyasint,omitempty"`
 	// Losses are by receiver.
 	Losses map[string]Loss `cbor:"7,keyasint,omitempty"`
+	// Pauses holds until when each webhook has asked to be left alone, by Receiver.key. It begins at cluster version 2.
+	Pauses map[uint32]route.Time `cbor:"22,keyasint,omitempty"`
 	// Cancelled names the latest windows that were ended before they began, so that doing so can be repeated.
 	Cancelled []string `cbor:"12,keyasint,omitempty"`
 	// Degraded is oldest first, and has taken in the minute from DegradedAsOf.

@@ -28,6 +28,10 @@ func (a *Alert) summary() string {
 	e := d.GetEvent()
 	head, lasted := fmt.Sprint("Event ", a.ID), Lasted(e, max(wire.Time(d.GetAsOf()), a.Closed))
 	switch {
+	case !a.HasEvent():
+		return a.unheardSummary()
+	case a.Relapsed():
+		return head + " has happened again before its last paths were back, and its alert opens anew"
 	case e.GetMergedInto() != 0:
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
 	case lasted && a.Mended, !lasted && a.relieved():
@@ -63,6 +67,9 @@ func withEffect(d *api.Description) *api.Event {
 
 func (a *Alert) details() string {
 	const roundsTold = 5
+	if !a.HasEvent() {
+		return a.unheardDetails()
+	}
 	d := a.Description.Is
 	e, tally := d.GetEvent(), d.GetEvent().GetTally()
 	lines := []string{"Status: " + show.Course(e)}

@@ -28,8 +28,8 @@ const (
 	mostWindows   = 1000
 	// alarmFor bounds the alert about paths that are not back, since the work may have been meant to move them.
 	alarmFor = 15 * time.Minute
-	// countWithin bounds the wait for a window's first count, which tells whether its last event is the way back.
-	countWithin = time.Minute
+	// CountWithin bounds the wait for a window's first count, which tells whether its last event is the way back.
+	CountWithin = time.Minute
 )
 
 // lastTime is the last that the API can write as JSON.
@@ -141,7 +141,7 @@ func (w *Window) inForce(e *api.Event, now route.Time) bool {
 // Once a detour has settled its undoing is an event of its own, which stays open although every path is back.
 // If that is undone in turn, the paths have left again.
 func (w *Window) returning(e *api.Event, now route.Time) bool {
-	return w.Settled && (e.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE || w.inForce(e, now)) && w.has(e) && (w.AllBack() || w.Plan.Is.GetAftermath() == nil && now.Sub(w.end()) < countWithin)
+	return w.Settled && (e.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE || w.inForce(e, now)) && w.has(e) && (w.AllBack() || w.Plan.Is.GetAftermath() == nil && now.Sub(w.end()) < CountWithin)
 }
 
 func (w *Window) has(e *api.Event) bool {

@@ -80,8 +80,6 @@ type agent struct {
 	away    bool
 	replies []packet.Reply
 	answer  *probe.SyncReply
-	// gatewayDead says that its first hop does not even answer a probe for its own address.
-	gatewayDead bool
 }
 
 type sentProbe struct {
@@ -261,9 +259,7 @@ func (w *world) probeFrom(vp route.VP, a *agent) {
 	a.replies, a.answer = a.replies[:0], nil
 	for p, ok := a.core.Next(w.now); ok; p, ok = a.core.Next(w.now) {
 		if p.Dest == w.routers["v-"+string(vp)] {
-			if !a.gatewayDead {
-				a.replies = append(a.replies, packet.Reply{ID: p.ID, Dest: p.Dest, From: p.Dest, Kind: packet.Arrived})
-			}
+			a.replies = append(a.replies, packet.Reply{ID: p.ID, Dest: p.Dest, From: p.Dest, Kind: packet.Arrived})
 			continue
 		}
 		on := path{vp, numberOf(p.Dest)}

@@ -1,4 +1,4 @@
-# A dead gateway raises no alert
+# A dead gateway raised no alert
 
 **Found by.** An independent model, on FRR routers.
 
@@ -6,13 +6,15 @@
 
 **Cause.** The prober takes total silence for [its own deafness](../not-looking.md), and keeps no trace. The shard would not take one either: a trace that heard no hop [is no route](k091-route-of-no-hops.md).
 
-**Fix.** None. It is the known issue `dead-gateway-no-alert`.
+**Fix.** The leader asks the shards every 5 s which vantage points are heard and measuring. One that has not been for a minute of unbroken looks is judged as if all its paths were unreachable. It begins at cluster version 2.
 
-**Test.** `TestASiteWhoseGatewayIsDeadIsAnEvent`.
+| Option | Why not |
+|---|---|
+| An event, on the proof of an unanswered ARP request | Shards would store routes of no hops. It covers only probers that reach their servers by another link: most share the gateway, and just fall silent |
+| A new kind of notice and rule | Templates and webhooks that are in use would drop it, so it would still page nobody |
+| Every rule on unreachable paths | Each customer's team would be told of an outage whenever a prober crashed |
+| **An ordinary alert with no event, under the rules that name no destinations** | |
 
-**Ways that were read through, and not built.**
+**Tests.** `TestASiteWhoseGatewayIsDeadPagesOnceUntilItIsBack` and the others in `unheard_test.go`. They replace a test that expected an event.
 
-- An unanswered ARP request would tell a dead gateway from a filter on the host, and the prober already asks the kernel for those. But the shard would have to store dark routes of no hops, and events would need paths with no reply as proof.
-- It would also cover only probers that reach their servers by another link. Most use the same gateway, and just fall silent.
-
-So what is missing is an alert on a vantage point that is not watching, for whatever reason. That is a new kind of rule and notice.
+**Cost.** A prober that is down for over a minute pages too, since nothing tells the two apart. A receiver that fetches the event of each alert's id finds none for these. Someone who has only rules on customers is not paged.

@@ -6,8 +6,10 @@
 
 **Cause.** Any path that is still dark holds the first alert, so the new failure passed for a flap.
 
-**Fix, in part.** Once only such paths hold an alert, it is updated when twice as many are unreachable. That is still no new page: `again-only-updates`.
+**Fix.** Dark paths hold only the rules that they match, so another customer's rule ends, and fires again. And if a later round matches a rule by more than those paths, the alert closes and opens in one moment. An update was not enough: PagerDuty and Alertmanager wake nobody for an alert that they hold. Alertmanager gets a further label, `round`, for the same reason.
 
 **What failed.** Letting paths that have paged under a later event hold only that alert. The first then closed with its paths dark, which `TestPathsThatARepairLeftCutOffPageOnce` and the manual forbid.
 
-**Test.** `TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertIsTold`. It has no cost.
+**Tests.** `TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertPages`, `TestThePathsThatHoldAnAlertDoNotPageAgainAsItsNextRound`, `TestOneCustomersDarkPathsHoldNoOthersRule`.
+
+**Cost.** A webhook gets a `closed` notice while paths are dark. It says why, and the `opened` follows at once.

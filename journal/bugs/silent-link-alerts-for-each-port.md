@@ -10,4 +10,6 @@
 
 **Test.** `TestALinkWithASilentFarEndAlertsOnce`, `TestARouterIsNotGivenItsNeighboursSilentLink`. The scenario that showed it, played again against a real server, had the same seven degradations and one alert.
 
-**Cost.** Two silent links of one router that are slow at once raise one alert under a rule. A router's history reads all 64 pages of each minute. Without an inventory, ports cannot be joined.
+**Cost.** Two silent links of one router that are slow at once raise one alert under a rule. A router's history reads all 64 pages of each minute.
+
+**Without an inventory.** Two ports are taken for one router's if routes lead from both to the same hop, and their degradations began within a minute: `TestALinkWithASilentFarEndAlertsOnceWithNoInventory`. That reads a sample of routes for up to 64 ports a minute. Ports that share no later hop which answers cannot be joined, and in doubt each alerts.

@@ -88,7 +88,8 @@ func (s Sample) Follow(r Round) {
 			tides = tidesOf(all)
 		}
 		m := &s[i]
-		m.course, m.holds = tides.of(m).carry(m, r.Began), r.Holds[Name{m.vp, m.dest}]
+		m.holds = r.Holds[Name{m.vp, m.dest}]
+		m.course = tides.of(m).carry(m, r.Began)
 		m.postdate(stages)
 		m.yield(r.Now)
 		m.sumUp(r.Closed)

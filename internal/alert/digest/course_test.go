@@ -84,6 +84,19 @@ func TestHarmHasACourseInTime(t *testing.T) {
 			s.add(100, dark, turn{5, rerouted}, turn{62, dark}, turn{125, rerouted})
 			s.hold(60, 120)
 		}, 0, 0, 0},
+		"the detour fails before some paths were traced on it": {func(s *story) {
+			s.add(30, rerouted, turn{5, rerouted}, turn{90, rerouted})
+			s.add(10, dark, turn{5, rerouted}, turn{62, dark}, turn{125, rerouted})
+			s.add(40, dark, turn{62, dark}, turn{125, rerouted})
+			s.add(20, dark)
+			s.hold(60, 120)
+		}, 0, 0, 0},
+		"a later event takes paths that were dark before they were traced": {func(s *story) {
+			s.add(10, dark, turn{5, dark})
+			s.add(50, rerouted, turn{5, rerouted})
+			s.add(40, dark, turn{62, dark})
+			s.hold(58, 118)
+		}, 100, 50, 50},
 		"the detour fails, in the same round": {func(s *story) {
 			s.add(10, rerouted, turn{5, rerouted}, turn{60, dark}, turn{120, rerouted})
 			s.add(90, rerouted)

@@ -67,7 +67,9 @@ func (s Sample) AtMost() (_ Sample, healed bool) {
 		if !m.removed() && (m.overtaken || last == dark || m.outage && last == unknown) {
 			s[i].since = cutOff
 		}
-		healed = healed || m.healed || m.outage && m.removed()
+		// An outage may have paged before a later round took it over.
+		yielded := last != dark && slices.ContainsFunc(m.seen, func(t turn) bool { return t.lot == dark && m.heldAt(t.at) })
+		healed = healed || m.healed || yielded || m.outage && m.removed()
 	}
 	return s, healed
 }

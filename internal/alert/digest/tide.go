@@ -41,6 +41,8 @@ type tide struct {
 	opening *wave
 	mixed   bool
 	early   []*move
+	// sound remembers soundUntil.
+	sound map[route.Time]bool
 }
 
 // tides are by the first hop that paths lost.
@@ -50,7 +52,7 @@ func tidesOf(all []*move) tides {
 	ts := tides{}
 	for _, m := range all {
 		if m.lostHop.Answers() && ts[m.lostHop] == nil {
-			ts[m.lostHop] = &tide{}
+			ts[m.lostHop] = &tide{sound: map[route.Time]bool{}}
 		}
 	}
 	for _, m := range all {
@@ -133,7 +135,7 @@ func (t *tide) count(l lot, at route.Time) (before, stayed int) {
 func (t *tide) findBeginning() {
 	first := never
 	for _, m := range t.fellows {
-		if i := slices.IndexFunc(m.seen, func(s turn) bool { return s.lot == rerouted }); i >= 0 && (m.traced != 0 || m.basis == traced) {
+		if i := slices.IndexFunc(m.seen, func(s turn) bool { return s.lot == rerouted }); i >= 0 && m.wasTraced() {
 			first = min(first, m.seen[i].at)
 		}
 	}
@@ -207,7 +209,7 @@ func (t *tide) carry(m *move, began route.Time) []turn {
 func (t *tide) overtakes(m *move) bool {
 	last := m.lastSeen()
 	return slices.ContainsFunc(t.waves, func(w wave) bool {
-		return w.paths >= leastFellows && (w.to == dark || w.from == dark && m.outage) &&
+		return w.paths >= leastFellows && (w.to == dark || w.from == dark && (m.outage || last.lot == dark)) &&
 			(last.lot == w.from || last.lot == unknown) && max(last.at, m.traced) <= w.at.Add(traceLag)
 	})
 }
@@ -217,11 +219,30 @@ func (t *tide) start(m *move, first turn) lot {
 	if t.beganDark && first.lot != home {
 		return dark
 	}
+	// The round may have been given a later one's trace as the path's new route.
+	if (first.lot == dark || first.lot == rerouted) && slices.ContainsFunc(m.holds, func(h Stretch) bool { return t.soundUntil(h.From.Add(-traceLag)) }) {
+		return rerouted
+	}
 	if w := t.opening; w != nil && w.to == first.lot && w.at.Add(-traceLag) <= first.at && (!t.mixed || t.beganNear(m.dest) == w.from) {
 		return w.from
 	}
 	return first.lot
 }
+
+// soundUntil reports whether the traces up to a time left some fellows on detours, and none cut off.
+func (t *tide) soundUntil(at route.Time) bool {
+	sound, known := t.sound[at]
+	if known || len(t.fellows) == 0 {
+		return sound
+	}
+	traced := tide{fellows: slices.DeleteFunc(slices.Clone(t.fellows), func(m *move) bool { return !m.wasTraced() })}
+	through, _ := traced.count(rerouted, at)
+	cut, _ := traced.count(dark, at)
+	t.sound[at] = through >= leastFellows && cut == 0
+	return t.sound[at]
+}
+
+func (m *move) wasTraced() bool { return m.traced != 0 || m.basis == traced }
 
 func (t *tide) findOpening() {
 	i := slices.IndexFunc(t.waves, func(w wave) bool { return w.whole })

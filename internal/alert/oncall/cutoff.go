@@ -32,9 +32,10 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 	if len(rounds) > roundsAssessed {
 		rounds = slices.Delete(rounds, 1, len(rounds)-roundsAssessed+1)
 	}
-	for _, rule := range l.cfg.InForce() {
-		if rule.MinUnreachable == 0 || !slices.Contains(rules, rule.Name) {
-			continue
+	onOutages := slices.DeleteFunc(l.cfg.InForce(), func(r alert.Rule) bool { return r.MinUnreachable == 0 || !slices.Contains(rules, r.Name) })
+	for _, rule := range onOutages {
+		if len(s.Steps[rule.Name]) > 0 {
+			rule = rule.Regardless()
 		}
 		for _, round := range slices.Backward(rounds) {
 			n, err := l.stillMatches(rule, round)
@@ -42,8 +43,14 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 				return err
 			}
 			if s.CutOff = max(s.CutOff, n); n > 0 {
+				s.Holding = append(s.Holding, rule.Name)
 				break
 			}
+		}
+	}
+	for _, rule := range onOutages { // one customer's paths hold no other's rule
+		if at := undoneAt(s.Event); at != 0 && s.CutOff > 0 && !slices.Contains(s.Holding, rule.Name) {
+			s.Calm[rule.Name] = at
 		}
 	}
 	return nil

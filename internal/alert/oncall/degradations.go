@@ -106,6 +106,11 @@ func (c *crier) step(ctx context.Context) error {
 			scopes[plan.GetName()] = notes.inventory.scope(plan.GetHops())
 		}
 	}
+	if len(cfg.DegradationRules()) > 0 {
+		if notes.successors, err = notes.successorsOf(ctx, host, state.Degradations); err != nil {
+			return err
+		}
+	}
 	var sights []alert.DegradationSight
 	for _, d := range state.Degradations {
 		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
@@ -142,7 +147,7 @@ func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradat
 	twins := t.inventory.twins(link.Hop)
 	return slices.DeleteFunc(slices.Clone(all), func(o *quality.Degradation) bool {
 		other := o.Figures.Link
-		same := slices.Contains(twins, other.Hop) || link.Onward && t.inventory.OneRouter(link.Hop, other.Hop)
+		same := slices.Contains(twins, other.Hop) || link.Onward && t.oneRouter(d, o)
 		return !same || o == d || o.Ended != 0 || other.Onward != link.Onward || other.Hop.Local()
 	})
 }
@@ -150,11 +155,10 @@ func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradat
 // degradedReturns returns those that began with a degradation, and lead the other way between its router and silence.
 func (t territory) degradedReturns(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
 	opposite := func(out, in *quality.Figures) bool {
-		return out.Link.Onward && !in.Near.Answers() && out.Link.VP == in.Link.VP && t.inventory.OneRouter(out.Link.Hop, in.Link.Hop)
+		return out.Link.Onward && !in.Near.Answers() && out.Link.VP == in.Link.VP
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(o *quality.Degradation) bool {
-		together := o.Ended == 0 && max(o.Began, d.Began)-min(o.Began, d.Began) <= 1
-		return !together || !opposite(&d.Figures, &o.Figures) && !opposite(&o.Figures, &d.Figures)
+		return o.Ended != 0 || !beganTogether(d, o) || !opposite(&d.Figures, &o.Figures) && !opposite(&o.Figures, &d.Figures) || !t.oneRouter(d, o)
 	})
 }
 

@@ -31,6 +31,8 @@ type loneHost struct {
 
 func (h *loneHost) LeadsCatalog() bool { return true }
 
+func (h *loneHost) Upgrading() bool { return false }
+
 func (h *loneHost) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -117,3 +117,23 @@ func TestAWindowOnANeighbourDoesNotCoverOurRouterThatItNumbered(t *testing.T) {
 	s.run(20 * time.Second)
 	s.expect("opened")
 }
+
+func TestALinkWithASilentFarEndAlertsOnceWithNoInventory(t *testing.T) {
+	s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})
+	var all []*quality.Degradation
+	// 6 and 9 are one router's ports, and 11 is another's. 13 leads to 20 as well, as across an exchange, and slows later.
+	for _, port := range []struct{ hop, next, began int }{{6, 20, 0}, {9, 20, 1}, {11, 21, 0}, {13, 20, 9}} {
+		way := s.way(1, port.hop, port.next, 99)
+		s.move("ams", 1, way, way)
+		hop := hopsOf(way).Hops[1]
+		all = append(all, &quality.Degradation{Began: quality.Minute(port.began), Figures: quality.Figures{Link: quality.Link{Hop: hop, Onward: true}, Near: hop}})
+	}
+	notes := s.watcher.annotator()
+	var err error
+	if notes.successors, err = notes.successorsOf(t.Context(), s, all); err != nil {
+		t.Fatal(err)
+	}
+	if twins := notes.degradedTwins(all[0], all); len(twins) != 1 || twins[0] != all[1] {
+		t.Errorf("it shares its alert with %d others", len(twins))
+	}
+}

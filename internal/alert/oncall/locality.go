@@ -16,6 +16,8 @@ type territory struct {
 	inventory inventory
 	networks  networks
 	origins   *asn.Table
+	// successors are read only for degradations.
+	successors successors
 }
 
 // owner is the AS of a router, or zero.

@@ -50,6 +50,8 @@ type Host interface {
 	Silent(context.Context) []int
 	Without(shards []int) Host
 	ShardOf(route.VP) int
+	// Probing returns the vantage points that should be.
+	Probing(context.Context) ([]*api.VantagePoint, error)
 
 	// Upgrading reports whether the cluster has yet to reach its second version.
 	Upgrading() bool
@@ -75,7 +77,7 @@ type Desk struct {
 	effects   effects
 	harms     harms
 	summons   *summons
-	// resumes has when each webhook has asked to be sent anything again, which outlasts a reload. One courier at a time uses each.
+	// resumes has when each webhook has asked to be sent anything again, in case that cannot be stored. One courier at a time uses each.
 	resumes sync.Map
 }
 

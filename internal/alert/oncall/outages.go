@@ -97,12 +97,8 @@ func (l *looking) pagedBy(pages []alert.Page, e *api.Event, rule alert.Rule, pat
 
 // noteCalm says since when a rule has had too few paths cut off at every look.
 func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
-	s := l.sight(e)
-	if s.Calm == nil {
-		s.Calm = map[string]route.Time{}
-	}
 	// An answer is forgotten at the first look that does not ask for it.
-	s.Calm[rule.Name], _ = remember(l, about(e, calmSince, rule.Name), math.MaxInt64, func() (route.Time, error) { return l.now, nil })
+	l.sight(e).Calm[rule.Name], _ = remember(l, about(e, calmSince, rule.Name), math.MaxInt64, func() (route.Time, error) { return l.now, nil })
 }
 
 // breaksOf takes a private address for another router at each vantage point, unless the inventory lists it.

@@ -43,6 +43,7 @@ type stage struct {
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
 	silent    []int
 	upgrading bool
+	probing   []*api.VantagePoint
 	// committing puts entries in an order, as a log does.
 	committing sync.Mutex
 }
@@ -54,6 +55,15 @@ func (*scene) ShardOf(vp route.VP) int { return slices.Index(vantagePoints, vp) 
 func (s *scene) Silent(context.Context) []int { return s.silent }
 
 func (s *scene) Upgrading() bool { return s.upgrading }
+
+func (s *scene) Probing(context.Context) (vps []*api.VantagePoint, _ error) {
+	for _, vp := range s.probing {
+		if !slices.Contains(s.omitted, int(vp.GetShard())) {
+			vps = append(vps, proto.CloneOf(vp))
+		}
+	}
+	return vps, nil
+}
 
 func (s *scene) Without(shards []int) Host { return &scene{s.stage, shards} }
 

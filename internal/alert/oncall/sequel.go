@@ -30,7 +30,7 @@ func (l *looking) toldAlready(rule alert.Rule, e *api.Event, x alert.Extent) (bo
 		return x.Paths
 	}
 	for _, a := range l.state.Alerts {
-		if !underRule(a) || a.Event == e.GetId() || a.Ended == 0 || a.Closed != 0 && a.Closed < wire.Time(e.GetOpenedAt()) {
+		if !underRule(a) || a.Event == e.GetId() || a.Ended == 0 || a.Relapsed() || a.Closed != 0 && a.Closed < wire.Time(e.GetOpenedAt()) {
 			continue
 		}
 		holds := func(r alert.Rule) bool { return r.MinUnreachable > 0 && slices.Contains(a.Rules, r.Name) }
@@ -110,4 +110,17 @@ func sameBreak(first, second *api.Route) bool {
 	a, b := hopsOf(first), hopsOf(second)
 	endsOn := func(r, other route.Route) bool { return len(r.Hops) == 0 || other.Crosses(r.At(len(r.Hops))) }
 	return a.Stop.Broken() && b.Stop.Broken() && endsOn(a, b) && endsOn(b, a)
+}
+
+// relapsed reports whether a round matches a rule by more than the paths that were left to hold its event's alert.
+func (l *looking) relapsed(rule alert.Rule, e *api.Event, x alert.Extent) (bool, error) {
+	left := l.state.RemnantOf(e.GetId())
+	if left == 0 || rule.MinUnreachable == 0 || l.cfg.Over(e, l.now.Std()) {
+		return false, nil
+	}
+	q := about(e, beyondEarlierEvent, rule.Name)
+	q.earlier, q.paths = e.GetId(), x.Unreachable
+	fresh, err := remember(l, q, describeEvery, func() (alert.Extent, error) { return l.beyond(l.ctx, e, e.GetId(), rule.Filter()) })
+	fresh.Tracked = x.Tracked
+	return rule.Matches(fresh) || x.Unreachable > 2*left, err // few of a large event's paths are seen between two rounds
 }

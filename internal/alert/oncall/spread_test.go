@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/notify"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -91,9 +94,9 @@ func TestAHoleAtAnotherRouterPagesByItself(t *testing.T) {
 }
 
 func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
-	s := secondHole(t, 2, cut, alert.Rule{Name: "large", MinUnreachable: 15})
+	s := secondHole(t, 2, cut, alert.Rule{Name: "large", MinUnreachable: 25})
 	s.expect("opened updated")
-	s.move("fra", 10, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
+	s.move("fra", 20, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
 	s.run(2 * describeEvery)
 	s.expect("opened updated opened")
 }
@@ -157,6 +160,8 @@ func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.
 // failsAgainWhileHeld has an outage come again long after its repair, which had left a few paths dark.
 func failsAgainWhileHeld(t *testing.T) *scene {
 	s := newScene(t, cut)
+	cfg := s.watcher.setup.Load()
+	cfg.Receivers = append(cfg.Receivers, alert.Receiver{Name: "manager", Alertmanager: "x"})
 	s.refuse("ams", 100)
 	s.run(time.Minute)
 	s.mend(s.paths[10:])
@@ -170,8 +175,49 @@ func failsAgainWhileHeld(t *testing.T) *scene {
 	return s
 }
 
-func TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertIsTold(t *testing.T) {
-	failsAgainWhileHeld(t).expect("opened updated")
+func TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertPages(t *testing.T) {
+	s := failsAgainWhileHeld(t)
+	s.run(5 * time.Minute)
+	s.expect("opened closed opened")
+	manager := &notify.Receiver{Receiver: alert.Receiver{Name: "manager"}}
+	if posted := manager.Alerts(alert.Config{}, s.state(), s.now); len(posted) != 2 || posted[0].EndsAt.IsZero() || !posted[1].EndsAt.IsZero() {
+		t.Errorf("Alertmanager is given %v", posted)
+	}
+	s.mend(s.paths)
+	s.end(undone)
+	s.run(30 * time.Minute)
+	s.expect("opened closed opened closed")
+}
+
+func TestThePathsThatHoldAnAlertDoNotPageAgainAsItsNextRound(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 100)
+	s.run(time.Minute)
+	s.mend(s.paths[10:])
+	for _, p := range s.paths[:10] {
+		p.Route = proto.CloneOf(p.GetRoute())
+		p.Route.MeasuredAt = wire.Stamp(s.now)
+	}
+	s.end(undone)
+	s.run(2 * alert.DefaultHold)
+	first := &api.Round{Number: 1, BeganAt: s.event.GetBeganAt(), ClosedAt: s.event.GetClosedAt()}
+	s.event = &api.Event{Id: 1, Round: 2, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now), Rounds: []*api.Round{first}}
+	s.paths = s.paths[:10]
+	s.run(time.Minute)
+	s.expect("opened")
+}
+
+func TestOneCustomersDarkPathsHoldNoOthersRule(t *testing.T) {
+	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "fra", MinUnreachable: 5})
+	s.refuse("ams", 10)
+	s.refuse("fra", 100)
+	s.run(time.Minute)
+	s.mend(s.paths[10:])
+	s.end(undone)
+	s.run(2 * alert.DefaultHold)
+	if details := s.expect("opened updated")[1].GetAlert().GetDetails(); !strings.Contains(details, "still unreachable for: own\n") {
+		t.Errorf("it says: %s", details)
+	}
 }
 
 func TestAPartThatComesToItsRouterByAnotherPortDoesNotPage(t *testing.T) {

@@ -111,3 +111,22 @@ func TestANoticeThatIsNotSentDoesNotShowAWebhookToWork(t *testing.T) {
 		t.Error("the opening counts as refused by a webhook that works")
 	}
 }
+
+func TestANewLeaderHeedsAWebhooksPause(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	address, requests := refusing(t)
+	for range 2 {
+		leader := New(&loneHost{catalog: s.catalog}, s.watcher.peek, s.watcher.log)
+		c := leader.newWebhookCourier(&notify.Receiver{Receiver: alert.Receiver{Name: "pager", Webhook: address}})
+		if err := c.step(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		c.sending.Wait()
+		c.collect()
+	}
+	if n := requests.Load(); n != 1 {
+		t.Errorf("it got %d requests", n)
+	}
+}

@@ -50,6 +50,8 @@ type watcher struct {
 	// looked is when its last look ended. resumed and lastSilent are as in a Look.
 	looked, resumed route.Time
 	lastSilent      map[int]route.Time
+	// callers is the last roll call since it resumed.
+	callers map[string]alert.Caller
 }
 
 // question is about an event's round, a rule, or both.
@@ -88,6 +90,8 @@ const (
 	eventsOfWindow
 	calmSince
 	pathsThroughHop
+	anyCutShort
+	callsOfProbers
 )
 
 type answer struct {
@@ -125,7 +129,7 @@ func (w *watcher) heed(silent []int) {
 // noteLapses keeps track of when nothing may have been probed.
 func (w *watcher) noteLapses(look *alert.Look) {
 	if look.At.Sub(w.looked) > longestLapse {
-		w.resumed, w.lastSilent = look.At, map[int]route.Time{}
+		w.resumed, w.lastSilent, w.callers = look.At, map[int]route.Time{}, nil
 	}
 	for _, index := range look.Silent {
 		w.lastSilent[index] = look.At
@@ -153,6 +157,9 @@ func (w *watcher) step(ctx context.Context) error {
 		if err := part(); err != nil {
 			return err
 		}
+	}
+	if look.RollCall, err = w.callRoll(l); err != nil {
+		w.complain(&w.complained, "finding the vantage points that are not heard", err)
 	}
 	for id, err := range l.unread {
 		delete(l.sights, id)
@@ -194,6 +201,11 @@ func remember[T any](l *looking, q question, life time.Duration, ask func() (T, 
 	return a.value.(T), nil
 }
 
+func (l *looking) forget(q question) {
+	q.setup = l.cfg
+	delete(l.asked, q)
+}
+
 func about(e *api.Event, t topic, rule string) question {
 	return question{topic: t, rule: rule, event: e.GetId(), round: e.GetRound(), closed: e.GetClosedAt() != nil}
 }
@@ -214,7 +226,7 @@ func lifeOf(e *api.Event) time.Duration {
 
 func (l *looking) sight(e *api.Event) *alert.Sight {
 	if l.sights[e.GetId()] == nil {
-		l.sights[e.GetId()] = &alert.Sight{Event: e}
+		l.sights[e.GetId()] = &alert.Sight{Event: e, Calm: map[string]route.Time{}, Steps: map[string][]uint64{}}
 	}
 	return l.sights[e.GetId()]
 }
@@ -231,40 +243,52 @@ func (l *looking) matching() error {
 }
 
 func (l *looking) match(rule alert.Rule) error {
-	if n, err := l.count(rule, trackedInReserve); err != nil {
+	tracked, err := l.count(rule, trackedInReserve)
+	if err != nil {
 		return err
-	} else if n > 0 {
-		l.look.Tracked[rule.Name] = n
+	} else if tracked > 0 {
+		l.look.Tracked[rule.Name] = tracked
 	}
-	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: rule.Least(0)})
+	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: min(rule.Least(0), rule.LeastStep(tracked))})
 	if err != nil {
 		return err
 	}
 	whose := l.annotator().territory
+	var small []*api.Event
 	for _, e := range events {
 		if !l.cfg.Ripe(e, l.now.Std()) || !whose.concerns(rule, e.GetCause()) {
 			continue
 		}
 		x, err := l.extent(rule, e)
-		told := false
 		if err == nil && rule.Matches(x) {
-			told, err = l.toldAlready(rule, e, x)
+			err = l.matched(rule, e, x, rule.Pierces(x))
+		} else if err == nil {
+			small = append(small, e)
 		}
 		if err := l.setAside(e.GetId(), err); err != nil {
 			return err
 		}
-		if err != nil || told || !rule.Matches(x) {
-			continue
-		}
-		s := l.sight(e)
-		if s.Rules = append(s.Rules, rule.Name); rule.Pierces(x) {
-			s.Piercing = append(s.Piercing, rule.Name)
-		}
-		if x.OnDetour {
-			s.Outlasting = append(s.Outlasting, rule.Name)
-		}
 	}
-	return nil
+	return l.sumSteps(rule, small, tracked)
+}
+
+// matched adds a rule to an event's sight, unless another event's alert has told of its paths.
+func (l *looking) matched(rule alert.Rule, e *api.Event, x alert.Extent, pierces bool) error {
+	if told, err := l.toldAlready(rule, e, x); told || err != nil {
+		return err
+	}
+	s := l.sight(e)
+	if s.Rules = append(s.Rules, rule.Name); pierces {
+		s.Piercing = append(s.Piercing, rule.Name)
+	}
+	if x.OnDetour {
+		s.Outlasting = append(s.Outlasting, rule.Name)
+	}
+	again, err := l.relapsed(rule, e, x)
+	if again {
+		s.Relapsed = append(s.Relapsed, rule.Name)
+	}
+	return err
 }
 
 // tracked returns how many paths a rule's percentage is of.
@@ -292,12 +316,7 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 	if x.Tracked, err = l.tracked(rule); err != nil || x.Paths < rule.Least(x.Tracked) {
 		return x, err
 	}
-	if rule.MinWeight > 0 {
-		x.Weight, err = remember(l, about(e, weightOfPaths, rule.Name), describeEvery, func() (float64, error) {
-			res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Filter: rule.Filter(), Top: 1})
-			return res.GetWeight(), err
-		})
-	}
+	x.Weight, err = l.weight(rule, e)
 	if err != nil || x.Weight < rule.MinWeight || rule.MinUnreachable == 0 && !l.state.MayCover(e, l.now) {
 		return x, err
 	}
@@ -314,10 +333,20 @@ func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err err
 	return x, err
 }
 
+func (l *looking) weight(rule alert.Rule, e *api.Event) (float64, error) {
+	if rule.MinWeight == 0 {
+		return 0, nil
+	}
+	return remember(l, about(e, weightOfPaths, rule.Name), describeEvery, func() (float64, error) {
+		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Filter: rule.Filter(), Top: 1})
+		return res.GetWeight(), err
+	})
+}
+
 // followed adds the events of the alerts that fire.
 func (l *looking) followed() error {
 	for _, a := range l.state.Alerts {
-		if a.Closed != 0 {
+		if a.Closed != 0 || !a.HasEvent() {
 			continue
 		}
 		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: a.Event})

@@ -56,8 +56,8 @@ func subjectOf(n *api.Notice) string {
 // step starts on the subjects that are due, those that have not failed first.
 func (c *webhookCourier) step(ctx context.Context) error {
 	c.collect()
-	state, _, err := c.readAlerts(ctx)
-	if err != nil {
+	state, now, err := c.readAlerts(ctx)
+	if err != nil || state.Paused(c.to.Receiver, now) {
 		return err
 	}
 	var subjects []string
@@ -113,21 +113,23 @@ func (c *webhookCourier) send(ctx context.Context, state *alert.State, notices [
 		done := (*alert.State).Accepted
 		if err := c.to.Send(ctx, time.Now(), n.GetId(), message); errors.Is(err, notify.ErrNothingToSend) {
 			done = (*alert.State).Skipped
+		} else if pause, asked := errors.AsType[notify.Pause](err); asked && !c.host.Upgrading() {
+			return errors.Join(err, c.note(ctx, func(now route.Time, s *alert.State) { s.Pause(c.to.Receiver, now, now.Add(time.Duration(pause))) }))
 		} else if err != nil {
 			return err
 		}
-		if err := c.note(ctx, n, done); err != nil {
+		if err := c.note(ctx, func(_ route.Time, s *alert.State) { done(s, c.to.Name, n.GetId()) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *webhookCourier) note(ctx context.Context, n *api.Notice, done func(s *alert.State, receiver, id string)) error {
+func (c *webhookCourier) note(ctx context.Context, edit func(route.Time, *alert.State)) error {
 	c.noting.Lock()
 	defer c.noting.Unlock()
-	_, err := c.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
-		done(s, c.to.Name, n.GetId())
+	_, err := c.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+		edit(now, s)
 		return nil
 	})
 	return err

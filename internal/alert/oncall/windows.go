@@ -93,8 +93,8 @@ func (d *Desk) ListWindows(ctx context.Context, _ *api.ListWindowsRequest) (*api
 }
 
 // tracesAwaited is how long after its end a window's first count may wait for the traces that tell whether paths are back.
-// It does not wait if some path is away in any case.
-const tracesAwaited = time.Minute
+// It leaves time for a rest and for the notice to be sent. The count does not wait if some path is away in any case.
+const tracesAwaited = alert.CountWithin - 10*tick
 
 // reckoner counts the aftermath of the windows that are over, and again until their paths are all back.
 type reckoner struct {
@@ -127,9 +127,10 @@ func (r *reckoner) step(ctx context.Context) error {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		due[name] = began.Add(20 * time.Since(began))
-		if first && awaited > 0 && awaited == int(aftermath.GetPaths()) && now.Sub(wire.Time(w.Plan.Is.GetEnd())) < tracesAwaited {
-			due[name] = began.Add(min(20*time.Since(began), describeEvery))
+		took := time.Since(began)
+		due[name] = began.Add(20 * took)
+		if left := tracesAwaited - now.Sub(wire.Time(w.Plan.Is.GetEnd())) - took; first && awaited > 0 && awaited == int(aftermath.GetPaths()) && left > took {
+			due[name] = began.Add(min(20*took, describeEvery, left))
 			continue
 		}
 		_, err = r.changeAlerts(ctx, func(now route.Time, s *alert.State) error {

@@ -124,3 +124,23 @@ func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowsEndIsToldWithinAMinuteThoughItsTracesAreStillAwaited(t *testing.T) {
+	s := newScene(t, cut)
+	if err := s.plan(&api.Window{VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.end(undone)
+	if _, err := s.watcher.EndWindow(t.Context(), &api.EndWindowRequest{Name: s.state().Windows[0].Plan.Is.GetName()}); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"", "window_ended"} {
+		s.run(26 * time.Second) // the next count may be ten seconds away
+		if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		s.expect(want)
+	}
+}

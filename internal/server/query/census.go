@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -73,6 +74,30 @@ var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 		return nil
 	})
 })
+
+// Probing returns, by name, the vantage points that should be: they have been heard at some time, have paths, and are not paused.
+func (s *Service) Probing(ctx context.Context) (vps []*api.VantagePoint, err error) {
+	a := s.begin(ctx)
+	shards := a.shardsOf("")
+	all, err := censusOp.askAll(a, shards, &struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	var rules *catalog.Rules
+	s.store.Catalog(func(cat *catalog.State) { rules = cat.Rules() })
+	for i, c := range all {
+		for _, vp := range c.VPs {
+			if vp.Heard != 0 && vp.Paths > vp.Barred && !rules.Pauses(vp.Name) {
+				vps = append(vps, &api.VantagePoint{
+					Name: string(vp.Name), Shard: uint32(shards[i]), Labels: rules.VPs[vp.Name].Labels,
+					Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), Paths: uint32(vp.Paths - vp.Barred),
+				})
+			}
+		}
+	}
+	slices.SortFunc(vps, func(a, b *api.VantagePoint) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return vps, nil
+}
 
 // LastHeard returns when a vantage point's prober last was, or zero.
 func (s *Service) LastHeard(ctx context.Context, vp route.VP) (route.Time, error) {

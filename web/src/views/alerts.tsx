@@ -71,7 +71,7 @@ function OneAlert({ a }: { a: Alert }) {
     <article class="alert">
       <h3>
         <Badge tone={a.closedAt ? "good" : "bad"}>{a.closedAt ? "closed" : "firing"}</Badge>{" "}
-        <a href={eventLink(a.id)}>{a.summary}</a>
+        <a href={a.description?.event?.id ? eventLink(a.id) : link(["cluster"])}>{a.summary}</a>
       </h3>
       <p class="faint">{`Rules: ${a.rules.join(", ")}\n${a.details}\nFigures as of ${when(a.description?.asOf)} UTC`}</p>
     </article>

@@ -1,0 +1,91 @@
+package oncall
+
+import (
+	"cmp"
+	"slices"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+)
+
+// stepsRead bounds the events that are measured for one rule's sum. The largest go first.
+const stepsRead = 64
+
+// sumSteps finds the events that are each too small for a rule, and match it together.
+func (l *looking) sumSteps(rule alert.Rule, small []*api.Event, tracked uint32) error {
+	if rule.MinUnreachable == 0 || l.look.Upgrading {
+		return nil
+	}
+	var steps []alert.Step
+	for _, e := range l.mayBeSteps(rule, small, tracked) {
+		step, err := l.stepOf(rule, e)
+		if err := l.setAside(e.GetId(), err); err != nil {
+			return err
+		}
+		if err == nil && step.Unreachable > 0 {
+			steps = append(steps, step)
+		}
+	}
+	together := rule.Together(steps)
+	for _, step := range steps {
+		e := step.Event
+		if len(together[e.GetId()]) == 0 {
+			continue
+		}
+		l.sight(e).Steps[rule.Name] = together[e.GetId()]
+		delete(l.sight(e).Calm, rule.Name)
+		l.forget(about(e, calmSince, rule.Name))
+		h, err := l.harm(rule, e, step.Extent) // as remembered
+		if err == nil {
+			err = cmp.Or(l.noteOutage(rule, e, h), l.matched(rule, e, step.Extent, true))
+		}
+		if err := l.setAside(e.GetId(), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayBeSteps returns the open events that have been steps, and the others if they have moved enough paths between them.
+func (l *looking) mayBeSteps(rule alert.Rule, small []*api.Event, tracked uint32) (events []*api.Event) {
+	var others []*api.Event
+	var paths uint32
+	for _, e := range small {
+		switch n := e.GetTally().GetReported(); {
+		case e.GetClosedAt() != nil:
+		case l.state.Summed(e.GetId(), rule.Name):
+			events, paths = append(events, e), paths+n
+		case n >= rule.LeastStep(tracked):
+			others, paths = append(others, e), paths+n
+		}
+	}
+	if len(events)+len(others) < 2 || paths < rule.Least(tracked) {
+		return events
+	}
+	slices.SortStableFunc(others, func(a, b *api.Event) int { return cmp.Compare(b.GetTally().GetReported(), a.GetTally().GetReported()) })
+	return append(events, others[:min(len(others), stepsRead)]...)
+}
+
+// stepOf measures what an event has cut off now. One that has been a step is calm, unless it proves to be one still.
+func (l *looking) stepOf(rule alert.Rule, e *api.Event) (step alert.Step, err error) {
+	if l.state.Summed(e.GetId(), rule.Name) {
+		l.noteCalm(rule, e)
+	}
+	short, err := remember(l, about(e, anyCutShort, ""), describeEvery, func() (bool, error) {
+		res, err := l.host.ListCutShort(l.ctx, &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: reported, PageSize: 1})
+		return len(res.GetPaths()) > 0 || res.GetNextPageToken() != "", err
+	})
+	if err != nil || !short {
+		return step, err
+	}
+	x := alert.Extent{Paths: e.GetTally().GetReported()}
+	if x.Tracked, err = l.tracked(rule); err != nil {
+		return step, err
+	}
+	if x.Weight, err = l.weight(rule, e); err != nil {
+		return step, err
+	}
+	h, err := l.harm(rule, e, x)
+	x.Unreachable, x.UnreachableWeight = h.untold.Unreachable, h.untold.UnreachableWeight
+	return alert.Step{Event: e, Extent: x, Breaks: h.breaks}, err
+}

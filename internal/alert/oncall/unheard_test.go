@@ -1,0 +1,98 @@
+package oncall
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+const pastUnheard = alert.UnheardFor + 2*rollCallEvery
+
+func newSites(t *testing.T, rules ...alert.Rule) *scene {
+	s := newScene(t, rules...)
+	for shard, vp := range vantagePoints {
+		s.probing = append(s.probing, &api.VantagePoint{Name: string(vp), Shard: uint32(shard), Paths: 200, Online: true, HeardAt: wire.Stamp(s.now)})
+	}
+	s.run(time.Minute)
+	return s
+}
+
+func TestASiteWhoseGatewayIsDeadPagesOnceUntilItIsBack(t *testing.T) {
+	s := newSites(t)
+	s.probing[0].Online = false
+	s.run(pastUnheard)
+	if n := s.expect("opened")[0]; !strings.HasPrefix(n.GetSummary(), "Vantage point ams is cut off") || n.GetSeverity() != "critical" {
+		t.Errorf("it is %s, and says: %s", n.GetSeverity(), n.GetSummary())
+	}
+	s.skip(3 * time.Hour)
+	s.watcher = &watcher{Desk: s.watcher.Desk}
+	for _, online := range []bool{false, true, false, false} {
+		s.probing[0].Online = online
+		s.run(pastUnheard)
+	}
+	s.silent = []int{0}
+	s.run(pastHold)
+	s.expect("opened")
+	s.silent, s.probing[0].Online = nil, true
+	s.run(pastHold + rollCallEvery)
+	s.expect("opened closed")
+}
+
+func TestSitesThatFallSilentTogetherPageOnceAndEachCanPageAgain(t *testing.T) {
+	s := newSites(t)
+	for _, vp := range s.probing {
+		vp.Online = false
+		s.run(rollCallEvery)
+	}
+	s.run(pastUnheard)
+	s.expect("opened")
+	s.probing[0].Online = true
+	s.run(pastHold + rollCallEvery)
+	s.probing[0].Online = false
+	s.run(pastUnheard)
+	s.expect("opened updated opened")
+}
+
+func TestASilentSitesAlertHidesNoEvent(t *testing.T) {
+	s := newSites(t, cut)
+	s.probing[1].Online = false
+	s.run(pastUnheard)
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.expect("opened opened")
+}
+
+func TestASilentSiteDoesNotPage(t *testing.T) {
+	for name, story := range map[string]func(*scene){
+		"for a restart": func(s *scene) { s.probing[0].Online = true },
+		"for the servers' own outage": func(s *scene) {
+			s.now = s.now.Add(time.Hour)
+			s.run(30 * time.Second)
+			s.probing[0].Online = true
+		},
+		"in a mixed cluster": func(s *scene) { s.upgrading = true },
+		"in its window": func(s *scene) {
+			if err := s.plan(&api.Window{VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
+				s.t.Fatal(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSites(t)
+			s.probing[0].Online = false
+			s.run(45 * time.Second)
+			story(s)
+			s.run(pastUnheard)
+			s.expect("")
+		})
+	}
+	s := newSites(t, alert.Rule{Name: "moved", MinPaths: 1}, alert.Rule{Name: "large", MinUnreachable: 300},
+		alert.Rule{Name: "fra", VantagePoint: "fra", MinUnreachable: 1}, alert.Rule{Name: "acme", AS: 64500, MinUnreachable: 1})
+	s.probing[0].Online = false
+	s.run(pastUnheard)
+	s.expect("")
+}

@@ -1,0 +1,135 @@
+package alert
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// A site whose gateway is dead makes no event, since nothing can be measured there. journal/bugs/dead-gateway-no-alert.md has the reasons.
+
+const (
+	// UnheardFor lets a prober restart, or find another server, without a page.
+	UnheardFor = time.Minute
+	// unheardTogether is how far apart the probers that one fault silences may be found so.
+	unheardTogether = 15 * time.Second
+)
+
+// Caller is a vantage point that should be probing. It is online if its prober is heard, and can measure.
+type Caller struct {
+	*api.VantagePoint
+	// Since is when this server first found it online, or not, as it is now.
+	Since route.Time
+	// Excused says that a window allows it to be cut off.
+	Excused bool
+}
+
+// RollCall lacks the vantage points of silent shards, and those that are paused or have no paths.
+type RollCall []Caller
+
+// judgeUnheard has one alert fire for the vantage points that fell silent together.
+func (s *State) judgeUnheard(cfg Config, look *Look) {
+	untold := slices.DeleteFunc(slices.Clone(look.RollCall), func(c Caller) bool {
+		return c.GetOnline() || c.Excused || look.At.Sub(c.Since) < UnheardFor-unheardTogether
+	})
+	for _, a := range s.Alerts {
+		if !a.HasEvent() && a.Closed == 0 {
+			s.followUnheard(cfg, look, a)
+			untold = slices.DeleteFunc(untold, func(c Caller) bool { return slices.Contains(a.Unheard, c.GetName()) })
+		}
+	}
+	if !slices.ContainsFunc(untold, func(c Caller) bool { return look.At.Sub(c.Since) >= UnheardFor }) {
+		return
+	}
+	var rules []string
+	for _, rule := range cfg.InForce() {
+		if rule.mindsSites() && rule.Matches(untold.extent(rule, look)) {
+			rules = append(rules, rule.Name)
+		}
+	}
+	if len(rules) > 0 {
+		a := &Alert{ID: uint64(look.At), Opened: look.At} // events' ids stay under a tenth of that
+		a.describeUnheard(look.At, untold)
+		s.Alerts = append(s.Alerts, a)
+		s.widen(cfg, look.At, a, rules, a.Description.Is)
+	}
+}
+
+// followUnheard lets go of each vantage point once it has been heard for the hold, so that it can page again.
+func (s *State) followUnheard(cfg Config, look *Look, a *Alert) {
+	left := slices.DeleteFunc(slices.Clone(look.RollCall), func(c Caller) bool {
+		return !slices.Contains(a.Unheard, c.GetName()) || c.GetOnline() && look.At.Sub(c.Since) >= cfg.hold()
+	})
+	switch {
+	case len(left) == len(a.Unheard) || a.justSilent(look):
+	case len(left) == 0:
+		s.close(cfg, look.At, a)
+	default:
+		a.describeUnheard(look.At, left)
+		s.tell(cfg, look.At, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
+	}
+}
+
+// mindsSites reports whether a rule is about outages, and not just those of some destinations or neighbours. A prober may only be down.
+func (r Rule) mindsSites() bool {
+	return r.MinUnreachable > 0 && r.Prefix == "" && r.AS == 0 && len(r.Labels)+len(r.Neighbours) == 0 && (len(r.Where) == 0 || slices.Contains(r.Where, "inside"))
+}
+
+// extent takes all their paths for unreachable, and heavy enough.
+func (cs RollCall) extent(r Rule, look *Look) Extent {
+	x := Extent{Tracked: look.Tracked[r.Name], UnreachableWeight: r.MinWeight}
+	for _, c := range cs {
+		if (r.VantagePoint == "" || r.VantagePoint == c.GetName()) && wire.HasLabels(c.GetLabels(), r.VantagePointLabels) {
+			x.Paths += c.GetPaths()
+		}
+	}
+	x.Unreachable = x.Paths
+	return x
+}
+
+// describeUnheard gives it all that the description of an event has, since receivers' templates count on that.
+func (a *Alert) describeUnheard(now route.Time, callers RollCall) {
+	d, began := &api.Description{AsOf: wire.Stamp(now), All: &api.Impact{}}, route.Time(0)
+	a.Unheard, a.Shards = nil, nil
+	for _, c := range callers {
+		a.Unheard, began = append(a.Unheard, c.GetName()), max(began, wire.Time(c.GetHeardAt()))
+		a.addShards([]int{int(c.GetShard())})
+		d.VantagePoints = append(d.VantagePoints, &api.Impact{Name: c.GetName(), Paths: c.GetPaths(), Unknown: c.GetPaths()})
+		d.All.Paths += c.GetPaths()
+	}
+	d.All.Unknown = d.GetAll().GetPaths()
+	d.Event = &api.Event{
+		FirstSeen: wire.Stamp(began), BeganAt: wire.Stamp(began), OpenedAt: wire.Stamp(a.Opened), Effect: digest.Effect(0, d.GetAll(), 0),
+		Tally: &api.Tally{VantagePoints: uint32(len(callers))},
+	}
+	a.describe(d)
+}
+
+func (a *Alert) unheardSummary() string {
+	const named = 5
+	who := "Vantage point " + a.Unheard[0]
+	if n := len(a.Unheard); n > named {
+		who = fmt.Sprintf("Each of %d vantage points", n)
+	} else if n > 1 {
+		who = "Each of the vantage points " + strings.Join(a.Unheard, ", ")
+	}
+	if a.Closed != 0 {
+		return who + " is probing again, or is no longer meant to"
+	}
+	d := a.Description.Is
+	return fmt.Sprintf("%s is cut off, or its prober is down: %s not measured since %s", who, show.Count(d.GetAll().GetPaths(), "path"), show.When(d.GetEvent().GetBeganAt()))
+}
+
+func (a *Alert) unheardDetails() string {
+	return "Vantage points: " + strings.Join(a.Unheard, ", ") + "\nThere is no event. `changewatch vantage-points` shows what each prober last said."
+}
+
+// HasEvent reports whether it follows an event, and not vantage points.
+func (a *Alert) HasEvent() bool { return len(a.Unheard) == 0 }
