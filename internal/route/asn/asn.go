@@ -35,13 +35,20 @@ func (t *Table) Of(a route.Addr) route.ASN {
 	return origin
 }
 
+// PrefixOf returns the longest prefix that holds a.
+func (t *Table) PrefixOf(a route.Addr) (_ netip.Prefix, listed bool) {
+	prefix, _, listed := t.origins.LookupPrefixLPM(netip.PrefixFrom(a.IP(), a.IP().BitLen()))
+	return prefix, listed
+}
+
 // Separates reports whether two addresses differ in the longest prefix that holds them, and so are routed separately.
 func (t *Table) Separates(a, b route.Addr) bool {
-	longest := func(ip netip.Addr) netip.Prefix {
-		prefix, _, _ := t.origins.LookupPrefixLPM(netip.PrefixFrom(ip, ip.BitLen()))
-		return prefix
+	if t == nil {
+		return false
 	}
-	return t != nil && longest(a.IP()) != longest(b.IP())
+	one, _ := t.PrefixOf(a)
+	other, _ := t.PrefixOf(b)
+	return one != other
 }
 
 // Len returns the number of prefixes.

@@ -27,6 +27,7 @@ type plan struct {
 	// former has the places of the Entries whose prefixes are in the table, or have only lately left it.
 	former    map[netip.Prefix]int
 	traffic   map[netip.Prefix]float64
+	own       []route.ASN
 	customers map[route.ASN]string
 
 	next        record
@@ -54,22 +55,21 @@ func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDest
 	if p.next.Cap > largestCap || req.GetKeep().AsDuration() < 0 {
 		return nil, refuse(connect.CodeInvalidArgument, "the cap may be %d prefixes at most, and the time to keep them must not be negative", largestCap)
 	}
-	var own []route.ASN
 	for _, n := range c.networks {
 		switch as := route.ASN(n.GetAsn()); n.GetRelation() {
 		case api.Relation_RELATION_OWN:
-			own = append(own, as)
+			p.own = append(p.own, as)
 		case api.Relation_RELATION_CUSTOMER:
 			p.customers[as] = cmp.Or(n.GetName(), fmt.Sprint("AS", as))
 		}
 	}
-	if err := p.takeTable(table, own); err != nil {
+	if err := p.takeTable(table); err != nil {
 		return nil, err
 	}
 	if err := p.weigh(); err != nil {
 		return nil, err
 	}
-	for _, step := range []func(){func() { p.mergeOrigins(own) }, p.choose, p.tryOthers, p.listChanges} {
+	for _, step := range []func(){p.mergeOrigins, p.choose, p.tryOthers, p.listChanges} {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -79,12 +79,12 @@ func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDest
 }
 
 // takeTable refuses one that looks like a router which is still starting, or a dump that was cut short.
-func (p *plan) takeTable(table *asn.Table, own []route.ASN) error {
+func (p *plan) takeTable(table *asn.Table) error {
 	for prefix, origin := range table.All() {
 		// Another network's private prefix says nothing of the routers that have those addresses here.
-		if prefix.Bits() >= shortest && (public(prefix) || origin == 0 || slices.Contains(own, origin)) {
+		if prefix.Bits() >= shortest && (public(prefix) || origin == 0 || slices.Contains(p.own, origin)) {
 			known, _ := p.origins.Get(prefix)
-			if origin = cmp.Or(origin, cmp.Or(own...), known); origin == asn.Unread {
+			if origin = cmp.Or(origin, cmp.Or(p.own...), known); origin == asn.Unread {
 				origin = known
 			}
 			p.routes.Insert(prefix, origin)
@@ -117,6 +117,7 @@ func (p *plan) takeTable(table *asn.Table, own []route.ASN) error {
 		}
 		p.former[e.Prefix] = i
 	}
+	p.holdOrigins(keep)
 	return nil
 }
 
@@ -165,24 +166,6 @@ func (p *plan) weigh() error {
 	return nil
 }
 
-// mergeOrigins keeps what the table says nothing of, and the operator's own space, which it may not show.
-func (p *plan) mergeOrigins(own []route.ASN) {
-	p.nextOrigins = &asn.Table{}
-	for prefix, origin := range p.origins.All() {
-		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); !covered || !public(prefix) || slices.Contains(own, origin) {
-			p.nextOrigins.Add(prefix, origin)
-		} else if holder != prefix {
-			p.summary.OriginsChanged++
-		}
-	}
-	for prefix, origin := range p.routes.All() {
-		p.nextOrigins.Add(prefix, origin)
-		if was, listed := p.origins.Get(prefix); !listed || was != origin {
-			p.summary.OriginsChanged++
-		}
-	}
-}
-
 // candidate is a prefix with what ranks it under the cap.
 type candidate struct {
 	entry
@@ -197,6 +180,9 @@ func (p *plan) choose() {
 	byHand := p.survey(p.cluster)
 	all, ofOrigin := make([]candidate, 0, p.routes.Size()), map[route.ASN]int{}
 	for prefix, origin := range p.routes.AllSorted() {
+		if p.holds(prefix) {
+			continue
+		}
 		if !fit(prefix) {
 			p.summary.Unfit++
 			continue

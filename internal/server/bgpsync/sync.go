@@ -51,6 +51,9 @@ type record struct {
 	Cap   int            `cbor:"3,keyasint"`
 	// Sizes are the table's prefixes in IPv4 and IPv6.
 	Sizes [2]int `cbor:"4,keyasint"`
+	// Held are kept in the origins for now, and Own are the origins of own space that syncs brought. Both are in order.
+	Held []withdrawal   `cbor:"5,keyasint,omitempty"`
+	Own  []netip.Prefix `cbor:"6,keyasint,omitempty"`
 }
 
 // entry is a prefix that syncs track.

@@ -70,7 +70,7 @@ func (h *host) UpdateDestinations(ctx context.Context, req *api.UpdateDestinatio
 }
 
 func (*host) ListNetworks(context.Context, *api.ListNetworksRequest) (*api.ListNetworksResponse, error) {
-	return &api.ListNetworksResponse{Networks: []*api.Network{{Asn: 7, Relation: api.Relation_RELATION_CUSTOMER, Name: "acme"}}}, nil
+	return &api.ListNetworksResponse{Networks: []*api.Network{{Asn: 7, Relation: api.Relation_RELATION_CUSTOMER, Name: "acme"}, {Asn: 8, Relation: api.Relation_RELATION_OWN}}}, nil
 }
 
 func (h *host) Replies(context.Context) (map[route.Addr]query.Response, error) { return h.replies, nil }

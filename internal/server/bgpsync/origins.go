@@ -1,0 +1,104 @@
+package bgpsync
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/query"
+)
+
+// outageShows is how long after a withdrawal a destination's answer may still be one from before it.
+const outageShows = 10 * time.Minute
+
+// withdrawal is a prefix that has left the table, and holds destinations that are not the sync's.
+type withdrawal struct {
+	Prefix netip.Prefix `cbor:"1,keyasint"`
+	Since  route.Time   `cbor:"2,keyasint"`
+}
+
+// holdOrigins keeps the withdrawn prefixes of others' destinations, so that an outage stays that of their AS.
+// One whose destinations all answer was only handed over to the prefix around it.
+func (p *plan) holdOrigins(keep time.Duration) {
+	mute := map[netip.Prefix]bool{}
+	note := func(addr route.Addr) {
+		prefix, listed := p.origins.PrefixOf(addr)
+		if l, ours := p.listed[addr]; !listed || ours && !l.shared {
+			return
+		}
+		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); covered && holder != prefix {
+			mute[prefix] = mute[prefix] || p.replies[addr] != query.Answers
+		}
+	}
+	if p.stored == nil { // no origin is from a table yet
+		return
+	}
+	for _, addr := range p.common {
+		note(addr)
+	}
+	for addr := range p.replies { // those of single vantage points too
+		note(addr)
+	}
+	since := map[netip.Prefix]route.Time{}
+	for _, w := range p.Held {
+		since[w.Prefix] = w.Since
+	}
+	for _, prefix := range slices.SortedFunc(maps.Keys(mute), netip.Prefix.Compare) {
+		w := withdrawal{prefix, cmp.Or(since[prefix], p.now)}
+		origin, _ := p.origins.Get(prefix)
+		if age := p.now.Sub(w.Since); age < keep && (mute[prefix] || age < outageShows) && !p.unannounced(prefix, origin) {
+			p.routes.Insert(prefix, origin)
+			p.next.Held = append(p.next.Held, w)
+		}
+	}
+}
+
+// holds reports whether a prefix is kept for its origin alone.
+func (p *plan) holds(prefix netip.Prefix) bool {
+	_, held := slices.BinarySearchFunc(p.next.Held, prefix, func(w withdrawal, prefix netip.Prefix) int { return w.Prefix.Compare(prefix) })
+	return held
+}
+
+// ownSpace reports whether a prefix is the operator's, which a table may not show.
+func (p *plan) ownSpace(prefix netip.Prefix, origin route.ASN) bool {
+	return !public(prefix) || slices.Contains(p.own, origin)
+}
+
+// unannounced reports whether an origin is of own space that no sync brought, and so none may take.
+func (p *plan) unannounced(prefix netip.Prefix, origin route.ASN) bool {
+	if !p.ownSpace(prefix, origin) {
+		return false
+	}
+	_, synced := slices.BinarySearchFunc(p.Own, prefix, netip.Prefix.Compare)
+	return !synced
+}
+
+// mergeOrigins keeps what the table says nothing of, and the own space that the operator has listed.
+func (p *plan) mergeOrigins() {
+	p.nextOrigins = &asn.Table{}
+	for prefix, origin := range p.origins.All() {
+		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); !covered || p.unannounced(prefix, origin) {
+			p.nextOrigins.Add(prefix, origin)
+		} else if holder != prefix {
+			p.summary.OriginsChanged++
+		}
+		if p.ownSpace(prefix, origin) && !p.unannounced(prefix, origin) { // even if it goes, since this sync may be cut short
+			p.next.Own = append(p.next.Own, prefix)
+		}
+	}
+	for prefix, origin := range p.routes.All() {
+		p.nextOrigins.Add(prefix, origin)
+		was, listed := p.origins.Get(prefix)
+		if !listed || was != origin {
+			p.summary.OriginsChanged++
+		}
+		if p.ownSpace(prefix, origin) && (!listed || !p.ownSpace(prefix, was)) {
+			p.next.Own = append(p.next.Own, prefix)
+		}
+	}
+	slices.SortFunc(p.next.Own, netip.Prefix.Compare)
+}

@@ -1,0 +1,67 @@
+package bgpsync
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/target"
+)
+
+func (h *host) wantOrigin(tail string, want route.ASN) {
+	h.t.Helper()
+	if got := h.cat.Origins().Of(addr(tail)); got != want {
+		h.t.Errorf("%s is in AS%d, want AS%d", tail, got, want)
+	}
+}
+
+func TestAWithdrawalLeavesADestinationItsASWhileItIsCutOff(t *testing.T) {
+	for reply, held := range map[query.Response]time.Duration{query.OutOfReach: defaultKeep, query.Ignores: defaultKeep, query.Answers: outageShows} {
+		h, req := newHost(t), &api.SyncDestinationsRequest{AllowShrink: true}
+		h.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{target.BareRow(addr("0.77"))}}})
+		h.sync("0.0/16=8 0.0/24=7", req, "0.77 1.1")
+		h.replies[addr("0.77")] = reply
+		for _, wait := range []time.Duration{0, held - time.Second} {
+			h.now = h.now.Add(wait)
+			h.sync("0.0/16=8", req, "0.77 1.1")
+			h.wantOrigin("0.77", 7)
+		}
+		h.now = h.now.Add(time.Second)
+		h.sync("0.0/16=8", req, "0.77")
+		h.wantOrigin("0.77", 8)
+	}
+}
+
+func TestAWithdrawalLeavesOneVantagePointsDestinationItsAS(t *testing.T) {
+	h := newHost(t)
+	h.replies[addr("0.77")] = query.OutOfReach
+	h.sync("0.0/16=8 0.64/26=7", nil, "0.1")
+	h.sync("0.0/16=8", &api.SyncDestinationsRequest{AllowShrink: true}, "0.1")
+	h.wantOrigin("0.77", 7)
+}
+
+func TestOwnSpaceLeavesTheOriginsOnlyIfASyncBroughtIt(t *testing.T) {
+	for writes := range 5 {
+		h, listed := newHost(t), &asn.Table{}
+		req := &api.SyncDestinationsRequest{AllowShrink: true, Keep: durationpb.New(0)}
+		listed.Add(netip.MustParsePrefix("198.19.2.0/25"), 8)
+		h.cat.Do(&catalog.Entry{Origins: listed})
+		for range 2 {
+			h.sync("0.0/22=1 1.0/24=8 2.0/25=8 3.77/32=8", req, "0.1 1.1")
+		}
+		h.writes = writes
+		_ = h.try("0.0/22=1", req)
+		h.writes = -1
+		h.sync("0.0/22=1", req, "0.1")
+		h.wantOrigin("1.9", 1)
+		h.wantOrigin("3.77", 1)
+		h.wantOrigin("2.9", 8)
+	}
+}
