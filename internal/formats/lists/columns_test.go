@@ -71,6 +71,34 @@ func TestANameThatFellApartGivesNoWeight(t *testing.T) {
 	}
 }
 
+func TestABlankCellAmongSpacesMovesNoOther(t *testing.T) {
+	const head = "address      customer  weight\n198.18.0.1   Zürich    5\n"
+	for row, refused := range map[string]bool{
+		"198.19.0.1             900": true, `198.19.0.1   ""        900`: false, "198.19.0.1   Acme": false, "198.19.0.1 Acme": false, "2001:db8:1:2::1    Acme": false,
+	} {
+		if _, err := parseDestinations([]byte(head + row)); (err != nil) != refused {
+			t.Errorf("%s: %v", row, err)
+		}
+		if _, err := parseExclusions([]byte("198.18.0.1   legal  old\n198.19.0.1          new")); err != nil {
+			t.Error("a note's column does not matter:", err)
+		}
+	}
+}
+
+func TestACommentWithACommaIsRefusedOnlyWhereACellMayBeLost(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"198.18.7.0/24,abuse,old\n198.18.8.0/24,legal # asked for, ticket 5": false,
+		"address,who,length\n198.18.8.0,Shop # 5,24":                         true,
+	} {
+		if _, err := parseExclusions([]byte(text)); (err != nil) != refused {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+	if _, err := parseDestinations([]byte("Shops, banks, and others\naddress,customer\n198.18.9.1,Shop # new, big")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestANetworksNameIsReadUnderItsUsualHeadings(t *testing.T) {
 	for _, name := range []string{"company", "Organisation", "Customer Name", "org_name", "ASName", "descr"} {
 		got, err := parseNetworks([]byte("asn,relation,router_name," + name + "\n64505,customer,br1,Acme"))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,6 +27,9 @@ func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 		_, errForm := parsePrefix(r.cell(r.key))
 		if _, err := wire.ParsePrefix(r.cell(r.key)); err != nil {
 			return cmp.Or(errForm, err)
+		}
+		if r.doubt != nil && !strings.Contains(r.cell(r.key), "/") && slices.ContainsFunc(r.header[min(len(r.cells), len(r.header)):], extentName.MatchString) {
+			return r.doubt // its length may be lost, while notes do not matter
 		}
 		prefix, err := r.onlyPrefix(true)
 		prefixes = append(prefixes, asn.Canonical(prefix))

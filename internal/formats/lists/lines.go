@@ -21,8 +21,8 @@ type sheet struct {
 	lines     []string
 	separator rune
 	key       keyKind
-	// remarks are the lines that were comments from their start.
-	remarks []remark
+	// remarks are the lines that were comments from their start, and comments those that were cut off others.
+	remarks, comments []remark
 }
 
 type remark struct {
@@ -49,7 +49,6 @@ func readSheet(data []byte, key keyKind) (*sheet, error) {
 	}
 	// In a table with tabs and a header, a # before a tab ends a cell. Under a comment it does if the row is no wider.
 	tabbed, remarkedTabs, inRows := false, 0, false
-	var commented []remark
 	for i, line := range s.lines {
 		if len(line) > maxLine {
 			return nil, fmt.Errorf("line %d: a line may be %d KiB long at most", i+1, maxLine>>10)
@@ -70,7 +69,7 @@ func readSheet(data []byte, key keyKind) (*sheet, error) {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 		if len(s.lines[i]) < len(line) {
-			commented = append(commented, remark{i + 1, line[len(s.lines[i]):]})
+			s.comments = append(s.comments, remark{i + 1, line[len(s.lines[i]):]})
 		}
 	}
 	s.separator = separator(s.lines, key.is)
@@ -80,29 +79,7 @@ func readSheet(data []byte, key keyKind) (*sheet, error) {
 		}
 	}
 	slices.SortFunc(s.remarks, func(a, b remark) int { return a.line - b.line })
-	return s, s.cellsAmongComments(commented)
-}
-
-var quoted = regexp.MustCompile(`"[^"]*"`)
-
-// cellsAmongComments refuses a comment that may be the rest of its row, as in "Shop # 5,100": the table has room for its cells.
-func (s *sheet) cellsAmongComments(comments []remark) error {
-	if len(comments) == 0 || s.separator == ' ' {
-		return nil
-	}
-	gaps := func(text string) int { return strings.Count(quoted.ReplaceAllString(text, ""), string(s.separator)) }
-	most := 0
-	for _, line := range s.lines {
-		most = max(most, gaps(line))
-	}
-	for _, c := range comments {
-		kept := s.lines[c.line-1]
-		cells := split(kept, s.separator)
-		if kept != "" && !isPrefix(cells[len(cells)-1]) && gaps(c.text) > 0 && gaps(kept)+gaps(c.text) <= most {
-			return fmt.Errorf("line %d: this may be a comment or more cells: put the cell with the # in quotes, or the comment on a line of its own", c.line)
-		}
-	}
-	return nil
+	return s, nil
 }
 
 var spreadsheetError = regexp.MustCompile(`^#(N/A|NAME\?|(DIV/0|NULL|NUM|REF|VALUE|SPILL|CALC|ERROR)!)\s*($|[\t;,|])`)

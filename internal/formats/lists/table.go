@@ -17,6 +17,8 @@ type row struct {
 	// key is the column that every row must have, as a rule that of its address.
 	key       int
 	separator rune
+	// doubt is why the line may have been cut into the wrong cells.
+	doubt error
 }
 
 func (r row) cell(i int) string {
@@ -51,7 +53,7 @@ func (r row) aligned() error {
 		}
 		slipped = slipped || r.separator == '\t' && i > r.key && name == "" && filled(r.cell(i))
 	}
-	return nil
+	return r.doubt
 }
 
 // pushedAlong refuses a row that is wider than its header, if a cell that fell apart may have pushed a column's number along.
@@ -88,12 +90,16 @@ func (s *sheet) eachRow(visit func(row) error) error {
 	var header []string
 	var above []heading
 	key, title, widest := -1, 0, s.widestRow()
+	doubts := s.doubts(widest)
 	err := s.eachRecord(func(line int, cells []string) error {
 		switch {
 		case key < 0 && !s.key.inRow(cells) && (s.key.named(header) < 0 || s.key.named(columnNames(cells)) >= 0):
 			header, title = s.headerNames(cells), cmp.Or(title, line)
 			above = append(above[max(len(above)-mostAbove, 0):], heading{line, header})
-			return nil
+			if s.key.named(header) < 0 {
+				return nil
+			}
+			return doubts[line]
 		case key < 0:
 			if header = s.headerOf(above, line, cells, widest); repeatedName(header) != "" {
 				return fmt.Errorf("two columns are headed %q", repeatedName(header))
@@ -102,7 +108,7 @@ func (s *sheet) eachRow(visit func(row) error) error {
 		case header != nil && !s.key.is(row{cells: cells}.cell(key)) && slices.Equal(header, s.headerNames(cells)):
 			return nil // Files that were joined repeat their header.
 		}
-		return visit(row{cells, header, key, s.separator})
+		return visit(row{cells, header, key, s.separator, doubts[line]})
 	})
 	if err == nil && s.separator == ' ' && widest > 1 && widest < len(header) {
 		return fmt.Errorf("the header has %d words, and no row over %d cells: join the words of a name with _", len(header), widest)
@@ -152,7 +158,10 @@ func (s *sheet) headerOf(above []heading, line int, first []string, widest int) 
 
 // namesAddress reports whether the name over a row's address is one such as "ip" or "Customer IP".
 func namesAddress(names, cells []string) bool {
-	name := row{header: names}.name(slices.IndexFunc(cells, isPrefix))
+	return isAddressName(row{header: names}.name(slices.IndexFunc(cells, isPrefix)))
+}
+
+func isAddressName(name string) bool {
 	return slices.Contains(addressKey.names, name[strings.LastIndex(name, "_")+1:])
 }
 
