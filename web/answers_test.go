@@ -49,6 +49,14 @@ func (o *oddities) DescribeEvent(ctx context.Context, req *api.DescribeEventRequ
 	return d, err
 }
 
+// ListEvents has none for a label that picks no path, unless that is of the customer "gone", which was removed.
+func (o *oddities) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	if f := req.GetFilter(); len(f.GetLabels()) > 0 && f.GetLabels()[""] != "gone" && picked(&api.ListPathsRequest{Filter: f}) == 0 {
+		return &api.ListEventsResponse{AsOf: minute(290)}, nil
+	}
+	return o.incident.ListEvents(ctx, req)
+}
+
 // picked is how many paths a request picks. Each question has an answer of its own.
 func picked(req *api.ListPathsRequest) int {
 	switch f := req.GetFilter(); {
@@ -223,6 +231,12 @@ func TestTwoFiltersAtOnceAreRefused(t *testing.T) {
 	b.open("#/search?q=customer=acme+customer=gold")
 	b.see(`the value "acme customer=gold"`, "one thing at a time")
 	b.await(`!document.body.innerText.includes("0 paths")`)
+}
+
+func TestARemovedCustomerIsStillFoundByName(t *testing.T) {
+	b, _ := visitOddities(t, "#/search?q=gone")
+	b.see("Yes, earlier.")
+	b.visit("#/search?q=never", "no label such a value")
 }
 
 func TestAHopThatWasFilledInIsNoChange(t *testing.T) {

@@ -114,7 +114,9 @@ func (incident) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Li
 		})
 	}
 	for _, key := range req.GetOnly() {
-		add(key.GetDestination())
+		if !req.GetUnreachable() {
+			add(key.GetDestination())
+		}
 	}
 	from, _ := strconv.Atoi(req.GetPageToken())
 	to := min(from+int(req.GetPageSize()), incidentPaths)

@@ -50,23 +50,25 @@ export const hopNamed = (ports: Interface[], text: string) =>
 
 export const mostPorts = 1000;
 
-async function neverHit(filter: Filter, call: CallOptions) {
-  const { events, nextPageToken } = await api.listEvents({ filter, orAtAsn: true, pageSize: 1 }, call);
-  return !events.length && !nextPageToken;
+/** Whether a filter picks any path, or any event. A removed destination keeps its past. */
+export async function picksAny(filter: Filter, call: CallOptions): Promise<boolean> {
+  if ((await api.countPaths({ filter }, call)).paths) return true;
+  for (let pageToken = ""; ;) {
+    const page = await api.listEvents({ filter, orAtAsn: !!filter.asn, pageSize: 1, pageToken }, call);
+    if (page.events.length || !(pageToken = page.nextPageToken)) return page.events.length > 0;
+  }
 }
 
 /** Reads text with the cluster's help: a bare number or name may be a label's value, and a label may hold spaces or be several. */
 export async function readFilter(text: string, call: CallOptions): Promise<Filter> {
   const [filter, label] = [filterOf(text), filterOf(labelText(text))];
-  const picksAny = async (filter: Filter) => (await api.countPaths({ filter }, call)).paths > 0;
   const isName = !!text && filter.vantagePoint === text;
   const vantagePoint = isName && findNamed((await api.listVantagePoints({}, call)).vantagePoints, text)?.name;
   if (vantagePoint) return { vantagePoint };
-  if (isName) return (await picksAny(label)) ? label : filter;
-  if (isNumber(text))
-    return (await picksAny(label)) && !(await picksAny(filter)) && (await neverHit(filter, call)) ? label : filter;
+  if (isName) return (await picksAny(label, call)) ? label : filter;
+  if (isNumber(text)) return (await picksAny(label, call)) && !(await picksAny(filter, call)) ? label : filter;
   const [key = "", value = ""] = Object.entries(filter.labels ?? {})[0] ?? [];
-  if (!/\s|,.*=/.test(key + value) || (await picksAny(filter))) return filter;
+  if (!/\s|,.*=/.test(key + value) || (await picksAny(filter, call))) return filter;
   const parts = text.split(/[\s,]+(?=[^\s,=]+=)/);
   const labels: Record<string, string> = Object.assign({}, ...parts.map((part) => filterOf(part).labels));
   if (parts.length > 1 && Object.keys(labels).length === parts.length) return { labels };
@@ -111,7 +113,7 @@ async function byName(name: string, call: CallOptions): Promise<Narrowing> {
   const { interfaces } = await api.listInventory({ search: name, limit: mostPorts }, call);
   const [through, filter] = [hopNamed(interfaces, name), filterOf(labelText(name))];
   if (through) return { through };
-  if ((await api.countPaths({ filter }, call)).paths) return { filter };
+  if (await picksAny(filter, call)) return { filter };
   if (/[,:]/.test(name)) return { through: name }; // several hops, or a port as only the server can read it
   throw new ConnectError(`no vantage point, router or label is called "${name}"`, Code.InvalidArgument);
 }

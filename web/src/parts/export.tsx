@@ -11,13 +11,14 @@ function cell(text: string): string {
   return /[",\n\r]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
 }
 
-const header = "vantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence,predicted_choices";
+const header =
+  "vantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence,predicted_choices,old_evidence";
 
 function row(p: Path, hopTable: string[]): string {
   const spelt = (hops: string[], refs: number[]) => (refs.length ? refs.map((ref) => hopTable[ref]) : hops);
   const hops = (r: Route) => spelt(r.hops, r.hopRefs);
   const route = (r?: Route) => (r ? [hops(r).join(" "), words(Stop[r.stop])] : ["", ""]);
-  const evidence = !p.newRoute ? "" : p.newRoute.predicted ? "predicted" : "measured";
+  const evidence = (r?: Route) => (!r ? "" : r.predicted ? "predicted" : "measured");
   const choices =
     p.newRoute?.choices
       .map((c) => `${c.ttl}=${[hops(p.newRoute!)[c.ttl - 1], ...spelt(c.others, c.otherRefs)].join("|")}`)
@@ -28,8 +29,9 @@ function row(p: Path, hopTable: string[]): string {
     stateName(p.state),
     ...route(p.oldRoute),
     ...route(p.newRoute),
-    evidence,
+    evidence(p.newRoute),
     choices,
+    evidence(p.oldRoute),
   ];
   return cells.map(cell).join(",") + "\r\n";
 }

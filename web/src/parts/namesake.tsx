@@ -1,5 +1,5 @@
 import { api } from "../api";
-import { filterOf, isNumber, labelText, readFilter, vantageText } from "../filter";
+import { filterOf, isNumber, labelText, picksAny, readFilter, vantageText } from "../filter";
 import { useLive } from "../live";
 
 type Props = { text: string; hrefOf: (text: string) => string };
@@ -16,8 +16,8 @@ export function Namesake({ text, hrefOf }: Props) {
 
 function ASOrLabel({ text, hrefOf }: Props) {
   const { data } = useLive(text, 4000, async (call) => {
-    const { asOf, paths } = await api.countPaths({ filter: filterOf(labelText(text)) }, call);
-    return { asOf, read: paths ? await readFilter(text, call) : undefined };
+    const isLabel = await picksAny(filterOf(labelText(text)), call);
+    return { asOf: undefined, read: isLabel ? await readFilter(text, call) : undefined };
   });
   if (!data?.read) return null;
   return data.read.asn ? (

@@ -90,28 +90,30 @@ function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: numbe
   const latest = useRef(now?.route);
   latest.current = now?.route;
   const live = useLive(JSON.stringify([path, String(id), round]), 2000, async (call) => {
-    const [{ event }, page] = await Promise.all([
+    const [{ event }, page, lost] = await Promise.all([
       api.getEvent({ id, round }, call),
       api.listPaths({ eventId: id, round, only: [path], routes: true, details: true }, call),
+      api.listPaths({ eventId: id, round, only: [path], unreachable: true }, call),
     ]);
     const found = page.paths[0];
     // Whether another route is still the event's doing is for the server to say, as it does in the event's own count.
     const elsewhere = event!.closedAt && found?.oldRoute && latest.current && differ(found.oldRoute, latest.current);
     const filter = { vantagePoint: path.vantagePoint, prefix: path.destination };
-    const movedOn = elsewhere ? !(await api.listUnreturned({ eventId: id, round, filter }, call)).paths.length : undefined;
-    return { asOf: page.asOf, event: event!, found, movedOn };
+    const unreturned = elsewhere ? (await api.listUnreturned({ eventId: id, round, filter }, call)).paths : undefined;
+    return { asOf: page.asOf, event: event!, found, cutOff: lost.paths.length > 0, unreturned };
   });
   const heading = (side: string, r: Route) => `${side}: ${r.predicted ? "predicted" : `measured ${when(r.measuredAt)} UTC`}`;
   return (
     <Card title={`In event ${live.data?.event.id ?? id}`} note={live.data?.found?.newRoute?.predicted && evidenceNote}>
       <Await
         live={live}
-        show={({ event, found, movedOn }) => (
+        show={({ event, found, cutOff, unreturned }) => (
           <>
             <p class="lead">
               <a href={eventLink(event.id, { round: round ? String(round) : "" })}>Event {String(event.id)}</a>
               {event.rounds.length > 1 || event.round > 1 ? `, round ${event.round}` : ""}, {period(event)} UTC.{" "}
-              {found ? outcome(event, found, movedOn, now) : "This path was no part of it."} {found && proof(event, found, now)}
+              {found ? outcome(event, found, cutOff, unreturned, now) : "This path was no part of it."}{" "}
+              {found && proof(event, found, now)}
             </p>
             {found?.oldRoute && found.newRoute && (
               <Routes
@@ -139,18 +141,20 @@ function proof(event: Event, { state, proof, oldRoute, newRoute }: Path, now?: G
   return state === PathState.CHANGED ? `A probe verified the move${proof ? ` at ${when(proof.at)} UTC` : ""}.` : "";
 }
 
-function outcome(event: Event, p: Path, movedOn?: boolean, now?: GetRouteResponse): string {
+function outcome(event: Event, p: Path, cutOff: boolean, unreturned?: Path[], now?: GetRouteResponse): string {
   if (!movedStates.includes(p.state)) return states[stateName(p.state)];
-  const moved = p.newRoute
-    ? broken(p.newRoute)
-      ? "It cut this path off."
-      : "It moved this path."
-    : "It moved this path, to a route that is not known yet.";
+  const moved = cutOff
+    ? p.newRoute && !broken(p.newRoute)
+      ? "It cut this path off for a time, and moved it."
+      : "It cut this path off."
+    : p.newRoute
+      ? "It moved this path."
+      : "It moved this path, to a route that is not known yet.";
   if (!event.closedAt || !now?.route || !p.oldRoute) return moved;
-  if (movedOn) return `${moved} The path came back, though its route has changed for another reason.`;
-  if (!now.current) return `${moved} Whether the path is back is not known yet.`;
+  if (unreturned?.length === 0) return `${moved} The path came back, though its route has changed for another reason.`;
+  if (!now.current || unreturned?.some((p) => !p.current)) return `${moved} Whether the path is back is not known yet.`;
   if (!differ(p.oldRoute, now.route)) return `${moved} The path is back on its old route.`;
-  return movedOn === false ? `${moved} The path is not back on its old route.` : moved;
+  return unreturned ? `${moved} The path is not back on its old route.` : moved;
 }
 
 function standing(r: GetRouteResponse): string {

@@ -9,6 +9,7 @@ import {
   isNumber,
   labelText,
   mostPorts,
+  picksAny,
   readFilter,
   vantageText,
 } from "../filter";
@@ -271,8 +272,8 @@ function ByName({ name, params }: { name: string; params: Params }) {
   const cut = (inventory.data?.interfaces.length ?? 0) > mostPorts;
   const like = (all.data?.vantagePoints ?? []).filter((vp) => vp.name.toLowerCase().includes(name.toLowerCase()));
   const [exact, hop, label] = [findNamed(like, name), hopNamed(ports, name), filterOf(labelText(name))];
-  const labelled = useLive(name, 4000, (call) => api.countPaths({ filter: label }, call));
-  const isLabel = !!labelled.data?.paths;
+  const labelled = useLive(name, 4000, async (call) => ({ asOf: undefined, any: await picksAny(label, call) }));
+  const isLabel = !!labelled.data?.any;
   return (
     <>
       {exact && (
