@@ -22,16 +22,21 @@ import (
 //go:embed released2.binpb
 var released2 []byte
 
+//go:embed released3.binpb
+var released3 []byte
+
 // lastFields1 holds the highest field number in 0.1.0, for each message in a notice that had grown by format 2.
 var lastFields1 = map[string]int32{"Description": 11, "Event": 20, "Impact": 7, "Route": 8, "Tally": 7, "Window": 8}
 
 // releasedNotices are by Letter.Format.
-var releasedNotices = map[int]func() (protoreflect.MessageDescriptor, error){0: releasedNotice(lastFields1), 2: releasedNotice(nil)}
+var releasedNotices = map[int]func() (protoreflect.MessageDescriptor, error){
+	0: releasedNotice(released2, lastFields1), 2: releasedNotice(released2, nil), 3: releasedNotice(released3, nil),
+}
 
-func releasedNotice(lastFields map[string]int32) func() (protoreflect.MessageDescriptor, error) {
+func releasedNotice(released []byte, lastFields map[string]int32) func() (protoreflect.MessageDescriptor, error) {
 	return sync.OnceValues(func() (protoreflect.MessageDescriptor, error) {
 		set := &descriptorpb.FileDescriptorSet{}
-		if err := proto.Unmarshal(released2, set); err != nil {
+		if err := proto.Unmarshal(released, set); err != nil {
 			return nil, err
 		}
 		for _, file := range set.File {
@@ -67,4 +72,11 @@ func (s *State) AsPosted(n *api.Notice) (proto.Message, error) {
 	}
 	then := dynamicpb.NewMessage(shape)
 	return then, proto.Unmarshal(data, then)
+}
+
+// KeepToReleased has the waiting notices sent as a server of the last release would send them, since one may lead next.
+func (s *State) KeepToReleased() {
+	for _, l := range s.Outbox {
+		l.Format = min(l.Format, letterFormat-1)
+	}
 }

@@ -56,6 +56,9 @@ func (d *Desk) changeAlerts(ctx context.Context, edit func(route.Time, *alert.St
 		if err := edit(now, s); err != nil {
 			return nil, err
 		}
+		if len(s.Outbox) > 0 && d.host.Upgrading() {
+			s.KeepToReleased()
+		}
 		return s.Encode()
 	})
 }

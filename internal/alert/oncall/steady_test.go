@@ -130,3 +130,16 @@ func TestANewLeaderHeedsAWebhooksPause(t *testing.T) {
 		t.Errorf("it got %d requests", n)
 	}
 }
+
+func TestANoticeOfAMixedClusterHasOnlyTheFieldsThatAllItsServersKnow(t *testing.T) {
+	s := newScene(t, cut)
+	s.upgrading = true
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.upgrading = false
+	s.run(time.Minute)
+	message, err := s.state().AsPosted(s.expect("opened")[0])
+	if err != nil || message.ProtoReflect().Descriptor().Fields().ByName("severity") != nil {
+		t.Errorf("it is sent with a field that 0.3.0 lacks: %v", err)
+	}
+}
