@@ -67,3 +67,18 @@ func TestAFailureAfterImportsOnItsDetourIsReported(t *testing.T) { failAgainAfte
 func TestImportsFromAnEarlierFailureMakeNoEventOfTheRepair(t *testing.T) {
 	failAgainAfterImports(t, time.Hour)
 }
+
+func TestImportsFromAnEarlierFailureMakeNoEventOfTheRepairAfterAnElection(t *testing.T) {
+	t.Parallel()
+	for s := smallWorlds["imported"]; s.plan.Seed < 10; s.plan.Seed++ {
+		w := newWorld(t, s)
+		_, undo := w.detourWest()
+		w.importMore(w.moment().Time.Add(-time.Hour))
+		w.run(5 * second)
+		w.elect()
+		w.run(5 * second)
+		undo()
+		w.run(2 * time.Minute)
+		w.wantEvents(1)
+	}
+}

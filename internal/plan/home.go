@@ -199,7 +199,9 @@ func (e *dossier) offDetour(c *change) bool {
 }
 
 // knowsNoHome reports whether a path is known only by an import that came during the round. However old that is, it may be of an earlier failure.
-func (e *dossier) knowsNoHome(c *change) bool { return c.imported && int(c.dest) >= e.dests }
+func (e *dossier) knowsNoHome(c *change) bool {
+	return c.imported && c.v.ArrivedSince(c.dest, e.Began)
+}
 
 // sawFirstRoute reports whether a path's first route was measured during the round.
 func (e *dossier) sawFirstRoute(o path) bool {

@@ -109,6 +109,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	for _, vp := range s.vps {
 		h.VPs = append(h.VPs, VantagePoint{
 			Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered, Stops: vp.Stops, Own: vp.Own,
+			Arrivals: vp.Arrivals,
 		})
 		writes = append(writes, vp.capture())
 	}
@@ -271,7 +272,7 @@ func loadAddrs[ID any](s *State, prefix string, add func(route.Addr) ID) error {
 func (s *State) loadVP(saved *VantagePoint) (err error) {
 	vp := s.addVP(saved.Name)
 	vp.Heard, vp.LastResult, vp.Lease, vp.Removed, vp.Discovered = saved.Heard, saved.LastResult, saved.Lease, saved.Removed, saved.Discovered
-	vp.Own, vp.Stops, vp.departures.floor = saved.Own, saved.Stops, max(s.now, vp.LastResult)
+	vp.Own, vp.Arrivals, vp.Stops, vp.departures.floor = saved.Own, saved.Arrivals, saved.Stops, max(s.now, vp.LastResult)
 	var parts [vpParts][]byte
 	for part := range parts {
 		if parts[part], err = s.rows.Get(vpKey(vp.Index, part)); err != nil {

@@ -16,7 +16,7 @@ import (
 // importRecords stores each record as it is, with no hop carried over, so that their order makes no difference.
 func (a *applier) importRecords(records []route.Record) {
 	var touched []*VantagePoint
-	var had []*roaring.Bitmap
+	var had, routed []*roaring.Bitmap
 	for _, r := range records {
 		if why := a.objection(r); why != "" {
 			a.out.skip(why)
@@ -24,12 +24,12 @@ func (a *applier) importRecords(records []route.Record) {
 		}
 		vp := a.addVP(r.VP)
 		if !slices.Contains(touched, vp) {
-			touched, had = append(touched, vp), append(had, vp.Routes.Tracked().Clone())
+			touched, had, routed = append(touched, vp), append(had, vp.Routes.Tracked().Clone()), append(routed, vp.withRoutes())
 		}
 		a.importRecord(vp, r)
 	}
 	for i, vp := range touched {
-		a.finishImport(vp, had[i])
+		a.finishImport(vp, had[i], routed[i])
 	}
 }
 
@@ -109,7 +109,8 @@ func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t stored
 }
 
 // finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
-func (a *applier) finishImport(vp *VantagePoint, had *roaring.Bitmap) {
+func (a *applier) finishImport(vp *VantagePoint, had, routed *roaring.Bitmap) {
+	a.noteArrival(vp, roaring.AndNot(vp.withRoutes(), routed))
 	a.noteOwn(vp, roaring.AndNot(vp.Routes.Tracked(), had))
 	if !a.format1 {
 		vp.Discovered = max(vp.Discovered, a.now)
@@ -136,7 +137,7 @@ func (a *applier) importPack(data []byte) error {
 		return why != ""
 	})
 	vp := a.addVP(pack.VP)
-	had := vp.Routes.Tracked().Clone()
+	had, routed := vp.Routes.Tracked().Clone(), vp.withRoutes()
 	unrouted := roaring.Or(vp.Routes.Unrouted(), roaring.Flip(vp.Routes.Tracked(), 0, uint64(a.table.Dests()+len(pack.Paths))))
 	a.freezeAny(vp, unrouted)
 	var singly []routepack.Path
@@ -155,7 +156,7 @@ func (a *applier) importPack(data []byte) error {
 	for _, p := range append(rest, singly...) {
 		a.importRecord(vp, pack.Record(p))
 	}
-	a.finishImport(vp, had)
+	a.finishImport(vp, had, routed)
 	return nil
 }
 

@@ -29,6 +29,8 @@ type VantagePoint struct {
 	Removed bool `cbor:"5,keyasint,omitempty"`
 	// Own holds the paths that began outside the common list, by an import or before the catalog recorded wants. It may be nil, and is never modified.
 	Own *roaring.Bitmap `cbor:"73,keyasint,omitzero"`
+	// Arrivals says when imports gave paths their first routes, oldest first. It is never modified.
+	Arrivals []Arrival `cbor:"83,keyasint,omitempty"`
 	// Stops says when its prober was not watching, and what it is doing now.
 	Stops    watched.Stops `cbor:"60,keyasint,omitzero"`
 	pathGaps pathGaps
