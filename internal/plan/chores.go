@@ -43,6 +43,8 @@ const (
 	calmChores, busyChores = 0.06, 0.4
 	mostMismatches         = 64
 	listEvery              = 2 * time.Second
+	// returnChores is the share that goes on checking that unprobed paths are back from a detour.
+	returnChores = 0.1
 	// doubtPatience leaves an event time to claim a doubted path before it is probed by itself.
 	doubtPatience = 6 * time.Second
 	firstRetrial  = 4 * time.Second
@@ -87,7 +89,8 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 	slices.Sort(c.doubted)
 	p.rng.Shuffle(len(c.doubted), func(i, j int) { c.doubted[i], c.doubted[j] = c.doubted[j], c.doubted[i] })
 	c.doubted = v.vouchedLast(now, c.doubted)[:min(len(c.doubted), limit/8+1)]
-	doubted := p.doubted(now, v)
+	backlog := len(c.doubted) > limit/8
+	doubted, unprobed := p.doubted(now, v)
 	n, suspected := int(doubted.GetCardinality()), !roaring.AndNot(doubted, v.Contradicted()).IsEmpty()
 	if v.roomy() {
 		c.share = 1
@@ -107,6 +110,17 @@ func (p *Planner) listChores(now route.Time, v *vantage) {
 		doubted.Remove(uint32(d))
 	}
 	c.doubted = append(quick, c.doubted...)
+	// There may be millions of these, nearly all true, and all ask the same few routers. So they get what the rest leave.
+	spare := int(returnChores*float64(limit)) + 1
+	if v.roomy() {
+		spare = limit / 2
+	}
+	for ; spare > 0 && !backlog && !unprobed.IsEmpty(); spare-- {
+		d := p.some(unprobed)
+		if unprobed.Remove(uint32(d)); v.claimed(d) == 0 {
+			c.doubted = append(c.doubted, d)
+		}
+	}
 	p.work += uint64(len(v.detours) + len(c.stubborn) + n/16)
 }
 
@@ -123,17 +137,19 @@ func (v *vantage) vouchedLast(now route.Time, dests []routeset.Dest) []routeset.
 	return append(dests, vouched...)
 }
 
-// doubted returns the paths in question that are the chores' to see to now.
-func (p *Planner) doubted(now route.Time, v *vantage) *roaring.Bitmap {
-	doubted := v.Doubted()
+// doubted returns the paths in question that are the chores' to see to now, in the shard's two parts.
+func (p *Planner) doubted(now route.Time, v *vantage) (doubted, unprobed *roaring.Bitmap) {
+	doubted, unprobed = v.DoubtedApart()
 	for d, r := range v.chores.stubborn {
-		if !doubted.Contains(uint32(d)) {
+		if !doubted.Contains(uint32(d)) && !unprobed.Contains(uint32(d)) {
 			delete(v.chores.stubborn, d)
 		} else if r.due > now {
 			doubted.Remove(uint32(d))
+			unprobed.Remove(uint32(d))
 		}
 	}
 	doubted.AndNot(p.barred())
+	unprobed.AndNot(p.barred())
 	for _, a := range v.accounts {
 		if len(a.parts) == 0 || now.Sub(a.e.Began) > converging && a.reported.GetCardinality() <= uint64(v.budget) {
 			continue
@@ -150,7 +166,7 @@ func (p *Planner) doubted(now route.Time, v *vantage) *roaring.Bitmap {
 		}
 		doubted.AndNot(theirs)
 	}
-	return doubted
+	return doubted, unprobed
 }
 
 func (p *Planner) findShort(now route.Time, v *vantage) {

@@ -90,9 +90,11 @@ func TestSecondEventStartsFromTheFirstOnesPrediction(t *testing.T) {
 func TestUndoneEventMovesToRowsAndKeepsItsRecord(t *testing.T) {
 	f, e := failB(t)
 	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Undone})
-	f.want(f.stalenesses("x z w"), "[suspected fresh fresh]")
+	f.want(f.stalenesses("x z w"), "[suspected suspected suspected]")
 	f.trace("A B C x", 100)
-	f.want(f.stalenesses("x"), "[fresh]")
+	f.check("z", 2, "B", 100)
+	f.check("w", 2, "B", 100)
+	f.want(f.stalenesses("x z w"), "[fresh fresh fresh]")
 
 	f.apply(Entry{Now: second(1000)})
 	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Undone})
@@ -112,6 +114,7 @@ func TestADetourThatTheNextRoundOnlyConfirmsIsInDoubtAfterThatToo(t *testing.T) 
 	f.trace("A E C x", 111)
 	f.want(f.stalenesses("x"), "[fresh]")
 	f.update(EventUpdate{ID: 1, Round: 2, Close: event.Undone})
+	f.check("z", 2, "B", 112)
 	f.want(f.stalenesses("x z"), "[suspected fresh]")
 }
 

@@ -90,10 +90,13 @@ func TestAnUndoDoubtsEveryStoredDetour(t *testing.T) {
 	}
 }
 
-func TestAnUndoClearsWhatWasOnlyInferredAndWhatHasReturned(t *testing.T) {
+func TestAnUndoClearsWhatHasReturned(t *testing.T) {
 	f, _ := failB(t)
 	f.trace("A B C x", 50)
 	f.undo(1, 1, 60)
+	f.want(f.stalenesses("x y z w v"), "[fresh doubted suspected suspected fresh]")
+	f.check("z", 2, "B", 61)
+	f.check("w", 2, "B", 61)
 	f.want(f.stalenesses("x y z w v"), "[fresh doubted fresh fresh fresh]")
 	f.want(f.VP("vp").Doubted(), f.paths("y").String())
 }
@@ -292,6 +295,9 @@ func TestARestartFreezesNothing(t *testing.T) {
 func TestWhatHasExpiredIsFreed(t *testing.T) {
 	f, _ := failB(t)
 	f.undo(1, 1, 60)
+	f.check("y", 2, "B", 65)
+	f.check("z", 2, "B", 65)
+	f.check("w", 2, "B", 65)
 	f.twice("A B C x", 70)
 	f.decide(Decisions{Fates: []Fate{{f.twice("A F v", 80).Change.Key, InEvent, 7}}})
 	f.decide(Decisions{Varying: reached("P").Hops})

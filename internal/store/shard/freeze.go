@@ -134,7 +134,7 @@ func (a *applier) endSuspicions(l *EventLedger, acc *account, status event.Statu
 	}
 	unsure := acc.inDoubt()
 	unsure.Or(acc.Paths(ledger.InferredChanged))
-	acc.vp.suspectAll(batchSuspicion{suspicion{since: a.now, report: l.roundID()}, unsure})
+	acc.vp.suspectAll(batchSuspicion{suspicion: suspicion{since: a.now, report: l.roundID()}, paths: unsure})
 }
 
 func (l *EventLedger) awaitFreezing() {

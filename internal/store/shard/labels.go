@@ -116,7 +116,7 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 func (a *applier) report(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap) {
 	if !paths.IsEmpty() {
 		l.enrol(vp).reportedAt = a.now
-		vp.suspectAll(batchSuspicion{suspicion{since: a.now, report: l.roundID()}, paths})
+		vp.suspectAll(batchSuspicion{suspicion: suspicion{since: a.now, report: l.roundID()}, paths: paths})
 	}
 }
 

@@ -33,7 +33,7 @@ func (s *State) doubtTraced(l *EventLedger) {
 			spared = roaring.And(spared, &vp.courses.paths)
 		}
 		paths.AndNot(spared)
-		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, paths})
+		vp.suspectAll(batchSuspicion{suspicion: suspicion{since: s.now.Add(traceSpan)}, paths: paths})
 	}
 }
 
@@ -53,7 +53,7 @@ func (s *State) doubtDiscovered(l *EventLedger, joined []route.Addr) {
 				}
 			}
 		}
-		vp.suspectAll(batchSuspicion{suspicion{since: s.now.Add(traceSpan)}, routeset.Bitmap(paths)})
+		vp.suspectAll(batchSuspicion{suspicion: suspicion{since: s.now.Add(traceSpan)}, paths: routeset.Bitmap(paths)})
 	}
 }
 

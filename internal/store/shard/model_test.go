@@ -103,7 +103,8 @@ func (s story) inQuestion() (ttls []int) {
 		reported := report != 0 && s.closedAs != event.Undone && ttl <= len(r.Hops) && s.traced() <= report
 		midst := s.closed != 0 && !s.background && ttl <= len(r.Hops) && s.traced() != 0 && s.traced() <= s.closed+3000
 		unseconded := len(sights) == 1 && !r.Equal(firstRoute) && ttl <= len(r.Hops) && !heardAfter(sights[0].At, 0)
-		if contradicted || reported || midst || unseconded {
+		unreturned := s.closedAs == event.Undone && s.withdrawn == 0 && hop == addr("B") && !heardAfter(s.closed, 0)
+		if contradicted || reported || midst || unseconded || unreturned {
 			ttls = append(ttls, ttl)
 		}
 	}

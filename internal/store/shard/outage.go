@@ -5,21 +5,8 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
-
-// afterOutage stands for a round in the suspicion that a path is still cut off. One reply from its last hop lifts it.
-var afterOutage = roundID{number: -2}
-
-// doubtReturn suspects the paths that an undone outage never probed. A repair may leave some of them dark.
-func (a *applier) doubtReturn(l *EventLedger, acc *account) {
-	if len(l.sites.holes) > 0 && a.Follows(roster.SecondVersion) {
-		unprobed := acc.inDoubt()
-		unprobed.Or(acc.Paths(ledger.InferredChanged))
-		acc.vp.suspectAll(batchSuspicion{suspicion{since: a.now, report: afterOutage}, unprobed})
-	}
-}
 
 // fallsShort reports whether an import only ends in silence, on a way that is known to go further.
 // Nothing has put that silence to the test, and as the path's route it would hide the path from an outage there.

@@ -180,10 +180,15 @@ func (v *VantagePoint) dueSuspicions(d routeset.Dest) (all []suspicion) {
 // Doubted returns the paths whose route is in question, for any reason. Just after a large event has closed,
 // it may hold a few more. The caller owns the result.
 func (v *VantagePoint) Doubted() *roaring.Bitmap {
-	paths := roaring.Or(v.Contradicted(), &v.suspicions.single.paths)
+	paths := v.doubtedSingly()
 	for _, b := range v.suspicions.batches {
 		paths.Or(b.paths)
 	}
+	return paths
+}
+
+func (v *VantagePoint) doubtedSingly() *roaring.Bitmap {
+	paths := roaring.Or(v.Contradicted(), &v.suspicions.single.paths)
 	for _, c := range v.closing {
 		if c.ledger.ClosedAs != event.Settled || c.ledger.unsettled() {
 			paths.Or(roaring.And(c.unfrozen, &v.courses.paths))

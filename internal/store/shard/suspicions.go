@@ -36,10 +36,12 @@ type suspicion struct {
 	fleeting bool
 }
 
-// batchSuspicion is a suspicion on every hop of many paths. Each gets a record of its own only once it is traced.
+// batchSuspicion is a suspicion on many paths. Each gets a record of its own only once it is traced.
 type batchSuspicion struct {
 	suspicion
 	paths *roaring.Bitmap
+	// sites are the hops in question after a detour. They are in order, and never modified.
+	sites []route.Addr
 }
 
 // on returns the suspicion with all of a route in question.
@@ -72,7 +74,7 @@ func lastSilence(r route.Route) probe.TTLSet {
 // wantsTrace reports whether a route that was last traced at a time must be traced again, before any reply counts against
 // the suspicion. That is so for all that events cast: checks alone may hear one hop in the lull of a flap, and the next on its detour.
 func (s suspicion) wantsTrace(measured route.Time) bool {
-	return s.report != firstSight && s.report != afterOutage && measured <= s.since
+	return s.report != firstSight && !s.report.awaitsReturn() && measured <= s.since
 }
 
 // A reply counts as part of a trace if it came so little before or after its end.
@@ -182,7 +184,9 @@ func (ss *suspicions) capture() func() []byte {
 	w.Len(len(ss.batches))
 	for _, b := range ss.batches {
 		b.write(&w)
-		w.Bitmap(b.paths)
+		if w.Bitmap(b.paths); b.report == afterDetour {
+			writeAddrs(&w, b.sites)
+		}
 	}
 	log := ss.single.log
 	ss.single.unsaved = false
@@ -195,7 +199,11 @@ func (ss *suspicions) capture() func() []byte {
 func (ss *suspicions) decode(value []byte) error {
 	in := blob.NewReader(value)
 	for range in.Len() {
-		ss.addBatch(batchSuspicion{readSuspicion(&in), in.Bitmap()})
+		b := batchSuspicion{suspicion: readSuspicion(&in), paths: in.Bitmap()}
+		if b.report == afterDetour {
+			b.sites = readAddrs(&in)
+		}
+		ss.addBatch(b)
 	}
 	in.Fail(ss.single.load(in.Bytes()))
 	return in.End()
@@ -308,11 +316,12 @@ func (v *VantagePoint) liftReport(d routeset.Dest, round roundID) {
 func (v *VantagePoint) foldBatches(now route.Time) {
 	v.foldInto(roundID{}, now)
 	v.foldInto(afterOutage, now) // apart, since they need no trace
+	v.foldInto(afterDetour, now)
 }
 
 func (v *VantagePoint) foldInto(kind roundID, now route.Time) {
 	old := func(b *batchSuspicion) bool {
-		return (b.report == afterOutage) == (kind == afterOutage) && now.Sub(b.since) > lingerFor && !v.inRound(b.report)
+		return (b.report == kind || !b.report.awaitsReturn() && !kind.awaitsReturn()) && now.Sub(b.since) > lingerFor && !v.inRound(b.report)
 	}
 	if !slices.ContainsFunc(v.suspicions.batches, old) {
 		return
@@ -320,7 +329,7 @@ func (v *VantagePoint) foldInto(kind roundID, now route.Time) {
 	folded := batchSuspicion{paths: roaring.New()}
 	v.suspicions.dropBatches(func(b *batchSuspicion) bool {
 		if old(b) {
-			folded.suspicion = folded.with(b.suspicion)
+			folded.suspicion, folded.sites = folded.with(b.suspicion), withAddrs(folded.sites, b.sites)
 			folded.paths.Or(b.paths)
 		}
 		return old(b)

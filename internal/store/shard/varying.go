@@ -57,7 +57,7 @@ func (a *applier) noteWay(w Way) {
 		return
 	}
 	a.lost[key] = a.now.Add(VariesFor)
-	vp.suspectAll(batchSuspicion{suspicion{since: a.now}, vp.OnWay(w.After, w.Hop)})
+	vp.suspectAll(batchSuspicion{suspicion: suspicion{since: a.now}, paths: vp.OnWay(w.After, w.Hop)})
 }
 
 // OnWay returns the paths that are stored through a hop, and through one before it unless that is silent. The caller owns the result.
