@@ -10,6 +10,6 @@
 
 **Test.** `TestAfterAnOutageAPathIsCurrentOnlyOnceItsEndAnswers`.
 
-**Cost.** One probe for each such path, and true routes are not current until then. It begins at cluster version 2. Paths of an undone detour are still taken to be back: the known issue `unprobed-taken-for-back`.
+**Cost.** One probe for each such path, and true routes are not current until then. It begins at cluster version 2. Paths of an undone detour [followed later](unprobed-taken-for-back.md).
 
 **Attempts that failed.** None was built. Keeping the event's own suspicion would have cost a whole trace for each path.

@@ -52,8 +52,8 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, round *api.Event) 
 	return found, err
 }
 
-// untraced judges a path that has had no trace since a round. An undo makes its old route current with no probe,
-// which says only that nothing speaks against it.
+// untraced judges a path that has had no trace since a round. Its old route is then current or suspected,
+// which says only that no probe speaks against it.
 func untraced(round *api.Event, then, now *api.Path) whereabouts {
 	unopposed := now.GetCurrent() || now.GetStaleness() == api.Staleness_STALENESS_SUSPECTED
 	if undoneAt(round) != 0 && unopposed && wire.Time(now.GetRoute().GetMeasuredAt()) <= max(wire.Time(round.GetBeganAt())-1, wire.Time(then.GetOldRoute().GetMeasuredAt())) {
