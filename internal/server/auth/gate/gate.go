@@ -89,6 +89,8 @@ type need uint8
 const (
 	needServer need = iota // so a path that nobody listed is closed
 	needProber
+	// needEnrolment is needProber by the latest record. A prober that is renewed drops its join token.
+	needEnrolment
 	needJoin
 	needAdmin
 	needOperator
@@ -102,7 +104,7 @@ var needs = func() map[string]need {
 	all := map[string]need{
 		"/": needNothing, "/healthz": needNothing, "/readyz": needNothing, link.QuorumPath: needNothing,
 		string(link.Sync): needProber, string(link.Leader): needProber,
-		string(enrol.Renew): needProber, string(enrol.Join): needJoin,
+		string(enrol.Renew): needEnrolment, string(enrol.Join): needJoin,
 	}
 	methods := api.File_changewatch_v1_service_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
@@ -184,7 +186,9 @@ func (g *Gate) admit(r *http.Request, need need) (who caller, err error) {
 			err = denied("there is no such page or call, or it is only for the cluster's servers")
 		}
 	case need == needProber:
-		who.prober, err = g.admitProber(r)
+		who.prober, err = g.admitProber(r, forProbers)
+	case need == needEnrolment:
+		who.prober, err = g.admitProber(r, forWrites)
 	default:
 		who.token, err = g.admitToken(r, need)
 	}

@@ -41,3 +41,16 @@ func TestACertificateIsRenewedByAMemberThatTheProberWasNotGiven(t *testing.T) {
 	go id.Keep(t.Context())
 	servertest.Await(t, "a new certificate", func() bool { return string(must(os.ReadFile(file))) != before })
 }
+
+func TestAServerWithNoQuorumRenewsNoCertificate(t *testing.T) {
+	c := start(t, 3)
+	id := must(c.enrol("ams", "", c.token("fleet", api.Role_ROLE_JOIN)))
+	must(enrol.Renew.Call(t.Context(), id.Net, c.Addresses[0], &struct{}{}))
+	c.Stop(1)
+	c.Stop(2)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if only(enrol.Renew.Call(ctx, id.Net, c.Addresses[0], &struct{}{})) == nil {
+		t.Error("it renewed one that the others may have revoked")
+	}
+}

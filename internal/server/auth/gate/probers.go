@@ -34,7 +34,7 @@ func certificateOf(r *http.Request) *x509.Certificate {
 	return r.TLS.PeerCertificates[0]
 }
 
-func (g *Gate) admitProber(r *http.Request) (*prober, error) {
+func (g *Gate) admitProber(r *http.Request, maxAge time.Duration) (*prober, error) {
 	cert := certificateOf(r)
 	if cert == nil || auth.ProberOf(cert) == "" {
 		return nil, unknown("this prober is not enrolled: start it with a join token")
@@ -44,7 +44,7 @@ func (g *Gate) admitProber(r *http.Request) (*prober, error) {
 	if g.local.Now().Std().After(cert.NotAfter) {
 		return nil, unknown("the certificate of %q expired at %s: %s", vp, cert.NotAfter.Format(time.RFC3339), remedy)
 	}
-	return &prober{vp, cert}, judge(r.Context(), g, g.proberKeys+string(vp), forProbers, func(p proberRecord) error {
+	return &prober{vp, cert}, judge(r.Context(), g, g.proberKeys+string(vp), maxAge, func(p proberRecord) error {
 		if g.predatesRestore(p.Lineage) {
 			return unknown("%q was enrolled before the cluster was restored: start its prober with a new join token", vp)
 		}
