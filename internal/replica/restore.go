@@ -22,11 +22,11 @@ import (
 // Each restore makes another cluster, so the other servers must start empty.
 // Shards and Replicas may be zero; the cluster has as many as the backup.
 func Restore(cfg Config, backup io.Reader) error {
+	// It is never closed, since it may still be read after the disk has failed. At this concurrency it holds only memory.
 	in, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	defer in.Close()
 	from := bufio.NewReader(in)
 	header, err := readBackupHeader(from)
 	if err != nil {
