@@ -363,7 +363,7 @@ func (n *Node) flushPaced(c *core.Node) core.Work {
 }
 
 func (n *Node) runWrites() {
-	var noted *core.Note
+	var noted noteAttempt
 	for writes := range n.writes.batches(n.life) {
 		noted = n.keepNote(noted) // first, so that no disk knows of members that the note lacks
 		began := time.Now()

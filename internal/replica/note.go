@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 
 	"changewatch.dev/changewatch/internal/replica/core"
 	"changewatch.dev/changewatch/internal/store/durable"
@@ -40,16 +41,30 @@ func writeNote(file string, note core.Note) error {
 	return durable.WriteFile(file, data)
 }
 
-// keepNote stores the core's note, unless that is the one last stored. It returns the one that now is.
-func (n *Node) keepNote(last *core.Note) *core.Note {
+// noteRetry spaces the attempts to store a note, since each holds up the log.
+const noteRetry = 2 * time.Second
+
+// noteAttempt is the last attempt to store a note.
+type noteAttempt struct {
+	note *core.Note
+	// failed is zero if it was stored.
+	failed time.Time
+}
+
+// keepNote stores the core's note, unless it has been.
+func (n *Node) keepNote(last noteAttempt) noteAttempt {
 	note := n.note.Load()
-	if note == last || n.cfg.NoteFile == "" {
+	if n.cfg.NoteFile == "" || note == last.note && (last.failed.IsZero() || time.Since(last.failed) < noteRetry) {
 		return last
 	}
-	if err := writeNote(n.cfg.NoteFile, *note); err != nil {
+	err := writeNote(n.cfg.NoteFile, *note)
+	if err == nil {
+		return noteAttempt{note: note}
+	}
+	if note != last.note {
 		n.cfg.Log.Warn("cannot keep a note of the members beside the data directory: list them all in this server's peers", "error", err)
 	}
-	return note
+	return noteAttempt{note, time.Now()}
 }
 
 // renewNote needs the core held.

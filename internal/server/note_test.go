@@ -73,3 +73,23 @@ func TestAFormerMemberFoundsAClusterOnceItsNoteIsDeleted(t *testing.T) {
 	c.Run(0)
 	must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true}))
 }
+
+func TestTheNoteIsStoredOnceItCanBe(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1, server.Config{Shards: 1})
+	dir := c.Config(0).Dir + ".members"
+	must(0, os.WriteFile(dir, nil, 0o600))
+	must(c.Client.AddServer(t.Context(), &api.AddServerRequest{Address: c.Addresses[c.Join()]}))
+	servertest.Await(t, "the last change of members", func() bool {
+		status := c.Latest.Node().Status()
+		return status.Ready && status.Moving == 0
+	})
+	first := c.Dial(c.Addresses[0])
+	must(first.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true}))
+	must(0, os.Remove(dir))
+	servertest.Await(t, "the note", func() bool {
+		must(first.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true}))
+		_, err := os.Stat(filepath.Join(dir, "members.json"))
+		return err == nil
+	})
+}

@@ -20,6 +20,8 @@ type Members struct {
 
 	mu   sync.Mutex
 	note membersNote
+	// unsaved means that the last write failed.
+	unsaved bool
 }
 
 type membersNote struct {
@@ -61,7 +63,7 @@ func (m *Members) After(servers []string) []string {
 func (m *Members) set(members []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if slices.Equal(m.note.Members, members) {
+	if slices.Equal(m.note.Members, members) && !m.unsaved {
 		return
 	}
 	if m.note.Members = members; m.file == "" {
@@ -71,7 +73,8 @@ func (m *Members) set(members []string) {
 	if err == nil {
 		err = durable.WriteFile(m.file, data)
 	}
-	if err != nil {
+	if err != nil && !m.unsaved {
 		m.log.Warn("cannot keep a note of the cluster's members: list them all in --servers", "error", err)
 	}
+	m.unsaved = err != nil
 }
