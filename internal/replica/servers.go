@@ -68,3 +68,12 @@ func (n *Node) changeRoster(ctx context.Context, change func(*roster.Roster) (*r
 	}
 	return err
 }
+
+// UnknownPeers names those of the Peers that are not known as members, past or present.
+func (n *Node) UnknownPeers() (names []string) {
+	n.inspect(func(c *core.Node) { names = c.UnknownPeers() })
+	return names
+}
+
+// Respell says what one of the UnknownPeers calls itself.
+func (n *Node) Respell(given, name string) { n.with(func(c *core.Node) { c.Respell(given, name) }) }

@@ -188,6 +188,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.replicas.keepTime(work) })
 	workers.Go(s.replicas.onceTimed(work, s.Attend))
 	workers.Go(s.replicas.onceTimed(work, func(ctx context.Context) { s.Gauge(ctx, s) }))
+	workers.Go(func() { s.respellPeers(work) })
 	workers.Go(func() { s.feeds.Run(work) })
 	workers.Go(func() { s.door.Run(work) })
 

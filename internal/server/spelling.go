@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 )
 
 // serverAt returns the name of the server at an address, or that address if nothing says otherwise.
@@ -15,10 +16,8 @@ func (s *Server) serverAt(ctx context.Context, address string) string {
 	if slices.Contains(members, address) {
 		return address
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusWait)
-	defer cancel()
-	if it, err := askLeadership.Call(ctx, s.peers, address, &struct{}{}); err == nil && it.Name != "" {
-		return it.Name
+	if name := s.askName(ctx, address); name != "" {
+		return name
 	}
 	for _, member := range members {
 		if plainSpelling(member) == plainSpelling(address) {
@@ -26,6 +25,32 @@ func (s *Server) serverAt(ctx context.Context, address string) string {
 		}
 	}
 	return address
+}
+
+// askName returns what the server at an address calls itself, or "".
+func (s *Server) askName(ctx context.Context, address string) string {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	if it, err := askLeadership.Call(ctx, s.peers, address, &struct{}{}); err == nil {
+		return it.Name
+	}
+	return ""
+}
+
+// respellPeers finds out, until ctx ends, which peers were given by another address than they advertise.
+func (s *Server) respellPeers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		for _, given := range s.Node().UnknownPeers() {
+			if name := s.askName(ctx, given); name != "" {
+				s.Node().Respell(given, name)
+			}
+		}
+	}
 }
 
 // plainSpelling is the same for all ways to write one host and port. It asks no resolver.
