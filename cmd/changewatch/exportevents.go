@@ -22,6 +22,7 @@ type exportEventsCmd struct {
 func (c *exportEventsCmd) Run(ctx context.Context) error {
 	req := &api.ListEventsRequest{
 		Since: c.Since.stamp, Until: c.Until.stamp, Filter: c.message(), MinPaths: 1, Coverage: true, NoBackground: !c.Background && !c.picksDestinations(),
+		OrAtAsn: true,
 	}
 	return exportRows(c.exportFlags, export.Rounds, func(rows export.Writer[export.Round]) error {
 		for more := true; more; more = req.PageToken != "" {
@@ -46,13 +47,20 @@ func (c *exportEventsCmd) writeRounds(ctx context.Context, rows export.Writer[ex
 		if r.GetPaths() == 0 {
 			continue
 		}
-		res, err := c.api.GetEvent(ctx, &api.GetEventRequest{Id: latest.GetId(), Round: r.GetNumber(), Filter: c.message(), Effect: true})
+		filter := c.message()
+		if r.Presence != nil { // it was at the AS, so it counts with its paths to any origin
+			filter.Asn = 0
+		}
+		res, err := c.api.GetEvent(ctx, &api.GetEventRequest{Id: latest.GetId(), Round: r.GetNumber(), Filter: filter, Effect: true})
 		if connect.CodeOf(err) == connect.CodeNotFound || res.GetMergedFrom() != 0 {
 			continue // it has been merged or has aged out since it was listed
 		} else if err != nil {
 			return err
 		}
 		e := res.GetEvent()
+		if latest.GetAtAsn() && e.GetTally().GetReported() == 0 {
+			continue // only other rounds were at the AS
+		}
 		x, neighbour := e.GetEffect(), e.GetLocality().GetNeighbour()
 		row := export.Round{
 			Event: e.GetId(), Round: e.GetRound(), Status: api.Name(latest.GetStatus()), Began: e.GetBeganAt().AsTime(), Background: e.GetBackground(), Maintenance: e.GetMaintenance(),
