@@ -68,7 +68,7 @@ func (r row) port() (Interface, error) {
 	read := []int{mask}
 	if r.header != nil {
 		router = r.column(routerNames...)
-		name = r.column("interface", "interface_name", "ifname", "if_name", "intf", "iface", "port")
+		name = r.column("interface", "interface_name", "ifname", "if_name", "intf", "iface", "port", "port_name", "ifdescr", "if_descr")
 		site = r.column("site", "site_name", "location", "pop")
 		read = append(read, router) // which may be named by its loopback address
 	}
