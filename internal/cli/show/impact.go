@@ -138,7 +138,7 @@ func lasted(e *api.Event) time.Duration { return e.GetClosedAt().AsTime().Sub(e.
 func Back(r *api.Recovery, paths uint32) string {
 	if r.GetAway()+r.GetUnsure() == 0 {
 		if r.GetSampled() < paths {
-			return fmt.Sprintf("yes: all of a sample of %s came back", Count(r.GetSampled(), "path"))
+			return fmt.Sprintf("probably: all of a sample of %s came back", Count(r.GetSampled(), "path"))
 		}
 		return "yes: every path came back"
 	}
