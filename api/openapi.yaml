@@ -3984,6 +3984,12 @@ components:
           type: integer
           title: more_gaps
           description: How many more there are.
+        stand_in:
+          type:
+            - string
+            - "null"
+          title: stand_in
+          description: The target of a listed prefix that answers for the filter's addresses, wherever they are not probed themselves.
       title: Watched
       additionalProperties: false
       description: Watched says how much of a span of time some paths were watched for. An answer that finds nothing says nothing of the rest.

@@ -116,7 +116,9 @@ type Watched struct {
 	// The 20 that cost most, oldest first. Gaps of different reasons may overlap.
 	Gaps []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// How many more there are.
-	MoreGaps      uint32 `protobuf:"varint,6,opt,name=more_gaps,json=moreGaps,proto3" json:"more_gaps,omitempty"`
+	MoreGaps uint32 `protobuf:"varint,6,opt,name=more_gaps,json=moreGaps,proto3" json:"more_gaps,omitempty"`
+	// The target of a listed prefix that answers for the filter's addresses, wherever they are not probed themselves.
+	StandIn       *string `protobuf:"bytes,7,opt,name=stand_in,json=standIn,proto3,oneof" json:"stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *Watched) GetMoreGaps() uint32 {
 		return x.MoreGaps
 	}
 	return 0
+}
+
+func (x *Watched) GetStandIn() string {
+	if x != nil && x.StandIn != nil {
+		return *x.StandIn
+	}
+	return ""
 }
 
 // Gap is a time in which some paths were not watched.
@@ -292,14 +301,16 @@ var File_changewatch_v1_watched_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/watched.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x01\n" +
+	"\x1cchangewatch/v1/watched.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8c\x02\n" +
 	"\aWatched\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
 	"\x05paths\x18\x03 \x01(\x04R\x05paths\x12\x14\n" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12'\n" +
 	"\x04gaps\x18\x05 \x03(\v2\x13.changewatch.v1.GapR\x04gaps\x12\x1b\n" +
-	"\tmore_gaps\x18\x06 \x01(\rR\bmoreGaps\"\x88\x02\n" +
+	"\tmore_gaps\x18\x06 \x01(\rR\bmoreGaps\x12\x1e\n" +
+	"\bstand_in\x18\a \x01(\tH\x00R\astandIn\x88\x01\x01B\v\n" +
+	"\t_stand_in\"\x88\x02\n" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x121\n" +
@@ -361,6 +372,7 @@ func file_changewatch_v1_watched_proto_init() {
 	if File_changewatch_v1_watched_proto != nil {
 		return
 	}
+	file_changewatch_v1_watched_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

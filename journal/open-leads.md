@@ -34,9 +34,6 @@ Faults that independent models saw while testing format 3, and that have neither
 **From the eleventh independent check**
 - While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load. The cause was not traced.
 
-**From the twelfth independent check**
-- `ListDestinations` reads origins after the shards have chosen by them, so during a change of the origins a row may show another AS than was asked for. This is from reading the code.
-
 **Outages and their reports**
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.
@@ -51,4 +48,4 @@ Faults that independent models saw while testing format 3, and that have neither
 - `pagerduty.tmpl` takes its severity from whether paths are cut off, since a notice does not carry a rule's `severity`.
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
-- `events` and `report` do not name the target that stands in for an address, and choose it by what is tracked now.
+- `events` and `report` choose the target that stands in for an address by what is tracked now.

@@ -24,6 +24,9 @@ var gapReasons = map[api.GapReason]string{
 
 // Watched writes how much of an answer's span of time was watched, and the gaps. It writes nothing if there are no paths to speak of.
 func Watched(w io.Writer, x *api.Watched) {
+	if x.GetStandIn() != "" && x.GetPaths() > 0 {
+		fmt.Fprintf(w, "%s, which is probed for the listed prefix, stands in for addresses that are not probed themselves.\n", x.GetStandIn())
+	}
 	length := x.GetUntil().AsTime().Sub(x.GetSince().AsTime())
 	period := fmt.Sprintf("the %s from %s", span(length), When(x.GetSince()))
 	switch share := x.GetShare(); {

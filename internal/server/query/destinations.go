@@ -143,8 +143,10 @@ func (s *Service) ListDestinations(ctx context.Context, req *api.ListDestination
 		if res, err = atOneEdition(ctx, s.readDestinations, req); err != nil {
 			return nil, err
 		}
-		// The labels are read after the shards have chosen by them.
-		if !slices.ContainsFunc(res.Destinations, func(d *api.TrackedDestination) bool { return !wire.HasLabels(d.Labels, req.GetFilter().GetLabels()) }) {
+		// Labels and origins are read after the shards have chosen by them.
+		if f := req.GetFilter(); !slices.ContainsFunc(res.Destinations, func(d *api.TrackedDestination) bool {
+			return !wire.HasLabels(d.Labels, f.GetLabels()) || f.GetAsn() != 0 && d.Asn != f.GetAsn()
+		}) {
 			return res, nil
 		}
 	}

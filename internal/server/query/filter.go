@@ -26,6 +26,8 @@ type filter struct {
 	VPLabels map[string]string
 	// StandIn counts as a part of Prefix at the vantage points that track nothing in that.
 	StandIn *netip.Prefix `cbor:",omitempty"`
+	// standInName spells the target that has joined or replaced the prefix which was asked for. No shard is told it.
+	standInName *string
 }
 
 func (a *answer) parseFilter(f *api.PathFilter) (filter, error) {

@@ -66,3 +66,13 @@ func TestATargetStandsInWhereverAnAddressIsNotTracked(t *testing.T) {
 		check("removed", all)
 	})
 }
+
+func TestAnAnswerNamesTheTargetThatStandsIn(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		w.listPrefix("203.0.1.130/25")
+		for asked, named := range map[string]string{"203.0.1.200": "203.0.1.130", "203.0.1.130": ""} {
+			res := must(s.ListEvents(t.Context(), &api.ListEventsRequest{Filter: &api.PathFilter{Prefix: asked}, Coverage: true}))
+			want(t, asked, res.GetWatched().GetStandIn(), named)
+		}
+	})
+}

@@ -70,9 +70,9 @@ func (a *answer) withStandIn(f filter) (filter, error) {
 		return f, err
 	}
 	if standIn := target.BareRow(probed).Prefix; own.GetPaths() == 0 {
-		f.Prefix = standIn
+		f.Prefix, f.standInName = standIn, new(probed.String())
 	} else if upgraded {
-		f.StandIn = &standIn
+		f.StandIn, f.standInName = &standIn, new(probed.String())
 	}
 	return f, nil
 }

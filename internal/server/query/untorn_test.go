@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -74,6 +75,22 @@ func TestAListedDestinationHasTheLabelThatWasAskedFor(t *testing.T) {
 		req := &api.ListDestinationsRequest{Filter: &api.PathFilter{VantagePoint: "vp0", Labels: gold}}
 		for _, d := range must(s.ListDestinations(t.Context(), req)).GetDestinations() {
 			want(t, "tier", d.GetLabels()["tier"], "gold")
+		}
+	}
+}
+
+func TestAListedDestinationHasTheOriginThatWasAskedFor(t *testing.T) {
+	for nth, reads := 1, 1; nth <= reads; nth++ {
+		w := newWorld(t)
+		reads = 0
+		s := query.New(relabelling{w.still(), func() {
+			if reads++; reads == nth {
+				w.cat.Do(&catalog.Entry{Origins: &asn.Table{}})
+			}
+		}})
+		req := &api.ListDestinationsRequest{Filter: &api.PathFilter{VantagePoint: "vp0", Asn: 1}, PageSize: 1}
+		for _, d := range must(s.ListDestinations(t.Context(), req)).GetDestinations() {
+			want(t, "origin", d.GetAsn(), 1)
 		}
 	}
 }

@@ -75,7 +75,9 @@ func (a *answer) watchedAfter(kept route.Time, f filter, since, until route.Time
 		vp.cutBefore(gone.To)
 		vp.Losses = append(vp.Losses, gone)
 	}
-	return watchedMessage(since, until, all), nil
+	res := watchedMessage(since, until, all)
+	res.StandIn = f.standInName
+	return res, nil
 }
 
 func (vp *watchedVP) cutBefore(at route.Time) {
