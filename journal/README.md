@@ -148,5 +148,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [A CI of ten minutes](quick-ci.md)
 - [Checking that an upgrade rolls](guarding-upgrades.md)
 - [What the fixes since 0.3.0 cost at full size](cost-of-the-fixes.md)
+- [Telling silence from a rationed refusal](rationed-refusals.md)
 - [Open leads](open-leads.md)
 - [A simulator that replied late](late-simulator.md)

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -31,7 +32,7 @@ func silentCustomer(w *world) {
 }
 
 func TestARouterThatBeginsToRefuseSilentDestinationsIsAnEvent(t *testing.T) {
-	for _, how := range []string{"a2 deny", "a3 deny", "loop"} {
+	for _, how := range []string{"a2 deny", "a3 deny", "deny", "loop"} {
 		t.Run(how, func(t *testing.T) {
 			play(t, provider, func(w *world) {
 				silentCustomer(w.nameOrigins())
@@ -103,4 +104,51 @@ func TestSilentDestinationsThatAreSoonRefusedAgainAreShownAgain(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRationedRefusalsOfSilentDestinationsAreAnEvent(t *testing.T) {
+	for _, how := range []string{"a2 deny1", "a3 deny1", "deny1"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, provider, func(w *world) {
+				silentCustomer(w.nameOrigins())
+				undo := w.reroute(customer, "drop", how)
+				id := w.awaitEvent(time.Minute, 1)
+				w.run(90 * second)
+				if n := w.count(id, customer); n[ledger.Changed]+n[ledger.InferredChanged] < 40 || n[ledger.Unchanged]+n[ledger.InferredUnchanged] > 0 || w.event(id).Status != event.Open {
+					w.Fatalf("all 60 paths are being refused\n%s", w)
+				}
+				w.outage(second)
+				w.run(10 * second)
+				undo()
+				w.awaitStatus(40*second, id, event.Undone)
+				w.awaitMended(40*second, id, customer)
+				w.wantEvents(1)
+			})
+		})
+	}
+}
+
+func (w *world) awaitMended(limit time.Duration, id event.ID, rule func(path) bool) {
+	w.Helper()
+	w.awaitPaths(limit, id, func(p path) bool { return !rule(p) || !w.stored(p).Stop.Broken() })
+}
+
+func TestSilentDestinationsAreBackThoughOthersAreStillRefused(t *testing.T) {
+	for _, how := range []string{"deny", "deny1"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, provider, func(w *world) {
+				id, undo := w.refuseSilent()
+				mended := func(p path) bool { return p.dest >= 202 }
+				w.reroute(mended, "a2 deny", "drop")
+				w.reroute(customer, "deny", how)
+				w.awaitMended(2*time.Minute, id, mended)
+				if p, back := w.first(func(p path) bool { return customer(p) && !mended(p) && !w.stored(p).Stop.Broken() }); back {
+					w.Fatalf("%v is still refused\n%s", p, w.story(p))
+				}
+				undo()
+				w.awaitStatus(40*second, id, event.Undone)
+				w.awaitMended(time.Minute, id, customer)
+			})
+		})
+	}
 }

@@ -312,7 +312,7 @@ func (p *Planner) choreOf(now route.Time, v *vantage, d routeset.Dest) (task, []
 		case f.Verdict == shard.Confirmed && v.Question(d).TTLs != 0 && v.Question(d).TTLs != q.TTLs:
 			v.chores.doubted = slices.Insert(v.chores.doubted, 0, d)
 		case f.Result.Belies(r), f.Verdict != shard.Confirmed && !p.forks.At(v.Name).Explain(r, ttl, f.Result.Hop):
-			if !f.Result.Hop.Answers() {
+			if !f.Result.Hop.Answers() && !r.Refuses(ttl) { // refusals have a ration of their own
 				p.pacer.Silent(now, p.router(r.Expect(ttl)))
 			}
 			v.chores.add(suspect{dest: d, ttl: min(ttl, len(r.Hops))})

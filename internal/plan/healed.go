@@ -25,17 +25,8 @@ func (e *dossier) onlyCuts() bool {
 	return true
 }
 
-// sameCut reports whether two routes differ only in that one lacks the other's refusal. Routers ration those, so which has it is chance.
-func sameCut(a, b route.Route) bool {
-	if a.Stop != route.Dark {
-		a, b = b, a
-	}
-	if a.Stop != route.Dark || b.Stop != route.Unreachable || len(b.Hops) == 0 {
-		return false
-	}
-	before := route.Route{Hops: route.Trim(b.Hops[:len(b.Hops)-1]), Stop: route.Dark}
-	return len(route.Diff(a, before)) == 0
-}
+// sameCut reports whether two routes differ only in that one lacks the other's refusal.
+func sameCut(a, b route.Route) bool { return route.LacksRefusal(a, b) || route.LacksRefusal(b, a) }
 
 // ruleSameCut gives such a change to the event that has cut the path off, if any has. It is no news either way.
 func (p *Planner) ruleSameCut(c *change) {

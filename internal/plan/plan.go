@@ -87,6 +87,8 @@ type Planner struct {
 	refusers refusers
 	rolls    []*roll
 	mail     mail
+	// rationedAfter holds when the refusals beyond each hop that ends in a gap were last seen to be rationed.
+	rationedAfter map[route.Addr]route.Time
 
 	decisions      shard.Decisions
 	work, sliceEnd uint64
@@ -105,10 +107,11 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 		rng:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
 		lots:  rand.New(rand.NewPCG(^cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
 		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
-		triage: triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
-		ways:   ways{hopTimes{}, hopTimes{}, hopTimes{}},
-		cap:    pace.Cap{Limit: float64(cfg.HopCap), Share: 1 / float64(cfg.Shards)},
-		mail:   mail{tallied: map[event.ID]bool{}},
+		triage:   triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
+		ways:     ways{hopTimes{}, hopTimes{}, hopTimes{}},
+		cap:      pace.Cap{Limit: float64(cfg.HopCap), Share: 1 / float64(cfg.Shards)},
+		refusers: refusers{}, rationedAfter: map[route.Addr]route.Time{},
+		mail: mail{tallied: map[event.ID]bool{}},
 	}
 	p.atlas = atlas.Blank(p.table, p.asOf)
 	for _, vp := range state.VPs() {
@@ -214,6 +217,7 @@ func (p *Planner) tidy(now route.Time) {
 	p.tidied = now
 	p.forks.Forget(now, shard.VariesFor)
 	p.ways.forget(now)
+	p.forgetRefusals(now)
 	p.forgetEnded(now)
 	p.pacer.Forget(now)
 	p.watchCap.pacer.Forget(now)

@@ -127,7 +127,7 @@ func (v *vantage) askAfterRepair(f *shard.Finding) {
 	}
 	for _, ttl := range []int{max(len(c.Old.Hops), 1), len(c.Old.Hops) + 1} {
 		if f.Result.Missed.Has(ttl) && !c.New.At(ttl).Answers() && stack[len(stack)-1].from.At(ttl).Answers() {
-			v.chores.add(suspect{dest: f.Dest, ttl: ttl})
+			v.urgent = append(v.urgent, traceTask(f.Dest, ttl, probe.Routes)) // a chore is dropped if the path is busy
 			return
 		}
 	}

@@ -81,7 +81,12 @@ func (p *Planner) testWay(now route.Time, v *vantage, f *shard.Finding, r route.
 	}
 	if (f.Verdict == shard.Unknown || forks.Explain(r, ttl, reply) || p.wayGone(v, hop)) && p.wayDue(now, v, hop) {
 		p.ways.noteTest(now, v, hop)
-		p.seekWay(path{v, f.Dest}, ttl, hop, func(now route.Time) {
+		p.seekWay(path{v, f.Dest}, ttl, hop, func(now route.Time, steady bool) {
+			if joins := forks.Joins(r, ttl); steady && !forks.Varies(r, ttl) && len(joins) > 0 && !slices.Contains(joins, route.Silent) {
+				p.learnFork(now, v, atlas.Fork{Level: joins}) // or the replies would waver
+				p.traceSoon(now, v, suspect{dest: f.Dest, ttl: ttl}, route.Silent)
+				return
+			}
 			p.learnFork(now, v, atlas.Fork{Gone: []route.Addr{hop}})
 			v.chores.add(suspect{dest: f.Dest, ttl: ttl})
 			p.loseWay(now, path{v, f.Dest}, r.At(ttl-1), hop)
@@ -92,14 +97,14 @@ func (p *Planner) testWay(now route.Time, v *vantage, f *shard.Finding, r route.
 // loseWay has the shard doubt all of a vantage point's routes through a way, if a second of its paths has lost it too.
 func (p *Planner) loseWay(now route.Time, first path, after, hop route.Addr) {
 	v := first.v
-	lose := func(now route.Time) {
+	lose := func(now route.Time, _ bool) {
 		p.learnFork(now, v, atlas.Fork{Lost: []route.Addr{hop}})
 		p.decisions.Ways = append(p.decisions.Ways, shard.Way{VP: v.Name, Hop: hop, Lost: true, After: after})
 	}
 	others := v.OnWay(after, hop)
 	others.AndNot(p.barred())
 	if others.Remove(uint32(first.dest)); others.IsEmpty() {
-		lose(now)
+		lose(now, false)
 		return
 	}
 	d := p.some(others)
@@ -115,11 +120,11 @@ type wayTest struct {
 	asked, replies int
 	others         map[route.Addr]bool
 	over           bool
-	// gone is called if it never does.
-	gone func(route.Time)
+	// gone is called if it never does. It is told whether all the replies came from one hop.
+	gone func(now route.Time, steady bool)
 }
 
-func (p *Planner) seekWay(o path, ttl int, hop route.Addr, gone func(route.Time)) {
+func (p *Planner) seekWay(o path, ttl int, hop route.Addr, gone func(route.Time, bool)) {
 	p.askWay(&wayTest{path: o, ttl: ttl, hop: hop, asked: 1, others: map[route.Addr]bool{}, gone: gone})
 }
 
@@ -144,7 +149,7 @@ func (p *Planner) askWay(t *wayTest) {
 			switch waiting--; {
 			case waiting > 0 || t.over:
 			case t.replies >= needed:
-				t.gone(now)
+				t.gone(now, len(t.others) == 1)
 			case t.asked < 3*needed:
 				p.askWay(t)
 			}

@@ -105,6 +105,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	f.answered = true
 	if f.variant == 0 {
 		c.doorstep.saw(at, int(f.slot), r.From)
+		c.refusals.heard(f, r)
 	}
 	if !f.live() {
 		c.passOn(at, f, r)
@@ -191,6 +192,7 @@ func (c *Core) expire(now lease.Mono) {
 			}
 			f.overdue = true
 			f.job.missed(f)
+			c.refusals.missed(f)
 			c.stir(f.job)
 		}
 		if i == fs.settled {

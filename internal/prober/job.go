@@ -186,6 +186,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 			c.giveUp(j)
 			return
 		}
+		c.refusals.lend(t, now)
 		c.aliases.learn(t.dest, &t.hops[t.last])
 		c.hosts.learn(t)
 		if !c.cfg.Source.Translated(t.dest) {
@@ -206,6 +207,8 @@ func (c *Core) advance(now lease.Mono, j *job) {
 
 func (c *Core) finishTrace(j *job, trace *route.Trace) {
 	c.sight.side(j.order.Dest).passage.carry(trace, j.tracer.known, j.began)
+	c.refusals.carry(trace, j.order.Dest, j.tracer.known, c.reviewed)
+	c.refusals.noteEnd(j.order.Dest, trace.Route.Stop)
 	trace.At, *j.found = j.at, trace.Route
 	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed(), Once: j.tracer.once(), Began: j.first})
 }

@@ -16,3 +16,11 @@ func Moves(prev, next Route) []Zone {
 	}
 	return Diff(prev, next)
 }
+
+// LacksRefusal reports whether a dark route is a refused one without its last hop. Routers ration refusals, so which trace has it is chance.
+func LacksRefusal(dark, refused Route) bool {
+	if dark.Stop != Dark || refused.Stop != Unreachable || len(refused.Hops) == 0 {
+		return false
+	}
+	return len(Diff(dark, Route{Hops: Trim(refused.Hops[:len(refused.Hops)-1]), Stop: Dark})) == 0
+}

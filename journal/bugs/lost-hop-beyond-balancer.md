@@ -4,8 +4,13 @@
 
 **How it showed.** Beyond a per-packet balancer, 600 of 800 paths lost one hop. In 3 runs of 3 no event came in 70 s, and the changes read `not_spreading`. The event came with no balancer, and for a detour by new hops.
 
-**Cause.** From reading the code: once a route has a varying hop, the shard's `otherWay` excuses any later hop of that route at the wrong TTL, as shifted by a longer or shorter way. It does so even if the ways are equally long.
+**Cause.** Once a route had a balancer, the planner excused any later hop at the wrong TTL, as shifted by a longer or shorter way. It did so even if the ways were equally long, so roll calls found that all had stayed.
 
-**Fix.** None tried: it is the known issue `lost-hop-beyond-balancer`. A shift should be excused only where the ways are known to differ in length.
+**Fix.** Such a reply already led to a test of 48 checks. If one hop answers them all, the ways before it are equally long, and all shards learn that of the hop where they meet. It then excuses no shift.
+Where the ways do differ in length, a hop that the test has found gone is no longer excused.
 
-**Test.** `TestAHopThatIsLostBeyondABalancerIsAnEvent` is expected to fail, and does on 10 seeds of 10. With no balancer, or with a new hop in place of the lost one, the story passes on all 10.
+**What failed.** The second rule alone found the event on 12 seeds of 12, but split it or left paths out on 7: each vantage point had to lose each shifted hop for itself.
+
+**Test.** `TestAShiftOfTheHopsBeyondABalancerIsAnEvent`. With a lost hop it passes on 12 seeds of 12. With two silent hops in its place, 2 of 12 show two events, against 1 of 24 with no balancer.
+
+**Cost.** A new field in what shards tell each other, which 0.3.0 ignores. The shard still takes no shifted reply for a proof, so these paths are `inferred_changed` until they are traced.

@@ -14,9 +14,14 @@ The way back is silence, which is also what a ration looks like. So the panel tr
 
 **Test.** `TestARouterThatBeginsToRefuseSilentDestinationsIsAnEvent`, with two guards about rations.
 
-**Cost.** It begins at cluster version 2. A partial repair counts only when the rest is mended.
-
-**Left.** Refusals that are rationed from the start go to the watch's checks, and too few traces get one. A check would have to change a route.
+**Cost.** It begins at cluster version 2.
 
 **From an independent model's test of the fix.** A refusal that came again 20 s after its repair passed for the end of an unnoticed change, and was never shown. A break beyond a gap is now never taken for that (`TestSilentDestinationsThatAreSoonRefusedAgainAreShownAgain`).
-It also showed the partial repair, a last hop that refuses at its own TTL, and paths counted as healed under a ration. Those are open, and the last two have no test of their own.
+It also showed the partial repair, a last hop that refuses at its own TTL, and paths counted as healed under a ration. The first is [its own entry](silent-customer-stays-dark.md).
+
+**A last hop that refuses at its own TTL.** The site was that hop, which refused paths still cross. So the panel found them all in place, and five events in a row were dropped unshown. Such a path now counts as broken beyond its gap, and is looked at by a trace.
+
+**Refusals that are rationed from the start.** The watch's check took the second's refusal, and the trace that followed found none. The prober now gives it that one.
+An outage's paths that have yet to draw a refusal are checked, and not traced: each silent trace had read as a stay or a repair. The test is `TestRationedRefusalsOfSilentDestinationsAreAnEvent`.
+
+**Left.** See [the design](../rationed-refusals.md#what-is-left).

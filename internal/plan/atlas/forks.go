@@ -19,6 +19,8 @@ type Fork struct {
 	Gone []route.Addr `cbor:"4,keyasint,omitempty"`
 	// Lost holds those that a second of its paths has lost too.
 	Lost []route.Addr `cbor:"5,keyasint,omitempty"`
+	// Level holds hops at which a fork's ways meet again, and have proved to be equally long.
+	Level []route.Addr `cbor:"6,keyasint,omitempty"`
 }
 
 // ForkAt returns the fork whose two ways are the sides of a zone.
@@ -34,8 +36,8 @@ func ForkAt(z route.Zone) (f Fork) {
 // Forks remembers the routers that balance packet by packet. The zero value knows none.
 // A hop behind one is an ordinary hop to the paths that come by other ways, so it varies only after a fork's first.
 type Forks struct {
-	hops map[forkKey]forkHop
-	lost map[forkKey]route.Time
+	hops        map[forkKey]forkHop
+	lost, level map[forkKey]route.Time
 	// vp is the one whose local addresses it is asked about.
 	vp route.VP
 }
@@ -46,7 +48,7 @@ type forkKey struct {
 }
 
 // At returns the forks as a vantage point has them now. It is only for asking.
-func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, f.lost, vp} }
+func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, f.lost, f.level, vp} }
 
 func (f *Forks) key(hop route.Addr) forkKey {
 	if hop.Local() {
@@ -64,7 +66,7 @@ type forkHop struct {
 // two traces that took the same first way make it look so, and all its other paths would then seem to vary.
 func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 	if f.hops == nil {
-		f.hops, f.lost = map[forkKey]forkHop{}, map[forkKey]route.Time{}
+		f.hops, f.lost, f.level = map[forkKey]forkHop{}, map[forkKey]route.Time{}, map[forkKey]route.Time{}
 	}
 	for i, h := range slices.Concat(fork.First, fork.Later) {
 		key := f.At(fork.VP).key(h)
@@ -80,13 +82,20 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 	for _, h := range slices.Concat(fork.Gone, fork.Lost) {
 		f.lost[forkKey{h, fork.VP}] = now
 	}
+	for _, h := range fork.Level {
+		if key := f.At(fork.VP).key(h); f.level[key] == 0 {
+			f.level[key], news = now, true
+		}
+	}
 	return news || len(fork.Gone)+len(fork.Lost) > 0
 }
 
 // Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.
 func (f *Forks) Forget(now route.Time, after time.Duration) {
 	maps.DeleteFunc(f.hops, func(_ forkKey, h forkHop) bool { return now.Sub(h.seen) > after })
-	maps.DeleteFunc(f.lost, func(_ forkKey, at route.Time) bool { return now.Sub(at) > after })
+	for _, hops := range [...]map[forkKey]route.Time{f.lost, f.level} {
+		maps.DeleteFunc(hops, func(_ forkKey, at route.Time) bool { return now.Sub(at) > after })
+	}
 }
 
 // Lost reports whether the vantage point has lost a way that others may still have.
@@ -127,7 +136,21 @@ func (f *Forks) Explain(r route.Route, ttl int, reply route.Addr) bool {
 	if f.Has(reply) && f.Varies(r, ttl) {
 		return true
 	}
-	return r.Crosses(reply) && slices.ContainsFunc(r.Hops[:min(ttl, len(r.Hops))], f.First)
+	return r.Crosses(reply) && !f.Lost(r.At(ttl)) && slices.ContainsFunc(f.Joins(r, ttl), func(h route.Addr) bool { return f.level[f.key(h)] == 0 })
+}
+
+// Joins returns the hops at which the ways meet again of the forks that a route has come to by a TTL. One that is not known is silent.
+func (f *Forks) Joins(r route.Route, ttl int) (joins []route.Addr) {
+	for at := 1; at <= min(ttl, len(r.Hops)); at++ {
+		if !f.First(r.At(at)) {
+			continue
+		}
+		for at <= len(r.Hops) && (f.Has(r.At(at)) || !r.At(at).Answers()) {
+			at++
+		}
+		joins = append(joins, r.At(at))
+	}
+	return joins
 }
 
 // Opens reports whether a zone begins with a choice between two ways of a known fork.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
@@ -27,12 +29,19 @@ func (v *VantagePoint) usuallyEnds(r route.Route) bool {
 		return false
 	}
 	var buf [route.MaxHops + 1]route.Addr
+	endsAlike := func(o route.Route) bool { return o.Stop == r.Stop && o.Code == r.Code && o.Last() == r.Last() }
+	// One that has missed its refusal now and then counts as cut off too.
+	onlyMissed := func(d routeset.Dest) bool {
+		c := v.course(d)
+		return len(c) > 1 && endsAlike(c[0].route) && !slices.ContainsFunc(c, func(g leg) bool { return !g.route.Stop.Broken() || g.event != 0 })
+	}
 	for d := range routeset.Dests(roaring.AndNot(v.Routes.Through(r.Last()), v.EverCut())) {
-		if other, _ := v.Routes.Route(d, buf[:0]); other.Stop == r.Stop && other.Code == r.Code && other.Last() == r.Last() {
+		if other, _ := v.Routes.Route(d, buf[:0]); endsAlike(other) {
 			return true
 		}
 	}
-	return false
+	left := v.changeIndex.find(nil, r.Last())
+	return slices.ContainsFunc(left[:min(len(left), 64)], onlyMissed)
 }
 
 // GapBefore returns the route that a path had, and the hop that has refused or returned its packets since, if it is stored as broken beyond a gap.
@@ -43,8 +52,14 @@ func (v *VantagePoint) GapBefore(d routeset.Dest) (gap route.Route, by route.Add
 	c := v.course(d)
 	stored := c[len(c)-1].route
 	for i := len(c) - 1; i > 0 && stored.Stop.Broken() && c[i].route.Stop != route.Reached; i-- {
-		if gap = c[i-1].route; c[i].how == changed && route.BreaksBeyondGap(gap, c[i].route) {
+		if gap = c[i-1].route; c[i].how != changed {
+			continue
+		}
+		if route.BreaksBeyondGap(gap, c[i].route) {
 			return gap, c[i].route.Last(), alike(gap, stored)
+		}
+		if gap.Stop == route.Gap && stored.Stop == route.Unreachable && slices.Equal(gap.Hops, stored.Hops) {
+			return gap, gap.Last(), true // the last hop itself refuses
 		}
 	}
 	return gap, by, false

@@ -240,7 +240,7 @@ func (t timeline) steps() []Step {
 		}
 		if step.Previous = last; last != nil && p.fate != NoFate {
 			step.Zones = route.Moves(known.Route, p.Route)
-		} else if last != nil {
+		} else if last != nil && !route.LacksRefusal(known.Route, p.Route) {
 			step.Zones = route.Diff(known.Route, p.Route)
 		}
 		if last == nil || p.fate != NoFate || !last.Route.Equal(p.Route) {

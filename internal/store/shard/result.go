@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -229,6 +230,8 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 		t.zones = diff1(held.Route, trace.Route)
 	} else if len(t.zones) == 0 {
 		t.zones = a.brokeBeyondGap(vp, held, trace.Route)
+	} else if route.LacksRefusal(held.Route, trace.Route) && a.Follows(roster.SecondVersion) {
+		t.zones = nil
 	}
 	t.moved = slices.DeleteFunc(slices.Clone(t.zones), func(z route.Zone) bool { return onlyVaries(z, a.variesAt(vp)) })
 	// One that began before the stored one had ended may have seen the route before that, though it ends later.
