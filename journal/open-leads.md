@@ -22,6 +22,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
+- `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
 - `TestAnEarlierReleasesDirectoriesOpenWhole` once had 183 as an open round's `missing_at_most`, where 0.3.0 had said 146. By reading, a new leader had added 37 candidates, which the test now allows for. It was not reproduced.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.

@@ -81,6 +81,7 @@ func TestReadsAboutPathsFindTheServersThatHoldThem(t *testing.T) {
 	c := servertest.Start(t, 3, server.Config{Replicas: 1})
 	const vps = 8
 	var holds [3]int
+	var holder [vps]int
 	for i := range vps {
 		vp := fmt.Sprint("vp", i)
 		must(c.Client.Import(t.Context(), &api.ImportRequest{Records: []*api.Record{record(vp, time.Now().Add(-time.Hour), "192.0.2.1")}}))
@@ -88,7 +89,7 @@ func TestReadsAboutPathsFindTheServersThatHoldThem(t *testing.T) {
 			res, err := http.Post("http://"+address+api.ChangewatchGetRouteProcedure, "application/json", bytes.NewReader(must(protojson.Marshal(routeOf(vp)))))
 			must(0, err)
 			if must(0, res.Body.Close()); res.StatusCode == http.StatusOK && res.Header.Get(link.HoldersHeader) == "" {
-				holds[s]++
+				holds[s], holder[i] = holds[s]+1, s
 			}
 		}
 	}
@@ -106,14 +107,15 @@ func TestReadsAboutPathsFindTheServersThatHoldThem(t *testing.T) {
 		}
 		return reads
 	}
-	servertest.Await(t, "each server to answer the reads of just its own vantage points", func() bool {
-		want := answered()
-		for s := range want {
-			want[s] += holds[s]
-		}
-		for i := range vps {
-			must(c.Client.GetRoute(t.Context(), routeOf(fmt.Sprint("vp", i))))
-		}
-		return answered() == want
-	})
+	for i, s := range holder {
+		read := routeOf(fmt.Sprint("vp", i))
+		servertest.Await(t, fmt.Sprintf("server %d alone to answer a second read of vp%d", s, i), func() bool {
+			cl := c.Dial(c.Addresses...) // an older one may shun a server that was slow, for as long as the machine is busy
+			must(cl.GetRoute(t.Context(), read))
+			want := answered()
+			want[s]++
+			must(cl.GetRoute(t.Context(), read))
+			return answered() == want
+		})
+	}
 }
