@@ -164,7 +164,7 @@ With seeds 201 and 205, no twin prober gave a case. With 204 and 206 one plant e
 | Found | Outcome |
 |---|---|
 | A filtered page that is read while one call swaps a destination for another can have neither, since the filter is matched first. With no fault, 13 of 27,771 pages were torn in 622 edits, and 13 of 25,687 at `1fb2b1e`. A path that stayed was never missing | Open. The manual says that a list is no snapshot, but not that a page is none |
-| One of three servers runs for 0.1 s in about every 1.2. After its first 4 s, a write to the others failed or took over 1 s in 3 of 9 runs, and in 0 of 9 before the longer patience. Ten more runs at once on two cores were void, and both builds failed there | Open. The runs are few, and the cause was not traced. It led nothing in the end |
+| One of three servers runs for 0.1 s in about every 1.2. After its first 4 s, a write to the others failed or took over 1 s in 3 of 9 runs, and in 0 of 9 before the longer patience. Ten more runs at once on two cores were void, and both builds failed there | Traced later, and left. Two short stalls earn a server the longer patience, so it keeps its groups until it finds itself slow. With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored |
 
 ### Tests changed from `43768e6` to `5ee19d8`
 

@@ -32,9 +32,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
   `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
 
-**From the eleventh independent check**
-- While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load. The cause was not traced.
-
 **Outages and their reports**
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.

@@ -211,6 +211,7 @@ func TestALeaverThatOneServerCannotHearIsNotGone(t *testing.T) {
 		}
 		deaf.crash()
 		deaf.start()
+		s.runFor(12 * time.Second)
 		leaver.removed = true
 		s.enrolSoon()
 		s.runFor(20 * time.Second)

@@ -120,18 +120,17 @@ func (g *group) ledElsewhere() bool {
 
 // departed reports whether a server was removed, and is silent to this one and to all that this one hears.
 func (n *Node) departed(id roster.ID) bool {
-	hears := func(p *peer) bool { return n.up(p) && slices.Contains(p.report.Leavers, id) }
+	hears := func(p *peer) bool { return n.up(p) && slices.Contains(p.report.Hears, id) }
 	return n.dead(id) && !slices.Contains(n.Roster().Staying(), id) && !slices.ContainsFunc(n.peers, hears)
 }
 
-func (n *Node) heardLeavers() (leavers []roster.ID) {
-	staying := n.Roster().Staying()
+func (n *Node) heardLately() (heard []roster.ID) {
 	for _, p := range n.peers {
-		if p.era != 0 && !n.dead(p.id) && !slices.Contains(staying, p.id) {
-			leavers = append(leavers, p.id)
+		if p.era != 0 && !n.dead(p.id) {
+			heard = append(heard, p.id)
 		}
 	}
-	return leavers
+	return heard
 }
 
 func (g *group) torn() bool { return g.log.last().Index < g.reach }

@@ -32,8 +32,8 @@ type Report struct {
 	Torn []roster.Group `cbor:"9,keyasint,omitempty"`
 	// EarlierRuns are the last few that were known before RunBefore, oldest first.
 	EarlierRuns []uint64 `cbor:"10,keyasint,omitempty"`
-	// Leavers are the removed servers that it still hears from.
-	Leavers []roster.ID `cbor:"11,keyasint,omitempty"`
+	// Hears lists the servers that it has lately heard from, whether or not it knows them to be removed.
+	Hears []roster.ID `cbor:"11,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -63,7 +63,7 @@ type Proposed struct {
 
 func (n *Node) report() *Report {
 	n.drain()
-	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks(), LatestVersion: n.cfg.LatestVersion, Leavers: n.heardLeavers()}
+	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks(), LatestVersion: n.cfg.LatestVersion, Hears: n.heardLately()}
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
