@@ -163,9 +163,8 @@ func (s *Service) readDestinations(ctx context.Context, req *api.ListDestination
 	} else if err := cmp.Or(errSize, errFilter); err != nil {
 		return nil, err
 	}
-	shards := a.shardsOf(f.VP)
-	q.Edition = s.editionFor(shards)
-	parts, err := destinationsOp.askAll(a, shards, q)
+	q.Edition = new(s.lastEdit()) // even for one shard, since the catalog gives a part of the page
+	parts, err := destinationsOp.askAll(a, a.shardsOf(f.VP), q)
 	if err != nil {
 		return nil, err
 	}
@@ -196,6 +195,9 @@ func (s *Service) readDestinations(ctx context.Context, req *api.ListDestination
 			res.Destinations = append(res.Destinations, d)
 		}
 	})
+	if s.lastEdit() != *q.Edition {
+		return nil, errOvertaken
+	}
 	return res, nil
 }
 

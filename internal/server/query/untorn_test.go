@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"changewatch.dev/changewatch/api"
@@ -93,6 +94,54 @@ func TestAListedDestinationHasTheOriginThatWasAskedFor(t *testing.T) {
 			want(t, "origin", d.GetAsn(), 1)
 		}
 	}
+}
+
+func TestNoEditFallsBetweenTheShardsDestinationsAndTheCatalogs(t *testing.T) {
+	for _, vp := range []string{"", "vp0"} {
+		for nth, reads := 1, 1; nth <= reads; nth++ {
+			w := newWorld(t)
+			swap := func(last int) {
+				row := target.BareRow(dest(last + 1))
+				row.Labels = map[string]string{"tier": "gold"}
+				w.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{row}, Remove: []target.Row{target.BareRow(dest(last))}}})
+				for index := range w.states {
+					w.do(index, shard.Entry{Edits: w.cat.Edits()})
+				}
+			}
+			swap(2048)
+			store := &betweenHolds{Still: w.still(), nth: nth, meddle: func() { swap(2049) }}
+			req := &api.ListDestinationsRequest{Filter: &api.PathFilter{VantagePoint: vp, Prefix: "203.0.8.0/21"}}
+			if rows := must(query.New(store).ListDestinations(t.Context(), req)).GetDestinations(); len(rows) != 1 || len(rows[0].GetLabels()) != 1 {
+				t.Errorf("with an edit before read %d, %q has %v", nth, vp, rows)
+			}
+			reads = int(store.reads.Load())
+		}
+	}
+}
+
+// betweenHolds is a store in which something happens just before the nth read of the catalog, unless another read is under way.
+type betweenHolds struct {
+	query.Still
+	nth    int
+	reads  atomic.Int64
+	held   sync.RWMutex
+	meddle func()
+}
+
+func (b *betweenHolds) Shard(index int, read func(*shard.State) error) error {
+	b.held.RLock()
+	defer b.held.RUnlock()
+	return b.Still.Shard(index, read)
+}
+
+func (b *betweenHolds) Catalog(read func(*catalog.State)) {
+	if int(b.reads.Add(1)) == b.nth && b.held.TryLock() {
+		b.meddle()
+		b.held.Unlock()
+	}
+	b.held.RLock()
+	defer b.held.RUnlock()
+	b.Still.Catalog(read)
 }
 
 func TestNoPageOrCountIsTornAcrossShards(t *testing.T) {
