@@ -25,6 +25,7 @@ func TestOriginsTakeOnlyThePrefixsOwnLengthAndItsFirstOrigin(t *testing.T) {
 		"prefix,name,asn,note\n198.18.0.0/16,Bank, NA,64501,":              "line 2: the row has more cells",
 		"prefix,name,asn,note\n198.18.0.0/16,\"Studio, 54\",64501,":        right,
 		"prefix,name,asn,note\n198.18.0.0/16,Studio,64501,new,":            right,
+		"prefix,asn,origin_asn\n198.18.0.0/16,64499,64501":                 right,
 		"prefix,name,asn,peers\n198.18.0.0/16,Studio,64501,3":              right,
 		"prefix,asn,max_length\n198.18.0.0/16,64501,24,":                   right,
 	} {

@@ -40,7 +40,8 @@ func parseOrigins(data []byte) (*asn.Table, error) {
 	return table, nil
 }
 
-var originNames = []string{"autonomous_system_number", "asn", "as", "as_number", "origin_as", "origin_asn", "origin"}
+// originNames are in order of preference: beside "origin_asn", "asn" is a neighbour's, and beside either, "origin" is BGP's attribute.
+var originNames = []string{"origin_as", "origin_asn", "autonomous_system_number", "asn", "as", "as_number", "origin"}
 
 // absent reports whether a cell says that there is no value, as for space that is not announced.
 func absent(cell string) bool {
