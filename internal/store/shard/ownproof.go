@@ -29,12 +29,23 @@ func (s *State) ownProof(l *EventLedger, vp *VantagePoint, d routeset.Dest, c co
 		if at > g.began {
 			own = !vp.datedByImport(d, c, first+i)
 		}
-		if own && !onlySilent(c[old].route, g.route) && !onlyBalanced(c[old].route, g.route, varies) {
+		if own && showsMove(c[old].route, g.route, varies) && !s.onlyEarlier(l, g) {
 			return proof{before: p.before, seen: Doubt{At: at}}, true
 		}
 	}
 	p.seen = vp.dissent(d, c[old].route, max(l.began, p.before))
 	return p, tells(p.seen)
+}
+
+// onlyEarlier reports whether a leg is an earlier event's detour, on which the path has yet to leave one of the round's sites.
+func (s *State) onlyEarlier(l *EventLedger, g leg) bool {
+	o := s.Event(g.event)
+	return o != nil && l.follows(o) && slices.ContainsFunc(g.route.Hops, func(hop route.Addr) bool { return l.HasSite(hop, false) })
+}
+
+// showsMove reports whether a trace differs from the old route by more than rations and balancers explain.
+func showsMove(old, r route.Route, varies func(route.Addr) bool) bool {
+	return !old.Equal(r) && !onlySilent(old, r, varies) && !onlyBalanced(old, r, varies)
 }
 
 // onlyBalanced reports whether two routes differ only between a balancer's choice and the hop at which its ways join.
@@ -45,12 +56,12 @@ func onlyBalanced(old, r route.Route, varies func(route.Addr) bool) bool {
 
 // onlySilent reports whether routers that had run out of replies would make the old route look like the new.
 // They cannot silence a destination, so its silence counts if some hop answered.
-func onlySilent(old, r route.Route) bool {
+func onlySilent(old, r route.Route, varies func(route.Addr) bool) bool {
 	if r.Stop != route.Dark {
 		return false
 	}
 	for i, hop := range r.Hops {
-		if was := old.At(i + 1); hop.Answers() && (old.Stop == route.Reached || was.Answers() && was != hop) {
+		if was := old.At(i + 1); hop.Answers() && (old.Stop == route.Reached || was.Answers() && was != hop && !otherWay(old, i+1, hop, varies)) {
 			return false
 		}
 	}
