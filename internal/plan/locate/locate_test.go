@@ -94,7 +94,7 @@ func TestEachKindOfHappeningIsNamedOrLeftOpen(t *testing.T) {
 		"a drop towards one router alone":           {"perhaps router 22", []string{"20 21 22 31 32 91 > 20 21 22 dark", "20 21 22 31 33 81 > 20 21 22 dark", "20 21 22 41 71"}},
 		"a loop":                                    {"perhaps link 22 ", []string{"20 21 22 31 32 91 > 20 21 22 23 22 23 loop", "20 21 22 31 32 81 > 20 21 22 23 22 23 loop", "20 21 22 31 32 93"}},
 		"some of an origin's prefixes":              {"perhaps origin", []string{"20 21 22 31 32 91 > 20 21 22 41 42 91", "20 21 22 31 32 92 > 20 21 22 41 42 92", "20 21 22 31 32 93"}},
-		"a link that may end a tunnel":              {"link 0 32", []string{"20 21 31 32 41 91 > 20 21 31 33 41 91", "20 21 31 32 41 81 > 20 21 31 33 41 81", "20 21 31 33 51"}},
+		"a link that may end a tunnel":              {"perhaps link 0 32", []string{"20 21 31 32 41 91 > 20 21 31 33 41 91", "20 21 31 32 41 81 > 20 21 31 33 41 81", "20 21 31 33 51"}},
 		"a drop before a silent router":             {"perhaps", []string{"20 21 22 * 24 91 > 20 21 22 dark", "20 21 22 * 26 81 > 20 21 22 dark", "20 21 22 * 24 92"}},
 		"a router that never answers":               {"perhaps", []string{"20 21 * 23 24 91 > 20 21 26 27 28 24 91", "20 21 * 25 29 92 > 20 21 26 27 22 29 92"}},
 		"a new link that shortens routes":           {"link 21 28", []string{"20 21 22 23 24 91 > 20 21 28 24 91", "20 21 25 26 24 92 > 20 21 28 24 92", "20 21 22 23 93", "20 21 25 26 94"}},
@@ -215,5 +215,28 @@ func BenchmarkLocate(b *testing.B) {
 func TestALinkThatANewOneMayHaveEmptiedIsOnlyGuessed(t *testing.T) {
 	if found, _ := locate.Locate(evidence(failedLink[:3]...), locate.Finding{}); spell(found) != "perhaps link 22 23" {
 		t.Errorf("got %q", spell(found))
+	}
+}
+
+func TestACauseIsOnlyGuessedWhileARivalGivesTheSameReplies(t *testing.T) {
+	for name, lines := range map[string][]string{
+		"the router that nearly all paths to a border crossed may be dead": append(
+			slices.Repeat([]string{"20 21 22 31 32 91 > 20 21 41 42 43 33 32 91", "20 21 22 34 35 92 > 20 21 41 42 43 36 35 92"}, 2),
+			"20 23 24 37 35 95 > 20 23 41 42 43 36 35 95", "20 21 41 42 43 33 36 93",
+		),
+		"the paths that took a new link have left a silent hop": {
+			"20 21 22 * 24 91 > 20 21 28 24 91", "20 21 25 26 24 92 > 20 21 28 24 92", "20 21 22 * 93", "20 21 25 26 94",
+		},
+		"all that lay behind a border is cut off": {
+			"20 21 22 * 91 > 20 refused", "27 23 24 * 92 > 27 refused", "28 25 26 * 93 > 28 refused",
+			"20 21 22 61", "27 23 24 62", "28 25 26 63",
+		},
+		"the shorter way was in use before": {
+			"20 21 22 23 24 91 > 20 21 28 24 91", "20 21 25 26 24 92 > 20 21 28 24 92", "20 21 22 23 93", "20 21 25 26 94", "20 21 28 95",
+		},
+	} {
+		if found, _ := locate.Locate(evidence(lines...), locate.Finding{}); found.Cause.Sure {
+			t.Errorf("%s, and the cause is %q", name, spell(found))
+		}
 	}
 }

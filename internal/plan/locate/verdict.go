@@ -34,7 +34,7 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		if t.chance < v.theories[0].chance/3 || !v.informed(t) || v.settled.Sub(v.Began) < sureAfter/2 {
 			break
 		}
-		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.mayLieBeyond(t) || v.mayBeDrawnAway(t) {
+		if t.weight+v.likewise(t.spot) < mostMoves || t.shape == router && v.orLink(t, 4) != t || v.hasRival(t) {
 			continue
 		}
 		for _, c := range v.namesOf(t) {
@@ -50,27 +50,6 @@ func (v verdict) cause(was event.Cause) event.Cause {
 		return sure
 	}
 	return v.guess(was)
-}
-
-// mayLieBeyond reports whether the packets that vanish after a router were all bound for one other. The link between
-// the two may then lose them, or the other as they come in, and no reply would differ.
-func (v verdict) mayLieBeyond(t *theory) bool {
-	if t.shape != router || t.deed != vanished {
-		return false
-	}
-	next, _ := t.next.winner()
-	return !slices.ContainsFunc(sorted(t.next), func(hop route.Addr) bool { return hop.Answers() && !v.routers.same(hop, next) })
-}
-
-// allMoves is the share that counts as all, since a few traces are of routers converging.
-const allMoves = 0.95
-
-// mayBeDrawnAway reports whether a link's paths have all gone to one that no route had, and no packet was seen lost.
-// That one may be new, and no reply would differ.
-func (v verdict) mayBeDrawnAway(t *theory) bool {
-	return t.shape == link && t.deed == left && v.cut == 0 && slices.ContainsFunc(v.theories, func(o *theory) bool {
-		return o.shape == link && o.deed == joined && !v.known(o.hop) && o.weight+v.likewise(o.spot) >= allMoves*t.weight
-	})
 }
 
 // bar is the chance that a name needs to become sure. It is higher at first, when only some of the moves have been found.
